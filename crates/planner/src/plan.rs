@@ -1,0 +1,51 @@
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{MachineId, Program, TaskId};
+
+/// The task that holds each of a variable's shards.
+pub type Homes = Vec<TaskId>;
+
+/// How operations are assigned to tasks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Placer {
+    /// Minimizes the predicted time per step in the steady state.
+    #[default]
+    Cost,
+    /// Each operation where it would finish earliest. Kept for comparison.
+    Greedy,
+    /// Each operation on the next task. Kept for comparison.
+    RoundRobin,
+}
+
+/// Everything needed to run one compiled step.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Plan {
+    /// The machine that takes launches and feeds from the leader, and gives back fetches.
+    pub root: MachineId,
+    /// Each machine's part.
+    pub machines: BTreeMap<MachineId, MachinePlan>,
+    /// Operations as placed, without transfers.
+    pub operations: u64,
+    /// The predicted time per step in the steady state.
+    pub predicted_seconds: f64,
+    /// Placement, transfers and cost, for people.
+    pub explanation: String,
+}
+
+/// One machine's part of a plan.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MachinePlan {
+    /// The machine that passes launches to this one and hears when it has staged. The root has none.
+    pub parent: Option<MachineId>,
+    /// The machines whose parent this is.
+    pub children: Vec<MachineId>,
+    /// Every machine that this one sends to or hears from, the parent and children among them.
+    pub peers: Vec<MachineId>,
+    /// The agent's program.
+    pub agent: Program,
+    /// The program of each task that has one, by its index.
+    pub tasks: BTreeMap<u16, Program>,
+}

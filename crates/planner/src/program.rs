@@ -1,0 +1,125 @@
+//! What one process runs for one step.
+
+use serde::{Deserialize, Serialize};
+use stepwise_graph::{NodeId, Pure, Sharding, UpdateKind, VariableRef};
+
+use crate::Place;
+
+stepwise_tensor::id! {
+    /// Where a program keeps one tensor during a step. Exactly one instruction fills it.
+    Slot(u32)
+}
+
+stepwise_tensor::id! {
+    /// A transfer, named by the position of its [`Action::Receive`] in the receiver's program.
+    EdgeId(u32)
+}
+
+/// Instructions that each run once a step, as soon as their slots are full.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Program {
+    /// Each after those that fill its slots. Of two that are ready, the earlier runs first.
+    pub instructions: Vec<Instruction>,
+    /// How many slots there are.
+    pub slots: u32,
+}
+
+/// One action, and the slots that it reads and fills.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Instruction {
+    /// What it does.
+    pub action: Action,
+    /// Its arguments.
+    pub inputs: Vec<Slot>,
+    /// Slots that it waits for without reading: control edges.
+    pub after: Vec<Slot>,
+    /// Its results.
+    pub outputs: Vec<Slot>,
+    /// The node to blame if it fails, in the step as the client sent it.
+    pub node: NodeId,
+}
+
+/// One shard of one of a step's variables.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ShardRef {
+    /// The variable.
+    pub variable: VariableRef,
+    /// The shard.
+    pub index: u32,
+}
+
+/// Which output each row of a variable goes to, at one level of an exchange.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Routing {
+    /// The variable's division into shards.
+    pub sharding: Sharding,
+    /// For each shard, the output that leads to it. Any will do for a shard whose ids never come here.
+    pub target_of_shard: Vec<u32>,
+    /// How many outputs there are.
+    pub targets: u32,
+}
+
+/// What an instruction does. Row ids are always those of the whole variable.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Action {
+    /// Runs an operation.
+    Compute(Pure),
+    /// `() -> (token)`: an empty tensor, which carries a control edge to another process.
+    Signal,
+    /// `() -> (x)`: the step's feed at this position. Only the root machine's agent has feeds.
+    Feed(u32),
+    /// `(x) -> ()`: gives the fetch at this position. Only the root machine's agent does.
+    Fetch(u32),
+    /// `(x...) -> ()`: sends all its inputs as one message. A task talks only to its own agent, and an agent
+    /// to its own tasks and to other agents.
+    Send {
+        /// The receiver.
+        to: Place,
+        /// The matching receive.
+        edge: EdgeId,
+    },
+    /// `() -> (x...)`: what the matching send sent.
+    Receive,
+    /// `() -> (x)`: a whole shard, at the version that the launch names.
+    Read(ShardRef),
+    /// `(ids) -> (rows)`: some rows of a shard, shaped as the ids and then a row.
+    ReadRows(ShardRef),
+    /// `(the inputs of each update in turn) -> (token)`: stages all of a step's updates to a shard as one
+    /// version. Every shard of an updated variable has exactly one, even if it gets no rows. A whole-value
+    /// update takes a scalar or the shard's own rows.
+    Write(ShardRef, Vec<UpdateKind>),
+    /// `(ids of k sources) -> (map, distinct int64 ids of each target)`: one level of an exchange. Fails on an
+    /// id out of range. Each list is in no particular order, and the map stays in this process.
+    Route(Routing),
+    /// `(map, rows of each target) -> (rows of k sources)`: back through a route. Each result is shaped as
+    /// that source's ids and then a row.
+    Stitch,
+    /// `(map, values of k sources) -> (sums of each target)`: forward through a route, summing duplicates as
+    /// `SumRows` does.
+    Combine {
+        /// The first replica of each source, ascending. A source is one replica or one aligned subtree.
+        leaves: Vec<u32>,
+    },
+    /// `(ids, values) -> (ids, values, for each target in turn)`: divides a scatter, keeping its order and its
+    /// duplicates. Fails on an id out of range.
+    Deal(Routing),
+    /// `(ids, values, for each shard in turn) -> (values)`: all the rows, in ascending order of id.
+    Collect,
+    /// `(x of k sources) -> (sum)`: part of a `ReplicaSum`.
+    TreeSum {
+        /// As for [`Action::Combine`].
+        leaves: Vec<u32>,
+    },
+    /// `(x) -> (ranges of its rows)`: divides `x` as `numpy.array_split` would into `of` parts, and gives one
+    /// output for each run of parts between two neighbouring `bounds`.
+    Divide {
+        /// The number of parts.
+        of: u32,
+        /// Ascending, and at most `of`.
+        bounds: Vec<u32>,
+    },
+    /// `(x, k lengths) -> (k ranges of its rows)`: a `SplitBy`.
+    DivideBy,
+    /// `(x...) -> (x)`: concatenates along the first axis.
+    Concat,
+}

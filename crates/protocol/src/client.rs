@@ -1,0 +1,305 @@
+//! What a client and the leader say to each other.
+//!
+//! A connection carries `(CallId, Request)` one way and `(CallId, Result<Reply, Error>)` the other. Requests
+//! take effect in the order sent; replies come in any order.
+
+use serde::{Deserialize, Serialize};
+use stepwise_graph::{GraphError, Step, TaskKind};
+use stepwise_planner::Placer;
+use stepwise_tensor::{Tensor, id};
+
+use crate::{Generation, Rows, StepId};
+
+id! {
+    /// Matches a reply to its request. It grows through a session's life and is kept when a request is sent
+    /// again, so it is also the session's order.
+    CallId(u64)
+}
+id! {
+    /// A session, across all its connections: random.
+    SessionId(u64)
+}
+id! {
+    /// A compiled step. The client chooses it, and compiles it again on each new connection.
+    CompiledId(u64)
+}
+id! {
+    /// A pinned state of the workspace, good until it is released or its connection ends.
+    SnapshotId(u64)
+}
+
+/// From a client to the leader.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    /// Binds the connection to a session. Answered by [`Reply::Opened`].
+    Open(Open),
+    /// Answered by [`Reply::Done`] only while this master still leads a quorum.
+    Ping,
+    /// Creates any variables that are new, and plans the step. Answered by [`Reply::Compiled`].
+    Compile(CompiledId, Box<Step>, Placer),
+    /// Forgets a compiled step once its submitted steps have ended.
+    Release(CompiledId),
+    /// Runs a step. Answered by [`Reply::Committed`].
+    Submit(Submit),
+    /// Pins the workspace after the session's earlier steps. Answered by [`Reply::Pinned`].
+    Pin,
+    /// Reads rows of a named variable from a snapshot. Answered by [`Reply::Rows`].
+    Read(SnapshotId, String, Rows),
+    /// Releases a snapshot.
+    Unpin(SnapshotId),
+    /// Answered by [`Reply::Saved`], once the checkpoint is durable.
+    Save,
+    /// Goes back to a checkpoint, by its id. Answered by [`Reply::Losses`], with the one that this caused.
+    Restore(String),
+    /// Accepts every loss up to this generation, for the session and its run.
+    Acknowledge(Generation),
+    /// Removes a variable, after the steps before it.
+    DropVariable(String),
+    /// Removes the workspace with its variables, runs and checkpoints.
+    DropWorkspace,
+    /// Forgets the session's run and its keys. Using it again is an error.
+    EndRun,
+    /// Sets the users, besides its owner, who may open the workspace.
+    Share(Vec<String>),
+    /// The next page of committed steps after this one. Answered by [`Reply::History`]; empty at the end.
+    History(StepId),
+    /// Answered by [`Reply::Losses`].
+    Losses,
+    /// Answered by [`Reply::Checkpoints`].
+    Checkpoints,
+    /// Answered by [`Reply::Variables`].
+    Variables,
+    /// Needs no session. Answered by [`Reply::Status`].
+    Status,
+}
+
+/// Who is calling.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Open {
+    /// The workspace, which is created if it is new.
+    pub workspace: String,
+    /// The run that keys and acknowledged losses belong to.
+    pub run: String,
+    /// The session.
+    pub session: SessionId,
+    /// Counts the session's connections. A later one silences all earlier ones.
+    pub attempt: u64,
+    /// What the session has acknowledged, unless it is new and takes its run's word.
+    pub generation: Option<Generation>,
+}
+
+/// One step to run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Submit {
+    /// What to run.
+    pub compiled: CompiledId,
+    /// The request's key. The client makes one up if the user gave none.
+    pub key: String,
+    /// One tensor for each of the step's feeds.
+    pub feeds: Vec<Tensor>,
+    /// Counts the failures for the cluster's reasons that the session had heard of. Once a step fails so,
+    /// every later step of the same streak does too, even one that was still on its way.
+    pub streak: u64,
+}
+
+/// The answer to a request that succeeded.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    /// There is nothing more to say.
+    Done,
+    /// The session is open.
+    Opened {
+        /// What it has acknowledged.
+        generation: Generation,
+        /// Every master's address.
+        masters: Vec<String>,
+    },
+    /// The step is planned and its variables exist.
+    Compiled(Explanation),
+    /// The step committed, with these fetches.
+    Committed(StepId, Vec<Tensor>),
+    /// The snapshot, and the variables in it.
+    Pinned(SnapshotId, Vec<VariableInfo>),
+    /// The rows asked for, in order.
+    Rows(Tensor),
+    /// The checkpoint is durable.
+    Saved(Checkpoint),
+    /// Committed steps and their keys, in order.
+    History(Vec<(StepId, String)>),
+    /// Losses, oldest first.
+    Losses(Vec<Loss>),
+    /// The checkpoints that are kept, oldest first.
+    Checkpoints(Vec<Checkpoint>),
+    /// The workspace's variables.
+    Variables(Vec<VariableInfo>),
+    /// The cluster.
+    Status(Status),
+}
+
+/// Why a request failed. Each says whether a step happened.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum Error {
+    /// This master does not lead; the one at this address might. Send everything unanswered again there.
+    #[error("this master is not the leader")]
+    NotLeader(Option<String>),
+    /// The graph is wrong, or declares a variable differently from the workspace. Nothing ran.
+    #[error(transparent)]
+    Graph(GraphError),
+    /// A constraint or a size cannot be met. Nothing ran.
+    #[error(transparent)]
+    Placement(GraphError),
+    /// The step failed by its own fault, and was not applied.
+    #[error(transparent)]
+    StepFailed(GraphError),
+    /// Something that the request needs cannot be reached. It was not applied, and never will be.
+    #[error("{0}")]
+    Unavailable(String),
+    /// Too much is waiting already. Not applied.
+    #[error("{0}")]
+    Overloaded(String),
+    /// This key was used for different work. Not applied.
+    #[error("the key '{0}' was used for a different graph or different feeds")]
+    KeyConflict(String),
+    /// The request did commit, as this step, but its fetches are no longer kept.
+    #[error("the request committed as step {0}, but its fetches are no longer kept")]
+    ResultExpired(StepId),
+    /// The request with this key may or may not have been applied.
+    #[error("the outcome of '{0}' is unknown; retry with the same key")]
+    OutcomeUnknown(String),
+    /// The workspace rolled back since the session last acknowledged. Not applied.
+    #[error("steps were lost in a rollback")]
+    StepsLost(Vec<Loss>),
+    /// A checkpoint could not be written or read.
+    #[error("{0}")]
+    Checkpoint(String),
+    /// The user may not do this.
+    #[error("{0}")]
+    Denied(String),
+    /// The request makes no sense, such as by naming something that does not exist.
+    #[error("{0}")]
+    Invalid(String),
+}
+
+/// What the planner made of a step.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Explanation {
+    /// Placement, transfers and cost, for people.
+    pub text: String,
+    /// Operations as placed, without transfers.
+    pub operations: u64,
+    /// The tasks that it uses.
+    pub tasks: u32,
+    /// The machines that it uses.
+    pub machines: u32,
+    /// The predicted time per step in the steady state.
+    pub predicted_seconds: f64,
+}
+
+/// A saved state of a workspace.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// Its name in the workspace.
+    pub id: String,
+    /// The last step in it.
+    pub step: StepId,
+    /// The bytes written for it, not counting its parents'.
+    pub bytes: u64,
+}
+
+/// One rollback.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    /// The generation that it began.
+    pub generation: Generation,
+    /// The last step that stands.
+    pub restored_step: StepId,
+    /// The steps undone, with their keys.
+    pub steps: Vec<(StepId, String)>,
+    /// False if the masters' log was lost too, so that `steps` may lack some of those after `restored_step`.
+    pub exact: bool,
+    /// What happened.
+    pub reason: String,
+}
+
+/// A variable in a workspace.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VariableInfo {
+    /// Its name.
+    pub name: String,
+    /// The type of its elements.
+    pub dtype: stepwise_tensor::DType,
+    /// Its whole shape.
+    pub shape: Vec<usize>,
+    /// The name of the task that holds each shard.
+    pub homes: Vec<String>,
+}
+
+/// A cluster as its leader sees it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// The leader's address.
+    pub leader: String,
+    /// Every master's address.
+    pub masters: Vec<String>,
+    /// Every machine that has joined.
+    pub machines: Vec<MachineStatus>,
+    /// The workspaces that the caller may open.
+    pub workspaces: Vec<WorkspaceStatus>,
+}
+
+/// One machine.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MachineStatus {
+    /// Its name.
+    pub name: String,
+    /// Where other agents reach it.
+    pub address: String,
+    /// Whether its agent is answering.
+    pub up: bool,
+    /// Whether it is still held in reserve.
+    pub spare: bool,
+    /// Its agent's process.
+    pub pid: u32,
+    /// Bytes written to other machines, as of its last heartbeat.
+    pub sent_bytes: u64,
+    /// Bytes read from them.
+    pub received_bytes: u64,
+    /// Its tasks.
+    pub tasks: Vec<TaskStatus>,
+}
+
+/// One task.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TaskStatus {
+    /// Its name.
+    pub name: String,
+    /// What it is for.
+    pub kind: TaskKind,
+    /// Whether it can take work.
+    pub up: bool,
+    /// Its process.
+    pub pid: u32,
+    /// The memory that its shards take.
+    pub shard_bytes: u64,
+    /// The time that it has spent running instructions.
+    pub busy_seconds: f64,
+}
+
+/// One workspace.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WorkspaceStatus {
+    /// Its name.
+    pub name: String,
+    /// The user who made it.
+    pub owner: String,
+    /// Its last committed step.
+    pub step: StepId,
+    /// Its epoch, which grows with every failure.
+    pub epoch: crate::Epoch,
+    /// Steps submitted and not yet answered.
+    pub pending: u32,
+    /// Its newest checkpoint.
+    pub checkpoint: Option<Checkpoint>,
+    /// Steps lost in all its rollbacks.
+    pub lost_steps: u64,
+}

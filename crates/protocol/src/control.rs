@@ -1,0 +1,255 @@
+//! What the leader and an agent say to each other.
+//!
+//! An agent keeps one connection, to the leader. Messages on it arrive in order, and the agent passes them to
+//! each task in order. When it breaks, anything may have been lost: the agent drops its plans, chores and
+//! running steps, but never a shard, and the leader starts new epochs.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use stepwise_graph::Initializer;
+use stepwise_planner::{MachineId, MachinePlan, TaskSpec};
+use stepwise_tensor::{DType, Tensor};
+
+use crate::step::{Failure, Launch, Watermark};
+use crate::{
+    ChoreId, ClusterId, Epoch, Incarnation, Part, PlanId, Rows, ShardId, StepKey, Term, VariableId, Version,
+    WorkspaceId,
+};
+
+/// From the leader to an agent.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Command {
+    /// Accepts a [`Report::Join`]. An agent hangs up on an older term of the cluster it knows, and restarts
+    /// its tasks if the cluster is another.
+    Welcome(Welcome),
+    /// Answers a join at a master that does not lead, with the leader's address if it knows one.
+    Redirect(Option<String>),
+    /// Refuses a join for good, and says why.
+    Refuse(String),
+    /// Answers each heartbeat, so that an agent notices a silent leader and looks for another.
+    Pong,
+    /// Drops a workspace's uncommitted work. Answered by [`Report::Entered`], and by a [`Report::Holding`]
+    /// from each task that is named.
+    Enter(NewEpoch),
+    /// Hands over a plan. Answered by [`Report::Installed`].
+    Install(Box<Install>),
+    /// Forgets a plan that no step in flight uses.
+    Uninstall(PlanId),
+    /// Starts a step at its plan's root, once all the plan's machines have it and have entered the epoch.
+    Launch(Launch, Vec<Tensor>),
+    /// Moves the watermark of the given epoch when no launch is there to carry it.
+    Advance(WorkspaceId, Epoch, Watermark),
+    /// Gives a chore to a task. Answered by [`Report::Chore`], unless the task dies first.
+    Chore(ChoreOrder),
+    /// Kills this life of a task, which the leader has given up on, and starts another.
+    Restart(u16, Incarnation),
+    /// Stops the agent and its tasks.
+    Shutdown,
+}
+
+/// From an agent to the leader.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Report {
+    /// The first message on a connection.
+    Join(Join),
+    /// Twice a second, and at once when a task dies or a peer's reachability changes.
+    Heartbeat(Health),
+    /// A connection to this peer broke, so transfers in either direction may have been lost.
+    LinkBroke(MachineId),
+    /// The agent has entered the epoch, and each task will before it sees any later message.
+    Entered(WorkspaceId, Epoch),
+    /// A task has entered an epoch, and holds each of its shards at the version named, except these.
+    Holding {
+        /// The task.
+        task: u16,
+        /// Which life of it.
+        incarnation: Incarnation,
+        /// The workspace.
+        workspace: WorkspaceId,
+        /// The epoch.
+        epoch: Epoch,
+        /// What it lacks.
+        missing: Vec<ShardId>,
+    },
+    /// The machine has the plan.
+    Installed(PlanId),
+    /// From the root: every instruction on every machine has succeeded, and these are the fetches.
+    Staged(StepKey, Vec<Tensor>),
+    /// From any machine: an operation failed. The step will never be staged.
+    Failed(StepKey, Failure),
+    /// A chore's outcome.
+    Chore(ChoreId, Result<ChoreOutput, ChoreError>),
+}
+
+/// A machine's introduction.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Join {
+    /// Unique in the cluster, and the same after a restart.
+    pub name: String,
+    /// This life of the agent.
+    pub incarnation: Incarnation,
+    /// Where other agents reach it.
+    pub address: String,
+    /// Whether it is held in reserve until another machine is lost.
+    pub spare: bool,
+    /// Its tasks.
+    pub tasks: Vec<TaskSpec>,
+    /// How they are.
+    pub health: Health,
+    /// The workspaces that it has entered, so that the leader can clear any that are gone.
+    pub workspaces: Vec<WorkspaceId>,
+}
+
+/// A machine's place in a cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Welcome {
+    /// The cluster.
+    pub cluster: ClusterId,
+    /// The leader's term.
+    pub term: Term,
+    /// The machine's id.
+    pub machine: MachineId,
+    /// Where checkpoints go: a folder, or an `s3://` URL.
+    pub store: String,
+    /// Every master's address, since they can be replaced.
+    pub masters: Vec<String>,
+}
+
+/// How a machine is.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Health {
+    /// Each task, by index.
+    pub tasks: Vec<TaskHealth>,
+    /// Peers in its plans that it has not heard from for some seconds.
+    pub unreachable: Vec<MachineId>,
+    /// Bytes written to other agents' sockets in this life.
+    pub sent_bytes: u64,
+    /// Bytes read from them.
+    pub received_bytes: u64,
+    /// The agent's process.
+    pub pid: u32,
+}
+
+/// How a task is. One that dies is restarted at once, empty and with no plans, under a new incarnation.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TaskHealth {
+    /// This life of it.
+    pub incarnation: Incarnation,
+    /// Its process.
+    pub pid: u32,
+    /// Whether it has shown no sign of life for some seconds. A long computation does show them.
+    pub frozen: bool,
+    /// The time that it has spent running instructions in this life.
+    pub busy_seconds: f64,
+}
+
+/// The start of an epoch, as one machine needs to know it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewEpoch {
+    /// The workspace.
+    pub workspace: WorkspaceId,
+    /// The epoch. An older one than the machine is in is ignored. The same one aborts nothing, and only
+    /// asks again what is held.
+    pub epoch: Epoch,
+    /// Every shard of the workspace that belongs on this machine: its task, and its last committed version.
+    /// Later versions are undone. A shard that is not listed, or that lacks its version, is thrown away.
+    pub shards: Vec<(u16, ShardId, Version)>,
+}
+
+/// A machine's part of a plan, and what its references mean.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Install {
+    /// The plan's id.
+    pub id: PlanId,
+    /// The id of each of the step's variables.
+    pub variables: Vec<VariableId>,
+    /// The programs.
+    pub plan: MachinePlan,
+    /// The address of each of the plan's peers.
+    pub addresses: Vec<(MachineId, String)>,
+}
+
+/// A chore, and the shard that it concerns.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ChoreOrder {
+    /// Its id.
+    pub id: ChoreId,
+    /// The task.
+    pub task: u16,
+    /// The workspace.
+    pub workspace: WorkspaceId,
+    /// The shard.
+    pub shard: ShardId,
+    /// The version to make, or the committed and pinned version to read.
+    pub version: Version,
+    /// What to do.
+    pub chore: Chore,
+}
+
+/// Work on one shard outside any step. It goes on across epochs while the version stands.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Chore {
+    /// Makes the shard, unless the task already holds this version or a later one.
+    Load {
+        /// The variable's type.
+        dtype: DType,
+        /// The variable's whole shape.
+        shape: Vec<usize>,
+        /// The shard's rows.
+        rows: Range<usize>,
+        /// Where their values come from.
+        source: Source,
+    },
+    /// Writes the shard to the store, as parts whose names start with `prefix`.
+    Save {
+        /// The start of each part's name.
+        prefix: String,
+        /// The version in the parent checkpoint, if only the rows changed since then are wanted.
+        since: Option<Version>,
+    },
+    /// Reads some of the shard's rows. A scalar comes back with shape `[1]`.
+    Read(Rows),
+}
+
+/// Where a shard's values come from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Source {
+    /// The variable's first value.
+    Initializer(Initializer),
+    /// These parts, each laid over those before it. Together they must cover every row.
+    Parts(Vec<Part>),
+}
+
+/// What a chore gave.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ChoreOutput {
+    /// The shard is in place.
+    Loaded,
+    /// The parts are durable.
+    Saved {
+        /// The parts.
+        parts: Vec<Part>,
+        /// Whether they hold every row, which a task may choose even when asked for less.
+        complete: bool,
+    },
+    /// The rows.
+    Rows(Tensor),
+}
+
+/// Why a chore failed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum ChoreError {
+    /// The task does not hold that version.
+    #[error("the shard is no longer held at that version")]
+    Gone,
+    /// The store failed, and might work later.
+    #[error("the checkpoint store failed: {0}")]
+    Store(String),
+    /// A part is missing or is not what was written. The text names it.
+    #[error("{0}")]
+    Damaged(String),
+    /// The chore cannot be done, such as for want of memory.
+    #[error("{0}")]
+    Invalid(String),
+}

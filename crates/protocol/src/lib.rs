@@ -1,0 +1,12 @@
+//! What the processes say to each other, and the state machines that keep the promises.
+//!
+//! Nothing here does I/O or reads a clock: time is an argument, so the simulator runs this very code.
+
+pub mod client;
+pub mod control;
+mod ids;
+mod part;
+pub mod step;
+
+pub use ids::*;
+pub use part::{Part, Piece, Rows};

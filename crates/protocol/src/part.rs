@@ -1,0 +1,37 @@
+//! The units in which shards are saved, loaded and read.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use stepwise_tensor::Tensor;
+
+/// Some rows of a variable, by their ids in the whole of it. A scalar is row 0.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Rows {
+    /// All of these.
+    Range(Range<usize>),
+    /// Those in this int64 vector.
+    Listed(Tensor),
+}
+
+/// Some rows of a variable with their values, small enough to hold twice.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Piece {
+    /// Which rows. If listed, they ascend.
+    pub rows: Rows,
+    /// One row for each. A scalar has shape `[1]` here.
+    pub values: Tensor,
+}
+
+/// A [`Piece`] in the store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    /// Its name in the store.
+    pub path: String,
+    /// A range that covers its rows, so that a shard fetches only the parts that concern it.
+    pub span: Range<usize>,
+    /// Its size.
+    pub bytes: u64,
+    /// A hash of all its bytes.
+    pub checksum: u64,
+}

@@ -1,0 +1,51 @@
+//! What travels between workers while a step runs.
+
+use serde::{Deserialize, Serialize};
+use stepwise_graph::NodeId;
+use stepwise_planner::EdgeId;
+use stepwise_tensor::Tensor;
+
+use crate::{PlanId, StepId, StepKey, Version};
+
+/// Starts one attempt at a step.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Launch {
+    /// The attempt.
+    pub key: StepKey,
+    /// What to run.
+    pub plan: PlanId,
+    /// For each of the step's variables, the version left by the last earlier step that writes it.
+    pub versions: Vec<Version>,
+    /// What shards may forget.
+    pub watermark: Watermark,
+}
+
+/// How much of a workspace's past is still needed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Watermark {
+    /// Every step up to this one has committed.
+    pub committed: StepId,
+    /// Shards keep their state as of each of these steps, for a save or a long read. A pin must be in every
+    /// watermark that passes it, until it is no longer needed.
+    pub pins: Vec<StepId>,
+}
+
+/// The tensors of one send.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Transfer {
+    /// The attempt that they belong to.
+    pub key: StepKey,
+    /// The matching receive.
+    pub edge: EdgeId,
+    /// The send's inputs.
+    pub tensors: Vec<Tensor>,
+}
+
+/// A step's own fault: one of its operations refused its inputs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Failure {
+    /// The operation.
+    pub node: NodeId,
+    /// What it said.
+    pub message: String,
+}

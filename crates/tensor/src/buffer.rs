@@ -1,0 +1,99 @@
+//! Where a tensor's bytes live.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use crate::{Result, TensorError};
+
+/// Bytes that something else manages, aligned to at least 8.
+pub trait Memory: Send + Sync {
+    /// The contents.
+    fn bytes(&self) -> &[u8];
+    /// The contents, unless they are only borrowed from another process.
+    fn bytes_mut(&mut self) -> Option<&mut [u8]>;
+}
+
+/// A source of writable [`Memory`]. Workers use one so that kernels write straight into shared memory.
+pub trait Pool: Send + Sync {
+    /// At least `bytes` bytes with arbitrary contents, or `None` to leave this size to the heap.
+    fn allocate(&self, bytes: usize) -> Option<Box<dyn Memory>>;
+}
+
+static POOL: OnceLock<Box<dyn Pool>> = OnceLock::new();
+static LIMIT_BYTES: AtomicUsize = AtomicUsize::new(64 << 30);
+
+/// Takes this process's later tensors from `pool`. Only the first call has any effect.
+pub fn use_pool(pool: Box<dyn Pool>) {
+    POOL.get_or_init(|| pool);
+}
+
+/// Refuses any larger tensor in this process, so that a bad shape is an error and not a crash.
+pub fn limit_tensor_bytes(bytes: usize) {
+    LIMIT_BYTES.store(bytes, Ordering::Relaxed);
+}
+
+const INLINE_WORDS: usize = 3;
+/// From here up, huge pages pay: rows of a table are read at random.
+const MAPPED_BYTES: usize = 4 << 20;
+
+pub(crate) enum Buffer {
+    Inline([u64; INLINE_WORDS]),
+    Heap(Box<[u64]>),
+    Managed(Box<dyn Memory>),
+}
+
+impl Buffer {
+    /// Arbitrary contents, from the pool if it wants to serve this size.
+    pub(crate) fn scratch(bytes: usize) -> Result<Self> {
+        let poolable = bytes > INLINE_WORDS * 8 && bytes <= LIMIT_BYTES.load(Ordering::Relaxed);
+        match POOL.get().filter(|_| poolable).and_then(|pool| pool.allocate(bytes)) {
+            Some(memory) => Ok(Self::Managed(memory)),
+            None => Self::private(bytes),
+        }
+    }
+
+    /// Zeroes that no other process can see.
+    pub(crate) fn private(bytes: usize) -> Result<Self> {
+        if bytes <= INLINE_WORDS * 8 {
+            Ok(Self::Inline([0; INLINE_WORDS]))
+        } else if bytes > LIMIT_BYTES.load(Ordering::Relaxed) {
+            Err(TensorError::TooLarge(bytes))
+        } else if bytes < MAPPED_BYTES {
+            Ok(Self::Heap(vec![0; bytes.div_ceil(8)].into()))
+        } else {
+            let pages = memmap2::MmapMut::map_anon(bytes).map_err(|_| TensorError::TooLarge(bytes))?;
+            // Only a hint: a kernel without huge pages gives small ones.
+            #[cfg(target_os = "linux")]
+            let _ = pages.advise(memmap2::Advice::HugePage);
+            Ok(Self::Managed(Box::new(pages)))
+        }
+    }
+
+    #[inline]
+    pub(crate) fn bytes(&self) -> &[u8] {
+        match self {
+            Self::Inline(words) => bytemuck::cast_slice(words),
+            Self::Heap(words) => bytemuck::cast_slice(words),
+            Self::Managed(memory) => memory.bytes(),
+        }
+    }
+
+    #[inline]
+    pub(crate) fn bytes_mut(&mut self) -> Option<&mut [u8]> {
+        match self {
+            Self::Inline(words) => Some(bytemuck::cast_slice_mut(words)),
+            Self::Heap(words) => Some(bytemuck::cast_slice_mut(words)),
+            Self::Managed(memory) => memory.bytes_mut(),
+        }
+    }
+}
+
+impl Memory for memmap2::MmapMut {
+    fn bytes(&self) -> &[u8] {
+        self
+    }
+
+    fn bytes_mut(&mut self) -> Option<&mut [u8]> {
+        Some(self)
+    }
+}

@@ -1,0 +1,24 @@
+/// Why a tensor could not be made or computed. Always the fault of the data, never of the process.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TensorError {
+    /// Shapes or types that do not fit the operation.
+    #[error("{0}")]
+    Mismatch(String),
+    /// An index outside its axis.
+    #[error("index {index} is out of range for {size} rows")]
+    OutOfRange {
+        /// The offending index.
+        index: i64,
+        /// The length of the axis.
+        size: usize,
+    },
+    /// A value that the operation refuses, such as a false check.
+    #[error("{0}")]
+    Invalid(String),
+    /// More memory than this process may give to one tensor.
+    #[error("a tensor of {0} bytes does not fit in memory")]
+    TooLarge(usize),
+}
+
+/// The result of anything that makes a tensor.
+pub type Result<T> = std::result::Result<T, TensorError>;

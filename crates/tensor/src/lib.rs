@@ -1,0 +1,16 @@
+//! Tensors, the memory behind them, and deterministic kernels.
+//!
+//! Every kernel gives the same bits on every machine: the order of each floating-point sum is fixed by
+//! shapes alone, never by the instruction set that happens to be there.
+
+mod buffer;
+mod dtype;
+mod error;
+mod id;
+mod tensor;
+mod wire;
+
+pub use buffer::{Memory, Pool, limit_tensor_bytes, use_pool};
+pub use dtype::{DType, Element};
+pub use error::{Result, TensorError};
+pub use tensor::{MAX_RANK, Shape, Tensor};

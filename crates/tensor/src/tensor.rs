@@ -1,0 +1,216 @@
+use std::ops::Range;
+use std::sync::Arc;
+
+use crate::buffer::Buffer;
+use crate::{DType, Element, Memory, Result, TensorError};
+
+/// The length of each axis.
+pub type Shape = smallvec::SmallVec<[usize; 4]>;
+
+/// The most axes that a tensor may have.
+pub const MAX_RANK: usize = 16;
+
+/// A dense row-major array. Cloning, reshaping and taking a range of rows all share the bytes.
+#[derive(Clone)]
+pub struct Tensor {
+    dtype: DType,
+    shape: Shape,
+    span: Range<usize>,
+    buffer: Arc<Buffer>,
+}
+
+impl Tensor {
+    /// The bytes that a tensor of this type and shape takes, if it can exist at all.
+    pub fn bytes_for(dtype: DType, shape: &[usize]) -> Result<usize> {
+        if shape.len() > MAX_RANK {
+            return Err(TensorError::Mismatch(format!("a tensor has at most {MAX_RANK} axes")));
+        }
+        // An empty axis must not hide an overflow among the others: kernels multiply any few of them.
+        let bound = shape.iter().try_fold(dtype.size(), |bytes, &length| bytes.checked_mul(length.max(1)));
+        match bound {
+            Some(bytes) if bytes <= isize::MAX as usize => Ok(if shape.contains(&0) { 0 } else { bytes }),
+            _ => Err(TensorError::TooLarge(usize::MAX)),
+        }
+    }
+
+    #[inline]
+    fn allocate(dtype: DType, shape: &[usize], source: fn(usize) -> Result<Buffer>) -> Result<Self> {
+        let bytes = Self::bytes_for(dtype, shape)?;
+        Ok(Self { dtype, shape: Shape::from_slice(shape), span: 0..bytes, buffer: Arc::new(source(bytes)?) })
+    }
+
+    /// A tensor with arbitrary contents, for a kernel that writes every element.
+    pub fn scratch(dtype: DType, shape: &[usize]) -> Result<Self> {
+        Self::allocate(dtype, shape, Buffer::scratch)
+    }
+
+    /// A tensor of zeroes.
+    pub fn zeros(dtype: DType, shape: &[usize]) -> Result<Self> {
+        let mut tensor = Self::scratch(dtype, shape)?;
+        tensor.bytes_mut().fill(0);
+        Ok(tensor)
+    }
+
+    /// Zeroes outside any [`crate::Pool`], for something large and long-lived such as a shard.
+    pub fn private(dtype: DType, shape: &[usize]) -> Result<Self> {
+        Self::allocate(dtype, shape, Buffer::private)
+    }
+
+    /// A copy of `bytes`, which must be exactly as many as the shape needs.
+    pub fn from_bytes(dtype: DType, shape: &[usize], bytes: &[u8]) -> Result<Self> {
+        if Self::bytes_for(dtype, shape)? != bytes.len() {
+            return Err(misfit(bytes.len(), dtype, shape));
+        }
+        let mut tensor = Self::scratch(dtype, shape)?;
+        tensor.bytes_mut().copy_from_slice(bytes);
+        Ok(tensor)
+    }
+
+    /// A copy of `values`, which must be exactly as many as the shape needs.
+    pub fn from_slice<T: Element>(shape: &[usize], values: &[T]) -> Result<Self> {
+        Self::from_bytes(T::DTYPE, shape, bytemuck::cast_slice(values))
+    }
+
+    /// A tensor with no axes.
+    pub fn scalar<T: Element>(value: T) -> Self {
+        Self::from_slice(&[], &[value]).expect("a scalar is stored inline")
+    }
+
+    /// A tensor over the start of `memory`, without a copy.
+    pub fn over(dtype: DType, shape: &[usize], memory: Box<dyn Memory>) -> Result<Self> {
+        let bytes = Self::bytes_for(dtype, shape)?;
+        let held = memory.bytes();
+        if held.len() < bytes || held.as_ptr().align_offset(dtype.size()) != 0 {
+            return Err(misfit(held.len(), dtype, shape));
+        }
+        let buffer = Arc::new(Buffer::Managed(memory));
+        Ok(Self { dtype, shape: Shape::from_slice(shape), span: 0..bytes, buffer })
+    }
+
+    /// The type of the elements.
+    #[inline]
+    pub fn dtype(&self) -> DType {
+        self.dtype
+    }
+
+    /// The length of each axis.
+    #[inline]
+    pub fn shape(&self) -> &[usize] {
+        &self.shape
+    }
+
+    /// The number of elements.
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.shape.iter().product()
+    }
+
+    /// Whether there are no elements.
+    pub fn is_empty(&self) -> bool {
+        self.span.is_empty()
+    }
+
+    /// The length of the first axis. A scalar counts as one row.
+    pub fn rows(&self) -> usize {
+        self.shape.first().copied().unwrap_or(1)
+    }
+
+    /// The shape of one row.
+    pub fn row_shape(&self) -> &[usize] {
+        self.shape.get(1..).unwrap_or_default()
+    }
+
+    /// The bytes in one row.
+    pub fn row_bytes(&self) -> usize {
+        self.row_shape().iter().product::<usize>() * self.dtype.size()
+    }
+
+    /// The elements as raw little-endian bytes.
+    #[inline]
+    pub fn bytes(&self) -> &[u8] {
+        &self.buffer.bytes()[self.span.clone()]
+    }
+
+    /// The elements. Panics unless `T` is the tensor's type.
+    #[inline]
+    pub fn values<T: Element>(&self) -> &[T] {
+        assert_eq!(T::DTYPE, self.dtype);
+        bytemuck::cast_slice(self.bytes())
+    }
+
+    /// Whether writing needs no copy: nothing else holds these bytes.
+    #[inline]
+    pub fn is_exclusive(&mut self) -> bool {
+        Arc::get_mut(&mut self.buffer).and_then(Buffer::bytes_mut).is_some()
+    }
+
+    /// The bytes, for writing. They are copied first if anything else holds them.
+    #[inline]
+    pub fn bytes_mut(&mut self) -> &mut [u8] {
+        if !self.is_exclusive() {
+            *self = Self::from_bytes(self.dtype, &self.shape, self.bytes()).expect("no memory for a copy");
+        }
+        let bytes = Arc::get_mut(&mut self.buffer).and_then(Buffer::bytes_mut).expect("just made exclusive");
+        &mut bytes[self.span.clone()]
+    }
+
+    /// The elements, for writing. Panics unless `T` is the tensor's type.
+    #[inline]
+    pub fn values_mut<T: Element>(&mut self) -> &mut [T] {
+        assert_eq!(T::DTYPE, self.dtype);
+        bytemuck::cast_slice_mut(self.bytes_mut())
+    }
+
+    /// The same elements under another shape.
+    pub fn reshaped(&self, shape: &[usize]) -> Result<Self> {
+        if Self::bytes_for(self.dtype, shape)? != self.span.len() {
+            return Err(TensorError::Mismatch(format!("cannot reshape {:?} to {shape:?}", self.shape())));
+        }
+        Ok(Self { shape: Shape::from_slice(shape), ..self.clone() })
+    }
+
+    /// A range of the first axis. Panics if there is no such axis or range.
+    pub fn slice_rows(&self, rows: Range<usize>) -> Self {
+        assert!(rows.start <= rows.end && rows.end <= self.shape[0]);
+        let (start, row_bytes) = (self.span.start, self.row_bytes());
+        let mut slice = self.clone();
+        slice.shape[0] = rows.len();
+        slice.span = start + rows.start * row_bytes..start + rows.end * row_bytes;
+        slice
+    }
+}
+
+fn misfit(bytes: usize, dtype: DType, shape: &[usize]) -> TensorError {
+    TensorError::Mismatch(format!("{bytes} bytes do not make a {dtype} tensor of shape {shape:?}"))
+}
+
+/// Equality is bit for bit, which is what the engine promises.
+impl PartialEq for Tensor {
+    fn eq(&self, other: &Self) -> bool {
+        self.dtype == other.dtype && self.shape == other.shape && self.bytes() == other.bytes()
+    }
+}
+
+impl Eq for Tensor {}
+
+impl std::hash::Hash for Tensor {
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        (self.dtype, self.shape(), self.bytes()).hash(state);
+    }
+}
+
+impl std::fmt::Debug for Tensor {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        const SHOWN: usize = 8;
+        let shown = self.len().min(SHOWN);
+        write!(f, "{}{:?} ", self.dtype, self.shape())?;
+        match self.dtype {
+            DType::Bool => self.values::<u8>()[..shown].fmt(f),
+            DType::I32 => self.values::<i32>()[..shown].fmt(f),
+            DType::I64 => self.values::<i64>()[..shown].fmt(f),
+            DType::F32 => self.values::<f32>()[..shown].fmt(f),
+            DType::F64 => self.values::<f64>()[..shown].fmt(f),
+        }?;
+        f.write_str(if self.len() > SHOWN { "…" } else { "" })
+    }
+}
