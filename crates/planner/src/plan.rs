@@ -18,6 +18,8 @@ pub enum Placer {
     Greedy,
     /// Each operation on the next task. Kept for comparison.
     RoundRobin,
+    /// Replicas, operations and shards anywhere that is allowed, drawn from a seed. For tests.
+    Random(u64),
 }
 
 /// Everything needed to run one compiled step.

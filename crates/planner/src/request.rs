@@ -1,0 +1,21 @@
+//! What the planner is asked.
+
+use stepwise_graph::Step;
+
+use crate::{Cluster, Costs, Homes, Placer};
+
+/// A step to plan, and everything that its plan depends on.
+#[derive(Clone, Copy, Debug)]
+pub struct Request<'a> {
+    /// The step, which must be valid.
+    pub step: &'a Step,
+    /// The tasks that may be used.
+    pub cluster: &'a Cluster,
+    /// For each of the step's variables, where it already lives. Those tasks must be in the cluster, and count
+    /// the shards in their `used_bytes`.
+    pub homes: &'a [Option<Homes>],
+    /// How to assign operations to tasks.
+    pub placer: Placer,
+    /// What things cost.
+    pub costs: &'a Costs,
+}
