@@ -1,0 +1,115 @@
+"""Every error that Stepwise raises. Each says whether the step happened."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+
+class Error(Exception):
+    """The base of them all."""
+
+
+class _OperationError(Error):
+    """Something wrong with one operation. `origin` is the user's line that made it, as `file:line`."""
+
+    def __init__(self, message: str, operation: str | None = None, origin: str | None = None) -> None:
+        super().__init__(message)
+        self.operation = operation
+        self.origin = origin
+
+
+class GraphError(_OperationError):
+    """The graph is wrong, or declares a variable differently from its workspace. Nothing ran."""
+
+
+class PlacementError(_OperationError):
+    """A constraint cannot be met, or something does not fit. Nothing ran."""
+
+
+class StepFailed(_OperationError):
+    """The step failed by its own fault, such as a bad feed or a false check. It was not applied."""
+
+
+class Unavailable(Error):
+    """Something that the call needs cannot be reached. A step that gets this was not applied."""
+
+
+class Overloaded(Error):
+    """Too much is waiting already. The step was not applied."""
+
+
+class KeyConflict(Error):
+    """`key` was already used for different work. The step was not applied."""
+
+    def __init__(self, message: str, key: str | None = None) -> None:
+        super().__init__(message)
+        self.key = key
+
+
+class ResultExpired(Error):
+    """The step was applied, as number `step`, but its fetches are no longer kept."""
+
+    def __init__(self, message: str, step: int | None = None) -> None:
+        super().__init__(message)
+        self.step = step
+
+
+class OutcomeUnknown(Error):
+    """The step may or may not have been applied. Run it again with `key` to settle it."""
+
+    def __init__(self, message: str, key: str | None = None) -> None:
+        super().__init__(message)
+        self.key = key
+
+
+@dataclass(frozen=True)
+class Loss:
+    """One rollback of a workspace, whether forced by a failure or asked for with `session.restore`."""
+
+    generation: int
+    """How many rollbacks the workspace has had, counting this one."""
+    restored_step: int
+    """The last step that stands."""
+    steps: list[int] = field(repr=False)
+    """The steps undone, in order."""
+    keys: list[str] = field(repr=False)
+    """Their keys."""
+    exact: bool
+    """False if the masters' log was lost too, so that `steps` may lack some after `restored_step`."""
+    reason: str
+    """What happened."""
+
+
+class StepsLost(Error):
+    """The workspace rolled back, and this call was not applied. Call `session.acknowledge(error)` to go on.
+
+    `steps` and `keys` say what was undone, and `restored_step` is the last step that stands. `losses` has
+    each rollback by itself, since there may have been several.
+    """
+
+    def __init__(self, message: str, losses: Sequence[Loss] = ()) -> None:
+        super().__init__(message)
+        self.losses = list(losses)
+        undone = sorted(pair for loss in losses for pair in zip(loss.steps, loss.keys, strict=True))
+        self.steps = [step for step, _ in undone]
+        self.keys = [key for _, key in undone]
+        self.restored_step = min((loss.restored_step for loss in losses), default=0)
+        self.generation = max((loss.generation for loss in losses), default=0)
+        self.exact = all(loss.exact for loss in losses)
+
+
+class CheckpointError(Error):
+    """A checkpoint could not be written or read. Training can go on."""
+
+
+class Denied(Error):
+    """The user may not do this. Nothing ran."""
+
+
+class InvalidRequest(Error):
+    """The call makes no sense, such as by naming something that does not exist. Nothing ran."""
+
+
+class LaunchError(Error):
+    """A cluster, or one of its nodes, could not be started."""
