@@ -4,9 +4,13 @@
 
 pub mod client;
 pub mod control;
+pub mod coordinator;
 mod ids;
+pub mod ledger;
 mod part;
 pub mod step;
 
+pub use coordinator::Coordinator;
 pub use ids::*;
+pub use ledger::{Ledger, Record};
 pub use part::{Part, Piece, Rows};

@@ -1,0 +1,53 @@
+//! What a coordinator is told when it is made.
+
+use std::time::Duration;
+
+use crate::Term;
+
+/// Who leads, and where.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Leadership {
+    /// The term.
+    pub term: Term,
+    /// Random, and different for every coordinator. A new cluster's identity comes from it.
+    pub seed: u64,
+    /// This master's address.
+    pub address: String,
+    /// Every master's address.
+    pub masters: Vec<String>,
+    /// Where checkpoints go, as agents should open it.
+    pub store: String,
+}
+
+/// Limits and patience. No decision about safety depends on any of them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Settings {
+    /// The most steps that a workspace runs at once. Twice as many run when several sessions are waiting.
+    pub in_flight: usize,
+    /// The most steps that may wait in a workspace.
+    pub queued_steps: usize,
+    /// The most bytes of feeds that a workspace may hold.
+    pub queued_bytes: usize,
+    /// How long an agent may be silent before its machine is given up.
+    pub silence: Duration,
+    /// How long a request waits for a shard or a machine before it fails as `Unavailable`.
+    pub patience: Duration,
+    /// How long a shard may be unreachable before its workspace rolls back.
+    pub shard_grace: Duration,
+    /// How many checkpoints a workspace keeps.
+    pub checkpoints_kept: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            in_flight: 16,
+            queued_steps: 4096,
+            queued_bytes: 1 << 30,
+            silence: Duration::from_secs(3),
+            patience: Duration::from_secs(12),
+            shard_grace: Duration::from_secs(45),
+            checkpoints_kept: 5,
+        }
+    }
+}
