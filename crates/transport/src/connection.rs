@@ -1,0 +1,212 @@
+use std::marker::PhantomData;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::hello::{self, Verdict};
+use crate::{Error, Peer, Result, Security, Service, Tls, frame};
+
+/// Generous, for a loaded machine. A caller with other addresses to try should set a shorter limit.
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The least room offered to a read.
+const READ_BYTES: usize = 16 << 10;
+/// An empty buffer larger than this is given back, so that one large message costs nothing for good.
+const KEPT_BYTES: usize = 8 << 20;
+/// The first byte of every TLS handshake.
+const TLS_HANDSHAKE: u8 = 0x16;
+
+type Reader = Box<dyn AsyncRead + Unpin + Send + Sync>;
+type Writer = Box<dyn AsyncWrite + Unpin + Send + Sync>;
+
+/// A connection that has finished its handshake.
+pub struct Connection {
+    /// What it is for.
+    pub service: Service,
+    /// Who is at the other end: always a node, unless the service is [`Service::Client`].
+    pub peer: Peer,
+    /// Where that end is.
+    pub address: SocketAddr,
+    halves: (Reader, Writer),
+}
+
+/// Connects to a master at `host:port`.
+pub async fn connect(address: &str, service: Service, security: &Security) -> Result<Connection> {
+    let handshake = async { Connection::dial(TcpStream::connect(address).await?, service, security).await };
+    tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| Error::TimedOut)?
+}
+
+impl Connection {
+    /// The two directions. Dropping both closes the connection.
+    pub fn split<Out, In>(self) -> (Sender<Out>, Receiver<In>) {
+        let (reader, writer) = self.halves;
+        (
+            Sender { writer, buffer: Vec::new(), written: 0, message: PhantomData },
+            Receiver { reader, buffer: Vec::new(), consumed: 0, message: PhantomData },
+        )
+    }
+
+    async fn dial(mut socket: TcpStream, service: Service, security: &Security) -> Result<Self> {
+        let address = tune(&socket)?;
+        let halves = match security.tls() {
+            None => {
+                hello::ask(&mut socket, service).await?;
+                plain_halves(socket)
+            }
+            Some(tls) => {
+                let connector = tokio_rustls::TlsConnector::from(tls.client.clone());
+                let mut stream = connector.connect(Tls::server_name(), socket).await.map_err(dial_error)?;
+                hello::ask(&mut stream, service).await?;
+                tls_halves(stream.into())
+            }
+        };
+        Ok(Self { service, peer: Peer::Node, address, halves })
+    }
+
+    pub(crate) async fn answer(mut socket: TcpStream, security: &Security) -> Result<Self> {
+        let address = tune(&socket)?;
+        let Some(tls) = security.tls() else {
+            let service = hello::answer(&mut socket, &Peer::Node).await?;
+            return Ok(Self { service, peer: Peer::Node, address, halves: plain_halves(socket) });
+        };
+        let mut first = [0];
+        if socket.peek(&mut first).await? == 0 || first != [TLS_HANDSHAKE] {
+            hello::read(&mut socket).await?;
+            hello::write(&mut socket, Verdict::NeedsTls as u8).await?;
+            return Err(Error::Denied("the caller has no credentials".into()));
+        }
+        let mut stream = tokio_rustls::TlsAcceptor::from(tls.server.clone()).accept(socket).await?;
+        let peer = Peer::from_certificates(stream.get_ref().1.peer_certificates())?;
+        let service = hello::answer(&mut stream, &peer).await?;
+        Ok(Self { service, peer, address, halves: tls_halves(stream.into()) })
+    }
+}
+
+/// A listener without TLS answers a TLS handshake with a hello, which is no TLS record.
+fn dial_error(error: std::io::Error) -> Error {
+    match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+        Some(rustls::Error::InvalidMessage(rustls::InvalidMessage::InvalidContentType)) => {
+            Error::Denied("credentials were given, but the peer does not use TLS".into())
+        }
+        _ => error.into(),
+    }
+}
+
+/// Keepalives free what a peer held when its machine vanished without closing the connection.
+fn tune(socket: &TcpStream) -> std::io::Result<SocketAddr> {
+    socket.set_nodelay(true)?;
+    let probes = socket2::TcpKeepalive::new().with_time(Duration::from_secs(30));
+    socket2::SockRef::from(socket).set_tcp_keepalive(&probes.with_interval(Duration::from_secs(5)))?;
+    socket.peer_addr()
+}
+
+fn plain_halves(socket: TcpStream) -> (Reader, Writer) {
+    let (reader, writer) = socket.into_split();
+    (Box::new(reader), Box::new(writer))
+}
+
+fn tls_halves(stream: tokio_rustls::TlsStream<TcpStream>) -> (Reader, Writer) {
+    let (reader, writer) = tokio::io::split(stream);
+    (Box::new(reader), Box::new(writer))
+}
+
+fn recycle(buffer: &mut Vec<u8>) {
+    buffer.clear();
+    if buffer.capacity() > KEPT_BYTES {
+        *buffer = Vec::new();
+    }
+}
+
+/// The sending half of a connection.
+pub struct Sender<T> {
+    writer: Writer,
+    buffer: Vec<u8>,
+    written: usize,
+    message: PhantomData<fn(T)>,
+}
+
+impl<T: Serialize> Sender<T> {
+    /// Adds a message to the next [`flush`](Self::flush), so that several share one write.
+    /// After an error nothing was added, and the connection is still good.
+    pub fn queue(&mut self, message: &T) -> Result<()> {
+        frame::encode(message, &mut self.buffer)
+    }
+
+    /// Like [`queue`](Self::queue), for whole frames that [`frame::encode`] made from `T`s.
+    pub fn queue_frames(&mut self, mut frames: Vec<u8>) {
+        if self.buffer.is_empty() {
+            self.buffer = frames;
+        } else {
+            self.buffer.append(&mut frames);
+        }
+    }
+
+    /// How much is queued and not yet written.
+    pub fn queued_bytes(&self) -> usize {
+        self.buffer.len() - self.written
+    }
+
+    /// Writes everything queued. If cancelled, the next call carries on where this one stopped.
+    pub async fn flush(&mut self) -> Result<()> {
+        while self.written < self.buffer.len() {
+            match self.writer.write(&self.buffer[self.written..]).await? {
+                0 => return Err(Error::Closed),
+                count => self.written += count,
+            }
+        }
+        self.written = 0;
+        recycle(&mut self.buffer);
+        Ok(self.writer.flush().await?)
+    }
+
+    /// Queues one message and flushes.
+    pub async fn send(&mut self, message: &T) -> Result<()> {
+        self.queue(message)?;
+        self.flush().await
+    }
+}
+
+/// The receiving half of a connection. After any error it is of no further use.
+pub struct Receiver<T> {
+    reader: Reader,
+    buffer: Vec<u8>,
+    consumed: usize,
+    message: PhantomData<fn() -> T>,
+}
+
+impl<T: DeserializeOwned> Receiver<T> {
+    /// The next message, or [`Error::Closed`]. Nothing is lost if this is cancelled.
+    pub async fn recv(&mut self) -> Result<T> {
+        loop {
+            if let Some(message) = self.try_recv()? {
+                return Ok(message);
+            }
+            self.fill().await?;
+        }
+    }
+
+    /// The next message if an earlier read already brought it in. Makes no system call.
+    pub fn try_recv(&mut self) -> Result<Option<T>> {
+        let Some((message, bytes)) = frame::decode(&self.buffer[self.consumed..])? else { return Ok(None) };
+        self.consumed += bytes;
+        if self.consumed == self.buffer.len() {
+            self.consumed = 0;
+            recycle(&mut self.buffer);
+        }
+        Ok(Some(message))
+    }
+
+    /// The buffer grows only with the bytes that arrive, never with the length that a header claims.
+    async fn fill(&mut self) -> Result<()> {
+        self.buffer.drain(..self.consumed);
+        self.consumed = 0;
+        self.buffer.reserve(READ_BYTES);
+        match self.reader.read_buf(&mut self.buffer).await? {
+            0 => Err(Error::Closed),
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,18 @@
+//! Typed messages between processes: checksummed frames over TCP, in the clear or under mutual TLS.
+//!
+//! One side calls [`connect`] and the other [`Listener::accept`]. Both get a [`Connection`] whose peer is
+//! already known and allowed to use its [`Service`], and split it into a [`Sender`] and a [`Receiver`].
+
+mod connection;
+pub mod credentials;
+mod error;
+pub mod frame;
+mod hello;
+mod listener;
+mod security;
+
+pub use connection::{Connection, Receiver, Sender, connect};
+pub use error::{Error, Result};
+pub use hello::{PROTOCOL_VERSION, Service};
+pub use listener::Listener;
+pub use security::{Peer, Security, Tls};

@@ -1,0 +1,86 @@
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::{AbortHandle, JoinSet};
+
+use crate::connection::HANDSHAKE_TIMEOUT;
+use crate::{Connection, Error, Result, Security};
+
+/// Beyond this many unfinished handshakes the oldest is dropped, so that idle strangers cannot keep
+/// members out. It leaves room for every agent of a large cluster to call a new leader at once.
+const MAX_HANDSHAKES: usize = 2048;
+
+/// Accepts connections. Handshakes run side by side, so a slow one delays no other.
+pub struct Listener {
+    socket: TcpListener,
+    address: SocketAddr,
+    security: Security,
+    handshakes: JoinSet<Option<Connection>>,
+    by_age: VecDeque<AbortHandle>,
+}
+
+impl Listener {
+    /// Listens at `host:port`. Without TLS that must be a loopback address, unless `insecure` is set.
+    pub async fn bind(address: &str, security: Security, insecure: bool) -> Result<Self> {
+        let socket = TcpListener::bind(address).await?;
+        socket2::SockRef::from(&socket).listen(MAX_HANDSHAKES as i32)?;
+        let address = socket.local_addr()?;
+        security.check_exposure(address, insecure)?;
+        Ok(Self { socket, address, security, handshakes: JoinSet::new(), by_age: VecDeque::new() })
+    }
+
+    /// Where it listens.
+    pub fn local_addr(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// The next connection to pass its handshake; failures are only logged. Safe to cancel.
+    pub async fn accept(&mut self) -> Connection {
+        loop {
+            tokio::select! {
+                accepted = self.socket.accept() => match accepted {
+                    Ok((socket, from)) => self.greet(socket, from),
+                    Err(error) => {
+                        // Most likely out of descriptors, which only time or a dropped handshake cures.
+                        tracing::warn!(%error, "cannot accept a connection");
+                        self.drop_oldest();
+                        tokio::time::sleep(Duration::from_millis(10)).await;
+                    }
+                },
+                Some(finished) = self.handshakes.join_next() => {
+                    if let Ok(Some(connection)) = finished {
+                        return connection;
+                    }
+                }
+            }
+        }
+    }
+
+    fn greet(&mut self, socket: TcpStream, from: SocketAddr) {
+        if self.by_age.len() >= MAX_HANDSHAKES {
+            self.by_age.retain(|handshake| !handshake.is_finished());
+        }
+        if self.by_age.len() >= MAX_HANDSHAKES {
+            self.drop_oldest();
+        }
+        let security = self.security.clone();
+        self.by_age.push_back(self.handshakes.spawn(async move {
+            let answered = tokio::time::timeout(HANDSHAKE_TIMEOUT, Connection::answer(socket, &security));
+            match answered.await.unwrap_or(Err(Error::TimedOut)) {
+                Ok(connection) => return Some(connection),
+                Err(error) if error.is_permanent() => tracing::warn!(%from, %error, "refused a connection"),
+                Err(error) => tracing::debug!(%from, %error, "a handshake failed"),
+            }
+            None
+        }));
+    }
+
+    fn drop_oldest(&mut self) {
+        self.by_age.retain(|handshake| !handshake.is_finished());
+        if let Some(oldest) = self.by_age.pop_front() {
+            oldest.abort();
+        }
+    }
+}
