@@ -1,0 +1,165 @@
+//! A store in an S3 bucket.
+
+use std::io;
+use std::ops::RangeInclusive;
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::TryStreamExt;
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{
+    BackoffConfig, ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+};
+use stepwise_tensor::Tensor;
+use tokio::time::{sleep, timeout};
+use url::Url;
+
+use crate::store::{Created, Fetched, Mode, buffer};
+
+/// A request may take long on a busy link, so a slow one is not failed until the server ignores a probe too.
+const PROBE_AFTER: Duration = Duration::from_secs(3);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(12);
+const RETRY_FOR: Duration = Duration::from_secs(10);
+const CLIENT_DEFAULTS: [(ClientConfigKey, &str); 2] =
+    [(ClientConfigKey::ConnectTimeout, "3s"), (ClientConfigKey::Timeout, "120s")];
+
+pub(crate) struct Bucket {
+    settings: AmazonS3Builder,
+    prefix: Path,
+    /// Built on first use, since that loads the system's certificates.
+    client: OnceLock<PrefixStore<AmazonS3>>,
+}
+
+impl Bucket {
+    /// Settings come from the `AWS_*` variables, and then from the URL's query.
+    pub fn new(url: &Url) -> Result<Self, String> {
+        let name = url.host_str().filter(|name| !name.is_empty()).ok_or("it names no bucket")?;
+        let backoff = BackoffConfig { max_backoff: Duration::from_secs(2), ..Default::default() };
+        let retry = RetryConfig { backoff, max_retries: 100, retry_timeout: RETRY_FOR };
+        let mut settings = AmazonS3Builder::from_env().with_bucket_name(name).with_retry(retry);
+        for (key, value) in CLIENT_DEFAULTS {
+            settings = settings.with_config(AmazonS3ConfigKey::Client(key), value);
+        }
+        for (key, value) in url.query_pairs() {
+            settings =
+                settings.with_config(key.parse().map_err(|_| format!("unknown setting {key:?}"))?, value);
+        }
+        let plain = |key| settings.get_config_value(&key).is_some_and(|url| url.starts_with("http://"));
+        if plain(AmazonS3ConfigKey::Endpoint) || plain(AmazonS3ConfigKey::S3Endpoint) {
+            settings = settings.with_allow_http(true);
+        }
+        let prefix = Path::from_url_path(url.path()).map_err(|error| error.to_string())?;
+        Ok(Self { settings, prefix, client: OnceLock::new() })
+    }
+
+    fn client(&self) -> io::Result<&PrefixStore<AmazonS3>> {
+        if let Some(client) = self.client.get() {
+            return Ok(client);
+        }
+        // Fails only if the process has chosen a provider already.
+        #[allow(deprecated)]
+        let _ = rustls::crypto::ring::default_provider().install_default();
+        let client = PrefixStore::new(self.settings.clone().build()?, self.prefix.clone());
+        Ok(self.client.get_or_init(|| client))
+    }
+
+    /// Runs a request for as long as the server shows signs of life.
+    async fn watched<T>(&self, request: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+        let (client, probe) = (self.client()?, Path::from("probe"));
+        let silence = async {
+            sleep(PROBE_AFTER).await;
+            while timeout(PROBE_TIMEOUT, client.head(&probe)).await.is_ok() {
+                sleep(PROBE_AFTER).await;
+            }
+        };
+        tokio::select! {
+            outcome = request => outcome,
+            () = silence => Err(io::Error::new(io::ErrorKind::TimedOut, "the server does not answer")),
+        }
+    }
+
+    pub async fn put(
+        &self,
+        name: &Path,
+        head: Vec<u8>,
+        body: Option<Tensor>,
+        mode: Mode,
+    ) -> io::Result<Created> {
+        let body = body.map(|tensor| Bytes::from_owner(Contents(tensor)));
+        let payload = [Bytes::from(head)].into_iter().chain(body).collect();
+        let mode = match mode {
+            Mode::Replace => PutMode::Overwrite,
+            Mode::IfAbsent => PutMode::Create,
+        };
+        let conditional = mode == PutMode::Create;
+        self.watched(async {
+            match self.client()?.put_opts(name, payload, mode.into()).await {
+                Ok(_) => Ok(Created::New),
+                // A conflict that outlasts the retries looks the same, though nothing may have been written.
+                Err(Error::AlreadyExists { .. }) if conditional => {
+                    Ok(self.client()?.head(name).await.map(|_| Created::AlreadyThere)?)
+                }
+                Err(error) => Err(error.into()),
+            }
+        })
+        .await
+    }
+
+    pub async fn fetch(&self, name: &Path, sizes: RangeInclusive<u64>) -> io::Result<Fetched> {
+        self.watched(async {
+            let object = match self.client()?.get(name).await {
+                Err(error) if is_missing_object(&error) => return Ok(Fetched::Missing),
+                object => object?,
+            };
+            if !sizes.contains(&object.meta.size) {
+                return Ok(Fetched::WrongSize(object.meta.size));
+            }
+            let mut contents = buffer(object.meta.size)?;
+            let (mut chunks, mut room) = (object.into_stream(), contents.bytes_mut());
+            while let Some(chunk) = chunks.try_next().await? {
+                io::Write::write_all(&mut room, &chunk)?;
+            }
+            if room.is_empty() {
+                Ok(Fetched::Whole(contents))
+            } else {
+                Err(io::ErrorKind::UnexpectedEof.into())
+            }
+        })
+        .await
+    }
+
+    pub async fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
+        let folder = prefix.rsplit_once('/').map(|(folder, _)| Path::parse(folder));
+        let folder = folder.transpose().map_err(io::Error::other)?;
+        let names = self.client()?.list(folder.as_ref()).map_ok(|object| object.location.to_string());
+        let mut names: Vec<String> = self.watched(async { Ok(names.try_collect().await?) }).await?;
+        names.retain(|name| name.starts_with(prefix));
+        Ok(names)
+    }
+
+    pub async fn delete(&self, name: &Path) -> io::Result<()> {
+        self.watched(async {
+            match self.client()?.delete(name).await {
+                Err(error) if !is_missing_object(&error) => Err(error.into()),
+                _ => Ok(()),
+            }
+        })
+        .await
+    }
+}
+
+/// A missing bucket has the same status as a missing object, and is told apart only by the reply's text.
+fn is_missing_object(error: &Error) -> bool {
+    matches!(error, Error::NotFound { .. }) && !error.to_string().contains("NoSuchBucket")
+}
+
+struct Contents(Tensor);
+
+impl AsRef<[u8]> for Contents {
+    fn as_ref(&self) -> &[u8] {
+        self.0.bytes()
+    }
+}

@@ -1,0 +1,54 @@
+//! Writing large files past the page cache.
+//!
+//! A checkpoint is rarely read back, and filling the page cache with it takes CPU from training.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+
+/// What direct I/O needs of addresses, offsets and lengths.
+pub(crate) const BLOCK_BYTES: usize = 4096;
+/// Bytes at an unsuitable address pass through a buffer of this size. Smaller files are not worth the trouble.
+const BOUNCE_BYTES: usize = 1 << 20;
+
+/// Writes `head` and then `body` to an empty file. The caller syncs it.
+pub(crate) fn write(mut file: &File, head: &[u8], body: &[u8]) -> io::Result<()> {
+    if body.len() >= BOUNCE_BYTES && head.len().is_multiple_of(BLOCK_BYTES) && set_direct(file, true).is_ok()
+    {
+        let (blocks, rest) = body.split_at(body.len() - body.len() % BLOCK_BYTES);
+        let written = write_blocks(file, head, 0).and_then(|()| write_blocks(file, blocks, head.len()));
+        set_direct(file, false)?;
+        match written {
+            // Some file systems accept the flag and then refuse the writes.
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => {}
+            _ => return written.and_then(|()| file.write_all_at(rest, (head.len() + blocks.len()) as u64)),
+        }
+    }
+    file.write_all(head)?;
+    file.write_all(body)
+}
+
+fn write_blocks(file: &File, bytes: &[u8], offset: usize) -> io::Result<()> {
+    if bytes.as_ptr().align_offset(BLOCK_BYTES) == 0 {
+        return file.write_all_at(bytes, offset as u64);
+    }
+    let mut space = vec![0u8; bytes.len().min(BOUNCE_BYTES) + BLOCK_BYTES];
+    let start = space.as_ptr().align_offset(BLOCK_BYTES);
+    for (index, chunk) in bytes.chunks(BOUNCE_BYTES).enumerate() {
+        let bounce = &mut space[start..start + chunk.len()];
+        bounce.copy_from_slice(chunk);
+        file.write_all_at(bounce, (offset + index * BOUNCE_BYTES) as u64)?;
+    }
+    Ok(())
+}
+
+#[cfg(target_os = "linux")]
+fn set_direct(file: &File, direct: bool) -> io::Result<()> {
+    use rustix::fs::{OFlags, fcntl_setfl};
+    Ok(fcntl_setfl(file, if direct { OFlags::DIRECT } else { OFlags::empty() })?)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn set_direct(_: &File, _: bool) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
+}

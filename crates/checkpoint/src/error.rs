@@ -1,0 +1,39 @@
+use stepwise_protocol::control::ChoreError;
+
+/// The outcome of an operation on a store.
+pub type Result<T> = std::result::Result<T, StoreError>;
+
+/// Why an operation on a store failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    /// The store is absent, full or refusing, and might work later. A write may still have taken effect.
+    #[error("{place}: {reason}")]
+    Unavailable {
+        /// The object concerned, with the store's location and without its credentials.
+        place: String,
+        /// What the store said.
+        reason: String,
+    },
+    /// The store answered, but the part is missing or is not what was written.
+    #[error("checkpoint part {place} is damaged: {reason}")]
+    Damaged {
+        /// The part, with the store's location.
+        place: String,
+        /// What is wrong with it.
+        reason: String,
+    },
+    /// The location, name or piece that the caller gave makes no sense.
+    #[error("{0}")]
+    Invalid(String),
+}
+
+impl From<StoreError> for ChoreError {
+    fn from(error: StoreError) -> Self {
+        let text = error.to_string();
+        match error {
+            StoreError::Unavailable { .. } => Self::Store(text),
+            StoreError::Damaged { .. } => Self::Damaged(text),
+            StoreError::Invalid(_) => Self::Invalid(text),
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! A store in a folder, on one box or a shared file system. Everything here blocks.
+
+use std::fs::{self, File};
+use std::hash::{BuildHasher, RandomState};
+use std::io::{self, ErrorKind, Read};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use crate::direct;
+use crate::store::{Created, Fetched, Mode, buffer};
+
+/// Ends the name of a file that is being written, or whose writer died.
+pub(crate) const UNFINISHED: &str = ".unfinished";
+
+pub(crate) struct Folder {
+    root: PathBuf,
+    established: AtomicBool,
+}
+
+impl Folder {
+    pub fn new(root: PathBuf) -> Self {
+        Self { root, established: AtomicBool::new(false) }
+    }
+
+    /// Makes the root, but only once: one that vanishes later has taken checkpoints with it, as when a file
+    /// system is unmounted, and an empty folder must not pass for it.
+    pub fn establish(&self) -> io::Result<()> {
+        if !self.established.load(Ordering::Relaxed) {
+            fs::create_dir_all(&self.root)?;
+            // A folder that we may not open is not one that we made.
+            let folders = self.root.ancestors().filter_map(|folder| File::open(folder).ok());
+            for folder in folders {
+                ignoring(folder.sync_all(), ErrorKind::InvalidInput)?;
+            }
+            self.established.store(true, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    fn require_root(&self) -> io::Result<()> {
+        if self.root.is_dir() {
+            return Ok(());
+        }
+        Err(io::Error::other("the store's folder is not there; every machine must see the same one"))
+    }
+
+    pub fn put(&self, name: &str, head: &[u8], body: &[u8], mode: Mode) -> io::Result<Created> {
+        let path = self.root.join(name);
+        let (file, draft) = self.start_draft(name)?;
+        let written = direct::write(&file, head, body).and_then(|()| file.sync_all());
+        let published = written.and_then(|()| match mode {
+            Mode::Replace => fs::rename(&draft, &path),
+            Mode::IfAbsent => fs::hard_link(&draft, &path),
+        });
+        // Gone already after a rename; and if this fails, `delete_all` gets it.
+        let _ = fs::remove_file(&draft);
+        let outcome = match published {
+            Ok(()) => Created::New,
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Created::AlreadyThere,
+            Err(error) => return Err(error),
+        };
+        // Every level, since whoever made a folder or won a race may die before syncing it.
+        for folder in self.folders_above(&path).chain([self.root.as_path()]) {
+            File::open(folder)?.sync_all()?;
+        }
+        Ok(outcome)
+    }
+
+    fn start_draft(&self, name: &str) -> io::Result<(File, PathBuf)> {
+        let draft = self.root.join(format!("{name}.{:016x}{UNFINISHED}", RandomState::new().hash_one(name)));
+        let attempt = || {
+            self.require_root()?;
+            fs::create_dir_all(draft.parent().expect("it is under the root"))?;
+            File::create_new(&draft)
+        };
+        // A delete may remove a folder between our making it and using it.
+        let file = attempt().or_else(|_| attempt()).or_else(|_| attempt())?;
+        Ok((file, draft))
+    }
+
+    pub fn fetch(&self, name: &str, sizes: std::ops::RangeInclusive<u64>) -> io::Result<Fetched> {
+        let mut file = match File::open(self.root.join(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                return self.require_root().map(|()| Fetched::Missing);
+            }
+            opened => opened?,
+        };
+        let size = file.metadata()?.len();
+        if !sizes.contains(&size) {
+            return Ok(Fetched::WrongSize(size));
+        }
+        let mut contents = buffer(size)?;
+        file.read_exact(contents.bytes_mut())?;
+        Ok(Fetched::Whole(contents))
+    }
+
+    /// The names that start with `prefix`, unfinished ones too.
+    pub fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        let mut folders = vec![prefix[..prefix.rfind('/').map_or(0, |slash| slash + 1)].to_string()];
+        while let Some(folder) = folders.pop() {
+            let entries = match fs::read_dir(self.root.join(&folder)) {
+                Err(error) if error.kind() == ErrorKind::NotFound => continue,
+                entries => entries?,
+            };
+            for entry in entries {
+                let entry = entry?;
+                let name = format!("{folder}{}", entry.file_name().to_string_lossy());
+                match (name.starts_with(prefix), entry.file_type()?.is_dir()) {
+                    (true, true) => folders.push(name + "/"),
+                    (true, false) => names.push(name),
+                    (false, _) => {}
+                }
+            }
+        }
+        self.require_root().map(|()| names)
+    }
+
+    /// Durable, so that a manifest cannot come back after its parts are gone.
+    pub fn delete(&self, name: &str) -> io::Result<()> {
+        self.require_root()?;
+        let path = self.root.join(name);
+        ignoring(fs::remove_file(&path), ErrorKind::NotFound)?;
+        let gone = |folder| ignoring(fs::remove_dir(folder), ErrorKind::NotFound).is_ok();
+        let kept = self.folders_above(&path).find(|&folder| !gone(folder)).unwrap_or(&self.root);
+        ignoring(File::open(kept).and_then(|folder| folder.sync_all()), ErrorKind::NotFound)
+    }
+
+    /// The folders between a file and the root, innermost first.
+    fn folders_above<'a>(&'a self, path: &'a Path) -> impl Iterator<Item = &'a Path> {
+        path.ancestors().skip(1).take_while(|&folder| folder != self.root)
+    }
+}
+
+fn ignoring(outcome: io::Result<()>, harmless: ErrorKind) -> io::Result<()> {
+    outcome.or_else(|error| if error.kind() == harmless { Ok(()) } else { Err(error) })
+}

@@ -1,0 +1,175 @@
+//! A piece as a safetensors file.
+//!
+//! The file holds a tensor `values`. Listed rows are a tensor `rows` before it; a range of rows is the
+//! metadata `first_row`. The header is padded so that large values start on a disk block, which lets them go
+//! from a tensor to the disk, and from a file's bytes into a tensor, without a copy.
+
+use std::hash::Hasher;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use stepwise_protocol::{Piece, Rows};
+use stepwise_tensor::{DType, Memory, Tensor};
+use twox_hash::XxHash3_64;
+
+use crate::direct::BLOCK_BYTES;
+
+const LENGTH_BYTES: usize = size_of::<u64>();
+const MAX_HEADER_BYTES: usize = 2 * BLOCK_BYTES;
+const DTYPE_NAMES: [(DType, &str); 5] = [
+    (DType::Bool, "BOOL"),
+    (DType::I32, "I32"),
+    (DType::I64, "I64"),
+    (DType::F32, "F32"),
+    (DType::F64, "F64"),
+];
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Header {
+    #[serde(rename = "__metadata__", skip_serializing_if = "Option::is_none")]
+    metadata: Option<Metadata>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rows: Option<Entry>,
+    values: Entry,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Metadata {
+    first_row: String,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Entry {
+    dtype: String,
+    shape: Vec<usize>,
+    data_offsets: [usize; 2],
+}
+
+impl Entry {
+    fn of(tensor: &Tensor, start: usize) -> Self {
+        let (_, name) =
+            DTYPE_NAMES.iter().find(|(dtype, _)| *dtype == tensor.dtype()).expect("all are named");
+        let data_offsets = [start, start + tensor.bytes().len()];
+        Self { dtype: name.to_string(), shape: tensor.shape().to_vec(), data_offsets }
+    }
+
+    /// The entry's type, provided that its shape fills exactly the bytes `expected`.
+    fn check(&self, expected: Range<usize>) -> Result<DType, String> {
+        let known = DTYPE_NAMES.iter().find(|(_, name)| *name == self.dtype);
+        let &(dtype, _) = known.ok_or_else(|| format!("unknown type {:?}", self.dtype))?;
+        let bytes = Tensor::bytes_for(dtype, &self.shape).map_err(|error| error.to_string())?;
+        if self.data_offsets != [expected.start, expected.end] || expected.start + bytes != expected.end {
+            return Err(format!("a {dtype} tensor of shape {:?} does not fit its place", self.shape));
+        }
+        Ok(dtype)
+    }
+}
+
+/// A file in two stretches, so that the values need not be copied.
+pub(crate) struct Encoded {
+    /// Everything before the values.
+    pub head: Vec<u8>,
+    /// The rest of the file.
+    pub values: Tensor,
+}
+
+pub(crate) fn encode(piece: &Piece) -> Encoded {
+    let (metadata, listed) = match &piece.rows {
+        Rows::Range(rows) => (Some(Metadata { first_row: rows.start.to_string() }), None),
+        Rows::Listed(rows) => (None, Some(rows)),
+    };
+    let row_bytes = listed.map_or(&[][..], Tensor::bytes);
+    let values = Entry::of(&piece.values, row_bytes.len());
+    let header = Header { metadata, rows: listed.map(|rows| Entry::of(rows, 0)), values };
+    let json = serde_json::to_vec(&header).expect("the header is plain data");
+
+    let alignment = if piece.values.bytes().len() < BLOCK_BYTES { LENGTH_BYTES } else { BLOCK_BYTES };
+    let head_bytes = (LENGTH_BYTES + json.len() + row_bytes.len()).next_multiple_of(alignment);
+    let header_end = head_bytes - row_bytes.len();
+    let mut head = Vec::with_capacity(head_bytes);
+    head.extend(((header_end - LENGTH_BYTES) as u64).to_le_bytes());
+    head.extend(json);
+    head.resize(header_end, b' ');
+    head.extend_from_slice(row_bytes);
+    Encoded { head, values: piece.values.clone() }
+}
+
+/// Reads a file, held as a vector of bytes. It allocates no more than the file's own size.
+pub(crate) fn decode(file: Tensor) -> Result<Piece, String> {
+    let (length, rest) = file.bytes().split_first_chunk().ok_or("it is too short for a header")?;
+    let header_bytes = usize::try_from(u64::from_le_bytes(*length)).unwrap_or(usize::MAX);
+    if header_bytes > MAX_HEADER_BYTES.min(rest.len()) {
+        return Err(format!("its header claims {header_bytes} bytes"));
+    }
+    let (json, data) = rest.split_at(header_bytes);
+    let header: Header = serde_json::from_slice(json).map_err(|error| format!("bad header: {error}"))?;
+
+    let values_start = header.values.data_offsets[0].min(data.len());
+    let dtype = header.values.check(values_start..data.len())?;
+    let rows = decode_rows(&header, &data[..values_start])?;
+    let tail = Tail { start: LENGTH_BYTES + header_bytes + values_start, file };
+    let values =
+        Tensor::over(dtype, &header.values.shape, Box::new(tail)).map_err(|error| error.to_string())?;
+    Ok(Piece { rows, values })
+}
+
+fn decode_rows(header: &Header, bytes: &[u8]) -> Result<Rows, String> {
+    match (&header.rows, &header.metadata) {
+        (Some(entry), None) => {
+            let rows = Tensor::from_bytes(entry.check(0..bytes.len())?, &entry.shape, bytes);
+            rows.map(Rows::Listed).map_err(|error| error.to_string())
+        }
+        (None, Some(metadata)) if bytes.is_empty() => {
+            let first = metadata.first_row.parse::<usize>().ok();
+            let rows = first.zip(header.values.shape.first());
+            let rows = rows.and_then(|(first, &count)| Some(first..first.checked_add(count)?));
+            rows.map(Rows::Range).ok_or_else(|| "its range of rows is impossible".into())
+        }
+        _ => Err("it does not say which rows it holds".into()),
+    }
+}
+
+/// The least range that covers a piece's rows, or what is wrong with the piece.
+pub(crate) fn span(piece: &Piece) -> Result<Range<usize>, String> {
+    let (count, span) = match &piece.rows {
+        Rows::Range(rows) => (rows.len(), rows.start..rows.start + rows.len()),
+        Rows::Listed(rows) if rows.dtype() == DType::I64 && rows.shape().len() == 1 => {
+            match rows.values::<i64>() {
+                [] => (0, 0..0),
+                ids if ids[0] >= 0 && ids.is_sorted_by(|a, b| a < b) => {
+                    (ids.len(), ids[0] as usize..ids[ids.len() - 1] as usize + 1)
+                }
+                _ => return Err("its rows do not ascend from zero or more".into()),
+            }
+        }
+        Rows::Listed(_) => return Err("its rows are not an int64 vector".into()),
+    };
+    if piece.values.shape().first() != Some(&count) {
+        return Err(format!("it names {count} rows, but its values have shape {:?}", piece.values.shape()));
+    }
+    Ok(span)
+}
+
+/// The XXH3 hash of the stretches, taken as one.
+pub(crate) fn checksum(stretches: &[&[u8]]) -> u64 {
+    let mut hasher = XxHash3_64::new();
+    stretches.iter().for_each(|stretch| hasher.write(stretch));
+    hasher.finish()
+}
+
+/// The end of a file that is in memory.
+struct Tail {
+    file: Tensor,
+    start: usize,
+}
+
+impl Memory for Tail {
+    fn bytes(&self) -> &[u8] {
+        &self.file.bytes()[self.start..]
+    }
+
+    fn bytes_mut(&mut self) -> Option<&mut [u8]> {
+        Some(&mut self.file.bytes_mut()[self.start..])
+    }
+}

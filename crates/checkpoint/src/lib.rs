@@ -1,0 +1,15 @@
+//! Checkpoint parts, and the folder or S3 bucket that keeps them.
+//!
+//! A [`Store`] holds two kinds of object. *Parts* are safetensors files of a variable's rows, written and
+//! read by the tasks that hold the shards. *Records*, such as manifests, are opaque bytes that the leader
+//! creates only if absent. A write of either kind is durable once it returns, and never visible half done.
+
+mod bucket;
+mod direct;
+mod error;
+mod folder;
+mod format;
+mod store;
+
+pub use error::{Result, StoreError};
+pub use store::{Created, Store};

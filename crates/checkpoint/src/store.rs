@@ -1,0 +1,241 @@
+//! One interface to both kinds of store.
+
+use std::io;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use object_store::path::Path;
+use stepwise_protocol::{Part, Piece};
+use stepwise_tensor::{DType, Tensor};
+use url::Url;
+
+use crate::bucket::Bucket;
+use crate::folder::{Folder, UNFINISHED};
+use crate::format::{self, Encoded};
+use crate::{Result, StoreError};
+
+const MAX_RECORD_BYTES: u64 = 1 << 30;
+
+/// Where checkpoints are kept. Cheap to clone. Its methods need a Tokio runtime with time and I/O enabled.
+///
+/// Names are relative paths with `/` between their segments.
+#[derive(Clone)]
+pub struct Store {
+    backend: Backend,
+    /// For messages, so without the query that may hold credentials.
+    location: Arc<str>,
+}
+
+#[derive(Clone)]
+enum Backend {
+    Folder(Arc<Folder>),
+    Bucket(Arc<Bucket>),
+}
+
+/// The outcome of [`Store::create`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[must_use]
+pub enum Created {
+    /// This call made the record.
+    New,
+    /// The name was taken, perhaps by an earlier attempt of the caller's own: [`Store::get`] tells.
+    AlreadyThere,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Mode {
+    Replace,
+    IfAbsent,
+}
+
+pub(crate) enum Fetched {
+    Missing,
+    WrongSize(u64),
+    Whole(Tensor),
+}
+
+/// Room for an object's bytes, aligned so that tensors can be laid over them.
+pub(crate) fn buffer(bytes: u64) -> io::Result<Tensor> {
+    Tensor::private(DType::Bool, &[usize::try_from(bytes).unwrap_or(usize::MAX)]).map_err(io::Error::other)
+}
+
+impl Store {
+    /// Names a store without touching it: a folder, or `s3://bucket/prefix`.
+    ///
+    /// S3 is set up by the usual `AWS_*` variables, or by a query such as
+    /// `?endpoint=http://host:8333&access_key_id=…&secret_access_key=…`.
+    ///
+    /// A folder is made by the first use of a record, which is the leader's. Parts never make it, so a machine
+    /// that does not share the folder fails instead of saving where no one will look.
+    pub fn open(location: &str) -> Result<Self> {
+        let public =
+            location.split_once('?').filter(|_| location.contains("://")).map_or(location, |(url, _)| url);
+        let invalid =
+            |reason: String| StoreError::Invalid(format!("bad checkpoint store {public:?}: {reason}"));
+        let backend = match location.split_once("://") {
+            Some(("s3", _)) => {
+                let url = Url::parse(location).map_err(|error| invalid(error.to_string()))?;
+                Backend::Bucket(Arc::new(Bucket::new(&url).map_err(invalid)?))
+            }
+            Some(("file", _)) | None => {
+                let root = std::path::absolute(location.strip_prefix("file://").unwrap_or(location));
+                Backend::Folder(Arc::new(Folder::new(root.map_err(|error| invalid(error.to_string()))?)))
+            }
+            Some(_) => return Err(invalid("give a folder or an s3:// URL".into())),
+        };
+        Ok(Self { backend, location: public.trim_end_matches('/').into() })
+    }
+
+    /// The store's location, without any credentials.
+    pub fn location(&self) -> &str {
+        &self.location
+    }
+
+    /// Writes a piece durably, in place of any part of that name.
+    ///
+    /// Values that start on a page, as those of a large [`Tensor::private`] do, reach a folder without a copy.
+    pub async fn write_part(&self, name: &str, piece: &Piece) -> Result<Part> {
+        let span =
+            format::span(piece).map_err(|why| StoreError::Invalid(format!("cannot save {name}: {why}")))?;
+        let Encoded { head, values } = format::encode(piece);
+        let bytes = (head.len() + values.bytes().len()) as u64;
+        let checksum = format::checksum(&[&head, values.bytes()]);
+        let _ = self.put(name, head, Some(values), Mode::Replace).await?;
+        Ok(Part { path: name.into(), span, bytes, checksum })
+    }
+
+    /// Reads a part, and makes sure that it is exactly what was written.
+    pub async fn read_part(&self, part: &Part) -> Result<Piece> {
+        let piece = match self.fetch(&part.path, part.bytes..=part.bytes).await? {
+            Fetched::Missing => Err("it is missing".into()),
+            Fetched::WrongSize(size) => Err(format!("it has {size} bytes, but {} were written", part.bytes)),
+            Fetched::Whole(file) => verify(part, file),
+        };
+        piece.map_err(|reason| StoreError::Damaged { place: self.place(&part.path), reason })
+    }
+
+    /// Writes a record durably, unless the name is taken. Of any that race, one wins.
+    pub async fn create(&self, name: &str, contents: impl Into<Vec<u8>>) -> Result<Created> {
+        self.establish().await?;
+        self.put(name, contents.into(), None, Mode::IfAbsent).await
+    }
+
+    /// A record's contents, if there is one.
+    pub async fn get(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        self.establish().await?;
+        match self.fetch(name, 0..=MAX_RECORD_BYTES).await? {
+            Fetched::Missing => Ok(None),
+            Fetched::Whole(contents) => Ok(Some(contents.bytes().to_vec())),
+            Fetched::WrongSize(size) => {
+                Err(StoreError::Damaged { place: self.place(name), reason: format!("it has {size} bytes") })
+            }
+        }
+    }
+
+    /// Every name that starts with `prefix`, in order. The prefix need not end at a `/`.
+    pub async fn list(&self, prefix: &str) -> Result<Vec<String>> {
+        let mut names = self.list_with_drafts(prefix).await?;
+        names.retain(|name| !name.ends_with(UNFINISHED));
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    /// Removes a part or record, if it is there.
+    pub async fn delete(&self, name: &str) -> Result<()> {
+        let path = parse(name)?;
+        let outcome = match &self.backend {
+            Backend::Folder(folder) => blocking(folder, move |folder| folder.delete(path.as_ref())).await,
+            Backend::Bucket(bucket) => bucket.delete(&path).await,
+        };
+        outcome.map_err(|error| self.unavailable(name, error))
+    }
+
+    /// Removes everything whose name starts with `prefix`, and whatever writers that died there left behind.
+    pub async fn delete_all(&self, prefix: &str) -> Result<()> {
+        for name in self.list_with_drafts(prefix).await? {
+            self.delete(&name).await?;
+        }
+        Ok(())
+    }
+
+    async fn list_with_drafts(&self, prefix: &str) -> Result<Vec<String>> {
+        parse(&format!("{prefix}*"))?;
+        self.establish().await?;
+        let owned = prefix.to_string();
+        let names = match &self.backend {
+            Backend::Folder(folder) => blocking(folder, move |folder| folder.list(&owned)).await,
+            Backend::Bucket(bucket) => bucket.list(prefix).await,
+        };
+        names.map_err(|error| self.unavailable(prefix, error))
+    }
+
+    async fn establish(&self) -> Result<()> {
+        let Backend::Folder(folder) = &self.backend else { return Ok(()) };
+        blocking(folder, Folder::establish).await.map_err(|error| self.unavailable("", error))
+    }
+
+    async fn put(&self, name: &str, head: Vec<u8>, body: Option<Tensor>, mode: Mode) -> Result<Created> {
+        let path = parse(name)?;
+        let outcome = match &self.backend {
+            Backend::Folder(folder) => {
+                let put = move |folder: &Folder| {
+                    folder.put(path.as_ref(), &head, body.as_ref().map_or(&[], Tensor::bytes), mode)
+                };
+                blocking(folder, put).await
+            }
+            Backend::Bucket(bucket) => bucket.put(&path, head, body, mode).await,
+        };
+        outcome.map_err(|error| self.unavailable(name, error))
+    }
+
+    async fn fetch(&self, name: &str, sizes: RangeInclusive<u64>) -> Result<Fetched> {
+        let path = parse(name)?;
+        let outcome = match &self.backend {
+            Backend::Folder(folder) => {
+                blocking(folder, move |folder| folder.fetch(path.as_ref(), sizes)).await
+            }
+            Backend::Bucket(bucket) => bucket.fetch(&path, sizes).await,
+        };
+        outcome.map_err(|error| self.unavailable(name, error))
+    }
+
+    fn place(&self, name: &str) -> String {
+        format!("{}/{name}", self.location)
+    }
+
+    fn unavailable(&self, name: &str, error: io::Error) -> StoreError {
+        StoreError::Unavailable { place: self.place(name), reason: error.to_string() }
+    }
+}
+
+impl std::fmt::Debug for Store {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_tuple("Store").field(&self.location).finish()
+    }
+}
+
+/// Refuses any name that could lead outside the store, or be spelt in two ways.
+fn parse(name: &str) -> Result<Path> {
+    let path = Path::parse(name).ok().filter(|path| !name.is_empty() && path.as_ref() == name);
+    path.ok_or_else(|| StoreError::Invalid(format!("{name:?} cannot be a name in a checkpoint store")))
+}
+
+fn verify(part: &Part, file: Tensor) -> std::result::Result<Piece, String> {
+    if format::checksum(&[file.bytes()]) != part.checksum {
+        return Err("its checksum is wrong".into());
+    }
+    let piece = format::decode(file)?;
+    let span = format::span(&piece)?;
+    if span != part.span {
+        return Err(format!("it covers rows {span:?}, not {:?}", part.span));
+    }
+    Ok(piece)
+}
+
+async fn blocking<T: Send + 'static>(
+    folder: &Arc<Folder>,
+    work: impl FnOnce(&Folder) -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    let folder = folder.clone();
+    tokio::task::spawn_blocking(move || work(&folder)).await?
+}

@@ -1,0 +1,192 @@
+//! Parts and records in a real folder, and a bucket that is not there.
+
+use std::fs;
+
+use proptest::prelude::*;
+use stepwise_checkpoint::{Created, Store, StoreError};
+use stepwise_protocol::{Part, Piece, Rows};
+use stepwise_tensor::{DType, Tensor};
+use tempfile::TempDir;
+
+fn folder() -> (TempDir, Store) {
+    let root = tempfile::tempdir().unwrap();
+    let store = Store::open(root.path().to_str().unwrap()).unwrap();
+    (root, store)
+}
+
+fn values(dtype: DType, shape: &[usize]) -> Tensor {
+    let mut tensor = Tensor::private(dtype, shape).unwrap();
+    tensor.bytes_mut().iter_mut().enumerate().for_each(|(index, byte)| *byte = (index % 251) as u8);
+    tensor
+}
+
+fn listed(ids: &[i64]) -> Rows {
+    Rows::Listed(Tensor::from_slice(&[ids.len()], ids).unwrap())
+}
+
+fn small_piece() -> Piece {
+    Piece { rows: listed(&[2, 5, 11]), values: values(DType::F32, &[3, 2]) }
+}
+
+#[tokio::test]
+async fn parts_round_trip_and_are_plain_safetensors() {
+    let (root, store) = folder();
+    let large = values(DType::F32, &[50_001, 33]);
+    let mut pieces = vec![
+        Piece { rows: Rows::Range(7..50_008), values: large.clone() },
+        Piece { rows: Rows::Range(1..50_001), values: large.slice_rows(1..50_001) },
+        Piece { rows: listed(&Vec::from_iter((0..50_001).map(|row| 3 * row))), values: large },
+        Piece { rows: listed(&[]), values: values(DType::F64, &[0, 4]) },
+        Piece { rows: Rows::Range(0..5), values: values(DType::I32, &[5, 0]) },
+    ];
+    pieces.extend(DType::ALL.map(|dtype| Piece { rows: listed(&[4]), values: values(dtype, &[1]) }));
+    for piece in pieces {
+        let part = store.write_part("a/b/part", &piece).await.unwrap();
+        assert_eq!(store.read_part(&part).await.unwrap(), piece);
+        let file = fs::read(root.path().join("a/b/part")).unwrap();
+        let theirs = safetensors::SafeTensors::deserialize(&file).unwrap().tensor("values").unwrap();
+        assert!(theirs.shape() == piece.values.shape() && theirs.data() == piece.values.bytes());
+    }
+}
+
+#[tokio::test]
+async fn any_damage_is_found_and_named() {
+    let (root, store) = folder();
+    let part = store.write_part("the-part", &small_piece()).await.unwrap();
+    let path = root.path().join("the-part");
+    let good = fs::read(&path).unwrap();
+    let flipped = (0..good.len()).map(|at| [&good[..at], &[good[at] ^ 1], &good[at + 1..]].concat());
+    for bad in flipped.chain([vec![], good[1..].to_vec(), good.repeat(2)]).map(Some).chain([None]) {
+        bad.map_or_else(|| fs::remove_file(&path), |bytes| fs::write(&path, bytes)).unwrap();
+        let error = store.read_part(&part).await.unwrap_err();
+        assert!(matches!(error, StoreError::Damaged { .. }) && error.to_string().contains("the-part"));
+    }
+}
+
+#[tokio::test]
+async fn bad_names_and_pieces_are_refused() {
+    let (_root, store) = folder();
+    for name in ["", "../out", "/etc/out", "a//b", "a/./b", "a/"] {
+        assert!(
+            matches!(store.write_part(name, &small_piece()).await, Err(StoreError::Invalid(_))),
+            "{name}"
+        );
+    }
+    assert!(matches!(store.list("../").await, Err(StoreError::Invalid(_))));
+    for rows in [listed(&[1, 1, 2]), listed(&[-1, 0, 1]), listed(&[1]), Rows::Range(0..4)] {
+        let piece = Piece { rows, ..small_piece() };
+        assert!(matches!(store.write_part("part", &piece).await, Err(StoreError::Invalid(_))));
+    }
+    for location in ["", "ftp://host/x", "s3://", "s3://bucket?colour=red"] {
+        assert!(matches!(Store::open(location), Err(StoreError::Invalid(_))), "{location}");
+    }
+}
+
+#[tokio::test]
+async fn racing_creates_have_one_winner() {
+    let (_root, store) = folder();
+    let racers = (0..16).map(|racer| {
+        let store = store.clone();
+        tokio::spawn(async move { store.create("records/1", [racer]).await.unwrap() })
+    });
+    let mut winners = Vec::new();
+    for (racer, outcome) in racers.collect::<Vec<_>>().into_iter().enumerate() {
+        winners.extend((outcome.await.unwrap() == Created::New).then_some(racer as u8));
+    }
+    assert_eq!(store.get("records/1").await.unwrap(), Some(winners));
+    assert_eq!(store.get("records/2").await.unwrap(), None);
+}
+
+#[tokio::test]
+async fn listing_and_deleting_go_by_prefix() {
+    let (root, store) = folder();
+    for name in ["w/b-2", "w/a/deep/1", "w/b-1", "wide"] {
+        assert_eq!(store.create(name, "x").await.unwrap(), Created::New);
+    }
+    fs::write(root.path().join("w/a/2.0123.unfinished"), "left by a crash").unwrap();
+    assert_eq!(store.list("w/").await.unwrap(), ["w/a/deep/1", "w/b-1", "w/b-2"]);
+    assert_eq!(store.list("w/b-").await.unwrap(), ["w/b-1", "w/b-2"]);
+    store.delete("never/there").await.unwrap();
+    store.delete_all("w/").await.unwrap();
+    assert_eq!(store.list("").await.unwrap(), ["wide"]);
+    assert!(!root.path().join("w").exists());
+}
+
+#[tokio::test]
+async fn a_vanished_folder_is_not_an_empty_store() {
+    let (root, store) = folder();
+    let part = store.write_part("part", &small_piece()).await.unwrap();
+    store.list("").await.unwrap();
+    root.close().unwrap();
+    let errors = [
+        store.read_part(&part).await.err(),
+        store.write_part("part", &small_piece()).await.err(),
+        store.create("record", "x").await.err(),
+        store.get("record").await.err(),
+        store.list("").await.err(),
+    ];
+    assert!(errors.iter().all(|error| matches!(error, Some(StoreError::Unavailable { .. }))), "{errors:?}");
+}
+
+#[tokio::test]
+async fn an_absent_or_silent_server_is_an_error_without_secrets() {
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let fails = async |address: String| {
+        let url = format!("s3://bucket/x?endpoint=http://{address}&access_key_id=a&secret_access_key=hush");
+        let error = Store::open(&url).unwrap().write_part("part", &small_piece()).await.unwrap_err();
+        assert!(matches!(&error, StoreError::Unavailable { place, .. } if place == "s3://bucket/x/part"));
+        assert!(!error.to_string().contains("hush"));
+    };
+    tokio::join!(fails(silent.local_addr().unwrap().to_string()), fails("127.0.0.1:1".into()));
+}
+
+/// Files that look like parts, with any number in them free to be wrong.
+fn forgeries() -> impl Strategy<Value = Vec<u8>> {
+    let number = || prop_oneof![8 => 0..4u64, 4 => (0..6u64).prop_map(|n| 8 * n), 1 => Just(u64::MAX), 1 => any::<u64>()];
+    let entry = move || {
+        let dtype = prop::sample::select(vec!["I64", "F32", "BOOL", "F16"]);
+        (dtype, prop::collection::vec(number(), 0..3), number(), number()).prop_map(
+            |(dtype, shape, start, end)| {
+                format!(r#"{{"dtype":"{dtype}","shape":{shape:?},"data_offsets":[{start},{end}]}}"#)
+            },
+        )
+    };
+    let rows = prop_oneof![
+        entry().prop_map(|entry| format!(r#""rows":{entry}"#)),
+        number().prop_map(|first| format!(r#""__metadata__":{{"first_row":"{first}"}}"#)),
+    ];
+    let data = (0..6usize).prop_flat_map(|words| prop::collection::vec(any::<u8>(), 8 * words));
+    (rows, entry(), data).prop_map(|(rows, values, data)| {
+        let header = format!(r#"{{{rows},"values":{values}}}"#);
+        [&(header.len() as u64).to_le_bytes(), header.as_bytes(), &data].concat()
+    })
+}
+
+/// A good part with a few bytes changed.
+fn mutants(good: Vec<u8>) -> impl Strategy<Value = Vec<u8>> {
+    let byte = prop_oneof![any::<u8>(), b'0'..=b'9'];
+    prop::collection::vec((0..good.len(), byte), 0..3).prop_map(move |changes| {
+        let mut file = good.clone();
+        changes.into_iter().for_each(|(at, byte)| file[at] = byte);
+        file
+    })
+}
+
+#[test]
+fn the_decoder_survives_files_whose_checksums_are_forged_too() {
+    let (root, store) = folder();
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    let good = runtime.block_on(store.write_part("part", &small_piece())).unwrap();
+    let path = root.path().join("part");
+    let noise = prop::collection::vec(any::<u8>(), 0..64);
+    let files = prop_oneof![4 => forgeries(), 4 => mutants(fs::read(&path).unwrap()), 1 => noise];
+    proptest!(ProptestConfig::with_cases(5_000), |(file in files)| {
+        fs::remove_file(&path).unwrap();
+        fs::write(&path, &file).unwrap();
+        let part = Part { bytes: file.len() as u64, checksum: twox_hash::XxHash3_64::oneshot(&file), ..good.clone() };
+        match runtime.block_on(store.read_part(&part)) {
+            Ok(piece) => prop_assert!(piece.values.bytes().len() < file.len()),
+            Err(error) => prop_assert!(matches!(error, StoreError::Damaged { .. }), "{error}"),
+        }
+    });
+}
