@@ -1,8 +1,9 @@
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{GraphError, Op, TensorType, Variable};
+use crate::{Dim, GraphError, Op, TensorType, Variable, VariableRef};
 
 stepwise_tensor::id! {
     /// A node's position in its graph. Nodes refer only to earlier ones, so there are no cycles.
@@ -16,6 +17,13 @@ pub struct Value {
     pub node: NodeId,
     /// Which of its outputs.
     pub output: u16,
+}
+
+impl From<NodeId> for Value {
+    /// The node's first output, which for most is the only one.
+    fn from(node: NodeId) -> Self {
+        Self { node, output: 0 }
+    }
 }
 
 /// The user's line behind a node, as `file:line`.
@@ -49,6 +57,17 @@ pub struct Constraint {
     pub near: Option<NodeId>,
 }
 
+/// What a new node takes from the place where the user wrote it.
+#[derive(Clone, Debug, Default)]
+pub struct Context {
+    /// See [`Node::after`].
+    pub after: Vec<NodeId>,
+    /// Where it may run.
+    pub constraint: Constraint,
+    /// The user's line.
+    pub origin: Origin,
+}
+
 /// One operation in a graph.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Node {
@@ -70,13 +89,98 @@ pub struct Node {
 }
 
 /// Operations on tensors, and the variables that they read and update.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Graph {
     nodes: Vec<Node>,
-    variables: Vec<Variable>,
+    pub(crate) variables: Vec<Variable>,
+    /// The name of a replica's share of each length that has been split, by the number of replicas. Without
+    /// it, two splits of one batch would not be known to match.
+    #[serde(skip)]
+    pub(crate) shares: HashMap<(Dim, u32), Dim>,
+}
+
+impl PartialEq for Graph {
+    fn eq(&self, other: &Self) -> bool {
+        self.nodes == other.nodes && self.variables == other.variables
+    }
 }
 
 impl Graph {
+    /// Appends a node, inferring its types and its replicas. On an error the graph is unchanged.
+    pub fn add(&mut self, op: Op, inputs: &[Value], context: Context) -> Result<NodeId, GraphError> {
+        let Context { after, constraint, origin } = context;
+        let inferred = self.check_edges(inputs, &after, &constraint).and_then(|()| self.infer(&op, inputs));
+        let (mut outputs, replicas) = match inferred {
+            Ok(inferred) => inferred,
+            Err(message) => return Err(GraphError { operation: op.name(self), origin, message }),
+        };
+        let id = NodeId(self.nodes.len() as u32);
+        for (output, ty) in outputs.iter_mut().enumerate() {
+            ty.name_unknown_dims(Value { node: id, output: output as u16 });
+        }
+        match op {
+            Op::Split { replicas } => {
+                self.shares.insert((self.type_of(inputs[0]).dims[0], replicas), outputs[0].dims[0]);
+            }
+            // There is a sum for each id.
+            Op::SumRows { .. } => outputs[1].dims[0] = outputs[0].dims[0],
+            _ => {}
+        }
+        self.nodes.push(Node { op, inputs: inputs.to_vec(), after, outputs, replicas, constraint, origin });
+        Ok(id)
+    }
+
+    fn check_edges(&self, inputs: &[Value], after: &[NodeId], constraint: &Constraint) -> Result<(), String> {
+        let mut needed = inputs.iter().map(|input| &input.node).chain(after).chain(&constraint.near);
+        if let Some(later) = needed.find(|node| node.index() >= self.nodes.len()) {
+            return Err(format!("it depends on node {later}, which is not earlier: a graph has no cycles"));
+        }
+        match inputs.iter().find(|&&input| !self.contains(input)) {
+            Some(input) => {
+                Err(format!("{} has no output {}", self.node(input.node).op.name(self), input.output))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Declares a variable. That no two have one name is checked for each [`crate::Step`].
+    pub fn declare(&mut self, variable: Variable) -> Result<VariableRef, GraphError> {
+        let id = VariableRef(self.variables.len() as u32);
+        variable.check()?;
+        self.check_anchor(id, &variable)?;
+        self.variables.push(variable);
+        Ok(id)
+    }
+
+    /// A variable can be near only an earlier variable, because it outlives every operation.
+    pub(crate) fn check_anchor(&self, id: VariableRef, variable: &Variable) -> Result<(), GraphError> {
+        match variable.constraint.near.map(|near| self.nodes.get(near.index()).map(|node| &node.op)) {
+            None => Ok(()),
+            Some(Some(Op::Read(anchor))) if *anchor < id => Ok(()),
+            Some(_) => Err(variable.blame("a variable can be placed near an earlier variable only")),
+        }
+    }
+
+    /// Whether the graph has this value.
+    pub fn contains(&self, value: Value) -> bool {
+        self.nodes.get(value.node.index()).is_some_and(|node| usize::from(value.output) < node.outputs.len())
+    }
+
+    /// Every node's id, in order.
+    pub fn ids(&self) -> impl DoubleEndedIterator<Item = NodeId> + use<> {
+        (0..self.nodes.len() as u32).map(NodeId)
+    }
+
+    /// How many replicas a value has, if it is replicated.
+    pub fn replicas_of(&self, value: Value) -> Option<u32> {
+        self.node(value.node).replicas
+    }
+
+    /// One variable.
+    pub fn variable(&self, id: VariableRef) -> &Variable {
+        &self.variables[id.index()]
+    }
+
     /// Every node, each after all that it depends on.
     pub fn nodes(&self) -> &[Node] {
         &self.nodes

@@ -3,16 +3,22 @@
 
 mod error;
 mod graph;
+mod infer;
+mod initializer;
+pub mod limits;
 mod op;
 pub mod ops;
+mod prune;
+pub mod serial;
 mod step;
 mod types;
 mod variable;
 
 pub use error::GraphError;
-pub use graph::{Constraint, Graph, Node, NodeId, Origin, TaskKind, Value};
+pub use graph::{Constraint, Context, Graph, Node, NodeId, Origin, TaskKind, Value};
+pub use initializer::Initializer;
 pub use op::{Op, UpdateKind};
 pub use ops::Pure;
 pub use step::Step;
 pub use types::{Dim, TensorType};
-pub use variable::{Initializer, Sharding, Variable, VariableRef};
+pub use variable::{Sharding, Variable, VariableRef};

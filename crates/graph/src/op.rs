@@ -33,7 +33,7 @@ pub enum Op {
         replicas: u32,
     },
     /// `(x, length)`: gives each replica the next `length` rows of `x`. The length is a replicated int64
-    /// scalar. This undoes a [`Op::Join`] of uneven parts.
+    /// scalar, and the lengths add up to the rows of `x`. This undoes a [`Op::Join`] of uneven parts.
     SplitBy,
     /// `(x)`: the replicas' tensors, concatenated along the first axis.
     Join,
@@ -63,6 +63,28 @@ pub enum UpdateKind {
 }
 
 impl Op {
+    /// The variable that it names, if any.
+    pub fn variable(&self) -> Option<VariableRef> {
+        match self {
+            Self::Read(variable)
+            | Self::Lookup(variable)
+            | Self::Update(variable, _)
+            | Self::SumRows { variable } => Some(*variable),
+            _ => None,
+        }
+    }
+
+    /// The same operation on another variable.
+    pub(crate) fn on(&self, variable: VariableRef) -> Self {
+        match self {
+            Self::Read(_) => Self::Read(variable),
+            Self::Lookup(_) => Self::Lookup(variable),
+            Self::Update(_, kind) => Self::Update(variable, *kind),
+            Self::SumRows { .. } => Self::SumRows { variable },
+            other => other.clone(),
+        }
+    }
+
     /// The name that errors and explanations use.
     pub fn name(&self, graph: &Graph) -> String {
         let on = |verb, variable: &VariableRef| match graph.variables().get(variable.index()) {

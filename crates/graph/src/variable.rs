@@ -3,7 +3,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use stepwise_tensor::{DType, Tensor};
 
-use crate::{Constraint, Origin};
+use crate::limits::{MAX_NAME_BYTES, MAX_SHARDS};
+use crate::{Constraint, GraphError, Initializer, Origin, TensorType};
 
 stepwise_tensor::id! {
     /// A variable's position among those that one graph declares.
@@ -34,31 +35,61 @@ impl Variable {
     pub fn sharding(&self) -> Sharding {
         Sharding { rows: self.shape.first().copied().unwrap_or(1), shards: self.shards }
     }
-}
 
-/// A variable's first value. Each element depends only on its position in the whole variable.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Initializer {
-    /// A scalar for every element, or the whole value.
-    Value(Tensor),
-    /// Uniform in `low..high`.
-    Uniform {
-        /// The least value.
-        low: f64,
-        /// The bound on values.
-        high: f64,
-        /// Selects the stream.
-        seed: u64,
-    },
-    /// Normally distributed.
-    Normal {
-        /// The mean.
-        mean: f64,
-        /// The standard deviation.
-        std: f64,
-        /// Selects the stream.
-        seed: u64,
-    },
+    /// The type of its whole value.
+    pub fn ty(&self) -> TensorType {
+        TensorType::fixed(self.dtype, &self.shape)
+    }
+
+    /// The shape of one row.
+    pub fn row_shape(&self) -> &[usize] {
+        self.shape.get(1..).unwrap_or_default()
+    }
+
+    /// Whether both can stand for one stored variable. The initializer and the constraint matter only to
+    /// whichever creates it, so a job whose first value is drawn afresh at each start can still resume.
+    pub fn same_declaration(&self, other: &Self) -> bool {
+        (&self.name, self.dtype, &self.shape, self.shards)
+            == (&other.name, other.dtype, &other.shape, other.shards)
+    }
+
+    /// The error for declaring this when `existing` is what the name already stands for.
+    pub fn redeclared(&self, existing: &Self) -> GraphError {
+        self.blame(format!(
+            "it is declared here as {} in {} shard(s), but already exists as {} in {} shard(s), from {}",
+            self.ty(),
+            self.shards,
+            existing.ty(),
+            existing.shards,
+            existing.origin
+        ))
+    }
+
+    /// An error that names the variable and its user's line.
+    pub fn blame(&self, message: impl ToString) -> GraphError {
+        GraphError {
+            operation: format!("variable '{}'", self.name),
+            origin: self.origin.clone(),
+            message: message.to_string(),
+        }
+    }
+
+    /// Refuses a declaration that makes no sense.
+    pub fn check(&self) -> Result<(), GraphError> {
+        if self.name.is_empty() || self.name.len() > MAX_NAME_BYTES || self.name.contains(char::is_control) {
+            return Err(self.blame(format!("a name is 1 to {MAX_NAME_BYTES} bytes of printable text")));
+        }
+        Tensor::bytes_for(self.dtype, &self.shape).map_err(|error| self.blame(error))?;
+        let most = self.sharding().rows.clamp(1, MAX_SHARDS as usize);
+        if !(1..=most).contains(&(self.shards as usize)) {
+            return Err(self.blame(format!(
+                "{} can have 1 to {most} shards, not {}",
+                self.ty(),
+                self.shards
+            )));
+        }
+        self.init.check(self.dtype, &self.shape).map_err(|error| self.blame(error))
+    }
 }
 
 /// Rows divided into contiguous ranges, as `numpy.array_split` divides them.

@@ -19,6 +19,12 @@ impl Pure {
         "constant"
     }
 
+    /// The types of the outputs.
+    pub fn infer(&self, _inputs: &[&crate::TensorType]) -> stepwise_tensor::Result<Vec<crate::TensorType>> {
+        let Self::Constant(value) = self;
+        Ok(vec![crate::TensorType::of(value)])
+    }
+
     /// Computes the outputs. An input that nothing else holds may be overwritten and given back.
     pub fn eval(&self, _inputs: &mut [Tensor]) -> stepwise_tensor::Result<Outputs> {
         let Self::Constant(value) = self;

@@ -1,0 +1,197 @@
+//! The type and the replicas of a new node's outputs.
+
+use stepwise_tensor::{DType, Tensor};
+
+use crate::limits::{MAX_NAME_BYTES, MAX_REPLICAS};
+use crate::{Dim, Graph, Op, TensorType, UpdateKind, Value, Variable};
+
+type Result<T> = std::result::Result<T, String>;
+
+impl Graph {
+    /// Output types, with [`Dim::Unknown`] for each new length, and replicas. The inputs must exist.
+    pub(crate) fn infer(&self, op: &Op, inputs: &[Value]) -> Result<(Vec<TensorType>, Option<u32>)> {
+        if op.variable().is_some_and(|variable| variable.index() >= self.variables().len()) {
+            return Err("the graph declares no such variable".into());
+        }
+        let replicas = self.infer_replicas(op, inputs)?;
+        let outputs = self.infer_types(op, inputs)?;
+        if outputs.len() > usize::from(u16::MAX) {
+            return Err(format!("{} outputs are too many", outputs.len()));
+        }
+        outputs.iter().try_for_each(check_size)?;
+        Ok((outputs, replicas))
+    }
+
+    fn infer_replicas(&self, op: &Op, inputs: &[Value]) -> Result<Option<u32>> {
+        let mut counts = inputs.iter().filter_map(|&input| self.replicas_of(input));
+        let common = counts.next();
+        if let Some((one, other)) = common.zip(counts.find(|&count| Some(count) != common)) {
+            return Err(format!("it mixes tensors of {one} replicas and of {other}"));
+        }
+        let replicated =
+            |position: usize| inputs.get(position).is_some_and(|&x| self.replicas_of(x).is_some());
+        match *op {
+            Op::Pure(_) | Op::Input { .. } | Op::Read(_) | Op::Lookup(_) => Ok(common),
+            Op::Update(..) if common.is_some() => Err("each replica would give it a different value".into()),
+            Op::Split { .. } | Op::SplitBy if replicated(0) => {
+                Err("the tensor is already inside a replica".into())
+            }
+            Op::ReplicaIndex { replicas } | Op::Split { replicas } => match replicas {
+                1..=MAX_REPLICAS => Ok(Some(replicas)),
+                _ => Err(format!("there can be 1 to {MAX_REPLICAS} replicas, not {replicas}")),
+            },
+            Op::SplitBy | Op::Join | Op::ReplicaSum if common.is_none() => {
+                Err("it needs a replicated tensor".into())
+            }
+            Op::SplitBy => Ok(common),
+            Op::SumRows { .. } if replicated(0) != replicated(1) => {
+                Err("ids and values must both be replicated, or neither".into())
+            }
+            Op::Update(..) | Op::Join | Op::ReplicaSum | Op::SumRows { .. } => Ok(None),
+        }
+    }
+
+    fn infer_types(&self, op: &Op, inputs: &[Value]) -> Result<Vec<TensorType>> {
+        let types: Vec<&TensorType> = inputs.iter().map(|&input| self.type_of(input)).collect();
+        let output = match (op, &types[..]) {
+            (Op::Pure(pure), _) => return pure.infer(&types).map_err(|error| with_types(error, &types)),
+            (Op::Input { name, ty }, []) => input_type(name, ty)?,
+            (Op::Read(variable), []) => self.variable(*variable).ty(),
+            (Op::Lookup(variable), [ids]) => rows_type(self.variable(*variable), ids)?,
+            (Op::Update(variable, kind), _) => {
+                return check_update(self.variable(*variable), *kind, &types).map(|()| Vec::new());
+            }
+            (Op::ReplicaIndex { .. }, []) => TensorType::fixed(DType::I64, &[]),
+            (Op::Split { replicas }, [x]) => with_rows(x, self.share(first_dim(x)?, *replicas)),
+            (Op::SplitBy, [x, length]) if **length == TensorType::fixed(DType::I64, &[]) => {
+                first_dim(x).map(|_| with_rows(x, Dim::Unknown))?
+            }
+            (Op::SplitBy, [_, length]) => return Err(format!("a length is an int64 scalar, not {length}")),
+            (Op::Join, [x]) => {
+                let replicas = self.replicas_of(inputs[0]).expect("replicas are inferred first");
+                with_rows(&self.outside_replicas(x), self.total(first_dim(x)?, replicas)?)
+            }
+            (Op::ReplicaSum, [x]) => check_summable(x.dtype).map(|()| self.outside_replicas(x))?,
+            (Op::SumRows { variable }, [ids, values]) => {
+                return sum_rows_types(self.variable(*variable), ids, values);
+            }
+            _ => return Err(format!("it cannot take {} inputs", inputs.len())),
+        };
+        Ok(vec![output])
+    }
+
+    /// One replica's share of a length under [`Op::Split`], or [`Dim::Unknown`] if that has no name yet.
+    pub(crate) fn share(&self, whole: Dim, replicas: u32) -> Dim {
+        match whole {
+            Dim::Known(length) if length.is_multiple_of(replicas as usize) => {
+                Dim::Known(length / replicas as usize)
+            }
+            _ => self.shares.get(&(whole, replicas)).copied().unwrap_or(Dim::Unknown),
+        }
+    }
+
+    /// The sum of a length over the replicas.
+    fn total(&self, part: Dim, replicas: u32) -> Result<Dim> {
+        match part {
+            Dim::Known(length) => length
+                .checked_mul(replicas as usize)
+                .map(Dim::Known)
+                .ok_or_else(|| "the result is too large".into()),
+            Dim::Of(source, 0) if matches!(self.node(source.node).op, Op::Split { .. } | Op::SplitBy) => {
+                Ok(self.type_of(self.node(source.node).inputs[0]).dims[0])
+            }
+            _ => Ok(Dim::Unknown),
+        }
+    }
+
+    /// A length that is named after a replicated value means nothing outside the replica.
+    fn outside_replicas(&self, ty: &TensorType) -> TensorType {
+        let outside = |&dim| match dim {
+            Dim::Of(source, _) if self.replicas_of(source).is_some() => Dim::Unknown,
+            dim => dim,
+        };
+        TensorType { dtype: ty.dtype, dims: ty.dims.iter().map(outside).collect() }
+    }
+}
+
+fn with_types(error: impl std::fmt::Display, types: &[&TensorType]) -> String {
+    const SHOWN: usize = 8;
+    let shown: Vec<String> = types.iter().take(SHOWN).map(ToString::to_string).collect();
+    if shown.is_empty() { error.to_string() } else { format!("{error} (given {})", shown.join(", ")) }
+}
+
+fn check_size(ty: &TensorType) -> Result<()> {
+    let least: Vec<usize> = ty.dims.iter().map(|dim| dim.known().unwrap_or(1)).collect();
+    Tensor::bytes_for(ty.dtype, &least).map(drop).map_err(|error| format!("{ty} cannot exist: {error}"))
+}
+
+fn check_summable(dtype: DType) -> Result<()> {
+    if dtype == DType::Bool { Err("booleans cannot be added".into()) } else { Ok(()) }
+}
+
+fn first_dim(ty: &TensorType) -> Result<Dim> {
+    ty.dims.first().copied().ok_or_else(|| format!("{ty} has no first axis"))
+}
+
+fn with_rows(ty: &TensorType, rows: Dim) -> TensorType {
+    let mut ty = ty.clone();
+    ty.dims[0] = rows;
+    ty
+}
+
+fn input_type(name: &str, ty: &TensorType) -> Result<TensorType> {
+    if name.len() > MAX_NAME_BYTES {
+        return Err(format!("a name has at most {MAX_NAME_BYTES} bytes"));
+    }
+    if ty.dims.iter().any(|dim| matches!(dim, Dim::Of(..))) {
+        return Err("each length of an input is either known or free".into());
+    }
+    Ok(ty.clone())
+}
+
+/// The type of the variable's rows at some ids.
+fn rows_type(variable: &Variable, ids: &TensorType) -> Result<TensorType> {
+    if variable.shape.is_empty() {
+        return Err("a scalar has no rows".into());
+    }
+    if !ids.dtype.is_integer() {
+        return Err(format!("row ids must be integers, not {ids}"));
+    }
+    let row = variable.row_shape().iter().map(|&length| Dim::Known(length));
+    Ok(TensorType { dtype: variable.dtype, dims: ids.dims.iter().copied().chain(row).collect() })
+}
+
+fn check_rows(variable: &Variable, ids: &TensorType, values: &TensorType) -> Result<()> {
+    let expected = rows_type(variable, ids)?;
+    if expected.may_equal(values) {
+        Ok(())
+    } else {
+        Err(format!("ids {ids} need values {expected}, not {values}"))
+    }
+}
+
+fn check_update(variable: &Variable, kind: UpdateKind, types: &[&TensorType]) -> Result<()> {
+    if matches!(kind, UpdateKind::Add | UpdateKind::ScatterAdd) {
+        check_summable(variable.dtype)?;
+    }
+    match (kind, types) {
+        (UpdateKind::Assign | UpdateKind::Add, [x]) => {
+            let fits = x.dtype == variable.dtype && (x.dims.is_empty() || x.may_equal(&variable.ty()));
+            if fits {
+                Ok(())
+            } else {
+                Err(format!("the variable is {}, but the value is {x}", variable.ty()))
+            }
+        }
+        (UpdateKind::ScatterAssign | UpdateKind::ScatterAdd, [ids, x]) => check_rows(variable, ids, x),
+        _ => Err(format!("it cannot take {} inputs", types.len())),
+    }
+}
+
+fn sum_rows_types(variable: &Variable, ids: &TensorType, values: &TensorType) -> Result<Vec<TensorType>> {
+    check_summable(variable.dtype)?;
+    check_rows(variable, ids, values)?;
+    let distinct = TensorType { dtype: DType::I64, dims: vec![Dim::Unknown] };
+    let sums = rows_type(variable, &distinct)?;
+    Ok(vec![distinct, sums])
+}

@@ -1,0 +1,12 @@
+//! Bounds on a step, so that no client can make a master plan without end. Each is far above real use.
+
+/// The most replicas of one operation.
+pub const MAX_REPLICAS: u32 = 1 << 16;
+/// The most shards of one variable.
+pub const MAX_SHARDS: u32 = 1 << 16;
+/// The most nodes in a step.
+pub const MAX_NODES: usize = 1 << 21;
+/// The most operations and edges in a step, counting each once for every replica or shard that it touches.
+pub const MAX_EXPANDED_SIZE: u64 = 1 << 26;
+/// The longest name of a variable or an input.
+pub const MAX_NAME_BYTES: usize = 512;

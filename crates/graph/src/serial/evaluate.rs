@@ -1,0 +1,130 @@
+//! One pass over a step's nodes, in order, that changes no variable.
+
+use rayon::prelude::*;
+use smallvec::{SmallVec, smallvec};
+use stepwise_tensor::{Result, Tensor};
+
+use super::update::Update;
+use super::{rows, sums};
+use crate::ops::Outputs;
+use crate::{GraphError, Node, Op, Step, Value, VariableRef};
+
+/// A value in each of its replicas. An unreplicated value has one tensor.
+type Replicas = Vec<Tensor>;
+type Updates = Vec<(VariableRef, Update)>;
+
+/// The fetches, and the updates in order, each checked so that applying it cannot fail.
+pub(super) fn evaluate(
+    step: &Step,
+    feeds: &[Tensor],
+    variables: &[&Tensor],
+) -> std::result::Result<(Vec<Tensor>, Updates), GraphError> {
+    let mut live = Live::new(step);
+    let mut updates = Vec::new();
+    for (&input, feed) in step.feeds.iter().zip(feeds) {
+        live.put(input.into(), vec![feed.clone()]);
+    }
+    for id in step.graph.ids() {
+        let node = step.graph.node(id);
+        let inputs = node.inputs.iter().map(|&input| live.take(input)).collect();
+        let outputs =
+            run(node, inputs, variables, &mut updates).map_err(|error| step.graph.blame(id, error))?;
+        for (output, tensors) in outputs.into_iter().enumerate() {
+            live.put(Value { node: id, output: output as u16 }, tensors);
+        }
+    }
+    Ok((step.fetches.iter().map(|&fetch| live.take(fetch).remove(0)).collect(), updates))
+}
+
+fn run(
+    node: &Node,
+    mut inputs: Vec<Replicas>,
+    variables: &[&Tensor],
+    updates: &mut Updates,
+) -> Result<Vec<Replicas>> {
+    Ok(match node.op {
+        Op::Pure(ref pure) => in_each_replica(node, inputs, |arguments| pure.eval(arguments))?,
+        Op::Input { .. } => Vec::new(),
+        Op::Read(variable) => vec![vec![variables[variable.index()].clone()]],
+        Op::Lookup(variable) => in_each_replica(node, inputs, |ids| {
+            Ok(smallvec![rows::gather(variables[variable.index()], &ids[0])?])
+        })?,
+        Op::Update(variable, kind) => {
+            updates.push((variable, Update::check(variables[variable.index()], kind, inputs.concat())?));
+            Vec::new()
+        }
+        Op::ReplicaIndex { replicas } => vec![(0..i64::from(replicas)).map(Tensor::scalar).collect()],
+        Op::Split { replicas } => vec![rows::split_evenly(&inputs[0][0], replicas as usize)?],
+        Op::SplitBy => {
+            vec![rows::split(&inputs[0][0], inputs[1].iter().map(|length| length.values::<i64>()[0]))?]
+        }
+        Op::Join => vec![vec![rows::join(&inputs[0])?]],
+        Op::ReplicaSum => vec![vec![sums::sum_replicas(inputs.remove(0))?]],
+        Op::SumRows { variable } => {
+            let (ids, sums) = sums::sum_rows(variables[variable.index()], &inputs[0], &inputs[1])?;
+            vec![vec![ids], vec![sums]]
+        }
+    })
+}
+
+/// Calls `kernel` on each replica's inputs. If several fail, the error is that of the lowest.
+fn in_each_replica(
+    node: &Node,
+    inputs: Vec<Replicas>,
+    kernel: impl Fn(&mut [Tensor]) -> Result<Outputs> + Sync,
+) -> Result<Vec<Replicas>> {
+    const REPLICAS_PER_JOB: usize = 8;
+    let count = node.replicas.unwrap_or(1) as usize;
+    let mut arguments = vec![SmallVec::<[Tensor; 2]>::new(); count];
+    for mut input in inputs {
+        if input.len() < count {
+            input = vec![input.remove(0); count];
+        }
+        arguments.iter_mut().zip(input).for_each(|(arguments, tensor)| arguments.push(tensor));
+    }
+    let jobs = arguments.into_par_iter().with_min_len(REPLICAS_PER_JOB);
+    let results: Vec<Result<Outputs>> = jobs.map(|mut arguments| kernel(&mut arguments)).collect();
+    let mut outputs = vec![Replicas::new(); node.outputs.len()];
+    for result in results {
+        outputs.iter_mut().zip(result?).for_each(|(output, tensor)| output.push(tensor));
+    }
+    Ok(outputs)
+}
+
+/// The values that something has yet to use. The last user gets the only reference, and so may overwrite it.
+struct Live(Vec<SmallVec<[Held; 1]>>);
+
+#[derive(Clone, Default)]
+struct Held {
+    uses_left: usize,
+    tensors: Replicas,
+}
+
+impl Live {
+    fn new(step: &Step) -> Self {
+        let nodes = step.graph.nodes();
+        let mut live =
+            Self(nodes.iter().map(|node| smallvec![Held::default(); node.outputs.len()]).collect());
+        for &value in nodes.iter().flat_map(|node| &node.inputs).chain(&step.fetches) {
+            live.held(value).uses_left += 1;
+        }
+        live
+    }
+
+    fn held(&mut self, value: Value) -> &mut Held {
+        &mut self.0[value.node.index()][usize::from(value.output)]
+    }
+
+    fn put(&mut self, value: Value, tensors: Replicas) {
+        let held = self.held(value);
+        if held.uses_left > 0 {
+            held.tensors = tensors;
+        }
+    }
+
+    fn take(&mut self, value: Value) -> Replicas {
+        let held = self.held(value);
+        held.uses_left -= 1;
+        if held.uses_left == 0 { std::mem::take(&mut held.tensors) } else { held.tensors.clone() }
+    }
+}

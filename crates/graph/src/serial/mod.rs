@@ -1,0 +1,109 @@
+//! The one-process interpreter. What it computes is what a graph means, and a cluster must match it bit for
+//! bit. It shares the kernels of [`crate::Pure`] with the cluster and nothing else: it knows no shards,
+//! tasks or routes. It uses threads only where the result cannot depend on them.
+
+mod evaluate;
+mod rows;
+mod sums;
+mod update;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rayon::prelude::*;
+use stepwise_tensor::{Tensor, TensorError};
+
+use crate::{GraphError, Step, Variable};
+
+/// Past this many, threads wait on memory rather than help.
+const MAX_THREADS: usize = 16;
+
+/// A workspace's variables, and the means to run steps on them one at a time.
+///
+/// A clone is a snapshot, and costs nothing until one side writes to a variable.
+#[derive(Clone)]
+pub struct Interpreter {
+    variables: BTreeMap<String, (Variable, Tensor)>,
+    /// Its own and not rayon's global pool, which a forked child would inherit without the threads.
+    threads: Arc<rayon::ThreadPool>,
+}
+
+impl Default for Interpreter {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+impl Interpreter {
+    /// An empty workspace.
+    pub fn new() -> Self {
+        let count = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(MAX_THREADS));
+        let threads =
+            rayon::ThreadPoolBuilder::new().num_threads(count).build().expect("cannot start threads");
+        Self { variables: BTreeMap::new(), threads: Arc::new(threads) }
+    }
+
+    /// Creates those of the variables that do not exist yet: all of them, or on an error none.
+    pub fn declare(&mut self, variables: &[Variable]) -> Result<(), GraphError> {
+        let mut created = Vec::new();
+        for variable in variables {
+            match self.variables.get(&variable.name) {
+                Some((existing, _)) if existing.same_declaration(variable) => {}
+                Some((existing, _)) => return Err(variable.redeclared(existing)),
+                None => created.push((variable.clone(), self.threads.install(|| initialize(variable))?)),
+            }
+        }
+        self.variables.extend(created.into_iter().map(|entry| (entry.0.name.clone(), entry)));
+        Ok(())
+    }
+
+    /// Runs a step, first creating any variable that it lacks, and gives its fetches. On an error no variable
+    /// has changed.
+    pub fn run(&mut self, step: &Step, feeds: &[Tensor]) -> Result<Vec<Tensor>, GraphError> {
+        step.check_feeds(feeds)?;
+        let declared = step.graph.variables();
+        self.declare(declared)?;
+        let variables = &mut self.variables;
+        self.threads.install(|| {
+            let before: Vec<&Tensor> = declared.iter().map(|variable| &variables[&variable.name].1).collect();
+            let (fetches, updates) = evaluate::evaluate(step, feeds, &before)?;
+            for (variable, update) in updates {
+                let (_, value) = variables.get_mut(&declared[variable.index()].name).expect("declared above");
+                update.apply(value);
+            }
+            Ok(fetches)
+        })
+    }
+
+    /// A variable's whole value. While the result is held, the next write to the variable copies it.
+    pub fn read(&self, name: &str) -> Option<Tensor> {
+        self.variables.get(name).map(|(_, value)| value.clone())
+    }
+
+    /// Some of a variable's rows, shaped as the ids and then a row.
+    pub fn read_rows(&self, name: &str, ids: &Tensor) -> Option<Result<Tensor, TensorError>> {
+        self.variables.get(name).map(|(_, value)| rows::gather(value, ids))
+    }
+
+    /// The variables that exist, in order of name.
+    pub fn variables(&self) -> impl Iterator<Item = &Variable> {
+        self.variables.values().map(|(variable, _)| variable)
+    }
+
+    /// Forgets a variable, and says whether it existed.
+    pub fn drop_variable(&mut self, name: &str) -> bool {
+        self.variables.remove(name).is_some()
+    }
+}
+
+fn initialize(variable: &Variable) -> Result<Tensor, GraphError> {
+    const CHUNK_ELEMENTS: usize = 1 << 20;
+    variable.check()?;
+    let mut value =
+        Tensor::private(variable.dtype, &variable.shape).map_err(|error| variable.blame(error))?;
+    let chunks = value.bytes_mut().par_chunks_mut(CHUNK_ELEMENTS * variable.dtype.size());
+    chunks
+        .enumerate()
+        .for_each(|(index, chunk)| variable.init.fill(variable.dtype, index * CHUNK_ELEMENTS, chunk));
+    Ok(value)
+}

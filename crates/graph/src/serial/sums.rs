@@ -1,0 +1,86 @@
+//! Sums across replicas, in the order that the graph fixes.
+
+use rayon::prelude::*;
+use stepwise_tensor::{DType, Result, Tensor};
+
+use super::rows;
+
+/// Adds `source` to `target`, element by element. Integers wrap.
+pub(super) fn add(dtype: DType, target: &mut [u8], source: &[u8]) {
+    fn each<T: bytemuck::Pod>(target: &mut [u8], source: &[u8], plus: impl Fn(T, T) -> T) {
+        for (sum, &term) in
+            bytemuck::cast_slice_mut::<u8, T>(target).iter_mut().zip(bytemuck::cast_slice(source))
+        {
+            *sum = plus(*sum, term);
+        }
+    }
+    match dtype {
+        DType::Bool => unreachable!("no graph adds booleans"),
+        DType::I32 => each(target, source, i32::wrapping_add),
+        DType::I64 => each(target, source, i64::wrapping_add),
+        DType::F32 => each(target, source, |a: f32, b| a + b),
+        DType::F64 => each(target, source, |a: f64, b| a + b),
+    }
+}
+
+/// [`crate::Op::ReplicaSum`].
+pub(super) fn sum_replicas(mut terms: Vec<Tensor>) -> Result<Tensor> {
+    if let Some(odd) = terms.iter().find(|term| term.shape() != terms[0].shape()) {
+        return Err(rows::differing_shapes(&terms[0], odd));
+    }
+    sum_into_first(&mut terms);
+    Ok(terms.swap_remove(0))
+}
+
+fn sum_into_first(terms: &mut [Tensor]) {
+    if terms.len() > 1 {
+        let (left, right) = terms.split_at_mut(terms.len().next_power_of_two() / 2);
+        rayon::join(|| sum_into_first(left), || sum_into_first(right));
+        add(right[0].dtype(), left[0].bytes_mut(), right[0].bytes());
+    }
+}
+
+/// One row of one replica's values. The order of the fields is the order of the sum.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Term {
+    row: usize,
+    replica: usize,
+    position: usize,
+}
+
+/// [`crate::Op::SumRows`].
+pub(super) fn sum_rows(table: &Tensor, ids: &[Tensor], values: &[Tensor]) -> Result<(Tensor, Tensor)> {
+    let mut terms = Vec::new();
+    for (replica, (ids, values)) in ids.iter().zip(values).enumerate() {
+        rows::check_values(table, ids, values)?;
+        let positions = rows::positions(table, ids)?.into_iter().enumerate();
+        terms.extend(positions.map(|(position, row)| Term { row, replica, position }));
+    }
+    terms.par_sort_unstable();
+    let groups: Vec<&[Term]> = terms.chunk_by(|a, b| a.row == b.row).collect();
+    let distinct: Vec<i64> = groups.iter().map(|group| group[0].row as i64).collect();
+    let mut sums = Tensor::scratch(table.dtype(), &[&[groups.len()], table.row_shape()].concat())?;
+    let rows = sums.bytes_mut().par_chunks_mut(table.row_bytes().max(1));
+    rows.zip(groups).for_each(|(sum, group)| sum_terms(group, values, sum));
+    Ok((Tensor::from_slice(&[distinct.len()], &distinct)?, sums))
+}
+
+/// Writes the sum of one row's terms, of which there is at least one.
+fn sum_terms(terms: &[Term], values: &[Tensor], sum: &mut [u8]) {
+    let (dtype, width) = (values[0].dtype(), sum.len());
+    let (first, last) = (terms[0].replica, terms[terms.len() - 1].replica);
+    if first == last {
+        let row = |term: &Term| &values[first].bytes()[term.position * width..][..width];
+        sum.copy_from_slice(row(&terms[0]));
+        terms[1..].iter().for_each(|term| add(dtype, sum, row(term)));
+    } else {
+        // The smallest subtree that holds both ends forks at the highest bit in which they differ.
+        let fork = 1 << (first ^ last).ilog2();
+        let (left, right) = terms.split_at(terms.partition_point(|term| term.replica & fork == 0));
+        let mut words = vec![0u64; width.div_ceil(8)];
+        let right_sum = &mut bytemuck::cast_slice_mut(&mut words)[..width];
+        sum_terms(left, values, sum);
+        sum_terms(right, values, right_sum);
+        add(dtype, sum, right_sum);
+    }
+}
