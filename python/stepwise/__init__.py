@@ -1,6 +1,12 @@
 """Stepwise: a distributed engine for stateful dataflow graphs, where every step is a transaction."""
 
+from stepwise import init
 from stepwise._core import __version__
+from stepwise._graph.dtypes import bool_, float32, float64, int32, int64
+from stepwise._graph.graph import Graph
+from stepwise._graph.tensor import Tensor
+from stepwise._graph.update import Update, group
+from stepwise._graph.variable import Variable
 from stepwise.errors import (
     CheckpointError,
     Denied,

@@ -1,9 +1,14 @@
 //! `stepwise._core`: the private extension module behind the Python package.
 
+mod convert;
+mod graph;
+
 use pyo3::prelude::*;
 
 #[pymodule]
 fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
+    module.add_class::<graph::PyGraph>()?;
+    module.add_class::<graph::PyStep>()?;
     Ok(())
 }

@@ -1,0 +1,151 @@
+//! Building graphs and steps. Operations arrive as the JSON of [`Op`], so a new one needs no code here.
+
+use std::sync::Arc;
+
+use pyo3::prelude::*;
+use pyo3::types::PyTuple;
+use serde::de::DeserializeOwned;
+use stepwise_graph::{
+    Constraint, Context, Graph, GraphError, Initializer, NodeId, Op, Origin, Pure, Step, Value, Variable,
+};
+
+use crate::convert::to_tensor;
+
+mod exceptions {
+    pyo3::import_exception!(stepwise.errors, GraphError);
+}
+
+/// The error as `stepwise.GraphError`.
+pub(crate) fn graph_error(error: GraphError) -> PyErr {
+    exceptions::GraphError::new_err((error.to_string(), error.operation, error.origin.to_string()))
+}
+
+/// A node and one of its outputs.
+type PyValue = (u32, u16);
+/// Control edges, task names, the name of a task kind, and a node to be near.
+type PyScope = (Vec<u32>, Vec<String>, Option<String>, Option<u32>);
+/// A node, its replicas, and each output's dtype and shape.
+type PyNode<'py> = (u32, Option<u32>, Vec<(&'static str, Bound<'py, PyTuple>)>);
+
+fn values(pairs: Vec<PyValue>) -> Vec<Value> {
+    pairs.into_iter().map(|(node, output)| Value { node: NodeId(node), output }).collect()
+}
+
+fn parse<T: DeserializeOwned>(json: &str, origin: &str) -> PyResult<T> {
+    serde_json::from_str(json).map_err(|error| {
+        let message = format!("bad arguments: {error}");
+        graph_error(GraphError { operation: format!("{json:.200}"), origin: Origin(origin.into()), message })
+    })
+}
+
+fn context(scope: Option<PyScope>, origin: &str) -> PyResult<Context> {
+    let (after, tasks, kind, near) = scope.unwrap_or_default();
+    let kind = kind.map(|kind| parse(&format!("{kind:?}"), origin)).transpose()?;
+    Ok(Context {
+        after: after.into_iter().map(NodeId).collect(),
+        constraint: Constraint { tasks, kind, near: near.map(NodeId) },
+        origin: Origin(origin.into()),
+    })
+}
+
+/// A graph under construction.
+#[pyclass(name = "Graph", module = "stepwise._core")]
+#[derive(Default)]
+pub(crate) struct PyGraph {
+    graph: Graph,
+}
+
+#[pymethods]
+impl PyGraph {
+    #[new]
+    fn new() -> Self {
+        Self::default()
+    }
+
+    fn __len__(&self) -> usize {
+        self.graph.nodes().len()
+    }
+
+    /// Adds an operation given as JSON, or a constant given as an array.
+    fn add<'py>(
+        &mut self,
+        op: &Bound<'py, PyAny>,
+        inputs: Vec<PyValue>,
+        scope: Option<PyScope>,
+        origin: &str,
+    ) -> PyResult<PyNode<'py>> {
+        let parsed = match op.extract::<&str>() {
+            Ok(json) => parse(json, origin)?,
+            Err(_) => Op::Pure(Pure::Constant(to_tensor(op)?)),
+        };
+        let id = self.graph.add(parsed, &values(inputs), context(scope, origin)?).map_err(graph_error)?;
+        self.describe(op.py(), id.0)
+    }
+
+    /// Declares a variable, whose initializer is JSON or an array, and gives its index.
+    fn declare(
+        &mut self,
+        name: String,
+        ty: (String, Vec<usize>),
+        shards: u32,
+        init: &Bound<'_, PyAny>,
+        scope: Option<PyScope>,
+        origin: &str,
+    ) -> PyResult<u32> {
+        let init = match init.extract::<&str>() {
+            Ok(json) => parse(json, origin)?,
+            Err(_) => Initializer::Value(to_tensor(init)?),
+        };
+        let (dtype, shape) = (parse(&format!("{:?}", ty.0), origin)?, ty.1);
+        let Context { constraint, origin, .. } = context(scope, origin)?;
+        let variable = Variable { name, dtype, shape, shards, init, constraint, origin };
+        Ok(self.graph.declare(variable).map_err(graph_error)?.0)
+    }
+
+    /// What is known of a node.
+    fn describe<'py>(&self, py: Python<'py>, id: u32) -> PyResult<PyNode<'py>> {
+        let node =
+            self.graph.nodes().get(id as usize).ok_or_else(|| pyo3::exceptions::PyIndexError::new_err(id))?;
+        let outputs = node
+            .outputs
+            .iter()
+            .map(|ty| Ok((ty.dtype.name(), PyTuple::new(py, ty.dims.iter().map(|dim| dim.known()))?)));
+        Ok((id, node.replicas, outputs.collect::<PyResult<_>>()?))
+    }
+
+    /// See [`Step::prune`].
+    fn prune(&self, fed: Vec<PyValue>, fetches: Vec<PyValue>, updates: Vec<u32>) -> PyResult<PyStep> {
+        let updates: Vec<NodeId> = updates.into_iter().map(NodeId).collect();
+        let step = Step::prune(&self.graph, &values(fed), &values(fetches), &updates).map_err(graph_error)?;
+        Ok(PyStep { step: Arc::new(step) })
+    }
+}
+
+/// A pruned step, ready for a session to compile.
+#[pyclass(name = "Step", module = "stepwise._core", frozen)]
+pub(crate) struct PyStep {
+    pub(crate) step: Arc<Step>,
+}
+
+#[pymethods]
+impl PyStep {
+    /// How many nodes it has, counting a replicated one once.
+    fn __len__(&self) -> usize {
+        self.step.graph.nodes().len()
+    }
+
+    /// The name and the user's line of each input, in the order of feeds.
+    fn inputs(&self) -> Vec<(&str, &str)> {
+        let nodes = self.step.feeds.iter().map(|&id| self.step.graph.node(id));
+        nodes
+            .filter_map(|node| {
+                if let Op::Input { name, .. } = &node.op { Some((&**name, &*node.origin.0)) } else { None }
+            })
+            .collect()
+    }
+
+    /// The name and the replicas of each node, in order.
+    fn operations(&self) -> Vec<(String, Option<u32>)> {
+        self.step.graph.nodes().iter().map(|node| (node.op.name(&self.step.graph), node.replicas)).collect()
+    }
+}

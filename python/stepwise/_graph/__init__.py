@@ -1,0 +1,1 @@
+"""Graphs and what they hold: tensors, variables, replicas and gradients."""

@@ -1,0 +1,57 @@
+"""Checking the plain Python arguments of operations: counts, shapes and axes."""
+
+from __future__ import annotations
+
+import operator
+from collections.abc import Iterable
+from typing import Any
+
+from stepwise._graph.origin import graph_error
+
+_INT64 = range(-(2**63), 2**63)
+
+
+def as_int(value: Any, operation: str, what: str, allowed: range = _INT64) -> int:
+    """An integer that is known now, and not only when a step runs."""
+    try:
+        number = operator.index(value)
+    except TypeError:
+        raise graph_error(operation, f"{what} must be an integer, not {value!r:.80}") from None
+    if number not in allowed:
+        raise graph_error(
+            operation, f"{what} must be from {allowed.start} to {allowed.stop - 1}, not {number}"
+        )
+    return number
+
+
+def as_tuple(values: Any) -> tuple[Any, ...]:
+    """Several values, where one may also be given bare."""
+    return tuple(values) if isinstance(values, Iterable) and getattr(values, "ndim", 1) else (values,)
+
+
+def as_lengths(shape: Any, operation: str, free: bool = False) -> tuple[Any, ...]:
+    """A shape of fixed lengths. With `free`, None stands for a length that varies."""
+    return tuple(
+        None
+        if free and length is None
+        else as_int(length, operation, f"each length of {shape!r:.80}", range(2**63))
+        for length in as_tuple(shape)
+    )
+
+
+def as_axis(axis: Any, rank: int, operation: str) -> int:
+    """An axis counted from the front."""
+    number = as_int(axis, operation, "an axis")
+    if not -rank <= number < rank:
+        raise graph_error(operation, f"axis {number} is out of range for {rank} axes")
+    return number % rank
+
+
+def as_axes(axes: Any, rank: int, operation: str) -> list[int]:
+    """Distinct axes counted from the front. None means all."""
+    numbers = (
+        list(range(rank)) if axes is None else [as_axis(axis, rank, operation) for axis in as_tuple(axes)]
+    )
+    if len(set(numbers)) != len(numbers):
+        raise graph_error(operation, f"{axes} names an axis twice")
+    return numbers

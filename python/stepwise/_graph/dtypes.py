@@ -1,0 +1,68 @@
+"""The five element types, and NumPy's rules for mixing them."""
+
+from __future__ import annotations
+
+from typing import Any
+
+import numpy as np
+
+from stepwise._graph.origin import graph_error
+
+bool_, int32, int64, float32, float64 = map(np.dtype, ("bool", "int32", "int64", "float32", "float64"))
+BY_NAME = {dtype.name: dtype for dtype in (bool_, int32, int64, float32, float64)}
+NAMES = {dtype: name for name, dtype in BY_NAME.items()}
+
+
+def as_dtype(dtype: Any, operation: str) -> np.dtype:
+    """One of the five types, from anything that NumPy takes for a type."""
+    try:
+        if dtype is not None and np.dtype(dtype) in NAMES:
+            return np.dtype(dtype)
+    except (TypeError, ValueError, SyntaxError):
+        pass
+    raise graph_error(operation, f"the type must be one of {', '.join(BY_NAME)}, not {dtype!r}")
+
+
+def to_array(value: Any, dtype: np.dtype | None = None) -> np.ndarray:
+    """`value` as an array of `dtype`, or of the narrowest of the five types that holds it.
+
+    Floats may be rounded, but nothing else is lost in silence: that raises `ValueError`.
+    """
+    try:
+        array = np.asarray(value)
+    except (TypeError, OverflowError) as error:
+        raise ValueError(str(error)) from None
+    if array.dtype.kind not in "biuf":
+        raise ValueError(f"{value!r:.80} is not an array of numbers that a tensor can hold")
+    if dtype is None:
+        holders = (candidate for candidate in NAMES if candidate.kind == array.dtype.kind.replace("u", "i"))
+        widest = float64 if array.dtype.kind == "f" else int64
+        dtype = next((holder for holder in holders if np.can_cast(array.dtype, holder)), widest)
+    if array.dtype == dtype:
+        return array
+    if array.size and array.dtype.kind == "f" and dtype.kind != "f":
+        raise ValueError(f"{array.dtype} values do not convert to {dtype} without a cast")
+    with np.errstate(over="ignore"):
+        converted = array.astype(dtype)
+    if dtype.kind != "f" and not np.array_equal(converted, array):
+        raise ValueError(f"some of the values do not fit in {dtype}")
+    return converted
+
+
+def is_weak(value: Any) -> bool:
+    """Whether it is a Python number, which takes on the precision of the tensor that it meets."""
+    return type(value) in (bool, int, float)
+
+
+def promote(strong: list[np.dtype], weak: list[bool | int | float]) -> np.dtype:
+    """The type in which tensors of the `strong` types and the `weak` numbers meet, as in NumPy 2."""
+    dtype = strong[0] if strong else bool_
+    for other in strong[1:]:
+        if other != dtype:
+            dtype = np.promote_types(dtype, other)
+    for number in weak:
+        if type(number) is float and dtype.kind != "f":
+            dtype = float64
+        elif type(number) is int and dtype.kind == "b":
+            dtype = int64
+    return dtype

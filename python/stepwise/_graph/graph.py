@@ -1,0 +1,132 @@
+"""The graph: where inputs and variables are declared, and where placement and order are asked for."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from typing import Any
+
+from stepwise._graph import dtypes
+from stepwise._graph.arguments import as_int, as_lengths
+from stepwise._graph.nodes import Nodes, Scope, ambient, encode
+from stepwise._graph.origin import graph_error, user_line
+from stepwise._graph.tensor import Tensor, emit
+from stepwise._graph.update import effect_nodes, flatten_effects
+from stepwise._graph.variable import Variable
+from stepwise.init import Initializer
+
+
+class Graph:
+    """Operations on tensors. Building one computes nothing: a session compiles part of it into a step."""
+
+    def __init__(self) -> None:
+        self._nodes = Nodes(self)
+        self.inputs: dict[str, Tensor] = {}
+        """The inputs, by name."""
+        self.variables: dict[str, Variable] = {}
+        """The variables, by name, optimizers' state among them."""
+
+    def __repr__(self) -> str:
+        return f"Graph({len(self._nodes.native)} operations, {len(self.variables)} variables)"
+
+    def input(self, name: str, shape: int | Sequence[int | None], dtype: Any = "float32") -> Tensor:
+        """A tensor that is fed to each step under `name`. A length of None may differ from step to step."""
+        operation = f"input {name!r}"
+        if not isinstance(name, str) or name in self.inputs:
+            raise graph_error(operation, "each input needs a string of its own for a name")
+        dims = ["Unknown" if n is None else {"Known": n} for n in as_lengths(shape, operation, free=True)]
+        ty = {"dtype": dtypes.as_dtype(dtype, operation).name, "dims": dims}
+        self.inputs[name] = emit(encode({"Input": {"name": name, "ty": ty}}), nodes=self._nodes)
+        return self.inputs[name]
+
+    def constant(self, value: Any, dtype: Any = None) -> Tensor:
+        """A fixed tensor. Arrays and numbers become constants by themselves wherever they meet a tensor."""
+        try:
+            array = dtypes.to_array(value, None if dtype is None else dtypes.as_dtype(dtype, "constant"))
+        except ValueError as error:
+            raise graph_error("constant", str(error)) from None
+        return emit(array, nodes=self._nodes)
+
+    def variable(
+        self,
+        name: str,
+        shape: int | Sequence[int],
+        dtype: Any = "float32",
+        init: Initializer | Any = 0,
+        shards: int = 1,
+        trainable: bool = True,
+    ) -> Variable:
+        """A named tensor that lives in the workspace, divided by row into `shards` ranges.
+
+        The first step to use the name creates it from `init`: a number, an array, or one of `sw.init`. Other
+        graphs share it by declaring the same name, shape, type and shards, and their `init` is then unused.
+        `trainable` says whether an optimizer takes it on when it is not told which variables to train.
+        """
+        operation = f"variable {name!r}"
+        if not isinstance(name, str):
+            raise graph_error(operation, "a name is a string")
+        shape, dtype = as_lengths(shape, operation), dtypes.as_dtype(dtype, operation)
+        shards = as_int(shards, operation, "shards", range(1, 2**32))
+        if (existing := self.variables.get(name)) is not None:
+            if (existing.shape, existing.dtype, existing.shards) != (shape, dtype, shards):
+                wanted = f"{dtype}, shape={shape}, shards={shards}"
+                raise graph_error(operation, f"({wanted}) is not the {existing!r} from {existing.origin}")
+            return existing
+        try:
+            first = (
+                init.encode(name, shape) if isinstance(init, Initializer) else dtypes.to_array(init, dtype)
+            )
+        except ValueError as error:
+            raise graph_error(operation, f"bad initial value: {error}") from None
+        origin = user_line()
+        index = self._nodes.native.declare(
+            name, (dtype.name, shape), shards, first, self._nodes.scope, origin
+        )
+        # The read is shared by every use of the variable, so no enclosing block applies to it.
+        read = self._nodes.native.add(encode({"Read": index}), [], None, origin)
+        self.variables[name] = Variable(self._nodes, read, index, name, shards, trainable, origin)
+        return self.variables[name]
+
+    @contextmanager
+    def place(
+        self, task: str | Sequence[str] | None = None, kind: str | None = None, near: Tensor | None = None
+    ) -> Iterator[None]:
+        """Constrains where the operations and variables made in the block go. It never changes a result.
+
+        `task` is a task's name, or several over which replicas and shards spread. `kind` is "parameter" or
+        "compute". `near` is a tensor or variable to share a task with; a variable can be near only another
+        variable. The innermost block alone applies, so `g.place()` lifts all constraints.
+        """
+        tasks = () if task is None else tuple(task) if isinstance(task, list | tuple) else (task,)
+        if not all(isinstance(name, str) for name in tasks) or (task is not None and not tasks):
+            raise graph_error("place", f"task must be a task's name or a list of them, not {task!r}")
+        if kind not in (None, "parameter", "compute"):
+            raise graph_error("place", f"kind must be 'parameter' or 'compute', not {kind!r}")
+        if near is not None and not isinstance(near, Tensor):
+            raise graph_error("place", f"near must be a tensor or a variable, not {near!r}")
+        anchor = None if near is None else self._nodes.value(near)[0]
+        with self._scoped(tasks=tasks, kind=kind, near=anchor):
+            yield
+
+    @contextmanager
+    def after(self, *sources: Any) -> Iterator[None]:
+        """Makes the operations in the block wait for these tensors or updates, in all of their replicas.
+
+        A step that needs one of those operations then needs the sources too: a check among them is made, and
+        an update among them is applied. Reads still see the values from before the step.
+        """
+        effects = flatten_effects(sources, "after")
+        waits = tuple(node for effect in effects for node in effect_nodes(self._nodes, effect))
+        with self._scoped(after=(self._nodes.scope or Scope()).after + waits):
+            yield
+
+    @contextmanager
+    def _scoped(self, **changes: Any) -> Iterator[None]:
+        outer = self._nodes.scope
+        self._nodes.scope = (outer or Scope())._replace(**changes)
+        token = ambient.set(self._nodes)
+        try:
+            yield
+        finally:
+            ambient.reset(token)
+            self._nodes.scope = outer

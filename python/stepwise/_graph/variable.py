@@ -1,0 +1,115 @@
+"""Variables: named, persistent tensors, and their updates."""
+
+from __future__ import annotations
+
+from typing import Any
+
+import numpy as np
+
+import stepwise as sw
+from stepwise._graph import dtypes
+from stepwise._graph.nodes import Described, Nodes, encode
+from stepwise._graph.origin import graph_error
+from stepwise._graph.tensor import Tensor, emit, emit_all
+from stepwise._graph.update import Update
+
+
+class Variable(Tensor):
+    """A tensor that lives in a workspace. Make one with `Graph.variable`.
+
+    Used as a tensor, it is its value from before the step. `v[ids]` reads only those rows, where they live.
+
+    Inside `sw.replicate`, `add` and `scatter_add` gain the sum of what the replicas give, and `scatter_assign`
+    takes the replicas in order. `assign` needs one value for all of them.
+    """
+
+    __slots__ = ("_index", "name", "origin", "shards", "trainable")
+
+    def __init__(
+        self, nodes: Nodes, read: Described, index: int, name: str, shards: int, trainable: bool, origin: str
+    ) -> None:
+        super().__init__(nodes, read)
+        self._index, self.name, self.shards = index, name, shards
+        self.trainable, self.origin = trainable, origin
+
+    def __repr__(self) -> str:
+        return f"Variable({self.name!r}, {self.dtype}, shape={self.shape}, shards={self.shards})"
+
+    def gather(self, rows: Any) -> Tensor:
+        """Those rows, shaped as `rows` and then a row. An id outside `0 <= id < len(v)` fails the step."""
+        return emit(encode({"Lookup": self._index}), [self._ids(rows, "gather from")], self._nodes)
+
+    def assign(self, value: Any) -> Update:
+        """Makes it `value`, which is broadcast to its shape."""
+        return self._update("Assign", self._whole(value, "assign to"))
+
+    def add(self, value: Any) -> Update:
+        """Adds `value`, which is broadcast to its shape."""
+        return self._update(
+            "Add", self._whole(sw._graph.replicas.sum_of_replicas(self._value(value, "add to")), "add to")
+        )
+
+    def subtract(self, value: Any) -> Update:
+        """Subtracts `value`, which is broadcast to its shape."""
+        return self.add(-self._value(value, "subtract from"))
+
+    def scatter_assign(self, rows: Any, values: Any) -> Update:
+        """Replaces those rows by `values`, which is broadcast. Of duplicate ids, the last wins."""
+        ids, values = self._scattered(rows, values, "scatter_assign to")
+        if ids.replicas is not None:
+            ids, values = (
+                sw._graph.replicas.join(ids.ravel()),
+                sw._graph.replicas.join(values.reshape(ids.size, *self.shape[1:])),
+            )
+        return self._update("ScatterAssign", ids, values)
+
+    def scatter_add(self, rows: Any, values: Any) -> Update:
+        """Adds `values`, which is broadcast, to those rows. Duplicate ids all count."""
+        ids, values = self._scattered(rows, values, "scatter_add to")
+        if ids.replicas is not None:
+            ids, values = emit_all(encode({"SumRows": {"variable": self._index}}), [ids, values], self._nodes)
+        return self._update("ScatterAdd", ids, values)
+
+    def _update(self, kind: str, *operands: Tensor) -> Update:
+        inputs = [self._nodes.value(operand) for operand in operands]
+        node, _, _ = self._nodes.add(encode({"Update": [self._index, kind]}), inputs)
+        return Update(self._nodes, [node], f"{kind} to {self.name!r}")
+
+    def _ids(self, rows: Any, verb: str) -> Tensor:
+        return rows if isinstance(rows, Tensor) else self._constant(rows, dtypes.int64, verb)
+
+    def _constant(self, value: Any, dtype: np.dtype, verb: str) -> Tensor:
+        try:
+            return emit(dtypes.to_array(value, dtype), nodes=self._nodes)
+        except ValueError as error:
+            raise graph_error(f"{verb} {self.name!r}", str(error)) from None
+
+    def _value(self, value: Any, verb: str) -> Tensor:
+        """Converts as NumPy's `+=` does: to another precision, but not from floats to integers."""
+        if not isinstance(value, Tensor):
+            return self._constant(value, self.dtype, verb)
+        if not np.can_cast(value.dtype, self.dtype, "same_kind"):
+            raise graph_error(
+                f"{verb} {self.name!r}", f"{value!r} does not convert to {self.dtype} without a cast"
+            )
+        return value.astype(self.dtype)
+
+    def _whole(self, value: Any, verb: str) -> Tensor:
+        value = self._value(value, verb)
+        return self._broadcast(value, self.shape) if value.ndim else value
+
+    def _scattered(self, rows: Any, values: Any, verb: str) -> tuple[Tensor, Tensor]:
+        ids, values = self._ids(rows, verb), self._value(values, verb)
+        values = self._broadcast(values, (*ids.shape, *self.shape[1:]), ids)
+        replicas = ids.replicas or values.replicas
+        return sw._graph.replicas.lift(ids, replicas), sw._graph.replicas.lift(values, replicas)
+
+    def _broadcast(self, value: Tensor, shape: tuple[int | None, ...], ids: Tensor | None = None) -> Tensor:
+        """Leaves a value that fits already, or that cannot fit, for the update itself to judge."""
+        pairs = list(zip(reversed(value.shape), reversed(shape), strict=False))
+        fits = value.ndim <= len(shape) and all(
+            have in (1, None, want) or want is None for have, want in pairs
+        )
+        if not fits or (value.ndim == len(shape) and not any(have == 1 != want for have, want in pairs)):
+            return value
+        return sw.broadcast_to(value, shape if ids is None else (*sw.shape(ids), *self.shape[1:]))

@@ -1,0 +1,128 @@
+"""From a user's fetches and updates to the step that a session compiles, and from feeds to its arrays."""
+
+from __future__ import annotations
+
+from collections.abc import Hashable, Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+
+from stepwise import _core
+from stepwise._graph import dtypes
+from stepwise._graph.nodes import Nodes, host
+from stepwise._graph.origin import graph_error
+from stepwise._graph.tensor import Shape, Tensor
+from stepwise._graph.update import effect_nodes, flatten_effects
+from stepwise.errors import StepFailed
+
+if TYPE_CHECKING:
+    from stepwise._graph.graph import Graph
+
+
+@dataclass(frozen=True, eq=False)
+class Feed:
+    """One tensor that a step must be fed, under its `name` if it is an input, or under the tensor itself."""
+
+    tensor: Tensor
+    name: str
+    origin: str
+
+    @property
+    def key(self) -> str | Tensor:
+        """The usual key: an input's name, or else the tensor."""
+        graph = self.tensor.graph
+        return self.name if graph is not None and graph.inputs.get(self.name) is self.tensor else self.tensor
+
+    @property
+    def dtype(self) -> np.dtype:
+        return self.tensor.dtype
+
+    @property
+    def shape(self) -> Shape:
+        return self.tensor.shape
+
+    def pick(self, feeds: Mapping[Any, Any]) -> np.ndarray:
+        """Its value among `feeds`, as an array of its type. The shape is for the native step to check."""
+        if self.name not in feeds and self.tensor not in feeds:
+            raise self._failure("it was not fed")
+        try:
+            return dtypes.to_array(feeds[self.name if self.name in feeds else self.tensor], self.dtype)
+        except ValueError as error:
+            raise self._failure(f"it takes {self.dtype}, but {error}") from None
+
+    def _failure(self, message: str) -> StepFailed:
+        operation = f"input '{self.name}'"
+        return StepFailed(f"{operation} at {self.origin}: {message}", operation, self.origin)
+
+
+@dataclass(frozen=True, eq=False)
+class BuiltStep:
+    """A native step, and the Python names of what goes in and what comes out."""
+
+    native: _core.Step
+    graph: Graph | None
+    feeds: tuple[Feed, ...]
+    """In the native step's order."""
+    fetch_keys: tuple[Hashable, ...]
+    """In the native step's order: a mapping's keys, or else 0, 1, 2 and so on."""
+
+    def fed_intermediates(self, feeds: Mapping[Any, Any]) -> tuple[Tensor, ...]:
+        """The keys of `feeds` that are tensors but not inputs. Each set of them needs a step of its own."""
+        tensors = [key for key in feeds if isinstance(key, Tensor)]
+        inputs = set(self.graph.inputs.values()) if tensors and self.graph is not None else ()
+        return tuple(
+            sorted((tensor for tensor in tensors if tensor not in inputs), key=lambda x: (x._node, x._output))
+        )
+
+    def order_feeds(self, feeds: Mapping[Any, Any]) -> list[np.ndarray]:
+        """The arrays for the native step. Inputs of the graph that this step does not need are ignored."""
+        inputs = {} if self.graph is None else self.graph.inputs
+        for key in feeds:
+            if not isinstance(key, Tensor) and key not in inputs:
+                raise StepFailed(f"the graph has no input {key!r}, only {list(inputs)}", f"input {key!r}")
+        return [feed.pick(feeds) for feed in self.feeds]
+
+
+def build_step(fetch: Any = None, updates: Any = (), feed: Iterable[Tensor | str] = ()) -> BuiltStep:
+    """Prunes a graph to one step, or raises `GraphError`.
+
+    `fetch` is a mapping of tensors, a sequence of them, one tensor or None. `updates` is any nesting of updates,
+    and of tensors that must be computed although they are not fetched, such as checks. `feed` names
+    intermediate tensors that will be fed; the inputs that the step needs are found without it.
+    """
+    fetches = _by_key(fetch)
+    effects = flatten_effects(updates, "compile")
+    if not fetches and not effects:
+        raise graph_error("compile", "a step needs something to fetch or to update")
+    nodes = host([*fetches.values(), *effects])
+    fed = list(dict.fromkeys(_fed_tensor(nodes, key) for key in feed))
+    native = nodes.native.prune(
+        [nodes.value(tensor) for tensor in fed],
+        [nodes.value(tensor) for tensor in fetches.values()],
+        [node for effect in effects for node in effect_nodes(nodes, effect)],
+    )
+    feeds = tuple(
+        Feed(fed[position] if position < len(fed) else nodes.graph.inputs[name], name, origin)
+        for position, (name, origin) in enumerate(native.inputs())
+    )
+    return BuiltStep(native, nodes.graph, feeds, tuple(fetches))
+
+
+def _by_key(fetch: Any) -> dict[Hashable, Tensor]:
+    if isinstance(fetch, Mapping):
+        fetches = dict(fetch)
+    else:
+        fetches = dict(enumerate(fetch if isinstance(fetch, Sequence) else [] if fetch is None else [fetch]))
+    for key, tensor in fetches.items():
+        if not isinstance(tensor, Tensor):
+            raise graph_error("compile", f"fetch {key!r} is {tensor!r:.80}, which is not a tensor")
+    return fetches
+
+
+def _fed_tensor(nodes: Nodes, key: Tensor | str) -> Tensor:
+    if isinstance(key, Tensor):
+        return key
+    if nodes.graph is None or key not in nodes.graph.inputs:
+        raise graph_error("compile", f"the graph has no input {key!r}")
+    return nodes.graph.inputs[key]
