@@ -1,0 +1,229 @@
+//! Sockets, a clock and a thread for a [`Session`].
+
+mod link;
+
+use std::collections::HashMap;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, Weak, mpsc};
+use std::time::{Duration, Instant};
+
+use stepwise_graph::Step;
+use stepwise_planner::Placer;
+use stepwise_protocol::client::{CallId, CompiledId, Error, Request, SnapshotId};
+use stepwise_tensor::Tensor;
+use stepwise_transport::Security;
+use tokio::runtime::Handle;
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::task::AbortHandle;
+
+use crate::session::{Identity, Limits, LinkId, Outcome, Output, Session, TICK};
+
+/// Where and as whom a [`Client`] connects.
+#[derive(Clone, Debug, Default)]
+pub struct Config {
+    /// The address of one or more of the masters.
+    pub masters: Vec<String>,
+    /// The user's credentials.
+    pub security: Security,
+    /// The session to open. Status needs none.
+    pub identity: Option<Identity>,
+    /// Limits and patience.
+    pub limits: Limits,
+}
+
+/// A random number, for naming a session or a run.
+pub fn random() -> u64 {
+    getrandom::u64().expect("the system has no source of randomness")
+}
+
+type Waiter = Box<dyn FnOnce(CallId, Outcome) + Send>;
+
+struct State {
+    session: Session,
+    waiters: HashMap<CallId, Waiter>,
+    links: HashMap<LinkId, (UnboundedSender<(CallId, Request)>, AbortHandle)>,
+    closed: bool,
+}
+
+struct Shared {
+    state: Mutex<State>,
+    room: Condvar,
+    security: Security,
+    runtime: Handle,
+    started: Instant,
+    this: Weak<Self>,
+}
+
+impl Shared {
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Tells the session something, and does what it then asks.
+    fn update<T>(&self, change: impl FnOnce(&mut State, Duration) -> T) -> T {
+        let mut state = self.lock();
+        let was_full = !state.session.has_room();
+        let result = change(&mut state, self.started.elapsed());
+        if state.closed {
+            state.session.give_up("the session is closed".into());
+        }
+        while let Some(output) = state.session.poll() {
+            self.perform(&mut state, output);
+        }
+        if was_full && state.session.has_room() {
+            self.room.notify_all();
+        }
+        result
+    }
+
+    fn perform(&self, state: &mut State, output: Output) {
+        match output {
+            Output::Connect(link, address) => {
+                let (sender, outbox) = unbounded_channel();
+                let shared = self.this.upgrade().expect("the caller holds it");
+                let task = self.runtime.spawn(link::run(shared, link, address, outbox));
+                state.links.insert(link, (sender, task.abort_handle()));
+            }
+            // A link whose task has ended is about to be reported as failed.
+            Output::Send(link, call, request) => drop(state.links[&link].0.send((call, request))),
+            Output::Close(link) => state.links.remove(&link).into_iter().for_each(|(_, task)| task.abort()),
+            Output::Finish(call, outcome) => {
+                state.waiters.remove(&call).expect("set with the call")(call, outcome)
+            }
+        }
+    }
+}
+
+/// A session on a real cluster. Any thread may call it, and no call blocks unless it says so.
+pub struct Client(Arc<Shared>);
+
+impl Client {
+    /// Starts the client's thread. It connects at the first call.
+    pub fn start(config: Config) -> std::io::Result<Self> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let session = Session::new(config.masters, config.identity, config.limits);
+        let shared = Arc::new_cyclic(|this| Shared {
+            state: Mutex::new(State {
+                session,
+                waiters: HashMap::new(),
+                links: HashMap::new(),
+                closed: false,
+            }),
+            room: Condvar::new(),
+            security: config.security,
+            runtime: runtime.handle().clone(),
+            started: Instant::now(),
+            this: this.clone(),
+        });
+        let ticked = shared.clone();
+        let keep_time = async move {
+            while !ticked.lock().closed {
+                tokio::time::sleep(TICK).await;
+                ticked.update(|state, now| state.session.tick(now));
+            }
+        };
+        std::thread::Builder::new()
+            .name("stepwise-client".into())
+            .spawn(move || runtime.block_on(keep_time))?;
+        Ok(Self(shared))
+    }
+
+    /// See [`Session::call`].
+    pub fn call(&self, request: Request) -> Pending {
+        let (waiter, pending) = Pending::new();
+        self.begin(Box::new(waiter), |session, now| (session.call(now, request), ()));
+        pending
+    }
+
+    /// Like [`Self::call`], but gives the outcome to `then`, which must be quick and not call the client.
+    pub fn call_then(&self, request: Request, then: impl FnOnce(CallId, Outcome) + Send + 'static) {
+        self.begin(Box::new(then), |session, now| (session.call(now, request), ()));
+    }
+
+    /// See [`Session::compile`].
+    pub fn compile(&self, step: Step, placer: Placer) -> (Pending, CompiledId) {
+        let (waiter, pending) = Pending::new();
+        (pending, self.begin(Box::new(waiter), |session, now| session.compile(now, step, placer)))
+    }
+
+    /// Blocks until another step may be submitted, or returns false after `timeout`.
+    pub fn wait_for_room(&self, timeout: Duration) -> bool {
+        let waited =
+            self.0.room.wait_timeout_while(self.0.lock(), timeout, |state| !state.session.has_room());
+        !waited.unwrap_or_else(PoisonError::into_inner).1.timed_out()
+    }
+
+    /// See [`Session::submit`]. `then` must be quick and not call the client.
+    pub fn submit(
+        &self,
+        step: CompiledId,
+        key: String,
+        feeds: Vec<Tensor>,
+        then: impl FnOnce(CallId, Outcome) + Send + 'static,
+    ) -> CallId {
+        self.begin(Box::new(then), |session, now| {
+            let call = session.submit(now, step, key, feeds);
+            (call, call)
+        })
+    }
+
+    /// See [`Session::notice`].
+    pub fn notice(&self, failed: CallId) {
+        self.0.update(|state, _| state.session.notice(failed));
+    }
+
+    /// See [`Session::release`].
+    pub fn release(&self, step: CompiledId) {
+        self.0.update(|state, _| state.session.release(step));
+    }
+
+    /// See [`Session::unpin`].
+    pub fn unpin(&self, snapshot: SnapshotId) {
+        self.0.update(|state, _| state.session.unpin(snapshot));
+    }
+
+    /// Ends the session. Unanswered and later calls fail at once.
+    pub fn close(&self) {
+        self.0.update(|state, _| state.closed = true);
+    }
+
+    fn begin<T>(&self, waiter: Waiter, start: impl FnOnce(&mut Session, Duration) -> (CallId, T)) -> T {
+        self.0.update(|state, now| {
+            let (call, result) = start(&mut state.session, now);
+            state.waiters.insert(call, waiter);
+            result
+        })
+    }
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        self.close();
+    }
+}
+
+/// A call's outcome, to be waited for.
+pub struct Pending(mpsc::Receiver<Outcome>);
+
+impl Pending {
+    /// A function to give to [`Client::submit`], and where its outcome then arrives.
+    pub fn new() -> (impl FnOnce(CallId, Outcome) + Send + 'static, Self) {
+        let (sender, receiver) = mpsc::sync_channel(1);
+        (move |_, outcome| drop(sender.send(outcome)), Self(receiver))
+    }
+
+    /// Blocks until there is an outcome, or returns `None` after `timeout`.
+    pub fn wait_for(&mut self, timeout: Duration) -> Option<Outcome> {
+        match self.0.recv_timeout(timeout) {
+            Ok(outcome) => Some(outcome),
+            Err(mpsc::RecvTimeoutError::Timeout) => None,
+            Err(mpsc::RecvTimeoutError::Disconnected) => {
+                Some(Err(Error::Invalid("already waited for".into())))
+            }
+        }
+    }
+
+    /// Blocks until there is an outcome.
+    pub fn wait(mut self) -> Outcome {
+        self.wait_for(Duration::MAX).expect("waits for ever")
+    }
+}

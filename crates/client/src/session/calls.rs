@@ -1,0 +1,281 @@
+//! The calls that have no outcome yet, and the order among them.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use stepwise_protocol::client::{CallId, CompiledId, Error, Reply, Request, SnapshotId, Submit};
+use stepwise_tensor::Tensor;
+
+use super::{LinkId, OPEN, Outcome, Output};
+
+#[derive(Debug)]
+struct Call {
+    request: Request,
+    /// Whether any leader may have seen it.
+    sent: bool,
+    /// An earlier step of its streak failed. Only the leader that said so knows to fail this one too, so it
+    /// must never be sent to another.
+    doomed: bool,
+}
+
+impl Call {
+    fn step(&self) -> Option<&Submit> {
+        if let Request::Submit(submit) = &self.request { Some(submit) } else { None }
+    }
+
+    /// What to say when the client ends the call itself, without claiming more than it knows.
+    fn abandoned(&self, cause: &Error) -> Error {
+        match self.step() {
+            Some(step) if self.sent || matches!(cause, Error::OutcomeUnknown(_)) => {
+                Error::OutcomeUnknown(step.key.clone())
+            }
+            _ => cause.clone(),
+        }
+    }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+enum Presence {
+    Absent,
+    Requested,
+    Present,
+}
+
+/// A compiled step, kept so that it can be compiled again on a new link.
+#[derive(Debug)]
+struct Compiled {
+    request: Request,
+    on_link: Presence,
+    /// One for each of its unanswered steps, and one until it is released.
+    holders: usize,
+}
+
+/// Steps that stand or fall together: see [`Submit::streak`].
+#[derive(Debug, Default)]
+struct Streak {
+    number: u64,
+    first: CallId,
+    broken_by: Option<Error>,
+}
+
+#[derive(Debug)]
+pub(super) struct Calls {
+    last: CallId,
+    pending: BTreeMap<CallId, Call>,
+    /// Calls before this one have been sent on the current link.
+    cursor: CallId,
+    compiled: BTreeMap<CompiledId, Compiled>,
+    /// The leader's name for each snapshot on the current link. Callers know it by the call that pinned it,
+    /// since a new leader may use an old name again.
+    snapshots: BTreeMap<SnapshotId, SnapshotId>,
+    /// Requests that concern only the current link, and whose answers do not matter.
+    tidying: Vec<Request>,
+    streak: Streak,
+    feed_bytes: usize,
+    pub(super) finished: VecDeque<(CallId, Outcome)>,
+}
+
+fn feed_bytes(step: &Submit) -> usize {
+    step.feeds.iter().map(|feed| feed.bytes().len()).sum()
+}
+
+impl Calls {
+    pub(super) fn new() -> Self {
+        Self {
+            last: OPEN,
+            pending: BTreeMap::new(),
+            cursor: OPEN,
+            compiled: BTreeMap::new(),
+            snapshots: BTreeMap::new(),
+            tidying: Vec::new(),
+            streak: Streak::default(),
+            feed_bytes: 0,
+            finished: VecDeque::new(),
+        }
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.pending.len()
+    }
+
+    pub(super) fn feed_bytes(&self) -> usize {
+        self.feed_bytes
+    }
+
+    pub(super) fn next_id(&self) -> CallId {
+        self.last.next()
+    }
+
+    pub(super) fn request(&self, id: CallId) -> Option<&Request> {
+        self.pending.get(&id).map(|call| &call.request)
+    }
+
+    pub(super) fn add(&mut self, request: Request) -> CallId {
+        self.last = self.last.next();
+        self.pending.insert(self.last, Call { request, sent: false, doomed: false });
+        self.last
+    }
+
+    pub(super) fn add_step(&mut self, compiled: CompiledId, key: String, feeds: Vec<Tensor>) -> CallId {
+        let step = Submit { compiled, key, feeds, streak: self.streak.number };
+        let mut refusal = self.streak.broken_by.clone();
+        self.feed_bytes += feed_bytes(&step);
+        match self.compiled.get_mut(&compiled) {
+            Some(compiled) => compiled.holders += 1,
+            None => refusal = Some(Error::Invalid("the step is not compiled in this session".into())),
+        }
+        let id = self.add(Request::Submit(step));
+        if let Some(cause) = refusal {
+            self.abandon(id, &cause);
+        }
+        id
+    }
+
+    pub(super) fn release(&mut self, id: CompiledId) {
+        let Some(compiled) = self.compiled.get_mut(&id) else { return };
+        compiled.holders -= 1;
+        if compiled.holders == 0 && self.compiled.remove(&id).is_some_and(|it| it.on_link != Presence::Absent)
+        {
+            self.tidying.push(Request::Release(id));
+        }
+    }
+
+    pub(super) fn unpin(&mut self, snapshot: SnapshotId) {
+        self.tidying.extend(self.snapshots.remove(&snapshot).map(Request::Unpin));
+    }
+
+    /// Starts a new streak if the one that `failed` belongs to is the current one, and broken.
+    pub(super) fn notice(&mut self, failed: CallId) {
+        if self.streak.broken_by.is_some() && failed >= self.streak.first {
+            self.streak = Streak { number: self.streak.number + 1, first: self.next_id(), broken_by: None };
+        }
+    }
+
+    /// Sends what has not gone out on this link yet, in order, stopping at a step whose plan is not there.
+    pub(super) fn send(&mut self, link: LinkId, out: &mut VecDeque<Output>) {
+        for request in self.tidying.drain(..) {
+            self.last = self.last.next();
+            out.push_back(Output::Send(link, self.last, request));
+        }
+        while let Some((&id, call)) = self.pending.range_mut(self.cursor..).next() {
+            let mut request = call.request.clone();
+            if let Request::Submit(step) = &request {
+                let compiled = self.compiled.get_mut(&step.compiled).expect("held by this step");
+                if compiled.on_link == Presence::Absent {
+                    compiled.on_link = Presence::Requested;
+                    out.push_back(Output::Send(link, CallId(step.compiled.0), compiled.request.clone()));
+                }
+                if compiled.on_link != Presence::Present {
+                    return;
+                }
+            } else if let Request::Read(snapshot, ..) = &mut request {
+                let Some(&leaders) = self.snapshots.get(snapshot) else {
+                    self.abandon(id, &Error::NotLeader(None));
+                    continue;
+                };
+                *snapshot = leaders;
+            }
+            (call.sent, self.cursor) = (true, id.next());
+            out.push_back(Output::Send(link, id, request));
+        }
+    }
+
+    /// Takes in the leader's answer.
+    pub(super) fn answer(&mut self, id: CallId, mut outcome: Outcome) {
+        let Some(call) = self.remove(id) else { return self.recompiled(CompiledId(id.0), outcome) };
+        match (call.request, &mut outcome) {
+            (request @ Request::Compile(..), Ok(_)) => {
+                let compiled = Compiled { request, on_link: Presence::Present, holders: 1 };
+                self.compiled.insert(CompiledId(id.0), compiled);
+            }
+            (Request::Pin, Ok(Reply::Pinned(snapshot, _))) => {
+                self.snapshots.insert(SnapshotId(id.0), std::mem::replace(snapshot, SnapshotId(id.0)));
+            }
+            (Request::Submit(step), Err(error)) if is_contagious(error) => {
+                self.finished.push_back((id, Err(error.clone())));
+                return self.break_streak(step.streak, id, error);
+            }
+            _ => {}
+        }
+        self.finished.push_back((id, outcome));
+    }
+
+    fn recompiled(&mut self, id: CompiledId, outcome: Outcome) {
+        let Some(compiled) = self.compiled.get_mut(&id) else { return };
+        let Err(cause) = outcome else { return compiled.on_link = Presence::Present };
+        compiled.on_link = Presence::Absent;
+        self.abandon_where(&cause, |call| call.step().is_some_and(|step| step.compiled == id));
+    }
+
+    /// Forgets what only the last link knew.
+    pub(super) fn link_lost(&mut self) {
+        self.cursor = OPEN;
+        self.snapshots.clear();
+        self.abandon_where(&Error::OutcomeUnknown(String::new()), |call| call.doomed);
+        self.compiled.values_mut().for_each(|compiled| compiled.on_link = Presence::Absent);
+        self.tidying.clear();
+    }
+
+    /// Ends every step with no known outcome.
+    pub(super) fn abandon_steps(&mut self) {
+        self.abandon_where(&Error::OutcomeUnknown(String::new()), |call| call.step().is_some());
+    }
+
+    pub(super) fn abandon_all(&mut self, cause: &Error) {
+        self.abandon_where(cause, |_| true);
+    }
+
+    fn abandon_where(&mut self, cause: &Error, chosen: impl Fn(&Call) -> bool) {
+        let ids: Vec<_> = self.pending.iter().filter(|(_, call)| chosen(call)).map(|(&id, _)| id).collect();
+        let mut broken = BTreeMap::new();
+        for id in ids {
+            if let Some((streak, error)) = self.abandon(id, cause).filter(|(_, error)| is_contagious(error)) {
+                broken.entry(streak).or_insert((id, error));
+            }
+        }
+        for (streak, (id, error)) in broken {
+            self.break_streak(streak, id, &error);
+        }
+    }
+
+    /// Ends a call without the leader's word. For a step, gives its streak and what it was told.
+    fn abandon(&mut self, id: CallId, cause: &Error) -> Option<(u64, Error)> {
+        let call = self.remove(id)?;
+        let error = call.abandoned(cause);
+        self.finished.push_back((id, Err(error.clone())));
+        call.step().map(|step| (step.streak, error))
+    }
+
+    /// Keeps the steps after `failed` in its streak from overtaking its retry.
+    fn break_streak(&mut self, streak: u64, failed: CallId, cause: &Error) {
+        if streak == self.streak.number {
+            self.streak.broken_by.get_or_insert_with(|| cause.clone());
+        }
+        let mut unsent = Vec::new();
+        for (&id, call) in self.pending.range_mut(failed..) {
+            if call.step().is_some_and(|step| step.streak == streak) {
+                call.doomed = true;
+                unsent.extend((id >= self.cursor).then_some(id));
+            }
+        }
+        for id in unsent {
+            self.abandon(id, cause);
+        }
+    }
+
+    fn remove(&mut self, id: CallId) -> Option<Call> {
+        let call = self.pending.remove(&id)?;
+        if let Some(step) = call.step() {
+            self.feed_bytes -= feed_bytes(step);
+            self.release(step.compiled);
+        }
+        Some(call)
+    }
+}
+
+/// Whether a step failed for the cluster's reasons, and so takes the steps after it along.
+fn is_contagious(error: &Error) -> bool {
+    matches!(
+        error,
+        Error::Unavailable(_) | Error::Overloaded(_) | Error::OutcomeUnknown(_) | Error::StepsLost(_)
+    )
+}

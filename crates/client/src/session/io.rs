@@ -1,0 +1,53 @@
+//! What a [`Session`](super::Session) is told when it is made, and what it asks of its driver.
+
+use std::time::Duration;
+
+use stepwise_protocol::client::{CallId, Error, Reply, Request, SessionId};
+
+/// One connection to one master. Never used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u64);
+
+/// How a call ended.
+pub type Outcome = Result<Reply, Error>;
+
+/// Something for the driver to do, in order.
+#[derive(Debug, PartialEq)]
+pub enum Output {
+    /// Start connecting to the master at this address.
+    Connect(LinkId, String),
+    /// Send a request, as soon as the link is up.
+    Send(LinkId, CallId, Request),
+    /// Close a link, dropping whatever it has not sent.
+    Close(LinkId),
+    /// Give the caller this outcome. Every call gets exactly one.
+    Finish(CallId, Outcome),
+}
+
+/// Whose session it is.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Identity {
+    /// The workspace.
+    pub workspace: String,
+    /// The run that its keys belong to.
+    pub run: String,
+    /// Random.
+    pub session: SessionId,
+}
+
+/// Limits and patience. No decision about safety depends on any of them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Limits {
+    /// How long calls wait with no word from any leader. The promise is an answer within 30 seconds.
+    pub patience: Duration,
+    /// The most calls that may be unanswered before steps are held back.
+    pub calls: usize,
+    /// The same, for the bytes of their feeds. One step is let through whatever its size.
+    pub feed_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { patience: Duration::from_secs(25), calls: 512, feed_bytes: 128 << 20 }
+    }
+}

@@ -1,0 +1,266 @@
+//! One session's decisions, with no I/O and with time as an argument.
+//!
+//! The driver passes in calls, answers and ticks, and after each carries out every [`Session::poll`] output.
+//! A session keeps each call until it is answered. When its leader goes, it finds the next and sends them all
+//! again, in order and under the same keys, so a caller sees only a pause.
+
+mod calls;
+mod io;
+mod search;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use calls::Calls;
+pub use io::{Identity, Limits, LinkId, Outcome, Output};
+use search::Search;
+use stepwise_graph::Step;
+use stepwise_planner::Placer;
+use stepwise_protocol::Generation;
+use stepwise_protocol::client::{CallId, CompiledId, Error, Open, Reply, Request, SnapshotId};
+use stepwise_tensor::Tensor;
+
+/// How often a session with unanswered calls wants a [`Session::tick`].
+pub const TICK: Duration = Duration::from_millis(50);
+
+const PING: CallId = CallId(0);
+const OPEN: CallId = CallId(1);
+
+/// After this much silence the leader is asked whether it still leads. A step may honestly take minutes.
+const PING_AFTER: Duration = Duration::from_millis(400);
+/// After this much the other masters are asked too. The link is kept, in case it is only slow.
+const SEARCH_AFTER: Duration = Duration::from_millis(1500);
+/// After this much, plus the time that feeds take to send, a new link to the same master is tried as well.
+const REDIAL_AFTER: Duration = Duration::from_secs(5);
+const SLOWEST_BYTES_PER_SECOND: f64 = 10e6;
+
+/// The connection to the master that last said it leads.
+#[derive(Debug)]
+struct Link {
+    id: LinkId,
+    address: String,
+    open: bool,
+    pinged: bool,
+    silent_since: Duration,
+}
+
+/// A session, across all its connections.
+#[derive(Debug)]
+pub struct Session {
+    identity: Option<Identity>,
+    limits: Limits,
+    attempt: u64,
+    generation: Option<Generation>,
+    search: Search,
+    link: Option<Link>,
+    calls: Calls,
+    /// Since when calls have waited with no word from a leader that has opened the session.
+    waiting_since: Duration,
+    /// The latest thing that went wrong, to explain giving up.
+    trouble: String,
+    outputs: VecDeque<Output>,
+}
+
+impl Session {
+    /// A session that will connect when it is first called. With no identity it can only ask for status.
+    pub fn new(masters: Vec<String>, identity: Option<Identity>, limits: Limits) -> Self {
+        Self {
+            identity,
+            limits,
+            attempt: 0,
+            generation: None,
+            search: Search::new(masters),
+            link: None,
+            calls: Calls::new(),
+            waiting_since: Duration::ZERO,
+            trouble: String::new(),
+            outputs: VecDeque::new(),
+        }
+    }
+
+    /// Makes any call that has no method of its own here. A [`Request::Read`] whose snapshot went with its
+    /// link ends in [`Error::NotLeader`], and the reader should start again; no other call ever does.
+    pub fn call(&mut self, now: Duration, request: Request) -> CallId {
+        if matches!(request, Request::Acknowledge(_)) {
+            self.calls.notice(self.calls.next_id());
+        }
+        self.begin(now, |calls| calls.add(request))
+    }
+
+    /// Compiles a step. The id may be submitted once the call has succeeded.
+    pub fn compile(&mut self, now: Duration, step: Step, placer: Placer) -> (CallId, CompiledId) {
+        let id = CompiledId(self.calls.next_id().0);
+        (self.call(now, Request::Compile(id, Box::new(step), placer)), id)
+    }
+
+    /// Runs a step, after all those submitted before it. Callers should wait for [`Self::has_room`].
+    pub fn submit(&mut self, now: Duration, step: CompiledId, key: String, feeds: Vec<Tensor>) -> CallId {
+        self.begin(now, |calls| calls.add_step(step, key, feeds))
+    }
+
+    /// Says that the caller has seen this step fail.
+    ///
+    /// Once a step fails for the cluster's reasons, so does every later one until then. Otherwise a step that
+    /// was submitted while the news was on its way to the caller would overtake the retries.
+    pub fn notice(&mut self, failed: CallId) {
+        self.calls.notice(failed);
+    }
+
+    /// Forgets a compiled step, once its submitted steps have ended.
+    pub fn release(&mut self, step: CompiledId) {
+        self.calls.release(step);
+    }
+
+    /// Lets go of a snapshot.
+    pub fn unpin(&mut self, snapshot: SnapshotId) {
+        self.calls.unpin(snapshot);
+    }
+
+    /// Whether another step may be submitted.
+    pub fn has_room(&self) -> bool {
+        self.calls.len() < self.limits.calls && self.calls.feed_bytes() < self.limits.feed_bytes
+    }
+
+    /// Whether every call has its outcome.
+    pub fn is_idle(&self) -> bool {
+        self.calls.len() == 0
+    }
+
+    /// Ends every call and link, as when the session is closed.
+    pub fn give_up(&mut self, reason: String) {
+        self.drop_link();
+        self.search.stop(&mut self.outputs);
+        self.calls.abandon_steps();
+        self.calls.abandon_all(&Error::Unavailable(reason));
+    }
+
+    /// Lets time pass.
+    pub fn tick(&mut self, now: Duration) {
+        if self.is_idle() {
+            return self.search.stop(&mut self.outputs);
+        }
+        let waited = now.saturating_sub(self.waiting_since);
+        if waited >= self.limits.patience {
+            let (masters, trouble) = (self.search.addresses(), &self.trouble);
+            let trouble = if trouble.is_empty() { String::new() } else { format!(" ({trouble})") };
+            return self.give_up(format!("no leader among {masters} answered in {waited:.0?}{trouble}"));
+        }
+        let Some(link) = &mut self.link else { return self.search.poll(now, None, &mut self.outputs) };
+        let silence = now.saturating_sub(link.silent_since);
+        if silence >= PING_AFTER && !std::mem::replace(&mut link.pinged, true) {
+            self.outputs.push_back(Output::Send(link.id, PING, Request::Ping));
+        }
+        if silence >= SEARCH_AFTER {
+            let sending = Duration::from_secs_f64(self.calls.feed_bytes() as f64 / SLOWEST_BYTES_PER_SECOND);
+            let trusted = (silence < REDIAL_AFTER + sending).then_some(link.address.as_str());
+            self.search.poll(now, trusted, &mut self.outputs);
+        }
+    }
+
+    /// Takes in an answer.
+    pub fn received(&mut self, now: Duration, from: LinkId, call: CallId, outcome: Outcome) {
+        if let Err(Error::NotLeader(leader)) = outcome {
+            leader.into_iter().for_each(|address| self.search.learn(address));
+            return self.link_failed(now, from, "it does not lead", false);
+        }
+        let Some(link) = self.link.as_mut().filter(|link| link.id == from) else {
+            return self.adopt(now, from);
+        };
+        link.silent_since = now;
+        if link.open {
+            self.waiting_since = now;
+        }
+        self.search.stop(&mut self.outputs);
+        match call {
+            PING => link.pinged = false,
+            OPEN => self.opened(now, outcome),
+            _ => {
+                if let (Some(&Request::Acknowledge(generation)), Ok(_)) = (self.calls.request(call), &outcome)
+                {
+                    self.generation = self.generation.max(Some(generation));
+                }
+                self.calls.answer(call, outcome);
+            }
+        }
+    }
+
+    /// Hears that a link broke or could not be made. `for_good` means that trying again cannot help, as when
+    /// the master refuses the client's credentials.
+    pub fn link_failed(&mut self, now: Duration, link: LinkId, reason: &str, for_good: bool) {
+        if let Some(current) = self.link.as_ref().filter(|current| current.id == link) {
+            self.trouble = format!("{}: {reason}", current.address);
+            self.drop_link();
+        } else if let Some(address) = self.search.conclude(now, link, for_good) {
+            self.trouble = format!("{address}: {reason}");
+            self.outputs.push_back(Output::Close(link));
+            if self.link.is_none() && self.search.is_hopeless() {
+                self.calls.abandon_all(&Error::Denied(self.trouble.clone()));
+            }
+        }
+        self.tick(now);
+    }
+
+    /// The next thing to do.
+    pub fn poll(&mut self) -> Option<Output> {
+        if let Some(link) = self.link.as_ref().filter(|link| link.open && self.outputs.is_empty()) {
+            self.calls.send(link.id, &mut self.outputs);
+        }
+        let finished =
+            || self.calls.finished.pop_front().map(|(call, outcome)| Output::Finish(call, outcome));
+        self.outputs.pop_front().or_else(finished)
+    }
+
+    fn begin(&mut self, now: Duration, add: impl FnOnce(&mut Calls) -> CallId) -> CallId {
+        if self.is_idle() {
+            self.waiting_since = now;
+            self.link.iter_mut().for_each(|link| link.silent_since = now);
+        }
+        let call = add(&mut self.calls);
+        if self.link.is_none() {
+            self.tick(now);
+        }
+        call
+    }
+
+    /// Moves to a master that answered a probe as the leader.
+    fn adopt(&mut self, now: Duration, probe: LinkId) {
+        let Some(address) = self.search.conclude(now, probe, false) else { return };
+        self.search.stop(&mut self.outputs);
+        self.drop_link();
+        let open = self.identity.is_none();
+        self.link = Some(Link { id: probe, address, open, pinged: false, silent_since: now });
+        if let Some(Identity { workspace, run, session }) = self.identity.clone() {
+            self.attempt += 1;
+            let open = Open { workspace, run, session, attempt: self.attempt, generation: self.generation };
+            self.outputs.push_back(Output::Send(probe, OPEN, Request::Open(open)));
+        }
+    }
+
+    fn opened(&mut self, now: Duration, outcome: Outcome) {
+        match outcome {
+            Ok(Reply::Opened { generation, masters }) => {
+                self.generation.get_or_insert(generation);
+                masters.into_iter().for_each(|address| self.search.learn(address));
+                self.link.iter_mut().for_each(|link| link.open = true);
+                self.waiting_since = now;
+                self.trouble.clear();
+            }
+            Err(Error::Unavailable(reason) | Error::Overloaded(reason)) => {
+                self.trouble = reason;
+                self.drop_link();
+            }
+            other => {
+                self.drop_link();
+                let nonsense = || Error::Invalid("the leader did not open the session".into());
+                self.calls.abandon_all(&other.err().unwrap_or_else(nonsense));
+            }
+        }
+    }
+
+    fn drop_link(&mut self) {
+        if let Some(link) = self.link.take() {
+            self.outputs.push_back(Output::Close(link.id));
+            self.calls.link_lost();
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! Looking for the leader, by asking every master at once so that a frozen one delays nothing.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use stepwise_protocol::client::Request;
+
+use super::{LinkId, Output, PING};
+
+/// How long a master may take to say whether it leads.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
+/// The gap between two questions to one master.
+const REST: Duration = Duration::from_millis(100);
+/// Redirects add addresses, so there has to be a bound.
+const MAX_ADDRESSES: usize = 64;
+
+#[derive(Debug, Default)]
+struct Master {
+    probe: Option<LinkId>,
+    /// When the probe is given up, or when the next may start.
+    due: Duration,
+    refuses: bool,
+}
+
+/// Every address that might be the leader's.
+#[derive(Debug)]
+pub(super) struct Search {
+    masters: BTreeMap<String, Master>,
+    links: u64,
+}
+
+impl Search {
+    pub(super) fn new(addresses: Vec<String>) -> Self {
+        Self {
+            masters: addresses.into_iter().map(|address| (address, Master::default())).collect(),
+            links: 0,
+        }
+    }
+
+    pub(super) fn learn(&mut self, address: String) {
+        if self.masters.len() < MAX_ADDRESSES {
+            self.masters.entry(address).or_default();
+        }
+    }
+
+    /// Asks each master that is due, except the one at `skip`.
+    pub(super) fn poll(&mut self, now: Duration, skip: Option<&str>, out: &mut VecDeque<Output>) {
+        for (address, master) in &mut self.masters {
+            if now < master.due || skip == Some(address) {
+                continue;
+            }
+            out.extend(master.probe.map(Output::Close));
+            self.links += 1;
+            let link = LinkId(self.links);
+            (master.probe, master.due) = (Some(link), now + PROBE_TIMEOUT);
+            out.extend([Output::Connect(link, address.clone()), Output::Send(link, PING, Request::Ping)]);
+        }
+    }
+
+    /// Ends a probe without closing it, and gives its master's address. `None` if `link` is no probe.
+    pub(super) fn conclude(&mut self, now: Duration, link: LinkId, refuses: bool) -> Option<String> {
+        let (address, master) = self.masters.iter_mut().find(|(_, master)| master.probe == Some(link))?;
+        *master = Master { probe: None, due: now + REST, refuses };
+        Some(address.clone())
+    }
+
+    pub(super) fn stop(&mut self, out: &mut VecDeque<Output>) {
+        for master in self.masters.values_mut().filter(|master| master.probe.is_some()) {
+            out.extend(std::mem::take(master).probe.map(Output::Close));
+        }
+    }
+
+    /// Whether every master has turned this client away for good.
+    pub(super) fn is_hopeless(&self) -> bool {
+        self.masters.values().all(|master| master.refuses)
+    }
+
+    pub(super) fn addresses(&self) -> String {
+        self.masters.keys().map(String::as_str).collect::<Vec<_>>().join(", ")
+    }
+}

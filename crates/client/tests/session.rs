@@ -1,0 +1,268 @@
+//! A session against scripted masters, under a fake clock.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use stepwise_client::session::{Identity, Limits, LinkId, Outcome, Output, Session, TICK};
+use stepwise_graph::{Graph, Step};
+use stepwise_planner::Placer;
+use stepwise_protocol::client::{CallId, CompiledId, Error, Reply, Request, SessionId, SnapshotId};
+use stepwise_protocol::{Generation, Rows, StepId};
+use stepwise_tensor::Tensor;
+
+/// Three masters. The leader answers what needs no work by itself, and leaves the rest to the test.
+struct World {
+    session: Session,
+    now: Duration,
+    leader: &'static str,
+    frozen: Vec<&'static str>,
+    compile_outcome: Outcome,
+    links: BTreeMap<LinkId, String>,
+    /// What leaders have been sent, pings aside.
+    seen: Vec<(LinkId, CallId, Request)>,
+    outcomes: BTreeMap<CallId, Outcome>,
+    step: CompiledId,
+}
+
+impl World {
+    fn new() -> Self {
+        let identity = Identity { workspace: "w".into(), run: "r".into(), session: SessionId(1) };
+        let mut session = Session::new(vec!["b".into()], Some(identity), Limits::default());
+        let empty = Step { graph: Graph::default(), feeds: vec![], fetches: vec![] };
+        let (compile, step) = session.compile(Duration::ZERO, empty, Placer::Cost);
+        let mut world = Self {
+            session,
+            now: Duration::ZERO,
+            leader: "a",
+            frozen: vec![],
+            compile_outcome: Ok(Reply::Done),
+            links: BTreeMap::new(),
+            seen: vec![],
+            outcomes: BTreeMap::new(),
+            step,
+        };
+        world.pass(1);
+        assert_eq!(world.outcomes.remove(&compile), Some(Ok(Reply::Done)), "the redirect is followed");
+        world.seen.clear();
+        world
+    }
+
+    fn settle(&mut self) {
+        while let Some(output) = self.session.poll() {
+            match output {
+                Output::Connect(link, address) => drop(self.links.insert(link, address)),
+                Output::Close(link) => drop(self.links.remove(&link)),
+                Output::Finish(call, outcome) => assert!(self.outcomes.insert(call, outcome).is_none()),
+                Output::Send(link, call, request) => self.serve(link, call, request),
+            }
+        }
+    }
+
+    fn serve(&mut self, link: LinkId, call: CallId, request: Request) {
+        let master = self.links[&link].as_str();
+        if self.frozen.contains(&master) {
+            return;
+        }
+        let outcome = match &request {
+            _ if master != self.leader => Some(Err(Error::NotLeader(Some(self.leader.into())))),
+            Request::Ping => Some(Ok(Reply::Done)),
+            Request::Compile(..) => Some(self.compile_outcome.clone()),
+            Request::Open(_) => {
+                let masters = ["a", "b", "c"].map(String::from).into();
+                Some(Ok(Reply::Opened { generation: Generation(0), masters }))
+            }
+            _ => None,
+        };
+        if request != Request::Ping {
+            self.seen.push((link, call, request));
+        }
+        outcome.into_iter().for_each(|outcome| self.session.received(self.now, link, call, outcome));
+    }
+
+    fn pass(&mut self, seconds: u64) {
+        let end = self.now + Duration::from_secs(seconds);
+        while self.now < end {
+            self.settle();
+            self.now += TICK;
+            self.session.tick(self.now);
+        }
+        self.settle();
+    }
+
+    fn submit(&mut self, key: &str) -> CallId {
+        let call = self.session.submit(self.now, self.step, key.into(), vec![Tensor::scalar(1_i64)]);
+        self.settle();
+        call
+    }
+
+    fn call(&mut self, request: Request) -> CallId {
+        let call = self.session.call(self.now, request);
+        self.settle();
+        call
+    }
+
+    fn answer(&mut self, call: CallId, outcome: Outcome) {
+        let &(link, ..) = self.seen.iter().rfind(|seen| seen.1 == call).expect("the call was sent");
+        self.session.received(self.now, link, call, outcome);
+        self.settle();
+    }
+
+    /// Freezes the leader and elects another.
+    fn fail_over(&mut self) {
+        self.frozen.push(std::mem::replace(&mut self.leader, "c"));
+        self.seen.clear();
+        self.pass(3);
+    }
+
+    fn transcript(&self) -> Vec<String> {
+        let describe = |(_, _, request): &(_, _, Request)| match request {
+            Request::Open(open) => {
+                format!("open {} in {}", open.attempt, open.generation.unwrap_or_default())
+            }
+            Request::Compile(..) => "compile".into(),
+            Request::Submit(step) => format!("{} in streak {}", step.key, step.streak),
+            other => format!("{other:?}"),
+        };
+        self.seen.iter().map(describe).collect()
+    }
+}
+
+fn committed() -> Outcome {
+    Ok(Reply::Committed(StepId(1), vec![]))
+}
+
+fn unavailable() -> Outcome {
+    Err(Error::Unavailable("a shard".into()))
+}
+
+fn unknown(key: &str) -> Outcome {
+    Err(Error::OutcomeUnknown(key.into()))
+}
+
+#[test]
+fn a_two_minute_step_is_sent_once_and_succeeds() {
+    let mut world = World::new();
+    let step = world.submit("slow");
+    world.pass(120);
+    world.answer(step, committed());
+    assert_eq!(world.transcript(), ["slow in streak 0"]);
+    assert_eq!(world.outcomes[&step], committed());
+}
+
+#[test]
+fn a_frozen_leader_is_only_a_pause() {
+    let mut world = World::new();
+    let calls = [world.submit("x"), world.submit("y"), world.call(Request::Save), world.submit("z")];
+    world.answer(calls[0], committed());
+    world.session.release(world.step);
+    world.fail_over();
+    assert_eq!(world.transcript(), ["open 2 in 0", "compile", "y in streak 0", "Save", "z in streak 0"]);
+    assert_eq!(world.outcomes.len(), 1);
+    for &call in &calls[1..] {
+        world.answer(call, committed());
+    }
+    assert!(world.outcomes.values().all(Result::is_ok));
+    assert!(matches!(world.seen.last(), Some((_, _, Request::Release(_)))));
+    assert_eq!(world.links.len(), 1, "probes and the old link are closed");
+}
+
+#[test]
+fn with_no_leader_every_call_ends_within_thirty_seconds_and_the_session_lives_on() {
+    let mut world = World::new();
+    world.pass(100);
+    world.frozen = vec!["a", "b", "c"];
+    let (step, save) = (world.submit("x"), world.call(Request::Save));
+    world.pass(20);
+    assert!(world.outcomes.is_empty());
+    world.pass(6);
+    assert_eq!(world.outcomes[&step], unknown("x"));
+    assert!(matches!(world.outcomes[&save], Err(Error::Unavailable(_))));
+    assert!(world.links.is_empty());
+
+    world.frozen.clear();
+    world.session.notice(step);
+    world.submit("x");
+    assert_eq!(world.transcript(), ["open 2 in 0", "compile", "x in streak 1"]);
+}
+
+#[test]
+fn no_step_overtakes_a_failure_that_the_caller_has_not_seen() {
+    let mut world = World::new();
+    let (first, second) = (world.submit("x"), world.submit("y"));
+    world.answer(first, unavailable());
+    let late = world.submit("z");
+    assert_eq!(world.outcomes[&late], unavailable());
+
+    world.session.notice(first);
+    world.submit("x");
+    world.answer(second, unavailable());
+    world.session.notice(second);
+    world.submit("y");
+    assert_eq!(world.transcript(), ["x in streak 0", "y in streak 0", "x in streak 1", "y in streak 1"]);
+}
+
+#[test]
+fn a_step_behind_a_failed_one_is_not_sent_to_a_leader_that_would_run_it() {
+    let mut world = World::new();
+    let (first, second) = (world.submit("x"), world.submit("y"));
+    world.answer(first, unavailable());
+    world.fail_over();
+    assert_eq!(world.outcomes[&second], unknown("y"));
+    assert_eq!(world.transcript(), ["open 2 in 0"]);
+}
+
+#[test]
+fn a_failed_recompile_never_claims_that_a_sent_step_was_not_applied() {
+    let mut world = World::new();
+    let step = world.submit("x");
+    world.compile_outcome = unavailable();
+    world.fail_over();
+    assert_eq!(world.outcomes[&step], unknown("x"));
+    world.session.notice(step);
+    let fresh = world.submit("y");
+    assert_eq!(world.outcomes[&fresh], unavailable());
+}
+
+#[test]
+fn a_new_link_carries_what_was_acknowledged() {
+    let mut world = World::new();
+    let step = world.submit("x");
+    world.answer(step, Err(Error::StepsLost(vec![])));
+    let acknowledge = world.call(Request::Acknowledge(Generation(4)));
+    world.answer(acknowledge, Ok(Reply::Done));
+    world.submit("x");
+    world.fail_over();
+    assert_eq!(world.transcript(), ["open 2 in 4", "compile", "x in streak 1"]);
+}
+
+#[test]
+fn a_snapshot_is_never_confused_with_a_new_leaders_of_the_same_name() {
+    let mut world = World::new();
+    let pin = |world: &mut World| {
+        let call = world.call(Request::Pin);
+        world.answer(call, Ok(Reply::Pinned(SnapshotId(7), vec![])));
+        let Ok(Reply::Pinned(snapshot, _)) = world.outcomes[&call] else { panic!("not pinned") };
+        snapshot
+    };
+    let read = |snapshot| Request::Read(snapshot, "v".into(), Rows::Range(0..1));
+    let old = pin(&mut world);
+    let interrupted = world.call(read(old));
+    world.fail_over();
+    let new = pin(&mut world);
+    let (stale, _) = (world.call(read(old)), world.call(read(new)));
+    assert_eq!(world.outcomes[&interrupted], Err(Error::NotLeader(None)));
+    assert_eq!(world.outcomes[&stale], Err(Error::NotLeader(None)));
+    assert_eq!(world.seen.last().unwrap().2, read(SnapshotId(7)));
+}
+
+#[test]
+fn unanswered_steps_are_bounded() {
+    let mut world = World::new();
+    let mut last = None;
+    while world.session.has_room() {
+        last = Some(world.submit("x"));
+    }
+    assert_eq!(world.seen.len(), Limits::default().calls);
+    world.answer(last.unwrap(), committed());
+    assert!(world.session.has_room());
+}
