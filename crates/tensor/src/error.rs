@@ -22,3 +22,19 @@ pub enum TensorError {
 
 /// The result of anything that makes a tensor.
 pub type Result<T> = std::result::Result<T, TensorError>;
+
+/// A [`TensorError::Mismatch`] with a formatted message.
+#[macro_export]
+macro_rules! mismatch {
+    ($($message:tt)+) => { $crate::TensorError::Mismatch(format!($($message)+)) };
+}
+
+/// Returns a [`TensorError::Mismatch`] unless a condition holds.
+#[macro_export]
+macro_rules! ensure {
+    ($condition:expr, $($message:tt)+) => {
+        if !$condition {
+            return Err($crate::mismatch!($($message)+));
+        }
+    };
+}

@@ -144,12 +144,19 @@ impl Tensor {
         Arc::get_mut(&mut self.buffer).and_then(Buffer::bytes_mut).is_some()
     }
 
+    /// Copies the bytes if anything else holds them.
+    #[inline]
+    pub fn make_exclusive(&mut self) -> Result<()> {
+        if !self.is_exclusive() {
+            *self = Self::from_bytes(self.dtype, &self.shape, self.bytes())?;
+        }
+        Ok(())
+    }
+
     /// The bytes, for writing. They are copied first if anything else holds them.
     #[inline]
     pub fn bytes_mut(&mut self) -> &mut [u8] {
-        if !self.is_exclusive() {
-            *self = Self::from_bytes(self.dtype, &self.shape, self.bytes()).expect("no memory for a copy");
-        }
+        self.make_exclusive().expect("no memory for a copy");
         let bytes = Arc::get_mut(&mut self.buffer).and_then(Buffer::bytes_mut).expect("just made exclusive");
         &mut bytes[self.span.clone()]
     }

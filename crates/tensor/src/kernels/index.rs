@@ -1,0 +1,167 @@
+//! Kernels that read or write at positions that another tensor gives.
+
+use super::checks::check_same_type;
+use super::walk::{Around, splice};
+use super::{Number, accumulate, cast, check_ids};
+use crate::{DType, Result, Tensor, TensorError, ensure};
+
+/// Ids that are known to lie on an axis.
+struct Positions {
+    ids: Tensor,
+    size: usize,
+}
+
+impl Positions {
+    /// Accepts `0..size`.
+    fn strict(ids: &Tensor, size: usize) -> Result<Self> {
+        Self::within(ids, 0, size)
+    }
+
+    /// Accepts negative ids too, counting them from the end.
+    fn wrapping(ids: &Tensor, size: usize) -> Result<Self> {
+        Self::within(ids, -(size as i128), size)
+    }
+
+    fn within(ids: &Tensor, least: i128, size: usize) -> Result<Self> {
+        check_ids(ids.dtype())?;
+        let ids = cast(ids, DType::I64)?;
+        match ids.values::<i64>().iter().find(|&&id| !(least..size as i128).contains(&id.into())) {
+            Some(&index) => Err(TensorError::OutOfRange { index, size }),
+            None => Ok(Self { ids, size }),
+        }
+    }
+
+    fn iter(&self) -> impl Iterator<Item = usize> {
+        self.ids
+            .values::<i64>()
+            .iter()
+            .map(|&id| if id < 0 { self.size - id.unsigned_abs() as usize } else { id as usize })
+    }
+}
+
+/// The int64 vector `0..length`.
+pub fn arange(length: usize) -> Result<Tensor> {
+    let mut output = Tensor::scratch(DType::I64, &[length])?;
+    output.values_mut().iter_mut().enumerate().for_each(|(position, out)| *out = position as i64);
+    Ok(output)
+}
+
+/// `numpy.take`.
+pub fn gather(x: &Tensor, ids: &Tensor, axis: usize) -> Result<Tensor> {
+    let around = Around::new(x.shape(), axis)?;
+    let positions = Positions::wrapping(ids, around.length)?;
+    let mut output = Tensor::scratch(x.dtype(), &splice(x.shape(), axis, ids.shape()))?;
+    if output.is_empty() {
+        return Ok(output);
+    }
+    for_type!(any, x.dtype(), |T| {
+        let mut rows = output.values_mut::<T>().chunks_exact_mut(around.inner);
+        for block in x.values::<T>().chunks_exact(around.block()) {
+            for (position, row) in positions.iter().zip(&mut rows) {
+                copy_row(row, &block[position * around.inner..][..around.inner]);
+            }
+        }
+        Ok(output)
+    })
+}
+
+#[inline(always)]
+fn copy_row<T: Copy>(to: &mut [T], from: &[T]) {
+    match to {
+        [only] => *only = from[0],
+        _ => to.copy_from_slice(from),
+    }
+}
+
+/// `x`, with `values` added or assigned where [`gather`] would read, in order of position.
+pub fn scatter(x: &mut Tensor, ids: &Tensor, values: &Tensor, axis: usize, add: bool) -> Result<Tensor> {
+    check_same_type(x.dtype(), values.dtype())?;
+    let around = Around::new(x.shape(), axis)?;
+    let wanted = splice(x.shape(), axis, ids.shape());
+    ensure!(values.shape() == &wanted[..], "the values need shape {wanted:?}, not {:?}", values.shape());
+    write_rows(x, around, &Positions::wrapping(ids, around.length)?, values, add)?;
+    Ok(x.clone())
+}
+
+fn write_rows(
+    x: &mut Tensor,
+    around: Around,
+    positions: &Positions,
+    values: &Tensor,
+    add: bool,
+) -> Result<()> {
+    if values.is_empty() {
+        return Ok(());
+    }
+    x.make_exclusive()?;
+    for_type!(any, x.dtype(), |T| {
+        let mut rows = values.values::<T>().chunks_exact(around.inner);
+        for block in x.values_mut::<T>().chunks_exact_mut(around.block()) {
+            for (position, row) in positions.iter().zip(&mut rows) {
+                let target = &mut block[position * around.inner..][..around.inner];
+                if add { accumulate(target, row) } else { copy_row(target, row) }
+            }
+        }
+        Ok(())
+    })
+}
+
+/// Row `i` is the sum of the values whose id is `i`, in order of position.
+pub fn segment_sum(values: &Tensor, ids: &Tensor, segments: usize) -> Result<Tensor> {
+    let (shape, outer) = (values.shape(), ids.shape());
+    ensure!(shape.starts_with(outer), "values of shape {shape:?} do not fit ids of shape {outer:?}");
+    let positions = Positions::strict(ids, segments)?;
+    let mut sums = Tensor::zeros(values.dtype(), &[&[segments], &shape[outer.len()..]].concat())?;
+    let around = Around::new(sums.shape(), 0)?;
+    write_rows(&mut sums, around, &positions, values, true)?;
+    Ok(sums)
+}
+
+/// `numpy.take_along_axis`, without broadcasting.
+pub fn take_along_axis(x: &Tensor, ids: &Tensor, axis: usize) -> Result<Tensor> {
+    let (from, to) = (Around::new(x.shape(), axis)?, Around::new(ids.shape(), axis)?);
+    let fits = ids.shape() == &splice(x.shape(), axis, &[to.length])[..];
+    ensure!(fits, "shapes {:?} and {:?} differ away from axis {axis}", x.shape(), ids.shape());
+    let positions = Positions::wrapping(ids, from.length)?;
+    let mut output = Tensor::scratch(x.dtype(), ids.shape())?;
+    for_type!(any, x.dtype(), |T| {
+        let values = x.values::<T>();
+        for (flat, (out, position)) in output.values_mut().iter_mut().zip(positions.iter()).enumerate() {
+            *out = values[flat / to.block() * from.block() + position * from.inner + flat % to.inner];
+        }
+        Ok(output)
+    })
+}
+
+/// A new last axis that is 1 at each id and 0 elsewhere.
+pub fn one_hot(ids: &Tensor, depth: usize, dtype: DType) -> Result<Tensor> {
+    let positions = Positions::strict(ids, depth)?;
+    let mut output = Tensor::zeros(dtype, &[ids.shape(), &[depth]].concat())?;
+    for_type!(any, dtype, |T| {
+        let values = output.values_mut();
+        positions.iter().enumerate().for_each(|(row, position)| values[row * depth + position] = T::ONE);
+        Ok(output)
+    })
+}
+
+/// Each row of `x`, as many times as its count says.
+pub fn repeat(x: &Tensor, counts: &Tensor) -> Result<Tensor> {
+    check_ids(counts.dtype())?;
+    let around = Around::new(x.shape(), 0)?;
+    let fits = counts.shape() == [around.length];
+    ensure!(fits, "shape {:?} needs a count for each row, not {:?}", x.shape(), counts.shape());
+    let counts = cast(counts, DType::I64)?;
+    let counts = counts.values::<i64>();
+    if let Some(count) = counts.iter().find(|&&count| count < 0) {
+        return Err(TensorError::Invalid(format!("cannot repeat a row {count} times")));
+    }
+    let total = counts.iter().fold(0usize, |total, &count| total.saturating_add(count as usize));
+    let mut output = Tensor::scratch(x.dtype(), &splice(x.shape(), 0, &[total]))?;
+    for_type!(any, x.dtype(), |T| {
+        let mut rows = output.values_mut::<T>().chunks_exact_mut(around.inner.max(1));
+        for (row, &count) in x.values::<T>().chunks_exact(around.inner.max(1)).zip(counts) {
+            rows.by_ref().take(count as usize).for_each(|copy| copy_row(copy, row));
+        }
+        Ok(output)
+    })
+}

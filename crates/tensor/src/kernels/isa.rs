@@ -1,0 +1,85 @@
+//! Picks the instruction set at run time, so that one executable is fast everywhere.
+#![allow(unsafe_code)]
+
+use std::cell::Cell;
+
+/// An instruction set that kernels are compiled for. All of them give the same bits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Isa {
+    /// Whatever the compilation target guarantees.
+    Portable,
+    /// AVX2 with fused multiply-add.
+    Avx2,
+    /// AVX-512 F, BW, DQ and VL.
+    Avx512,
+}
+
+thread_local! {
+    /// Never more than the processor has, which is what makes the calls below sound.
+    static CHOSEN: Cell<Option<Isa>> = const { Cell::new(None) };
+}
+
+impl Isa {
+    /// Every set, slowest first.
+    pub const ALL: [Self; 3] = [Self::Portable, Self::Avx2, Self::Avx512];
+
+    /// The best that this processor has.
+    #[cold]
+    pub fn best() -> Self {
+        #[cfg(target_arch = "x86_64")]
+        {
+            use std::arch::is_x86_feature_detected as has;
+            if has!("avx2") && has!("fma") {
+                let wide = has!("avx512f") && has!("avx512bw") && has!("avx512dq") && has!("avx512vl");
+                return if wide { Self::Avx512 } else { Self::Avx2 };
+            }
+        }
+        Self::Portable
+    }
+
+    /// Keeps this thread's kernels to this set or a lesser one, so that sets can be compared.
+    pub fn limit_this_thread(self) {
+        CHOSEN.set(Some(self.min(Self::best())));
+    }
+
+    #[inline]
+    pub(super) fn current() -> Self {
+        CHOSEN.get().unwrap_or_else(|| {
+            Self::Avx512.limit_this_thread();
+            Self::best()
+        })
+    }
+}
+
+/// Runs a copy of `work` that is compiled for the current set. Only what is inlined into it benefits, so mark
+/// the closure, and anything large that it calls, `#[inline(always)]`.
+#[inline(always)]
+pub(super) fn vectorized<R>(work: impl FnOnce() -> R) -> R {
+    match Isa::current() {
+        // SAFETY: `current` names only sets that the processor has.
+        #[cfg(target_arch = "x86_64")]
+        Isa::Avx512 => unsafe { with_avx512(work) },
+        // SAFETY: as above.
+        #[cfg(target_arch = "x86_64")]
+        Isa::Avx2 => unsafe { with_avx2(work) },
+        _ => portably(work),
+    }
+}
+
+/// Kept out of line so that code which seldom runs does not sit among code which does.
+#[inline(never)]
+fn portably<R>(work: impl FnOnce() -> R) -> R {
+    work()
+}
+
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx2,fma")]
+fn with_avx2<R>(work: impl FnOnce() -> R) -> R {
+    work()
+}
+
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl")]
+fn with_avx512<R>(work: impl FnOnce() -> R) -> R {
+    work()
+}

@@ -1,0 +1,151 @@
+//! The few vector instructions that a matrix product needs, for each instruction set.
+#![allow(unsafe_code)]
+
+use crate::kernels::Number;
+
+/// A vector register.
+///
+/// # Safety
+///
+/// Every method needs the processor to have the implementation's instruction set, and those that take a
+/// pointer need it to be valid for `count` elements, where `count` is from 1 to `WIDTH`.
+pub(super) trait Lanes: Copy {
+    type Element: Number;
+    const WIDTH: usize;
+    /// Whether there are 32 registers rather than 16.
+    const PLENTIFUL: bool;
+
+    unsafe fn splat(value: Self::Element) -> Self;
+    /// The other lanes are zero.
+    unsafe fn load(from: *const Self::Element, count: usize) -> Self;
+    /// Makes NaNs canonical on the way.
+    unsafe fn store(self, to: *mut Self::Element, count: usize);
+    unsafe fn times_plus(self, factor: Self, addend: Self) -> Self;
+}
+
+const PORTABLE_WIDTH: usize = 4;
+
+#[derive(Clone, Copy)]
+pub(super) struct Portable<T>([T; PORTABLE_WIDTH]);
+
+impl<T: Number> Lanes for Portable<T> {
+    type Element = T;
+    const WIDTH: usize = PORTABLE_WIDTH;
+    const PLENTIFUL: bool = false;
+
+    #[inline(always)]
+    unsafe fn splat(value: T) -> Self {
+        Self([value; PORTABLE_WIDTH])
+    }
+
+    #[inline(always)]
+    unsafe fn load(from: *const T, count: usize) -> Self {
+        // SAFETY: the caller vouches for `count` elements.
+        Self(std::array::from_fn(|lane| if lane < count { unsafe { *from.add(lane) } } else { T::ZERO }))
+    }
+
+    #[inline(always)]
+    unsafe fn store(self, to: *mut T, count: usize) {
+        for (lane, value) in self.0.into_iter().enumerate().take(count) {
+            // SAFETY: the caller vouches for `count` elements.
+            unsafe { *to.add(lane) = value.canonical() };
+        }
+    }
+
+    #[inline(always)]
+    unsafe fn times_plus(self, factor: Self, addend: Self) -> Self {
+        Self(std::array::from_fn(|lane| self.0[lane].times_plus(factor.0[lane], addend.0[lane])))
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+mod x86 {
+    use std::arch::x86_64::*;
+
+    use super::{Lanes, Number};
+
+    macro_rules! lanes {
+        (
+            $vector:ty = [$element:ty; $width:literal], $splat:ident, $fma:ident, $load:ident, $store:ident,
+            |$pointer:ident, $count:ident, $value:ident| $load_part:expr, $store_part:expr
+        ) => {
+            impl Lanes for $vector {
+                type Element = $element;
+                const WIDTH: usize = $width;
+                const PLENTIFUL: bool = size_of::<Self>() == 64;
+
+                #[inline(always)]
+                unsafe fn splat(value: $element) -> Self {
+                    // SAFETY: the caller vouches for the instruction set.
+                    unsafe { $splat(value) }
+                }
+
+                #[inline(always)]
+                unsafe fn load($pointer: *const $element, $count: usize) -> Self {
+                    // SAFETY: the caller vouches for the set and for `count` elements; masked lanes are not read.
+                    unsafe { if $count == $width { $load($pointer) } else { $load_part } }
+                }
+
+                #[inline(always)]
+                unsafe fn store(self, $pointer: *mut $element, $count: usize) {
+                    let mut elements: [$element; $width] = bytemuck::cast(self);
+                    for element in &mut elements {
+                        *element = element.canonical();
+                    }
+                    let $value: Self = bytemuck::cast(elements);
+                    // SAFETY: as for `load`.
+                    unsafe { if $count == $width { $store($pointer, $value) } else { $store_part } }
+                }
+
+                #[inline(always)]
+                unsafe fn times_plus(self, factor: Self, addend: Self) -> Self {
+                    // SAFETY: the caller vouches for the instruction set.
+                    unsafe { $fma(self, factor, addend) }
+                }
+            }
+        };
+    }
+
+    /// An AVX2 mask of the first so many 32-bit words.
+    #[inline(always)]
+    fn first_words(count: usize) -> __m256i {
+        bytemuck::cast(std::array::from_fn::<i32, 8, _>(|word| -i32::from(word < count)))
+    }
+
+    lanes!(
+        __m256 = [f32; 8],
+        _mm256_set1_ps,
+        _mm256_fmadd_ps,
+        _mm256_loadu_ps,
+        _mm256_storeu_ps,
+        |at, count, value| _mm256_maskload_ps(at, first_words(count)),
+        _mm256_maskstore_ps(at, first_words(count), value)
+    );
+    lanes!(
+        __m256d = [f64; 4],
+        _mm256_set1_pd,
+        _mm256_fmadd_pd,
+        _mm256_loadu_pd,
+        _mm256_storeu_pd,
+        |at, count, value| _mm256_maskload_pd(at, first_words(2 * count)),
+        _mm256_maskstore_pd(at, first_words(2 * count), value)
+    );
+    lanes!(
+        __m512 = [f32; 16],
+        _mm512_set1_ps,
+        _mm512_fmadd_ps,
+        _mm512_loadu_ps,
+        _mm512_storeu_ps,
+        |at, count, value| _mm512_maskz_loadu_ps((1 << count) - 1, at),
+        _mm512_mask_storeu_ps(at, (1 << count) - 1, value)
+    );
+    lanes!(
+        __m512d = [f64; 8],
+        _mm512_set1_pd,
+        _mm512_fmadd_pd,
+        _mm512_loadu_pd,
+        _mm512_storeu_pd,
+        |at, count, value| _mm512_maskz_loadu_pd((1 << count) - 1, at),
+        _mm512_mask_storeu_pd(at, (1 << count) - 1, value)
+    );
+}

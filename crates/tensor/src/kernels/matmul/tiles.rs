@@ -1,0 +1,255 @@
+//! One matrix product, cut into tiles that fit in registers. Operands are read where they lie: with few rows,
+//! packing them first costs as much as the arithmetic.
+#![allow(unsafe_code)]
+
+#[cfg(target_arch = "x86_64")]
+use std::arch::x86_64::{__m256, __m256d, __m512, __m512d};
+
+use super::lanes::{Lanes, Portable};
+use crate::kernels::Number;
+
+/// Steps along the summed axis between visits to the output, so that a panel stays in the first-level cache.
+const DEPTH_BLOCK: usize = 96;
+
+/// A strided view. Every element that its shape names is inside `values`, which the tiles rely on.
+#[derive(Clone, Copy)]
+pub(super) struct Matrix<'a, T> {
+    values: &'a [T],
+    rows: usize,
+    columns: usize,
+    row_stride: usize,
+    column_stride: usize,
+}
+
+impl<'a, T: Copy> Matrix<'a, T> {
+    pub fn dense(values: &'a [T], rows: usize, columns: usize) -> Self {
+        assert!(
+            rows > 0 && columns > 0 && rows.checked_mul(columns).is_some_and(|size| size <= values.len())
+        );
+        Self { values, rows, columns, row_stride: columns, column_stride: 1 }
+    }
+
+    pub fn transposed(self) -> Self {
+        let Self { values, rows, columns, row_stride, column_stride } = self;
+        Self { values, rows: columns, columns: rows, row_stride: column_stride, column_stride: row_stride }
+    }
+
+    fn has_dense_rows(self) -> bool {
+        self.column_stride == 1 || self.columns == 1
+    }
+
+    fn copy_to(self, output: &mut [T]) {
+        for (row, output) in output.chunks_exact_mut(self.columns).enumerate() {
+            let values = self.values[row * self.row_stride..].iter().step_by(self.column_stride);
+            output.iter_mut().zip(values).for_each(|(out, &value)| *out = value);
+        }
+    }
+}
+
+/// An element type that matrices can be made of.
+pub(super) trait Multiply: Number {
+    /// Writes `a × b`, densely.
+    fn multiply(output: &mut [Self], a: Matrix<'_, Self>, b: Matrix<'_, Self>);
+}
+
+macro_rules! multiply {
+    ($type:ty $(, $isa:ident => $entry:ident::<$lanes:ty>)*) => {
+        impl Multiply for $type {
+            fn multiply(output: &mut [Self], a: Matrix<'_, Self>, b: Matrix<'_, Self>) {
+                match crate::kernels::Isa::current() {
+                    $(
+                        #[cfg(target_arch = "x86_64")]
+                        // SAFETY: `current` names only sets that the processor has.
+                        crate::kernels::Isa::$isa => arrange(output, a, b, <$lanes>::WIDTH, |output, a, b| unsafe {
+                            $entry::<$lanes>(output, a, b)
+                        }),
+                    )*
+                    // SAFETY: these lanes need nothing of the processor.
+                    _ => arrange(output, a, b, Portable::<Self>::WIDTH, |output, a, b| unsafe {
+                        product::<Portable<Self>>(output, a, b)
+                    }),
+                }
+            }
+        }
+    };
+}
+
+multiply!(i32);
+multiply!(i64);
+multiply!(f32, Avx2 => product_avx2::<__m256>, Avx512 => product_avx512::<__m512>);
+multiply!(f64, Avx2 => product_avx2::<__m256d>, Avx512 => product_avx512::<__m512d>);
+
+type Product<T> = fn(&mut [T], Matrix<'_, T>, Matrix<'_, T>);
+
+/// Vectors run along the rows of `b`, which must be dense. Either that is arranged, or the transpose of the
+/// product is computed instead, whichever takes fewer instructions.
+fn arrange<T: Number>(
+    output: &mut [T],
+    a: Matrix<'_, T>,
+    b: Matrix<'_, T>,
+    width: usize,
+    product: Product<T>,
+) {
+    let cost = |a: Matrix<'_, T>, b: Matrix<'_, T>| {
+        b.rows * (a.rows * b.columns.div_ceil(width) + if b.has_dense_rows() { 0 } else { 2 * b.columns })
+    };
+    let directly = |output: &mut [T], a: Matrix<'_, T>, b: Matrix<'_, T>| {
+        if b.has_dense_rows() {
+            return product(output, a, b);
+        }
+        let mut dense = vec![T::ZERO; b.rows * b.columns];
+        b.copy_to(&mut dense);
+        product(output, a, Matrix::dense(&dense, b.rows, b.columns));
+    };
+    if cost(a, b) <= cost(b.transposed(), a.transposed()) + 2 * output.len() {
+        return directly(output, a, b);
+    }
+    let mut flipped = vec![T::ZERO; output.len()];
+    directly(&mut flipped, b.transposed(), a.transposed());
+    Matrix::dense(&flipped, b.columns, a.rows).transposed().copy_to(output);
+}
+
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx2,fma")]
+unsafe fn product_avx2<V: Lanes>(
+    output: &mut [V::Element],
+    a: Matrix<'_, V::Element>,
+    b: Matrix<'_, V::Element>,
+) {
+    // SAFETY: the caller vouches for `V`.
+    unsafe { product::<V>(output, a, b) }
+}
+
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl")]
+unsafe fn product_avx512<V: Lanes>(
+    output: &mut [V::Element],
+    a: Matrix<'_, V::Element>,
+    b: Matrix<'_, V::Element>,
+) {
+    // SAFETY: the caller vouches for `V`.
+    unsafe { product::<V>(output, a, b) }
+}
+
+/// Some columns of the output, and one block of the summed axis.
+#[derive(Clone, Copy)]
+struct Panel<T> {
+    a: *const T,
+    a_row_stride: usize,
+    a_column_stride: usize,
+    b: *const T,
+    b_row_stride: usize,
+    output: *mut T,
+    output_row_stride: usize,
+    rows: usize,
+    depth: usize,
+    /// The lanes in use in a row's last vector.
+    last_lanes: usize,
+    /// Whether an earlier block has left its sums in the output.
+    resumes: bool,
+}
+
+/// # Safety
+///
+/// The processor must have `V`'s instruction set.
+#[inline(always)]
+unsafe fn product<V: Lanes>(output: &mut [V::Element], a: Matrix<'_, V::Element>, b: Matrix<'_, V::Element>) {
+    assert!(a.columns == b.rows && output.len() == a.rows * b.columns && b.has_dense_rows());
+    let mut column = 0;
+    while column < b.columns {
+        let left = (b.columns - column).div_ceil(V::WIDTH);
+        let vectors = if V::PLENTIFUL && left >= 4 { 4 } else { left.min(2) };
+        let columns = (b.columns - column).min(vectors * V::WIDTH);
+        for step in (0..b.rows).step_by(DEPTH_BLOCK) {
+            let panel = Panel {
+                a: a.values[step * a.column_stride..].as_ptr(),
+                a_row_stride: a.row_stride,
+                a_column_stride: a.column_stride,
+                b: b.values[step * b.row_stride + column..].as_ptr(),
+                b_row_stride: b.row_stride,
+                output: output[column..].as_mut_ptr(),
+                output_row_stride: b.columns,
+                rows: a.rows,
+                depth: DEPTH_BLOCK.min(b.rows - step),
+                last_lanes: columns - (vectors - 1) * V::WIDTH,
+                resumes: step > 0,
+            };
+            // SAFETY: the panel lies within the three matrices, whose shapes were checked above.
+            unsafe {
+                match vectors {
+                    4 if V::PLENTIFUL => sweep::<V, 6, 4>(panel),
+                    2 if V::PLENTIFUL => sweep::<V, 8, 2>(panel),
+                    2 => sweep::<V, 6, 2>(panel),
+                    _ => sweep::<V, 8, 1>(panel),
+                }
+            }
+        }
+        column += columns;
+    }
+}
+
+/// # Safety
+///
+/// As for [`tile`], for all the panel's rows.
+#[inline(always)]
+unsafe fn sweep<V: Lanes, const ROWS: usize, const VECTORS: usize>(panel: Panel<V::Element>) {
+    let mut row = 0;
+    while row < panel.rows {
+        // SAFETY: each tile is no taller than the rows that are left.
+        row += unsafe {
+            match panel.rows - row {
+                left if left >= ROWS => tile::<V, ROWS, VECTORS>(panel, row),
+                4.. => tile::<V, 4, VECTORS>(panel, row),
+                _ => tile::<V, 1, VECTORS>(panel, row),
+            }
+        };
+    }
+}
+
+/// Computes `ROWS` rows of a panel, and returns `ROWS`.
+///
+/// # Safety
+///
+/// The processor must have `V`'s instruction set, the panel's pointers must be valid for its extent, it must be
+/// `VECTORS` wide, and it must have these rows.
+#[inline(always)]
+#[allow(clippy::needless_range_loop, reason = "constant indices are what keep the sums in registers")]
+unsafe fn tile<V: Lanes, const ROWS: usize, const VECTORS: usize>(
+    panel: Panel<V::Element>,
+    first: usize,
+) -> usize {
+    let lanes = |vector: usize| if vector + 1 == VECTORS { panel.last_lanes } else { V::WIDTH };
+    let offset = |row: usize, vector: usize| (first + row) * panel.output_row_stride + vector * V::WIDTH;
+    // SAFETY: every access is to a row, step and lane inside the extent that the caller vouches for.
+    unsafe {
+        let zero = V::splat(V::Element::ZERO);
+        let mut sums = [[zero; VECTORS]; ROWS];
+        if panel.resumes {
+            for row in 0..ROWS {
+                for vector in 0..VECTORS {
+                    sums[row][vector] = V::load(panel.output.add(offset(row, vector)), lanes(vector));
+                }
+            }
+        }
+        for step in 0..panel.depth {
+            let mut b = [zero; VECTORS];
+            for vector in 0..VECTORS {
+                b[vector] =
+                    V::load(panel.b.add(step * panel.b_row_stride + vector * V::WIDTH), lanes(vector));
+            }
+            for row in 0..ROWS {
+                let a =
+                    V::splat(*panel.a.add((first + row) * panel.a_row_stride + step * panel.a_column_stride));
+                for vector in 0..VECTORS {
+                    sums[row][vector] = a.times_plus(b[vector], sums[row][vector]);
+                }
+            }
+        }
+        for row in 0..ROWS {
+            for vector in 0..VECTORS {
+                sums[row][vector].store(panel.output.add(offset(row, vector)), lanes(vector));
+            }
+        }
+    }
+    ROWS
+}

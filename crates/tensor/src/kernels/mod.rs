@@ -1,0 +1,45 @@
+//! Deterministic kernels. They check their own arguments, and answer bad ones with an error.
+//!
+//! Three rules give the same bits on every machine, and for a row wherever it sits in a tensor:
+//!
+//! - The order of a sum is written out, and depends only on the axes summed. Instruction sets change how
+//!   many independent results are computed at once, and nothing else.
+//! - Functions such as `exp` are built from IEEE arithmetic, here or in the `libm` crate, and never taken
+//!   from the system's library.
+//! - Arithmetic gives one NaN only. Hardware picks a NaN's sign and payload by the order of the operands,
+//!   which compilers feel free to change.
+//!
+//! A kernel that takes `&mut Tensor` may overwrite it, if nothing else holds it, and return it.
+
+#[macro_use]
+mod number;
+
+mod binary;
+mod checks;
+mod elementwise;
+mod index;
+mod isa;
+mod layout;
+mod math;
+mod matmul;
+mod nn;
+mod order;
+pub mod random;
+mod reduce;
+mod unary;
+mod walk;
+
+pub use binary::{BinaryOp, accumulate, binary};
+pub use checks::{
+    AxisSet, check_axis, check_condition, check_float, check_ids, check_permutation, integer_scalar,
+};
+pub use elementwise::{cast, select};
+pub use index::{arange, gather, one_hot, repeat, scatter, segment_sum, take_along_axis};
+pub use isa::Isa;
+pub use layout::{Stride, broadcast_to, concat, pad, slice, transpose, unslice};
+pub use matmul::{check_factors, matmul};
+pub use nn::{log_softmax, sigmoid_cross_entropy, softmax};
+pub use number::Number;
+pub use order::{argmax, argmin, argsort, unique};
+pub use reduce::{ReduceOp, cumsum, reduce, sum_to};
+pub use unary::{UnaryOp, unary};

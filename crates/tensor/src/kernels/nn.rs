@@ -1,0 +1,52 @@
+//! Normalizations and losses.
+
+use super::checks::check_same_type;
+use super::elementwise::zip;
+use super::number::Float;
+use super::{BinaryOp, ReduceOp, UnaryOp, binary, check_axis, check_float, math, reduce, unary};
+use crate::{Result, Tensor, ensure};
+
+/// `x` less its greatest along the axis, so that `exp` cannot overflow.
+fn shifted(x: &mut Tensor, axis: usize) -> Result<Tensor> {
+    check_float(x.dtype())?;
+    check_axis(axis, x.shape().len())?;
+    if x.is_empty() {
+        return Ok(x.clone());
+    }
+    let mut greatest = reduce(ReduceOp::Max, x, &[axis], true)?;
+    binary(BinaryOp::Sub, x, &mut greatest)
+}
+
+/// `exp(x)`, scaled to sum to 1 along an axis.
+pub fn softmax(x: &mut Tensor, axis: usize) -> Result<Tensor> {
+    let mut weights = unary(UnaryOp::Exp, &mut shifted(x, axis)?)?;
+    if weights.is_empty() {
+        return Ok(weights);
+    }
+    let mut totals = reduce(ReduceOp::Sum, &weights, &[axis], true)?;
+    binary(BinaryOp::Div, &mut weights, &mut totals)
+}
+
+/// The logarithm of [`softmax`].
+pub fn log_softmax(x: &mut Tensor, axis: usize) -> Result<Tensor> {
+    let mut shifted = shifted(x, axis)?;
+    if shifted.is_empty() {
+        return Ok(shifted);
+    }
+    let mut totals = reduce(ReduceOp::Sum, &unary(UnaryOp::Exp, &mut shifted.clone())?, &[axis], true)?;
+    binary(BinaryOp::Sub, &mut shifted, &mut unary(UnaryOp::Log, &mut totals)?)
+}
+
+/// Each element's logistic loss.
+pub fn sigmoid_cross_entropy(logits: &mut Tensor, labels: &mut Tensor) -> Result<Tensor> {
+    check_same_type(logits.dtype(), labels.dtype())?;
+    ensure!(logits.shape() == labels.shape(), "shapes {:?} and {:?} differ", logits.shape(), labels.shape());
+    for_type!(floats, logits.dtype(), |T| zip(logits, labels, logistic_loss::<T>))
+}
+
+#[inline(always)]
+fn logistic_loss<T: Float>(logit: T, label: T) -> T {
+    let (logit, label) = (logit.widen(), label.widen());
+    let hinge = logit * (if logit > 0.0 { 1.0 - label } else { -label });
+    T::narrow(hinge + math::softplus(-logit.abs()))
+}

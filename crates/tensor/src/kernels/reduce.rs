@@ -1,0 +1,177 @@
+//! Reductions and running sums, in a fixed order.
+//!
+//! Adjacent reduced axes count as one, and the last such group goes first. If nothing follows it, element `i`
+//! goes to lane `i % LANES` and the lanes are then folded in halves; a line longer than `BLOCK` is first cut
+//! in two. Otherwise whole rows are combined one after another.
+
+use super::elementwise::map;
+use super::isa::vectorized;
+use super::number::Float;
+use super::walk::{Around, check_stretches};
+use super::{AxisSet, Number, accumulate, check_condition, check_float};
+use crate::{DType, Result, Shape, Tensor, TensorError, ensure};
+
+const LANES: usize = 16;
+/// Keeps the rounding error of a long sum logarithmic in its length.
+const BLOCK: usize = 1024;
+
+named_enum! {
+    /// A way to combine many elements into one of the same type.
+    ReduceOp {
+        Sum = "sum",
+        /// For floats only.
+        Mean = "mean",
+        Prod = "prod",
+        Min = "min",
+        Max = "max",
+        Any = "any",
+        All = "all",
+    }
+}
+
+impl ReduceOp {
+    /// Refuses a type that this cannot combine.
+    pub fn check(self, dtype: DType) -> Result<()> {
+        match self {
+            Self::Sum | Self::Prod => ensure!(dtype != DType::Bool, "takes numbers, not bool"),
+            Self::Mean => check_float(dtype)?,
+            Self::Any | Self::All => check_condition(dtype)?,
+            Self::Min | Self::Max => {}
+        }
+        Ok(())
+    }
+}
+
+/// Combines the elements along some axes.
+pub fn reduce(op: ReduceOp, x: &Tensor, axes: &[usize], keep_dims: bool) -> Result<Tensor> {
+    op.check(x.dtype())?;
+    let (shape, set) = (x.shape(), AxisSet::new(axes, x.shape().len())?);
+    let count: usize = axes.iter().map(|&axis| shape[axis]).product();
+    if count == 0 && matches!(op, ReduceOp::Min | ReduceOp::Max) {
+        return Err(TensorError::Invalid(format!("there is no {} of no elements", op.name())));
+    }
+    let mut output = x.clone();
+    let (mut end, mut inner) = (shape.len(), 1);
+    while end > 0 {
+        let start = (0..end).rev().take_while(|&axis| set.has(axis) == set.has(end - 1)).last().unwrap_or(0);
+        let (outer, length) = (shape[..start].iter().product(), shape[start..end].iter().product());
+        if !set.has(start) {
+            inner *= length;
+        } else if length != 1 {
+            output = reduce_group(op, &output, Around { outer, length, inner })?;
+        }
+        end = start;
+    }
+    if op == ReduceOp::Mean {
+        output = for_type!(floats, x.dtype(), |T| map(&mut output, |sum: T| sum / T::narrow(count as f64)))?;
+    }
+    let kept = |(axis, &length)| if set.has(axis) { keep_dims.then_some(1) } else { Some(length) };
+    output.reshaped(&shape.iter().enumerate().filter_map(kept).collect::<Shape>())
+}
+
+fn reduce_group(op: ReduceOp, x: &Tensor, around: Around) -> Result<Tensor> {
+    match op {
+        ReduceOp::Sum | ReduceOp::Mean | ReduceOp::Any => {
+            for_type!(any, x.dtype(), |T| fold(x, around, T::ZERO, T::plus))
+        }
+        ReduceOp::Prod | ReduceOp::All => for_type!(any, x.dtype(), |T| fold(x, around, T::ONE, T::times)),
+        ReduceOp::Min => for_type!(any, x.dtype(), |T| fold(x, around, T::GREATEST, T::lesser)),
+        ReduceOp::Max => for_type!(any, x.dtype(), |T| fold(x, around, T::LEAST, T::greater)),
+    }
+}
+
+fn fold<T: Number>(x: &Tensor, around: Around, identity: T, f: impl Fn(T, T) -> T + Copy) -> Result<Tensor> {
+    let mut output = Tensor::scratch(T::DTYPE, &[around.outer, around.inner])?;
+    let results = output.values_mut::<T>();
+    if x.is_empty() {
+        results.fill(identity);
+        return Ok(output);
+    }
+    let blocks = x.values::<T>().chunks_exact(around.block());
+    vectorized(
+        #[inline(always)]
+        || {
+            for (results, block) in results.chunks_exact_mut(around.inner).zip(blocks) {
+                match results {
+                    [result] if block.len() <= BLOCK => *result = fold_short(block, identity, f),
+                    [result] => *result = fold_long(block, identity, f),
+                    _ => fold_rows(results, block, f),
+                }
+            }
+            for result in results {
+                *result = result.canonical();
+            }
+        },
+    );
+    Ok(output)
+}
+
+#[inline(always)]
+fn fold_rows<T: Copy>(results: &mut [T], block: &[T], f: impl Fn(T, T) -> T) {
+    let (first, rest) = block.split_at(results.len());
+    results.copy_from_slice(first);
+    for row in rest.chunks_exact(first.len()) {
+        for (result, &x) in results.iter_mut().zip(row) {
+            *result = f(*result, x);
+        }
+    }
+}
+
+#[inline(always)]
+fn fold_short<T: Copy>(line: &[T], identity: T, f: impl Fn(T, T) -> T) -> T {
+    let mut lanes = [identity; LANES];
+    let (whole, rest) = line.as_chunks::<LANES>();
+    for chunk in whole {
+        for lane in 0..LANES {
+            lanes[lane] = f(lanes[lane], chunk[lane]);
+        }
+    }
+    for (lane, &x) in lanes.iter_mut().zip(rest) {
+        *lane = f(*lane, x);
+    }
+    for half in [LANES / 2, LANES / 4, LANES / 8, LANES / 16] {
+        for lane in 0..half {
+            lanes[lane] = f(lanes[lane], lanes[lane + half]);
+        }
+    }
+    lanes[0]
+}
+
+fn fold_long<T: Copy>(line: &[T], identity: T, f: impl Fn(T, T) -> T + Copy) -> T {
+    if line.len() <= BLOCK {
+        return vectorized(
+            #[inline(always)]
+            || fold_short(line, identity, f),
+        );
+    }
+    let (first, second) = line.split_at((line.len() / 2).next_multiple_of(LANES));
+    f(fold_long(first, identity, f), fold_long(second, identity, f))
+}
+
+/// Sums over the axes that broadcasting `shape` to `x`'s would add or stretch.
+pub fn sum_to(x: &Tensor, shape: &[usize]) -> Result<Tensor> {
+    check_stretches(shape, x.shape())?;
+    let added = x.shape().len() - shape.len();
+    let summed = |&axis: &usize| axis < added || shape[axis - added] != x.shape()[axis];
+    reduce(ReduceOp::Sum, x, &(0..x.shape().len()).filter(summed).collect::<Shape>(), false)?.reshaped(shape)
+}
+
+/// Running sums along an axis, from its start or from its end.
+pub fn cumsum(x: &mut Tensor, axis: usize, reverse: bool) -> Result<Tensor> {
+    let around = Around::new(x.shape(), axis)?;
+    x.make_exclusive()?;
+    for_type!(numbers, x.dtype(), |T| {
+        for block in x.values_mut::<T>().chunks_exact_mut(around.block().max(1)) {
+            let rows = block.chunks_exact_mut(around.inner);
+            if reverse { run_sums(rows.rev()) } else { run_sums(rows) }
+        }
+        Ok(x.clone())
+    })
+}
+
+fn run_sums<'a, T: Number>(rows: impl Iterator<Item = &'a mut [T]>) {
+    rows.reduce(|previous, row| {
+        accumulate(row, previous);
+        row
+    });
+}

@@ -1,0 +1,114 @@
+//! Functions of one element.
+
+use super::elementwise::{convert, map};
+use super::number::Float;
+use super::{Number, math, random};
+use crate::{DType, Result, Tensor, ensure};
+
+named_enum! {
+    /// A function of one element, as in NumPy unless it says otherwise.
+    UnaryOp {
+        Neg = "neg",
+        Abs = "abs",
+        Sign = "sign",
+        Square = "square",
+        Relu = "relu",
+        Floor = "floor",
+        Ceil = "ceil",
+        /// Halves go to the even neighbour.
+        Round = "round",
+        Exp = "exp",
+        Log = "log",
+        Log1p = "log1p",
+        Expm1 = "expm1",
+        Sqrt = "sqrt",
+        /// The reciprocal of the rounded square root.
+        Rsqrt = "rsqrt",
+        Reciprocal = "reciprocal",
+        Sin = "sin",
+        Cos = "cos",
+        Tanh = "tanh",
+        Sigmoid = "sigmoid",
+        Softplus = "softplus",
+        Erf = "erf",
+        Isnan = "isnan",
+        Isinf = "isinf",
+        /// Logical for booleans, bitwise for integers.
+        Not = "not",
+        /// Mixes an integer into an int64 of either sign. No two inputs give the same output.
+        Hash = "hash",
+    }
+}
+
+impl UnaryOp {
+    /// The type of the output, if the function takes this type at all.
+    #[inline]
+    pub fn output(self, input: DType) -> Result<DType> {
+        use UnaryOp::*;
+        let (kind, accepted, output) = match self {
+            Isnan | Isinf => return Ok(DType::Bool),
+            Neg | Abs | Sign | Square | Relu | Floor | Ceil | Round => {
+                ("numbers", input != DType::Bool, input)
+            }
+            Not => ("integers or bool", !input.is_float(), input),
+            Hash => ("integers", input.is_integer(), DType::I64),
+            _ => ("floats", input.is_float(), input),
+        };
+        ensure!(accepted, "takes {kind}, not {input}");
+        Ok(output)
+    }
+}
+
+/// `op` of each element.
+#[allow(clippy::useless_conversion, reason = "one body serves both integer types")]
+pub fn unary(op: UnaryOp, x: &mut Tensor) -> Result<Tensor> {
+    use UnaryOp::*;
+    let dtype = x.dtype();
+    op.output(dtype)?;
+    macro_rules! each {
+        ($kind:ident, |$x:ident: $T:ident| $value:expr) => {
+            for_type!($kind, dtype, |$T| map(
+                x,
+                #[inline(always)]
+                |$x: $T| $value
+            ))
+        };
+    }
+    macro_rules! in_double {
+        ($function:path) => {
+            each!(floats, |x: T| T::narrow($function(x.widen())))
+        };
+    }
+    match op {
+        Neg if dtype.is_float() => each!(floats, |x: T| -x),
+        Neg => each!(integers, |x: T| x.wrapping_neg()),
+        Abs if dtype.is_float() => each!(floats, |x: T| x.abs()),
+        Abs => each!(integers, |x: T| x.wrapping_abs()),
+        Sign => each!(numbers, |x: T| if x == T::ZERO { T::ZERO } else { x.signum() }),
+        Square => each!(numbers, |x: T| x.times(x)),
+        Relu => each!(numbers, |x: T| if x <= T::ZERO { T::ZERO } else { x }),
+        Floor | Ceil | Round if dtype.is_integer() => Ok(x.clone()),
+        Floor => each!(floats, |x: T| x.floor()),
+        Ceil => each!(floats, |x: T| x.ceil()),
+        Round => each!(floats, |x: T| x.round_ties_even()),
+        Sqrt => each!(floats, |x: T| x.sqrt()),
+        Rsqrt => each!(floats, |x: T| 1.0 / x.sqrt()),
+        Reciprocal => each!(floats, |x: T| 1.0 / x),
+        Exp => in_double!(math::exp),
+        Log => in_double!(math::ln),
+        Log1p => in_double!(math::ln_1p),
+        Sigmoid => in_double!(math::sigmoid),
+        Softplus => in_double!(math::softplus),
+        Expm1 => in_double!(libm::expm1),
+        Sin => in_double!(libm::sin),
+        Cos => in_double!(libm::cos),
+        Tanh => in_double!(libm::tanh),
+        Erf => in_double!(libm::erf),
+        Isnan | Isinf if !dtype.is_float() => Tensor::zeros(DType::Bool, x.shape()),
+        Isnan => for_type!(floats, dtype, |T| convert(x, |x: T| u8::from(x.is_nan()))),
+        Isinf => for_type!(floats, dtype, |T| convert(x, |x: T| u8::from(x.is_infinite()))),
+        Not if dtype == DType::Bool => map(x, |x: u8| u8::from(x == 0)),
+        Not => each!(integers, |x: T| !x),
+        Hash => for_type!(integers, dtype, |T| convert(x, |x: T| random::hash(i64::from(x) as u64) as i64)),
+    }
+}
