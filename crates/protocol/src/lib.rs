@@ -8,6 +8,7 @@ pub mod coordinator;
 mod ids;
 pub mod ledger;
 mod part;
+pub mod shard;
 pub mod step;
 
 pub use coordinator::Coordinator;

@@ -31,7 +31,7 @@ pub struct Watermark {
 }
 
 /// The tensors of one send.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Transfer {
     /// The attempt that they belong to.
     pub key: StepKey,

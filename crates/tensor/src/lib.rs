@@ -8,10 +8,13 @@ mod dtype;
 mod error;
 mod id;
 pub mod kernels;
+mod rows;
+pub mod sum;
 mod tensor;
 mod wire;
 
 pub use buffer::{Memory, Pool, limit_tensor_bytes, use_pool};
 pub use dtype::{DType, Element};
 pub use error::{Result, TensorError};
+pub use rows::prefetch;
 pub use tensor::{MAX_RANK, Shape, Tensor};

@@ -1,27 +1,11 @@
 //! Sums across replicas, in the order that the graph fixes.
 
 use rayon::prelude::*;
-use stepwise_tensor::{DType, Result, Tensor};
+use stepwise_tensor::{Result, Tensor};
+
+pub(super) use stepwise_tensor::sum::add_bytes as add;
 
 use super::rows;
-
-/// Adds `source` to `target`, element by element. Integers wrap.
-pub(super) fn add(dtype: DType, target: &mut [u8], source: &[u8]) {
-    fn each<T: bytemuck::Pod>(target: &mut [u8], source: &[u8], plus: impl Fn(T, T) -> T) {
-        for (sum, &term) in
-            bytemuck::cast_slice_mut::<u8, T>(target).iter_mut().zip(bytemuck::cast_slice(source))
-        {
-            *sum = plus(*sum, term);
-        }
-    }
-    match dtype {
-        DType::Bool => unreachable!("no graph adds booleans"),
-        DType::I32 => each(target, source, i32::wrapping_add),
-        DType::I64 => each(target, source, i64::wrapping_add),
-        DType::F32 => each(target, source, |a: f32, b| a + b),
-        DType::F64 => each(target, source, |a: f64, b| a + b),
-    }
-}
 
 /// [`crate::Op::ReplicaSum`].
 pub(super) fn sum_replicas(mut terms: Vec<Tensor>) -> Result<Tensor> {

@@ -1,0 +1,59 @@
+//! How tensors move between workers. Inside a machine they are lent through shared memory and never copied
+//! ([`local`]). Between machines they are pushed over TCP as raw bytes ([`remote`]).
+
+pub mod local;
+pub mod remote;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use stepwise_tensor::Tensor;
+
+/// A message whose tensors travel apart from the rest of it, so that they need no encoding.
+pub trait Cargo: Serialize + DeserializeOwned {
+    /// Those tensors, if this kind of message has any.
+    fn tensors(&mut self) -> Option<&mut Vec<Tensor>>;
+}
+
+fn unload(message: &mut impl Cargo) -> Vec<Tensor> {
+    message.tensors().map(std::mem::take).unwrap_or_default()
+}
+
+fn load<M: Cargo>(mut message: M, tensors: Vec<Tensor>) -> M {
+    if let Some(hold) = message.tensors() {
+        *hold = tensors;
+    }
+    message
+}
+
+fn malformed(reason: impl ToString) -> std::io::Error {
+    std::io::Error::new(std::io::ErrorKind::InvalidData, reason.to_string())
+}
+
+/// Appends a 32-bit length and then the encoded value.
+fn append_sized(out: &mut Vec<u8>, value: &impl Serialize) {
+    let start = out.len();
+    out.extend([0; 4]);
+    postcard::to_io(value, &mut *out).expect("writing to memory cannot fail");
+    let length = u32::try_from(out.len() - start - 4).expect("messages are far under 4 GiB");
+    out[start..start + 4].copy_from_slice(&length.to_le_bytes());
+}
+
+#[cfg(test)]
+#[derive(Clone, Debug, PartialEq, Serialize, serde::Deserialize)]
+struct Parcel(u32, Vec<Tensor>);
+
+#[cfg(test)]
+impl Cargo for Parcel {
+    fn tensors(&mut self) -> Option<&mut Vec<Tensor>> {
+        Some(&mut self.1)
+    }
+}
+
+#[cfg(test)]
+impl Parcel {
+    fn of_lengths(label: u32, lengths: &[usize]) -> Self {
+        let tensor =
+            |&length: &usize| Tensor::from_slice(&[length], &Vec::from_iter(0..length as i32)).unwrap();
+        Self(label, lengths.iter().map(tensor).collect())
+    }
+}

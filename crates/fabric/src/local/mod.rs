@@ -1,0 +1,13 @@
+//! Inside a machine.
+//!
+//! One [`Segment`] of shared memory has a region for each process. A process writes only its own region, and
+//! a tensor only before anyone else has heard of it. A [`Channel`] then lends it by address. No lock or
+//! counter is shared, so a process killed at any instruction leaves nothing for its neighbours to wait on.
+
+mod channel;
+mod pool;
+mod segment;
+
+pub use channel::Channel;
+pub use pool::RegionPool;
+pub use segment::{Layout, Pulse, Segment};

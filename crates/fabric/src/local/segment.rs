@@ -1,0 +1,132 @@
+//! The machine's shared memory. All the engine's raw pointers into it are made here.
+#![allow(unsafe_code)]
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use memmap2::{MmapOptions, MmapRaw};
+use rustix::fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create};
+use rustix::mm::{MprotectFlags, mprotect};
+use serde::{Deserialize, Serialize};
+
+/// Address space only: a page exists once it is written.
+const MOST_SEGMENT_BYTES: usize = 16 << 40;
+const MOST_REGION_BYTES: usize = 64 << 30;
+/// The start of each region holds its owner's [`Pulse`].
+const PULSE_BYTES: usize = 64 << 10;
+
+/// What a child process needs in order to open its parent's segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    descriptor: i32,
+    regions: usize,
+    region_bytes: usize,
+}
+
+/// Signs of life, which a process writes and its neighbours read.
+#[repr(C)]
+pub struct Pulse {
+    /// Grows for as long as the process runs at all, even inside a long kernel.
+    pub beats: AtomicU64,
+    /// The time that it has spent running instructions.
+    pub busy_nanoseconds: AtomicU64,
+}
+
+/// A mapping of all the regions, of which one is writable.
+///
+/// It has no name in any file system, so it goes when the last of its processes does, however they end.
+pub struct Segment {
+    file: File,
+    map: MmapRaw,
+    layout: Layout,
+    own: usize,
+}
+
+impl Segment {
+    /// A new segment that child processes inherit. The caller owns region 0.
+    pub fn create(regions: usize) -> io::Result<Arc<Self>> {
+        let file = File::from(memfd_create("stepwise", MemfdFlags::empty())?);
+        let region_bytes = MOST_REGION_BYTES.min(MOST_SEGMENT_BYTES / regions.next_power_of_two());
+        file.set_len((regions * region_bytes) as u64)?;
+        let layout = Layout { descriptor: file.as_raw_fd(), regions, region_bytes };
+        Self::map(file, layout, 0)
+    }
+
+    /// The inherited segment, with `region` as the caller's own.
+    pub fn open(layout: Layout, region: usize) -> io::Result<Arc<Self>> {
+        let path = format!("/proc/self/fd/{}", layout.descriptor);
+        Self::map(File::options().read(true).write(true).open(path)?, layout, region)
+    }
+
+    fn map(file: File, layout: Layout, own: usize) -> io::Result<Arc<Self>> {
+        let map = MmapOptions::new().len(layout.regions * layout.region_bytes).map_raw_read_only(&file)?;
+        let segment = Self { file, map, layout, own };
+        let (start, writable) = (segment.region(own).start, MprotectFlags::READ | MprotectFlags::WRITE);
+        // SAFETY: `region` checks that the range is inside the mapping, and no reference into it exists yet.
+        unsafe { mprotect(segment.map.as_mut_ptr().add(start).cast(), layout.region_bytes, writable)? };
+        Ok(Arc::new(segment))
+    }
+
+    /// What a child passes to [`Self::open`].
+    pub fn layout(&self) -> Layout {
+        self.layout
+    }
+
+    /// A region's pulse. Only its owner may store to it.
+    pub fn pulse(&self, region: usize) -> &Pulse {
+        // SAFETY: the address is page-aligned and mapped, is only ever used as these atomics, and any bits
+        // are valid for them. Relaxed loads are allowed on read-only pages.
+        unsafe { &*self.map.as_ptr().add(self.region(region).start).cast() }
+    }
+
+    /// Gives a dead process's region back to the system. Nothing in it may still be on loan.
+    pub fn clear(&self, region: usize) {
+        self.discard(self.region(region));
+    }
+
+    fn region(&self, region: usize) -> Range<usize> {
+        assert!(region < self.layout.regions);
+        region * self.layout.region_bytes..(region + 1) * self.layout.region_bytes
+    }
+
+    /// The part of the caller's region that tensors may use.
+    pub(super) fn arena(&self) -> Range<usize> {
+        let own = self.region(self.own);
+        own.start + PULSE_BYTES..own.end
+    }
+
+    pub(super) fn discard(&self, span: Range<usize>) {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        if let Err(error) = fallocate(&self.file, flags, span.start as u64, span.len() as u64) {
+            tracing::warn!(%error, "could not give back shared memory");
+        }
+    }
+
+    /// Where `bytes` start in the segment, if they are in it.
+    pub(super) fn offset_of(&self, bytes: &[u8]) -> Option<usize> {
+        bytes.as_ptr().addr().checked_sub(self.map.as_ptr().addr()).filter(|&offset| offset < self.map.len())
+    }
+
+    pub(super) fn contains(&self, offset: usize, bytes: usize) -> bool {
+        offset.checked_add(bytes).is_some_and(|end| end <= self.map.len())
+    }
+
+    /// # Safety
+    /// `span` must be inside the segment, and no process may write it while the result lives.
+    pub(super) unsafe fn bytes(&self, span: &Range<usize>) -> &[u8] {
+        // SAFETY: as the caller promises.
+        unsafe { std::slice::from_raw_parts(self.map.as_ptr().add(span.start), span.len()) }
+    }
+
+    /// # Safety
+    /// `span` must be inside [`Self::arena`], and nothing else may use it while the result lives.
+    #[allow(clippy::mut_from_ref)]
+    pub(super) unsafe fn bytes_mut(&self, span: &Range<usize>) -> &mut [u8] {
+        // SAFETY: as the caller promises.
+        unsafe { std::slice::from_raw_parts_mut(self.map.as_mut_ptr().add(span.start), span.len()) }
+    }
+}

@@ -1,0 +1,77 @@
+//! One connection between two agents.
+
+use std::io;
+
+use serde::{Deserialize, Serialize};
+use stepwise_tensor::Tensor;
+
+use super::PeerId;
+use super::frame::{Decoder, Outbox};
+use super::stream::{Stream, Traffic};
+use crate::Cargo;
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Packet<M> {
+    /// The dialler's first frame, and the answer to it. Nothing else is sent until both have passed.
+    Hello(Hello),
+    /// Sent when there is nothing else to say, so that silence means trouble.
+    Ping,
+    Message(M),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Hello {
+    pub(super) protocol: u16,
+    pub(super) cluster: u64,
+    pub(super) from: PeerId,
+    pub(super) to: PeerId,
+}
+
+impl<M: Cargo> Cargo for Packet<M> {
+    fn tensors(&mut self) -> Option<&mut Vec<Tensor>> {
+        match self {
+            Self::Message(message) => message.tensors(),
+            Self::Hello(_) | Self::Ping => None,
+        }
+    }
+}
+
+pub(super) struct Link<M> {
+    pub(super) stream: Stream,
+    pub(super) decoder: Decoder<Packet<M>>,
+    pub(super) outbox: Outbox,
+    /// Unknown on an accepted connection until its hello.
+    pub(super) peer: Option<PeerId>,
+    pub(super) greeted: bool,
+    pub(super) ticks_since_read: u32,
+    pub(super) ticks_since_write: u32,
+}
+
+impl<M: Cargo> Link<M> {
+    pub(super) fn new(stream: Stream, peer: Option<PeerId>, checksum: bool) -> Self {
+        let (decoder, outbox) = (Decoder::new(checksum), Outbox::default());
+        Self { stream, decoder, outbox, peer, greeted: false, ticks_since_read: 0, ticks_since_write: 0 }
+    }
+
+    /// Reads once. True if there may be more.
+    pub(super) fn read(
+        &mut self,
+        scratch: &mut [u8],
+        traffic: &mut Traffic,
+        packets: &mut Vec<Packet<M>>,
+    ) -> io::Result<bool> {
+        let read = self.stream.read(scratch, |mut bytes| {
+            while let Some(packet) = self.decoder.next(&mut bytes)? {
+                // A real peer's messages can share a read with its hello. A false one is closed after it.
+                self.decoder.trusting |= self.peer.is_some() && matches!(packet, Packet::Hello(_));
+                packets.push(packet);
+            }
+            Ok(())
+        })?;
+        traffic.received += read as u64;
+        if read > 0 && self.greeted {
+            self.ticks_since_read = 0;
+        }
+        Ok(read == scratch.len())
+    }
+}

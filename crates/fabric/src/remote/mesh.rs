@@ -1,0 +1,350 @@
+//! An agent's connections to its peers: dialling, greeting, and noticing silence.
+//!
+//! Of two peers, the one with the lower id dials. Time is counted in ticks and not read from a clock, so an
+//! agent that was itself frozen does not wake to blame its peers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::net::SocketAddr;
+
+use mio::net::{TcpListener, TcpStream};
+use mio::{Interest, Registry, Token};
+use rustc_hash::FxHashMap;
+use stepwise_transport::{PROTOCOL_VERSION, Security, Tls};
+
+use super::frame::Outbox;
+use super::link::{Hello, Link, Packet};
+use super::stream::{Stream, Traffic};
+use crate::{Cargo, malformed};
+
+/// A machine's number in its cluster.
+pub type PeerId = u32;
+
+/// Where a peer listens.
+pub type Address = SocketAddr;
+
+const PING_TICKS: u32 = 5;
+const SILENCE_TICKS: u32 = 30;
+/// A peer that no plan needs is still dialled for this long, to learn when a cut has healed.
+const PROBE_TICKS: u32 = 6000;
+const MOST_STRANGERS: usize = 2048;
+
+/// What the mesh has to tell its agent.
+#[derive(Debug, PartialEq)]
+pub enum MeshEvent<M> {
+    /// A message arrived.
+    Message(PeerId, M),
+    /// Messages to or from this peer may have been lost.
+    Broke(PeerId),
+}
+
+#[derive(Default)]
+struct Peer {
+    address: Option<Address>,
+    wanted: bool,
+    /// Greeted, or being dialled.
+    link: Option<Token>,
+    /// Messages that wait for a greeted link.
+    waiting: Outbox,
+    silent_ticks: u32,
+}
+
+/// The connections of one agent. Its event loop passes on their readiness, and ten ticks a second.
+pub struct Mesh<M> {
+    registry: Registry,
+    listener: TcpListener,
+    /// The listener's token. Those of links are all greater.
+    first_token: Token,
+    last_token: Token,
+    security: Security,
+    /// The cluster, and this machine's id in it.
+    identity: Option<(u64, PeerId)>,
+    peers: BTreeMap<PeerId, Peer>,
+    links: FxHashMap<Token, Link<M>>,
+    unflushed: Vec<Token>,
+    events: Vec<MeshEvent<M>>,
+    traffic: Traffic,
+    scratch: Vec<u8>,
+}
+
+impl<M: Cargo> Mesh<M> {
+    /// Listens at `address`. The mesh takes all tokens from `first_token` up.
+    pub fn bind(
+        address: Address,
+        security: Security,
+        registry: &Registry,
+        first_token: Token,
+    ) -> io::Result<Self> {
+        let mut listener = TcpListener::bind(address)?;
+        registry.register(&mut listener, first_token, Interest::READABLE)?;
+        Ok(Self {
+            registry: registry.try_clone()?,
+            listener,
+            first_token,
+            last_token: first_token,
+            security,
+            identity: None,
+            peers: BTreeMap::new(),
+            links: FxHashMap::default(),
+            unflushed: Vec::new(),
+            events: Vec::new(),
+            traffic: Traffic::default(),
+            scratch: vec![0; 256 << 10],
+        })
+    }
+
+    /// Where it listens.
+    pub fn address(&self) -> io::Result<Address> {
+        self.listener.local_addr()
+    }
+
+    /// Says who this machine is. Connections made under another identity are dropped.
+    pub fn identify(&mut self, cluster: u64, id: PeerId) {
+        if self.identity.replace((cluster, id)) != Some((cluster, id)) {
+            self.links.clear();
+            self.peers.clear();
+        }
+    }
+
+    /// Says where a peer listens.
+    pub fn locate(&mut self, peer: PeerId, address: Address) {
+        let entry = self.peers.entry(peer).or_default();
+        if entry.address.replace(address) != Some(address) {
+            entry.silent_ticks = 0;
+        }
+    }
+
+    /// Names the peers that plans need, and starts connecting to them.
+    pub fn want(&mut self, wanted: &BTreeSet<PeerId>) {
+        self.peers.iter_mut().for_each(|(_, peer)| peer.wanted = false);
+        for &id in wanted {
+            self.peers.entry(id).or_default().wanted = true;
+            self.dial(id);
+        }
+    }
+
+    /// The peers that have been silent for too long.
+    pub fn unreachable(&self) -> impl Iterator<Item = PeerId> {
+        self.peers.iter().filter(|(_, peer)| peer.silent_ticks >= SILENCE_TICKS).map(|(&id, _)| id)
+    }
+
+    /// The bytes written to the sockets so far, and the bytes read.
+    pub fn traffic(&self) -> (u64, u64) {
+        (self.traffic.sent, self.traffic.received)
+    }
+
+    /// What has happened since the last call.
+    pub fn events(&mut self) -> std::vec::Drain<'_, MeshEvent<M>> {
+        self.events.drain(..)
+    }
+
+    /// Adds a message to the next flush.
+    pub fn queue(&mut self, to: PeerId, message: M) {
+        let (checksum, peer) = (self.checksums(), self.peers.entry(to).or_default());
+        match peer
+            .link
+            .and_then(|token| Some((token, self.links.get_mut(&token).filter(|link| link.greeted)?)))
+        {
+            Some((token, link)) => {
+                // Otherwise it is already listed, or is waiting for the socket to have room.
+                if link.outbox.is_empty() {
+                    self.unflushed.push(token);
+                }
+                link.outbox.push(Packet::Message(message), checksum);
+            }
+            None => peer.waiting.push(Packet::Message(message), checksum),
+        }
+    }
+
+    /// Writes what was queued, as one write to each peer.
+    pub fn flush(&mut self) {
+        for token in std::mem::take(&mut self.unflushed) {
+            self.write(token);
+        }
+    }
+
+    /// Handles readiness on one of the mesh's tokens.
+    pub fn ready(&mut self, event: &mio::event::Event) {
+        let token = event.token();
+        if token == self.first_token {
+            return self.accept();
+        }
+        if event.is_readable() || event.is_read_closed() || event.is_error() {
+            // A short read means that the socket is drained, unless its end is waiting behind the data.
+            let outcome = self.read(token);
+            let outcome =
+                outcome.and_then(|()| if event.is_read_closed() { self.read(token) } else { Ok(()) });
+            if let Err(error) = outcome {
+                return self.close(token, &error);
+            }
+        }
+        self.write(token);
+    }
+
+    /// Pings, redials, and gives up on the silent.
+    pub fn tick(&mut self) {
+        let checksum = self.checksums();
+        for token in self.links.keys().copied().collect::<Vec<_>>() {
+            let link = self.links.get_mut(&token).expect("only this turn of the loop closes it");
+            link.ticks_since_read += 1;
+            link.ticks_since_write += 1;
+            if link.ticks_since_read > SILENCE_TICKS {
+                self.close(token, &io::ErrorKind::TimedOut.into());
+            } else if link.greeted && link.ticks_since_write >= PING_TICKS && link.outbox.is_empty() {
+                link.outbox.push(Packet::<M>::Ping, checksum);
+                self.write(token);
+            }
+        }
+        for id in self.peers.keys().copied().collect::<Vec<_>>() {
+            self.tick_peer(id);
+        }
+        self.accept();
+    }
+
+    fn tick_peer(&mut self, id: PeerId) {
+        let peer = self.peers.get_mut(&id).expect("listed by the caller");
+        if let Some(link) = peer.link.map(|token| &self.links[&token]).filter(|link| link.greeted) {
+            peer.silent_ticks = link.ticks_since_read;
+            return;
+        }
+        peer.silent_ticks = peer.silent_ticks.saturating_add(1);
+        if peer.silent_ticks >= SILENCE_TICKS && !std::mem::take(&mut peer.waiting).is_empty() {
+            self.events.push(MeshEvent::Broke(id));
+        }
+        let probing = peer.silent_ticks < PROBE_TICKS && peer.address.is_some();
+        if !(peer.wanted || probing || peer.link.is_some() || !peer.waiting.is_empty()) {
+            self.peers.remove(&id);
+        } else if peer.silent_ticks < SILENCE_TICKS || peer.silent_ticks.is_multiple_of(PING_TICKS) {
+            self.dial(id);
+        }
+    }
+
+    /// TLS already detects damage.
+    fn checksums(&self) -> bool {
+        self.security.tls().is_none()
+    }
+
+    fn hello(&self, to: PeerId) -> Option<Hello> {
+        self.identity.map(|(cluster, from)| Hello { protocol: PROTOCOL_VERSION, cluster, from, to })
+    }
+
+    fn dial(&mut self, id: PeerId) {
+        let Some(hello) = self.hello(id).filter(|hello| hello.from < id) else { return };
+        let Some(Peer { address: Some(address), link: None, .. }) = self.peers.get(&id) else { return };
+        let tls = self
+            .security
+            .tls()
+            .map(|tls| rustls::ClientConnection::new(tls.client.clone(), Tls::server_name()));
+        let tls = tls.transpose().map_err(malformed);
+        match TcpStream::connect(*address).and_then(|socket| self.add(socket, tls?.map(Into::into), Some(id)))
+        {
+            Ok(token) => {
+                let checksum = self.checksums();
+                self.links
+                    .get_mut(&token)
+                    .expect("just added")
+                    .outbox
+                    .push(Packet::<M>::Hello(hello), checksum);
+                self.peers.entry(id).or_default().link = Some(token);
+            }
+            Err(error) => tracing::debug!(peer = id, %error, "could not dial"),
+        }
+    }
+
+    fn accept(&mut self) {
+        while let Ok((socket, from)) = self.listener.accept() {
+            if self.links.len() >= self.peers.len() + MOST_STRANGERS {
+                continue;
+            }
+            let tls = self.security.tls().map(|tls| rustls::ServerConnection::new(tls.server.clone()));
+            let tls = tls.transpose().map_err(malformed);
+            if let Err(error) = tls.and_then(|tls| self.add(socket, tls.map(Into::into), None)) {
+                tracing::debug!(%from, %error, "could not accept");
+            }
+        }
+    }
+
+    fn add(
+        &mut self,
+        socket: TcpStream,
+        tls: Option<rustls::Connection>,
+        peer: Option<PeerId>,
+    ) -> io::Result<Token> {
+        let mut stream = Stream::new(socket, tls)?;
+        self.last_token.0 += 1;
+        self.registry.register(
+            &mut stream.socket,
+            self.last_token,
+            Interest::READABLE | Interest::WRITABLE,
+        )?;
+        self.links.insert(self.last_token, Link::new(stream, peer, self.checksums()));
+        Ok(self.last_token)
+    }
+
+    fn write(&mut self, token: Token) {
+        let Some(link) = self.links.get_mut(&token) else { return };
+        if !link.outbox.is_empty() {
+            link.ticks_since_write = 0;
+        }
+        if let Err(error) = link.stream.write(&mut link.outbox, &mut self.traffic) {
+            self.close(token, &error);
+        }
+    }
+
+    fn read(&mut self, token: Token) -> io::Result<()> {
+        let mut packets = Vec::new();
+        while let Some(link) = self.links.get_mut(&token) {
+            let more = link.read(&mut self.scratch, &mut self.traffic, &mut packets)?;
+            let mut from = link.peer.filter(|_| link.greeted);
+            for packet in packets.drain(..) {
+                match (packet, from) {
+                    (Packet::Message(message), Some(from)) => {
+                        self.events.push(MeshEvent::Message(from, message))
+                    }
+                    (Packet::Ping, Some(_)) => {}
+                    (Packet::Hello(hello), None) => from = Some(self.greet(token, hello)?),
+                    _ => return Err(malformed("a frame came out of turn")),
+                }
+            }
+            if !more {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks a peer's hello, answers it if the peer dialled, and makes this the peer's link.
+    fn greet(&mut self, token: Token, theirs: Hello) -> io::Result<PeerId> {
+        let (id, link) = (theirs.from, &self.links[&token]);
+        let expected = Hello { from: theirs.to, to: id, ..theirs };
+        if self.hello(id) != Some(expected) || link.peer.is_some_and(|dialled| dialled != id) {
+            return Err(malformed(
+                "the peer belongs to another cluster or version, or wants another machine",
+            ));
+        }
+        if !link.stream.is_from_node() {
+            return Err(malformed("the peer is not a node"));
+        }
+        if let Some(old) = self.peers.get(&id).and_then(|peer| peer.link).filter(|&old| old != token) {
+            self.close(old, &io::ErrorKind::ConnectionReset.into());
+        }
+        let (checksum, peer) = (self.checksums(), self.peers.entry(id).or_default());
+        let link = self.links.get_mut(&token).expect("looked up above");
+        if link.peer.replace(id).is_none() {
+            link.outbox.push(Packet::<M>::Hello(expected), checksum);
+        }
+        link.outbox.extend(std::mem::take(&mut peer.waiting));
+        (link.greeted, link.decoder.trusting, link.ticks_since_read) = (true, true, 0);
+        (peer.link, peer.silent_ticks) = (Some(token), 0);
+        Ok(id)
+    }
+
+    fn close(&mut self, token: Token, error: &io::Error) {
+        let Some(Link { peer: Some(id), greeted, .. }) = self.links.remove(&token) else { return };
+        self.peers.entry(id).or_default().link = None;
+        if greeted {
+            tracing::info!(peer = id, %error, "lost the link to a peer");
+            self.events.push(MeshEvent::Broke(id));
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! One shard and the versions of it that are still needed.
+//!
+//! A write goes in place and leaves behind what it overwrote. Nearly every read wants the newest version,
+//! and pays nothing; an older one is rebuilt from the leftovers, and an abort puts them back.
+
+mod changes;
+mod past;
+#[cfg(test)]
+mod tests;
+mod update;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use stepwise_graph::UpdateKind;
+use stepwise_tensor::{Result, Tensor, TensorError};
+
+use self::changes::Changes;
+use self::past::{Overwritten, Snapshot};
+use crate::Version;
+use crate::step::Watermark;
+
+/// A range of one variable's rows. Row ids given to it are those of the whole variable.
+pub struct Shard {
+    first_row: usize,
+    /// The newest version, staged or committed.
+    value: Tensor,
+    head: Version,
+    /// The writes that the watermark has not passed, oldest first.
+    writes: VecDeque<Write>,
+    /// Pinned versions that the watermark has passed.
+    snapshots: Vec<Snapshot>,
+    changes: Changes,
+}
+
+struct Write {
+    before: Version,
+    after: Version,
+    /// In the order that it happened.
+    overwritten: Vec<Overwritten>,
+}
+
+impl Shard {
+    /// A shard that holds only `version`.
+    pub fn new(first_row: usize, value: Tensor, version: Version) -> Self {
+        let changes = Changes::new(value.rows(), version);
+        Self { first_row, value, head: version, writes: VecDeque::new(), snapshots: Vec::new(), changes }
+    }
+
+    /// Its rows' ids.
+    pub fn rows(&self) -> Range<usize> {
+        self.first_row..self.first_row + self.value.rows()
+    }
+
+    /// The newest version.
+    pub fn head(&self) -> Version {
+        self.head
+    }
+
+    /// The newest version's value.
+    pub fn value(&self) -> &Tensor {
+        &self.value
+    }
+
+    /// Whether it can answer for `version`.
+    pub fn holds(&self, version: Version) -> bool {
+        self.past(version).is_some()
+    }
+
+    /// The whole shard as of `version`, or `None` if it does not hold that version.
+    pub fn read(&self, version: Version) -> Option<Tensor> {
+        let (newer, snapshot) = self.past(version)?;
+        let mut value = self.value.clone();
+        for overwritten in self.overwritten_since(newer) {
+            overwritten.put_back(&mut value);
+        }
+        if let Some(snapshot) = snapshot {
+            snapshot.put_back(&mut value);
+        }
+        Some(value)
+    }
+
+    /// Some rows as of `version`, shaped as `ids` and then a row, or `None` if it does not hold that version.
+    pub fn read_rows(&self, version: Version, ids: &Tensor) -> Option<Result<Tensor>> {
+        let (newer, snapshot) = self.past(version)?;
+        let read = || {
+            let rows = self.local_rows(ids)?;
+            let shape = [ids.shape(), self.value.row_shape()].concat();
+            let mut out = Tensor::scratch(self.value.dtype(), &shape)?;
+            past::gather(&self.value, &rows, out.bytes_mut());
+            past::rewind_rows(self.overwritten_since(newer), snapshot, &rows, out.bytes_mut());
+            Ok(out)
+        };
+        Some(read())
+    }
+
+    /// Applies all of a step's updates to the newest version, making `version`. On error nothing changes.
+    pub fn stage(&mut self, version: Version, updates: &[UpdateKind], inputs: &mut [Tensor]) -> Result<()> {
+        let mut write = Write { before: self.head, after: version, overwritten: Vec::new() };
+        let mut inputs = inputs.iter_mut();
+        let outcome = updates.iter().try_for_each(|&kind| {
+            write.overwritten.push(self.update(kind, &mut inputs)?);
+            Ok(())
+        });
+        if outcome.is_ok() {
+            self.head = version;
+            self.writes.push_back(write);
+        } else {
+            self.undo(&write);
+        }
+        outcome
+    }
+
+    /// Undoes every write after `version`. False if that version is not in this shard's past, in which case
+    /// the shard is stale or from another generation, and must be thrown away.
+    ///
+    /// Rule: a shard that slept through epochs learns where each one ended. The version names the epoch too,
+    /// so this is exact however many were missed.
+    #[must_use]
+    pub fn rewind(&mut self, version: Version) -> bool {
+        let Some((newer, None)) = self.past(version) else { return false };
+        for write in self.writes.split_off(newer).iter().rev() {
+            self.undo(write);
+        }
+        self.head = version;
+        true
+    }
+
+    /// Forgets the versions that `watermark` has passed, except the pinned ones.
+    pub fn fold(&mut self, watermark: &Watermark) {
+        // Watermarks can overtake each other. One that has not passed a snapshot may predate its pin.
+        self.snapshots.retain(|kept| watermark.committed < kept.steps.end || kept.is_pinned(watermark));
+        while let Some(write) = self.writes.pop_front_if(|write| write.after.step <= watermark.committed) {
+            let snapshot = Snapshot::new(write.before, write.after);
+            if snapshot.is_pinned(watermark) {
+                self.snapshots.push(snapshot);
+            }
+            for snapshot in &mut self.snapshots {
+                write.overwritten.iter().for_each(|overwritten| snapshot.keep(overwritten));
+            }
+        }
+    }
+
+    /// Begins a save of `version`. Gives at least the rows changed between `since` and it, as a bitmap over
+    /// the shard, or `None` if only all rows will do.
+    pub fn begin_save(&mut self, version: Version, since: Option<Version>) -> Option<Vec<u64>> {
+        let (newer, snapshot) = self.past(version)?;
+        // Writes after `version` belong to the next save as well.
+        let mut later = changes::Bitmap::new(self.value.rows());
+        self.overwritten_since(newer).for_each(|overwritten| overwritten.mark(&mut later));
+        snapshot.inspect(|snapshot| snapshot.mark(&mut later));
+        self.changes.cut(version, later);
+        self.changes.since(since?)
+    }
+
+    /// Where `version` is: the first of `writes` that came after it, and the snapshot if it is older still.
+    ///
+    /// Rule: a read names the version it needs, and a shard that lacks that version cannot answer.
+    fn past(&self, version: Version) -> Option<(usize, Option<&Snapshot>)> {
+        if version == self.head {
+            Some((self.writes.len(), None))
+        } else if let Some(newer) = self.writes.iter().position(|write| write.before == version) {
+            Some((newer, None))
+        } else {
+            self.snapshots.iter().find(|kept| kept.version == version).map(|kept| (0, Some(kept)))
+        }
+    }
+
+    /// Newest first.
+    fn overwritten_since(&self, newer: usize) -> impl Iterator<Item = &Overwritten> {
+        self.writes.range(newer..).rev().flat_map(|write| write.overwritten.iter().rev())
+    }
+
+    fn undo(&mut self, write: &Write) {
+        write.overwritten.iter().rev().for_each(|overwritten| overwritten.put_back(&mut self.value));
+    }
+
+    fn local_rows(&self, ids: &Tensor) -> Result<Vec<usize>> {
+        let held = self.rows();
+        let mut rows = Vec::with_capacity(ids.len());
+        ids.for_each_id(|id| match usize::try_from(id) {
+            Ok(row) if held.contains(&row) => {
+                rows.push(row - held.start);
+                Ok(())
+            }
+            _ => Err(TensorError::OutOfRange { index: id, size: held.end }),
+        })?;
+        Ok(rows)
+    }
+}

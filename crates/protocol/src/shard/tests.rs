@@ -1,0 +1,113 @@
+//! A shard against a model that simply keeps a copy of every version.
+
+use proptest::prelude::*;
+
+use super::*;
+use crate::{Epoch, StepId};
+
+const FIRST: usize = 10;
+const ROWS: usize = 6;
+
+#[derive(Clone, Debug)]
+enum Move {
+    Write(Vec<(UpdateKind, Vec<usize>, i64)>),
+    BadWrite,
+    Commit,
+    Abort,
+    Pin,
+    Unpin,
+    Save { published: bool },
+}
+
+fn moves() -> impl Strategy<Value = Vec<Move>> {
+    use UpdateKind::*;
+    let kind =
+        prop_oneof![1 => Just(Assign), 1 => Just(Add), 6 => Just(ScatterAssign), 6 => Just(ScatterAdd)];
+    let update = (kind, prop::collection::vec(0..ROWS, 0..3), 1..1000i64);
+    let one = prop_oneof![
+        5 => prop::collection::vec(update, 1..3).prop_map(Move::Write),
+        4 => Just(Move::Commit),
+        1 => Just(Move::BadWrite),
+        1 => Just(Move::Abort),
+        1 => Just(Move::Pin),
+        1 => Just(Move::Unpin),
+        2 => any::<bool>().prop_map(|published| Move::Save { published }),
+    ];
+    prop::collection::vec(one, 0..60)
+}
+
+fn vector(values: &[i64]) -> Tensor {
+    Tensor::from_slice(&[values.len()], values).unwrap()
+}
+
+fn ids(rows: impl IntoIterator<Item = usize>) -> Tensor {
+    vector(&rows.into_iter().map(|row| (FIRST + row) as i64).collect::<Vec<_>>())
+}
+
+/// Applies the updates to `value`, and gives them as a shard takes them.
+fn apply(value: &mut [i64], updates: &[(UpdateKind, Vec<usize>, i64)]) -> Vec<Tensor> {
+    let mut inputs = Vec::new();
+    for (kind, rows, x) in updates {
+        let keep = i64::from(matches!(kind, UpdateKind::Add | UpdateKind::ScatterAdd));
+        if matches!(kind, UpdateKind::Assign | UpdateKind::Add) {
+            value.iter_mut().for_each(|held| *held = *held * keep + x);
+            inputs.push(Tensor::scalar(*x));
+        } else {
+            let given: Vec<i64> = (*x..).take(rows.len()).collect();
+            rows.iter().zip(&given).for_each(|(&row, x)| value[row] = value[row] * keep + x);
+            inputs.extend([ids(rows.clone()), vector(&given)]);
+        }
+    }
+    inputs
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(2000))]
+
+    #[test]
+    fn every_needed_version_reads_back(moves in moves()) {
+        let mut versions = vec![(Version::default(), vec![0i64; ROWS])];
+        let mut shard = Shard::new(FIRST, vector(&versions[0].1), versions[0].0);
+        let (mut epoch, mut mark, mut parent) = (Epoch(1), Watermark::default(), 0);
+        for step in moves {
+            let next = Version { epoch, step: StepId(versions.len() as u64) };
+            let committed = mark.committed.index();
+            match step {
+                Move::Write(updates) => {
+                    let mut value = versions.last().unwrap().1.clone();
+                    let kinds: Vec<_> = updates.iter().map(|update| update.0).collect();
+                    shard.stage(next, &kinds, &mut apply(&mut value, &updates)).unwrap();
+                    versions.push((next, value));
+                }
+                Move::BadWrite => {
+                    let mut inputs = [ids([0]), vector(&[7]), ids([ROWS]), vector(&[7])];
+                    prop_assert!(shard.stage(next, &[UpdateKind::ScatterAdd; 2], &mut inputs).is_err());
+                }
+                Move::Commit => mark.committed = mark.committed.next().min(versions.last().unwrap().0.step),
+                Move::Abort => {
+                    let aborted = versions.split_off(committed + 1);
+                    prop_assert!(shard.rewind(versions[committed].0));
+                    prop_assert!(aborted.iter().all(|(version, _)| !shard.holds(*version)));
+                    epoch = epoch.next();
+                }
+                Move::Pin => mark.pins.push(mark.committed),
+                Move::Unpin => drop(mark.pins.pop()),
+                Move::Save { published } => {
+                    let saved = mark.pins.last().map_or(committed, |pin| pin.index()).max(parent);
+                    let changed = shard.begin_save(versions[saved].0, Some(versions[parent].0));
+                    for row in (0..ROWS).filter(|&row| versions[saved].1[row] != versions[parent].1[row]) {
+                        prop_assert!(changed.as_ref().is_none_or(|words| words[0] >> row & 1 == 1));
+                    }
+                    parent = if published { saved } else { parent };
+                }
+            }
+            shard.fold(&mark);
+            for (version, value) in &versions {
+                let needed = version.step >= mark.committed || mark.pins.contains(&version.step);
+                prop_assert_eq!(shard.read(*version), needed.then(|| vector(value)));
+                let rows = shard.read_rows(*version, &ids([4, 0, 4, 1])).map(Result::unwrap);
+                prop_assert_eq!(rows, needed.then(|| vector(&[4, 0, 4, 1].map(|row| value[row]))));
+            }
+        }
+    }
+}

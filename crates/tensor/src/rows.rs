@@ -1,0 +1,27 @@
+//! What code that picks rows by id needs.
+
+use crate::{DType, Result, Tensor, TensorError};
+
+impl Tensor {
+    /// Calls `each` with every element of an integer tensor, in order, until it fails.
+    #[inline]
+    pub fn for_each_id(&self, mut each: impl FnMut(i64) -> Result<()>) -> Result<()> {
+        match self.dtype() {
+            DType::I32 => self.values::<i32>().iter().try_for_each(|&id| each(id.into())),
+            DType::I64 => self.values::<i64>().iter().try_for_each(|&id| each(id)),
+            other => Err(TensorError::Mismatch(format!("ids must be integers, not {other}"))),
+        }
+    }
+}
+
+/// Starts bringing the beginning of a row into the cache. The hardware follows on from there.
+#[inline(always)]
+#[allow(unsafe_code, unused_variables)]
+pub fn prefetch(row: &[u8]) {
+    #[cfg(target_arch = "x86_64")]
+    for line in row.chunks(64).take(4) {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        // SAFETY: every x86-64 processor has the instruction, and it is only a hint.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(line.as_ptr().cast()) };
+    }
+}

@@ -1,0 +1,54 @@
+//! The kernels that carry rows and sums between replicas and shards.
+
+mod route;
+mod rows;
+mod tree;
+
+pub(crate) use route::{combine, route, stitch};
+pub(crate) use rows::{collect, concat, deal, divide, divide_by};
+use stepwise_planner::Routing;
+use stepwise_tensor::{Result, Tensor, TensorError};
+pub(crate) use tree::tree_sum;
+
+fn mismatch(message: impl Into<String>) -> TensorError {
+    TensorError::Mismatch(message.into())
+}
+
+/// The first of some tensors, which must all have its type and its shape of row.
+fn alike_rows(tensors: &[Tensor]) -> Result<&Tensor> {
+    let first = tensors.first().ok_or_else(|| mismatch("there is nothing to put together"))?;
+    let fits = |other: &Tensor| {
+        !other.shape().is_empty() && other.dtype() == first.dtype() && other.row_shape() == first.row_shape()
+    };
+    match tensors.iter().find(|other| !fits(other)) {
+        None => Ok(first),
+        Some(other) => Err(mismatch(format!("cannot join {:?} and {:?}", first.shape(), other.shape()))),
+    }
+}
+
+#[inline]
+fn target_of(routing: &Routing, id: i64) -> Result<usize> {
+    match usize::try_from(id) {
+        Ok(row) if row < routing.sharding.rows => {
+            Ok(routing.target_of_shard[routing.sharding.shard_of(row) as usize] as usize)
+        }
+        _ => Err(TensorError::OutOfRange { index: id, size: routing.sharding.rows }),
+    }
+}
+
+/// Consecutive ranges of `whole`'s rows, without a copy.
+fn cut(whole: &Tensor, lengths: impl IntoIterator<Item = usize>) -> impl Iterator<Item = Tensor> {
+    lengths.into_iter().scan(0, move |start, length| {
+        *start += length;
+        Some(whole.slice_rows(*start - length..*start))
+    })
+}
+
+/// Where each run starts when runs of these lengths lie end to end, and then where the last one ends.
+fn offsets(lengths: impl IntoIterator<Item = u32>) -> Vec<u32> {
+    let ends = lengths.into_iter().scan(0, |end, length| {
+        *end += length;
+        Some(*end)
+    });
+    std::iter::once(0).chain(ends).collect()
+}

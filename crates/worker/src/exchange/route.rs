@@ -1,0 +1,198 @@
+//! One level of an exchange between many sources of ids and many shards.
+//!
+//! All the hashing and sorting happens in [`route`], which needs only ids and so runs steps ahead. What is
+//! left on the chain between steps is to copy rows back ([`stitch`]) and add gradients forward ([`combine`]).
+
+use stepwise_planner::Routing;
+use stepwise_tensor::sum::Addend;
+use stepwise_tensor::{DType, Result, Shape, Tensor, prefetch, with_addend};
+
+use super::tree::Tree;
+use super::{alike_rows, cut, mismatch, offsets, target_of};
+
+/// Who asked for each distinct id. It is kept as an int32 tensor, so that it can sit in a slot.
+struct Map<'a> {
+    /// For each source, the rank and then the lengths of its ids.
+    shapes: &'a [u32],
+    /// For each target, how many distinct ids it has.
+    counts: &'a [u32],
+    /// For each distinct id, targets in turn, where its mentions start; and then where they end.
+    starts: &'a [u32],
+    /// `[source, position]`, in that order for each id.
+    mentions: &'a [[u32; 2]],
+}
+
+impl<'a> Map<'a> {
+    fn to_tensor(&self) -> Result<Tensor> {
+        let lengths = [self.shapes, self.counts, self.starts].map(|part| part.len() as u32);
+        let parts = [&lengths, self.shapes, self.counts, self.starts, self.mentions.as_flattened()];
+        let mut tensor = Tensor::scratch(DType::I32, &[parts.iter().map(|part| part.len()).sum()])?;
+        let mut rest: &mut [u32] = bytemuck::cast_slice_mut(tensor.bytes_mut());
+        for part in parts {
+            rest.split_off_mut(..part.len()).expect("sized above").copy_from_slice(part);
+        }
+        Ok(tensor)
+    }
+
+    fn from_tensor(tensor: &'a Tensor) -> Self {
+        let (lengths, rest) = bytemuck::cast_slice::<u8, u32>(tensor.bytes()).split_at(3);
+        let (shapes, rest) = rest.split_at(lengths[0] as usize);
+        let (counts, rest) = rest.split_at(lengths[1] as usize);
+        let (starts, rest) = rest.split_at(lengths[2] as usize);
+        Self { shapes, counts, starts, mentions: rest.as_chunks().0 }
+    }
+
+    fn source_shapes(&self) -> Vec<Shape> {
+        let mut rest = self.shapes;
+        let next = || {
+            let rank = *rest.split_off_first()? as usize;
+            Some(rest.split_off(..rank)?.iter().map(|&length| length as usize).collect())
+        };
+        std::iter::from_fn(next).collect()
+    }
+
+    fn mentions_of(&self, distinct: usize) -> &'a [[u32; 2]] {
+        &self.mentions[self.starts[distinct] as usize..self.starts[distinct + 1] as usize]
+    }
+}
+
+/// Distinct ids in order of first mention.
+struct Distinct {
+    /// Open addressing. Each entry is 0, or one more than a position in `ids`.
+    table: Vec<u32>,
+    ids: Vec<i64>,
+}
+
+impl Distinct {
+    fn with_room_for(mentions: usize) -> Self {
+        Self { table: vec![0; (mentions * 2).next_power_of_two().max(2)], ids: Vec::with_capacity(mentions) }
+    }
+
+    #[inline]
+    fn position(&mut self, id: i64) -> u32 {
+        let bits = self.table.len().trailing_zeros();
+        let mut at = ((id as u64).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> (64 - bits)) as usize;
+        loop {
+            match self.table[at] {
+                0 => {
+                    self.ids.push(id);
+                    self.table[at] = self.ids.len() as u32;
+                    return self.table[at] - 1;
+                }
+                entry if self.ids[entry as usize - 1] == id => return entry - 1,
+                _ => at = (at + 1) & (self.table.len() - 1),
+            }
+        }
+    }
+}
+
+/// Gives the map, and then each target's distinct ids.
+pub(crate) fn route(routing: &Routing, sources: &[Tensor]) -> Result<Vec<Tensor>> {
+    let total: usize = sources.iter().map(Tensor::len).sum();
+    let lengths = || sources.iter().flat_map(Tensor::shape).copied();
+    if lengths().chain([total]).any(|length| length > i32::MAX as usize) {
+        return Err(mismatch(format!("{total} ids are too many for one step")));
+    }
+    let mut distinct = Distinct::with_room_for(total);
+    let mut mentioned = Vec::with_capacity(total);
+    for source in sources {
+        source.for_each_id(|id| {
+            mentioned.push(distinct.position(id));
+            Ok(())
+        })?;
+    }
+
+    // A counting sort of the distinct ids by target, and then another of the mentions by distinct id.
+    let mut counts = vec![0; routing.targets as usize];
+    let mut places = Vec::with_capacity(distinct.ids.len());
+    for &id in &distinct.ids {
+        let target = target_of(routing, id)?;
+        counts[target] += 1;
+        places.push(target as u32);
+    }
+    let mut ids = Tensor::scratch(DType::I64, &[places.len()])?;
+    let (sorted, mut next) = (ids.values_mut::<i64>(), offsets(counts.iter().copied()));
+    for (place, &id) in places.iter_mut().zip(&distinct.ids) {
+        *place = bump(&mut next[*place as usize]);
+        sorted[*place as usize] = id;
+    }
+    let mut times = vec![0; places.len()];
+    for id in &mut mentioned {
+        *id = places[*id as usize];
+        times[*id as usize] += 1;
+    }
+    let starts = offsets(times);
+    let (mut mentions, mut next, mut mentioned) = (vec![[0; 2]; total], starts.clone(), mentioned.iter());
+    for (source, tensor) in (0..).zip(sources) {
+        for (position, &id) in (0..tensor.len() as u32).zip(&mut mentioned) {
+            mentions[bump(&mut next[id as usize]) as usize] = [source, position];
+        }
+    }
+
+    let shapes = sources.iter().flat_map(|ids| [ids.shape().len()].into_iter().chain(ids.shape().to_vec()));
+    let shapes: Vec<u32> = shapes.map(|length| length as u32).collect();
+    let map = Map { shapes: &shapes, counts: &counts, starts: &starts, mentions: &mentions }.to_tensor()?;
+    Ok([map].into_iter().chain(cut(&ids, counts.iter().map(|&count| count as usize))).collect())
+}
+
+fn bump(counter: &mut u32) -> u32 {
+    std::mem::replace(counter, *counter + 1)
+}
+
+/// From each target's rows to each source's.
+pub(crate) fn stitch(map: &Tensor, targets: &[Tensor]) -> Result<Vec<Tensor>> {
+    let (map, first) = (Map::from_tensor(map), alike_rows(targets)?);
+    if !targets.iter().map(Tensor::rows).eq(map.counts.iter().map(|&count| count as usize)) {
+        return Err(mismatch("the rows do not match the ids that were routed"));
+    }
+    let shapes = map.source_shapes();
+    let lengths = || shapes.iter().map(|shape| shape.iter().product::<usize>());
+    let bases = offsets(lengths().map(|length| length as u32));
+    let mut all = Tensor::scratch(first.dtype(), &[&[map.mentions.len()], first.row_shape()].concat())?;
+    let (out, width) = (all.bytes_mut(), first.row_bytes());
+    let rows = targets.iter().flat_map(|target| target.bytes().chunks_exact(width.max(1)));
+    for (distinct, row) in rows.enumerate() {
+        for &[source, position] in map.mentions_of(distinct) {
+            out[(bases[source as usize] + position) as usize * width..][..width].copy_from_slice(row);
+        }
+    }
+    let shaped = |(rows, ids): (Tensor, &Shape)| rows.reshaped(&[ids, first.row_shape()].concat());
+    cut(&all, lengths()).zip(&shapes).map(shaped).collect()
+}
+
+/// From each source's values to each target's sums.
+pub(crate) fn combine(leaves: &[u32], map: &Tensor, sources: &[Tensor]) -> Result<Vec<Tensor>> {
+    let map = Map::from_tensor(map);
+    let shapes = map.source_shapes();
+    if sources.is_empty() || shapes.len() != sources.len() || leaves.len() != sources.len() {
+        return Err(mismatch("the values do not match the ids that were routed"));
+    }
+    let (dtype, row) = (sources[0].dtype(), sources[0].shape().get(shapes[0].len()..).unwrap_or_default());
+    for (values, ids) in sources.iter().zip(&shapes) {
+        if values.dtype() != dtype || values.shape().strip_prefix(ids.as_slice()) != Some(row) {
+            return Err(mismatch(format!("values of shape {:?} do not fit ids {ids:?}", values.shape())));
+        }
+    }
+    let mut sums = Tensor::scratch(dtype, &[&[map.starts.len() - 1], row].concat())?;
+    with_addend!(dtype, T => sum_mentions::<T>(&map, leaves, sources, &mut sums));
+    Ok(cut(&sums, map.counts.iter().map(|&count| count as usize)).collect())
+}
+
+fn sum_mentions<T: Addend>(map: &Map, leaves: &[u32], sources: &[Tensor], sums: &mut Tensor) {
+    /// The rows were written by other cores, so each is a miss.
+    const AHEAD: usize = 8;
+    let width = sums.row_shape().iter().product();
+    let sources: Vec<&[T]> = sources.iter().map(Tensor::values).collect();
+    let row = |[source, position]: [u32; 2]| &sources[source as usize][position as usize * width..][..width];
+    let mut coming = map.mentions.iter().skip(AHEAD);
+    let mut tree = Tree::default();
+    for (distinct, sum) in sums.values_mut::<T>().chunks_exact_mut(width.max(1)).enumerate() {
+        let terms = map.mentions_of(distinct).iter().map(|&mention| {
+            if let Some(&later) = coming.next() {
+                prefetch(bytemuck::cast_slice(row(later)));
+            }
+            (leaves[mention[0] as usize], row(mention))
+        });
+        tree.sum(sum, terms);
+    }
+}

@@ -1,0 +1,88 @@
+//! Dividing tensors by rows, and putting them together again.
+
+use stepwise_graph::Sharding;
+use stepwise_planner::Routing;
+use stepwise_tensor::{DType, Result, Tensor};
+
+use super::{alike_rows, cut, mismatch, target_of};
+
+/// Each target's share of a scatter, as its ids and then its values.
+pub(crate) fn deal(routing: &Routing, ids: &Tensor, values: &Tensor) -> Result<Vec<Tensor>> {
+    let misfit =
+        || mismatch(format!("values of shape {:?} do not fit ids {:?}", values.shape(), ids.shape()));
+    let row = values.shape().strip_prefix(ids.shape()).ok_or_else(misfit)?;
+    let flat = values.reshaped(&[&[ids.len()], row].concat())?;
+    let mut shares = vec![(Vec::new(), Vec::new()); routing.targets as usize];
+    let mut rows = rows_of(&flat);
+    ids.for_each_id(|id| {
+        let (ids, values) = &mut shares[target_of(routing, id)?];
+        ids.push(id);
+        values.extend(rows.next());
+        Ok(())
+    })?;
+    let tensors =
+        |(ids, rows): &(Vec<i64>, Vec<_>)| [Tensor::from_slice(&[ids.len()], ids), stack(&flat, rows)];
+    shares.iter().flat_map(tensors).collect()
+}
+
+/// The rows of several `(ids, values)` pairs, in ascending order of id.
+pub(crate) fn collect(pairs: &[Tensor]) -> Result<Tensor> {
+    let values: Vec<Tensor> = pairs.iter().skip(1).step_by(2).cloned().collect();
+    let first = alike_rows(&values)?;
+    let mut rows = Vec::new();
+    for (ids, values) in pairs.iter().step_by(2).zip(&values) {
+        if ids.dtype() != DType::I64 || ids.shape() != [values.rows()] {
+            return Err(mismatch(format!("{} rows do not fit ids {:?}", values.rows(), ids.shape())));
+        }
+        rows.extend(ids.values::<i64>().iter().zip(rows_of(values)));
+    }
+    rows.sort_by_key(|(id, _)| **id);
+    stack(first, &rows.into_iter().map(|(_, row)| row).collect::<Vec<_>>())
+}
+
+/// Runs of the parts that `numpy.array_split` would make.
+pub(crate) fn divide(x: &Tensor, of: u32, bounds: &[u32]) -> Result<Vec<Tensor>> {
+    let parts = Sharding { rows: alike_rows(std::slice::from_ref(x))?.rows(), shards: of };
+    let start = |part| if part < of { parts.range(part).start } else { parts.rows };
+    Ok(bounds.windows(2).map(|run| x.slice_rows(start(run[0])..start(run[1]))).collect())
+}
+
+/// Consecutive ranges of rows, which must use all of them.
+pub(crate) fn divide_by(x: &Tensor, lengths: &[Tensor]) -> Result<Vec<Tensor>> {
+    let rows = alike_rows(std::slice::from_ref(x))?.rows();
+    let length = |length: &Tensor| match (length.dtype(), length.shape()) {
+        (DType::I64, []) => usize::try_from(length.values::<i64>()[0]).ok().filter(|&length| length <= rows),
+        _ => None,
+    };
+    match lengths.iter().map(length).collect::<Option<Vec<_>>>() {
+        Some(lengths) if lengths.iter().sum::<usize>() == rows => Ok(cut(x, lengths).collect()),
+        _ => Err(mismatch(format!("the replicas' lengths do not add up to {rows} rows"))),
+    }
+}
+
+/// Concatenates along the first axis.
+pub(crate) fn concat(parts: &[Tensor]) -> Result<Tensor> {
+    let first = alike_rows(parts)?;
+    if parts.len() == 1 {
+        return Ok(first.clone());
+    }
+    join_bytes(first, parts.iter().map(Tensor::rows).sum(), parts.iter().map(Tensor::bytes))
+}
+
+fn rows_of(x: &Tensor) -> impl Iterator<Item = &[u8]> {
+    let (bytes, width) = (x.bytes(), x.row_bytes());
+    (0..x.rows()).map(move |row| &bytes[row * width..][..width])
+}
+
+fn stack(like: &Tensor, rows: &[&[u8]]) -> Result<Tensor> {
+    join_bytes(like, rows.len(), rows.iter().copied())
+}
+
+fn join_bytes<'a>(like: &Tensor, rows: usize, runs: impl Iterator<Item = &'a [u8]>) -> Result<Tensor> {
+    let mut joined = Tensor::scratch(like.dtype(), &[&[rows], like.row_shape()].concat())?;
+    let mut rest = joined.bytes_mut();
+    for run in runs {
+        rest.split_off_mut(..run.len()).expect("the runs are whole rows").copy_from_slice(run);
+    }
+    Ok(joined)
+}

@@ -1,0 +1,236 @@
+//! Runs programs, for agents and tasks alike. It does no I/O: launches and transfers are handed in, and
+//! [`Event`]s come out. Nothing ever blocks; an instruction that must wait is simply not ready.
+
+mod perform;
+mod run;
+mod table;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use stepwise_planner::{Action, Place, Program};
+use stepwise_protocol::shard::Shard;
+use stepwise_protocol::step::{Failure, Launch, Transfer};
+use stepwise_protocol::{Epoch, PlanId, ShardId, StepId, StepKey, VariableId, Version, WorkspaceId};
+use stepwise_tensor::{Tensor, TensorError};
+
+use self::perform::ShardVersion;
+use self::run::Run;
+use self::table::Table;
+pub(crate) use self::table::starts_by_itself;
+
+/// The shards that one process holds.
+pub type Shards = BTreeMap<(WorkspaceId, ShardId), Shard>;
+
+/// What running a program leads to.
+#[derive(Debug)]
+pub enum Event {
+    /// A transfer to deliver.
+    Send(Place, Transfer),
+    /// Every instruction of this step has run here. These are its fetches, if this is the root.
+    Done(StepKey, Vec<Tensor>),
+    /// An instruction failed, and the step will go no further here.
+    Failed(StepKey, Failure),
+}
+
+/// The order in which launches arrived, which is the order of priority.
+type Ticket = u64;
+
+/// How far a workspace has come.
+#[derive(Clone, Copy)]
+struct Standing {
+    epoch: Epoch,
+    committed: StepId,
+    /// False from losing the leader until a leader names the epoch again.
+    open: bool,
+}
+
+/// What was sent goes out before an instruction with this many bytes of input starts.
+const LONG_INSTRUCTION_BYTES: usize = 32 << 10;
+
+/// The steps in flight in one process.
+#[derive(Default)]
+pub struct Executor {
+    tables: BTreeMap<PlanId, Arc<Table>>,
+    standings: BTreeMap<WorkspaceId, Standing>,
+    tickets: BTreeMap<StepKey, Ticket>,
+    runs: BTreeMap<Ticket, (Arc<Table>, Run)>,
+    /// The runs that may have something to do.
+    ready: BTreeSet<Ticket>,
+    /// Transfers that overtook their launch.
+    early: BTreeMap<StepKey, Vec<Transfer>>,
+    /// The instructions that wait for each version.
+    blocked: BTreeMap<ShardVersion, Vec<(Ticket, u32)>>,
+    next_ticket: Ticket,
+}
+
+impl Executor {
+    /// Takes this process's program of a plan.
+    pub fn install(&mut self, plan: PlanId, program: Program, variables: Vec<VariableId>) {
+        self.tables.insert(plan, Arc::new(Table::new(program, variables)));
+    }
+
+    /// Forgets a plan.
+    pub fn uninstall(&mut self, plan: PlanId) {
+        self.tables.remove(&plan);
+    }
+
+    /// The epoch that each workspace is in, or was last in.
+    pub fn epochs(&self) -> impl Iterator<Item = (WorkspaceId, Epoch)> {
+        self.standings.iter().map(|(&workspace, standing)| (workspace, standing.epoch))
+    }
+
+    /// Moves to `epoch`, dropping all work of earlier ones. Says how it compared with the epoch before.
+    pub fn enter(&mut self, workspace: WorkspaceId, epoch: Epoch) -> std::cmp::Ordering {
+        let before = self.standings.get(&workspace);
+        let order = Some(epoch).cmp(&before.map(|standing| standing.epoch));
+        if order.is_ge() {
+            let committed = before.filter(|_| order.is_eq()).map_or(StepId(0), |standing| standing.committed);
+            self.standings.insert(workspace, Standing { epoch, committed, open: true });
+            self.drop_stale();
+        }
+        order
+    }
+
+    /// Drops every plan and step, and takes no more until a workspace's epoch is named again.
+    pub fn reset(&mut self) {
+        self.standings.values_mut().for_each(|standing| standing.open = false);
+        self.tables.clear();
+        self.drop_stale();
+    }
+
+    /// Notes that steps have committed. False if `epoch` is not the current one.
+    pub fn commit(&mut self, workspace: WorkspaceId, epoch: Epoch, committed: StepId) -> bool {
+        let Some(standing) = self.standings.get_mut(&workspace).filter(|at| at.open && at.epoch == epoch)
+        else {
+            return false;
+        };
+        standing.committed = standing.committed.max(committed);
+        self.early.retain(|&key, _| is_live(&self.standings, key));
+        true
+    }
+
+    /// Starts a step. False if it is stale or a repeat, or its plan is unknown.
+    pub fn launch(&mut self, launch: &Launch, feeds: Vec<Tensor>) -> bool {
+        let key = launch.key;
+        let current = self.commit(key.workspace, key.epoch, launch.watermark.committed);
+        let new = current && is_live(&self.standings, key) && !self.tickets.contains_key(&key);
+        let Some(table) = self.tables.get(&launch.plan).filter(|_| new) else { return false };
+        let mut run = Run::new(table, key, launch.versions.clone(), feeds);
+        self.early.remove(&key).into_iter().flatten().for_each(|transfer| run.receive(table, transfer));
+        self.next_ticket += 1;
+        self.tickets.insert(key, self.next_ticket);
+        self.runs.insert(self.next_ticket, (table.clone(), run));
+        self.ready.insert(self.next_ticket);
+        true
+    }
+
+    /// Hands over a transfer.
+    ///
+    /// Rule: a transfer is matched by epoch as well as step. One from the past leaves nothing behind.
+    pub fn deliver(&mut self, transfer: Transfer) {
+        if let Some(&ticket) = self.tickets.get(&transfer.key) {
+            let (table, run) = self.runs.get_mut(&ticket).expect("every ticket has a run");
+            run.receive(table, transfer);
+            self.ready.insert(ticket);
+        } else if is_live(&self.standings, transfer.key) {
+            self.early.entry(transfer.key).or_default().push(transfer);
+        }
+    }
+
+    /// Wakes the instructions that wait for a version which the shard now has.
+    pub fn version_arrived(&mut self, workspace: WorkspaceId, shard: ShardId, version: Version) {
+        for (ticket, instruction) in self.blocked.remove(&(workspace, shard, version)).into_iter().flatten() {
+            if let Some((_, run)) = self.runs.get_mut(&ticket) {
+                run.make_ready(instruction);
+                self.ready.insert(ticket);
+            }
+        }
+    }
+
+    /// Whether [`Self::advance`] has anything to do.
+    pub fn is_ready(&self) -> bool {
+        !self.ready.is_empty()
+    }
+
+    /// Whether nothing of any step is held.
+    pub fn is_empty(&self) -> bool {
+        self.runs.is_empty() && self.early.is_empty()
+    }
+
+    /// Runs the oldest step that can run, until it must wait or has sent something that should not.
+    pub fn advance(&mut self, shards: &mut Shards, events: &mut Vec<Event>) {
+        let Some(ticket) = self.ready.pop_first() else { return };
+        let (table, run) = self.runs.get_mut(&ticket).expect("a ready ticket has a run");
+        let (events_before, mut inputs, mut written) = (events.len(), Vec::new(), Vec::new());
+        let mut failure = None;
+        while let Some(index) = run.next_ready() {
+            let instruction = &table.instructions[index as usize];
+            let action = &instruction.action;
+            if let Some(version) = run.awaited(table, action, shards) {
+                self.blocked.entry(version).or_default().push((ticket, index));
+                continue;
+            }
+            let may_be_long = events.len() > events_before && !matches!(action, Action::Send { .. });
+            if may_be_long && run.input_bytes(instruction) >= LONG_INSTRUCTION_BYTES {
+                run.make_ready(index);
+                self.ready.insert(ticket);
+                break;
+            }
+            inputs.extend(instruction.inputs.iter().map(|&slot| run.take(slot)));
+            // A kernel's bug must cost its step, not the shards that this process holds.
+            let perform = AssertUnwindSafe(|| run.perform(table, action, &mut inputs, shards, events));
+            let outputs = catch_unwind(perform).unwrap_or_else(|panic| Err(describe(action, panic)));
+            inputs.clear();
+            match outputs {
+                Ok(outputs) => run.finish(table, &instruction.outputs, outputs),
+                Err(error) => {
+                    failure = Some(Failure { node: instruction.node, message: error.to_string() });
+                    break;
+                }
+            }
+            written.extend(run.written(table, action));
+        }
+        if failure.is_some() || run.left == 0 {
+            events.push(self.end(ticket, failure));
+        }
+        written
+            .into_iter()
+            .for_each(|(workspace, shard, version)| self.version_arrived(workspace, shard, version));
+    }
+
+    fn end(&mut self, ticket: Ticket, failure: Option<Failure>) -> Event {
+        let (_, mut run) = self.runs.remove(&ticket).expect("it was running");
+        self.tickets.remove(&run.key);
+        run.fetches.sort_by_key(|(position, _)| *position);
+        match failure {
+            Some(failure) => Event::Failed(run.key, failure),
+            None => Event::Done(run.key, run.fetches.into_iter().map(|(_, fetch)| fetch).collect()),
+        }
+    }
+
+    fn drop_stale(&mut self) {
+        self.early.retain(|&key, _| is_live(&self.standings, key));
+        self.tickets.retain(|&key, _| is_live(&self.standings, key));
+        self.runs.retain(|_, (_, run)| self.tickets.contains_key(&run.key));
+        self.ready.retain(|ticket| self.runs.contains_key(ticket));
+        self.blocked.retain(|_, waiting| waiting.iter().any(|(ticket, _)| self.runs.contains_key(ticket)));
+    }
+}
+
+/// The leader launches nothing in an epoch until every machine has entered it, so a later one cannot occur.
+fn is_live(standings: &BTreeMap<WorkspaceId, Standing>, key: StepKey) -> bool {
+    standings
+        .get(&key.workspace)
+        .is_some_and(|at| at.open && at.epoch == key.epoch && at.committed < key.step)
+}
+
+fn describe(action: &Action, panic: Box<dyn std::any::Any + Send>) -> TensorError {
+    if matches!(action, Action::Write(..)) {
+        // The shard may be half written, so it must not answer again.
+        std::panic::resume_unwind(panic);
+    }
+    let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+    TensorError::Invalid(format!("internal error: {}", text.unwrap_or("a kernel panicked")))
+}

@@ -1,0 +1,111 @@
+//! One step's progress through one program.
+
+use stepwise_planner::{Action, Instruction, Slot};
+use stepwise_protocol::step::Transfer;
+use stepwise_protocol::{StepKey, Version};
+use stepwise_tensor::Tensor;
+
+use super::table::Table;
+
+pub(super) struct Run {
+    pub(super) key: StepKey,
+    /// The version of each variable that this step reads and builds on.
+    pub(super) versions: Vec<Version>,
+    pub(super) feeds: Vec<Tensor>,
+    pub(super) fetches: Vec<(u32, Tensor)>,
+    /// Instructions that have not run.
+    pub(super) left: usize,
+    slots: Vec<Option<Tensor>>,
+    reads: Vec<u32>,
+    waits: Vec<u32>,
+    /// One bit for each instruction that can run. No word before `first_ready` has any.
+    ready: Vec<u64>,
+    first_ready: usize,
+}
+
+impl Run {
+    pub(super) fn new(table: &Table, key: StepKey, versions: Vec<Version>, feeds: Vec<Tensor>) -> Self {
+        let left = table.instructions.len();
+        let mut run = Self {
+            key,
+            versions,
+            feeds,
+            fetches: Vec::new(),
+            left,
+            slots: vec![None; table.reads.len()],
+            reads: table.reads.clone(),
+            waits: table.waits.clone(),
+            ready: vec![0; left.div_ceil(64)],
+            first_ready: 0,
+        };
+        table.sources.iter().for_each(|&source| run.make_ready(source));
+        run
+    }
+
+    #[inline]
+    pub(super) fn make_ready(&mut self, instruction: u32) {
+        let word = instruction as usize / 64;
+        self.ready[word] |= 1 << (instruction % 64);
+        self.first_ready = self.first_ready.min(word);
+    }
+
+    /// Takes the earliest instruction that can run.
+    #[inline]
+    pub(super) fn next_ready(&mut self) -> Option<u32> {
+        while let Some(word) = self.ready.get_mut(self.first_ready) {
+            if *word != 0 {
+                let bit = word.trailing_zeros();
+                *word &= *word - 1;
+                return Some(self.first_ready as u32 * 64 + bit);
+            }
+            self.first_ready += 1;
+        }
+        None
+    }
+
+    pub(super) fn input_bytes(&self, instruction: &Instruction) -> usize {
+        instruction.inputs.iter().flat_map(|slot| &self.slots[slot.index()]).map(|x| x.bytes().len()).sum()
+    }
+
+    /// The last reader of a slot gets the tensor itself, so that it can be overwritten or freed at once.
+    #[inline]
+    pub(super) fn take(&mut self, slot: Slot) -> Tensor {
+        self.reads[slot.index()] -= 1;
+        let held = &mut self.slots[slot.index()];
+        if self.reads[slot.index()] == 0 { held.take() } else { held.clone() }.expect("its reader is ready")
+    }
+
+    /// Fills a finished instruction's slots, and readies whatever waited only for them.
+    #[inline]
+    pub(super) fn finish(
+        &mut self,
+        table: &Table,
+        slots: &[Slot],
+        outputs: impl IntoIterator<Item = Tensor>,
+    ) {
+        self.left -= 1;
+        for (&slot, output) in slots.iter().zip(outputs) {
+            if self.reads[slot.index()] > 0 {
+                self.slots[slot.index()] = Some(output);
+            }
+            for &waiter in table.waiters(slot) {
+                self.waits[waiter as usize] -= 1;
+                if self.waits[waiter as usize] == 0 {
+                    self.make_ready(waiter);
+                }
+            }
+        }
+    }
+
+    /// Completes the receive that `transfer` names. A repeat, or one that fits no receive, is dropped.
+    pub(super) fn receive(&mut self, table: &Table, Transfer { edge, tensors, .. }: Transfer) {
+        if let Some(Instruction { action: Action::Receive, outputs, .. }) =
+            table.instructions.get(edge.index())
+            && outputs.len() == tensors.len()
+            && self.waits[edge.index()] == 1
+        {
+            self.waits[edge.index()] = 0;
+            self.finish(table, outputs, tensors);
+        }
+    }
+}

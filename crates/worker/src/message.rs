@@ -1,0 +1,71 @@
+//! What workers say among themselves.
+
+use serde::{Deserialize, Serialize};
+use stepwise_fabric::Cargo;
+use stepwise_planner::Program;
+use stepwise_protocol::control::{ChoreError, ChoreOrder, ChoreOutput};
+use stepwise_protocol::step::{Failure, Launch, Transfer, Watermark};
+use stepwise_protocol::{ChoreId, Epoch, PlanId, ShardId, StepKey, VariableId, Version, WorkspaceId};
+use stepwise_tensor::Tensor;
+
+/// From an agent to one of its tasks.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToTask {
+    /// Where checkpoints go.
+    Store(String),
+    /// The leader is gone: drop plans, steps and chores, but no shard. Answered by [`FromTask::Reset`].
+    Reset,
+    /// An epoch starts, and these are the task's shards in it, each at its last committed version.
+    Enter(WorkspaceId, Epoch, Vec<(ShardId, Version)>),
+    /// The task's program of a plan, and the ids of the plan's variables.
+    Install(PlanId, Program, Vec<VariableId>),
+    /// Forget a plan.
+    Uninstall(PlanId),
+    /// Start a step.
+    Launch(Launch),
+    /// Steps have committed.
+    Advance(WorkspaceId, Epoch, Watermark),
+    /// Tensors for a step.
+    Transfer(Transfer),
+    /// Work on a shard.
+    Chore(Box<ChoreOrder>),
+}
+
+/// From a task to its agent.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum FromTask {
+    /// All that follows is meant for the next leader.
+    Reset,
+    /// The task has entered the epoch, and lacks these of its shards.
+    Holding(WorkspaceId, Epoch, Vec<ShardId>),
+    /// Tensors for a step.
+    Transfer(Transfer),
+    /// The task has run its whole part of a step.
+    Staged(StepKey),
+    /// An operation failed.
+    Failed(StepKey, Failure),
+    /// A chore's outcome.
+    Chore(ChoreId, Result<ChoreOutput, ChoreError>),
+}
+
+/// From one agent to another.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum PeerMessage {
+    /// Down the plan's tree: start a step.
+    Launch(Launch),
+    /// Tensors for a step.
+    Transfer(Transfer),
+    /// Up the tree: the sender and all below it have run their parts.
+    Staged(StepKey),
+}
+
+macro_rules! carry_transfers {
+    ($($message:ty),*) => {$(
+        impl Cargo for $message {
+            fn tensors(&mut self) -> Option<&mut Vec<Tensor>> {
+                if let Self::Transfer(transfer) = self { Some(&mut transfer.tensors) } else { None }
+            }
+        }
+    )*};
+}
+carry_transfers!(ToTask, FromTask, PeerMessage);

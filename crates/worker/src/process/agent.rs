@@ -1,0 +1,259 @@
+//! An agent's process: one thread that moves messages between the leader, the tasks, the peers and the
+//! [`Agent`], and writes to each of them at most once a turn.
+
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use mio::{Events, Poll, Token, Waker};
+use stepwise_fabric::remote::{Mesh, MeshEvent};
+use stepwise_planner::MachineId;
+use stepwise_protocol::control::{Command, Health, Join, Report};
+use tokio::sync::{mpsc, watch};
+
+use super::children::Children;
+use super::leader::{self, LeaderEvent};
+use super::{AgentConfig, TICK, WorkerError, new_incarnation};
+use crate::{Agent, AgentOutput, PeerMessage};
+
+const HEARTBEAT_TICKS: u64 = 5;
+
+/// Runs a machine until the leader says to stop. Tasks die with the calling thread.
+pub fn run_agent(config: AgentConfig) -> Result<(), WorkerError> {
+    let mut process = AgentProcess::start(config)?;
+    let mut events = Events::with_capacity(256);
+    loop {
+        if process.turn(&mut events)?.is_break() {
+            return Ok(());
+        }
+    }
+}
+
+struct AgentProcess {
+    agent: Agent,
+    poll: Poll,
+    children: Children,
+    mesh: Mesh<PeerMessage>,
+    leader_token: Token,
+    leader_events: mpsc::Receiver<LeaderEvent>,
+    /// `None` while there is no leader.
+    reports: Option<mpsc::UnboundedSender<Report>>,
+    /// What the next leader will be told.
+    join: watch::Sender<Join>,
+    next_tick: Instant,
+    ticks: u64,
+}
+
+impl AgentProcess {
+    fn start(config: AgentConfig) -> Result<Self, WorkerError> {
+        let AgentConfig { name, join: masters, listen, advertise, tasks, spare, security, insecure } = config;
+        if tasks.len() > usize::from(u16::MAX)
+            || tasks.iter().any(|task| task.speed.is_nan() || task.speed < 1e-6)
+        {
+            return Err(WorkerError::Config(
+                "a machine has at most 65,535 tasks, each of positive speed".into(),
+            ));
+        }
+        let listen = resolve(&listen)?;
+        security.check_exposure(listen, insecure)?;
+        let poll = Poll::new()?;
+        let mut children = Children::new(tasks.clone(), poll.registry())?;
+        let leader_token = children.end_token();
+        let mesh = Mesh::bind(listen, security.clone(), poll.registry(), Token(leader_token.0 + 1))?;
+        let address = advertised(advertise, mesh.address()?)?;
+        let lives: Vec<_> =
+            children.vacancies().into_iter().map(|task| children.start(task)).collect::<Result<_, _>>()?;
+
+        let (incarnation, health) = (new_incarnation()?, health(&children, &mesh));
+        let join =
+            watch::Sender::new(Join { name, incarnation, address, spare, tasks, health, workspaces: vec![] });
+        let waker = Arc::new(Waker::new(poll.registry(), leader_token)?);
+        let leader_events = leader::start(masters, security, join.subscribe(), waker)?;
+        let (agent, next_tick) = (Agent::new(lives), Instant::now());
+        Ok(Self {
+            agent,
+            poll,
+            children,
+            mesh,
+            leader_token,
+            leader_events,
+            reports: None,
+            join,
+            next_tick,
+            ticks: 0,
+        })
+    }
+
+    fn turn(&mut self, events: &mut Events) -> Result<ControlFlow<()>, WorkerError> {
+        let idle = self.next_tick.saturating_duration_since(Instant::now());
+        match self.poll.poll(events, Some(if self.agent.is_ready() { Duration::ZERO } else { idle })) {
+            Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error.into()),
+            _ => {}
+        }
+        for event in events.iter() {
+            if event.token() > self.leader_token {
+                self.mesh.ready(event);
+            } else if event.token() < self.leader_token
+                && let Some(task) =
+                    self.children.ready(event, |task, message| self.agent.task_said(task, message))
+            {
+                self.restart(task);
+            }
+        }
+        while let Ok(event) = self.leader_events.try_recv() {
+            if self.hear_leader(event)?.is_break() {
+                return Ok(ControlFlow::Break(()));
+            }
+        }
+        if Instant::now() >= self.next_tick {
+            self.tick();
+        }
+        self.hear_peers();
+        self.agent.advance();
+        self.speak();
+        Ok(ControlFlow::Continue(()))
+    }
+
+    fn hear_leader(&mut self, event: LeaderEvent) -> Result<ControlFlow<()>, WorkerError> {
+        match event {
+            LeaderEvent::Refused(reason) => return Err(WorkerError::Refused(reason)),
+            LeaderEvent::Joined(welcome, reports) => {
+                let (cluster, machine) = (welcome.cluster, welcome.machine);
+                if self.agent.welcome(welcome) {
+                    self.mesh.identify(cluster.0, machine.0);
+                    self.reports = Some(reports);
+                    self.speak();
+                    self.heartbeat();
+                }
+            }
+            // From a deposed leader, which has been hung up on.
+            _ if self.reports.is_none() => {}
+            LeaderEvent::Lost => {
+                self.reports = None;
+                self.agent.leader_lost();
+                self.want_peers();
+                self.speak();
+            }
+            LeaderEvent::Command(Command::Shutdown) => return Ok(ControlFlow::Break(())),
+            LeaderEvent::Command(command) => self.obey(command),
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+
+    fn obey(&mut self, command: Command) {
+        if let Command::Install(install) = &command {
+            for (peer, address) in &install.addresses {
+                match resolve(address) {
+                    Ok(address) => self.mesh.locate(peer.0, address),
+                    Err(error) => tracing::warn!(%peer, %error, "cannot find a peer"),
+                }
+            }
+        }
+        let changes_plans = matches!(command, Command::Install(_) | Command::Uninstall(_));
+        self.agent.command(command);
+        if changes_plans {
+            self.want_peers();
+        }
+    }
+
+    fn want_peers(&mut self) {
+        self.mesh.want(&self.agent.peers().into_iter().map(|peer| peer.0).collect());
+    }
+
+    fn hear_peers(&mut self) {
+        for event in self.mesh.events().collect::<Vec<_>>() {
+            match event {
+                MeshEvent::Message(peer, message) => self.agent.peer_said(MachineId(peer), message),
+                MeshEvent::Broke(peer) => self.report(Report::LinkBroke(MachineId(peer))),
+            }
+        }
+    }
+
+    fn speak(&mut self) {
+        let mut doomed = Vec::new();
+        for output in self.agent.outputs() {
+            match output {
+                AgentOutput::Leader(report) => self.report(report),
+                AgentOutput::Peer(peer, message) => self.mesh.queue(peer.0, message),
+                AgentOutput::Task(task, message) => self.children.queue(task, message, true),
+                AgentOutput::TaskLater(task, message) => self.children.queue(task, message, false),
+                AgentOutput::Restart(task) => {
+                    self.children.kill(task);
+                    doomed.push(task);
+                }
+            }
+        }
+        self.mesh.flush();
+        self.children.flush();
+        doomed.into_iter().for_each(|task| self.restart(task));
+    }
+
+    fn report(&self, report: Report) {
+        if let Some(reports) = &self.reports {
+            // If the connection has just ended, word of that is on its way.
+            let _ = reports.send(report);
+        }
+    }
+
+    /// Replaces a task. What was meant for the old one must not reach the new.
+    fn restart(&mut self, task: u16) {
+        self.children.kill(task);
+        self.speak();
+        match self.children.start(task) {
+            Ok(incarnation) => self.agent.task_started(task, incarnation),
+            Err(error) => tracing::warn!(task, %error, "cannot start a task yet"),
+        }
+        self.heartbeat();
+    }
+
+    fn tick(&mut self) {
+        self.next_tick = Instant::now() + TICK;
+        self.ticks += 1;
+        self.mesh.tick();
+        let froze = self.children.tick();
+        let known =
+            self.mesh.unreachable().map(MachineId).eq(self.join.borrow().health.unreachable.iter().copied());
+        if self.ticks.is_multiple_of(HEARTBEAT_TICKS) {
+            self.children.vacancies().into_iter().for_each(|task| self.restart(task));
+            self.heartbeat();
+        } else if froze || !known {
+            self.heartbeat();
+        }
+    }
+
+    fn heartbeat(&mut self) {
+        let health = health(&self.children, &self.mesh);
+        self.join
+            .send_modify(|join| (join.health, join.workspaces) = (health.clone(), self.agent.workspaces()));
+        self.report(Report::Heartbeat(health));
+    }
+}
+
+fn health(children: &Children, mesh: &Mesh<PeerMessage>) -> Health {
+    let ((sent_bytes, received_bytes), unreachable) =
+        (mesh.traffic(), mesh.unreachable().map(MachineId).collect());
+    Health { tasks: children.health(), unreachable, sent_bytes, received_bytes, pid: std::process::id() }
+}
+
+fn resolve(address: &str) -> Result<SocketAddr, WorkerError> {
+    let found =
+        address.to_socket_addrs().map_err(|error| WorkerError::Config(format!("{address}: {error}")))?;
+    found
+        .min_by_key(SocketAddr::is_ipv6)
+        .ok_or_else(|| WorkerError::Config(format!("{address} has no address")))
+}
+
+fn advertised(advertise: Option<String>, bound: SocketAddr) -> Result<String, WorkerError> {
+    match advertise {
+        Some(address) if address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok()) => {
+            Ok(address)
+        }
+        Some(host) => Ok(format!("{host}:{}", bound.port())),
+        None if bound.ip().is_unspecified() => {
+            Err(WorkerError::Config(format!("others cannot dial {bound}: say what to advertise")))
+        }
+        None => Ok(bound.to_string()),
+    }
+}

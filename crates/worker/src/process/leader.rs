@@ -1,0 +1,182 @@
+//! An agent's connection to the leader, on a thread of its own so that control never queues behind data.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stepwise_graph::NodeId;
+use stepwise_protocol::control::{ChoreError, Command, Join, Report, Welcome};
+use stepwise_protocol::step::Failure;
+use stepwise_transport::{self as transport, Receiver, Security, Sender, Service};
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+
+use super::TICK;
+
+const SILENCE_TICKS: u32 = 25;
+const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
+const MOST_QUEUED_EVENTS: usize = 1024;
+
+/// What the thread tells the agent's loop.
+pub(super) enum LeaderEvent {
+    /// Reports go to this channel until the connection is lost. Dropping it hangs up. It needs no bound of
+    /// its own: nearly every report answers a command, and a leader that stops reading stops commanding.
+    Joined(Welcome, mpsc::UnboundedSender<Report>),
+    Command(Command),
+    Lost,
+    /// The machine will never be accepted as it is.
+    Refused(String),
+}
+
+struct LeaderLink {
+    masters: Vec<String>,
+    security: Security,
+    join: watch::Receiver<Join>,
+    events: mpsc::Sender<LeaderEvent>,
+    waker: Arc<mio::Waker>,
+}
+
+type Joined = (Welcome, Sender<Report>, Receiver<Command>);
+
+/// Starts the thread. It introduces the machine by the latest value of `join`.
+pub(super) fn start(
+    masters: Vec<String>,
+    security: Security,
+    join: watch::Receiver<Join>,
+    waker: Arc<mio::Waker>,
+) -> std::io::Result<mpsc::Receiver<LeaderEvent>> {
+    let (events, receiver) = mpsc::channel(MOST_QUEUED_EVENTS);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let link = LeaderLink { masters, security, join, events, waker };
+    std::thread::Builder::new().name("leader".into()).spawn(move || runtime.block_on(link.run()))?;
+    Ok(receiver)
+}
+
+impl LeaderLink {
+    async fn run(mut self) {
+        while !self.events.is_closed() {
+            let (welcome, sender, receiver) = match self.find().await {
+                Ok(joined) => joined,
+                Err(reason) => return self.tell(LeaderEvent::Refused(reason)).await,
+            };
+            if !welcome.masters.is_empty() {
+                self.masters.clone_from(&welcome.masters);
+            }
+            let (reports, queued) = mpsc::unbounded_channel();
+            self.tell(LeaderEvent::Joined(welcome, reports)).await;
+            let error = tokio::select! {
+                error = speak(sender, queued) => error,
+                error = self.listen(receiver) => error,
+            };
+            tracing::info!(%error, "lost the leader");
+            self.tell(LeaderEvent::Lost).await;
+            sleep(TICK / 2).await;
+        }
+    }
+
+    /// Asks every master at once, so that a frozen one costs no time.
+    async fn find(&self) -> Result<Joined, String> {
+        let mut attempts = JoinSet::new();
+        for address in &self.masters {
+            attempts.spawn(keep_asking(
+                address.clone(),
+                self.masters.clone(),
+                self.security.clone(),
+                self.join.clone(),
+            ));
+        }
+        let mut refusal = "there is no master to join".to_string();
+        while let Some(outcome) = attempts.join_next().await {
+            match outcome.map_err(|error| error.to_string())? {
+                Ok(joined) => return Ok(joined),
+                Err(Refusal { reason, by_leader: true }) => return Err(reason),
+                Err(Refusal { reason, .. }) => refusal = reason,
+            }
+        }
+        Err(refusal)
+    }
+
+    async fn listen(&self, mut receiver: Receiver<Command>) -> transport::Error {
+        let (mut ticks, mut silent) = (interval(TICK), 0);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        while silent < SILENCE_TICKS {
+            tokio::select! {
+                command = receiver.recv() => {
+                    silent = 0;
+                    match command {
+                        Ok(Command::Pong) => {}
+                        Ok(command) => self.tell(LeaderEvent::Command(command)).await,
+                        Err(error) => return error,
+                    }
+                }
+                _ = ticks.tick() => silent += 1,
+            }
+        }
+        std::io::Error::from(std::io::ErrorKind::TimedOut).into()
+    }
+
+    async fn tell(&self, event: LeaderEvent) {
+        // Either fails only when the agent is on its way out.
+        let _ = self.events.send(event).await;
+        let _ = self.waker.wake();
+    }
+}
+
+async fn speak(mut sender: Sender<Report>, mut reports: mpsc::UnboundedReceiver<Report>) -> transport::Error {
+    let mut batch = Vec::new();
+    while reports.recv_many(&mut batch, 256).await > 0 {
+        let queued = batch.drain(..).try_for_each(|report| queue(&mut sender, &report));
+        if let Err(error) = queued.and(sender.flush().await) {
+            return error;
+        }
+    }
+    transport::Error::Closed
+}
+
+/// An answer too large for a frame fails its own request. Hanging up would only have it asked for again.
+fn queue(sender: &mut Sender<Report>, report: &Report) -> transport::Result<()> {
+    sender.queue(report).or_else(|error| {
+        let message = format!("the result cannot be sent: {error}");
+        sender.queue(&match report {
+            Report::Staged(key, _) => Report::Failed(*key, Failure { node: NodeId(0), message }),
+            Report::Chore(chore, _) => Report::Chore(*chore, Err(ChoreError::Invalid(message))),
+            _ => return Err(error),
+        })
+    })
+}
+
+struct Refusal {
+    reason: String,
+    /// Otherwise it is only this address that will not do, and another still might.
+    by_leader: bool,
+}
+
+async fn keep_asking(
+    master: String,
+    known: Vec<String>,
+    security: Security,
+    join: watch::Receiver<Join>,
+) -> Result<Joined, Refusal> {
+    let mut hint = None;
+    loop {
+        let address = hint.take().unwrap_or_else(|| master.clone());
+        let ask = async {
+            let (mut sender, mut receiver) =
+                transport::connect(&address, Service::Agent, &security).await?.split();
+            let introduction = Report::Join(join.borrow().clone());
+            sender.send(&introduction).await?;
+            Ok::<_, transport::Error>((receiver.recv().await?, sender, receiver))
+        };
+        match timeout(JOIN_TIMEOUT, ask).await {
+            Ok(Ok((Command::Welcome(welcome), sender, receiver))) => return Ok((welcome, sender, receiver)),
+            Ok(Ok((Command::Refuse(reason), ..))) => return Err(Refusal { reason, by_leader: true }),
+            // A known master is being asked already, and two joins at one leader would displace each other.
+            Ok(Ok((Command::Redirect(leader), ..))) => hint = leader.filter(|leader| !known.contains(leader)),
+            Ok(Err(error)) if error.is_permanent() => {
+                return Err(Refusal { reason: format!("{address}: {error}"), by_leader: false });
+            }
+            _ => {}
+        }
+        sleep(TICK).await;
+    }
+}

@@ -1,0 +1,62 @@
+//! The I/O around [`crate::Agent`] and [`crate::Task`]: real processes, pipes, sockets and stores.
+
+mod agent;
+mod children;
+mod leader;
+mod store;
+mod task;
+
+use std::time::Duration;
+
+pub use agent::run_agent;
+use stepwise_planner::TaskSpec;
+use stepwise_protocol::Incarnation;
+use stepwise_transport::Security;
+pub use task::run_task;
+
+/// The unit in which workers count silence.
+const TICK: Duration = Duration::from_millis(100);
+
+/// How to run one machine.
+#[derive(Clone)]
+pub struct AgentConfig {
+    /// The machine's name, unique in the cluster.
+    pub name: String,
+    /// The masters' addresses. One that works is enough.
+    pub join: Vec<String>,
+    /// Where to listen for other agents, as `host:port`.
+    pub listen: String,
+    /// Where they should dial, if not there. A bare host takes the listener's port.
+    pub advertise: Option<String>,
+    /// The tasks to start.
+    pub tasks: Vec<TaskSpec>,
+    /// Whether to wait in reserve until another machine is lost.
+    pub spare: bool,
+    /// How connections are protected.
+    pub security: Security,
+    /// Allows listening beyond loopback without TLS.
+    pub insecure: bool,
+}
+
+/// Why a worker stopped.
+#[derive(Debug, thiserror::Error)]
+pub enum WorkerError {
+    /// The system refused something.
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+    /// The listener or the credentials are not as they should be.
+    #[error(transparent)]
+    Transport(#[from] stepwise_transport::Error),
+    /// The configuration cannot work.
+    #[error("{0}")]
+    Config(String),
+    /// The masters will not have this machine.
+    #[error("the masters refused this machine: {0}")]
+    Refused(String),
+}
+
+fn new_incarnation() -> std::io::Result<Incarnation> {
+    let mut bytes = [0; 8];
+    rustix::rand::getrandom(&mut bytes, rustix::rand::GetRandomFlags::empty())?;
+    Ok(Incarnation(u64::from_le_bytes(bytes)))
+}

@@ -1,0 +1,163 @@
+//! A task's process. Its standard input and output are its pipes to the agent.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use serde::{Deserialize, Serialize};
+use stepwise_fabric::local::{Channel, Layout, RegionPool, Segment};
+use stepwise_transport::frame;
+
+use super::store::{Outcome, StoreThread};
+use super::{TICK, WorkerError};
+use crate::{Task, TaskOutput};
+
+/// The first frame that an agent writes to a new task.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Setup {
+    pub(super) layout: Layout,
+    pub(super) region: usize,
+    pub(super) speed: f64,
+    pub(super) memory_bytes: u64,
+}
+
+/// Runs a task until its agent goes away.
+pub fn run_task() -> Result<(), WorkerError> {
+    // The end of the input would be noticed only between kernels.
+    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))
+        .map_err(io::Error::from)?;
+    let mut input = File::from(io::stdin().as_fd().try_clone_to_owned()?);
+    let output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    let setup = read_setup(&mut input)?;
+    let segment = Segment::open(setup.layout, setup.region)?;
+    let pool = RegionPool::new(segment.clone());
+    stepwise_tensor::use_pool(Box::new(pool.clone()));
+    stepwise_tensor::limit_tensor_bytes(usize::try_from(setup.memory_bytes).unwrap_or(usize::MAX));
+    keep_beating(segment.clone(), setup.region)?;
+    let (task, store, channel) = (Task::default(), StoreThread::default(), Channel::new(pool));
+    let error =
+        TaskProcess { task, store, channel, input, output, segment, setup, owed: Duration::ZERO }.run();
+    match error.kind() {
+        io::ErrorKind::UnexpectedEof | io::ErrorKind::BrokenPipe => Ok(()),
+        _ => Err(error.into()),
+    }
+}
+
+/// A byte at a time, so as to take nothing that belongs to the channel.
+fn read_setup(input: &mut File) -> Result<Setup, WorkerError> {
+    let (mut bytes, mut byte) = (Vec::new(), [0]);
+    loop {
+        input.read_exact(&mut byte)?;
+        bytes.extend(byte);
+        if let Some((setup, _)) = frame::decode(&bytes)? {
+            return Ok(setup);
+        }
+    }
+}
+
+/// On a thread of its own, so that a long kernel is not mistaken for a freeze.
+fn keep_beating(segment: Arc<Segment>, region: usize) -> io::Result<()> {
+    let beat = move || {
+        loop {
+            segment.pulse(region).beats.fetch_add(1, Relaxed);
+            std::thread::sleep(4 * TICK);
+        }
+    };
+    std::thread::Builder::new().name("pulse".into()).stack_size(64 << 10).spawn(beat).map(drop)
+}
+
+struct TaskProcess {
+    task: Task,
+    store: StoreThread,
+    channel: Channel,
+    input: File,
+    output: File,
+    segment: Arc<Segment>,
+    setup: Setup,
+    /// What a slow task has yet to wait, to be as slow as it was told to be.
+    owed: Duration,
+}
+
+impl TaskProcess {
+    fn run(&mut self) -> io::Error {
+        loop {
+            if let Err(error) = self.turn() {
+                return error;
+            }
+        }
+    }
+
+    fn turn(&mut self) -> io::Result<()> {
+        self.listen()?;
+        if self.task.is_ready() {
+            let started = Instant::now();
+            self.task.advance();
+            self.account(started.elapsed());
+        }
+        self.speak()?;
+        if self.task.has_chores() {
+            self.task.advance_chores();
+            self.speak()?;
+        }
+        Ok(())
+    }
+
+    /// Takes whatever has come, and waits for it only if there is nothing else to do.
+    fn listen(&mut self) -> io::Result<()> {
+        let busy = self.task.is_ready() || self.task.has_chores();
+        let mut readable = true;
+        // An idle task that expects nothing of the store saves a system call, and blocks in the read.
+        if busy || self.store.bell().is_some() {
+            let sources = [Some(self.input.as_fd()), self.store.bell()].into_iter().flatten();
+            let mut sources: Vec<_> = sources.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)).collect();
+            match poll(&mut sources, busy.then_some(&Timespec::default())) {
+                Ok(_) | Err(rustix::io::Errno::INTR) => readable = !sources[0].revents().is_empty(),
+                Err(error) => return Err(error.into()),
+            }
+        }
+        while let Some(outcome) = self.store.take_outcome()? {
+            match outcome {
+                Outcome::Written(id, part) => self.task.part_written(id, part),
+                Outcome::Read(id, piece) => self.task.part_read(id, piece),
+            }
+        }
+        if readable {
+            self.channel.fill(&mut self.input)?;
+            while let Some(message) = self.channel.receive()? {
+                self.task.handle(message);
+            }
+        }
+        Ok(())
+    }
+
+    fn speak(&mut self) -> io::Result<()> {
+        for output in self.task.outputs() {
+            match output {
+                TaskOutput::Agent(message) => self.channel.queue(message),
+                TaskOutput::UseStore(location) => self.store.locate(location),
+                TaskOutput::WritePart(id, name, piece) => self.store.write(id, name, piece)?,
+                TaskOutput::ReadPart(id, part) => self.store.read(id, part)?,
+            }
+        }
+        self.channel.flush(&mut self.output)
+    }
+
+    fn account(&mut self, mut worked: Duration) {
+        /// A shorter sleep would mostly be the timer's slack.
+        const LEAST_SLEEP: Duration = Duration::from_micros(100);
+        if self.setup.speed < 1.0 {
+            self.owed += worked.mul_f64(1.0 / self.setup.speed - 1.0);
+            if self.owed >= LEAST_SLEEP {
+                let started = Instant::now();
+                std::thread::sleep(self.owed);
+                worked += started.elapsed();
+                self.owed = Duration::ZERO;
+            }
+        }
+        self.segment.pulse(self.setup.region).busy_nanoseconds.fetch_add(worked.as_nanos() as u64, Relaxed);
+    }
+}

@@ -1,0 +1,178 @@
+//! The queue of a task's chores. They go in slices between steps, on the same thread, so shards need no lock.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::task::Poll;
+
+use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder, ChoreOutput};
+use stepwise_protocol::shard::Shard;
+use stepwise_protocol::{ChoreId, Part, Piece, Rows, ShardId, Version, WorkspaceId};
+use stepwise_tensor::{Tensor, TensorError};
+
+use super::TaskOutput;
+use super::load::Load;
+use super::save::Save;
+use crate::FromTask;
+use crate::executor::Shards;
+
+/// How much of a shard one slice of a chore copies: about a tenth of a millisecond's worth.
+pub(super) const SLICE_BYTES: usize = 256 << 10;
+/// More at once would only take more memory.
+const MOST_SAVES_AT_ONCE: usize = 1;
+
+/// One request to the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PartId {
+    /// Unlike a [`ChoreId`], this is not used again under another leader.
+    pub(super) job: u64,
+    pub(super) position: usize,
+}
+
+enum Work {
+    Load(Load),
+    Save(Save),
+}
+
+struct Job {
+    number: u64,
+    /// More than one if the leader asked for the same load again.
+    chores: Vec<ChoreId>,
+    shard: (WorkspaceId, ShardId),
+    version: Version,
+    work: Work,
+}
+
+#[derive(Default)]
+pub(super) struct Chores {
+    jobs: VecDeque<Job>,
+    last_job: u64,
+}
+
+pub(super) fn invalid(error: TensorError) -> ChoreError {
+    ChoreError::Invalid(error.to_string())
+}
+
+fn answer(chores: &[ChoreId], outcome: &Result<ChoreOutput, ChoreError>, outputs: &mut Vec<TaskOutput>) {
+    outputs.extend(chores.iter().map(|&chore| TaskOutput::Agent(FromTask::Chore(chore, outcome.clone()))));
+}
+
+fn read(shard: Option<&Shard>, version: Version, rows: Rows) -> Result<ChoreOutput, ChoreError> {
+    let shard = shard.ok_or(ChoreError::Gone)?;
+    let ids = match rows {
+        Rows::Listed(ids) => ids,
+        Rows::Range(range) if range.len() <= shard.rows().len() => {
+            Tensor::from_slice(&[range.len()], &Vec::from_iter(range.map(|row| row as i64)))
+                .map_err(invalid)?
+        }
+        Rows::Range(range) => return Err(ChoreError::Invalid(format!("the shard lacks rows {range:?}"))),
+    };
+    shard.read_rows(version, &ids).ok_or(ChoreError::Gone)?.map(ChoreOutput::Rows).map_err(invalid)
+}
+
+impl Chores {
+    pub(super) fn begin(&mut self, order: ChoreOrder, shards: &mut Shards, outputs: &mut Vec<TaskOutput>) {
+        let ChoreOrder { id, workspace, shard, version, chore, .. } = order;
+        let key = (workspace, shard);
+        let same_load =
+            |job: &&mut Job| matches!(job.work, Work::Load(_)) && (job.shard, job.version) == (key, version);
+        let work = match chore {
+            Chore::Read(rows) => return answer(&[id], &read(shards.get(&key), version, rows), outputs),
+            Chore::Load { .. } if shards.get(&key).is_some_and(|held| held.head() >= version) => {
+                return answer(&[id], &Ok(ChoreOutput::Loaded), outputs);
+            }
+            Chore::Load { dtype, shape, rows, source } => match self.jobs.iter_mut().find(same_load) {
+                Some(job) => return job.chores.push(id),
+                None => Load::new(dtype, shape, rows, source).map(Work::Load),
+            },
+            Chore::Save { prefix, since } => {
+                let held = shards.get_mut(&key).filter(|held| held.holds(version)).ok_or(ChoreError::Gone);
+                held.map(|held| Work::Save(Save::new(held, version, since, prefix)))
+            }
+        };
+        self.last_job += 1;
+        match work {
+            Ok(work) => self.jobs.push_back(Job {
+                number: self.last_job,
+                chores: vec![id],
+                shard: key,
+                version,
+                work,
+            }),
+            Err(error) => answer(&[id], &Err(error), outputs),
+        }
+    }
+
+    pub(super) fn clear(&mut self) {
+        self.jobs.clear();
+    }
+
+    /// Gives up the workspace's loads of anything but these versions.
+    pub(super) fn keep_loading_only(
+        &mut self,
+        workspace: WorkspaceId,
+        versions: &BTreeMap<ShardId, Version>,
+        outputs: &mut Vec<TaskOutput>,
+    ) {
+        self.jobs.retain(|Job { chores, shard: (owner, shard), version, work, .. }| {
+            let keep =
+                *owner != workspace || !matches!(work, Work::Load(_)) || versions.get(shard) == Some(version);
+            if !keep {
+                answer(chores, &Err(ChoreError::Gone), outputs);
+            }
+            keep
+        });
+    }
+
+    pub(super) fn part_written(&mut self, id: PartId, outcome: Result<Part, ChoreError>) {
+        if let Some(Job { work: Work::Save(save), .. }) =
+            self.jobs.iter_mut().find(|job| job.number == id.job)
+        {
+            save.written(id.position, outcome);
+        }
+    }
+
+    pub(super) fn part_read(&mut self, id: PartId, outcome: Result<Piece, ChoreError>) {
+        if let Some(Job { work: Work::Load(load), .. }) =
+            self.jobs.iter_mut().find(|job| job.number == id.job)
+        {
+            load.arrived(id.position, outcome);
+        }
+    }
+
+    pub(super) fn is_ready(&self) -> bool {
+        self.first_ready().is_some()
+    }
+
+    fn first_ready(&self) -> Option<usize> {
+        let mut saves = 0;
+        self.jobs.iter().position(|job| match &job.work {
+            Work::Load(load) => load.is_ready(),
+            Work::Save(save) => {
+                saves += 1;
+                saves <= MOST_SAVES_AT_ONCE && save.is_ready()
+            }
+        })
+    }
+
+    /// Does one slice. Says so if a shard has just been loaded.
+    pub(super) fn advance(
+        &mut self,
+        shards: &mut Shards,
+        outputs: &mut Vec<TaskOutput>,
+    ) -> Option<(WorkspaceId, ShardId, Version)> {
+        let position = self.first_ready()?;
+        let Job { number, shard, version, work, .. } = &mut self.jobs[position];
+        let progress = match work {
+            Work::Save(save) => save.advance(*number, shards.get(shard), *version, outputs),
+            Work::Load(load) => load.advance(*number, outputs).map_ok(|(first_row, value)| {
+                if shards.get(shard).is_none_or(|held| held.head() < *version) {
+                    shards.insert(*shard, Shard::new(first_row, value, *version));
+                }
+                ChoreOutput::Loaded
+            }),
+        };
+        let Poll::Ready(outcome) = progress else { return None };
+        let job = self.jobs.remove(position)?;
+        answer(&job.chores, &outcome, outputs);
+        (outcome == Ok(ChoreOutput::Loaded)).then_some((job.shard.0, job.shard.1, job.version))
+    }
+}

@@ -1,0 +1,144 @@
+//! Making a shard where it lives, from its initializer or from a checkpoint's parts.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::task::Poll;
+
+use stepwise_protocol::control::{ChoreError, Source};
+use stepwise_protocol::{Part, Piece, Rows};
+use stepwise_tensor::{DType, Tensor};
+
+use super::TaskOutput;
+use super::chores::{PartId, SLICE_BYTES, invalid};
+
+/// Parts asked for and not yet laid down, at most.
+const READ_AHEAD: usize = 3;
+
+pub(super) struct Load {
+    source: Source,
+    whole_shape: Vec<usize>,
+    rows: Range<usize>,
+    value: Tensor,
+    /// The ranges of rows that have been given values.
+    covered: Vec<Range<usize>>,
+    /// How many parts have been asked for, and how many laid down.
+    asked: usize,
+    laid: usize,
+    arrived: BTreeMap<usize, Result<Piece, ChoreError>>,
+}
+
+impl Load {
+    pub(super) fn new(
+        dtype: DType,
+        whole_shape: Vec<usize>,
+        rows: Range<usize>,
+        mut source: Source,
+    ) -> Result<Self, ChoreError> {
+        let mut shape = whole_shape.clone();
+        shape.first_mut().into_iter().for_each(|length| *length = rows.len());
+        let value = Tensor::private(dtype, &shape).map_err(invalid)?;
+        if let Source::Parts(parts) = &mut source {
+            parts.retain(|part| part.span.start < rows.end && rows.start < part.span.end);
+        }
+        let (covered, arrived) = Default::default();
+        Ok(Self { source, whole_shape, rows, value, covered, asked: 0, laid: 0, arrived })
+    }
+
+    pub(super) fn arrived(&mut self, position: usize, outcome: Result<Piece, ChoreError>) {
+        self.arrived.insert(position, outcome);
+    }
+
+    pub(super) fn is_ready(&self) -> bool {
+        self.asked == self.laid || self.arrived.contains_key(&self.laid)
+    }
+
+    /// Does one slice. In the end it gives the shard's first row and its value.
+    pub(super) fn advance(
+        &mut self,
+        job: u64,
+        outputs: &mut Vec<TaskOutput>,
+    ) -> Poll<Result<(usize, Tensor), ChoreError>> {
+        match &self.source {
+            Source::Initializer(init) => {
+                let start = self.covered.pop().map_or(self.rows.start, |done| done.end);
+                let end = self.rows.end.min(start + SLICE_BYTES.div_ceil(self.value.row_bytes().max(1)));
+                let values = init.rows(self.value.dtype(), &self.whole_shape, start..end).map_err(invalid)?;
+                self.lay(&Piece { rows: Rows::Range(start..end), values }).map_err(ChoreError::Invalid)?;
+                if end < self.rows.end {
+                    return Poll::Pending;
+                }
+            }
+            Source::Parts(parts) => {
+                let (count, current) = (parts.len(), parts.get(self.laid).map(|part| part.path.clone()));
+                let ask = |(position, part): (_, &Part)| {
+                    TaskOutput::ReadPart(PartId { job, position }, part.clone())
+                };
+                let until = count.min(self.laid + READ_AHEAD);
+                outputs.extend(parts.iter().enumerate().take(until).skip(self.asked).map(ask));
+                self.asked = until;
+                if let (Some(path), Some(piece)) = (current, self.arrived.remove(&self.laid)) {
+                    self.lay(&piece?).map_err(|why| ChoreError::Damaged(format!("the part {path} {why}")))?;
+                    self.laid += 1;
+                }
+                if self.laid < count {
+                    return Poll::Pending;
+                }
+                self.check_coverage()?;
+            }
+        }
+        Poll::Ready(Ok((self.rows.start, std::mem::replace(&mut self.value, Tensor::scalar(0u8)))))
+    }
+
+    /// Copies in those of the piece's rows that are this shard's.
+    fn lay(&mut self, Piece { rows, values }: &Piece) -> Result<(), String> {
+        let count = match rows {
+            Rows::Range(range) => range.len(),
+            Rows::Listed(ids) => ids.len(),
+        };
+        if values.dtype() != self.value.dtype()
+            || values.shape() != [&[count], self.value.row_shape()].concat()
+        {
+            return Err(format!(
+                "holds {} {:?}, which is not of this variable",
+                values.dtype(),
+                values.shape()
+            ));
+        }
+        let (own, width) = (self.rows.clone(), values.row_bytes());
+        let (to, from) = (self.value.bytes_mut(), values.bytes());
+        match rows {
+            Rows::Range(range) => {
+                let shared = range.start.max(own.start)..range.end.min(own.end);
+                let bytes = |first: usize| (shared.start - first) * width..(shared.end - first) * width;
+                if !shared.is_empty() {
+                    to[bytes(own.start)].copy_from_slice(&from[bytes(range.start)]);
+                    self.covered.push(shared);
+                }
+                Ok(())
+            }
+            Rows::Listed(ids) => {
+                let mut positions = 0..;
+                let copy = |id| {
+                    if let (Some(position), Ok(row)) = (positions.next(), usize::try_from(id))
+                        && own.contains(&row)
+                    {
+                        to[(row - own.start) * width..][..width]
+                            .copy_from_slice(&from[position * width..][..width]);
+                    }
+                    Ok(())
+                };
+                ids.for_each_id(copy).map_err(|error| error.to_string())
+            }
+        }
+    }
+
+    fn check_coverage(&mut self) -> Result<(), ChoreError> {
+        self.covered.sort_by_key(|range| range.start);
+        let extend =
+            |end: usize, range: &Range<usize>| if range.start <= end { end.max(range.end) } else { end };
+        match self.covered.iter().fold(self.rows.start, extend) {
+            end if end >= self.rows.end => Ok(()),
+            row => Err(ChoreError::Damaged(format!("no part of the checkpoint holds row {row}"))),
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! A task's logic: its shards, the steps that run on them, and the chores that load and save them.
+
+mod chores;
+mod load;
+mod save;
+
+use stepwise_protocol::control::ChoreError;
+use stepwise_protocol::step::Watermark;
+use stepwise_protocol::{Epoch, Part, Piece, ShardId, Version, WorkspaceId};
+
+use self::chores::Chores;
+pub use self::chores::PartId;
+use crate::executor::{Event, Executor, Shards};
+use crate::{FromTask, ToTask};
+
+/// What a task wants done.
+#[derive(Debug, PartialEq)]
+pub enum TaskOutput {
+    /// Tell the agent.
+    Agent(FromTask),
+    /// Use this store from now on.
+    UseStore(String),
+    /// Write a piece under this name, and then call [`Task::part_written`].
+    WritePart(PartId, String, Piece),
+    /// Read a part, and then call [`Task::part_read`].
+    ReadPart(PartId, Part),
+}
+
+/// One task, without its pipes and its store.
+#[derive(Default)]
+pub struct Task {
+    executor: Executor,
+    shards: Shards,
+    chores: Chores,
+    outputs: Vec<TaskOutput>,
+}
+
+impl Task {
+    /// What it wants done, in order.
+    pub fn outputs(&mut self) -> Vec<TaskOutput> {
+        std::mem::take(&mut self.outputs)
+    }
+
+    /// Its shards.
+    pub fn shards(&self) -> &Shards {
+        &self.shards
+    }
+
+    /// Hears from its agent.
+    pub fn handle(&mut self, message: ToTask) {
+        match message {
+            ToTask::Store(store) => self.outputs.push(TaskOutput::UseStore(store)),
+            ToTask::Reset => {
+                self.executor.reset();
+                self.chores.clear();
+                self.outputs.push(TaskOutput::Agent(FromTask::Reset));
+            }
+            ToTask::Enter(workspace, epoch, shards) => self.enter(workspace, epoch, &shards),
+            ToTask::Install(plan, program, variables) => self.executor.install(plan, program, variables),
+            ToTask::Uninstall(plan) => self.executor.uninstall(plan),
+            ToTask::Launch(launch) => {
+                if self.executor.launch(&launch, Vec::new()) {
+                    self.fold(launch.key.workspace, &launch.watermark);
+                }
+            }
+            ToTask::Advance(workspace, epoch, watermark) => {
+                if self.executor.commit(workspace, epoch, watermark.committed) {
+                    self.fold(workspace, &watermark);
+                }
+            }
+            ToTask::Transfer(transfer) => self.executor.deliver(transfer),
+            ToTask::Chore(order) => self.chores.begin(*order, &mut self.shards, &mut self.outputs),
+        }
+    }
+
+    /// The store has finished with a [`TaskOutput::WritePart`].
+    pub fn part_written(&mut self, id: PartId, outcome: Result<Part, ChoreError>) {
+        self.chores.part_written(id, outcome);
+    }
+
+    /// The store has finished with a [`TaskOutput::ReadPart`].
+    pub fn part_read(&mut self, id: PartId, outcome: Result<Piece, ChoreError>) {
+        self.chores.part_read(id, outcome);
+    }
+
+    /// Whether [`Self::advance`] has anything to do.
+    pub fn is_ready(&self) -> bool {
+        self.executor.is_ready()
+    }
+
+    /// Runs some of the oldest step that can run.
+    pub fn advance(&mut self) {
+        let mut events = Vec::new();
+        self.executor.advance(&mut self.shards, &mut events);
+        self.outputs.extend(events.into_iter().map(|event| {
+            TaskOutput::Agent(match event {
+                Event::Send(_, transfer) => FromTask::Transfer(transfer),
+                Event::Done(key, _) => FromTask::Staged(key),
+                Event::Failed(key, failure) => FromTask::Failed(key, failure),
+            })
+        }));
+    }
+
+    /// Whether [`Self::advance_chores`] has anything to do.
+    pub fn has_chores(&self) -> bool {
+        self.chores.is_ready()
+    }
+
+    /// Does a slice of a chore, short enough that no step notices.
+    pub fn advance_chores(&mut self) {
+        if let Some((workspace, shard, version)) = self.chores.advance(&mut self.shards, &mut self.outputs) {
+            self.executor.version_arrived(workspace, shard, version);
+        }
+    }
+
+    fn enter(&mut self, workspace: WorkspaceId, epoch: Epoch, wanted: &[(ShardId, Version)]) {
+        let order = self.executor.enter(workspace, epoch);
+        if order.is_lt() {
+            return;
+        }
+        let versions: std::collections::BTreeMap<_, _> = wanted.iter().copied().collect();
+        self.shards.retain(|(owner, id), shard| match versions.get(id) {
+            _ if *owner != workspace => true,
+            // Within an epoch nothing is undone, and launches may have overtaken this message.
+            Some(&version) if order.is_eq() => shard.holds(version) || shard.head().epoch == epoch,
+            Some(&version) => shard.rewind(version),
+            None => false,
+        });
+        self.chores.keep_loading_only(workspace, &versions, &mut self.outputs);
+        if !wanted.is_empty() {
+            let missing = versions.into_keys().filter(|&id| !self.shards.contains_key(&(workspace, id)));
+            self.outputs.push(TaskOutput::Agent(FromTask::Holding(workspace, epoch, missing.collect())));
+        }
+    }
+
+    fn fold(&mut self, workspace: WorkspaceId, watermark: &Watermark) {
+        let own = self.shards.iter_mut().filter(|((owner, _), _)| *owner == workspace);
+        own.for_each(|(_, shard)| shard.fold(watermark));
+    }
+}

@@ -1,0 +1,143 @@
+//! Streaming one version of a shard to the store, while steps go on changing it.
+
+use std::task::Poll;
+
+use stepwise_protocol::control::{ChoreError, ChoreOutput};
+use stepwise_protocol::shard::Shard;
+use stepwise_protocol::{Part, Piece, Rows, Version};
+use stepwise_tensor::Tensor;
+
+use super::TaskOutput;
+use super::chores::{PartId, SLICE_BYTES, invalid};
+
+/// Pieces being filled or written at once. With their size, this bounds a save's memory.
+const BUFFERS: usize = 2;
+const LEAST_PIECE_BYTES: usize = 4 << 20;
+const MOST_PIECE_BYTES: usize = 32 << 20;
+
+pub(super) struct Save {
+    prefix: String,
+    /// The rows still to be copied, in order.
+    rows: Box<dyn Iterator<Item = usize> + Send>,
+    rows_left: usize,
+    complete: bool,
+    piece_rows: usize,
+    /// The piece being filled, and the ids in it so far.
+    filling: Option<Tensor>,
+    ids: Vec<i64>,
+    /// Those of earlier pieces, each free again once the store has let go of it.
+    buffers: Vec<Tensor>,
+    /// One for each piece handed over, filled in when it is durable.
+    parts: Vec<Option<Part>>,
+    writing: usize,
+    error: Option<ChoreError>,
+}
+
+impl Save {
+    pub(super) fn new(shard: &mut Shard, version: Version, since: Option<Version>, prefix: String) -> Self {
+        let all = shard.rows();
+        let count = |words: &[u64]| words.iter().map(|word| word.count_ones() as usize).sum::<usize>();
+        // Past half, all the rows cost at most twice as much, and end the chain that a restore must follow.
+        let changed = shard.begin_save(version, since).filter(|words| 2 * count(words) <= all.len());
+        let (complete, rows_left) = (changed.is_none(), changed.as_deref().map_or(all.len(), count));
+        let rows: Box<dyn Iterator<Item = usize> + Send> = match changed {
+            Some(words) => Box::new(set_bits(words).map(move |row| all.start + row)),
+            None => Box::new(all),
+        };
+        let piece_bytes = (shard.value().bytes().len() / 64).clamp(LEAST_PIECE_BYTES, MOST_PIECE_BYTES);
+        let piece_rows = piece_bytes.div_ceil(shard.value().row_bytes().max(1)).min(rows_left);
+        let (filling, ids, buffers, parts, error) = Default::default();
+        Self {
+            prefix,
+            rows,
+            rows_left,
+            complete,
+            piece_rows,
+            filling,
+            ids,
+            buffers,
+            parts,
+            writing: 0,
+            error,
+        }
+    }
+
+    pub(super) fn written(&mut self, position: usize, outcome: Result<Part, ChoreError>) {
+        self.writing -= 1;
+        match outcome {
+            Ok(part) => self.parts[position] = Some(part),
+            Err(error) => self.error = Some(error),
+        }
+    }
+
+    /// It ends only once the store is quiet, so that nothing is written after a failed save is cleared away.
+    pub(super) fn is_ready(&self) -> bool {
+        self.writing == 0 || (self.rows_left > 0 && self.error.is_none() && self.writing < BUFFERS)
+    }
+
+    pub(super) fn advance(
+        &mut self,
+        job: u64,
+        shard: Option<&Shard>,
+        version: Version,
+        outputs: &mut Vec<TaskOutput>,
+    ) -> Poll<Result<ChoreOutput, ChoreError>> {
+        if self.rows_left > 0 && self.error.is_none() {
+            let copied = shard.ok_or(ChoreError::Gone).and_then(|shard| self.copy_slice(shard, version));
+            self.error = copied.and_then(|()| self.hand_over(job, outputs)).err();
+            return Poll::Pending;
+        }
+        let parts = self.parts.drain(..).flatten().collect();
+        Poll::Ready(self.error.take().map_or(Ok(ChoreOutput::Saved { parts, complete: self.complete }), Err))
+    }
+
+    fn copy_slice(&mut self, shard: &Shard, version: Version) -> Result<(), ChoreError> {
+        let (like, start) = (shard.value(), self.ids.len());
+        let count =
+            SLICE_BYTES.div_ceil(like.row_bytes().max(8)).min(self.piece_rows - start).min(self.rows_left);
+        self.ids.extend(self.rows.by_ref().take(count).map(|row| row as i64));
+        self.rows_left -= count;
+        let ids = Tensor::from_slice(&[count], &self.ids[start..]).map_err(invalid)?;
+        let rows = shard.read_rows(version, &ids).ok_or(ChoreError::Gone)?.map_err(invalid)?;
+        let mut piece = match self.filling.take().or_else(|| self.free_buffer()) {
+            Some(piece) => piece,
+            None => Tensor::private(like.dtype(), &[&[self.piece_rows], like.row_shape()].concat())
+                .map_err(invalid)?,
+        };
+        piece.bytes_mut()[start * like.row_bytes()..][..rows.bytes().len()].copy_from_slice(rows.bytes());
+        self.filling = Some(piece);
+        Ok(())
+    }
+
+    fn free_buffer(&mut self) -> Option<Tensor> {
+        let free = self.buffers.iter_mut().position(Tensor::is_exclusive)?;
+        Some(self.buffers.swap_remove(free))
+    }
+
+    /// Gives the piece to the store, if it is full or the last.
+    fn hand_over(&mut self, job: u64, outputs: &mut Vec<TaskOutput>) -> Result<(), ChoreError> {
+        let count = self.ids.len();
+        let Some(buffer) = self.filling.take_if(|_| count == self.piece_rows || self.rows_left == 0) else {
+            return Ok(());
+        };
+        let rows = match self.ids[0] as usize {
+            first if self.complete => Rows::Range(first..first + count),
+            _ => Rows::Listed(Tensor::from_slice(&[count], &self.ids).map_err(invalid)?),
+        };
+        let (position, piece) = (self.parts.len(), Piece { rows, values: buffer.slice_rows(0..count) });
+        let name = format!("{}{position:05}.safetensors", self.prefix);
+        outputs.push(TaskOutput::WritePart(PartId { job, position }, name, piece));
+        self.buffers.push(buffer);
+        self.parts.push(None);
+        self.ids.clear();
+        self.writing += 1;
+        Ok(())
+    }
+}
+
+fn set_bits(words: Vec<u64>) -> impl Iterator<Item = usize> {
+    words.into_iter().enumerate().flat_map(|(index, word)| {
+        let rest = std::iter::successors(Some(word), |word| Some(word & word.wrapping_sub(1)));
+        rest.take_while(|&word| word != 0).map(move |word| index * 64 + word.trailing_zeros() as usize)
+    })
+}
