@@ -1,12 +1,19 @@
 """Stepwise: a distributed engine for stateful dataflow graphs, where every step is a transaction."""
 
-from stepwise import init
+from stepwise import init, nn, optim, random
 from stepwise._core import __version__
 from stepwise._graph.dtypes import bool_, float32, float64, int32, int64
+from stepwise._graph.gradients import SparseRows, grad, grad_or_none
 from stepwise._graph.graph import Graph
+from stepwise._graph.replicas import all_gather, all_mean, all_sum, replica_count, replica_index, replicate
 from stepwise._graph.tensor import Tensor
 from stepwise._graph.update import Update, group
 from stepwise._graph.variable import Variable
+from stepwise._ops.creation import *
+from stepwise._ops.elementwise import *
+from stepwise._ops.indexing import *
+from stepwise._ops.layout import *
+from stepwise._ops.reductions import *
 from stepwise.errors import (
     CheckpointError,
     Denied,

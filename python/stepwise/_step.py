@@ -87,8 +87,8 @@ class BuiltStep:
 def build_step(fetch: Any = None, updates: Any = (), feed: Iterable[Tensor | str] = ()) -> BuiltStep:
     """Prunes a graph to one step, or raises `GraphError`.
 
-    `fetch` is a mapping of tensors, a sequence of them, one tensor or None. `updates` is any nesting of updates,
-    and of tensors that must be computed although they are not fetched, such as checks. `feed` names
+    `fetch` is a mapping of tensors, a sequence of them, one tensor or None. `updates` is any nesting of
+    updates, and of tensors that must be computed although they are not fetched, such as checks. `feed` names
     intermediate tensors that will be fed; the inputs that the step needs are found without it.
     """
     fetches = _by_key(fetch)

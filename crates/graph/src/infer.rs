@@ -54,7 +54,10 @@ impl Graph {
     fn infer_types(&self, op: &Op, inputs: &[Value]) -> Result<Vec<TensorType>> {
         let types: Vec<&TensorType> = inputs.iter().map(|&input| self.type_of(input)).collect();
         let output = match (op, &types[..]) {
-            (Op::Pure(pure), _) => return pure.infer(&types).map_err(|error| with_types(error, &types)),
+            (Op::Pure(pure), _) => {
+                let lengths: Vec<Dim> = inputs.iter().map(|&input| self.as_length(input)).collect();
+                return pure.infer_knowing(&types, &lengths).map_err(|error| with_types(error, &types));
+            }
             (Op::Input { name, ty }, []) => input_type(name, ty)?,
             (Op::Read(variable), []) => self.variable(*variable).ty(),
             (Op::Lookup(variable), [ids]) => rows_type(self.variable(*variable), ids)?,
@@ -64,7 +67,7 @@ impl Graph {
             (Op::ReplicaIndex { .. }, []) => TensorType::fixed(DType::I64, &[]),
             (Op::Split { replicas }, [x]) => with_rows(x, self.share(first_dim(x)?, *replicas)),
             (Op::SplitBy, [x, length]) if **length == TensorType::fixed(DType::I64, &[]) => {
-                first_dim(x).map(|_| with_rows(x, Dim::Unknown))?
+                first_dim(x).map(|_| with_rows(x, self.as_length(inputs[1])))?
             }
             (Op::SplitBy, [_, length]) => return Err(format!("a length is an int64 scalar, not {length}")),
             (Op::Join, [x]) => {
@@ -78,6 +81,15 @@ impl Graph {
             _ => return Err(format!("it cannot take {} inputs", inputs.len())),
         };
         Ok(vec![output])
+    }
+
+    /// The length that a scalar is known to equal.
+    fn as_length(&self, value: Value) -> Dim {
+        let node = self.node(value.node);
+        match (&node.op, &node.inputs[..]) {
+            (Op::Pure(pure), &[source]) => pure.as_length(&[self.type_of(source)]),
+            _ => Dim::Unknown,
+        }
     }
 
     /// One replica's share of a length under [`Op::Split`], or [`Dim::Unknown`] if that has no name yet.

@@ -1,6 +1,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use stepwise_tensor::kernels::random::Stream;
 use stepwise_tensor::{DType, Result, Tensor, TensorError};
 
 use crate::TensorType;
@@ -41,28 +42,24 @@ impl Initializer {
         }
         part[0] = rows.len();
         let mut tensor = Tensor::private(dtype, &part)?;
-        self.fill(dtype, rows.start * part[1..].iter().product::<usize>(), tensor.bytes_mut());
+        let first = rows.start * part[1..].iter().product::<usize>();
+        match *self {
+            _ if self.is_zero() => {}
+            Self::Value(ref value) if value.shape().is_empty() => repeat(value.bytes(), tensor.bytes_mut()),
+            Self::Value(ref value) => tensor.bytes_mut().copy_from_slice(value.slice_rows(rows).bytes()),
+            Self::Uniform { low, high, seed } => {
+                Stream::new(seed).fill_uniform(&mut tensor, first as u64, low, high)?
+            }
+            Self::Normal { mean, std, seed } => {
+                Stream::new(seed).fill_normal(&mut tensor, first as u64, mean, std)?
+            }
+        }
         Ok(tensor)
     }
 
-    /// Writes the elements from position `first` of the whole variable onward, over zeroes.
-    pub(crate) fn fill(&self, dtype: DType, first: usize, zeroes: &mut [u8]) {
-        match *self {
-            // Pages that are never written cost no memory.
-            Self::Value(ref value)
-                if value.shape().is_empty() && value.bytes().iter().all(|&byte| byte == 0) => {}
-            Self::Value(ref value) if value.shape().is_empty() => repeat(value.bytes(), zeroes),
-            Self::Value(ref value) => {
-                zeroes.copy_from_slice(&value.bytes()[first * dtype.size()..][..zeroes.len()])
-            }
-            Self::Uniform { low, high, seed } => {
-                draw(dtype, first, zeroes, |at| low + (high - low) * unit(seed, at))
-            }
-            Self::Normal { mean, std, seed } => draw(dtype, first, zeroes, |at| {
-                let radius = (-2.0 * libm::log(1.0 - unit(seed, 2 * at))).sqrt();
-                mean + std * radius * libm::cos(std::f64::consts::TAU * unit(seed, 2 * at + 1))
-            }),
-        }
+    /// Whether fresh memory holds it already. Pages that are never written cost nothing.
+    pub(crate) fn is_zero(&self) -> bool {
+        matches!(self, Self::Value(value) if value.shape().is_empty() && value.bytes().iter().all(|&byte| byte == 0))
     }
 
     pub(crate) fn check(&self, dtype: DType, shape: &[usize]) -> Result<()> {
@@ -98,29 +95,4 @@ pub(crate) fn repeat(element: &[u8], target: &mut [u8]) {
         target.copy_within(..more, filled);
         filled += more;
     }
-}
-
-fn draw(dtype: DType, first: usize, target: &mut [u8], at: impl Fn(u64) -> f64) {
-    let values = (first as u64..).map(at);
-    match dtype {
-        DType::F32 => bytemuck::cast_slice_mut::<u8, f32>(target)
-            .iter_mut()
-            .zip(values)
-            .for_each(|(x, value)| *x = value as f32),
-        _ => bytemuck::cast_slice_mut::<u8, f64>(target)
-            .iter_mut()
-            .zip(values)
-            .for_each(|(x, value)| *x = value),
-    }
-}
-
-/// Uniform in `0..1`.
-fn unit(seed: u64, position: u64) -> f64 {
-    let mix = |x: u64| {
-        let x = (x ^ (x >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-        let x = (x ^ (x >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-        x ^ (x >> 31)
-    };
-    (mix(mix(seed).wrapping_add((position + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15))) >> 11) as f64
-        / (1u64 << 53) as f64
 }

@@ -1,6 +1,7 @@
 //! Dataflow graphs: their operations, types and gradients, and the serial interpreter that defines what
 //! a graph means.
 
+mod autodiff;
 mod error;
 mod graph;
 mod infer;
@@ -14,6 +15,7 @@ mod step;
 mod types;
 mod variable;
 
+pub use autodiff::Gradient;
 pub use error::GraphError;
 pub use graph::{Constraint, Context, Graph, Node, NodeId, Origin, TaskKind, Value};
 pub use initializer::Initializer;

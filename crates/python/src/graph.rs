@@ -6,7 +6,8 @@ use pyo3::prelude::*;
 use pyo3::types::PyTuple;
 use serde::de::DeserializeOwned;
 use stepwise_graph::{
-    Constraint, Context, Graph, GraphError, Initializer, NodeId, Op, Origin, Pure, Step, Value, Variable,
+    Constraint, Context, Gradient, Graph, GraphError, Initializer, NodeId, Op, Origin, Pure, Step, Value,
+    Variable,
 };
 
 use crate::convert::to_tensor;
@@ -111,6 +112,24 @@ impl PyGraph {
             .iter()
             .map(|ty| Ok((ty.dtype.name(), PyTuple::new(py, ty.dims.iter().map(|dim| dim.known()))?)));
         Ok((id, node.replicas, outputs.collect::<PyResult<_>>()?))
+    }
+
+    /// See [`Graph::gradients`]. Each is no value if it is zero, one if it is dense, or ids and rows.
+    fn gradients(
+        &mut self,
+        y: PyValue,
+        xs: Vec<PyValue>,
+        scope: Option<PyScope>,
+        origin: &str,
+    ) -> PyResult<Vec<Vec<PyValue>>> {
+        let gradients = self.graph.gradients(values(vec![y])[0], &values(xs), context(scope, origin)?);
+        let pair = |value: Value| (value.node.0, value.output);
+        let parts = |gradient| match gradient {
+            Gradient::Zero => vec![],
+            Gradient::Dense(value) => vec![pair(value)],
+            Gradient::Rows { ids, values } => vec![pair(ids), pair(values)],
+        };
+        Ok(gradients.map_err(graph_error)?.into_iter().map(parts).collect())
     }
 
     /// See [`Step::prune`].

@@ -1,8 +1,8 @@
 """Adding nodes, and deciding which graph they go into.
 
 There is no default graph. An operation goes into the graph of its inputs. One that has no such input, like
-`sw.zeros(3)` or `sw.replica_index()`, is a *draft*: it waits in a scratch graph of its own, and is copied into
-each real graph that it later meets.
+`sw.zeros(3)` or `sw.replica_index()`, is a *draft*: it waits in a scratch graph of its own, and is copied
+into each real graph that it later meets.
 """
 
 from __future__ import annotations

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 import stepwise as sw
-from stepwise._graph import dtypes
+from stepwise._graph import dtypes, replicas
 from stepwise._graph.nodes import Described, Nodes, encode
 from stepwise._graph.origin import graph_error
 from stepwise._graph.tensor import Tensor, emit, emit_all
@@ -19,8 +19,8 @@ class Variable(Tensor):
 
     Used as a tensor, it is its value from before the step. `v[ids]` reads only those rows, where they live.
 
-    Inside `sw.replicate`, `add` and `scatter_add` gain the sum of what the replicas give, and `scatter_assign`
-    takes the replicas in order. `assign` needs one value for all of them.
+    Inside `sw.replicate`, `add` and `scatter_add` gain the sum of what the replicas give, and
+    `scatter_assign` takes the replicas in order. `assign` needs one value for all of them.
     """
 
     __slots__ = ("_index", "name", "origin", "shards", "trainable")
@@ -45,9 +45,8 @@ class Variable(Tensor):
 
     def add(self, value: Any) -> Update:
         """Adds `value`, which is broadcast to its shape."""
-        return self._update(
-            "Add", self._whole(sw._graph.replicas.sum_of_replicas(self._value(value, "add to")), "add to")
-        )
+        value = replicas.lift(self._value(value, "add to"), replicas.current.get())
+        return self._update("Add", self._whole(replicas.sum_of_replicas(value), "add to"))
 
     def subtract(self, value: Any) -> Update:
         """Subtracts `value`, which is broadcast to its shape."""
@@ -58,8 +57,8 @@ class Variable(Tensor):
         ids, values = self._scattered(rows, values, "scatter_assign to")
         if ids.replicas is not None:
             ids, values = (
-                sw._graph.replicas.join(ids.ravel()),
-                sw._graph.replicas.join(values.reshape(ids.size, *self.shape[1:])),
+                replicas.join(ids.ravel()),
+                replicas.join(values.reshape(ids.size, *self.shape[1:])),
             )
         return self._update("ScatterAssign", ids, values)
 
@@ -101,8 +100,8 @@ class Variable(Tensor):
     def _scattered(self, rows: Any, values: Any, verb: str) -> tuple[Tensor, Tensor]:
         ids, values = self._ids(rows, verb), self._value(values, verb)
         values = self._broadcast(values, (*ids.shape, *self.shape[1:]), ids)
-        replicas = ids.replicas or values.replicas
-        return sw._graph.replicas.lift(ids, replicas), sw._graph.replicas.lift(values, replicas)
+        count = ids.replicas or values.replicas or replicas.current.get()
+        return replicas.lift(ids, count), replicas.lift(values, count)
 
     def _broadcast(self, value: Tensor, shape: tuple[int | None, ...], ids: Tensor | None = None) -> Tensor:
         """Leaves a value that fits already, or that cannot fit, for the update itself to judge."""

@@ -97,13 +97,19 @@ impl Interpreter {
 }
 
 fn initialize(variable: &Variable) -> Result<Tensor, GraphError> {
-    const CHUNK_ELEMENTS: usize = 1 << 20;
+    const CHUNK_BYTES: usize = 64 << 10;
     variable.check()?;
-    let mut value =
-        Tensor::private(variable.dtype, &variable.shape).map_err(|error| variable.blame(error))?;
-    let chunks = value.bytes_mut().par_chunks_mut(CHUNK_ELEMENTS * variable.dtype.size());
-    chunks
-        .enumerate()
-        .for_each(|(index, chunk)| variable.init.fill(variable.dtype, index * CHUNK_ELEMENTS, chunk));
+    let Variable { dtype, shape, init, .. } = variable;
+    let mut value = Tensor::private(*dtype, shape).map_err(|error| variable.blame(error))?;
+    if init.is_zero() || value.is_empty() {
+        return Ok(value);
+    }
+    let row_bytes = value.row_bytes();
+    let chunk_rows = CHUNK_BYTES.div_ceil(row_bytes);
+    value.bytes_mut().par_chunks_mut(chunk_rows * row_bytes).enumerate().try_for_each(|(index, chunk)| {
+        let first = index * chunk_rows;
+        let rows = init.rows(*dtype, shape, first..first + chunk.len() / row_bytes);
+        rows.map(|rows| chunk.copy_from_slice(rows.bytes())).map_err(|error| variable.blame(error))
+    })?;
     Ok(value)
 }

@@ -1,0 +1,74 @@
+"""Gradients, which are more graph."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+from stepwise._graph.nodes import host
+from stepwise._graph.origin import graph_error, user_line
+from stepwise._graph.tensor import Tensor
+from stepwise._ops.base import Like
+from stepwise._ops.creation import zeros, zeros_like
+from stepwise._ops.indexing import scatter_add
+
+
+@dataclass(frozen=True, eq=False)
+class SparseRows:
+    """A gradient that is zero but for some rows: that of a variable which is only ever indexed by row."""
+
+    ids: Tensor
+    """The rows, distinct and ascending."""
+    values: Tensor
+    """A row of the gradient for each id."""
+    shape: tuple[int, ...]
+    """The variable's shape."""
+
+    def to_dense(self) -> Tensor:
+        """The gradient in the variable's whole shape."""
+        return scatter_add(zeros(self.shape, self.values.dtype), self.ids, self.values)
+
+    def __mul__(self, scale: Like) -> SparseRows:
+        return SparseRows(self.ids, self.values * scale, self.shape)
+
+    __rmul__ = __mul__
+
+    def __truediv__(self, scale: Like) -> SparseRows:
+        return SparseRows(self.ids, self.values / scale, self.shape)
+
+    def __neg__(self) -> SparseRows:
+        return SparseRows(self.ids, -self.values, self.shape)
+
+
+Gradient = Tensor | SparseRows
+
+
+def grad(y: Tensor, xs: Any) -> Any:
+    """The gradient of the scalar `y` with respect to `xs`: one tensor or variable, or a list or dict of them.
+
+    It is `SparseRows` for a variable that is only indexed by row, and zeroes where `y` does not depend on it.
+    Inside `sw.replicate`, each replica gets the gradient of its own `y`.
+    """
+    if isinstance(xs, Mapping):
+        return dict(zip(xs, grad(y, list(xs.values())), strict=True))
+    if isinstance(xs, Tensor) or not hasattr(xs, "__iter__"):
+        return grad(y, [xs])[0]
+    xs = list(xs)
+    return [zeros_like(x) if g is None else g for x, g in zip(xs, grad_or_none(y, xs), strict=True)]
+
+
+def grad_or_none(y: Tensor, xs: Sequence[Tensor]) -> list[Gradient | None]:
+    """As `grad`, but with None where `y` does not depend on an `x`."""
+    for operand in (y, *xs):
+        if not isinstance(operand, Tensor):
+            raise graph_error("grad", f"{operand!r:.80} is not a tensor")
+    nodes = host([y, *xs])
+    if nodes.graph is None:
+        raise graph_error("grad", "it needs a tensor of some graph, such as an input or g.constant(...)")
+    found = nodes.native.gradients(nodes.value(y), [nodes.value(x) for x in xs], nodes.scope, user_line())
+    gradients = []
+    for x, values in zip(xs, found, strict=True):
+        parts = [Tensor(nodes, nodes.native.describe(node), output) for node, output in values]
+        gradients.append(SparseRows(*parts, x.shape) if len(parts) == 2 else parts[0] if parts else None)
+    return gradients

@@ -1,0 +1,175 @@
+"""Optimizers, written on the public API alone. To make another, subclass `Optimizer` and write `update`.
+
+Where a gradient is `SparseRows`, they read and write only those rows, of the variable and of its state alike.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+
+import stepwise as sw
+from stepwise._graph.origin import graph_error
+
+__all__ = ["SGD", "Adagrad", "Adam", "Optimizer", "RowAdagrad", "Rows"]
+
+
+@dataclass(frozen=True)
+class Rows:
+    """The rows that a gradient touches, or all if `ids` is None. One rule then serves sparse and dense."""
+
+    ids: sw.Tensor | None
+
+    def read(self, variable: sw.Variable) -> sw.Tensor:
+        return variable if self.ids is None else variable[self.ids]
+
+    def assign(self, variable: sw.Variable, value: sw.Tensor) -> sw.Update:
+        return variable.assign(value) if self.ids is None else variable.scatter_assign(self.ids, value)
+
+    def add(self, variable: sw.Variable, value: sw.Tensor) -> sw.Update:
+        return variable.add(value) if self.ids is None else variable.scatter_add(self.ids, value)
+
+
+class Optimizer:
+    """Turns gradients into updates. The rate may be a scalar tensor, such as a schedule or an input."""
+
+    def __init__(self, learning_rate: float | sw.Tensor) -> None:
+        self.learning_rate = learning_rate
+
+    def update(self, variable: sw.Variable, rows: Rows, gradient: sw.Tensor) -> list[sw.Update]:
+        """The updates to one variable and its state, given the gradient of `rows`."""
+        raise NotImplementedError
+
+    def minimize(self, loss: sw.Tensor, variables: Iterable[sw.Variable] | None = None) -> sw.Update:
+        """One step down the gradient of `loss`, by default for every trainable variable that it uses."""
+        if not isinstance(loss, sw.Tensor) or loss.graph is None or loss.replicas is not None:
+            raise graph_error(
+                "minimize", f"it needs a graph's scalar from outside sw.replicate, not {loss!r}"
+            )
+        if variables is None:
+            variables = [v for v in loss.graph.variables.values() if v.trainable and v.dtype.kind == "f"]
+        variables = [variables] if isinstance(variables, sw.Variable) else list(dict.fromkeys(variables))
+        pairs = zip(sw.grad_or_none(loss, variables), variables, strict=True)
+        pairs = [(gradient, variable) for gradient, variable in pairs if gradient is not None]
+        if not pairs:
+            raise graph_error("minimize", "the loss has no gradient with respect to any of the variables")
+        return self.apply_gradients(pairs)
+
+    def apply_gradients(self, pairs: Iterable[tuple[sw.Tensor | sw.SparseRows, sw.Variable]]) -> sw.Update:
+        """The step for (gradient, variable) pairs, for when the gradients need clipping or scaling first."""
+        updates = []
+        for gradient, variable in pairs:
+            if not isinstance(variable, sw.Variable):
+                raise graph_error("apply_gradients", f"{variable!r} is not a variable")
+            sparse = isinstance(gradient, sw.SparseRows)
+            rows, values = (Rows(gradient.ids), gradient.values) if sparse else (Rows(None), gradient)
+            updates += self.update(variable, rows, sw.asarray(values, variable.dtype))
+        return sw.group(updates)
+
+    def state(
+        self,
+        variable: sw.Variable,
+        name: str,
+        init: float = 0,
+        shape: Sequence[int] | None = None,
+        dtype: str | None = None,
+    ) -> sw.Variable:
+        """The variable called `<variable>/<name>`, whose rows live with those of `variable`."""
+        shape = variable.shape if shape is None else shape
+        with variable.graph.place(near=variable):
+            return variable.graph.variable(
+                f"{variable.name}/{name}",
+                shape,
+                dtype or variable.dtype,
+                init,
+                variable.shards if shape else 1,
+                trainable=False,
+            )
+
+    def rate(self, variable: sw.Variable) -> float | sw.Tensor:
+        """The learning rate, in a form that does not widen the variable's type."""
+        rate = self.learning_rate
+        return rate.astype(variable.dtype) if isinstance(rate, sw.Tensor) else float(rate)
+
+
+class SGD(Optimizer):
+    """`variable -= rate * velocity`, where `velocity = momentum * velocity + gradient`."""
+
+    def __init__(self, learning_rate: float | sw.Tensor = 0.01, momentum: float = 0.0) -> None:
+        super().__init__(learning_rate)
+        self.momentum = float(momentum)
+
+    def update(self, variable: sw.Variable, rows: Rows, gradient: sw.Tensor) -> list[sw.Update]:
+        if not self.momentum:
+            return [rows.add(variable, -self.rate(variable) * gradient)]
+        state = self.state(variable, "momentum")
+        velocity = self.momentum * rows.read(state) + gradient
+        return [rows.assign(state, velocity), rows.add(variable, -self.rate(variable) * velocity)]
+
+
+class Adagrad(Optimizer):
+    """`total += gradient ** 2`, and then `variable -= rate * gradient / sqrt(total)`, for each element.
+
+    A total that starts at 0 needs an `epsilon`, which is added to the root.
+    """
+
+    def __init__(
+        self,
+        learning_rate: float | sw.Tensor = 0.01,
+        initial_accumulator: float = 0.1,
+        epsilon: float | None = None,
+    ) -> None:
+        super().__init__(learning_rate)
+        self.initial_accumulator = initial_accumulator
+        self.epsilon = float(epsilon if epsilon is not None else 0 if initial_accumulator else 1e-10)
+
+    def update(self, variable: sw.Variable, rows: Rows, gradient: sw.Tensor) -> list[sw.Update]:
+        state = self.state(variable, "adagrad", self.initial_accumulator)
+        total = rows.read(state) + sw.square(gradient)
+        return [rows.assign(state, total), rows.add(variable, self._change(variable, gradient, total))]
+
+    def _change(self, variable: sw.Variable, gradient: sw.Tensor, total: sw.Tensor) -> sw.Tensor:
+        root = sw.sqrt(total) + self.epsilon if self.epsilon else sw.sqrt(total)
+        return -self.rate(variable) * gradient / root
+
+
+class RowAdagrad(Adagrad):
+    """Adagrad with one total for each row, which gains the mean of the row's squared gradients."""
+
+    def update(self, variable: sw.Variable, rows: Rows, gradient: sw.Tensor) -> list[sw.Update]:
+        state = self.state(variable, "row_adagrad", self.initial_accumulator, variable.shape[:1])
+        within_row = range(1, variable.ndim)
+        total = rows.read(state) + sw.square(gradient).mean(within_row)
+        change = self._change(variable, gradient, sw.expand_dims(total, within_row))
+        return [rows.assign(state, total), rows.add(variable, change)]
+
+
+class Adam(Optimizer):
+    """Adam, as Kingma and Ba give it. A row that a step does not touch keeps its moments as they are.
+
+    The correction for bias counts the steps that updated the variable, and not those that touched a row.
+    """
+
+    def __init__(
+        self,
+        learning_rate: float | sw.Tensor = 0.001,
+        beta1: float = 0.9,
+        beta2: float = 0.999,
+        epsilon: float = 1e-8,
+    ) -> None:
+        super().__init__(learning_rate)
+        self.beta1, self.beta2, self.epsilon = float(beta1), float(beta2), float(epsilon)
+
+    def update(self, variable: sw.Variable, rows: Rows, gradient: sw.Tensor) -> list[sw.Update]:
+        first, second = self.state(variable, "adam_m"), self.state(variable, "adam_v")
+        steps = self.state(variable, "adam_steps", shape=(), dtype="int64")
+        mean = self.beta1 * rows.read(first) + (1 - self.beta1) * gradient
+        power = self.beta2 * rows.read(second) + (1 - self.beta2) * sw.square(gradient)
+        bias1, bias2 = ((1 - beta ** (steps + 1)).astype(variable.dtype) for beta in (self.beta1, self.beta2))
+        change = (-self.rate(variable) / bias1) * mean / (sw.sqrt(power / bias2) + self.epsilon)
+        return [
+            rows.assign(first, mean),
+            rows.assign(second, power),
+            steps.add(1),
+            rows.add(variable, change),
+        ]
