@@ -1,0 +1,119 @@
+//! Meshes over real sockets. Ticks are given by hand, so nothing here depends on how fast the machine is.
+
+use std::time::Duration;
+
+use mio::{Events, Poll, Token};
+use serde::{Deserialize, Serialize};
+use stepwise_fabric::Cargo;
+use stepwise_fabric::remote::{Mesh, MeshEvent, PeerId};
+use stepwise_tensor::Tensor;
+use stepwise_transport::{Security, credentials};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Parcel(Vec<Tensor>);
+
+impl Cargo for Parcel {
+    fn tensors(&mut self) -> Option<&mut Vec<Tensor>> {
+        Some(&mut self.0)
+    }
+}
+
+fn parcel(length: usize) -> Parcel {
+    Parcel(vec![Tensor::from_slice(&[length], &Vec::from_iter(0..length as i64)).unwrap()])
+}
+
+struct Node {
+    id: PeerId,
+    poll: Poll,
+    mesh: Mesh<Parcel>,
+    heard: Vec<MeshEvent<Parcel>>,
+}
+
+impl Node {
+    fn new(cluster: u64, id: PeerId, security: Security) -> Self {
+        let poll = Poll::new().unwrap();
+        let mut mesh = Mesh::bind(([127, 0, 0, 1], 0).into(), security, poll.registry(), Token(0)).unwrap();
+        mesh.identify(cluster, id);
+        Self { id, poll, mesh, heard: Vec::new() }
+    }
+
+    fn want(&mut self, other: &Self) {
+        self.mesh.locate(other.id, other.mesh.address().unwrap());
+        self.mesh.want(&[other.id].into());
+    }
+
+    fn turn(&mut self) {
+        let mut events = Events::with_capacity(16);
+        self.mesh.flush();
+        self.poll.poll(&mut events, Some(Duration::from_millis(1))).unwrap();
+        events.iter().for_each(|event| self.mesh.ready(event));
+        self.heard.extend(self.mesh.events());
+    }
+}
+
+/// Two nodes that want each other, each with a small and a large message queued before they connect.
+fn pair(clusters: [u64; 2], [first, second]: [Security; 2]) -> [Node; 2] {
+    let (mut a, mut b) = (Node::new(clusters[0], 1, first), Node::new(clusters[1], 2, second));
+    a.want(&b);
+    b.want(&a);
+    for length in [3, 2_000_000] {
+        a.mesh.queue(2, parcel(length));
+        b.mesh.queue(1, parcel(length));
+    }
+    [a, b]
+}
+
+fn exchange(security: Security) -> [Node; 2] {
+    let mut nodes = pair([7, 7], [security.clone(), security]);
+    for _ in 0..60_000 {
+        if nodes.iter().all(|node| node.heard.len() >= 2) {
+            break;
+        }
+        nodes.iter_mut().for_each(Node::turn);
+    }
+    for node in &mut nodes {
+        let expected = [3, 2_000_000].map(|length| MeshEvent::Message(3 - node.id, parcel(length)));
+        assert_eq!(std::mem::take(&mut node.heard), expected);
+    }
+    nodes
+}
+
+fn never_talk(mut nodes: [Node; 2]) {
+    for _ in 0..40 {
+        nodes.iter_mut().for_each(|node| node.mesh.tick());
+        (0..3).for_each(|_| nodes.iter_mut().for_each(Node::turn));
+    }
+    let acceptor = &nodes[1];
+    assert_eq!(acceptor.heard, [MeshEvent::Broke(1)]);
+    assert!(acceptor.mesh.unreachable().eq([1]));
+}
+
+#[test]
+fn messages_arrive_whole_and_in_order() {
+    let folder = tempfile::tempdir().unwrap();
+    exchange(Security::from_folder(None).unwrap());
+    exchange(Security::load(&credentials::create(folder.path()).unwrap()).unwrap());
+}
+
+#[test]
+fn a_frozen_peer_is_unreachable() {
+    let [mut a, _frozen] = exchange(Security::from_folder(None).unwrap());
+    (0..40).for_each(|_| a.mesh.tick());
+    a.turn();
+    assert_eq!(a.heard, [MeshEvent::Broke(2)]);
+    assert!(a.mesh.unreachable().eq([2]));
+}
+
+#[test]
+fn another_cluster_is_refused() {
+    let plain = Security::from_folder(None).unwrap();
+    never_talk(pair([7, 8], [plain.clone(), plain]));
+}
+
+#[test]
+fn a_user_cannot_pose_as_an_agent() {
+    let folder = tempfile::tempdir().unwrap();
+    let node = Security::load(&credentials::create(folder.path()).unwrap()).unwrap();
+    let user = Security::load(&credentials::add_user(folder.path(), "mallory").unwrap()).unwrap();
+    never_talk(pair([7, 7], [user, node]));
+}
