@@ -1,22 +1,11 @@
 //! Sums across replicas, in the order that the graph fixes.
 
 use rayon::prelude::*;
-use stepwise_tensor::kernels::accumulate;
-use stepwise_tensor::{DType, Result, Tensor};
+use stepwise_tensor::{Result, Tensor};
+
+pub(super) use stepwise_tensor::sum::add_bytes as add;
 
 use super::rows;
-
-/// Adds `source` to `target`, element by element.
-pub(super) fn add(dtype: DType, target: &mut [u8], source: &[u8]) {
-    use bytemuck::{cast_slice, cast_slice_mut};
-    match dtype {
-        DType::Bool => unreachable!("no graph adds booleans"),
-        DType::I32 => accumulate::<i32>(cast_slice_mut(target), cast_slice(source)),
-        DType::I64 => accumulate::<i64>(cast_slice_mut(target), cast_slice(source)),
-        DType::F32 => accumulate::<f32>(cast_slice_mut(target), cast_slice(source)),
-        DType::F64 => accumulate::<f64>(cast_slice_mut(target), cast_slice(source)),
-    }
-}
 
 /// [`crate::Op::ReplicaSum`].
 pub(super) fn sum_replicas(mut terms: Vec<Tensor>) -> Result<Tensor> {
