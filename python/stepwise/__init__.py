@@ -2,6 +2,7 @@
 
 from stepwise import init, nn, optim, random
 from stepwise._core import __version__
+from stepwise._fit.loop import FitReport, fit
 from stepwise._graph.dtypes import bool_, float32, float64, int32, int64
 from stepwise._graph.gradients import SparseRows, grad, grad_or_none
 from stepwise._graph.graph import Graph
@@ -9,11 +10,17 @@ from stepwise._graph.replicas import all_gather, all_mean, all_sum, replica_coun
 from stepwise._graph.tensor import Tensor
 from stepwise._graph.update import Update, group
 from stepwise._graph.variable import Variable
+from stepwise._local import LocalCluster, Node, local
 from stepwise._ops.creation import *
 from stepwise._ops.elementwise import *
 from stepwise._ops.indexing import *
 from stepwise._ops.layout import *
 from stepwise._ops.reductions import *
+from stepwise._session.base import Session
+from stepwise._session.records import Checkpoint, Commit, Result, VariableInfo
+from stepwise._session.remote import connect
+from stepwise._session.serial import serial
+from stepwise._session.step import CompiledStep
 from stepwise.errors import (
     CheckpointError,
     Denied,

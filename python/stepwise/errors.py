@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from typing import Any
 
 
 class Error(Exception):
@@ -80,6 +81,11 @@ class Loss:
     reason: str
     """What happened."""
 
+    @classmethod
+    def from_wire(cls, fields: dict[str, Any]) -> Loss:
+        steps, keys = [step for step, _ in fields["steps"]], [key for _, key in fields["steps"]]
+        return cls(**{**fields, "steps": steps, "keys": keys})
+
 
 class StepsLost(Error):
     """The workspace rolled back, and this call was not applied. Call `session.acknowledge(error)` to go on.
@@ -97,6 +103,16 @@ class StepsLost(Error):
         self.restored_step = min((loss.restored_step for loss in losses), default=0)
         self.generation = max((loss.generation for loss in losses), default=0)
         self.exact = all(loss.exact for loss in losses)
+
+    @classmethod
+    def from_wire(cls, records: list[dict[str, Any]]) -> StepsLost:
+        losses = [Loss.from_wire(fields) for fields in records]
+        summaries = (
+            f"{len(loss.steps) if loss.exact else 'all'} steps after step {loss.restored_step} were undone: "
+            f"{loss.reason}"
+            for loss in losses
+        )
+        return cls("; ".join([*summaries, "call session.acknowledge(error) to go on"]), losses)
 
 
 class CheckpointError(Error):

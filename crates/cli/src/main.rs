@@ -1,12 +1,84 @@
 //! The `stepwise` executable: every node of a cluster, and the commands that people type.
 
-use clap::Parser;
+mod commands;
+mod local;
+mod process;
+mod table;
+mod tasks;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+use commands::{credentials, inspect, nodes, python, up};
+
+const EXAMPLES: &str = "\
+Examples:
+  stepwise demo
+  stepwise up --parameter-tasks 4 --compute-tasks 8
+  stepwise status
+  stepwise down";
 
 /// A distributed engine for stateful dataflow graphs, where every step is a transaction.
 #[derive(Parser)]
-#[command(name = "stepwise", version)]
-struct Arguments {}
+#[command(name = "stepwise", version, after_help = EXAMPLES)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
 
-fn main() {
-    Arguments::parse();
+#[derive(Subcommand)]
+enum Command {
+    /// Train a ranking model on a cluster sized to this machine
+    #[command(disable_help_flag = true)]
+    Demo(python::Forwarded),
+    /// Run a whole cluster on this machine, until `down` or Ctrl-C
+    Up(Box<up::Up>),
+    /// Stop the cluster that `up` started
+    Down(up::Down),
+    /// Show a cluster's masters, machines and workspaces
+    Status(inspect::ShowStatus),
+    /// List checkpoints
+    Checkpoints(inspect::ShowCheckpoints),
+    /// Run one master of a real cluster
+    Master(nodes::Master),
+    /// Run one machine of a real cluster: an agent and its tasks
+    Agent(nodes::Agent),
+    /// Make a cluster's TLS credentials, or add users to them
+    Credentials(credentials::Credentials),
+    /// Run a benchmark
+    #[command(disable_help_flag = true)]
+    Bench(python::Forwarded),
+    /// Check the promises on real processes, under faults
+    #[command(disable_help_flag = true)]
+    Chaos(python::Forwarded),
+}
+
+fn main() -> ExitCode {
+    // Agents start tasks by the hundred, so a task does not even parse arguments or set up logging.
+    let outcome = match std::env::args_os().nth(1) {
+        Some(command) if command == "task" => stepwise_worker::run_task().map_err(Into::into),
+        _ => run(Arguments::parse().command),
+    };
+    outcome.map_or_else(
+        |error: anyhow::Error| {
+            eprintln!("stepwise: {error:#}");
+            ExitCode::FAILURE
+        },
+        |()| ExitCode::SUCCESS,
+    )
+}
+
+fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Demo(arguments) => arguments.run("stepwise.demo"),
+        Command::Up(up) => up.run(),
+        Command::Down(down) => down.run(),
+        Command::Status(status) => status.run(),
+        Command::Checkpoints(checkpoints) => checkpoints.run(),
+        Command::Master(master) => master.run(),
+        Command::Agent(agent) => agent.run(),
+        Command::Credentials(credentials) => credentials.run(),
+        Command::Bench(arguments) => arguments.run("stepwise.bench"),
+        Command::Chaos(arguments) => arguments.run("stepwise.chaos"),
+    }
 }

@@ -2,6 +2,7 @@
 
 mod convert;
 mod graph;
+mod session;
 
 use pyo3::prelude::*;
 
@@ -10,5 +11,5 @@ fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
     module.add_class::<graph::PyGraph>()?;
     module.add_class::<graph::PyStep>()?;
-    Ok(())
+    session::register(module)
 }

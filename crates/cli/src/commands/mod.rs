@@ -1,0 +1,7 @@
+//! Each command's flags, and what it does.
+
+pub mod credentials;
+pub mod inspect;
+pub mod nodes;
+pub mod python;
+pub mod up;

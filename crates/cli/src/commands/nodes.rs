@@ -1,0 +1,146 @@
+//! `stepwise master` and `stepwise agent`.
+
+use std::path::PathBuf;
+
+use clap::Args;
+use stepwise_graph::TaskKind;
+use stepwise_master::MasterConfig;
+use stepwise_transport::Security;
+use stepwise_worker::AgentConfig;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+use crate::process;
+use crate::tasks::Offers;
+
+const MASTER_EXAMPLES: &str = "\
+Examples:
+  stepwise master --data master --store checkpoints
+  stepwise master --listen 0.0.0.0:7400 --advertise a:7400 --peers a:7400,b:7400,c:7400 \\
+      --data /var/lib/stepwise --store s3://bucket/stepwise --credentials secrets/node";
+
+const AGENT_EXAMPLES: &str = "\
+Examples:
+  stepwise agent --join 127.0.0.1:7400 --parameter-tasks 2 --compute-tasks 4
+  stepwise agent --join a:7400,b:7400,c:7400 --listen 0.0.0.0:7401 --advertise d:7401 \\
+      --compute-tasks 8 --first-compute 16 --credentials secrets/node";
+
+/// What every node is told.
+#[derive(Args)]
+struct Node {
+    /// Where other nodes reach it, if not at the address it listens at
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<String>,
+    /// The nodes' folder from `stepwise credentials`. Turns on mutual TLS
+    #[arg(long, value_name = "FOLDER", env = "STEPWISE_NODE_CREDENTIALS")]
+    credentials: Option<PathBuf>,
+    /// Listen beyond loopback without TLS, so that anyone who can reach it can do anything
+    #[arg(long)]
+    insecure: bool,
+    /// What to log: a level, and any exceptions by module
+    #[arg(long, value_name = "FILTER", env = "STEPWISE_LOG", default_value = "warn,stepwise=info")]
+    log: Targets,
+    /// End when this process, its parent, does
+    #[arg(long, value_name = "PID", hide = true)]
+    die_with: Option<i32>,
+}
+
+impl Node {
+    fn prepare(&self) -> anyhow::Result<Security> {
+        self.die_with.map_or(Ok(()), process::die_with)?;
+        process::raise_open_files_limit();
+        let to_stderr = tracing_subscriber::fmt::layer().with_writer(std::io::stderr);
+        tracing_subscriber::registry().with(to_stderr).with(self.log.clone()).init();
+        Ok(Security::from_folder(self.credentials.as_deref())?)
+    }
+}
+
+#[derive(Args)]
+#[command(after_help = MASTER_EXAMPLES)]
+pub struct Master {
+    /// Where clients, agents and other masters connect
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7400")]
+    listen: String,
+    /// Every master's address, this one's included [default: it is the only one]
+    #[arg(long, value_name = "ADDRESSES", value_delimiter = ',')]
+    peers: Vec<String>,
+    /// The folder for its log
+    #[arg(long, value_name = "FOLDER")]
+    data: PathBuf,
+    /// Where checkpoints go: a folder that every machine sees, or s3://BUCKET/PREFIX
+    #[arg(long)]
+    store: String,
+    #[command(flatten)]
+    node: Node,
+}
+
+impl Master {
+    pub fn run(self) -> anyhow::Result<()> {
+        let security = self.node.prepare()?;
+        let Self { listen, peers, data, store, node: Node { advertise, insecure, .. } } = self;
+        Ok(stepwise_master::run(MasterConfig { listen, advertise, peers, data, store, security, insecure })?)
+    }
+}
+
+#[derive(Args)]
+#[command(after_help = AGENT_EXAMPLES)]
+pub struct Agent {
+    /// One or more of the masters
+    #[arg(long, value_name = "ADDRESSES", value_delimiter = ',', required = true)]
+    join: Vec<String>,
+    /// The machine's name: unique in the cluster, and the same after a restart [default: the host's]
+    #[arg(long)]
+    name: Option<String>,
+    /// Where other agents connect
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:0")]
+    listen: String,
+    /// How many tasks hold shards
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    parameter_tasks: u16,
+    /// How many tasks only compute
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    compute_tasks: u16,
+    /// Name them parameter-N and up [default: NAME-parameter-0 and up]
+    #[arg(long, value_name = "N")]
+    first_parameter: Option<usize>,
+    /// Name them compute-N and up [default: NAME-compute-0 and up]
+    #[arg(long, value_name = "N")]
+    first_compute: Option<usize>,
+    /// Hold the machine in reserve until another is lost
+    #[arg(long)]
+    spare: bool,
+    #[command(flatten)]
+    node: Node,
+    #[command(flatten)]
+    offers: Offers,
+}
+
+impl Agent {
+    pub fn run(self) -> anyhow::Result<()> {
+        let (parameter_tasks, compute_tasks) = (self.parameter_tasks.into(), self.compute_tasks.into());
+        anyhow::ensure!(parameter_tasks + compute_tasks > 0, "give it --parameter-tasks or --compute-tasks");
+        let security = self.node.prepare()?;
+        let name = self.name.unwrap_or_else(process::host_name);
+        let offers = self.offers.sharing_memory(parameter_tasks, compute_tasks);
+        let specs = |kind, first: Option<usize>, count: usize| match first {
+            Some(first) => offers.specs("", kind, first..first + count),
+            None => offers.specs(&format!("{name}-"), kind, 0..count),
+        };
+        let tasks = [
+            specs(TaskKind::Parameter, self.first_parameter, parameter_tasks),
+            specs(TaskKind::Compute, self.first_compute, compute_tasks),
+        ]
+        .concat();
+        let Self { join, listen, spare, node: Node { advertise, insecure, .. }, .. } = self;
+        Ok(stepwise_worker::run_agent(AgentConfig {
+            name,
+            join,
+            listen,
+            advertise,
+            tasks,
+            spare,
+            security,
+            insecure,
+        })?)
+    }
+}

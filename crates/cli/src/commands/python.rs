@@ -1,0 +1,26 @@
+//! The commands that are written in Python, against the public API.
+
+use std::ffi::OsString;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
+use anyhow::Context;
+use clap::Args;
+
+/// Arguments for Python to parse.
+#[derive(Args)]
+pub struct Forwarded {
+    #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+    arguments: Vec<OsString>,
+}
+
+impl Forwarded {
+    /// Becomes `python -m MODULE`, in the environment that this executable was installed into.
+    pub fn run(self, module: &str) -> anyhow::Result<()> {
+        let executable = std::env::current_exe()?;
+        let beside = ["python", "python3"].map(|name| executable.with_file_name(name));
+        let python = beside.into_iter().find(|path| path.exists()).unwrap_or("python3".into());
+        let error = Command::new(&python).args(["-m", module]).args(self.arguments).exec();
+        Err(error).with_context(|| format!("cannot run {}", python.display()))
+    }
+}

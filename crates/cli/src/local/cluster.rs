@@ -1,0 +1,257 @@
+//! Starting, restarting and stopping a local cluster's processes.
+
+use std::fs::File;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use clap::Args;
+use rustix::process::{Pid, Signal, kill_process_group};
+use serde::{Deserialize, Serialize};
+use stepwise_protocol::client::Status;
+use stepwise_transport::Security;
+
+use super::folder::{DEFAULT_DATA, Folder, Record};
+use super::layout::{Machine, Size};
+use super::ports::Ports;
+use crate::process;
+use crate::tasks::Offers;
+
+#[derive(Args, Clone)]
+pub struct Options {
+    #[command(flatten)]
+    size: Size,
+    /// How many masters: 1, or 3 or 5 to survive the loss of some
+    #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=9))]
+    masters: u8,
+    /// The folder for logs and checkpoints. Given the same one again, the cluster goes on from them
+    #[arg(long, value_name = "FOLDER", env = "STEPWISE_DATA", default_value = DEFAULT_DATA)]
+    pub data: PathBuf,
+    /// Where checkpoints go instead: a folder, or s3://BUCKET/PREFIX
+    #[arg(long)]
+    store: Option<String>,
+    /// Use mutual TLS, with credentials made in the data folder
+    #[arg(long)]
+    tls: bool,
+    #[command(flatten)]
+    offers: Offers,
+}
+
+/// A running cluster, as its users need to know it.
+#[derive(Serialize, Deserialize)]
+pub struct Description {
+    /// The masters' addresses, with commas between.
+    pub address: String,
+    pub data: PathBuf,
+    pub store: String,
+    /// A user's, if it is under TLS.
+    pub credentials: Option<PathBuf>,
+    pub nodes: Vec<Node>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Role {
+    Master,
+    Agent,
+}
+
+/// A master or an agent.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Node {
+    role: Role,
+    name: String,
+    address: String,
+    /// None while it is not running.
+    pid: Option<i32>,
+    /// Only a master keeps anything on disk.
+    data: Option<PathBuf>,
+    log: PathBuf,
+    #[serde(skip)]
+    flags: Vec<String>,
+}
+
+/// The processes of a cluster, which end when this is dropped. It must stay on the main thread.
+pub struct Cluster {
+    folder: Folder,
+    record: Record,
+    store: String,
+    offers: Offers,
+    node_credentials: Option<PathBuf>,
+    nodes: Vec<Node>,
+    ports: Ports,
+    _lock: File,
+}
+
+impl Cluster {
+    /// Starts every node, without waiting for any.
+    pub fn start(options: Options) -> anyhow::Result<Self> {
+        let machines = options.size.layout()?;
+        let (folder, mut ports) = (Folder::new(&options.data)?, Ports::default());
+        let _lock = folder.lock()?;
+        let record = settle_record(&folder, &options, machines, &mut ports)?;
+        let mut cluster = Self {
+            store: options.store.unwrap_or_else(|| folder.path().join("store").display().to_string()),
+            offers: options.offers.sharing_memory(options.size.parameter_tasks, options.size.compute_tasks),
+            node_credentials: options.tls.then(|| folder.ensure_credentials()).transpose()?,
+            nodes: Vec::new(),
+            folder,
+            record,
+            ports,
+            _lock,
+        };
+        (0..cluster.record.masters.len()).try_for_each(|index| cluster.add_master(index))?;
+        cluster.record.machines.clone().iter().try_for_each(|machine| cluster.add_agent(machine))?;
+        Ok(cluster)
+    }
+
+    fn add_master(&mut self, index: usize) -> anyhow::Result<()> {
+        let name = format!("master-{index}");
+        let data = self.folder.path().join(&name);
+        let flags = vec![
+            "master".into(),
+            format!("--peers={}", self.record.masters.join(",")),
+            format!("--data={}", data.display()),
+            format!("--store={}", self.store),
+        ];
+        let (address, log) = (self.record.masters[index].clone(), self.folder.log(&name));
+        self.nodes.push(Node { role: Role::Master, name, address, pid: None, data: Some(data), log, flags });
+        self.spawn(self.nodes.len() - 1)
+    }
+
+    fn add_agent(&mut self, machine: &Machine) -> anyhow::Result<()> {
+        let mut flags = vec![
+            "agent".into(),
+            format!("--name={}", machine.name),
+            format!("--join={}", self.record.masters.join(",")),
+            format!("--parameter-tasks={}", machine.parameter.len()),
+            format!("--first-parameter={}", machine.parameter.start),
+            format!("--compute-tasks={}", machine.compute.len()),
+            format!("--first-compute={}", machine.compute.start),
+        ];
+        flags.extend(machine.spare.then(|| "--spare".into()).into_iter().chain(self.offers.flags()));
+        let (name, address, log) = (machine.name.clone(), self.ports.any()?, self.folder.log(&machine.name));
+        self.nodes.push(Node { role: Role::Agent, name, address, pid: None, data: None, log, flags });
+        self.spawn(self.nodes.len() - 1)
+    }
+
+    fn spawn(&mut self, index: usize) -> anyhow::Result<()> {
+        let node = &mut self.nodes[index];
+        let log = self.folder.open_log(&node.name)?;
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(&node.flags).arg(format!("--listen={}", node.address));
+        command.arg(format!("--die-with={}", std::process::id())).env_remove("STEPWISE_NODE_CREDENTIALS");
+        command
+            .args(self.node_credentials.iter().map(|folder| format!("--credentials={}", folder.display())));
+        // A group of its own holds an agent's tasks too, and keeps the terminal's Ctrl-C from reaching them.
+        command.process_group(0).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        let child = command.spawn().with_context(|| format!("cannot start {}", node.name))?;
+        node.pid = Some(Pid::from_child(&child).as_raw_pid());
+        Ok(())
+    }
+
+    /// Starts one more machine, and gives its name.
+    pub fn add_machine(
+        &mut self,
+        parameter_tasks: usize,
+        compute_tasks: usize,
+        spare: bool,
+    ) -> anyhow::Result<String> {
+        ensure!(parameter_tasks + compute_tasks > 0, "a machine needs at least one task");
+        let machine = Machine::after(&self.record.machines, parameter_tasks, compute_tasks, spare);
+        self.record.machines.push(machine.clone());
+        self.folder.write_record(&self.record)?;
+        self.add_agent(&machine).map(|()| machine.name)
+    }
+
+    /// Starts a master or an agent again as it was, first killing it if it still runs.
+    pub fn restart(&mut self, name: &str) -> anyhow::Result<()> {
+        let index = self.nodes.iter().position(|node| node.name == name);
+        let index = index.with_context(|| format!("there is no master or agent named '{name}'"))?;
+        if let Some(pid) = self.nodes[index].pid.take().and_then(Pid::from_raw) {
+            kill_process_group(pid, Signal::KILL)?;
+            rustix::process::waitpid(Some(pid), rustix::process::WaitOptions::empty())?;
+        }
+        self.spawn(index)
+    }
+
+    /// Notes the nodes that have ended, and gives their names. They stay down until they are restarted.
+    pub fn reap(&mut self) -> Vec<String> {
+        let ended = std::iter::from_fn(process::reap).filter_map(|(pid, _)| {
+            let node = self.nodes.iter_mut().find(|node| node.pid == Some(pid.as_raw_pid()))?;
+            node.pid = None;
+            Some(node.name.clone())
+        });
+        ended.collect()
+    }
+
+    /// The agents that the leader has yet to see with all their tasks up.
+    pub fn unready(&self, status: &Status) -> Vec<&str> {
+        let is_up = |node: &Node| {
+            let mut lives = status.machines.iter().filter(|machine| Some(machine.pid as i32) == node.pid);
+            lives.any(|machine| machine.up && machine.tasks.iter().all(|task| task.up))
+        };
+        let agents = self.nodes.iter().filter(|node| node.role == Role::Agent);
+        agents.filter(|node| !is_up(node)).map(|node| node.name.as_str()).collect()
+    }
+
+    pub fn folder(&self) -> &Folder {
+        &self.folder
+    }
+
+    pub fn client_config(&self) -> anyhow::Result<stepwise_client::Config> {
+        let security = Security::from_folder(self.describe().credentials.as_deref())?;
+        Ok(stepwise_client::Config { masters: self.record.masters.clone(), security, ..Default::default() })
+    }
+
+    pub fn describe(&self) -> Description {
+        Description {
+            address: self.record.masters.join(","),
+            data: self.folder.path().into(),
+            store: self.store.clone(),
+            credentials: self.record.tls.then(|| self.folder.user_credentials()),
+            nodes: self.nodes.clone(),
+        }
+    }
+}
+
+/// Every node has to survive being killed anyway, so there is no gentler way to stop.
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        // Masters go first, so that none takes the others' end for a failure.
+        for pid in self.nodes.iter().filter_map(|node| Pid::from_raw(node.pid?)) {
+            let _ = kill_process_group(pid, Signal::KILL);
+        }
+        process::reap_all(Duration::from_secs(30));
+    }
+}
+
+/// Keeps what an earlier life of the cluster fixed, and claims the masters' ports.
+fn settle_record(
+    folder: &Folder,
+    options: &Options,
+    machines: Vec<Machine>,
+    ports: &mut Ports,
+) -> anyhow::Result<Record> {
+    let mut record = Record { masters: Vec::new(), tls: options.tls, size: options.size.clone(), machines };
+    if let Some(old) = folder.record()? {
+        let masters = old.masters.len();
+        ensure!(
+            masters == usize::from(options.masters),
+            "the cluster in {folder} has --masters {masters}; keep that, or choose other --data"
+        );
+        for address in &old.masters {
+            ports.claim(address).with_context(|| format!("the cluster in {folder} needs {address} again"))?;
+        }
+        record.masters = old.masters;
+        if old.size == record.size {
+            record.machines = old.machines;
+        }
+    } else {
+        record.masters = (0..options.masters).map(|_| ports.any()).collect::<anyhow::Result<_>>()?;
+    }
+    folder.write_record(&record)?;
+    Ok(record)
+}

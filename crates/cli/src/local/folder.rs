@@ -1,0 +1,112 @@
+//! A local cluster's data folder.
+
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail};
+use rustix::process::Pid;
+use serde::{Deserialize, Serialize};
+use stepwise_transport::credentials;
+
+use super::layout::{Machine, Size};
+
+/// Where `up` keeps its cluster unless told otherwise.
+pub const DEFAULT_DATA: &str = "stepwise-data";
+/// The user that a local cluster under TLS comes with.
+const USER: &str = "local";
+
+/// What has to be the same when the cluster starts again.
+#[derive(Serialize, Deserialize)]
+pub struct Record {
+    pub masters: Vec<String>,
+    pub tls: bool,
+    pub(super) size: Size,
+    /// Those that `size` gives, and any added since.
+    pub(super) machines: Vec<Machine>,
+}
+
+/// Holds `cluster.json`, `lock`, `logs/`, `credentials/`, `store/`, and a folder for each master.
+pub struct Folder(PathBuf);
+
+impl Folder {
+    pub fn new(path: &Path) -> std::io::Result<Self> {
+        std::path::absolute(path).map(Self)
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    /// Makes the folder this process's own, until the returned file is closed.
+    pub(super) fn lock(&self) -> anyhow::Result<File> {
+        fs::create_dir_all(&self.0).with_context(|| format!("cannot make {self}"))?;
+        let mut file = File::options().create(true).append(true).open(self.0.join("lock"))?;
+        if file.try_lock().is_err() {
+            bail!("a cluster is already up in {self}; stop it with `stepwise down`, or choose other --data");
+        }
+        file.set_len(0)?;
+        file.write_all(std::process::id().to_string().as_bytes())?;
+        Ok(file)
+    }
+
+    /// The process that runs the cluster, if one does. The lock shows that its id is not a stale one.
+    pub fn owner(&self) -> Option<Pid> {
+        let file = File::open(self.0.join("lock")).ok()?;
+        file.try_lock_shared().err()?;
+        Pid::from_raw(std::io::read_to_string(file).ok()?.parse().ok()?)
+    }
+
+    pub fn record(&self) -> anyhow::Result<Option<Record>> {
+        match fs::read(self.0.join("cluster.json")) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            bytes => {
+                serde_json::from_slice(&bytes?).with_context(|| format!("{self}/cluster.json is damaged"))
+            }
+        }
+    }
+
+    pub(super) fn write_record(&self, record: &Record) -> anyhow::Result<()> {
+        let draft = self.0.join("cluster.json.new");
+        let mut file = File::create(&draft)?;
+        file.write_all(&serde_json::to_vec_pretty(record)?)?;
+        file.sync_all()?;
+        Ok(fs::rename(draft, self.0.join("cluster.json"))?)
+    }
+
+    /// Makes the credentials if there are none, and gives the nodes' folder.
+    pub(super) fn ensure_credentials(&self) -> anyhow::Result<PathBuf> {
+        let root = self.0.join("credentials");
+        if !root.exists() {
+            credentials::create(&root)?;
+            credentials::add_user(&root, USER)?;
+        }
+        Ok(credentials::node_folder(&root))
+    }
+
+    pub fn user_credentials(&self) -> PathBuf {
+        credentials::user_folder(&self.0.join("credentials"), USER)
+    }
+
+    pub fn log(&self, name: &str) -> PathBuf {
+        self.0.join("logs").join(format!("{name}.log"))
+    }
+
+    pub fn open_log(&self, name: &str) -> std::io::Result<File> {
+        fs::create_dir_all(self.0.join("logs"))?;
+        File::options().create(true).append(true).open(self.log(name))
+    }
+
+    /// A process's last words.
+    pub fn log_tail(&self, name: &str) -> String {
+        let text = fs::read_to_string(self.log(name)).unwrap_or_default();
+        let lines: Vec<_> = text.lines().collect();
+        lines[lines.len().saturating_sub(12)..].join("\n")
+    }
+}
+
+impl std::fmt::Display for Folder {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.display().fmt(f)
+    }
+}

@@ -1,0 +1,33 @@
+//! Ports that stay a node's own while it is down, however many clusters start at once.
+//!
+//! Masters must know each other's ports before any listens, and a restarted node wants its old one. So ports
+//! come from below the range that the kernel hands to outgoing connections, and a cluster claims one by holding
+//! the UDP port of the same number: that excludes other clusters, leaves TCP free, and ends with the process.
+
+use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::ops::Range;
+
+use anyhow::Context;
+
+const CANDIDATES: Range<u64> = 10_000..32_000;
+
+/// The ports that one cluster has claimed.
+#[derive(Default)]
+pub struct Ports(Vec<UdpSocket>);
+
+impl Ports {
+    /// Claims a free port on loopback, and gives its address.
+    pub fn any(&mut self) -> anyhow::Result<String> {
+        let draw = |_| CANDIDATES.start + stepwise_client::random() % (CANDIDATES.end - CANDIDATES.start);
+        let mut addresses = (0..1000).map(draw).map(|port| format!("{}:{port}", Ipv4Addr::LOCALHOST));
+        addresses.find(|address| self.claim(address).is_ok()).context("no port is free")
+    }
+
+    /// Claims this very one.
+    pub fn claim(&mut self, address: &str) -> std::io::Result<()> {
+        let claim = UdpSocket::bind(address)?;
+        TcpListener::bind(address)?;
+        self.0.push(claim);
+        Ok(())
+    }
+}

@@ -1,0 +1,57 @@
+//! What a process asks of the operating system about itself and its children.
+
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use rustix::process::{self, Pid, Resource, Rlimit, Signal, WaitOptions, WaitStatus};
+
+/// Allows as many open files as may be had. The usual 1,024 is too few for a master of a large cluster.
+pub fn raise_open_files_limit() {
+    let maximum = process::getrlimit(Resource::Nofile).maximum;
+    // A small cluster runs well enough under the old limit.
+    let _ = process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+/// Has the kernel kill this process, even while it is frozen, when `parent` ends.
+///
+/// The kernel really watches the *thread* that started this process, so that must be the parent's main one.
+pub fn die_with(parent: i32) -> anyhow::Result<()> {
+    process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    ensure!(process::getppid() == Pid::from_raw(parent), "process {parent} has already ended");
+    Ok(())
+}
+
+/// Inherits descendants whose parents die, since a container's first process may never reap them.
+pub fn adopt_orphans() -> anyhow::Result<()> {
+    Ok(process::set_child_subreaper(Some(process::getpid()))?)
+}
+
+/// A child that has ended, if there is one.
+pub fn reap() -> Option<(Pid, WaitStatus)> {
+    process::wait(WaitOptions::NOHANG).ok().flatten()
+}
+
+/// Waits until there are no children left, or `patience` runs out.
+pub fn reap_all(patience: Duration) {
+    let deadline = Instant::now() + patience;
+    while let Ok(ended) = process::wait(WaitOptions::NOHANG)
+        && Instant::now() < deadline
+    {
+        if ended.is_none() {
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    }
+}
+
+/// The machine's memory, or its container's if that is less.
+pub fn memory_bytes() -> u64 {
+    let system = rustix::system::sysinfo();
+    let limit = std::fs::read_to_string("/sys/fs/cgroup/memory.max").ok();
+    let limit = limit.and_then(|text| text.trim().parse().ok()).unwrap_or(u64::MAX);
+    limit.min(system.totalram * u64::from(system.mem_unit))
+}
+
+/// The machine's name.
+pub fn host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into()
+}

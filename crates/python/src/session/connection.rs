@@ -1,0 +1,201 @@
+//! A [`Client`] for Python. Every wait releases the GIL and can be interrupted.
+
+use std::path::PathBuf;
+use std::sync::{Mutex, PoisonError, mpsc};
+use std::time::Duration;
+
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use pyo3::types::{PyRange, PyRangeMethods};
+use stepwise_client::session::{Identity, Limits, Outcome};
+use stepwise_client::{Client, Config, Pending};
+use stepwise_graph::Step;
+use stepwise_protocol::Rows;
+use stepwise_protocol::client::{CallId, CompiledId, Error, Request, SessionId, SnapshotId};
+use stepwise_transport::Security;
+
+use super::feeds::Feeds;
+use super::outcome::{exception, value};
+use crate::convert::to_tensor;
+use crate::graph::PyStep;
+
+/// How often a wait looks for Ctrl-C.
+const SIGNAL_POLL: Duration = Duration::from_millis(50);
+
+type Finished = (Py<PyAny>, CallId, Outcome);
+/// The caller's token, the call's id, and its value or else its exception.
+type PyFinished<'py> = (Py<PyAny>, u64, Option<Bound<'py, PyAny>>, Option<PyErr>);
+
+/// One session's connection to a cluster.
+///
+/// Methods that take a `token` return at once, and the token comes back from `finished` with the outcome.
+/// So the client's own thread never needs the GIL, and a busy interpreter cannot make it miss a ping.
+#[pyclass(frozen, module = "stepwise._core")]
+pub(super) struct Connection {
+    client: Client,
+    /// Bounded by the client's limits, as long as `finished` is being called.
+    sender: Mutex<Option<mpsc::Sender<Finished>>>,
+    receiver: Mutex<mpsc::Receiver<Finished>>,
+}
+
+fn parse<T: serde::de::DeserializeOwned>(json: &str) -> PyResult<T> {
+    serde_json::from_str(json).map_err(|error| PyValueError::new_err(error.to_string()))
+}
+
+fn wait(py: Python<'_>, mut pending: Pending) -> PyResult<Outcome> {
+    loop {
+        match py.detach(|| pending.wait_for(SIGNAL_POLL)) {
+            Some(outcome) => return Ok(outcome),
+            None => py.check_signals()?,
+        }
+    }
+}
+
+impl Connection {
+    fn sender(&self, py: Python<'_>) -> PyResult<mpsc::Sender<Finished>> {
+        let sender = self.sender.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        sender.ok_or_else(|| exception(py, Error::Invalid("the session is closed".into())))
+    }
+
+    fn reply_to(&self, py: Python<'_>, token: Py<PyAny>) -> PyResult<impl FnOnce(CallId, Outcome) + use<>> {
+        let sender = self.sender(py)?;
+        Ok(move |call, outcome| drop(sender.send((token, call, outcome))))
+    }
+
+    fn wait_for_room(&self, py: Python<'_>) -> PyResult<()> {
+        // Giving up the GIL when there is no need would cost a switch of threads for every step.
+        let mut has_room = self.client.wait_for_room(Duration::ZERO);
+        while !has_room {
+            py.check_signals()?;
+            has_room = py.detach(|| self.client.wait_for_room(SIGNAL_POLL));
+        }
+        Ok(())
+    }
+}
+
+#[pymethods]
+impl Connection {
+    /// `names` are the workspace and the run. Without them it can only ask for status.
+    #[new]
+    fn new(
+        py: Python<'_>,
+        masters: Vec<String>,
+        names: Option<(String, String)>,
+        credentials: Option<PathBuf>,
+    ) -> PyResult<Self> {
+        let security = Security::from_folder(credentials.as_deref())
+            .map_err(|error| exception(py, Error::Denied(error.to_string())))?;
+        let session = SessionId(stepwise_client::random());
+        let identity = names.map(|(workspace, run)| Identity { workspace, run, session });
+        let client = Client::start(Config { masters, security, identity, limits: Limits::default() })?;
+        let (sender, receiver) = mpsc::channel();
+        Ok(Self { client, sender: Mutex::new(Some(sender)), receiver: Mutex::new(receiver) })
+    }
+
+    /// Makes a request that holds no tensor, given as JSON, and waits for its reply.
+    fn call<'py>(&self, py: Python<'py>, request: &str) -> PyResult<Bound<'py, PyAny>> {
+        self.sender(py)?;
+        value(py, wait(py, self.client.call(parse(request)?))?)
+    }
+
+    fn start_call(&self, py: Python<'_>, token: Py<PyAny>, request: &str) -> PyResult<()> {
+        self.client.call_then(parse(request)?, self.reply_to(py, token)?);
+        Ok(())
+    }
+
+    /// `rows` is a `range`, or an int64 vector.
+    fn start_read(
+        &self,
+        token: Py<PyAny>,
+        snapshot: u64,
+        name: String,
+        rows: &Bound<'_, PyAny>,
+    ) -> PyResult<()> {
+        let reply = self.reply_to(rows.py(), token)?;
+        let rows = match rows.cast::<PyRange>() {
+            Ok(range) => Rows::Range(range.start()? as usize..range.stop()? as usize),
+            Err(_) => Rows::Listed(to_tensor(rows)?),
+        };
+        self.client.call_then(Request::Read(SnapshotId(snapshot), name, rows), reply);
+        Ok(())
+    }
+
+    fn unpin(&self, snapshot: u64) {
+        self.client.unpin(SnapshotId(snapshot));
+    }
+
+    /// Gives the compiled step's id, and its explanation.
+    fn compile<'py>(
+        &self,
+        py: Python<'py>,
+        step: &PyStep,
+        placer: &str,
+    ) -> PyResult<(u64, Bound<'py, PyAny>)> {
+        self.sender(py)?;
+        let (pending, id) = self.client.compile(Step::clone(&step.step), parse(&format!("{placer:?}"))?);
+        Ok((id.0, value(py, wait(py, pending)?)?))
+    }
+
+    fn release(&self, compiled: u64) {
+        self.client.release(CompiledId(compiled));
+    }
+
+    /// Gives the step's number and its fetches.
+    fn run<'py>(
+        &self,
+        py: Python<'py>,
+        compiled: u64,
+        key: String,
+        feeds: &Feeds,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        self.sender(py)?;
+        self.wait_for_room(py)?;
+        let (reply, pending) = Pending::new();
+        let call = self.client.submit(CompiledId(compiled), key, feeds.0.clone(), reply);
+        let outcome = wait(py, pending)?;
+        value(py, outcome.inspect_err(|_| self.client.notice(call)))
+    }
+
+    /// Blocks only while too many steps are unanswered.
+    fn submit(
+        &self,
+        py: Python<'_>,
+        token: Py<PyAny>,
+        compiled: u64,
+        key: String,
+        feeds: &Feeds,
+    ) -> PyResult<()> {
+        self.wait_for_room(py)?;
+        self.client.submit(CompiledId(compiled), key, feeds.0.clone(), self.reply_to(py, token)?);
+        Ok(())
+    }
+
+    /// Says that the user has seen this step fail.
+    fn notice(&self, call: u64) {
+        self.client.notice(CallId(call));
+    }
+
+    /// Waits for some outcomes. Gives none once the connection is sealed and all have been taken.
+    fn finished<'py>(&self, py: Python<'py>) -> Vec<PyFinished<'py>> {
+        let batch: Vec<_> = py.detach(|| {
+            let receiver = self.receiver.lock().unwrap_or_else(PoisonError::into_inner);
+            receiver.recv().into_iter().chain(receiver.try_iter()).collect()
+        });
+        let convert = |(token, call, outcome): Finished| match value(py, outcome) {
+            Ok(value) => (token, call.0, Some(value), None),
+            Err(error) => (token, call.0, None, Some(error)),
+        };
+        batch.into_iter().map(convert).collect()
+    }
+
+    /// Refuses new calls, and lets those under way finish.
+    fn seal(&self) {
+        self.sender.lock().unwrap_or_else(PoisonError::into_inner).take();
+    }
+
+    /// Refuses new calls, and fails those under way.
+    fn close(&self) {
+        self.seal();
+        self.client.close();
+    }
+}

@@ -1,0 +1,14 @@
+//! The native half of Python's sessions: a connection to a cluster, and the serial interpreter.
+
+mod connection;
+mod feeds;
+mod outcome;
+mod serial;
+
+use pyo3::prelude::*;
+
+pub(crate) fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    module.add_class::<connection::Connection>()?;
+    module.add_class::<feeds::Feeds>()?;
+    module.add_class::<serial::PyInterpreter>()
+}

@@ -1,0 +1,83 @@
+//! The serial interpreter, for `sw.serial()`.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use pyo3::prelude::*;
+use stepwise_graph::serial::Interpreter;
+use stepwise_protocol::client::{Error, VariableInfo};
+
+use super::feeds::Feeds;
+use super::outcome::{arrays, exception, plain};
+use crate::convert::{to_numpy, to_tensor};
+use crate::graph::{PyStep, graph_error};
+
+/// A workspace's variables, in this process. The caller keeps threads from using it at once.
+#[pyclass(name = "Interpreter", module = "stepwise._core")]
+pub(super) struct PyInterpreter(Interpreter);
+
+#[pymethods]
+impl PyInterpreter {
+    #[new]
+    fn new() -> Self {
+        Self(Interpreter::new())
+    }
+
+    /// A snapshot, which shares each variable until one side writes to it.
+    fn copy(&self) -> Self {
+        Self(self.0.clone())
+    }
+
+    fn declare(&mut self, py: Python<'_>, step: &PyStep) -> PyResult<()> {
+        py.detach(|| self.0.declare(step.step.graph.variables())).map_err(graph_error)
+    }
+
+    fn run<'py>(
+        &mut self,
+        py: Python<'py>,
+        step: &PyStep,
+        feeds: &Feeds,
+    ) -> PyResult<Vec<Bound<'py, PyAny>>> {
+        let fetches = py.detach(|| self.0.run(&step.step, &feeds.0));
+        arrays(py, &fetches.map_err(|error| exception(py, Error::StepFailed(error)))?)
+    }
+
+    /// The whole of a variable, or the rows with these ids.
+    fn read<'py>(
+        &self,
+        py: Python<'py>,
+        name: &str,
+        ids: Option<&Bound<'_, PyAny>>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        let invalid = |message| exception(py, Error::Invalid(message));
+        let rows = match ids {
+            Some(ids) => self.0.read_rows(name, &to_tensor(ids)?),
+            None => self.0.read(name).map(Ok),
+        };
+        let rows = rows.ok_or_else(|| invalid(format!("there is no variable '{name}'")))?;
+        to_numpy(py, &rows.map_err(|error| invalid(error.to_string()))?)
+    }
+
+    fn variables<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        let describe = |variable: &stepwise_graph::Variable| VariableInfo {
+            name: variable.name.clone(),
+            dtype: variable.dtype,
+            shape: variable.shape.clone(),
+            homes: vec!["serial".into(); variable.shards as usize],
+        };
+        plain(py, &self.0.variables().map(describe).collect::<Vec<_>>())
+    }
+
+    fn drop_variable(&mut self, name: &str) -> bool {
+        self.0.drop_variable(name)
+    }
+
+    /// Tells one piece of work from another, whichever of the user's lines built it.
+    #[staticmethod]
+    fn fingerprint(step: &PyStep, feeds: &Feeds) -> u64 {
+        let (graph, mut hasher) = (&step.step.graph, DefaultHasher::new());
+        graph.nodes().iter().for_each(|node| (&node.op, &node.inputs).hash(&mut hasher));
+        graph.variables().iter().for_each(|variable| variable.name.hash(&mut hasher));
+        (&step.step.fetches, &feeds.0).hash(&mut hasher);
+        hasher.finish()
+    }
+}

@@ -1,0 +1,69 @@
+"""Checkpoints during a run, written while its steps go on."""
+
+from __future__ import annotations
+
+import datetime
+import math
+import numbers
+import time
+import warnings
+from concurrent.futures import Future
+
+from stepwise._session.base import Session
+from stepwise._session.records import Checkpoint
+from stepwise.errors import Error, StepsLost
+
+Period = int | float | datetime.timedelta | None
+
+
+class Saver:
+    """Starts a save whenever one is due, one at a time."""
+
+    def __init__(self, session: Session, every: Period) -> None:
+        self._session = session
+        self._every_steps = self._every_seconds = math.inf
+        if isinstance(every, numbers.Integral):
+            self._every_steps = every
+        elif every is not None:
+            self._every_seconds = (
+                every.total_seconds() if isinstance(every, datetime.timedelta) else float(every)
+            )
+        if min(self._every_steps, self._every_seconds) <= 0:
+            raise ValueError(f"save_every must be positive, not {every!r}")
+        self._under_way: tuple[Future[Checkpoint], int] | None = None
+        self._last_index, self._last_time = 0, time.monotonic()
+        self.checkpoints: list[Checkpoint] = []
+        self.safe = 0
+        """Batches before this index are in a checkpoint."""
+
+    def start_if_due(self, submitted: int, committed: int, hurry: bool) -> None:
+        """`submitted` and `committed` count batches from the first."""
+        seconds = time.monotonic() - self._last_time
+        due = submitted - self._last_index >= self._every_steps or seconds >= self._every_seconds
+        # A failing store must not be asked again after every step.
+        if self._under_way is None and (due or (hurry and seconds >= 1)):
+            self._under_way = self._session.start_save(), committed
+            self._last_index, self._last_time = submitted, time.monotonic()
+
+    def collect(self, wait: bool) -> None:
+        """Takes the outcome of the save under way. If it failed, training goes on."""
+        if self._under_way is None or not (wait or self._under_way[0].done()):
+            return
+        (future, committed), self._under_way = self._under_way, None
+        try:
+            self.checkpoints.append(future.result())
+            self.safe = committed
+        except StepsLost:
+            pass  # The steps are told too, and the loop deals with it there.
+        except Error as error:
+            warnings.warn(f"a checkpoint failed, and training goes on: {error}", RuntimeWarning, stacklevel=1)
+
+    def rewind(self, index: int) -> None:
+        """Counts from here, after a rollback or on resuming."""
+        self.collect(wait=True)
+        self._last_index, self.safe = index, min(self.safe, index)
+
+    def finish(self) -> None:
+        """Saves all that has been done, or raises."""
+        self.collect(wait=True)
+        self.checkpoints.append(self._session.save())

@@ -1,0 +1,196 @@
+"""What every session offers, on a cluster or in this process."""
+
+from __future__ import annotations
+
+import itertools
+import secrets
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Iterable
+from concurrent.futures import Future
+from typing import Any
+
+import numpy as np
+
+from stepwise import _core
+from stepwise._graph.origin import graph_error
+from stepwise._graph.variable import Variable
+from stepwise._session.records import Checkpoint, Commit, Explanation, Result, VariableInfo
+from stepwise._session.step import Committed, CompiledStep
+from stepwise.errors import InvalidRequest, Loss, StepsLost
+
+PLACERS = ("cost", "greedy", "round_robin")
+
+
+class NoSuchVariable(InvalidRequest):
+    """The workspace has no variable of that name."""
+
+
+class Session(ABC):
+    """One client's ordered calls on one workspace. Any thread may use it.
+
+    Make one with `sw.connect`, `cluster.session` or `sw.serial`.
+    """
+
+    def __init__(self, workspace: str, run: str | None) -> None:
+        self._token = secrets.token_hex(5)
+        self._made_up_keys = itertools.count()
+        self._finished_fits = 0
+        self.workspace = workspace
+        """The name of its workspace."""
+        self.run = self._token if run is None else run
+        """The name of the run that its keys and acknowledged losses belong to."""
+
+    def compile(
+        self, fetch: Any = None, updates: Any = (), *, feed: Iterable[Any] = (), placer: str = "cost"
+    ) -> CompiledStep:
+        """Plans a step, and creates any of its variables that the workspace lacks.
+
+        `fetch` is a dict of tensors, a list of them or just one. `feed` lists intermediate tensors that will
+        always be fed. `placer` may also be `"greedy"` or `"round_robin"`, which are kept for comparison.
+        """
+        if placer not in PLACERS:
+            raise graph_error("compile", f"the placer must be one of {PLACERS}, not {placer!r}")
+        return CompiledStep(self, fetch, updates, feed, placer)
+
+    def read(self, variable: Variable | str, rows: Any = None) -> np.ndarray:
+        """A variable's value after the session's earlier steps: all of it, or `rows` (ids or a slice)."""
+        name = variable if isinstance(variable, str) else variable.name
+
+        def select(variables: list[VariableInfo]) -> tuple[VariableInfo, range | np.ndarray]:
+            info = _find(variables, name)
+            if not isinstance(variable, str) and (info.dtype, info.shape) != (variable.dtype, variable.shape):
+                raise graph_error(
+                    f"read of '{name}'", f"the workspace has it as {info.dtype}{list(info.shape)}"
+                )
+            return info, _rows(info, rows)
+
+        try:
+            return self._read(select)
+        except NoSuchVariable:
+            if isinstance(variable, str):
+                raise
+        # Compiling anything that uses a variable creates it. This fetches none of its rows.
+        self.compile(variable[np.zeros(0, np.int64)] if variable.shape else variable)
+        return self._read(select)
+
+    def save(self) -> Checkpoint:
+        """Saves the workspace as of the session's earlier steps, and returns once that is durable."""
+        return self.start_save().result()
+
+    @abstractmethod
+    def start_save(self) -> Future[Checkpoint]:
+        """Like `save`, but returns at once. Later steps run while the checkpoint is written."""
+
+    def restore(self, checkpoint: Checkpoint | str) -> Loss:
+        """Takes the workspace back to a checkpoint. Other sessions get `StepsLost`; this one goes on."""
+        loss = self._restore(checkpoint if isinstance(checkpoint, str) else checkpoint.id)
+        self.acknowledge(loss)
+        return loss
+
+    @abstractmethod
+    def acknowledge(self, error: StepsLost | Loss) -> None:
+        """Accepts the losses that `error` tells of, so that the session and its run can go on."""
+
+    @abstractmethod
+    def history(self) -> list[Commit]:
+        """The workspace's committed steps, as (step, key) pairs in order."""
+
+    @abstractmethod
+    def losses(self) -> list[Loss]:
+        """Every rollback that the workspace has had, oldest first."""
+
+    @abstractmethod
+    def checkpoints(self) -> list[Checkpoint]:
+        """The checkpoints that are kept, oldest first."""
+
+    @abstractmethod
+    def variables(self) -> list[VariableInfo]:
+        """The variables that exist in the workspace."""
+
+    def drop(self, variable: Variable | str) -> None:
+        """Removes a variable from the workspace, after the session's earlier steps."""
+        self._drop(variable if isinstance(variable, str) else variable.name)
+
+    @abstractmethod
+    def drop_workspace(self) -> None:
+        """Removes the workspace with its variables, runs and checkpoints, and closes the session."""
+
+    @abstractmethod
+    def end_run(self) -> None:
+        """Forgets the run and its keys for good, and closes the session."""
+
+    @abstractmethod
+    def share(self, users: Iterable[str] | str) -> None:
+        """Sets the users, besides its owner, who may open the workspace."""
+
+    @abstractmethod
+    def close(self, wait: bool = True) -> None:
+        """Ends the session. Its steps finish first; or, without `wait`, they get `OutcomeUnknown`."""
+
+    def __enter__(self) -> Session:
+        return self
+
+    def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
+        self.close(wait=error_type is None)
+
+    def __repr__(self) -> str:
+        return f"<Session on {self.workspace!r}, run {self.run!r}>"
+
+    def _key(self, key: str | None) -> str:
+        if key is None:
+            return f"{self._token}-{next(self._made_up_keys):x}"
+        if not isinstance(key, str):
+            raise TypeError(f"a key must be a str, not {type(key).__name__}")
+        return key
+
+    @abstractmethod
+    def _compile(self, step: _core.Step, placer: str) -> tuple[Any, Explanation]:
+        """Gives a handle for the three methods below."""
+
+    @abstractmethod
+    def _release(self, handle: Any) -> None: ...
+
+    @abstractmethod
+    def _run(self, handle: Any, key: str, feeds: _core.Feeds) -> Committed: ...
+
+    @abstractmethod
+    def _submit(
+        self, handle: Any, key: str, feeds: _core.Feeds, finish: Callable[[Committed], Result]
+    ) -> Future[Result]: ...
+
+    @abstractmethod
+    def _read(self, select: Selector) -> np.ndarray: ...
+
+    @abstractmethod
+    def _restore(self, checkpoint_id: str) -> Loss: ...
+
+    @abstractmethod
+    def _drop(self, name: str) -> None: ...
+
+
+Selector = Callable[[list[VariableInfo]], tuple[VariableInfo, "range | np.ndarray"]]
+"""Given the variables as of the moment of a read, picks one and its rows. A scalar is row 0."""
+
+
+def _find(variables: list[VariableInfo], name: str) -> VariableInfo:
+    for info in variables:
+        if info.name == name:
+            return info
+    raise NoSuchVariable(f"the workspace has no variable {name!r}")
+
+
+def _rows(info: VariableInfo, rows: Any) -> range | np.ndarray:
+    """All of the variable as a range, or else checked int64 ids."""
+    if rows is None:
+        return range(info.shape[0] if info.shape else 1)
+    if not info.shape:
+        raise InvalidRequest(f"read of '{info.name}': a scalar has no rows")
+    ids = np.arange(*rows.indices(info.shape[0])) if isinstance(rows, slice) else np.asarray(rows)
+    if ids.size and ids.dtype.kind not in "iu":
+        raise InvalidRequest(f"read of '{info.name}': rows must be integers, not {ids.dtype}")
+    outside = ids[(ids < 0) | (ids >= info.shape[0])]
+    if outside.size:
+        raise InvalidRequest(
+            f"read of '{info.name}': row {outside[0]} is out of range for {info.shape[0]} rows"
+        )
+    return ids.astype(np.int64)

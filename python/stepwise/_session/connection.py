@@ -1,0 +1,93 @@
+"""The native connection, with futures for its calls."""
+
+from __future__ import annotations
+
+import json
+import os
+import threading
+import weakref
+from collections.abc import Callable, Iterable
+from concurrent.futures import Future
+from typing import Any
+
+from stepwise import _core
+
+Addresses = str | Iterable[str]
+Folder = str | os.PathLike[str]
+
+
+class Call(Future):
+    """A call under way. It cannot be cancelled, since the cluster may already have acted on it."""
+
+    def __init__(self, connection: Connection, finish: Callable[[Any], Any] = lambda value: value) -> None:
+        super().__init__()
+        self.set_running_or_notify_cancel()
+        self._connection = connection
+        self._finish = finish
+        self._failed_as: int | None = None
+
+    def result(self, timeout: float | None = None) -> Any:
+        self.exception(timeout)
+        return super().result()
+
+    def exception(self, timeout: float | None = None) -> BaseException | None:
+        error = super().exception(timeout)
+        if self._failed_as is not None:
+            # Only now may later steps go ahead: the program knows, and can put its retries first.
+            self._connection.native.notice(self._failed_as)
+        return error
+
+    def _settle(self, call: int, value: Any, error: BaseException | None) -> None:
+        if error is None:
+            self.set_result(self._finish(value))
+        else:
+            self._failed_as = call
+            self.set_exception(error)
+
+
+class Connection:
+    """Owns a native connection and the thread that settles its futures."""
+
+    def __init__(
+        self, addresses: Addresses, names: tuple[str, str] | None, credentials: Folder | None
+    ) -> None:
+        listed = addresses.split(",") if isinstance(addresses, str) else addresses
+        masters = [address.strip() for address in listed]
+        if not masters or not all(
+            address.rpartition(":")[2].isdigit() and ":" in address for address in masters
+        ):
+            raise ValueError(f"addresses must be one or more of 'host:port', not {addresses!r}")
+        self.native = _core.Connection(
+            masters, names, credentials or os.environ.get("STEPWISE_CREDENTIALS") or None
+        )
+        self._settler = threading.Thread(
+            target=_settle, args=(self.native,), name="stepwise-futures", daemon=True
+        )
+        self._settler.start()
+        self._close = weakref.finalize(self, self.native.close)
+
+    def call(self, request: Any) -> Any:
+        """Makes a request, written as the protocol's `Request` is in JSON, and waits for its reply."""
+        return self.native.call(json.dumps(request))
+
+    def start(self, request: Any, finish: Callable[[Any], Any] = lambda value: value) -> Call:
+        """Like `call`, but returns at once."""
+        call = Call(self, finish)
+        self.native.start_call(call, json.dumps(request))
+        return call
+
+    def close(self, wait: bool) -> None:
+        self.native.seal()
+        try:
+            if wait and threading.current_thread() is not self._settler:
+                self._settler.join()
+        finally:
+            self._close()
+
+
+def _settle(native: _core.Connection) -> None:
+    while finished := native.finished():
+        # Popping lets go of each future, which would otherwise keep its session alive during the next wait.
+        finished.reverse()
+        while finished:
+            Call._settle(*finished.pop())

@@ -1,0 +1,108 @@
+"""What a session hands back."""
+
+from __future__ import annotations
+
+from collections.abc import Hashable, ItemsView, Iterator, KeysView, ValuesView
+from dataclasses import dataclass
+from typing import Any, Literal, NamedTuple
+
+import numpy as np
+
+Form = Literal["mapping", "sequence", "single"]
+
+
+class Result:
+    """A committed step. Index it by a fetch's name or position, or take `value`."""
+
+    __slots__ = ("_fetches", "_form", "key", "seconds", "step")
+
+    def __init__(self, step: int, key: str, seconds: float, fetches: dict[Hashable, np.ndarray], form: Form):
+        self.step = step
+        """Its place in the workspace's order."""
+        self.key = key
+        """The key that it ran under."""
+        self.seconds = seconds
+        """The time from submitting it to having this result."""
+        self._fetches = fetches
+        self._form = form
+
+    @property
+    def value(self) -> Any:
+        """The fetches in the form that they were asked for: a dict, a list or one array."""
+        if self._form == "single":
+            return self._fetches[0]
+        return dict(self._fetches) if self._form == "mapping" else list(self._fetches.values())
+
+    def __getitem__(self, name: Hashable) -> np.ndarray:
+        if self._form != "mapping" and isinstance(name, int):
+            return list(self._fetches.values())[name]
+        if name not in self._fetches:
+            raise KeyError(f"{name!r} was not fetched, only {list(self._fetches)}")
+        return self._fetches[name]
+
+    def __iter__(self) -> Iterator[Any]:
+        """Like `value`: the names if there are any, and otherwise the arrays."""
+        return iter(self._fetches if self._form == "mapping" else self._fetches.values())
+
+    def __len__(self) -> int:
+        return len(self._fetches)
+
+    def __bool__(self) -> bool:
+        return True
+
+    def keys(self) -> KeysView[Hashable]:
+        return self._fetches.keys()
+
+    def values(self) -> ValuesView[np.ndarray]:
+        return self._fetches.values()
+
+    def items(self) -> ItemsView[Hashable, np.ndarray]:
+        return self._fetches.items()
+
+    def __repr__(self) -> str:
+        return f"Result(step={self.step}, value={self.value!r})"
+
+
+class Commit(NamedTuple):
+    """One entry of `session.history()`."""
+
+    step: int
+    key: str
+
+
+@dataclass(frozen=True)
+class Checkpoint:
+    """A saved state of a workspace."""
+
+    id: str
+    """Its name in the workspace."""
+    step: int
+    """The last step in it."""
+    bytes: int
+    """What was written for it, not counting the earlier checkpoints that it builds on."""
+
+
+@dataclass(frozen=True)
+class VariableInfo:
+    """A variable that exists in a workspace."""
+
+    name: str
+    dtype: np.dtype
+    shape: tuple[int, ...]
+    homes: tuple[str, ...]
+    """The name of the task that holds each shard."""
+
+    @classmethod
+    def from_wire(cls, fields: dict[str, Any]) -> VariableInfo:
+        return cls(fields["name"], np.dtype(fields["dtype"]), tuple(fields["shape"]), tuple(fields["homes"]))
+
+
+@dataclass(frozen=True)
+class Explanation:
+    """What the planner made of a step."""
+
+    text: str
+    operations: int
+    tasks: int
+    machines: int
+    predicted_seconds: float

@@ -1,0 +1,174 @@
+"""The reference session: one step at a time in this process, with no planning and no protocol."""
+
+from __future__ import annotations
+
+import contextlib
+import itertools
+import math
+import threading
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future
+from typing import NamedTuple
+
+import numpy as np
+
+from stepwise import _core
+from stepwise._session.base import NoSuchVariable, Selector, Session
+from stepwise._session.records import Checkpoint, Commit, Explanation, Result, VariableInfo
+from stepwise._session.step import Committed
+from stepwise.errors import InvalidRequest, KeyConflict, Loss, ResultExpired, StepsLost
+
+# Both keep memory bounded, as on a cluster.
+CHECKPOINTS_KEPT = 5
+KEPT_FETCH_BYTES = 4096
+
+
+class _Done(NamedTuple):
+    step: int
+    fingerprint: int
+    fetches: list[np.ndarray] | None
+
+
+class _Saved(NamedTuple):
+    checkpoint: Checkpoint
+    variables: _core.Interpreter
+    keys: dict[str, _Done]
+
+
+def serial(workspace: str = "serial", run: str | None = None) -> SerialSession:
+    """A session on a new, empty workspace in this process. It defines what every graph means."""
+    return SerialSession(workspace, run)
+
+
+class SerialSession(Session):
+    """A session run by the one-process interpreter. Its checkpoints are kept in memory."""
+
+    def __init__(self, workspace: str, run: str | None) -> None:
+        super().__init__(workspace, run)
+        self._lock = threading.Lock()
+        self._interpreter: _core.Interpreter | None = _core.Interpreter()
+        self._keys: dict[str, _Done] = {}
+        # Step numbers are not used again after a restore.
+        self._steps = itertools.count(1)
+        self._saves = itertools.count(1)
+        self._saved: dict[str, _Saved] = {}
+        self._losses: list[Loss] = []
+
+    def start_save(self) -> Future[Checkpoint]:
+        size = sum(math.prod(info.shape) * info.dtype.itemsize for info in self.variables())
+        with self._turn() as interpreter:
+            step = next(reversed(self._keys.values())).step if self._keys else 0
+            checkpoint = Checkpoint(f"serial-{next(self._saves)}", step, size)
+            self._saved[checkpoint.id] = _Saved(checkpoint, interpreter.copy(), dict(self._keys))
+            self._saved = dict(list(self._saved.items())[-CHECKPOINTS_KEPT:])
+        return _resolved(checkpoint)
+
+    def acknowledge(self, error: StepsLost | Loss) -> None:
+        """Does nothing: the only losses here are the session's own restores."""
+
+    def history(self) -> list[Commit]:
+        with self._turn():
+            return [Commit(done.step, key) for key, done in self._keys.items()]
+
+    def losses(self) -> list[Loss]:
+        return list(self._losses)
+
+    def checkpoints(self) -> list[Checkpoint]:
+        with self._turn():
+            return [saved.checkpoint for saved in self._saved.values()]
+
+    def variables(self) -> list[VariableInfo]:
+        with self._turn() as interpreter:
+            return _variables(interpreter)
+
+    def drop_workspace(self) -> None:
+        self.close()
+
+    def end_run(self) -> None:
+        self.close()
+
+    def share(self, users: Iterable[str] | str) -> None:
+        """Does nothing: no one else can reach the workspace."""
+
+    def close(self, wait: bool = True) -> None:
+        with self._lock:
+            self._interpreter, self._saved = None, {}
+
+    @contextlib.contextmanager
+    def _turn(self) -> Iterator[_core.Interpreter]:
+        with self._lock:
+            if self._interpreter is None:
+                raise InvalidRequest("the session is closed")
+            yield self._interpreter
+
+    def _compile(self, step: _core.Step, placer: str) -> tuple[_core.Step, Explanation]:
+        with self._turn() as interpreter:
+            interpreter.declare(step)
+        return step, Explanation(
+            f"{len(step)} operations, run one by one in this process", len(step), 1, 1, 0.0
+        )
+
+    def _release(self, handle: _core.Step) -> None:
+        pass
+
+    def _run(self, handle: _core.Step, key: str, feeds: _core.Feeds) -> Committed:
+        fingerprint = _core.Interpreter.fingerprint(handle, feeds)
+        with self._turn() as interpreter:
+            if key in self._keys:
+                return _recall(key, self._keys[key], fingerprint)
+            fetches = interpreter.run(handle, feeds)
+            small = sum(array.nbytes for array in fetches) <= KEPT_FETCH_BYTES
+            done = _Done(
+                next(self._steps), fingerprint, [array.copy() for array in fetches] if small else None
+            )
+            self._keys[key] = done
+            return done.step, fetches
+
+    def _submit(
+        self, handle: _core.Step, key: str, feeds: _core.Feeds, finish: Callable[[Committed], Result]
+    ) -> Future[Result]:
+        return _resolved(finish(self._run(handle, key, feeds)))
+
+    def _read(self, select: Selector) -> np.ndarray:
+        with self._turn() as interpreter:
+            info, rows = select(_variables(interpreter))
+            return interpreter.read(info.name, None if isinstance(rows, range) else rows)
+
+    def _restore(self, checkpoint_id: str) -> Loss:
+        with self._turn():
+            if checkpoint_id not in self._saved:
+                raise InvalidRequest(f"the workspace has no checkpoint {checkpoint_id!r}")
+            checkpoint, variables, keys = self._saved[checkpoint_id]
+            undone = {key: done.step for key, done in self._keys.items() if keys.get(key) is not done}
+            reason = f"checkpoint {checkpoint.id} was restored"
+            loss = Loss(
+                len(self._losses) + 1, checkpoint.step, list(undone.values()), list(undone), True, reason
+            )
+            self._losses.append(loss)
+            self._interpreter, self._keys = variables.copy(), dict(keys)
+            return loss
+
+    def _drop(self, name: str) -> None:
+        with self._turn() as interpreter:
+            if not interpreter.drop_variable(name):
+                raise NoSuchVariable(f"the workspace has no variable {name!r}")
+
+
+def _variables(interpreter: _core.Interpreter) -> list[VariableInfo]:
+    return [VariableInfo.from_wire(fields) for fields in interpreter.variables()]
+
+
+def _recall(key: str, done: _Done, fingerprint: int) -> Committed:
+    if done.fingerprint != fingerprint:
+        raise KeyConflict(f"the key '{key}' was used for a different graph or different feeds", key)
+    if done.fetches is None:
+        raise ResultExpired(
+            f"the request committed as step {done.step}, but its fetches are no longer kept", done.step
+        )
+    return done.step, [array.copy() for array in done.fetches]
+
+
+def _resolved(value: object) -> Future:
+    future: Future = Future()
+    future.set_result(value)
+    return future

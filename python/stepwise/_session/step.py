@@ -1,0 +1,149 @@
+"""A compiled step."""
+
+from __future__ import annotations
+
+import time
+import weakref
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from concurrent.futures import Future
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+import numpy as np
+
+from stepwise import _core
+from stepwise._graph.tensor import Tensor
+from stepwise._graph.update import flatten_effects
+from stepwise._session.records import Form, Result
+from stepwise._step import BuiltStep, build_step
+from stepwise.errors import Error
+
+if TYPE_CHECKING:
+    from stepwise._session.base import Session
+
+Feeds = Mapping[Any, Any]
+Committed = tuple[int, list[np.ndarray]]
+"""A step's number and its fetches."""
+
+
+class Variant:
+    """A step pruned for one set of fed tensors, and the session's handle on it."""
+
+    def __init__(self, session: Session, built: BuiltStep, placer: str) -> None:
+        self.built = built
+        self.handle, self.explanation = session._compile(built.native, placer)
+        weakref.finalize(self, session._release, self.handle).atexit = False
+
+
+class Work(NamedTuple):
+    """A step with its feeds checked and copied, ready to be run any number of times."""
+
+    variant: Variant
+    feeds: _core.Feeds
+
+
+class CompiledStep:
+    """A step that is planned once and run many times. Make one with `session.compile`."""
+
+    def __init__(self, session: Session, fetch: Any, updates: Any, feed: Iterable[Any], placer: str) -> None:
+        self.session = session
+        self._form: Form = "single"
+        if fetch is None or isinstance(fetch, Mapping):
+            self._form, fetch = "mapping", dict(fetch or {})
+        elif isinstance(fetch, Sequence):
+            self._form, fetch = "sequence", list(fetch)
+        # Variants are built later, and must not see what the user has since done to these.
+        self._fetch, self._placer = fetch, placer
+        self._updates = flatten_effects(updates, "compile")
+        self._fed = (feed,) if isinstance(feed, (Tensor, str)) else tuple(feed)
+        self._plain = self._compile(self._fed)
+        self._variants: dict[tuple[Tensor, ...], Variant] = {}
+
+    def run(self, feeds: Feeds | None = None, key: str | None = None) -> Result:
+        """Runs the step and waits for it to commit.
+
+        `feeds` maps inputs, by name or as tensors, to arrays. Any other tensor may be fed too, and what only
+        it needed is then not run. Running again under the same `key` never applies the updates twice.
+        """
+        key, (variant, copied) = self.session._key(key), self._prepare(feeds)
+        finish = self._finisher(key)
+        return finish(self.session._run(variant.handle, key, copied))
+
+    def submit(self, feeds: Feeds | None = None, key: str | None = None) -> Future[Result]:
+        """Like `run`, but returns at once unless hundreds of the session's steps are already waiting.
+
+        Steps commit in the order submitted. The arrays are copied, and may be reused straight away. If a step
+        fails for the cluster's reasons, so do the session's later ones, until the program has looked at one
+        of those failures; so retries keep their order.
+        """
+        key = self.session._key(key)
+        try:
+            return self._submit(self._prepare(feeds), key)
+        except Error as error:
+            future: Future[Result] = Future()
+            future.set_exception(error)
+            return future
+
+    __call__ = run
+
+    def explain(self) -> str:
+        """Where its operations run, what crosses between machines, and what it should cost."""
+        return self._plain.explanation.text
+
+    @property
+    def operations(self) -> int:
+        """Its operations as placed, without transfers."""
+        return self._plain.explanation.operations
+
+    @property
+    def operations_as_written(self) -> int:
+        """Its operations before planning, counting a replicated one once."""
+        return len(self._plain.built.native)
+
+    @property
+    def tasks(self) -> int:
+        """How many tasks it uses."""
+        return self._plain.explanation.tasks
+
+    @property
+    def machines(self) -> int:
+        """How many machines it uses."""
+        return self._plain.explanation.machines
+
+    @property
+    def predicted_seconds(self) -> float:
+        """The time per step that the planner expects, with many in flight."""
+        return self._plain.explanation.predicted_seconds
+
+    def __repr__(self) -> str:
+        return f"<CompiledStep of {self.operations} operations on {self.tasks} tasks>"
+
+    def _compile(self, fed: Iterable[Any]) -> Variant:
+        return Variant(self.session, build_step(self._fetch, self._updates, fed), self._placer)
+
+    def _prepare(self, feeds: Feeds | None) -> Work:
+        feeds = {} if feeds is None else feeds
+        if not isinstance(feeds, Mapping):
+            raise TypeError(f"feeds must be a dict from inputs to arrays, not {type(feeds).__name__}")
+        variant = self._variant(self._plain.built.fed_intermediates(feeds))
+        return Work(variant, _core.Feeds(variant.built.native, variant.built.order_feeds(feeds)))
+
+    def _variant(self, intermediates: tuple[Tensor, ...]) -> Variant:
+        declared = set(self._fed) if intermediates else ()
+        extra = tuple(tensor for tensor in intermediates if tensor not in declared)
+        if not extra:
+            return self._plain
+        if extra not in self._variants:
+            self._variants[extra] = self._compile((*self._fed, *extra))
+        return self._variants[extra]
+
+    def _submit(self, work: Work, key: str) -> Future[Result]:
+        return self.session._submit(work.variant.handle, key, work.feeds, self._finisher(key))
+
+    def _finisher(self, key: str) -> Callable[[Committed], Result]:
+        start = time.perf_counter()
+
+        def finish(committed: Committed) -> Result:
+            fetches = dict(zip(self._plain.built.fetch_keys, committed[1], strict=True))
+            return Result(committed[0], key, time.perf_counter() - start, fetches, self._form)
+
+        return finish
