@@ -1,35 +1,68 @@
 //! From a step's graph to one program for each process. Pure functions: no I/O and no clock.
+//!
+//! The passes, in order:
+//!
+//! 1. `flow` simplifies the step and gives each node a layout. Replicas and shards stay symbolic.
+//! 2. `place` finds tasks for variables, then for replicas, then for single operations.
+//! 3. `lower` expands the nodes into a `net` of placed instructions, with their exchanges and trees of sums.
+//! 4. `partition` inserts transfers, bundles them into messages, and cuts the net into programs.
+//! 5. `predict` and `explain` say what the result should cost.
+//!
+//! No choice made here changes a bit of any result.
 
 mod cluster;
 mod costs;
+mod explain;
+mod fan;
+mod flow;
+mod links;
+mod lower;
+mod net;
+mod partition;
+mod place;
 mod plan;
+mod predict;
 mod program;
 mod request;
 
 pub use cluster::{Cluster, MachineId, Place, Task, TaskId, TaskSpec};
 pub use costs::Costs;
+pub use place::place_shards;
 pub use plan::{Homes, MachinePlan, Placer, Plan};
 pub use program::{Action, EdgeId, Instruction, Program, Routing, ShardRef, Slot};
 pub use request::Request;
-use stepwise_graph::{GraphError, NodeId, Variable};
+use stepwise_graph::GraphError;
 
 /// Plans a step. Also gives the homes of all its variables, having placed those that had none.
 ///
-/// An error is a constraint that cannot be met, or something that does not fit.
+/// An error is a constraint that cannot be met, something that does not fit, or a shard that is out of reach.
 pub fn plan(request: &Request) -> Result<(Plan, Vec<Homes>), GraphError> {
-    Err(request.step.graph.blame(NodeId(0), "cannot be planned yet"))
-}
-
-/// Gives a home to each shard of `variable` that has `None` in `homes`, and keeps the others.
-///
-/// `beside` is the homes of a variable that this one is used with: shards go to the same tasks if they fit.
-pub fn place_shards(
-    variable: &Variable,
-    homes: &[Option<TaskId>],
-    beside: Option<&[TaskId]>,
-    cluster: &Cluster,
-) -> Result<Homes, GraphError> {
-    let _ = (homes, beside, cluster);
-    let message = "cannot be placed yet".into();
-    Err(GraphError { operation: variable.name.clone(), origin: variable.origin.clone(), message })
+    let costs = request.costs;
+    let links = links::Links::new(request.cluster);
+    let cluster = links.island(request.cluster, request.homes);
+    let flow = flow::Flow::new(request.step, costs);
+    let placement = place::place(&flow, &cluster, request.homes, request.placer)?;
+    let net = lower::lower(&flow, &placement);
+    let operations = net.work.iter().filter(|work| work.is_operation()).count() as u64;
+    let net = partition::insert_transfers(net, &links, costs);
+    let messages = partition::bundle(&net);
+    let prediction = predict::predict(&net, &messages, &cluster, costs);
+    let report = explain::Report {
+        flow: &flow,
+        cluster: &cluster,
+        placement: &placement,
+        net: &net,
+        messages: &messages,
+    };
+    let explanation = report.explain(request.placer, operations, &prediction);
+    let urgency = predict::urgency(&net, costs);
+    let machines = partition::machine_plans(net, &messages, placement.root, &links, &urgency);
+    let plan = Plan {
+        root: placement.root,
+        machines,
+        operations,
+        predicted_seconds: prediction.seconds,
+        explanation,
+    };
+    Ok((plan, placement.homes))
 }

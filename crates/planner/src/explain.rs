@@ -1,0 +1,176 @@
+//! A plan in words: where things are, what travels, and what bounds the time per step.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rustc_hash::FxHashMap;
+use stepwise_graph::NodeId;
+
+use crate::flow::{Flow, Layout};
+use crate::net::Net;
+use crate::partition::Message;
+use crate::place::Placement;
+use crate::predict::Prediction;
+use crate::{Cluster, MachineId, Place, Placer, TaskId};
+
+/// The most lines in one list.
+const LISTED: usize = 40;
+
+pub(crate) struct Report<'a> {
+    pub flow: &'a Flow<'a>,
+    pub cluster: &'a Cluster,
+    pub placement: &'a Placement,
+    pub net: &'a Net,
+    pub messages: &'a [Message],
+}
+
+impl Report<'_> {
+    pub fn explain(&self, placer: Placer, operations: u64, prediction: &Prediction) -> String {
+        let tasks = prediction.busy.keys().filter(|place| matches!(place, Place::Task(_))).count();
+        let machines: BTreeSet<_> = prediction.busy.keys().map(|place| place.machine()).collect();
+        let mut lines = vec![format!(
+            "{} operations as written, {operations} as placed, on {tasks} tasks and {} machines (placer: {placer:?}).",
+            self.flow.graph.nodes().len(),
+            machines.len(),
+        )];
+        let sections = [
+            (
+                format!("Predicted cost: {} a step, the largest of", time(prediction.seconds)),
+                self.bounds(prediction),
+            ),
+            ("Placement of variables".into(), self.variables()),
+            ("Placement of operations".into(), self.operations()),
+            (self.traffic(), self.transfers()),
+        ];
+        for (title, items) in sections.into_iter().filter(|(_, items)| !items.is_empty()) {
+            lines.push(format!("{title}:"));
+            lines.extend(items.iter().take(LISTED).map(|item| format!("  {item}")));
+            lines.extend((items.len() > LISTED).then(|| format!("  and {} more", items.len() - LISTED)));
+        }
+        lines.join("\n")
+    }
+
+    fn bounds(&self, prediction: &Prediction) -> Vec<String> {
+        let mut lines =
+            vec![format!("{} from reading the variables to updating them", time(prediction.chain))];
+        for is_task in [true, false] {
+            let places =
+                prediction.busy.iter().filter(|(place, _)| matches!(place, Place::Task(_)) == is_task);
+            lines.extend(places.max_by(|a, b| a.1.total_cmp(b.1)).map(|(&place, &seconds)| match place {
+                Place::Task(task) => format!("{} on the busiest task, {}", time(seconds), self.name(task)),
+                Place::Agent(machine) => {
+                    format!("{} on the busiest agent, of machine {machine}", time(seconds))
+                }
+            }));
+        }
+        let in_flight = self.flow.costs.steps_in_flight;
+        lines.push(format!("{} for one step alone, over {in_flight} in flight", time(prediction.latency)));
+        lines.extend(self.flow.costs.shared_cores.map(|cores| {
+            format!("{} of work in all, over {cores} cores", time(prediction.busy.values().sum()))
+        }));
+        lines
+    }
+
+    fn variables(&self) -> Vec<String> {
+        let variables = self.flow.graph.variables().iter().zip(&self.placement.homes);
+        let line = |(variable, homes): (&stepwise_graph::Variable, &Vec<TaskId>)| {
+            let shards = if homes.len() > 1 { format!(" in {} shards", homes.len()) } else { String::new() };
+            format!("'{}' {}{shards} on {}", variable.name, variable.ty(), self.names(homes))
+        };
+        variables.map(line).collect()
+    }
+
+    /// Replicated and sharded work by the set of tasks, then single operations with the costliest first.
+    fn operations(&self) -> Vec<String> {
+        let mut wide: BTreeMap<(&str, &[TaskId]), (usize, f64)> = BTreeMap::new();
+        let mut singles = Vec::new();
+        for (id, _) in self.flow.nodes() {
+            let key = match (self.flow.layout(id), &self.placement.spreads[id.index()]) {
+                (Layout::Replicated, Some(spread)) => ("replicas", &spread[..]),
+                (Layout::ByShard(key), _) => {
+                    ("shards", &self.placement.homes[self.flow.keyed_variable(key).index()][..])
+                }
+                _ => {
+                    singles.extend(self.placement.tasks[id.index()].map(|task| (id, task)));
+                    continue;
+                }
+            };
+            let (count, seconds) = wide.entry(key).or_default();
+            (*count, *seconds) = (*count + 1, *seconds + self.flow.seconds(id));
+        }
+        singles.sort_by(|a, b| self.flow.seconds(b.0).total_cmp(&self.flow.seconds(a.0)));
+        let wide = wide.into_iter().map(|((what, tasks), (count, _))| {
+            format!("{count} in each of {} {what} on {}", tasks.len(), self.names(tasks))
+        });
+        let singles = singles.into_iter().enumerate().map(|(rank, (id, task))| match rank {
+            ..LISTED => {
+                format!("{} on {}, {}", self.describe(id), self.name(task), time(self.flow.seconds(id)))
+            }
+            _ => String::new(),
+        });
+        wide.chain(singles).collect()
+    }
+
+    fn traffic(&self) -> String {
+        let mut sent: BTreeMap<MachineId, u64> = BTreeMap::new();
+        let frames: Vec<_> = self.messages.iter().filter(|m| m.from.machine() != m.to.machine()).collect();
+        frames.iter().for_each(|frame| *sent.entry(frame.from.machine()).or_default() += frame.bytes);
+        format!(
+            "Transfers: {} messages inside machines, and {} frames of {} between them, at most {} from one",
+            self.messages.len() - frames.len(),
+            frames.len(),
+            size(sent.values().sum()),
+            size(sent.values().copied().max().unwrap_or(0)),
+        )
+    }
+
+    /// What moves, by the node that made it, with the most bytes between machines first.
+    fn transfers(&self) -> Vec<String> {
+        let mut moved: FxHashMap<NodeId, (u64, usize, usize)> = FxHashMap::default();
+        for work in self.net.work.iter().filter(|work| work.action.is_none()) {
+            let (bytes, remote, local) = moved.entry(work.node).or_default();
+            if self.net.machine(work.inputs[0]) == work.place.machine() {
+                *local += 1;
+            } else {
+                (*bytes, *remote) = (*bytes + self.net.bytes(work.outputs()), *remote + 1);
+            }
+        }
+        let mut moved = Vec::from_iter(moved);
+        moved.sort_by_key(|&(id, totals)| (std::cmp::Reverse(totals), id));
+        let line = |(id, (bytes, remote, local))| {
+            format!("{}: {remote} between machines ({}), {local} inside", self.describe(id), size(bytes))
+        };
+        moved.into_iter().map(line).collect()
+    }
+
+    fn describe(&self, id: NodeId) -> String {
+        let node = self.flow.graph.node(id);
+        format!("{} at {}", node.op.name(self.flow.graph), node.origin)
+    }
+
+    fn name(&self, id: TaskId) -> &str {
+        self.cluster.tasks.iter().find(|task| task.id == id).map_or("?", |task| &task.spec.name)
+    }
+
+    fn names(&self, tasks: &[TaskId]) -> String {
+        let distinct = Vec::from_iter(BTreeSet::from_iter(tasks.iter().copied()));
+        match distinct[..] {
+            [first, _, _, _, .., last] => {
+                format!("{} tasks, {} to {}", distinct.len(), self.name(first), self.name(last))
+            }
+            _ => distinct.iter().map(|&task| self.name(task)).collect::<Vec<_>>().join(", "),
+        }
+    }
+}
+
+fn time(seconds: f64) -> String {
+    format!("{:.3} ms", seconds * 1e3)
+}
+
+pub(crate) fn size(bytes: u64) -> String {
+    match bytes {
+        ..1_000 => format!("{bytes} B"),
+        1_000..1_000_000 => format!("{:.1} kB", bytes as f64 / 1e3),
+        1_000_000..1_000_000_000 => format!("{:.1} MB", bytes as f64 / 1e6),
+        _ => format!("{:.1} GB", bytes as f64 / 1e9),
+    }
+}

@@ -1,0 +1,106 @@
+//! The shapes of wide fan-out and fan-in, as the cost model chooses them.
+
+use std::ops::Range;
+
+use crate::{Costs, MachineId};
+
+/// How a tensor spreads to many machines, or is summed from them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Fan {
+    /// How many others each machine of a tree serves.
+    pub radix: usize,
+    /// Into how many ranges of rows a large tensor is divided, each with a tree of its own.
+    pub stripes: usize,
+}
+
+impl Fan {
+    /// The most copies of a tensor that its source's machine sends.
+    pub const SOURCE_COPIES: usize = 4;
+    /// Shapes are chosen as if for this many machines, whatever their number, so that what a source sends
+    /// cannot grow with its readers.
+    const NOMINAL_MACHINES: f64 = 64.0;
+    /// A further stripe costs every machine a frame in, a frame out and a wake-up, all of which also hold up
+    /// the rest of the step. In frames.
+    const STRIPE_PENALTY: f64 = 6.0;
+
+    /// The quickest shape for tensors that travel together, of `bytes` in all.
+    pub fn choose(bytes: u64, machines: usize, costs: &Costs) -> Self {
+        let shapes =
+            [1, 2, 4, 8, 16].into_iter().flat_map(|stripes| [8, 4, 2].map(|radix| Self { radix, stripes }));
+        let best = shapes.min_by(|a, b| a.seconds(bytes, costs).total_cmp(&b.seconds(bytes, costs)));
+        let best = best.expect("there are shapes");
+        Self { stripes: if machines < 3 { 1 } else { best.stripes.min(machines) }, ..best }
+    }
+
+    fn seconds(self, bytes: u64, costs: &Costs) -> f64 {
+        let level = |copies: usize| {
+            costs.frame_latency_seconds + copies as f64 * costs.frame(bytes / self.stripes as u64)
+        };
+        let dealing = if self.stripes > 1 { level(self.stripes) } else { 0.0 };
+        let penalty = Self::STRIPE_PENALTY * self.stripes as f64 * costs.frame_seconds;
+        dealing + Self::NOMINAL_MACHINES.log(self.radix as f64) * level(self.radix) + penalty
+    }
+
+    /// Whether one of the tensors that travel together is worth dividing. The rest go with the first stripe.
+    pub fn divides(self, bytes: u64, rows: usize, together_bytes: u64) -> bool {
+        self.stripes > 1 && rows >= self.stripes && bytes >= together_bytes / (4 * self.stripes as u64)
+    }
+}
+
+/// Divides replicas into the largest aligned subtrees that each lie on one machine.
+pub(crate) fn local_subtrees(machines: &[MachineId]) -> Vec<Range<usize>> {
+    let mut subtrees = Vec::new();
+    let mut start = 0;
+    for run in machines.chunk_by(|a, b| a == b) {
+        let end = start + run.len();
+        while start < end {
+            let mut span =
+                if start == 0 { machines.len().next_power_of_two() } else { 1 << start.trailing_zeros() };
+            while (start + span).min(machines.len()) > end {
+                span /= 2;
+            }
+            subtrees.push(start..(start + span).min(end));
+            start = (start + span).min(end);
+        }
+    }
+    subtrees
+}
+
+/// Groups subtrees, given by their first replicas, into larger aligned subtrees of about `radix` each.
+pub(crate) fn aligned_groups(leaves: &[u32], radix: usize) -> Vec<Range<usize>> {
+    let groups = |shift: u32| leaves.chunk_by(move |&a, &b| u64::from(a) >> shift == u64::from(b) >> shift);
+    let shift = (0..=u32::BITS).find(|&shift| groups(shift).count() <= leaves.len().div_ceil(radix));
+    ranges(groups(shift.expect("one group holds them all")).map(<[u32]>::len))
+}
+
+/// Consecutive ranges of these lengths, from zero.
+pub(crate) fn ranges(lengths: impl IntoIterator<Item = usize>) -> Vec<Range<usize>> {
+    let mut end = 0;
+    let next = |length| {
+        end += length;
+        end - length..end
+    };
+    lengths.into_iter().map(next).collect()
+}
+
+/// Divides items into at most `parts` runs that differ in length by one at most.
+pub(crate) fn even_parts<T>(items: &[T], parts: usize) -> impl Iterator<Item = &[T]> {
+    let parts = parts.min(items.len());
+    (0..parts).map(move |part| &items[part * items.len() / parts..(part + 1) * items.len() / parts])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn subtrees_are_aligned_and_only_the_last_is_cut_short() {
+        let machines = [0, 0, 0, 1, 1, 1, 1, 1, 2, 2, 2].map(MachineId);
+        assert_eq!(local_subtrees(&machines), [0..2, 2..3, 3..4, 4..8, 8..11]);
+    }
+
+    #[test]
+    fn groups_never_straddle_a_subtree() {
+        assert_eq!(aligned_groups(&[0, 2, 3, 4, 8], 2), [0..3, 3..4, 4..5]);
+    }
+}

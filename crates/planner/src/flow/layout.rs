@@ -1,0 +1,83 @@
+//! In how many pieces each node runs.
+
+use stepwise_graph::{NodeId, Op, Value, VariableRef};
+
+use super::Flow;
+
+/// How a node's outputs are laid out over the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Layout {
+    /// Made from nothing and cheaply, so made again wherever it is used.
+    Anywhere,
+    /// One tensor in one place.
+    Single,
+    /// One tensor for each replica.
+    Replicated,
+    /// One row for each distinct id of this `SumRows`, kept with the shard that the id belongs to. A shard's
+    /// rows are in no particular order, but in the same one for all values.
+    ByShard(NodeId),
+}
+
+impl Flow<'_> {
+    pub(super) fn choose_layouts(&mut self) {
+        self.layouts = vec![Layout::Single; self.nodes.len()];
+        for position in 0..self.live.len() {
+            let id = self.live[position];
+            self.layouts[id.index()] = self.choose_layout(id);
+        }
+    }
+
+    fn choose_layout(&self, id: NodeId) -> Layout {
+        let node = self.node(id);
+        match node.op {
+            _ if node.replicas.is_some() => Layout::Replicated,
+            Op::SumRows { .. } => Layout::ByShard(id),
+            Op::Lookup(variable) => {
+                self.shard_key(node.inputs[0], variable).map_or(Layout::Single, Layout::ByShard)
+            }
+            Op::Pure(_) if self.is_trivial(id) => Layout::Anywhere,
+            Op::Pure(_) => self.rowwise_key(id).map_or(Layout::Single, Layout::ByShard),
+            _ => Layout::Single,
+        }
+    }
+
+    fn is_trivial(&self, id: NodeId) -> bool {
+        let inputs = &self.node(id).inputs;
+        // Making a value again makes its inputs again too, so only one level is allowed.
+        let from_nothing = inputs.iter().all(|&input| {
+            self.layout(input.node) == Layout::Anywhere && self.node(input.node).inputs.is_empty()
+        });
+        let is_constant = self.constant(Value { node: id, output: 0 }).is_some();
+        from_nothing && self.is_free(id) && (is_constant || self.is_cheap(id) && !self.readers(id).is_empty())
+    }
+
+    /// The `SumRows` whose distinct ids these are, if each shard's share of them is that shard's in `variable` too.
+    pub fn shard_key(&self, ids: Value, variable: VariableRef) -> Option<NodeId> {
+        let Op::SumRows { variable: summed } = self.node(ids.node).op else { return None };
+        let sharding = |variable: VariableRef| self.graph.variables()[variable.index()].sharding();
+        (ids.output == 0 && sharding(summed) == sharding(variable)).then_some(ids.node)
+    }
+
+    /// The variable with whose shards a [`Layout::ByShard`] value lives.
+    pub fn keyed_variable(&self, key: NodeId) -> VariableRef {
+        self.node(key).op.variable().expect("a key is a SumRows")
+    }
+
+    /// The `SumRows` by whose shards an operation can be divided.
+    fn rowwise_key(&self, id: NodeId) -> Option<NodeId> {
+        let node = self.node(id);
+        let Op::Pure(pure) = &node.op else { return None };
+        let key = node.inputs.iter().find_map(|input| match self.layout(input.node) {
+            Layout::ByShard(key) => Some(key),
+            _ => None,
+        })?;
+        let types: Vec<_> = node.inputs.iter().map(|&input| self.type_of(input)).collect();
+        let rank = types.iter().map(|ty| ty.dims.len()).max()?;
+        // The kernel takes rows from the inputs of the highest rank, and the whole of the others.
+        let divided_right =
+            node.inputs.iter().zip(&types).all(|(input, ty)| {
+                (self.layout(input.node) == Layout::ByShard(key)) == (ty.dims.len() == rank)
+            });
+        (divided_right && node.constraint == Default::default() && pure.is_rowwise(&types)).then_some(key)
+    }
+}

@@ -1,0 +1,51 @@
+//! A shape for every value, with a guess for each length that varies. Only costs depend on the guesses.
+
+use stepwise_graph::{Dim, Graph, Node, Op, Value};
+use stepwise_tensor::Shape;
+
+/// The guess for a fed length, in each replica.
+const FED_LENGTH: usize = 64;
+/// No guess is longer, so that kernels' cost formulas do not overflow on one.
+const LONGEST_GUESS: usize = 1 << 24;
+
+pub(super) struct Sizes(Vec<Vec<Shape>>);
+
+impl Sizes {
+    pub fn estimate(graph: &Graph) -> Self {
+        let replicas = graph.nodes().iter().filter_map(|node| node.replicas).max().unwrap_or(1);
+        let mut sizes = Self(Vec::with_capacity(graph.nodes().len()));
+        for node in graph.nodes() {
+            let length = |(axis, dim): (usize, &Dim)| match *dim {
+                Dim::Known(length) => length,
+                Dim::Of(value, axis) if value.node.index() < sizes.0.len() => {
+                    sizes.shape(value)[usize::from(axis)]
+                }
+                _ => sizes.guess(graph, node, axis, replicas as usize).clamp(1, LONGEST_GUESS),
+            };
+            let shapes = node.outputs.iter().map(|ty| ty.dims.iter().enumerate().map(length).collect());
+            sizes.0.push(shapes.collect());
+        }
+        sizes
+    }
+
+    pub fn shape(&self, value: Value) -> &[usize] {
+        &self.0[value.node.index()][usize::from(value.output)]
+    }
+
+    /// A length that first appears at this node.
+    fn guess(&self, graph: &Graph, node: &Node, axis: usize, most_replicas: usize) -> usize {
+        let inputs = node.inputs.iter().filter_map(|&input| self.shape(input).get(axis).copied());
+        let inherited = inputs.max().unwrap_or(FED_LENGTH);
+        let gathered = || graph.node(node.inputs[0].node).replicas.unwrap_or(1) as usize;
+        match node.op {
+            Op::Input { .. } if axis == 0 => FED_LENGTH * most_replicas,
+            Op::Split { .. } | Op::SplitBy => inherited / node.replicas.unwrap_or(1) as usize,
+            Op::Join if axis == 0 => inherited.saturating_mul(gathered()),
+            Op::SumRows { variable } => {
+                let ids = self.shape(node.inputs[0]).iter().fold(gathered(), |ids, &n| ids.saturating_mul(n));
+                (ids / 2).min(graph.variables()[variable.index()].sharding().rows)
+            }
+            _ => inherited,
+        }
+    }
+}

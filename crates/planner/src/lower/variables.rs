@@ -1,0 +1,138 @@
+//! Reads and updates, on the shards' own tasks.
+
+use rustc_hash::FxHashMap;
+use stepwise_graph::{NodeId, Op, UpdateKind, VariableRef};
+
+use super::{Lowering, SMALL_BYTES};
+use crate::flow::{Flow, Layout};
+use crate::net::{Size, WireId, Wires, Work, stripes_of};
+use crate::{Action, Place, Routing, ShardRef};
+
+/// Updates that wait for their variable's last, since a shard stages all of them at once.
+pub(super) struct Writes {
+    last: FxHashMap<VariableRef, NodeId>,
+    pending: FxHashMap<VariableRef, Vec<Update>>,
+}
+
+struct Update {
+    kind: UpdateKind,
+    after: Wires,
+    /// For each shard.
+    inputs: Vec<Wires>,
+}
+
+impl Writes {
+    pub fn new(flow: &Flow) -> Self {
+        let updates = flow.nodes().filter_map(|(id, node)| match node.op {
+            Op::Update(variable, _) => Some((variable, id)),
+            _ => None,
+        });
+        Self { last: updates.collect(), pending: FxHashMap::default() }
+    }
+}
+
+impl<'a> Lowering<'a> {
+    pub(super) fn homes(&self, variable: VariableRef) -> impl ExactSizeIterator<Item = Place> + use<'a> {
+        self.placement.homes[variable.index()].iter().copied().map(Place::Task)
+    }
+
+    pub(super) fn row_bytes(&self, variable: VariableRef) -> u64 {
+        crate::place::row_bytes(&self.flow.graph.variables()[variable.index()])
+    }
+
+    pub(super) fn read(&mut self, variable: VariableRef) -> WireId {
+        let (size, homes) = (self.size(self.output()), self.homes(variable));
+        let shards = homes.len();
+        let part = if shards == 1 { size } else { Size::of(size.bytes / shards as u64) };
+        let read = |(home, index)| {
+            let work = self.work(Action::Read(ShardRef { variable, index }), home, []);
+            let chained = self.flow.late_variables[variable.index()];
+            self.net.push(Work { chained, ..work }, [part], part.bytes <= SMALL_BYTES)[0]
+        };
+        match homes.zip(0..).map(read).collect::<Wires>() {
+            parts if shards == 1 => parts[0],
+            parts => self.emit_pass(Action::Concat, self.site(), parts, &[size], 0)[0],
+        }
+    }
+
+    pub(super) fn lookup(&mut self, variable: VariableRef) -> Vec<Wires> {
+        if !matches!(self.flow.layout(self.node), Layout::ByShard(_)) {
+            return self.pull_rows(variable);
+        }
+        let (ids, shards) = (self.input(0), self.homes(variable).len());
+        let count = (self.flow.shape(ids)[0] / shards) as u64;
+        let read = |shard| {
+            Wires::from_slice(&[self.read_rows(variable, shard as u32, self.piece(ids, shard), count)])
+        };
+        (0..shards).map(read).collect()
+    }
+
+    pub(super) fn read_rows(&mut self, variable: VariableRef, index: u32, ids: WireId, count: u64) -> WireId {
+        let (costs, bytes) = (self.flow.costs, count.saturating_mul(self.row_bytes(variable)));
+        let home = Place::Task(self.placement.homes[variable.index()][index as usize]);
+        let work = Work {
+            seconds: count as f64 * costs.row_seconds + costs.touch(bytes),
+            chained: self.flow.late_variables[variable.index()],
+            ..self.work(Action::ReadRows(ShardRef { variable, index }), home, [ids])
+        };
+        self.push(work, [Size::of(bytes)], true)[0]
+    }
+
+    pub(super) fn update(&mut self, variable: VariableRef, kind: UpdateKind) -> Vec<Wires> {
+        let inputs = match kind {
+            UpdateKind::Assign | UpdateKind::Add => self.divide_value(variable),
+            UpdateKind::ScatterAssign | UpdateKind::ScatterAdd => self.divide_scatter(variable),
+        };
+        self.writes.pending.entry(variable).or_default().push(Update {
+            kind,
+            after: self.gate.clone(),
+            inputs,
+        });
+        if self.writes.last[&variable] == self.node { self.write(variable) } else { Vec::new() }
+    }
+
+    fn divide_value(&mut self, variable: VariableRef) -> Vec<Wires> {
+        let (value, homes) = (self.input(0), self.homes(variable));
+        let alone = |wire| Wires::from_slice(&[wire]);
+        if homes.len() == 1 || self.flow.shape(value).is_empty() {
+            return homes.map(|home| alone(self.whole(value, home))).collect();
+        }
+        let whole = self.whole(value, self.site());
+        let (action, sizes) = stripes_of(self.size(value), homes.len());
+        self.emit(action, self.net.wire(whole).place, [whole], sizes).into_iter().map(alone).collect()
+    }
+
+    fn divide_scatter(&mut self, variable: VariableRef) -> Vec<Wires> {
+        let (ids, values, shards) = (self.input(0), self.input(1), self.homes(variable).len());
+        let key = self.flow.shard_key(ids, variable);
+        if key.is_some_and(|key| self.flow.layout(values.node) == Layout::ByShard(key)) {
+            return (0..shards).map(|shard| [ids, values].map(|x| self.piece(x, shard))[..].into()).collect();
+        }
+        let inputs = [ids, values].map(|value| self.whole(value, self.site()));
+        let sharding = self.flow.graph.variables()[variable.index()].sharding();
+        let routing =
+            Routing { sharding, target_of_shard: (0..shards as u32).collect(), targets: shards as u32 };
+        let sizes =
+            [ids, values].map(|value| Size::of(self.flow.bytes(value) / shards as u64)).repeat(shards);
+        let (place, count) = (self.net.wire(inputs[1]).place, self.flow.bytes(ids) / 8);
+        let dealt = self.emit_pass(Action::Deal(routing), place, inputs[..].into(), &sizes, count);
+        dealt.chunks(2).map(Wires::from_slice).collect()
+    }
+
+    fn write(&mut self, variable: VariableRef) -> Vec<Wires> {
+        let updates = self.writes.pending.remove(&variable).unwrap_or_default();
+        let (homes, costs) = (self.homes(variable), self.flow.costs);
+        let is_wide = homes.len() > 1;
+        let write = |(home, index): (Place, u32)| {
+            let kinds = updates.iter().map(|update| update.kind).collect();
+            let inputs = updates.iter().flat_map(|update| update.inputs[index as usize].iter().copied());
+            let mut work =
+                Work::new(Action::Write(ShardRef { variable, index }, kinds), home, inputs, self.node);
+            work.after = updates.iter().flat_map(|update| update.after.iter().copied()).collect();
+            // Once for the undo log, and once for the change.
+            work.seconds = 2.0 * costs.touch(self.net.bytes(work.inputs.iter().copied()));
+            self.push(work, [Size::default()], is_wide)
+        };
+        homes.zip(0..).map(write).collect()
+    }
+}

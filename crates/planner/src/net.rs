@@ -1,0 +1,120 @@
+//! The whole step as placed instructions, before it is cut into programs.
+
+use std::ops::Range;
+
+use smallvec::SmallVec;
+use stepwise_graph::NodeId;
+
+use crate::{Action, MachineId, Place};
+
+stepwise_tensor::id! {
+    /// One tensor in one place.
+    WireId(u32)
+}
+
+pub(crate) type Wires = SmallVec<[WireId; 3]>;
+
+/// What is expected of a tensor.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Size {
+    pub bytes: u64,
+    /// The length of its first axis if that is certain, or else zero.
+    pub rows: usize,
+}
+
+impl Size {
+    pub fn of(bytes: u64) -> Self {
+        Self { bytes, rows: 0 }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Wire {
+    pub place: Place,
+    pub size: Size,
+    /// The node whose work made it.
+    pub node: NodeId,
+    /// Whether it depends on a late variable, and so cannot run ahead of the step before.
+    pub chained: bool,
+    /// Whether it may wait for others that go the same way, to share their message.
+    pub bundled: bool,
+}
+
+/// One instruction in its place.
+#[derive(Clone, Debug)]
+pub(crate) struct Work {
+    /// `None` moves the only input here, over one link.
+    pub action: Option<Action>,
+    pub place: Place,
+    pub inputs: Wires,
+    pub after: Wires,
+    pub outputs: Range<u32>,
+    pub node: NodeId,
+    pub seconds: f64,
+    /// As for [`Wire::chained`].
+    pub chained: bool,
+}
+
+impl Work {
+    pub fn new(action: Action, place: Place, inputs: impl IntoIterator<Item = WireId>, node: NodeId) -> Self {
+        let (inputs, after) = (inputs.into_iter().collect(), Wires::new());
+        Self { action: Some(action), place, inputs, after, outputs: 0..0, node, seconds: 0.0, chained: false }
+    }
+
+    /// Whether it does the graph's own work, and is not there only to bring tensors together.
+    pub fn is_operation(&self) -> bool {
+        use Action::{Combine, Compute, Read, ReadRows, TreeSum, Write};
+        matches!(
+            self.action,
+            Some(Compute(_) | Read(_) | ReadRows(_) | Write(..) | TreeSum { .. } | Combine { .. })
+        )
+    }
+
+    /// Everything that it waits for.
+    pub fn needs(&self) -> impl Iterator<Item = WireId> {
+        self.inputs.iter().chain(&self.after).copied()
+    }
+
+    pub fn outputs(&self) -> impl Iterator<Item = WireId> + use<> {
+        self.outputs.clone().map(WireId)
+    }
+}
+
+/// Work in an order in which it could run. Until transfers are inserted, work may read wires from any place.
+#[derive(Default)]
+pub(crate) struct Net {
+    pub work: Vec<Work>,
+    pub wires: Vec<Wire>,
+}
+
+impl Net {
+    pub fn wire(&self, id: WireId) -> &Wire {
+        &self.wires[id.index()]
+    }
+
+    pub fn machine(&self, id: WireId) -> MachineId {
+        self.wire(id).place.machine()
+    }
+
+    pub fn bytes(&self, wires: impl IntoIterator<Item = WireId>) -> u64 {
+        wires.into_iter().map(|id| self.wire(id).size.bytes).fold(0, u64::saturating_add)
+    }
+
+    /// Appends work, and makes its outputs.
+    pub fn push(&mut self, mut work: Work, sizes: impl IntoIterator<Item = Size>, bundled: bool) -> Wires {
+        work.chained = work.chained || work.needs().any(|id| self.wire(id).chained);
+        let Work { place, node, chained, .. } = work;
+        let first = self.wires.len() as u32;
+        self.wires.extend(sizes.into_iter().map(|size| Wire { place, size, node, chained, bundled }));
+        work.outputs = first..self.wires.len() as u32;
+        let outputs = work.outputs().collect();
+        self.work.push(work);
+        outputs
+    }
+}
+
+/// Divides a tensor's rows into equal stripes.
+pub(crate) fn stripes_of(size: Size, stripes: usize) -> (Action, Vec<Size>) {
+    let action = Action::Divide { of: stripes as u32, bounds: (0..=stripes as u32).collect() };
+    (action, vec![Size::of(size.bytes / stripes as u64); stripes])
+}

@@ -1,0 +1,74 @@
+//! Groups moves into messages, since wake-ups and frames cost more than bytes.
+//!
+//! Every move is given a round, later than that of every move that it depends on. Only moves of the same round
+//! share a message, so bundling cannot make a cycle. Tensors leave a task or an agent in the first round that they
+//! can, and enter a task in the last round that delays nothing.
+
+use rustc_hash::FxHashMap;
+use stepwise_graph::NodeId;
+
+use crate::Place;
+use crate::net::{Net, Wires};
+
+/// One send and its receive.
+pub(crate) struct Message {
+    pub from: Place,
+    pub to: Place,
+    pub sent: Wires,
+    pub received: Wires,
+    pub node: NodeId,
+    pub bytes: u64,
+    /// Whether it is on the critical chain. What is not may run many steps ahead, so the two never mix.
+    pub chained: bool,
+}
+
+pub(crate) fn bundle(net: &Net) -> Vec<Message> {
+    let rounds = delay_arrivals(net, &earliest_rounds(net));
+    let mut messages: Vec<Message> = Vec::new();
+    let mut open: FxHashMap<(Place, Place, bool, u32), usize> = FxHashMap::default();
+    for (work, round) in net.work.iter().zip(rounds).filter(|(work, _)| work.action.is_none()) {
+        let wire = net.wire(work.inputs[0]);
+        let (from, to, chained) = (wire.place, work.place, wire.chained);
+        let mut index = messages.len();
+        if wire.bundled {
+            index = *open.entry((from, to, chained, round)).or_insert(index);
+        }
+        if index == messages.len() {
+            let (sent, received) = (Wires::new(), Wires::new());
+            messages.push(Message { from, to, sent, received, node: work.node, bytes: 0, chained });
+        }
+        let message = &mut messages[index];
+        message.sent.push(work.inputs[0]);
+        message.received.extend(work.outputs());
+        message.bytes = message.bytes.saturating_add(wire.size.bytes);
+    }
+    messages
+}
+
+/// For each piece of work, the most moves on any path that ends with it.
+fn earliest_rounds(net: &Net) -> Vec<u32> {
+    let mut made = vec![0; net.wires.len()];
+    let round = |work: &crate::net::Work| {
+        let round =
+            work.needs().map(|wire| made[wire.index()]).max().unwrap_or(0) + u32::from(work.action.is_none());
+        work.outputs().for_each(|wire| made[wire.index()] = round);
+        round
+    };
+    net.work.iter().map(round).collect()
+}
+
+/// Moves the work of each task, and the moves into it, to the round in which their results are first needed.
+fn delay_arrivals(net: &Net, earliest: &[u32]) -> Vec<u32> {
+    let mut needed: Vec<Option<u32>> = vec![None; net.wires.len()];
+    let mut rounds = earliest.to_vec();
+    for (work, round) in net.work.iter().zip(&mut rounds).rev() {
+        if matches!(work.place, Place::Task(_)) {
+            *round = work.outputs().filter_map(|wire| needed[wire.index()]).min().unwrap_or(*round);
+        }
+        let by = *round - u32::from(work.action.is_none());
+        for wire in work.needs() {
+            needed[wire.index()] = Some(needed[wire.index()].map_or(by, |other| other.min(by)));
+        }
+    }
+    rounds
+}

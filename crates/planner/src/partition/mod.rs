@@ -1,0 +1,44 @@
+//! From placed instructions to programs: transfers, their bundling into messages, and the launch tree.
+
+mod bundle;
+mod launch;
+mod programs;
+mod transfers;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+pub(crate) use bundle::{Message, bundle};
+pub(crate) use transfers::insert_transfers;
+
+use crate::links::Links;
+use crate::net::Net;
+use crate::{MachineId, MachinePlan, Place};
+
+/// Each machine's programs, and its place in the launch tree.
+pub(crate) fn machine_plans(
+    net: Net,
+    messages: &[Message],
+    root: MachineId,
+    links: &Links,
+    urgency: &[f64],
+) -> BTreeMap<MachineId, MachinePlan> {
+    let mut machines = BTreeMap::from([(root, MachinePlan::default())]);
+    for (place, program) in programs::cut(net, messages, urgency) {
+        let machine = machines.entry(place.machine()).or_default();
+        match place {
+            Place::Agent(_) => machine.agent = program,
+            Place::Task(task) => drop(machine.tasks.insert(task.index, program)),
+        }
+    }
+    let mut pairs: BTreeSet<_> =
+        messages.iter().map(|message| (message.from.machine(), message.to.machine())).collect();
+    for (parent, child) in launch::tree(root, machines.keys().copied().collect(), links) {
+        machines.entry(child).or_default().parent = Some(parent);
+        machines.entry(parent).or_default().children.push(child);
+        pairs.insert((parent, child));
+    }
+    let both_ways: BTreeSet<_> =
+        pairs.into_iter().filter(|(a, b)| a != b).flat_map(|(a, b)| [(a, b), (b, a)]).collect();
+    both_ways.into_iter().for_each(|(machine, peer)| machines.entry(machine).or_default().peers.push(peer));
+    machines
+}

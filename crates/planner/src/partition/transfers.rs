@@ -1,0 +1,148 @@
+//! Brings each tensor to the places that read it, one link at a time, and to each machine once.
+
+use rustc_hash::FxHashMap;
+
+use crate::fan::{Fan, even_parts};
+use crate::links::Links;
+use crate::net::{Net, Wire, WireId, Wires, Work, stripes_of};
+use crate::{Action, Costs, MachineId, Place};
+
+/// Tensors that go from one machine to the same others, and so can share one tree's frames.
+type Convoy = (MachineId, Vec<MachineId>, bool);
+
+/// Gives a net in which work reads only its own place's wires, apart from moves.
+pub(crate) fn insert_transfers(Net { work, wires }: Net, links: &Links, costs: &Costs) -> Net {
+    let mut readers: Vec<Vec<Place>> = vec![Vec::new(); wires.len()];
+    for work in &work {
+        let remote = work.needs().filter(|wire| wires[wire.index()].place != work.place);
+        remote.for_each(|wire| readers[wire.index()].push(work.place));
+    }
+    let mut convoy_bytes: FxHashMap<Convoy, u64> = FxHashMap::default();
+    for (wire, readers) in wires.iter().zip(&readers) {
+        let convoy = convoy(wire, readers);
+        if wire.bundled && convoy.1.len() > 1 {
+            *convoy_bytes.entry(convoy).or_default() += wire.size.bytes;
+        }
+    }
+    let net = Net { work: Vec::with_capacity(2 * work.len()), wires };
+    let mut mover = Mover { net, copies: FxHashMap::default(), convoy_bytes, links, costs };
+    for mut work in work {
+        for wire in work.inputs.iter_mut().chain(&mut work.after) {
+            *wire = mover.copy(*wire, work.place).expect("a wire is delivered as soon as it is made");
+        }
+        let outputs = work.outputs();
+        mover.net.work.push(work);
+        outputs.for_each(|wire| mover.deliver(wire, &readers[wire.index()]));
+    }
+    mover.net
+}
+
+fn convoy(wire: &Wire, readers: &[Place]) -> Convoy {
+    let source = wire.place.machine();
+    let mut machines: Vec<_> =
+        readers.iter().map(|place| place.machine()).filter(|&machine| machine != source).collect();
+    machines.sort_unstable();
+    machines.dedup();
+    (source, machines, wire.chained)
+}
+
+struct Mover<'a> {
+    net: Net,
+    copies: FxHashMap<(WireId, Place), WireId>,
+    convoy_bytes: FxHashMap<Convoy, u64>,
+    links: &'a Links,
+    costs: &'a Costs,
+}
+
+impl Mover<'_> {
+    fn copy(&self, wire: WireId, place: Place) -> Option<WireId> {
+        if self.net.wire(wire).place == place { Some(wire) } else { self.copies.get(&(wire, place)).copied() }
+    }
+
+    fn deliver(&mut self, wire: WireId, readers: &[Place]) {
+        if readers.is_empty() {
+            return;
+        }
+        let source = *self.net.wire(wire);
+        self.hop(wire, source.place, Place::Agent(source.place.machine()));
+        self.broadcast(wire, &convoy(&source, readers));
+        readers.iter().for_each(|&reader| self.hop(wire, Place::Agent(reader.machine()), reader));
+    }
+
+    fn broadcast(&mut self, wire: WireId, convoy @ (source, machines, _): &Convoy) {
+        if let [] | [_] = machines[..] {
+            return machines.iter().for_each(|&machine| self.cross(wire, *source, machine));
+        }
+        let Wire { size, node, bundled, .. } = *self.net.wire(wire);
+        let together_bytes = if bundled { self.convoy_bytes[convoy] } else { size.bytes };
+        let fan = Fan::choose(together_bytes, machines.len(), self.costs);
+        if !fan.divides(size.bytes, size.rows, together_bytes) {
+            return self.send_stripe(wire, *source, machines, fan, 0);
+        }
+        let (action, sizes) = stripes_of(size, fan.stripes);
+        let whole = self.copy(wire, Place::Agent(*source));
+        let stripes = self.net.push(Work::new(action, Place::Agent(*source), whole, node), sizes, bundled);
+        for (index, &stripe) in stripes.iter().enumerate() {
+            self.send_stripe(stripe, *source, machines, fan, index);
+        }
+        for agent in machines.iter().copied().map(Place::Agent) {
+            let parts: Wires = stripes.iter().filter_map(|&stripe| self.copy(stripe, agent)).collect();
+            let work = Work {
+                seconds: self.costs.touch(size.bytes),
+                ..Work::new(Action::Concat, agent, parts, node)
+            };
+            let whole = self.net.push(work, [size], bundled)[0];
+            self.copies.insert((wire, agent), whole);
+        }
+    }
+
+    /// With stripes the source sends each just once, and each has other machines as its tree's inner nodes.
+    fn send_stripe(
+        &mut self,
+        wire: WireId,
+        source: MachineId,
+        machines: &[MachineId],
+        fan: Fan,
+        stripe: usize,
+    ) {
+        let mut machines = machines.to_vec();
+        let turn = stripe * machines.len() / fan.stripes + stripe;
+        let copies = if fan.stripes > 1 { 1 } else { fan.radix.min(Fan::SOURCE_COPIES) };
+        let count = machines.len();
+        machines.rotate_left(turn % count);
+        self.send_down(wire, source, &machines, copies, fan.radix);
+    }
+
+    fn send_down(
+        &mut self,
+        wire: WireId,
+        from: MachineId,
+        machines: &[MachineId],
+        copies: usize,
+        radix: usize,
+    ) {
+        for subtree in even_parts(machines, copies) {
+            self.cross(wire, from, subtree[0]);
+            // A little over the radix, rather than a whole level more for the last few.
+            let copies = if subtree.len() <= 3 * radix / 2 + 1 && radix > 4 { subtree.len() } else { radix };
+            self.send_down(wire, subtree[0], &subtree[1..], copies, radix);
+        }
+    }
+
+    /// From one agent to another, through relays if their link is cut.
+    fn cross(&mut self, wire: WireId, from: MachineId, to: MachineId) {
+        let path: Vec<Place> = self.links.path(from, to).into_iter().map(Place::Agent).collect();
+        let nearest = path.iter().rposition(|&agent| self.copy(wire, agent).is_some()).unwrap_or(0);
+        path[nearest..].windows(2).for_each(|link| self.hop(wire, link[0], link[1]));
+    }
+
+    /// Over one link, unless it is already there.
+    fn hop(&mut self, wire: WireId, from: Place, to: Place) {
+        if self.copy(wire, to).is_none() {
+            let Wire { size, node, bundled, .. } = *self.net.wire(wire);
+            let work = Work { action: None, ..Work::new(Action::Receive, to, self.copy(wire, from), node) };
+            let copy = self.net.push(work, [size], bundled)[0];
+            self.copies.insert((wire, to), copy);
+        }
+    }
+}

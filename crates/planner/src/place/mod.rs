@@ -1,0 +1,71 @@
+//! Finds tasks: for variables first, then for replicas, and last for single operations, which fit around both.
+
+mod affinity;
+mod constraints;
+mod dice;
+mod replicas;
+mod room;
+mod shards;
+mod singles;
+mod variables;
+
+use std::rc::Rc;
+
+use constraints::Constraints;
+use dice::Dice;
+use room::Room;
+pub use shards::place_shards;
+pub(crate) use shards::row_bytes;
+use stepwise_graph::{GraphError, Origin};
+
+use crate::flow::Flow;
+use crate::{Cluster, Homes, MachineId, Placer, TaskId};
+
+/// Where everything runs.
+pub(crate) struct Placement {
+    /// The machine at which feeds enter and fetches leave.
+    pub root: MachineId,
+    /// For each variable.
+    pub homes: Vec<Homes>,
+    /// For each node that has replicas or gathers from them, the task of each replica.
+    pub spreads: Vec<Option<Rc<[TaskId]>>>,
+    /// For each node that needs one task.
+    pub tasks: Vec<Option<TaskId>>,
+}
+
+pub(crate) fn place(
+    flow: &Flow,
+    cluster: &Cluster,
+    homes: &[Option<Homes>],
+    placer: Placer,
+) -> Result<Placement, GraphError> {
+    if cluster.tasks.is_empty() {
+        let message = "the cluster has no tasks".into();
+        return Err(GraphError { operation: "step".into(), origin: Origin::default(), message });
+    }
+    let mut room = Room::new(cluster, Dice::of(placer));
+    let mut constraints = Constraints::resolve(flow, cluster)?;
+    let affinity = affinity::Affinity::find(flow);
+    let homes = variables::place(flow, &mut room, &constraints, &affinity, homes)?;
+    constraints.settle_variables(flow, &room, &homes)?;
+    let spreads = replicas::place(flow, &mut room, &mut constraints)?;
+    let root = choose_root(flow, &mut room, &homes, &spreads);
+    let mut placement = Placement { root, homes, spreads, tasks: Vec::new() };
+    placement.tasks = singles::place(flow, &mut room, &constraints, &affinity, &placement, placer)?;
+    Ok(placement)
+}
+
+/// Feeds should enter beside replicas. Otherwise the root is best with the dense variables: the step starts
+/// there, and what it fetches can come back with the gradients.
+fn choose_root(flow: &Flow, room: &mut Room, homes: &[Homes], spreads: &[Option<Rc<[TaskId]>>]) -> MachineId {
+    let tasks = &room.cluster.tasks;
+    if let Some(dice) = &mut room.dice {
+        return tasks[dice.below(tasks.len())].id.machine;
+    }
+    let replica = spreads.iter().flatten().next().map(|spread| spread[0]);
+    let late_first = |(variable, homes): &(usize, &Homes)| (homes.len() > 1, !flow.late_variables[*variable]);
+    let home = homes.iter().enumerate().min_by_key(late_first).map(|(_, homes)| homes[0]);
+    let idlest = tasks.iter().min_by(|a, b| a.spare.cmp(&b.spare).then(a.load.total_cmp(&b.load)));
+    let task = if flow.feeds.is_empty() { home.or(replica) } else { replica.or(home) };
+    task.or(idlest.map(|task| task.id)).expect("the cluster has tasks").machine
+}

@@ -1,0 +1,130 @@
+//! A task for each replica. A machine gets consecutive replicas, and those with the roundest numbers come first, so
+//! that machines hold aligned subtrees wherever the numbers allow.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::rc::Rc;
+
+use rustc_hash::FxHashMap;
+use stepwise_graph::{GraphError, NodeId, Op, TaskKind};
+
+use super::Room;
+use super::affinity::Sets;
+use super::constraints::{Allowed, Anchor, Constraints, NOT_NEAR};
+use crate::TaskId;
+use crate::flow::{Flow, Layout};
+
+/// Nodes that have as many replicas and may use the same tasks. Replica `i` of each is on one task.
+struct Gang {
+    replicas: u32,
+    allowed: Allowed,
+    members: Vec<NodeId>,
+}
+
+pub(super) fn place(
+    flow: &Flow,
+    room: &mut Room,
+    constraints: &mut Constraints,
+) -> Result<Vec<Option<Rc<[TaskId]>>>, GraphError> {
+    pin_near_singles(flow, room, constraints)?;
+    let mut spreads = vec![None; flow.id_limit()];
+    for gang in gangs(flow, constraints) {
+        let largest =
+            gang.members.iter().copied().max_by_key(|&id| memory(flow, id)).expect("a gang has members");
+        let kind = Some(TaskKind::Compute).filter(|_| room.dice.is_none());
+        let tasks = room.with_memory(&gang.allowed, kind, memory(flow, largest));
+        let tasks = tasks.map_err(|message| flow.graph.blame(largest, message))?;
+        let seconds = gang.members.iter().map(|&id| flow.seconds(id) + flow.costs.instruction_seconds).sum();
+        let spread = spread(room, &tasks, gang.replicas as usize, seconds);
+        spread.iter().for_each(|&task| room.busy[task] += seconds * room.slowness(task));
+        let spread: Rc<[TaskId]> = spread.into_iter().map(|task| room.id(task)).collect();
+        gang.members.iter().for_each(|id| spreads[id.index()] = Some(spread.clone()));
+    }
+    Ok(spreads)
+}
+
+fn memory(flow: &Flow, id: NodeId) -> u64 {
+    if matches!(flow.node(id).op, Op::Pure(_)) { flow.least_memory(id) } else { 0 }
+}
+
+/// Replicas that must be near a single operation all share its task, which is therefore chosen now.
+fn pin_near_singles(flow: &Flow, room: &Room, constraints: &mut Constraints) -> Result<(), GraphError> {
+    for (id, node) in flow.nodes().filter(|&(id, _)| flow.layout(id) == Layout::Replicated) {
+        let anchor = constraints.anchor(id);
+        if matches!(anchor, Anchor::Node(_)) && node.constraint.near.is_some_and(|near| flow.needs_task(near))
+        {
+            let allowed = constraints.allowed(anchor).unwrap_or(&constraints.anywhere);
+            let tasks = room.with_memory(allowed, Some(TaskKind::Compute), memory(flow, id));
+            let tasks = tasks.map_err(|message| flow.graph.blame(id, message))?;
+            let fastest = tasks.into_iter().min_by(|&a, &b| room.slowness(a).total_cmp(&room.slowness(b)));
+            constraints
+                .narrow(anchor, &Allowed::only(fastest))
+                .ok_or_else(|| flow.graph.blame(id, NOT_NEAR))?;
+        }
+    }
+    Ok(())
+}
+
+fn gangs(flow: &Flow, constraints: &Constraints) -> Vec<Gang> {
+    let own =
+        |id| constraints.allowed(constraints.anchor(id)).filter(|_| flow.node(id).op.variable().is_none());
+    let mut gangs: Vec<Gang> = Vec::new();
+    let mut positions: FxHashMap<(u32, &Allowed), usize> = FxHashMap::default();
+    for tower in towers(flow) {
+        // A constraint on much of a tower is meant for all of it, with its gradients.
+        let mut votes: FxHashMap<&Allowed, usize> = FxHashMap::default();
+        tower.iter().filter_map(|&id| own(id)).for_each(|allowed| *votes.entry(allowed).or_default() += 1);
+        let usual =
+            votes.into_iter().filter(|&(_, votes)| 4 * votes >= tower.len()).max_by_key(|&(_, votes)| votes);
+        for &id in &tower {
+            let replicas = flow.width(id).expect("a tower's nodes have replicas");
+            let allowed = own(id).or(usual.map(|(allowed, _)| allowed)).unwrap_or(&constraints.anywhere);
+            let position = *positions.entry((replicas, allowed)).or_insert(gangs.len());
+            if position == gangs.len() {
+                gangs.push(Gang { replicas, allowed: allowed.clone(), members: Vec::new() });
+            }
+            gangs[position].members.push(id);
+        }
+    }
+    // Those with the least choice go first, and the others avoid them.
+    gangs.sort_by_key(|gang| gang.allowed.tasks.len());
+    gangs
+}
+
+/// The nodes that have replicas, in sets that are connected replica by replica.
+fn towers(flow: &Flow) -> impl Iterator<Item = Vec<NodeId>> {
+    let mut sets = Sets::new(flow.id_limit());
+    let nodes = || flow.nodes().filter(|&(id, _)| flow.width(id).is_some());
+    for (id, node) in nodes() {
+        let sources = node.inputs.iter().map(|input| input.node).chain(node.constraint.near);
+        sources
+            .filter(|&source| flow.node(source).replicas.is_some())
+            .for_each(|source| sets.join(id.index(), source.index()));
+    }
+    let mut towers: BTreeMap<usize, Vec<NodeId>> = BTreeMap::new();
+    nodes().for_each(|(id, _)| towers.entry(sets.find(id.index())).or_default().push(id));
+    towers.into_values()
+}
+
+/// Gives each replica in turn to the task that would finish it first, and then numbers them by machine.
+fn spread(room: &mut Room, tasks: &[usize], replicas: usize, seconds: f64) -> Vec<usize> {
+    if let Some(dice) = &mut room.dice {
+        // Runs of one task, so that there are subtrees of all sizes.
+        let run = || std::iter::repeat_n(tasks[dice.below(tasks.len())], 1 + dice.below(3));
+        return std::iter::repeat_with(run).flatten().take(replicas).collect();
+    }
+    let entry = |task: usize, count: usize| {
+        Reverse(((room.busy[task] + count as f64 * seconds * room.slowness(task)).to_bits(), task, count))
+    };
+    let mut soonest: BinaryHeap<_> = tasks.iter().map(|&task| entry(task, 1)).collect();
+    let mut chosen = Vec::with_capacity(replicas);
+    while let Some(Reverse((_, task, count))) = soonest.pop().filter(|_| chosen.len() < replicas) {
+        chosen.push(task);
+        soonest.push(entry(task, count + 1));
+    }
+    chosen.sort_unstable();
+    let mut machines: Vec<&[usize]> =
+        chosen.chunk_by(|&a, &b| room.id(a).machine == room.id(b).machine).collect();
+    machines.sort_by_key(|replicas| (Reverse(replicas.len().trailing_zeros()), Reverse(replicas.len())));
+    machines.concat()
+}

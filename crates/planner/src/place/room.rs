@@ -1,0 +1,95 @@
+//! The tasks, and what is left of them as a plan takes its share.
+
+use rustc_hash::FxHashMap;
+use stepwise_graph::TaskKind;
+
+use super::Dice;
+use super::constraints::Allowed;
+use crate::{Cluster, TaskId};
+
+/// Tasks are known by their positions in the cluster's list.
+pub(super) struct Room<'a> {
+    pub cluster: &'a Cluster,
+    pub free_bytes: Vec<u64>,
+    /// This plan's replicas so far, in seconds a step.
+    pub busy: Vec<f64>,
+    /// With these, choices are made at random.
+    pub dice: Option<Dice>,
+    positions: FxHashMap<TaskId, usize>,
+}
+
+impl<'a> Room<'a> {
+    pub fn new(cluster: &'a Cluster, dice: Option<Dice>) -> Self {
+        let tasks = &cluster.tasks;
+        Self {
+            cluster,
+            free_bytes: tasks
+                .iter()
+                .map(|task| task.spec.memory_bytes.saturating_sub(task.used_bytes))
+                .collect(),
+            busy: vec![0.0; tasks.len()],
+            dice,
+            positions: tasks.iter().enumerate().map(|(position, task)| (task.id, position)).collect(),
+        }
+    }
+
+    pub fn position(&self, id: TaskId) -> Option<usize> {
+        self.positions.get(&id).copied()
+    }
+
+    /// The positions of tasks that are known to be in the cluster.
+    pub fn positions(&self, ids: &[TaskId]) -> Vec<usize> {
+        ids.iter().map(|id| self.positions[id]).collect()
+    }
+
+    pub fn id(&self, task: usize) -> TaskId {
+        self.cluster.tasks[task].id
+    }
+
+    /// How much longer than on an idle, ordinary task work takes. However loaded a task is, it counts as better
+    /// than half of one, so that a plan still spreads over all the tasks before it doubles up on any.
+    pub fn slowness(&self, task: usize) -> f64 {
+        let task = &self.cluster.tasks[task];
+        (1.0 + task.load / (1.0 + task.load)) / task.spec.speed
+    }
+
+    /// The share of a task's memory that is taken.
+    pub fn fullness(&self, task: usize) -> f64 {
+        1.0 - self.free_bytes[task] as f64 / self.cluster.tasks[task].spec.memory_bytes.max(1) as f64
+    }
+
+    /// Ever wider sets of the allowed tasks, to be tried in turn: those of the right kind before the others,
+    /// and spares only when the rest will not do. Tasks that were asked for by name are all alike.
+    pub fn choices(&self, allowed: &Allowed, kind: Option<TaskKind>) -> Vec<Vec<usize>> {
+        let tasks = &self.cluster.tasks;
+        let tier = |task: usize| match allowed.is_named {
+            true => 0,
+            false => {
+                2 * u8::from(kind.is_some_and(|kind| kind != tasks[task].spec.kind))
+                    + u8::from(tasks[task].spare)
+            }
+        };
+        let up_to =
+            |limit| allowed.tasks.iter().copied().filter(|&task| tier(task) <= limit).collect::<Vec<_>>();
+        let mut choices: Vec<_> = (0..4).map(up_to).filter(|tasks| !tasks.is_empty()).collect();
+        choices.dedup();
+        choices
+    }
+
+    /// The first of [`Self::choices`] in which some tasks have `bytes` free, and only those tasks.
+    pub fn with_memory(
+        &self,
+        allowed: &Allowed,
+        kind: Option<TaskKind>,
+        bytes: u64,
+    ) -> Result<Vec<usize>, String> {
+        let roomy = |tasks: Vec<usize>| {
+            Vec::from_iter(tasks.into_iter().filter(|&task| self.free_bytes[task] >= bytes))
+        };
+        self.choices(allowed, kind).into_iter().map(roomy).find(|tasks| !tasks.is_empty()).ok_or_else(|| {
+            let most = allowed.tasks.iter().map(|&task| self.free_bytes[task]).max().unwrap_or(0);
+            let [bytes, most] = [bytes, most].map(crate::explain::size);
+            format!("it needs {bytes} of memory, and no task that it may use has more than {most} free")
+        })
+    }
+}

@@ -1,0 +1,166 @@
+//! A quick estimate of an assignment's time per step in the steady state.
+
+use super::problem::{Problem, Site, Spot};
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Score {
+    /// Outputs beyond the tasks' memory, were all of them kept for the whole step.
+    excess_bytes: u64,
+    /// The largest of the chain, the busiest task, the busiest agent, and the latency over the steps in flight.
+    pub period: f64,
+    /// The period, and a little of all that could become the period. A maximum alone is flat almost everywhere.
+    smoothed: f64,
+}
+
+impl Score {
+    pub fn beats(&self, other: &Self) -> bool {
+        (self.excess_bytes, self.smoothed) < (other.excess_bytes, other.smoothed)
+    }
+}
+
+/// Scores assignments, and remembers why the last one was no faster.
+pub(super) struct Evaluator<'a> {
+    problem: &'a Problem<'a>,
+    spots: Vec<Spot>,
+    /// For each task, and then each agent.
+    pub busy: Vec<f64>,
+    /// For each task, and then each agent, the last product that came to it.
+    last_received: Vec<usize>,
+    /// For each job, when it ends and the job that it last waited for: in a whole step, and in the chain alone.
+    ends: [Vec<(f64, Option<usize>)>; 2],
+    /// The last job of the path that bounds the period, if a path does.
+    critical: Option<(usize, usize)>,
+}
+
+impl<'a> Evaluator<'a> {
+    pub fn new(problem: &'a Problem<'a>) -> Self {
+        let ends = [(); 2].map(|()| vec![(0.0, None); problem.jobs.len()]);
+        Self { problem, spots: Vec::new(), busy: Vec::new(), last_received: Vec::new(), ends, critical: None }
+    }
+
+    pub fn score(&mut self, assignment: &[usize]) -> Score {
+        let (problem, costs) = (self.problem, self.problem.costs);
+        self.spots.clear();
+        self.spots.extend((0..problem.jobs.len()).map(|job| problem.spot(job, assignment)));
+        self.tally_work();
+        let busiest = self.busy.iter().copied().fold(0.0, f64::max);
+        let shared = costs.shared_cores.map_or(0.0, |cores| self.busy.iter().sum::<f64>() / f64::from(cores));
+        let [(latency, last), (chain, last_update)] =
+            [false, true].map(|chain_alone| self.simulate(chain_alone));
+        let pipelined = latency / f64::from(costs.steps_in_flight);
+        let period = busiest.max(shared).max(chain).max(pipelined);
+        self.critical =
+            if chain >= period { Some((1, last_update)) } else { (pipelined >= period).then_some((0, last)) };
+        let nearly_busiest = self.busy.iter().map(|busy| busy.powi(4)).sum::<f64>().sqrt().sqrt();
+        let smoothed = period + 0.1 * (nearly_busiest + chain) + 0.3 * pipelined;
+        Score { excess_bytes: self.excess_bytes(assignment), period, smoothed }
+    }
+
+    /// The units that make the last assignment as slow as it is.
+    pub fn culprits(&self) -> Vec<usize> {
+        let problem = self.problem;
+        let jobs: Vec<usize> = match self.critical {
+            Some((run, last)) => std::iter::successors(Some(last), |&job| self.ends[run][job].1).collect(),
+            None => {
+                let busiest = (0..self.busy.len()).max_by(|&a, &b| self.busy[a].total_cmp(&self.busy[b]));
+                let is_busiest =
+                    |task: usize| [task, self.agent(problem.machine_of[task])].map(Some).contains(&busiest);
+                (0..problem.jobs.len())
+                    .filter(|&job| matches!(self.spots[job], Spot::Task(task) if is_busiest(task)))
+                    .collect()
+            }
+        };
+        let unit = |job: usize| if let Site::Unit(unit) = problem.jobs[job].site { Some(unit) } else { None };
+        jobs.into_iter().filter_map(unit).collect()
+    }
+
+    fn agent(&self, machine: usize) -> usize {
+        self.problem.busy.len() + machine
+    }
+
+    fn tally_work(&mut self) {
+        let problem = self.problem;
+        self.busy.clone_from(&problem.busy);
+        self.busy.resize(self.agent(problem.machines), 0.0);
+        self.last_received.clear();
+        self.last_received.resize(self.busy.len(), usize::MAX);
+        for (job, spot) in problem.jobs.iter().zip(&self.spots) {
+            if let Spot::Task(task) = *spot {
+                self.busy[task] += job.seconds * problem.slowness[task];
+            }
+        }
+        for (index, product) in problem.products.iter().enumerate() {
+            let from = self.spots[product.maker];
+            for &reader in &product.readers {
+                if self.spots[reader] != from {
+                    self.tally_transfer(index, from, self.spots[reader]);
+                }
+            }
+        }
+    }
+
+    /// A product leaves its task once, crosses to a machine once, and enters a task once.
+    fn tally_transfer(&mut self, product: usize, from: Spot, to: Spot) {
+        let (problem, costs) = (self.problem, self.problem.costs);
+        for end in [from, to] {
+            if let Spot::Task(task) = end
+                && std::mem::replace(&mut self.last_received[task], product) != product
+            {
+                let agent = self.agent(problem.machine_of[task]);
+                [task, agent].into_iter().for_each(|process| self.busy[process] += costs.message_seconds);
+            }
+        }
+        let [source, target] =
+            [from, to].map(|spot| problem.machine(spot).map(|machine| self.agent(machine)));
+        if source != target
+            && target
+                .is_none_or(|agent| std::mem::replace(&mut self.last_received[agent], product) != product)
+        {
+            let frame = costs.frame(problem.products[product].bytes);
+            [source, target].into_iter().flatten().for_each(|agent| self.busy[agent] += frame);
+        }
+    }
+
+    /// When the last job ends, and which it is. For the chain alone, other jobs have been done ahead of time, and
+    /// only updates count as ends.
+    fn simulate(&mut self, chain_alone: bool) -> (f64, usize) {
+        let (problem, ends) = (self.problem, &mut self.ends[usize::from(chain_alone)]);
+        let counts = |job: usize| problem.jobs[job].chained || !chain_alone;
+        let mut clocks: Vec<(f64, Option<usize>)> = vec![(0.0, None); problem.busy.len()];
+        let mut last = (0.0, 0);
+        for index in problem.order.iter().copied().filter(|&job| counts(job)) {
+            let (job, spot) = (&problem.jobs[index], self.spots[index]);
+            let (mut start, slowness) = match spot {
+                Spot::Task(task) => (clocks[task], problem.slowness[task]),
+                _ => ((0.0, None), 1.0),
+            };
+            for product in job
+                .inputs
+                .iter()
+                .map(|&input| &problem.products[input])
+                .filter(|product| counts(product.maker))
+            {
+                let arrival =
+                    ends[product.maker].0 + problem.delay(self.spots[product.maker], spot, product.bytes);
+                start = if arrival > start.0 { (arrival, Some(product.maker)) } else { start };
+            }
+            let end = start.0 + job.seconds * slowness;
+            ends[index] = (end, start.1);
+            if let Spot::Task(task) = spot {
+                clocks[task] = (end, Some(index));
+            }
+            last = if end > last.0 && (job.is_update || !chain_alone) { (end, index) } else { last };
+        }
+        last
+    }
+
+    fn excess_bytes(&self, assignment: &[usize]) -> u64 {
+        let mut needed = vec![0u64; self.problem.free_bytes.len()];
+        for (unit, &task) in self.problem.units.iter().zip(assignment) {
+            needed[task] = needed[task].saturating_add(unit.bytes);
+        }
+        let excesses =
+            needed.iter().zip(&self.problem.free_bytes).map(|(needed, free)| needed.saturating_sub(*free));
+        excesses.fold(0, u64::saturating_add)
+    }
+}

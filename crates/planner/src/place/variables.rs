@@ -1,0 +1,167 @@
+//! Homes for the variables that have none yet.
+
+use std::cmp::Reverse;
+
+use stepwise_graph::{GraphError, Op, Variable, VariableRef};
+
+use super::Room;
+use super::affinity::Affinity;
+use super::constraints::{Allowed, Anchor, Constraints, NOT_NEAR};
+use super::shards::{fill, shard_bytes};
+use crate::flow::{Flow, Layout};
+use crate::{Homes, TaskId};
+
+/// Whole variables that are used together share a task up to this size, and so share their messages. Updating
+/// much more than this on one task would take longer than those messages do.
+const PACK_BYTES: u64 = 4 << 20;
+
+pub(super) fn place(
+    flow: &Flow,
+    room: &mut Room,
+    constraints: &Constraints,
+    affinity: &Affinity,
+    homes: &[Option<Homes>],
+) -> Result<Vec<Homes>, GraphError> {
+    let variables = flow.graph.variables();
+    for (variable, homes) in variables.iter().zip(homes) {
+        if let Some(shard) = homes.iter().flatten().position(|&home| room.position(home).is_none()) {
+            return Err(variable.blame(format!("its shard {shard} is on a task that cannot be reached")));
+        }
+    }
+    let allowed = allowed_tasks(flow, room, constraints, homes)?;
+    let mut housing = Housing { flow, room, allowed, homes: homes.to_vec(), pack: None };
+    let mut families: Vec<&Vec<VariableRef>> = affinity.families.iter().collect();
+    // Those that already have a home start the pack. Then the largest go first, while there is room.
+    families.sort_by_key(|family| {
+        (family.iter().all(|member| homes[member.index()].is_none()), Reverse(housing.shard_bytes(family)))
+    });
+    let packed = packed_variables(flow);
+    for family in families {
+        housing.place_family(family, family.iter().any(|member| packed[member.index()]))?;
+    }
+    (0..variables.len() as u32).try_for_each(|variable| housing.place_near(VariableRef(variable)))?;
+    Ok(housing.homes.into_iter().flatten().collect())
+}
+
+fn near(flow: &Flow, variable: VariableRef) -> Option<VariableRef> {
+    flow.graph.node(flow.graph.variable(variable).constraint.near?).op.variable()
+}
+
+/// For each new variable, the tasks that suit it and everything that has to be near it.
+fn allowed_tasks(
+    flow: &Flow,
+    room: &Room,
+    constraints: &Constraints,
+    homes: &[Option<Homes>],
+) -> Result<Vec<Allowed>, GraphError> {
+    let variables = flow.graph.variables();
+    let mut allowed = vec![constraints.anywhere.clone(); variables.len()];
+    for index in (0..variables.len()).rev().filter(|&index| homes[index].is_none()) {
+        let (variable, reference) = (&variables[index], VariableRef(index as u32));
+        let own =
+            Allowed::by(&variable.constraint, room.cluster).map_err(|message| variable.blame(message))?;
+        let conflict = || variable.blame(NOT_NEAR);
+        allowed[index] = own.and(&allowed[index]).ok_or_else(conflict)?;
+        // An operation near a sharded variable needs only one of its shards.
+        if let Some(others) =
+            constraints.allowed(Anchor::Variable(reference)).filter(|_| variable.shards == 1)
+        {
+            allowed[index] = allowed[index].and(others).ok_or_else(conflict)?;
+        }
+        if let Some(target) = near(flow, reference).filter(|target| variables[target.index()].shards == 1) {
+            allowed[target.index()] = allowed[target.index()].and(&allowed[index]).ok_or_else(conflict)?;
+        }
+    }
+    Ok(allowed)
+}
+
+/// Which variables are worth packing: those that replicas read, or all of them if the step is so short that
+/// spreading it could only add hops.
+fn packed_variables(flow: &Flow) -> Vec<bool> {
+    let seconds: f64 = flow
+        .nodes()
+        .filter(|&(id, _)| flow.layout(id) == Layout::Single)
+        .map(|(id, _)| flow.seconds(id))
+        .sum();
+    let mut packed = vec![seconds < 4.0 * flow.costs.remote_hop(0); flow.graph.variables().len()];
+    for (id, node) in flow.nodes() {
+        if let Op::Read(variable) = node.op {
+            packed[variable.index()] |=
+                flow.readers(id).iter().any(|&reader| flow.layout(reader) == Layout::Replicated);
+        }
+    }
+    packed
+}
+
+struct Housing<'a, 'r> {
+    flow: &'a Flow<'a>,
+    room: &'a mut Room<'r>,
+    allowed: Vec<Allowed>,
+    homes: Vec<Option<Homes>>,
+    /// The task that is being packed, and the bytes put there.
+    pack: Option<(TaskId, u64)>,
+}
+
+impl<'a> Housing<'a, '_> {
+    fn declarations(&self, members: &[VariableRef]) -> Vec<&'a Variable> {
+        members.iter().map(|&member| self.flow.graph.variable(member)).collect()
+    }
+
+    fn shard_bytes(&self, members: &[VariableRef]) -> u64 {
+        shard_bytes(&self.declarations(members), 0)
+    }
+
+    /// Places a family as one if it can, and otherwise each member as near to the one before as it can.
+    fn place_family(&mut self, family: &[VariableRef], is_packed: bool) -> Result<(), GraphError> {
+        let (bytes, shards) = (self.shard_bytes(family), self.flow.graph.variable(family[0]).shards);
+        let is_packed = is_packed && shards == 1 && bytes <= PACK_BYTES;
+        let pack = self.pack.filter(|(_, packed)| is_packed && packed + bytes <= PACK_BYTES);
+        let relative = family.iter().find_map(|member| self.homes[member.index()].clone());
+        let mut beside = relative.or(pack.map(|(task, _)| vec![task])).unwrap_or_default();
+        let is_new =
+            |member: &VariableRef| self.homes[member.index()].is_none() && near(self.flow, *member).is_none();
+        let members: Vec<VariableRef> = family.iter().copied().filter(is_new).collect();
+        if self.room.dice.as_mut().is_some_and(|dice| dice.below(2) == 0) {
+            return members.iter().try_for_each(|&member| self.place_together(&[member], &[]).map(drop));
+        }
+        match self.place_together(&members, &beside) {
+            Ok(homes) => beside = homes,
+            Err(_) => {
+                for &member in &members {
+                    beside = self.place_together(&[member], &beside)?;
+                }
+            }
+        }
+        if let (true, &[task]) = (is_packed, &beside[..]) {
+            self.pack = Some((task, bytes + pack.filter(|pack| pack.0 == task).map_or(0, |pack| pack.1)));
+        }
+        Ok(())
+    }
+
+    fn place_together(&mut self, members: &[VariableRef], beside: &[TaskId]) -> Result<Homes, GraphError> {
+        let variables = self.declarations(members);
+        let Some(first) = members.first() else { return Ok(beside.to_vec()) };
+        let all = members.iter().try_fold(self.allowed[first.index()].clone(), |all, member| {
+            all.and(&self.allowed[member.index()]).ok_or_else(|| variables[0].blame(NOT_NEAR))
+        })?;
+        let homes = fill(self.room, &variables, &all, &vec![None; variables[0].shards as usize], beside)?;
+        members.iter().for_each(|member| self.homes[member.index()] = Some(homes.clone()));
+        Ok(homes)
+    }
+
+    /// Places a variable on the tasks of the earlier one that it must be near.
+    fn place_near(&mut self, variable: VariableRef) -> Result<(), GraphError> {
+        let Some(target) = near(self.flow, variable).filter(|_| self.homes[variable.index()].is_none())
+        else {
+            return Ok(());
+        };
+        let declared = self.flow.graph.variable(variable);
+        let conflict = || declared.blame(NOT_NEAR);
+        let theirs = self.homes[target.index()].clone().expect("earlier variables are placed first");
+        let allowed = &mut self.allowed[variable.index()];
+        *allowed = allowed.and(&Allowed::only(self.room.positions(&theirs))).ok_or_else(conflict)?;
+        let shards = declared.shards as usize;
+        let beside: Homes = (0..shards).map(|shard| theirs[shard * theirs.len() / shards]).collect();
+        self.place_together(&[variable], &beside).map(drop)
+    }
+}
