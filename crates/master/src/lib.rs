@@ -1,18 +1,135 @@
 //! The master process: the sockets, disks and threads around the coordinator.
+//!
+//! One thread runs the sockets, Raft and the coordinator, so a step changes threads only to have its commit
+//! synced. Planning, snapshots and the store's files are left to blocking threads.
+//!
+//! ```text
+//! listener ─ other masters, operators ─▶ consensus::Node
+//!          └ clients, agents ─▶ door ─ not leading ─▶ redirect
+//!                                    └ leading ─▶ link ⇄ reign ⇄ Coordinator
+//! ```
 
 mod config;
+mod door;
+mod link;
+mod reign;
+mod store;
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stepwise_checkpoint::{Store, StoreError};
+use stepwise_consensus::{Machine, Node};
+use stepwise_protocol::Ledger;
+use stepwise_protocol::coordinator::Settings;
+use stepwise_protocol::ledger::{Applied, Record};
+use stepwise_transport::{Listener, Service};
 
 pub use config::MasterConfig;
+use door::Door;
+pub use stepwise_consensus::admin;
 
-/// Why a master stopped.
+/// The log is compacted at this size, or at the ledger's if that is larger.
+const COMPACT_BYTES: usize = 8 << 20;
+/// Keeps a coordinator that ends at once from being made again in a tight loop.
+const PAUSE_BETWEEN_REIGNS: Duration = Duration::from_millis(50);
+
+/// Why a master could not start.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// It could not listen.
+    #[error("cannot listen at {0}: {1}")]
+    Listen(String, stepwise_transport::Error),
+    /// It cannot tell others where it is.
+    #[error("listening at {0} needs an address to advertise")]
+    Nameless(SocketAddr),
+    /// Its data folder cannot be used.
     #[error(transparent)]
-    Transport(#[from] stepwise_transport::Error),
+    Log(#[from] stepwise_consensus::Error),
+    /// The store's location makes no sense.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// The system refused it a thread or a poller.
+    #[error(transparent)]
+    Runtime(#[from] std::io::Error),
 }
 
-/// Runs a master on this thread, until it fails or the process ends.
+/// Runs a master on this thread. It returns only if it cannot start, and is stopped by ending the process,
+/// which is safe at any moment.
 pub fn run(config: MasterConfig) -> Result<(), Error> {
-    unimplemented!("serving at {}", config.listen)
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    match runtime.enable_all().thread_stack_size(16 << 20).build()?.block_on(serve(config))? {}
+}
+
+/// The ledger, as the log's state machine.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Replicated(Ledger);
+
+impl Machine for Replicated {
+    type Record = Record;
+    type Output = Applied;
+
+    fn apply(&mut self, record: &Record) -> Applied {
+        self.0.apply(record)
+    }
+}
+
+/// What outlasts any one term.
+struct Master {
+    node: Arc<Node<Replicated>>,
+    door: Door,
+    address: String,
+    store: Arc<Store>,
+    store_location: String,
+    settings: Settings,
+}
+
+async fn serve(config: MasterConfig) -> Result<Infallible, Error> {
+    let listener = Listener::bind(&config.listen, config.security.clone(), config.insecure).await;
+    let listener = listener.map_err(|error| Error::Listen(config.listen.clone(), error))?;
+    let (address, store_location) = (config.address(listener.local_addr())?, config.store_location());
+    let store = Arc::new(Store::open(&store_location)?);
+    tracing::info!(%address, peers = ?config.peers, store = store.location(), "master starting");
+    if !config.peers.is_empty() && !config.peers.contains(&address) {
+        tracing::warn!(%address, "this master is not among its peers, so it can only be added to their cluster");
+    }
+    let MasterConfig { peers, data: folder, security, settings, .. } = config;
+    let member =
+        stepwise_consensus::Config { address: address.clone(), peers, folder, security, compact_bytes: COMPACT_BYTES };
+    let node = Node::open(member).await?;
+    let master = Arc::new(Master { node, door: Door::default(), address, store, store_location, settings });
+    tokio::select! {
+        never = master.node.run() => Ok(never),
+        never = accept(&master, listener) => Ok(never),
+        never = lead(&master) => Ok(never),
+    }
+}
+
+async fn accept(master: &Arc<Master>, mut listener: Listener) -> Infallible {
+    loop {
+        let (connection, master) = (listener.accept().await, master.clone());
+        tokio::spawn(async move {
+            match connection.service {
+                Service::Raft | Service::Admin => master.node.serve(connection).await,
+                Service::Client | Service::Agent => door::receive(&master, connection).await,
+            }
+        });
+    }
+}
+
+async fn lead(master: &Arc<Master>) -> Infallible {
+    loop {
+        let leadership = master.node.lead().await;
+        let term = leadership.term;
+        tracing::info!(term, "leading");
+        // A task of its own, so that a panic in the coordinator costs what a change of leader does.
+        match tokio::spawn(reign::run(master.clone(), leadership)).await {
+            Ok(reason) => tracing::warn!(term, reason, "no longer leading"),
+            Err(error) => tracing::error!(term, %error, "the coordinator failed"),
+        }
+        tokio::time::sleep(PAUSE_BETWEEN_REIGNS).await;
+    }
 }

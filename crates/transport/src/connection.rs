@@ -132,6 +132,11 @@ impl<T: Serialize> Sender<T> {
     /// Adds a message to the next [`flush`](Self::flush), so that several share one write.
     /// After an error nothing was added, and the connection is still good.
     pub fn queue(&mut self, message: &T) -> Result<()> {
+        // A sender that never quite catches up must not keep all that it ever wrote.
+        if self.written > self.queued_bytes() {
+            self.buffer.drain(..self.written);
+            self.written = 0;
+        }
         frame::encode(message, &mut self.buffer)
     }
 

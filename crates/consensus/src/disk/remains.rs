@@ -1,0 +1,114 @@
+//! Reading what an earlier life left. It is only ever evidence for a founding.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::path::Path;
+
+use bytes::Bytes;
+use openraft::EntryPayload;
+use serde::{Deserialize, Serialize};
+use stepwise_transport::frame;
+
+use super::writer::SEGMENT_PREFIX;
+use super::{Change, Label, damaged, numbered, snapshot};
+use crate::Machine;
+use crate::raft::{Entry, LogId, Membership, addresses, term_of};
+
+/// What members show each other of their logs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Summary {
+    pub label: Label,
+    pub last: LogId,
+    /// The highest term that its life saw.
+    pub term: u64,
+    /// The voters' addresses by its last membership: two sets while that was changing.
+    pub voters: Vec<BTreeSet<String>>,
+    /// Every address in that membership.
+    pub seats: BTreeSet<String>,
+}
+
+impl Summary {
+    /// The larger rank is the better log.
+    pub fn rank(&self) -> (u64, LogId) {
+        (self.label.lineage, self.last)
+    }
+}
+
+pub(crate) struct Remains {
+    pub summary: Summary,
+    snapshot: Bytes,
+    entries: Vec<Entry>,
+}
+
+impl Remains {
+    /// `None` if the life ended before it had a snapshot, which is the first thing that any gets.
+    pub(super) fn read(folder: &Path) -> io::Result<Option<Self>> {
+        let Some((label, snapshot)) = snapshot::read(folder)? else { return Ok(None) };
+        let base = snapshot.meta.last_log_id.ok_or_else(|| damaged("the snapshot has no position"))?;
+        let (term, mut entries) = replay(folder)?;
+        entries.retain(|entry| entry.log_id.index > base.index);
+        // These would be from a history that the snapshot replaced.
+        if entries.first().is_some_and(|entry| entry.log_id < base) {
+            entries.clear();
+        }
+        if !entries.iter().zip(base.index + 1..).all(|(entry, index)| entry.log_id.index == index) {
+            return Err(damaged("entries are missing"));
+        }
+        let newer = entries.iter().rev().find_map(|entry| match &entry.payload {
+            EntryPayload::Membership(membership) => Some(membership),
+            _ => None,
+        });
+        let membership = newer.unwrap_or(snapshot.meta.last_membership.membership());
+        let last = entries.last().map_or(base, |entry| entry.log_id);
+        let (voters, seats) = (voters(membership), addresses(membership));
+        let summary = Summary { label, last, term: term.max(term_of(&last)), voters, seats };
+        Ok(Some(Self { summary, snapshot: snapshot.snapshot, entries }))
+    }
+
+    /// The state after every entry. Like a new leader, a founder cannot tell which of the last ones
+    /// committed, and so commits them all.
+    pub fn state<M: Machine>(&self) -> io::Result<M> {
+        let mut state = postcard::from_bytes(&self.snapshot).map_err(damaged)?;
+        for entry in &self.entries {
+            if let EntryPayload::Normal(batch) = &entry.payload {
+                batch.apply_to(&mut state)?;
+            }
+        }
+        Ok(state)
+    }
+}
+
+fn voters(membership: &Membership) -> Vec<BTreeSet<String>> {
+    let address = |life| membership.get_node(life).map(|seat| seat.address.clone());
+    membership.get_joint_config().iter().map(|lives| lives.iter().filter_map(address).collect()).collect()
+}
+
+fn replay(folder: &Path) -> io::Result<(u64, Vec<Entry>)> {
+    let (mut term, mut entries) = (0, Vec::<Entry>::new());
+    let segments = numbered(folder, SEGMENT_PREFIX)?;
+    for (position, (_, path)) in segments.iter().enumerate() {
+        for change in changes(&std::fs::read(path)?, position + 1 == segments.len())? {
+            match change {
+                Change::Term(seen) => term = term.max(seen),
+                Change::Append(new) => entries.extend(new),
+                Change::Truncate(end) => entries.truncate(entries.partition_point(|e| e.log_id.index < end)),
+            }
+        }
+    }
+    Ok((term, entries))
+}
+
+/// A bad frame with a good one anywhere after it was not torn by a crash: it had been synced, and is lost.
+fn changes(segment: &[u8], is_last: bool) -> io::Result<Vec<Change>> {
+    let decode = |at: usize| frame::decode::<Vec<Change>>(&segment[at..]).ok().flatten();
+    let (mut changes, mut at) = (Vec::new(), 0);
+    while let Some((more, bytes)) = decode(at) {
+        changes.extend(more);
+        at += bytes;
+    }
+    let end = segment.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1);
+    if at < end && (!is_last || (at..end).any(|later| decode(later).is_some())) {
+        return Err(damaged(format!("a segment is unreadable at byte {at}")));
+    }
+    Ok(changes)
+}

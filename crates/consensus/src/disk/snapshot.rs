@@ -1,0 +1,72 @@
+//! The snapshot file: a header frame, then the state in frames of bounded size.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use stepwise_transport::{PROTOCOL_VERSION, frame};
+
+use super::{damaged, sync_folder};
+use crate::raft::{Snapshot, SnapshotMeta};
+
+pub(super) const FILE: &str = "snapshot";
+const CHUNK_BYTES: usize = 4 << 20;
+
+/// Whose log a folder holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Label {
+    pub lineage: u64,
+    /// The address that its master had.
+    pub seat: String,
+}
+
+/// Replaces the folder's snapshot, atomically and durably.
+pub(super) fn write(folder: &Path, label: &Label, snapshot: &Snapshot) -> io::Result<()> {
+    let draft = folder.join("snapshot.draft");
+    let mut file = File::create(&draft)?;
+    put(&mut file, &PROTOCOL_VERSION)?;
+    put(&mut file, &(label, &snapshot.meta, snapshot.snapshot.len()))?;
+    for chunk in snapshot.snapshot.chunks(CHUNK_BYTES) {
+        put(&mut file, &snapshot.snapshot.slice_ref(chunk))?;
+        // A little at a time, or the log's own syncs would queue behind one huge one.
+        file.sync_data()?;
+    }
+    file.sync_all()?;
+    fs::rename(draft, folder.join(FILE))?;
+    sync_folder(folder)
+}
+
+pub(super) fn read(folder: &Path) -> io::Result<Option<(Label, Snapshot)>> {
+    let contents = match fs::read(folder.join(FILE)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        other => other?,
+    };
+    let rest = &mut &contents[..];
+    let version: u16 = take(rest)?;
+    if version != PROTOCOL_VERSION {
+        let reason = format!("its log is of version {version}, and this master reads {PROTOCOL_VERSION}");
+        return Err(io::Error::new(io::ErrorKind::Unsupported, reason));
+    }
+    let (label, meta, length): (Label, SnapshotMeta, usize) = take(rest)?;
+    let mut state = Vec::with_capacity(rest.len());
+    while state.len() < length {
+        state.extend_from_slice(&take::<Bytes>(rest)?);
+    }
+    Ok(Some((label, Snapshot { meta, snapshot: state.into() })))
+}
+
+fn put(file: &mut File, value: &impl Serialize) -> io::Result<()> {
+    let mut bytes = Vec::new();
+    frame::encode(value, &mut bytes).map_err(io::Error::other)?;
+    file.write_all(&bytes)
+}
+
+fn take<T: DeserializeOwned>(rest: &mut &[u8]) -> io::Result<T> {
+    let frame = frame::decode(rest).map_err(damaged)?;
+    let (value, bytes) = frame.ok_or_else(|| damaged("the snapshot is cut short"))?;
+    *rest = &rest[bytes..];
+    Ok(value)
+}

@@ -1,0 +1,179 @@
+//! A stretch of one term in which this member leads and may propose.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::errors::{ClientWriteError, ForwardReason};
+use openraft::impls::ProgressResponder;
+use openraft::vote::leader_id_std::CommittedLeaderId;
+use openraft::ReadPolicy;
+use tokio::sync::{Notify, mpsc};
+use tokio::task::JoinSet;
+
+use crate::Machine;
+use crate::life::{Life, leads};
+use crate::raft::Batch;
+
+const RETRY: Duration = Duration::from_millis(5);
+const CHECK: Duration = Duration::from_millis(100);
+/// A leader steps down after this many checks in a row without a quorum. Counting checks and not time means
+/// that one which was itself paused first hears what arrived meanwhile.
+const CHECKS_WITHOUT_QUORUM: u32 = 12;
+/// An entry takes no more records once it is this large.
+const BATCH_BYTES: usize = 1 << 20;
+
+/// What a leader is told.
+#[derive(Debug)]
+pub enum Event<Output> {
+    /// The next records are durable on a quorum, and gave these.
+    Applied(Vec<Output>),
+    /// A quorum still followed this leader at some time after [`Leadership::confirm`] was called.
+    Confirmed,
+    /// The members' addresses are now these.
+    Members(Vec<String>),
+    /// The leadership is over. Of the records not yet applied, some prefix may still commit.
+    Ended,
+}
+
+/// The right to propose records. The caller bounds its queues, by limiting what it has proposed and not yet
+/// seen applied.
+pub struct Leadership<M: Machine> {
+    /// Larger than any earlier leader's in this lineage.
+    pub term: u64,
+    /// The state at the start, for the caller to take.
+    pub state: M,
+    /// The members' addresses at the start.
+    pub members: Vec<String>,
+    proposals: mpsc::UnboundedSender<M::Record>,
+    confirmation: Arc<Notify>,
+    events: mpsc::UnboundedReceiver<Event<M::Output>>,
+    _driver: JoinSet<()>,
+}
+
+impl<M: Machine> Leadership<M> {
+    /// Appends a record after those proposed before it.
+    pub fn propose(&self, record: M::Record) {
+        let _ = self.proposals.send(record);
+    }
+
+    /// Asks for an [`Event::Confirmed`]. Wait for it before asking again.
+    pub fn confirm(&self) {
+        self.confirmation.notify_one();
+    }
+
+    /// The next event. Safe to cancel.
+    pub async fn next(&mut self) -> Event<M::Output> {
+        self.events.recv().await.unwrap_or(Event::Ended)
+    }
+
+    /// `None` if the life ends first.
+    pub(crate) async fn await_in(life: Arc<Life<M>>) -> Option<Self> {
+        let mut changes = life.raft.metrics();
+        loop {
+            let term = {
+                let metrics = changes.borrow_and_update();
+                metrics.running_state.as_ref().ok()?;
+                leads(&metrics).then_some(metrics.current_term)
+            };
+            match term {
+                Some(term) => match Self::begin(life.clone(), term).await {
+                    Some(leadership) => return Some(leadership),
+                    None => tokio::time::sleep(RETRY).await,
+                },
+                None => changes.changed().await.ok()?,
+            }
+        }
+    }
+
+    async fn begin(life: Arc<Life<M>>, term: u64) -> Option<Self> {
+        // An empty entry flushes out whatever an earlier leadership in this same term had proposed.
+        tokio::select! {
+            written = write(&life, term, Batch { count: 0, records: bytes::Bytes::new() }) => written?,
+            () = lose_quorum(&life, term) => return None,
+        }
+        let (tell, events) = mpsc::unbounded_channel();
+        let (state, members) = life.replica.follow(term, tell.clone())?;
+        let (proposals, proposed) = mpsc::unbounded_channel();
+        let confirmation = Arc::new(Notify::new());
+        let asked = confirmation.clone();
+        let mut driver = JoinSet::new();
+        driver.spawn(async move {
+            tokio::select! {
+                _ = write_all(&life, term, proposed) => {}
+                () = confirm_all(&life, term, &asked, &tell) => {}
+                () = lose_quorum(&life, term) => {}
+            }
+            let _ = tell.send(Event::Ended);
+        });
+        Some(Self { term, state, members, proposals, confirmation, events, _driver: driver })
+    }
+}
+
+/// One entry is under way at a time, holding all that was proposed while the last was. That batches by itself
+/// under load, and lets a refused entry be tried again without any passing it.
+async fn write_all<M: Machine>(
+    life: &Life<M>,
+    term: u64,
+    mut proposed: mpsc::UnboundedReceiver<M::Record>,
+) -> Option<()> {
+    loop {
+        let (mut count, mut records) = (0, Vec::new());
+        let mut next = Some(proposed.recv().await?);
+        while let Some(record) = next {
+            postcard::to_io(&record, &mut records).ok()?;
+            count += 1;
+            next = if records.len() < BATCH_BYTES { proposed.try_recv().ok() } else { None };
+        }
+        write(life, term, Batch { count, records: records.into() }).await?;
+    }
+}
+
+async fn write<M: Machine>(life: &Life<M>, term: u64, batch: Batch) -> Option<()> {
+    loop {
+        let (responder, outcome) = ProgressResponder::complete_only();
+        let request = life.raft.write(batch.clone()).with_leader(CommittedLeaderId::new(term));
+        request.responder(responder).await.ok()?;
+        match outcome.await.ok()? {
+            Ok(_) => return Some(()),
+            // Refused before it was appended, after a stall that the term may well survive.
+            Err(ClientWriteError::ForwardToLeader(refusal)) if refusal.reason == ForwardReason::LeaseExpired => {
+                tokio::time::sleep(RETRY).await;
+            }
+            Err(_) => return None,
+        }
+    }
+}
+
+async fn confirm_all<M: Machine>(
+    life: &Life<M>,
+    term: u64,
+    asked: &Notify,
+    tell: &mpsc::UnboundedSender<Event<M::Output>>,
+) {
+    loop {
+        asked.notified().await;
+        let confirmed = loop {
+            match life.raft.ensure_linearizable(ReadPolicy::ReadIndex).await {
+                Ok(position) => break position,
+                Err(_) => tokio::time::sleep(RETRY).await,
+            }
+        };
+        if confirmed.committed_leader_id().term != term || tell.send(Event::Confirmed).is_err() {
+            return;
+        }
+    }
+}
+
+/// Returns when the term is over, or its quorum has been silent for too long.
+async fn lose_quorum<M: Machine>(life: &Life<M>, term: u64) {
+    let mut misses = 0;
+    while misses < CHECKS_WITHOUT_QUORUM {
+        tokio::time::sleep(CHECK).await;
+        let metrics = life.metrics();
+        if metrics.running_state.is_err() || !metrics.state.is_leader() || metrics.current_term != term {
+            return;
+        }
+        misses = if leads(&metrics) { 0 } else { misses + 1 };
+    }
+}

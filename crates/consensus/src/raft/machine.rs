@@ -1,0 +1,156 @@
+//! A member's copy of the state, and its snapshots.
+
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use bytes::Bytes;
+use futures_util::{Stream, TryStreamExt};
+use openraft::alias::StoredMembershipOf;
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
+use tokio::sync::mpsc::UnboundedSender;
+
+use super::{Entry, LogId, Snapshot, SnapshotMeta, Types, addresses, entry_bytes, term_of};
+use crate::disk::{Writer, off_thread};
+use crate::{Event, Machine};
+
+#[derive(Clone)]
+pub(crate) struct Replica<M: Machine> {
+    held: Arc<Mutex<Held<M>>>,
+    writer: Writer,
+}
+
+struct Held<M: Machine> {
+    state: M,
+    applied: SnapshotMeta,
+    snapshot: Option<Snapshot>,
+    bytes_since_snapshot: usize,
+    /// The leadership that is following along, and its term.
+    listener: Option<(u64, UnboundedSender<Event<M::Output>>)>,
+}
+
+impl<M: Machine> Held<M> {
+    fn apply(&mut self, entry: Entry) -> io::Result<()> {
+        self.applied.last_log_id = Some(entry.log_id);
+        self.bytes_since_snapshot += entry_bytes(&entry);
+        let event = match entry.payload {
+            EntryPayload::Blank => return Ok(()),
+            EntryPayload::Normal(batch) => Event::Applied(batch.apply_to(&mut self.state)?),
+            EntryPayload::Membership(membership) => {
+                let members = Event::Members(addresses(&membership).into_iter().collect());
+                self.applied.last_membership = StoredMembership::new(Some(entry.log_id), membership);
+                members
+            }
+        };
+        if let Some((term, listener)) = &self.listener
+            && (*term != term_of(&entry.log_id) || listener.send(event).is_err())
+        {
+            self.listener = None;
+        }
+        Ok(())
+    }
+}
+
+impl<M: Machine> Replica<M> {
+    pub fn new(writer: Writer) -> Self {
+        let held = Held {
+            state: M::default(),
+            applied: SnapshotMeta::default(),
+            snapshot: None,
+            bytes_since_snapshot: 0,
+            listener: None,
+        };
+        Self { held: Arc::new(Mutex::new(held)), writer }
+    }
+
+    fn held(&self) -> MutexGuard<'_, Held<M>> {
+        self.held.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// The state and the members now, with every later change in `term` going to `listener`.
+    /// `None` unless the last entry applied is of that term.
+    pub fn follow(&self, term: u64, listener: UnboundedSender<Event<M::Output>>) -> Option<(M, Vec<String>)> {
+        let mut held = self.held();
+        held.applied.last_log_id.filter(|id| term_of(id) == term)?;
+        held.listener = Some((term, listener));
+        let members = addresses(held.applied.last_membership.membership());
+        Some((held.state.clone(), members.into_iter().collect()))
+    }
+
+    /// Waiting for the log to outgrow the last snapshot keeps the cost of snapshots in proportion to the log,
+    /// however large the state. It says yes once for each snapshot.
+    pub fn wants_snapshot(&self, least_bytes: usize) -> bool {
+        let mut held = self.held();
+        let last_bytes = held.snapshot.as_ref().map_or(0, |snapshot| snapshot.snapshot.len());
+        let due = held.bytes_since_snapshot > least_bytes.max(last_bytes);
+        if due {
+            held.bytes_since_snapshot = 0;
+        }
+        due
+    }
+
+    async fn keep(&self, snapshot: Snapshot) -> io::Result<()> {
+        self.writer.save_snapshot(snapshot.clone()).await?;
+        let mut held = self.held();
+        if held.snapshot.as_ref().is_none_or(|kept| kept.meta.last_log_id < snapshot.meta.last_log_id) {
+            held.snapshot = Some(snapshot);
+        }
+        Ok(())
+    }
+}
+
+impl<M: Machine> RaftSnapshotBuilder<Types> for Replica<M> {
+    type SnapshotData = Bytes;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        let (state, meta) = {
+            let held = self.held();
+            (held.state.clone(), held.applied.clone())
+        };
+        let bytes = off_thread(move || postcard::to_stdvec(&state).map_err(io::Error::other)).await?;
+        let snapshot = Snapshot { meta, snapshot: bytes.into() };
+        self.keep(snapshot.clone()).await?;
+        Ok(snapshot)
+    }
+}
+
+impl<M: Machine> RaftStateMachine<Types> for Replica<M> {
+    type SnapshotData = Bytes;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembershipOf<Types>)> {
+        let applied = self.held().applied.clone();
+        Ok((applied.last_log_id, applied.last_membership))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            self.held().apply(entry)?;
+            if let Some(responder) = responder {
+                responder.send(());
+            }
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn install_snapshot(&mut self, meta: &SnapshotMeta, snapshot: Bytes) -> io::Result<()> {
+        let bytes = snapshot.clone();
+        let state = off_thread(move || postcard::from_bytes(&bytes).map_err(io::Error::other)).await?;
+        self.keep(Snapshot { meta: meta.clone(), snapshot }).await?;
+        let mut held = self.held();
+        (held.state, held.applied) = (state, meta.clone());
+        (held.bytes_since_snapshot, held.listener) = (0, None);
+        Ok(())
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        Ok(self.held().snapshot.clone())
+    }
+}

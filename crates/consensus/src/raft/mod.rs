@@ -1,0 +1,122 @@
+//! What openraft needs from us: types, timing, a log store, a state machine and a network.
+
+mod log;
+mod machine;
+mod network;
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::hash::{BuildHasher, RandomState};
+
+use bytes::Bytes;
+use openraft::alias;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use log::Log;
+pub(crate) use machine::Replica;
+pub(crate) use network::Network;
+
+use crate::Machine;
+
+openraft::declare_raft_types!(
+    pub(crate) Types:
+        D = Batch,
+        R = (),
+        NodeId = LifeId,
+        Node = Seat,
+        // At most one leader in a term, so that a term alone can fence an old one.
+        LeaderId = openraft::impls::leader_id_std::LeaderId<u64, LifeId>,
+);
+
+pub(crate) type Raft<M> = openraft::Raft<Types, Replica<M>>;
+pub(crate) type Entry = alias::EntryOf<Types>;
+pub(crate) type LogId = alias::LogIdOf<Types>;
+pub(crate) type Membership = alias::MembershipOf<Types>;
+pub(crate) type Metrics = openraft::RaftMetrics<Types>;
+pub(crate) type Snapshot = alias::SnapshotOf<Types, Bytes>;
+pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
+pub(crate) type Vote = alias::VoteOf<Types>;
+
+/// One life of a node, and its id in Raft: random, and never used again.
+pub(crate) type LifeId = u64;
+
+pub(crate) fn random_id() -> u64 {
+    RandomState::new().hash_one(std::process::id())
+}
+
+pub(crate) fn term_of(id: &LogId) -> u64 {
+    id.leader_id.term
+}
+
+/// Where a member is.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Seat {
+    pub address: String,
+}
+
+/// Each address in a membership once, though a seat that is changing hands has two lives.
+pub(crate) fn addresses(membership: &Membership) -> BTreeSet<String> {
+    membership.nodes().map(|(_, seat)| seat.address.clone()).collect()
+}
+
+/// Which Raft group a life is in. Messages never cross between groups.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Group {
+    /// Names an unbroken history. A later lineage has a larger number.
+    pub lineage: u64,
+    /// Random for each founding.
+    pub founding: u64,
+}
+
+/// The records of one log entry, each in postcard's form, end to end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Batch {
+    pub count: u32,
+    pub records: Bytes,
+}
+
+impl Batch {
+    pub fn apply_to<M: Machine>(&self, state: &mut M) -> std::io::Result<Vec<M::Output>> {
+        let mut rest = &self.records[..];
+        let apply = |_| {
+            let record;
+            (record, rest) = postcard::take_from_bytes(rest).map_err(std::io::Error::other)?;
+            Ok(state.apply(&record))
+        };
+        (0..self.count).map(apply).collect()
+    }
+}
+
+impl fmt::Display for Batch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} records", self.count)
+    }
+}
+
+/// Roughly what an entry costs, in memory or on disk.
+fn entry_bytes(entry: &Entry) -> usize {
+    match &entry.payload {
+        openraft::EntryPayload::Normal(batch) => size_of::<Entry>() + batch.records.len(),
+        _ => size_of::<Entry>(),
+    }
+}
+
+/// A follower waits out the leader's lease, which is the longest timeout, and then a random timeout: 1.6 to
+/// 2.2 s of silence in all, or more than ten heartbeats.
+pub(crate) fn config() -> openraft::Config {
+    let longest_ms = 1100;
+    openraft::Config {
+        heartbeat_interval: 150,
+        election_timeout_min: 500,
+        election_timeout_max: longest_ms,
+        enable_pre_vote: Some(true),
+        // A leader that can send but not hear falls silent, or its heartbeats would prevent an election.
+        quorum_loss_probe_interval: Some(2 * longest_ms + 800),
+        backoff: Some("20ms 40ms 80ms ...400ms".into()),
+        install_snapshot_timeout: 600_000,
+        // Snapshots go by bytes, which openraft does not count: see `Replica::wants_snapshot`.
+        snapshot_policy: openraft::SnapshotPolicy::Never,
+        max_in_snapshot_log_to_keep: 1000,
+        ..openraft::Config::default()
+    }
+}

@@ -1,0 +1,219 @@
+//! What masters say to each other, and what an operator says to them: one reply to each request.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use serde::{Deserialize, Serialize};
+use stepwise_transport::{Receiver, Security, Sender, Service, connect};
+
+use crate::disk::Summary;
+use crate::raft::{Group, LifeId, LogId, SnapshotMeta, Types, Vote};
+use crate::{Error, Result};
+
+const CHUNK_BYTES: usize = 1 << 20;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// For one life in one group, and refused by any other.
+    Raft(Group, LifeId, RaftCall),
+    /// Part of the state that the next request needs, at this offset.
+    Chunk(usize, Bytes),
+    /// Answered by [`Reply::Standing`].
+    Standing,
+    /// Asks the leader to take this life as a learner at this seat. Answered by [`Reply::Admitted`].
+    Join(LifeId, String),
+    /// Starts this life, if it is still waiting, from the chunks before.
+    Found(LifeId, Founding),
+    /// Ends this life if it has no leader, so that the next can take part in a founding.
+    Retire(LifeId),
+    /// Asks the leader to expect a master at this address.
+    AddSeat(String),
+    /// Asks the leader to do without the master at this address.
+    RemoveSeat(String),
+    /// The operator's word: go on with the masters that are there. Answered by [`Reply::Resumed`].
+    Resume,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum RaftCall {
+    Append(AppendEntriesRequest<Types>),
+    Vote(VoteRequest<Types>),
+    PreVote(VoteRequest<Types>),
+    /// Installs the chunks before.
+    Install(Vote, SnapshotMeta),
+    TransferLeader(TransferLeaderRequest<Types>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Done,
+    Appended(Appended),
+    Voted(VoteResponse<Types>),
+    Installed(SnapshotResponse<Types>),
+    Transferred(TransferLeaderResponse<Types>),
+    Standing(Standing),
+    Admitted(Group),
+    Resumed { log_kept: bool },
+}
+
+/// The start of a group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Founding {
+    pub group: Group,
+    /// The last entry in its first state, and its members.
+    pub base: SnapshotMeta,
+    /// Its first election is for a later term than this.
+    pub term: u64,
+}
+
+/// How a master is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    pub address: String,
+    pub life: LifeId,
+    pub stage: Stage,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Stage {
+    /// In no group yet, with this on its disk. That stays the same for as long as the life waits.
+    Waiting(Option<Summary>),
+    Running(Running),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Running {
+    pub group: Group,
+    /// Whether it is the leader, and has lately heard from a quorum.
+    pub leads: bool,
+    /// Each member's life and address, as far as it knows.
+    pub members: Vec<(LifeId, String)>,
+    /// The lives that vote: two sets while that is changing.
+    pub voters: Vec<BTreeSet<LifeId>>,
+    pub last_index: Option<u64>,
+}
+
+impl Standing {
+    pub fn running(&self) -> Option<&Running> {
+        match &self.stage {
+            Stage::Running(running) => Some(running),
+            Stage::Waiting(_) => None,
+        }
+    }
+
+    pub fn remains(&self) -> Option<&Summary> {
+        match &self.stage {
+            Stage::Waiting(summary) => summary.as_ref(),
+            Stage::Running(_) => None,
+        }
+    }
+
+    /// Every master that it knows of.
+    pub fn seats(&self) -> BTreeSet<String> {
+        match &self.stage {
+            Stage::Waiting(summary) => summary.iter().flat_map(|summary| summary.seats.clone()).collect(),
+            Stage::Running(running) => running.members.iter().map(|(_, address)| address.clone()).collect(),
+        }
+    }
+}
+
+/// An [`AppendResult`], which has no serde form of its own.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Appended {
+    Matched(Option<LogId>),
+    Conflict(LogId, Option<Vec<LogId>>),
+    HigherVote(Vote),
+}
+
+impl From<AppendResult<Types>> for Appended {
+    fn from(result: AppendResult<Types>) -> Self {
+        match result {
+            Ok(matched) => Self::Matched(matched),
+            Err(AppendError::Conflict { log_id, hint }) => Self::Conflict(log_id, hint.map(|h| h.log_ids)),
+            Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote),
+        }
+    }
+}
+
+impl From<Appended> for AppendResult<Types> {
+    fn from(appended: Appended) -> Self {
+        match appended {
+            Appended::Matched(matched) => Ok(matched),
+            Appended::Conflict(log_id, hint) => {
+                Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
+            }
+            Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+        }
+    }
+}
+
+impl Request {
+    fn service(&self) -> Service {
+        match self {
+            Self::AddSeat(_) | Self::RemoveSeat(_) | Self::Resume => Service::Admin,
+            _ => Service::Raft,
+        }
+    }
+
+    /// How long to wait before trying a new connection. After a partition heals, a new one works long before
+    /// TCP's backoff would wake the old.
+    fn patience(&self) -> Duration {
+        Duration::from_secs(match self {
+            Self::Standing => 1,
+            Self::Raft(_, _, RaftCall::Install(..)) | Self::Found(..) | Self::Resume => 120,
+            Self::Chunk(..) | Self::AddSeat(_) | Self::RemoveSeat(_) | Self::Retire(_) => 20,
+            Self::Raft(..) | Self::Join(..) => 3,
+        })
+    }
+}
+
+/// A connection to a master, made when it is needed.
+pub(crate) struct Link {
+    address: String,
+    security: Security,
+    /// Absent during a call, so that a cancelled call leaves no reply for the next to find.
+    idle: Option<Halves>,
+}
+
+type Halves = (Sender<Request>, Receiver<Result<Reply, String>>);
+
+impl Link {
+    pub fn new(address: &str, security: &Security) -> Self {
+        Self { address: address.to_owned(), security: security.clone(), idle: None }
+    }
+
+    pub async fn call(&mut self, request: Request) -> Result<Reply> {
+        let timed_out = |_| stepwise_transport::Error::TimedOut;
+        let (mut sender, mut receiver) = match self.idle.take() {
+            Some(halves) => halves,
+            None => {
+                let connecting = connect(&self.address, request.service(), &self.security);
+                let patience = request.patience().min(Duration::from_secs(3));
+                tokio::time::timeout(patience, connecting).await.map_err(timed_out)??.split()
+            }
+        };
+        sender.queue(&request)?;
+        // A second more for each 256 KiB, so that a slow link still makes progress.
+        let patience = request.patience() + Duration::from_secs(sender.queued_bytes() as u64 >> 18);
+        let exchange = async {
+            sender.flush().await?;
+            receiver.recv().await
+        };
+        let reply = tokio::time::timeout(patience, exchange).await.map_err(timed_out)??;
+        self.idle = Some((sender, receiver));
+        reply.map_err(Error::Refused)
+    }
+
+    /// Sends a state of any size ahead of the request that needs it.
+    pub async fn call_with(&mut self, state: Bytes, request: Request) -> Result<Reply> {
+        for offset in (0..state.len().max(1)).step_by(CHUNK_BYTES) {
+            self.call(Request::Chunk(offset, state.slice(offset..state.len().min(offset + CHUNK_BYTES)))).await?;
+        }
+        self.call(request).await
+    }
+}

@@ -1,0 +1,156 @@
+//! One client's or agent's connection to the coordinator.
+//!
+//! The coordinator never waits for a link. What it sends is encoded at once and counted in bytes: a client
+//! that falls behind is not read from, and any peer that falls too far behind, or stops, is dropped.
+
+use std::time::{Duration, Instant};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use stepwise_protocol::client::{self, CallId, Reply, Request};
+use stepwise_protocol::control::{Command, Report};
+use stepwise_protocol::coordinator::{ConnectionId, Input};
+use stepwise_transport::{Connection, Error, Receiver, Sender, frame};
+use tokio::sync::{mpsc, watch};
+use tokio::time::timeout;
+
+/// A client's next request is not read while this much waits to be written to it.
+const BACKLOG_BYTES: usize = 16 << 20;
+/// A peer is dropped if this much is already waiting when there is more for it.
+const MAX_BACKLOG_BYTES: usize = frame::MAX_MESSAGE_BYTES;
+/// A peer is dropped if it takes none of what is waiting for this long.
+const STALL: Duration = Duration::from_secs(30);
+/// How long a connection that is being closed may take over its last words.
+const FAREWELL: Duration = Duration::from_secs(2);
+
+pub(crate) type Answer = (CallId, Result<Reply, client::Error>);
+
+/// The coordinator's end of a link. Dropping it closes the connection, after what was sent on it.
+pub(crate) enum Outbox {
+    Client(mpsc::UnboundedSender<Answer>),
+    Agent(mpsc::UnboundedSender<Command>),
+}
+
+/// What differs between the two kinds of link, named by what the master sends on it.
+pub(crate) trait Outgoing: Serialize + Sized {
+    type Incoming: DeserializeOwned;
+    /// An agent's reports are always read, or a busy machine would seem dead.
+    const HOLDS_BACK_READS: bool;
+
+    fn input(id: ConnectionId, message: Self::Incoming) -> Input;
+    /// What to send in place of a message that is too large.
+    fn excuse(self, error: &Error) -> Option<Self>;
+}
+
+impl Outgoing for Answer {
+    type Incoming = (CallId, Request);
+    const HOLDS_BACK_READS: bool = true;
+
+    fn input(id: ConnectionId, (call, request): Self::Incoming) -> Input {
+        Input::Request(id, call, request)
+    }
+
+    fn excuse(self, error: &Error) -> Option<Self> {
+        let excuse = match self.1 {
+            Ok(Reply::Committed(step, _)) => client::Error::ResultExpired(step),
+            _ => client::Error::Invalid(format!("the answer cannot be sent: {error}")),
+        };
+        Some((self.0, Err(excuse)))
+    }
+}
+
+impl Outgoing for Command {
+    type Incoming = Report;
+    const HOLDS_BACK_READS: bool = false;
+
+    fn input(id: ConnectionId, report: Report) -> Input {
+        Input::Report(id, report)
+    }
+
+    fn excuse(self, _: &Error) -> Option<Self> {
+        None
+    }
+}
+
+/// Carries messages both ways until either end has had enough, and then says so to the coordinator.
+pub(crate) async fn carry<T: Outgoing>(
+    id: ConnectionId,
+    connection: Connection,
+    outbox: mpsc::UnboundedReceiver<T>,
+    inputs: mpsc::Sender<Input>,
+) {
+    let address = connection.address;
+    let (sender, receiver) = connection.split();
+    let (backlogged, held_back) = watch::channel(false);
+    let ended = tokio::select! {
+        ended = write(sender, outbox, backlogged) => ended,
+        ended = read::<T>(id, receiver, &inputs, held_back) => ended,
+    };
+    match ended {
+        Ok(()) | Err(Error::Closed | Error::Io(_)) => tracing::debug!(%address, ?ended, "a connection ended"),
+        Err(error) => tracing::warn!(%address, %error, "dropped a connection"),
+    }
+    let _ = inputs.send(Input::Disconnected(id)).await;
+}
+
+async fn read<T: Outgoing>(
+    id: ConnectionId,
+    mut receiver: Receiver<T::Incoming>,
+    inputs: &mpsc::Sender<Input>,
+    mut held_back: watch::Receiver<bool>,
+) -> Result<(), Error> {
+    loop {
+        if T::HOLDS_BACK_READS {
+            held_back.wait_for(|held_back| !held_back).await.map_err(|_| Error::Closed)?;
+        }
+        let message = receiver.recv().await?;
+        inputs.send(T::input(id, message)).await.map_err(|_| Error::Closed)?;
+    }
+}
+
+async fn write<T: Outgoing>(
+    mut sender: Sender<T>,
+    mut outbox: mpsc::UnboundedReceiver<T>,
+    backlogged: watch::Sender<bool>,
+) -> Result<(), Error> {
+    let mut messages = Vec::new();
+    // Whether the socket has yet to take something, and since when it has taken nothing.
+    let mut waiting_since = None;
+    loop {
+        let before = sender.queued_bytes();
+        backlogged.send_if_modified(|was| std::mem::replace(was, before > BACKLOG_BYTES) != *was);
+        let mut open = true;
+        tokio::select! {
+            biased;
+            flushed = timeout(Duration::from_secs(1), sender.flush()), if waiting_since.is_some() => {
+                if let Ok(flushed) = flushed {
+                    flushed?;
+                    waiting_since = None;
+                }
+            }
+            count = outbox.recv_many(&mut messages, usize::MAX) => open = count > 0,
+        }
+        if !open {
+            return timeout(FAREWELL, sender.flush()).await.unwrap_or(Ok(()));
+        }
+        match &mut waiting_since {
+            Some(since) if sender.queued_bytes() < before => *since = Instant::now(),
+            Some(since) if since.elapsed() > STALL => return Err(Error::TimedOut),
+            _ => {}
+        }
+        for message in messages.drain(..) {
+            queue(&mut sender, message)?;
+            waiting_since.get_or_insert_with(Instant::now);
+        }
+    }
+}
+
+fn queue<T: Outgoing>(sender: &mut Sender<T>, message: T) -> Result<(), Error> {
+    if sender.queued_bytes() > MAX_BACKLOG_BYTES {
+        return Err(Error::TooLarge(sender.queued_bytes()));
+    }
+    sender.queue(&message).or_else(|error| match message.excuse(&error) {
+        Some(excuse) => sender.queue(&excuse),
+        None => Err(error),
+    })
+}
