@@ -80,13 +80,18 @@ impl Admin {
         if old == new || !self.members().await?.iter().any(|member| member.address == old) {
             return Err(Error::refused(format!("{old} must be one of the masters, and differ from {new}")));
         }
-        Link::new(new, &self.security).call(Request::Standing).await.map_err(|error| {
-            Error::refused(format!("start the new master first: {new} does not answer ({error})"))
-        })?;
+        let began = Instant::now();
+        while let Err(error) = Link::new(new, &self.security).call(Request::Standing).await {
+            if began.elapsed() > PATIENCE {
+                return Err(Error::refused(format!("start a master at {new} first ({error})")));
+            }
+            tokio::time::sleep(RETRY).await;
+        }
         self.add(new).await?;
         let mut last_progress = Instant::now();
         while last_progress.elapsed() < PATIENCE {
-            match self.members().await?.iter().find(|member| member.address == new).map(|member| member.role) {
+            match self.members().await?.iter().find(|member| member.address == new).map(|member| member.role)
+            {
                 Some(Role::Leader | Role::Follower) => return self.remove(old).await,
                 Some(Role::CatchingUp) => last_progress = Instant::now(),
                 _ => {}
@@ -110,7 +115,10 @@ impl Admin {
     async fn survey(&self, until: Until) -> Result<Survey> {
         let mut survey = Survey::take(None, &self.addresses, &self.security, until).await;
         if survey.standings.is_empty() {
-            let why = survey.silent.pop().map_or(String::new(), |(address, error)| format!(" ({address}: {error})"));
+            let why = survey
+                .silent
+                .pop()
+                .map_or(String::new(), |(address, error)| format!(" ({address}: {error})"));
             return Err(Error::refused(format!("no master answers{why}")));
         }
         Ok(survey)
@@ -124,7 +132,10 @@ impl Admin {
                 Some((leader, _)) if leader.seats().contains(address) == wanted => Ok(()),
                 Some((leader, _)) => {
                     let request = if wanted { Request::AddSeat } else { Request::RemoveSeat };
-                    Link::new(&leader.address, &self.security).call(request(address.to_owned())).await.map(drop)
+                    Link::new(&leader.address, &self.security)
+                        .call(request(address.to_owned()))
+                        .await
+                        .map(drop)
                 }
                 None => Err(Error::refused("the masters have no leader")),
             };
@@ -137,9 +148,15 @@ impl Admin {
 }
 
 fn describe(standing: Option<&Standing>, address: String) -> Member {
-    let Some(standing) = standing else { return Member { address, role: Role::Unreachable, last_index: None } };
+    let Some(standing) = standing else {
+        return Member { address, role: Role::Unreachable, last_index: None };
+    };
     let Some(running) = standing.running() else {
-        return Member { address, role: Role::Waiting, last_index: standing.remains().map(|log| log.last.index) };
+        return Member {
+            address,
+            role: Role::Waiting,
+            last_index: standing.remains().map(|log| log.last.index),
+        };
     };
     let role = match &running.voters[..] {
         _ if running.leads => Role::Leader,

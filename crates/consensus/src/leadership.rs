@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use openraft::ReadPolicy;
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{ClientWriteError, ForwardReason};
 use openraft::impls::ProgressResponder;
 use openraft::vote::leader_id_std::CommittedLeaderId;
-use openraft::ReadPolicy;
 use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinSet;
 
@@ -137,7 +137,9 @@ async fn write<M: Machine>(life: &Life<M>, term: u64, batch: Batch) -> Option<()
         match outcome.await.ok()? {
             Ok(_) => return Some(()),
             // Refused before it was appended, after a stall that the term may well survive.
-            Err(ClientWriteError::ForwardToLeader(refusal)) if refusal.reason == ForwardReason::LeaseExpired => {
+            Err(ClientWriteError::ForwardToLeader(refusal))
+                if refusal.reason == ForwardReason::LeaseExpired =>
+            {
                 tokio::time::sleep(RETRY).await;
             }
             Err(_) => return None,

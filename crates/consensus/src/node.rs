@@ -50,8 +50,10 @@ impl<M: Machine> Node<M> {
             config.peers.push(config.address.clone());
         }
         let folder = config.folder.clone();
-        let opened = off_thread(move || Disk::open(&folder).and_then(|disk| Ok((disk.remains()?, disk)))).await;
-        let (remains, disk) = opened.map_err(|source| Error::Folder { folder: config.folder.clone(), source })?;
+        let opened =
+            off_thread(move || Disk::open(&folder).and_then(|disk| Ok((disk.remains()?, disk)))).await;
+        let (remains, disk) =
+            opened.map_err(|source| Error::Folder { folder: config.folder.clone(), source })?;
         let phase = watch::Sender::new(Phase::Waiting(random_id(), remains.map(Arc::new)));
         Ok(Arc::new(Self { config, disk: Arc::new(disk), phase, changing: Mutex::new(()) }))
     }

@@ -212,7 +212,8 @@ impl Link {
     /// Sends a state of any size ahead of the request that needs it.
     pub async fn call_with(&mut self, state: Bytes, request: Request) -> Result<Reply> {
         for offset in (0..state.len().max(1)).step_by(CHUNK_BYTES) {
-            self.call(Request::Chunk(offset, state.slice(offset..state.len().min(offset + CHUNK_BYTES)))).await?;
+            self.call(Request::Chunk(offset, state.slice(offset..state.len().min(offset + CHUNK_BYTES))))
+                .await?;
         }
         self.call(request).await
     }

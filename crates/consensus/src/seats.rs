@@ -7,14 +7,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use openraft::{ChangeMembers, LogIdOptionExt, Precondition};
+use openraft::alias::SerdeInstantOf;
+use openraft::{ChangeMembers, Instant, LogIdOptionExt, Precondition, TokioInstant};
 
 use crate::life::{Life, is_recent, leads};
-use crate::raft::{Group, LifeId, Metrics, Seat, random_id};
+use crate::raft::{Group, LifeId, Metrics, Seat, Types, random_id};
 use crate::{Error, Machine, Result};
 
 /// A learner this few entries behind holds up no commit for long.
 const CAUGHT_UP_ENTRIES: u64 = 256;
+/// Time for a few heartbeats.
+const ROLL_CALL: Duration = Duration::from_millis(500);
 /// A change that takes longer has probably lost its quorum. If it commits later, no harm is done.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -38,14 +41,25 @@ pub(crate) async fn add<M: Machine>(life: &Life<M>, address: String) -> Result<(
     change(life, &metrics, vec![ChangeMembers::AddNodes(vacancy)]).await
 }
 
+/// A change that the remaining voters cannot commit would stop the cluster, so they must first answer anew.
 pub(crate) async fn remove<M: Machine>(life: &Life<M>, address: &str) -> Result<()> {
+    let asked = TokioInstant::now();
+    tokio::time::sleep(ROLL_CALL).await;
     let metrics = life.metrics();
+    let answered = |id: &&LifeId| **id == life.id || heard(&metrics, **id).is_some_and(|at| *at > asked);
     let leaving = lives_at(&metrics, address)?;
     let staying = &voters(&metrics) - &leaving;
-    if staying.iter().filter(|id| answers(&metrics, **id)).count() * 2 <= staying.len() {
-        return Err(Error::refused(format!("without {address}, too few masters would be left to form a quorum")));
+    if staying.iter().filter(answered).count() * 2 <= staying.len() {
+        return Err(Error::refused(format!(
+            "without {address}, too few masters would be left to form a quorum"
+        )));
     }
-    change(life, &metrics, vec![ChangeMembers::ReplaceAllVoters(staying), ChangeMembers::RemoveNodes(leaving)]).await
+    change(
+        life,
+        &metrics,
+        vec![ChangeMembers::ReplaceAllVoters(staying), ChangeMembers::RemoveNodes(leaving)],
+    )
+    .await
 }
 
 /// Gives each learner that has caught up its seat's vote, and finishes any change that was left half made.
@@ -77,24 +91,32 @@ fn lives_at(metrics: &Metrics, address: &str) -> Result<BTreeSet<LifeId>> {
     Ok(lives)
 }
 
-fn answers(metrics: &Metrics, id: LifeId) -> bool {
-    id == metrics.id || is_recent(metrics.heartbeat.as_ref().and_then(|heard| *heard.get(&id)?))
+fn heard(metrics: &Metrics, id: LifeId) -> Option<SerdeInstantOf<Types>> {
+    *metrics.heartbeat.as_ref()?.get(&id)?
 }
 
 fn has_caught_up(metrics: &Metrics, id: LifeId) -> bool {
     let matched = metrics.replication.as_ref().and_then(|progress| *progress.get(&id)?);
-    answers(metrics, id)
+    is_recent(heard(metrics, id))
         && matched >= *metrics.membership_config.log_id()
         && matched.next_index() + CAUGHT_UP_ENTRIES > metrics.last_log_index.unwrap_or(0)
 }
 
 /// Edits the membership in `seen`, and fails if that is no longer the current one.
-async fn change<M: Machine>(life: &Life<M>, seen: &Metrics, edits: Vec<ChangeMembers<LifeId, Seat>>) -> Result<()> {
+async fn change<M: Machine>(
+    life: &Life<M>,
+    seen: &Metrics,
+    edits: Vec<ChangeMembers<LifeId, Seat>>,
+) -> Result<()> {
     if !leads(seen) {
         return Err(Error::refused("this master is not the leader"));
     }
-    let unchanged = Precondition::LastMembershipLogId { last_membership_log_id: *seen.membership_config.log_id() };
+    let unchanged =
+        Precondition::LastMembershipLogId { last_membership_log_id: *seen.membership_config.log_id() };
     let changing = life.raft.change_membership_if(ChangeMembers::Batch(edits), false, [unchanged]);
     let changed = tokio::time::timeout(CHANGE_TIMEOUT, changing).await;
-    changed.map_err(|_| Error::refused("no quorum of masters agreed in time"))?.map(drop).map_err(Error::refused)
+    changed
+        .map_err(|_| Error::refused("no quorum of masters agreed in time"))?
+        .map(drop)
+        .map_err(Error::refused)
 }

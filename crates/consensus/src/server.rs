@@ -29,7 +29,9 @@ async fn answer<M: Machine>(node: &Node<M>, request: Request, chunks: &mut Vec<u
             return answer_raft(&life.raft, call, std::mem::take(chunks).into()).await;
         }
         Request::Standing => return Ok(Reply::Standing(node.standing())),
-        Request::Join(id, address) => return seats::admit(&*node.life()?, id, address).await.map(Reply::Admitted),
+        Request::Join(id, address) => {
+            return seats::admit(&*node.life()?, id, address).await.map(Reply::Admitted);
+        }
         Request::Resume => return rejoin::resume(node).await.map(|log_kept| Reply::Resumed { log_kept }),
         Request::Chunk(offset, bytes) if offset <= chunks.len() => {
             chunks.truncate(offset);

@@ -97,8 +97,13 @@ async fn serve(config: MasterConfig) -> Result<Infallible, Error> {
         tracing::warn!(%address, "this master is not among its peers, so it can only be added to their cluster");
     }
     let MasterConfig { peers, data: folder, security, settings, .. } = config;
-    let member =
-        stepwise_consensus::Config { address: address.clone(), peers, folder, security, compact_bytes: COMPACT_BYTES };
+    let member = stepwise_consensus::Config {
+        address: address.clone(),
+        peers,
+        folder,
+        security,
+        compact_bytes: COMPACT_BYTES,
+    };
     let node = Node::open(member).await?;
     let master = Arc::new(Master { node, door: Door::default(), address, store, store_location, settings });
     tokio::select! {

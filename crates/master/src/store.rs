@@ -18,7 +18,9 @@ pub(crate) async fn call(store: &Store, call: StoreCall) -> Result<StoreOutput, 
 
 async fn perform(store: &Store, call: StoreCall) -> Result<StoreOutput, StoreError> {
     Ok(match call {
-        StoreCall::Create(path, bytes) => StoreOutput::Created(store.create(&path, bytes).await? == Created::New),
+        StoreCall::Create(path, bytes) => {
+            StoreOutput::Created(store.create(&path, bytes).await? == Created::New)
+        }
         StoreCall::Get(path) => StoreOutput::Got(store.get(&path).await?),
         StoreCall::List(mut folder) => {
             if !folder.is_empty() && !folder.ends_with('/') {

@@ -61,7 +61,11 @@ impl Writer {
     }
 
     /// Calls `done` once the change, and every one before it, is durable.
-    pub fn write(&self, change: Change, done: impl FnOnce(io::Result<()>) + Send + 'static) -> io::Result<()> {
+    pub fn write(
+        &self,
+        change: Change,
+        done: impl FnOnce(io::Result<()>) + Send + 'static,
+    ) -> io::Result<()> {
         self.jobs.send(Job::Write(change, Box::new(done))).map_err(|_| stopped())
     }
 

@@ -68,12 +68,16 @@ fn describe(survey: &Survey, plan: &Plan<'_>) -> Result<Founding> {
             // The clock ranks this above lineages that no disk here recalls. If it is wrong and such a disk
             // turns up, the worst is one more new lineage.
             let clock = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as u64);
-            (logs().map(|log| log.label.lineage + 1).fold(clock, u64::max), LogId::new(CommittedLeaderId::new(1), 0))
+            (
+                logs().map(|log| log.label.lineage + 1).fold(clock, u64::max),
+                LogId::new(CommittedLeaderId::new(1), 0),
+            )
         }
     };
     let voters = plan.voters.iter().map(|voter| (voter.life, voter.address.clone()));
     let vacant = plan.vacant.iter().map(|address| (random_id(), address.clone()));
-    let seats: BTreeMap<_, _> = voters.chain(vacant).map(|(life, address)| (life, Seat { address })).collect();
+    let seats: BTreeMap<_, _> =
+        voters.chain(vacant).map(|(life, address)| (life, Seat { address })).collect();
     let membership = Membership::new(vec![plan.voters.iter().map(|voter| voter.life).collect()], seats);
     let last_membership = StoredMembership::new(Some(last), membership.map_err(Error::refused)?);
     Ok(Founding {
@@ -99,7 +103,8 @@ pub(crate) async fn resume<M: Machine>(node: &Node<M>) -> Result<bool> {
     if let Ok(plan) = rules::founding(&survey, &node.config.peers) {
         return Ok(plan.log.is_some());
     }
-    let own = survey.at(&node.config.address).filter(|_| survey.standings.iter().all(|s| s.running().is_none()));
+    let own =
+        survey.at(&node.config.address).filter(|_| survey.standings.iter().all(|s| s.running().is_none()));
     let own = own.ok_or_else(|| Error::refused("the masters have resumed by themselves"))?;
     found(node, &survey, &rules::forced_founding(&survey, own, &node.config.peers)).await?;
     Ok(false)
@@ -108,7 +113,9 @@ pub(crate) async fn resume<M: Machine>(node: &Node<M>) -> Result<bool> {
 async fn leaderless_survey<M: Machine>(node: &Node<M>) -> Result<Survey> {
     let survey = survey(node, Until::LeaderAnswers).await;
     match survey.leader() {
-        Some((leader, _)) => Err(Error::refused(format!("the cluster is running, led by {}", leader.address))),
+        Some((leader, _)) => {
+            Err(Error::refused(format!("the cluster is running, led by {}", leader.address)))
+        }
         None => Ok(survey),
     }
 }

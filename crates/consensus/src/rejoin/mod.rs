@@ -85,7 +85,9 @@ async fn try_to_enter<M: Machine>(node: &Node<M>, id: LifeId) -> Result<()> {
         Err(absent) => {
             let silent = survey.silent.iter().map(|(address, error)| format!("; {address}: {error}"));
             let silent: String = silent.collect();
-            Err(Error::refused(format!("there is no leader, so waiting to compare logs with {absent:?}{silent}")))
+            Err(Error::refused(format!(
+                "there is no leader, so waiting to compare logs with {absent:?}{silent}"
+            )))
         }
     }
 }
@@ -103,7 +105,8 @@ async fn look_after<M: Machine>(node: &Node<M>, life: &Life<M>) -> String {
             last_led = Instant::now();
         } else if last_led.elapsed() > LEADERLESS {
             let survey = survey(node, Until::LeaderAnswers).await;
-            if let Some(reason) = rules::hopeless(life.id, &life.standing(), &survey, last_led.elapsed() > OVERDUE)
+            if let Some(reason) =
+                rules::hopeless(life.id, &life.standing(), &survey, last_led.elapsed() > OVERDUE)
                 && !has_leader(&life.metrics())
             {
                 return reason.to_owned();

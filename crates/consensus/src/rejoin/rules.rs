@@ -26,7 +26,8 @@ pub(crate) struct Plan<'a> {
 pub(crate) fn founding<'a>(survey: &'a Survey, peers: &[String]) -> Result<Plan<'a>, BTreeSet<String>> {
     let peers: BTreeSet<String> = peers.iter().cloned().collect();
     let best = best(survey);
-    let wanted = best.map_or_else(|| peers.clone(), |(_, log)| log.voters.iter().flatten().cloned().collect());
+    let wanted =
+        best.map_or_else(|| peers.clone(), |(_, log)| log.voters.iter().flatten().cloned().collect());
     let seats = best.map_or(&peers, |(_, log)| &log.seats);
     let absent = |addresses: &BTreeSet<String>| -> BTreeSet<String> {
         addresses.iter().filter(|seat| !waiting(survey).any(|one| sits_at(one, seat))).cloned().collect()

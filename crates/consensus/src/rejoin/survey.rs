@@ -26,7 +26,12 @@ pub(crate) enum Until {
 
 impl Survey {
     /// Asks at `addresses`, and wherever the answers say that there are masters. `own` needs no asking.
-    pub async fn take(own: Option<Standing>, addresses: &[String], security: &Security, until: Until) -> Self {
+    pub async fn take(
+        own: Option<Standing>,
+        addresses: &[String],
+        security: &Security,
+        until: Until,
+    ) -> Self {
         let mut survey = Self { standings: own.into_iter().collect(), silent: Vec::new() };
         let mut asked: BTreeSet<_> = survey.standings.iter().map(|own| own.address.clone()).collect();
         let mut pending = FuturesUnordered::new();
@@ -52,7 +57,9 @@ impl Survey {
 
     /// A master that says that it leads a quorum.
     pub fn leader(&self) -> Option<(&Standing, &Running)> {
-        self.standings.iter().find_map(|standing| Some((standing, standing.running().filter(|run| run.leads)?)))
+        self.standings
+            .iter()
+            .find_map(|standing| Some((standing, standing.running().filter(|run| run.leads)?)))
     }
 
     pub fn at(&self, address: &str) -> Option<&Standing> {

@@ -1,0 +1,80 @@
+//! Corners of the rules that are hard to reach with real faults.
+
+use std::collections::BTreeSet;
+
+use openraft::vote::leader_id_std::CommittedLeaderId;
+
+use super::Survey;
+use super::rules::{founding, hopeless};
+use crate::disk::{Label, Summary};
+use crate::raft::{Group, LogId};
+use crate::rpc::{Running, Stage, Standing};
+
+fn seats<T: FromIterator<String>>(letters: &str) -> T {
+    letters.chars().map(String::from).collect()
+}
+
+/// A waiting master whose log is of this lineage, and ends at this term and index.
+fn holder(address: char, (lineage, term, index): (u64, u64, u64), voters: &str) -> Standing {
+    let label = Label { lineage, seat: address.into() };
+    let last = LogId::new(CommittedLeaderId::new(term), index);
+    let summary = Summary { label, last, term, voters: vec![seats(voters)], seats: seats(voters) };
+    Standing { stage: Stage::Waiting(Some(summary)), ..empty(address) }
+}
+
+fn empty(address: char) -> Standing {
+    Standing { address: address.into(), life: 1000 + address as u64, stage: Stage::Waiting(None) }
+}
+
+fn outcome(peers: &str, standings: impl Into<Vec<Standing>>) -> String {
+    let survey = Survey { standings: standings.into(), silent: Vec::new() };
+    match founding(&survey, &seats::<Vec<_>>(peers)) {
+        Ok(plan) if plan.log.is_some() => format!("{} resumes", plan.founder.address),
+        Ok(plan) => format!("{} starts anew", plan.founder.address),
+        Err(absent) => format!("wait for {}", absent.into_iter().collect::<String>()),
+    }
+}
+
+#[test]
+fn a_later_term_beats_a_longer_log() {
+    let standings = [holder('a', (1, 2, 90), "abc"), holder('b', (1, 3, 50), "abc"), empty('c')];
+    assert_eq!(outcome("abc", standings), "b resumes");
+}
+
+#[test]
+fn the_best_log_says_who_the_members_are() {
+    let [a, b, c] =
+        [holder('a', (1, 2, 9), "abc"), holder('b', (1, 2, 20), "abd"), holder('c', (1, 2, 9), "abc")];
+    assert_eq!(outcome("abc", [a, b, c]), "wait for d");
+}
+
+#[test]
+fn a_disk_from_before_the_cluster_grew_founds_nothing_alone() {
+    assert_eq!(outcome("abc", [holder('a', (1, 2, 9), "a")]), "wait for bc");
+}
+
+#[test]
+fn disks_of_an_earlier_lineage_count_as_empty() {
+    let [old, new] = [(1, 9, 900), (2, 2, 5)];
+    let abc = |logs: [_; 3]| {
+        [holder('a', logs[0], "abc"), holder('b', logs[1], "abc"), holder('c', logs[2], "abc")]
+    };
+    assert_eq!(outcome("abc", abc([old, new, new])), "b resumes");
+    assert_eq!(outcome("abc", abc([old, old, new])), "c starts anew");
+}
+
+#[test]
+fn a_life_gives_up_on_proof_and_never_on_silence() {
+    let members = vec![(1, "a".into()), (2, "b".into()), (3, "gone".into())];
+    let (group, voters) = (Group { lineage: 1, founding: 1 }, vec![BTreeSet::from([1, 2, 3])]);
+    let own = Running { group, leads: false, members, voters, last_index: Some(9) };
+    let gives_up = |standings: &[Standing], overdue| {
+        hopeless(1, &own, &Survey { standings: standings.into(), silent: Vec::new() }, overdue).is_some()
+    };
+    assert!(!gives_up(&[], true));
+    assert!(!gives_up(&[holder('b', (1, 2, 9), "abc")], true));
+    // It slept through the replacement of "gone" by c, and b and c now wait for it.
+    let awaiting = [holder('b', (1, 2, 20), "abc"), holder('c', (1, 2, 20), "abc")];
+    assert!(!gives_up(&awaiting, false));
+    assert!(gives_up(&awaiting, true));
+}

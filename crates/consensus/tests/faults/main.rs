@@ -1,0 +1,229 @@
+//! No acknowledged entry is ever lost, whatever happens to a minority of the disks.
+
+mod cluster;
+
+use std::path::PathBuf;
+
+use cluster::{Cluster, await_some, block_on, copy};
+use stepwise_consensus::admin::Role;
+
+fn others(member: usize) -> [usize; 2] {
+    [(member + 1) % 3, (member + 2) % 3]
+}
+
+/// The files of a member's log with this prefix.
+fn files(cluster: &Cluster, member: usize, prefix: &str) -> Vec<PathBuf> {
+    let list = |folder| std::fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+    let is_wanted = |path: &PathBuf| path.file_name().unwrap().to_str().unwrap().starts_with(prefix);
+    list(cluster.disk(member)).flat_map(list).filter(is_wanted).collect()
+}
+
+#[test]
+fn a_lone_member_resumes_and_compacts_its_log() {
+    let mut cluster = Cluster::start(1);
+    for _ in 0..3 {
+        cluster.kill(0);
+        cluster.run(0);
+        cluster.await_progress();
+    }
+    await_some("old segments and lives to go", || {
+        let segments = files(&cluster, 0, "log-");
+        (segments.len() <= 2 && !segments.iter().any(|path| path.ends_with("log-0"))).then_some(())
+    });
+    let terms: Vec<_> = cluster.book.lock().unwrap().leaderships.iter().map(|(term, ..)| *term).collect();
+    assert!(terms.is_sorted_by(|a, b| a < b), "{terms:?}");
+}
+
+#[test]
+fn leaders_are_killed_one_after_another() {
+    let mut cluster = Cluster::start(3);
+    for _ in 0..4 {
+        let leader = cluster.leader();
+        cluster.kill(leader);
+        cluster.await_progress();
+        cluster.run(leader);
+        cluster.await_health(3);
+    }
+}
+
+#[test]
+fn five_members_outlast_two_lost_disks_at_once() {
+    let mut cluster = Cluster::start(5);
+    let victims = [cluster.leader(), (cluster.leader() + 1) % 5];
+    for member in victims {
+        cluster.kill(member);
+        cluster.wipe(member);
+    }
+    cluster.await_progress();
+    victims.into_iter().for_each(|member| cluster.run(member));
+    cluster.await_health(5);
+}
+
+/// The classic way to lose commits: a member that missed them and one that forgot them make a majority.
+#[test]
+fn an_old_or_empty_disk_never_outvotes_the_only_good_one() {
+    for spoil in [Cluster::wipe, Cluster::rewind] {
+        let mut cluster = Cluster::start(3);
+        cluster.kill(0);
+        cluster.back_up(0);
+        cluster.run(0);
+        cluster.await_health(3);
+
+        let ice = cluster.freeze(1);
+        cluster.await_progress();
+        cluster.await_progress();
+        cluster.kill(0);
+        cluster.kill(2);
+        spoil(&cluster, 0);
+        cluster.run(0);
+        drop(ice);
+        cluster.expect_standstill();
+
+        cluster.run(2);
+        cluster.await_health(3);
+    }
+}
+
+#[test]
+fn a_leader_without_a_quorum_steps_down_and_a_frozen_one_is_replaced() {
+    let cluster = Cluster::start(3);
+    let ice = others(cluster.leader()).map(|member| cluster.freeze(member));
+    cluster.expect_standstill();
+    drop(ice);
+    cluster.await_health(3);
+
+    let ice = cluster.freeze(cluster.leader());
+    cluster.await_progress();
+    drop(ice);
+    cluster.await_health(3);
+}
+
+#[test]
+fn after_a_full_stop_they_wait_for_everyone_even_at_new_addresses() {
+    let mut cluster = Cluster::start(3);
+    (0..3).for_each(|member| cluster.kill(member));
+    (0..2).for_each(|member| cluster.run(member));
+    cluster.expect_standstill();
+    assert_eq!(cluster.roles(), [Role::Waiting, Role::Waiting, Role::Unreachable]);
+    cluster.run(2);
+    cluster.await_health(3);
+
+    (0..3).for_each(|member| cluster.kill(member));
+    (0..3).for_each(|member| copy(&cluster.disk(member), &cluster.disk(member + 3)));
+    cluster.peers = (3..6).map(|member| cluster.address(member)).collect();
+    (3..6).for_each(|member| cluster.run(member));
+    cluster.await_health(3);
+}
+
+#[test]
+fn one_empty_member_forms_no_cluster() {
+    let mut cluster = Cluster::stopped(3);
+    cluster.run(0);
+    cluster.expect_standstill();
+}
+
+#[test]
+fn with_most_disks_gone_the_last_is_not_passed_off_as_whole() {
+    let mut cluster = Cluster::start(3);
+    let lost = others(cluster.leader());
+    for member in lost {
+        cluster.kill(member);
+        cluster.wipe(member);
+    }
+    cluster.expect_standstill();
+    cluster.expect_new_lineage(|cluster| lost.into_iter().for_each(|member| cluster.run(member)));
+}
+
+#[test]
+fn the_operators_word_starts_a_new_lineage_which_the_missing_then_join() {
+    let mut cluster = Cluster::start(3);
+    assert!(block_on(cluster.admin().resume()).unwrap_err().to_string().contains("is running"));
+    (1..3).for_each(|member| cluster.kill(member));
+    cluster.expect_standstill();
+    cluster.expect_new_lineage(|cluster| assert!(!block_on(cluster.admin().resume()).unwrap()));
+
+    // The two old logs are longer and a majority, and must still lose.
+    cluster.kill(0);
+    (0..3).for_each(|member| cluster.run(member));
+    cluster.await_health(3);
+}
+
+#[test]
+fn every_member_is_replaced_and_none_comes_back_unasked() {
+    let mut cluster = Cluster::start(3);
+    cluster.kill(0);
+    let refusal = block_on(cluster.admin().remove(&cluster.address(1))).unwrap_err();
+    assert!(refusal.to_string().contains("too few"), "{refusal}");
+    for old in 0..3 {
+        cluster.run(old + 3);
+        block_on(cluster.admin().replace(&cluster.address(old), &cluster.address(old + 3))).unwrap();
+        cluster.await_health(3);
+    }
+    cluster.run(0);
+    cluster.kill(cluster.leader());
+    cluster.await_progress();
+    let members = block_on(cluster.admin().members()).unwrap().into_iter().map(|member| member.address);
+    assert!(members.eq((3..6).map(|member| cluster.address(member))));
+    assert!(cluster.book.lock().unwrap().leaderships.last().unwrap().1 >= 3);
+}
+
+#[test]
+fn a_member_that_has_only_just_died_is_not_counted_on() {
+    let mut cluster = Cluster::start(3);
+    let [dead, live] = others(cluster.leader());
+    cluster.kill(dead);
+    assert!(block_on(cluster.admin().remove(&cluster.address(live))).is_err());
+    cluster.await_progress();
+}
+
+#[test]
+fn a_torn_tail_is_harmless_and_a_damaged_snapshot_is_never_used() {
+    let mut cluster = Cluster::start(1);
+    cluster.kill(0);
+    let segment =
+        files(&cluster, 0, "log-").into_iter().max_by_key(|p| (p.as_os_str().len(), p.clone())).unwrap();
+    let mut bytes = std::fs::read(&segment).unwrap();
+    bytes.extend_from_slice(b"half of a frame");
+    std::fs::write(segment, bytes).unwrap();
+    cluster.run(0);
+    cluster.await_progress();
+
+    await_some("the last life's log to go", || (files(&cluster, 0, "snapshot").len() == 1).then_some(()));
+    cluster.kill(0);
+    let snapshot = files(&cluster, 0, "snapshot").into_iter().min().unwrap();
+    let mut bytes = std::fs::read(&snapshot).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    std::fs::write(snapshot, bytes).unwrap();
+    cluster.expect_new_lineage(|cluster| cluster.run(0));
+}
+
+/// Restarts strike at any point of a rejoin or a founding. Only member 0's disk ever goes bad.
+#[test]
+fn restarts_in_the_middle_of_recovery() {
+    let setting = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
+    let mut state: u64 = setting("STEPWISE_SEED", 1);
+    let mut draw = |below: u64| {
+        state = state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+        (state >> 33) % below
+    };
+    let mut cluster = Cluster::start(3);
+    cluster.kill(0);
+    cluster.back_up(0);
+    cluster.run(0);
+    for _ in 0..setting("STEPWISE_ROUNDS", 8) {
+        for _ in 0..=draw(5) {
+            let member = draw(3) as usize;
+            cluster.kill(member);
+            match (member, draw(4)) {
+                (0, 0) => cluster.wipe(0),
+                (0, 1) => cluster.rewind(0),
+                (0, 2) => cluster.back_up(0),
+                _ => {}
+            }
+            cluster.run(member);
+            let longest = [10, 100, 2500][draw(3) as usize];
+            std::thread::sleep(std::time::Duration::from_millis(draw(longest)));
+        }
+        cluster.await_health(3);
+    }
+}
