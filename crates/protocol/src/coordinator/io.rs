@@ -6,6 +6,7 @@ use super::job::{PlanJob, Planned};
 use crate::client::{CallId, Error, Reply, Request};
 use crate::control::{Command, Report};
 use crate::ledger::{Applied, Record};
+use crate::{Part, Piece};
 
 id! {
     /// A client's or an agent's connection. The driver chooses it, and never uses one twice.
@@ -68,10 +69,12 @@ pub enum Effect {
 }
 
 /// A call to the checkpoint store. Paths are relative to its root, with `/` between their parts.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum StoreCall {
     /// Durably writes an object, only if there is none at the path.
     Create(String, Vec<u8>),
+    /// Durably writes a part, replacing any at the path.
+    WritePart(String, Piece),
     /// Reads an object.
     Get(String),
     /// Names every object under a folder, at any depth. The folder need not exist.
@@ -85,6 +88,8 @@ pub enum StoreCall {
 pub enum StoreOutput {
     /// Whether the object was written: false if there was one already.
     Created(bool),
+    /// The part is durable.
+    Written(Part),
     /// The object, if there is one.
     Got(Option<Vec<u8>>),
     /// Whole paths, in any order.
