@@ -1,0 +1,137 @@
+//! Kernels against their definitions, at sizes and values that random calls of operations do not reach.
+
+use stepwise_tensor::kernels::random::{Stream, hash};
+use stepwise_tensor::kernels::{self, BinaryOp, Isa, Number, ReduceOp, UnaryOp};
+use stepwise_tensor::{DType, Tensor};
+
+fn uniform(seed: u64, dtype: DType, shape: &[usize], low: f64, high: f64) -> Tensor {
+    let mut tensor = Tensor::scratch(DType::F64, shape).unwrap();
+    Stream::new(seed).fill_uniform(&mut tensor, 0, low, high).unwrap();
+    kernels::cast(&tensor, dtype).unwrap()
+}
+
+fn check_product<T: Number>(m: usize, k: usize, n: usize) {
+    let (a, b) = (uniform(1, T::DTYPE, &[m, k], -9.0, 9.0), uniform(2, T::DTYPE, &[k, n], -9.0, 9.0));
+    let (left, right) = (a.values::<T>(), b.values::<T>());
+    let chain = |at: usize| {
+        (0..k).fold(T::ZERO, |sum, i| left[at / n * k + i].times_plus(right[i * n + at % n], sum))
+    };
+    let expected = Tensor::from_slice(&[m, n], &(0..m * n).map(chain).collect::<Vec<_>>()).unwrap();
+    let layouts = |x: &Tensor| [(x.clone(), false), (kernels::transpose(x, &[1, 0]).unwrap(), true)];
+    for isa in Isa::ALL {
+        isa.limit_this_thread();
+        for (a, transpose_a) in layouts(&a) {
+            for (b, transpose_b) in layouts(&b) {
+                let product = kernels::matmul(&a, transpose_a, &b, transpose_b).unwrap();
+                assert_eq!(product, expected, "{m}×{k}×{n} {transpose_a} {transpose_b} {isa:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn each_element_of_a_product_is_one_chain_of_fused_multiply_adds() {
+    let fixed = [[16, 845, 64], [16, 64, 845], [845, 16, 64], [16, 32, 1], [1, 700, 1], [70, 300, 131]];
+    let drawn =
+        (0..150).map(|case| [40, 220, 150].map(|bound| 1 + (hash(case * 1000 + bound) % bound) as usize));
+    for (case, [m, k, n]) in fixed.into_iter().chain(drawn).enumerate() {
+        check_product::<f32>(m, k, n);
+        [check_product::<f64>, check_product::<i32>, check_product::<i64>][case % 3](m, k, n);
+    }
+}
+
+#[test]
+fn a_long_sum_is_accurate_and_the_same_on_every_instruction_set() {
+    let x = uniform(3, DType::F32, &[3_000_017], 0.0, 1.0);
+    let exact: f64 = x.values::<f32>().iter().map(|&x| f64::from(x)).sum();
+    let sums = Isa::ALL.map(|isa| {
+        isa.limit_this_thread();
+        kernels::reduce(ReduceOp::Sum, &x, &[0], false).unwrap().values::<f32>()[0]
+    });
+    assert_eq!(sums, [sums[0]; 3]);
+    assert!((f64::from(sums[0]) / exact - 1.0).abs() < 3e-7);
+}
+
+const SPECIAL: [f64; 14] =
+    [0.0, 1.0, 0.5, 2.0, 3.0, 2.5, 1e-20, 5e-324, 1e-310, 709.7, 745.0, 1e300, f64::INFINITY, f64::NAN];
+
+fn special() -> Vec<f64> {
+    SPECIAL.into_iter().flat_map(|x| [x, -x]).collect()
+}
+
+/// The references may themselves be a unit out.
+fn assert_close(got: f64, expected: f64, units: u64, what: std::fmt::Arguments<'_>) {
+    let close = got.to_bits().abs_diff(expected.canonical().to_bits())
+        <= if expected.is_finite() { units } else { 0 };
+    assert!(close, "{what} gave {got:e}, not {expected:e}");
+}
+
+#[test]
+fn functions_of_one_element_are_accurate_everywhere() {
+    let mut xs = special();
+    xs.extend((0..50_000).map(|bits| f64::from_bits(hash(bits))));
+    for bound in [1e-3, 2.0, 760.0] {
+        xs.extend(uniform(4, DType::F64, &[50_000], -bound, bound).values::<f64>());
+    }
+    let check = |op, units, reference: fn(f64) -> f64| {
+        let ys = kernels::unary(op, &mut Tensor::from_slice(&[xs.len()], &xs).unwrap()).unwrap();
+        for (&x, &y) in xs.iter().zip(ys.values()) {
+            assert_close(y, reference(x), units, format_args!("{op:?} of {x:e}"));
+        }
+    };
+    check(UnaryOp::Exp, 1, libm::exp);
+    check(UnaryOp::Log, 1, libm::log);
+    check(UnaryOp::Log1p, 2, libm::log1p);
+    check(UnaryOp::Sigmoid, 4, |x| if x < -40.0 { libm::exp(x) } else { 1.0 / (1.0 + libm::exp(-x)) });
+    check(UnaryOp::Softplus, 4, |x| if x > 40.0 { x } else { libm::log1p(libm::exp(x)) });
+}
+
+fn pairs(op: BinaryOp, a: &[f64], b: &[f64]) -> Vec<(f64, f64, f64)> {
+    let (mut rows, mut columns) =
+        (Tensor::from_slice(&[a.len(), 1], a).unwrap(), Tensor::from_slice(&[b.len()], b).unwrap());
+    let results = kernels::binary(op, &mut rows, &mut columns).unwrap();
+    results.values().iter().enumerate().map(|(at, &y)| (a[at / b.len()], b[at % b.len()], y)).collect()
+}
+
+#[test]
+fn powers_are_accurate_and_exact_where_they_can_be() {
+    let drawn =
+        |seed, low, high| [&special(), uniform(seed, DType::F64, &[300], low, high).values()].concat();
+    for (bases, exponents) in
+        [(drawn(5, 0.6, 1.5), drawn(6, -2000.0, 2000.0)), (drawn(7, 0.0, 1e6), drawn(8, -50.0, 50.0))]
+    {
+        for (a, b, y) in pairs(BinaryOp::Pow, &bases, &exponents) {
+            assert_close(y, libm::pow(a, b), 1, format_args!("{a:e} ** {b:e}"));
+        }
+    }
+    let (bases, exponents): (Vec<_>, Vec<_>) =
+        ((-99..100).map(f64::from).collect(), (0..8).map(f64::from).collect());
+    for (a, b, y) in pairs(BinaryOp::Pow, &bases, &exponents) {
+        assert_eq!(y, (a as i64).pow(b as u32) as f64);
+    }
+}
+
+#[test]
+fn any_range_of_a_stream_can_be_made_alone() {
+    for (fill, mean, variance) in [
+        (Stream::fill_uniform as fn(_, &mut _, _, _, _) -> _, 2.0, 1.0 / 3.0),
+        (Stream::fill_normal, 1.0, 9.0),
+    ] {
+        let range = |first, count| {
+            let mut tensor = Tensor::scratch(DType::F32, &[count]).unwrap();
+            fill(Stream::new(9), &mut tensor, first, 1.0, 3.0).unwrap();
+            tensor
+        };
+        let whole = range(0, 1_000_000);
+        assert_eq!(range(777, 1001), whole.slice_rows(777..1778));
+        let moment =
+            |n| whole.values::<f32>().iter().map(|&x| (f64::from(x) - mean).powi(n)).sum::<f64>() / 1e6;
+        assert!(moment(1).abs() < 0.01 && (moment(2) / variance - 1.0).abs() < 0.01);
+    }
+}
+
+/// Saved workspaces are initialized again from these streams, so they may never change.
+#[test]
+fn the_generator_is_splitmix64() {
+    assert_eq!([hash(0), hash(0x9e37_79b9_7f4a_7c15)], [0xe220_a839_7b1d_cdaf, 0x6e78_9e6a_a1b9_65f4]);
+}
