@@ -3,14 +3,50 @@
 //! "Cold" is after the core's own caches have been emptied, as they are when many tasks share a core.
 
 use std::hint::black_box;
+use std::sync::Mutex;
 use std::time::Instant;
 
 use stepwise_graph::ops::*;
 use stepwise_tensor::kernels::{self, Isa, random::Stream};
-use stepwise_tensor::{DType, Tensor};
+use stepwise_tensor::{DType, Memory, Pool, Tensor};
 
+const LINE_BYTES: usize = 64;
+const POOLED_BYTES: usize = 4096;
 const SAMPLES: usize = 201;
 const EVICTING_BYTES: usize = 8 << 20;
+
+/// Reuses aligned blocks without clearing them, as a worker's pool does.
+struct Recycler;
+
+struct Block(Vec<u8>);
+
+static FREE: Mutex<Vec<Vec<u8>>> = Mutex::new(Vec::new());
+
+impl Pool for Recycler {
+    fn allocate(&self, bytes: usize) -> Option<Box<dyn Memory>> {
+        let padded = (bytes >= POOLED_BYTES).then_some(bytes + LINE_BYTES)?;
+        let mut free = FREE.lock().unwrap();
+        let found = free.iter().rposition(|block| block.len() == padded);
+        Some(Box::new(Block(found.map_or_else(|| vec![0; padded], |found| free.remove(found)))))
+    }
+}
+
+impl Memory for Block {
+    fn bytes(&self) -> &[u8] {
+        &self.0[self.0.as_ptr().align_offset(LINE_BYTES)..]
+    }
+
+    fn bytes_mut(&mut self) -> Option<&mut [u8]> {
+        let start = self.0.as_ptr().align_offset(LINE_BYTES);
+        Some(&mut self.0[start..])
+    }
+}
+
+impl Drop for Block {
+    fn drop(&mut self) {
+        FREE.lock().unwrap().push(std::mem::take(&mut self.0));
+    }
+}
 
 fn median(sample: impl FnMut() -> f64) -> f64 {
     let mut samples: Vec<f64> = std::iter::repeat_with(sample).take(SAMPLES).collect();
@@ -78,6 +114,7 @@ fn time_product([m, k, n]: [usize; 3], transpose_a: bool, transpose_b: bool) {
 }
 
 fn main() {
+    stepwise_tensor::use_pool(Box::new(Recycler));
     time_product([16, 845, 64], false, false);
     time_product([16, 64, 845], false, true);
     time_product([845, 16, 64], true, false);

@@ -1,7 +1,7 @@
 //! Where a tensor's bytes live.
 
-use std::sync::OnceLock;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering, fence};
+use std::sync::{Arc, OnceLock};
 
 use crate::{Result, TensorError};
 
@@ -44,8 +44,12 @@ pub(crate) enum Buffer {
 
 impl Buffer {
     /// Arbitrary contents, from the pool if it wants to serve this size.
+    #[inline]
     pub(crate) fn scratch(bytes: usize) -> Result<Self> {
-        let poolable = bytes > INLINE_WORDS * 8 && bytes <= LIMIT_BYTES.load(Ordering::Relaxed);
+        if bytes <= INLINE_WORDS * 8 {
+            return Ok(Self::Inline([0; INLINE_WORDS]));
+        }
+        let poolable = bytes <= LIMIT_BYTES.load(Ordering::Relaxed);
         match POOL.get().filter(|_| poolable).and_then(|pool| pool.allocate(bytes)) {
             Some(memory) => Ok(Self::Managed(memory)),
             None => Self::private(bytes),
@@ -78,8 +82,23 @@ impl Buffer {
         }
     }
 
+    /// The bytes, if nothing else holds them. `Arc::get_mut` takes a lock for the sake of weak references, and
+    /// a kernel asks several times.
     #[inline]
-    pub(crate) fn bytes_mut(&mut self) -> Option<&mut [u8]> {
+    #[allow(unsafe_code)]
+    pub(crate) fn exclusive_bytes(this: &mut Arc<Self>) -> Option<&mut [u8]> {
+        if Arc::strong_count(this) != 1 {
+            return None;
+        }
+        // Pairs with the release by which the last other holder let go.
+        fence(Ordering::Acquire);
+        // SAFETY: this crate makes no weak references to a buffer and lends out no `Arc` of one, so with a
+        // count of one, nothing can reach the buffer except through `this`, which is borrowed mutably.
+        unsafe { &mut *Arc::as_ptr(this).cast_mut() }.bytes_mut()
+    }
+
+    #[inline]
+    fn bytes_mut(&mut self) -> Option<&mut [u8]> {
         match self {
             Self::Inline(words) => Some(bytemuck::cast_slice_mut(words)),
             Self::Heap(words) => Some(bytemuck::cast_slice_mut(words)),

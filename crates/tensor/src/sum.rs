@@ -1,31 +1,7 @@
 //! Adding in place: the one kernel behind sums over replicas and additive updates.
 
-use crate::{DType, Element};
-
-/// An element that can be summed.
-pub trait Addend: Element {
-    /// Integers wrap, and booleans take their `or`. Any NaN comes out as the same NaN, because which operand's
-    /// payload survives is otherwise up to the compiler.
-    fn plus(self, other: Self) -> Self;
-}
-
-macro_rules! addends {
-    ($($type:ty: $plus:expr;)*) => {$(
-        impl Addend for $type {
-            #[inline(always)]
-            fn plus(self, other: Self) -> Self {
-                $plus(self, other)
-            }
-        }
-    )*};
-}
-addends! {
-    u8: |a, b| u8::from(a != 0 || b != 0);
-    i32: i32::wrapping_add;
-    i64: i64::wrapping_add;
-    f32: |a: f32, b: f32| if (a + b).is_nan() { f32::NAN } else { a + b };
-    f64: |a: f64, b: f64| if (a + b).is_nan() { f64::NAN } else { a + b };
-}
+use crate::DType;
+pub use crate::kernels::{Number as Addend, accumulate as add};
 
 /// Evaluates `$body` with `$T` naming the [`Addend`](crate::sum::Addend) behind a [`DType`].
 #[macro_export]
@@ -41,12 +17,6 @@ macro_rules! with_addend {
             }
         )*}
     };
-}
-
-/// Adds `terms` to `sums`, element by element.
-#[inline]
-pub fn add<T: Addend>(sums: &mut [T], terms: &[T]) {
-    sums.iter_mut().zip(terms).for_each(|(sum, &term)| *sum = sum.plus(term));
 }
 
 /// [`add`], for the raw bytes of two tensors.

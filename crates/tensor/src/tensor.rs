@@ -5,13 +5,14 @@ use crate::buffer::Buffer;
 use crate::{DType, Element, Memory, Result, TensorError};
 
 /// The length of each axis.
-pub type Shape = smallvec::SmallVec<[usize; 4]>;
+pub type Shape = smallvec::SmallVec<[usize; INLINE_AXES]>;
+
+const INLINE_AXES: usize = 4;
 
 /// The most axes that a tensor may have.
 pub const MAX_RANK: usize = 16;
 
 /// A dense row-major array. Cloning, reshaping and taking a range of rows all share the bytes.
-#[derive(Clone)]
 pub struct Tensor {
     dtype: DType,
     shape: Shape,
@@ -19,8 +20,38 @@ pub struct Tensor {
     buffer: Arc<Buffer>,
 }
 
+/// `Shape::from_slice`, without a call to `memcpy` for the usual few axes.
+#[inline]
+pub(crate) fn to_shape(lengths: &[usize]) -> Shape {
+    if lengths.len() > INLINE_AXES {
+        return Shape::from_slice(lengths);
+    }
+    Shape::from_buf_and_len(
+        std::array::from_fn(|axis| lengths.get(axis).copied().unwrap_or(0)),
+        lengths.len(),
+    )
+}
+
+impl Clone for Tensor {
+    #[inline]
+    fn clone(&self) -> Self {
+        self.view(&self.shape)
+    }
+}
+
 impl Tensor {
+    #[inline]
+    fn view(&self, shape: &[usize]) -> Self {
+        Self {
+            dtype: self.dtype,
+            shape: to_shape(shape),
+            span: self.span.clone(),
+            buffer: self.buffer.clone(),
+        }
+    }
+
     /// The bytes that a tensor of this type and shape takes, if it can exist at all.
+    #[inline]
     pub fn bytes_for(dtype: DType, shape: &[usize]) -> Result<usize> {
         if shape.len() > MAX_RANK {
             return Err(TensorError::Mismatch(format!("a tensor has at most {MAX_RANK} axes")));
@@ -36,10 +67,11 @@ impl Tensor {
     #[inline]
     fn allocate(dtype: DType, shape: &[usize], source: fn(usize) -> Result<Buffer>) -> Result<Self> {
         let bytes = Self::bytes_for(dtype, shape)?;
-        Ok(Self { dtype, shape: Shape::from_slice(shape), span: 0..bytes, buffer: Arc::new(source(bytes)?) })
+        Ok(Self { dtype, shape: to_shape(shape), span: 0..bytes, buffer: Arc::new(source(bytes)?) })
     }
 
     /// A tensor with arbitrary contents, for a kernel that writes every element.
+    #[inline]
     pub fn scratch(dtype: DType, shape: &[usize]) -> Result<Self> {
         Self::allocate(dtype, shape, Buffer::scratch)
     }
@@ -84,7 +116,7 @@ impl Tensor {
             return Err(misfit(held.len(), dtype, shape));
         }
         let buffer = Arc::new(Buffer::Managed(memory));
-        Ok(Self { dtype, shape: Shape::from_slice(shape), span: 0..bytes, buffer })
+        Ok(Self { dtype, shape: to_shape(shape), span: 0..bytes, buffer })
     }
 
     /// The type of the elements.
@@ -141,7 +173,7 @@ impl Tensor {
     /// Whether writing needs no copy: nothing else holds these bytes.
     #[inline]
     pub fn is_exclusive(&mut self) -> bool {
-        Arc::get_mut(&mut self.buffer).and_then(Buffer::bytes_mut).is_some()
+        Buffer::exclusive_bytes(&mut self.buffer).is_some()
     }
 
     /// Copies the bytes if anything else holds them.
@@ -157,7 +189,7 @@ impl Tensor {
     #[inline]
     pub fn bytes_mut(&mut self) -> &mut [u8] {
         self.make_exclusive().expect("no memory for a copy");
-        let bytes = Arc::get_mut(&mut self.buffer).and_then(Buffer::bytes_mut).expect("just made exclusive");
+        let bytes = Buffer::exclusive_bytes(&mut self.buffer).expect("just made exclusive");
         &mut bytes[self.span.clone()]
     }
 
@@ -173,7 +205,7 @@ impl Tensor {
         if Self::bytes_for(self.dtype, shape)? != self.span.len() {
             return Err(TensorError::Mismatch(format!("cannot reshape {:?} to {shape:?}", self.shape())));
         }
-        Ok(Self { shape: Shape::from_slice(shape), ..self.clone() })
+        Ok(self.view(shape))
     }
 
     /// A range of the first axis. Panics if there is no such axis or range.

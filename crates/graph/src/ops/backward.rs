@@ -4,7 +4,7 @@ use std::cell::RefCell;
 
 use stepwise_tensor::{DType, Tensor, kernels};
 
-use super::rules::{all_same, known, same};
+use super::rules::{all_same, same};
 use super::{
     Arange, BinaryOp, BroadcastTo, Cast, ExpandDims, Pure, Reduce, ReduceOp, Select, Squeeze, SumTo,
 };
@@ -117,7 +117,7 @@ impl<'a> Backward<'a> {
         axis: usize,
         inputs: &mut Vec<Value>,
     ) -> Result<Option<usize>, GraphError> {
-        let length = known(self.dims(x)[axis]);
+        let length = self.dims(x)[axis].known();
         if length.is_none() {
             inputs.push(self.emit(Pure::Dim { axis }, &[x])?);
         }

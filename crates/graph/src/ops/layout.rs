@@ -6,7 +6,7 @@ use stepwise_tensor::{Result, Tensor, ensure, mismatch};
 
 use super::backward::{Backward, Gradient};
 use super::operation::{Inputs, Operation, Sizes, exactly, into_shape, leading, one, typed};
-use super::rules::{dim_at, known, lengthen, show, splice, unify, unify_all};
+use super::rules::{dim_at, lengthen, show, splice, unify, unify_all};
 use super::{Gather, Outputs, Pure};
 use crate::{Dim, TensorType};
 
@@ -67,7 +67,7 @@ impl Slice {
 
     /// The length of the slice of an axis.
     fn of(&self, dim: Dim) -> Result<Dim> {
-        let stride = self.stride(known(dim).unwrap_or(0))?;
+        let stride = self.stride(dim.known().unwrap_or(0))?;
         Ok(match (dim, self.start, self.stop, self.step) {
             (Dim::Known(_), ..) => Dim::Known(stride.count()),
             (_, None | Some(0), None, 1) | (_, None | Some(-1), None, -1) => dim,
@@ -127,6 +127,10 @@ impl Operation for Unslice {
         one(kernels::unslice(x, self.slice.axis, self.slice.stride(length)?)?)
     }
 
+    fn can_fail(&self) -> bool {
+        self.length.is_none()
+    }
+
     fn is_rowwise(&self, _: &[&TensorType]) -> bool {
         self.slice.axis > 0
     }
@@ -176,7 +180,7 @@ impl Operation for Concat {
             return Ok(Some(back.grad));
         }
         let (axis, earlier) = (self.axis, &back.inputs[..input]);
-        let known_length = |&part| known(back.dims(part)[axis]).map(|length| length as i64);
+        let known_length = |&part| back.dims(part)[axis].known().map(|length| length as i64);
         let (start, own) =
             (earlier.iter().map(known_length).sum::<Option<i64>>(), known_length(&back.inputs[input]));
         if let (Some(start), Some(own)) = (start, own) {

@@ -57,6 +57,10 @@ impl Operation for RandomUniform {
         one(output)
     }
 
+    fn can_fail(&self) -> bool {
+        self.shape.contains(&None)
+    }
+
     fn cost_ns(&self, sizes: Sizes<'_>) -> f64 {
         sizes.output()
     }
@@ -83,6 +87,10 @@ impl Operation for RandomNormal {
         let (stream, mut output) = prepare(inputs, self.seed, self.dtype, &self.shape)?;
         stream.fill_normal(&mut output, 0, 0.0, 1.0)?;
         one(output)
+    }
+
+    fn can_fail(&self) -> bool {
+        self.shape.contains(&None)
     }
 
     fn cost_ns(&self, sizes: Sizes<'_>) -> f64 {
@@ -115,6 +123,10 @@ impl Operation for RandomIntegers {
         let (stream, mut output) = prepare(inputs, self.seed, self.dtype, &self.shape)?;
         stream.fill_integers(&mut output, 0, self.low, self.high)?;
         one(output)
+    }
+
+    fn can_fail(&self) -> bool {
+        self.shape.contains(&None)
     }
 
     fn cost_ns(&self, sizes: Sizes<'_>) -> f64 {

@@ -5,7 +5,7 @@ use stepwise_tensor::{DType, Result, Tensor, ensure, kernels};
 
 use super::backward::{Backward, Emitted, Gradient};
 use super::operation::{Inputs, Operation, Sizes, exactly, one, typed};
-use super::rules::{dim_at, known, splice};
+use super::rules::{dim_at, splice};
 use super::{BinaryOp, Outputs, Pure, ReduceOp};
 use crate::{Dim, TensorType, Value};
 
@@ -32,7 +32,7 @@ impl Reduce {
     fn share(&self, back: &Backward<'_>, mut grad: Value) -> Emitted {
         let (x, mut count) = (back.inputs[0], 1.0);
         for &axis in &self.axes {
-            match known(back.dims(x)[axis]) {
+            match back.dims(x)[axis].known() {
                 Some(length) => count *= length as f64,
                 None => grad = back.div(grad, back.float(back.emit(Pure::Dim { axis }, &[x])?)?)?,
             }
@@ -60,6 +60,9 @@ impl Operation for Reduce {
         let [x] = inputs.exactly()?;
         self.op.check(x.dtype)?;
         let axes = kernels::AxisSet::new(&self.axes, x.dims.len())?;
+        if self.can_fail() {
+            self.axes.iter().try_for_each(|&axis| check_not_empty(x, axis))?;
+        }
         let kept = self.keep_dims.then_some(Dim::Known(1));
         let dims = x
             .dims
@@ -72,6 +75,11 @@ impl Operation for Reduce {
     fn eval(&self, inputs: &mut [Tensor]) -> Result<Outputs> {
         let [x] = exactly(inputs)?;
         one(kernels::reduce(self.op, x, &self.axes, self.keep_dims)?)
+    }
+
+    /// An empty axis has no least or greatest element.
+    fn can_fail(&self) -> bool {
+        matches!(self.op, ReduceOp::Min | ReduceOp::Max)
     }
 
     fn is_rowwise(&self, _: &[&TensorType]) -> bool {
@@ -95,6 +103,11 @@ impl Operation for Reduce {
     }
 }
 
+fn check_not_empty(x: &TensorType, axis: usize) -> Result<()> {
+    ensure!(dim_at(x, axis)? != Dim::Known(0), "an empty axis has no least or greatest element");
+    Ok(())
+}
+
 macro_rules! position_of_extreme {
     ($(#[$doc:meta])* $name:ident, $kernel:path) => {
         $(#[$doc])*
@@ -107,6 +120,7 @@ macro_rules! position_of_extreme {
         impl Operation for $name {
             fn infer(&self, inputs: Inputs<'_>) -> Result<Vec<TensorType>> {
                 let [x] = inputs.exactly()?;
+                check_not_empty(x, self.axis)?;
                 typed(DType::I64, splice(&x.dims, self.axis, &[])?)
             }
 
@@ -117,6 +131,10 @@ macro_rules! position_of_extreme {
 
             fn cost_ns(&self, sizes: Sizes<'_>) -> f64 {
                 sizes.input(0)
+            }
+
+            fn can_fail(&self) -> bool {
+                true
             }
 
             fn is_rowwise(&self, _: &[&TensorType]) -> bool {

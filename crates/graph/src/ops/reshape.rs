@@ -78,6 +78,10 @@ impl Operation for Reshape {
         0.0
     }
 
+    fn can_fail(&self) -> bool {
+        self.shape.contains(&None)
+    }
+
     fn is_rowwise(&self, inputs: &[&TensorType]) -> bool {
         let ([x], Ok((pattern, Some(0)))) = (inputs, self.pattern()) else { return false };
         let row = pattern.iter().try_fold(1, |row: usize, &length| row.checked_mul(length?));

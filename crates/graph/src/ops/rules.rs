@@ -4,17 +4,10 @@ use stepwise_tensor::{Result, TensorError, ensure, kernels};
 
 use crate::{Dim, TensorType};
 
-/// A shape as users write it, with `None` for what varies.
+/// A shape as users write it, with `?` for what varies.
 pub(super) fn show(dims: &[Dim]) -> String {
-    let lengths = dims.iter().map(|&dim| known(dim).map_or("None".into(), |length| length.to_string()));
+    let lengths = dims.iter().map(|&dim| dim.known().map_or("?".into(), |length| length.to_string()));
     format!("[{}]", lengths.collect::<Vec<_>>().join(", "))
-}
-
-pub(super) fn known(dim: Dim) -> Option<usize> {
-    match dim {
-        Dim::Known(length) => Some(length),
-        _ => None,
-    }
 }
 
 /// Whether two lengths are certain to be equal.
@@ -73,9 +66,9 @@ pub(super) struct Product {
 
 impl Product {
     pub fn of(dims: &[Dim]) -> Result<Self> {
-        let factor = dims.iter().filter_map(|&dim| known(dim)).try_fold(1, usize::checked_mul);
+        let factor = dims.iter().filter_map(|&dim| dim.known()).try_fold(1, usize::checked_mul);
         let factor = factor.ok_or(TensorError::TooLarge(usize::MAX))?;
-        let varying = dims.iter().copied().filter(|&dim| factor != 0 && known(dim).is_none()).collect();
+        let varying = dims.iter().copied().filter(|&dim| factor != 0 && dim.known().is_none()).collect();
         Ok(Self { factor, varying })
     }
 

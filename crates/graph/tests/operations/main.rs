@@ -19,6 +19,8 @@ const SMALL: &[usize] = &[0, 1, 1, 2, 2, 3, 3, 4];
 const AWKWARD: &[usize] = &[1, 2, 3, 5, 7, 16, 17, 35];
 /// The distinct names among the operations, so that a generator that stops reaching some is noticed.
 const NAMES: usize = 88;
+/// Those that take floats to floats, but for `stop_gradient`.
+const DIFFERENTIABLE_NAMES: usize = 59;
 
 /// Tries `count` calls, and gives the names of the operations for which `check` found something to test.
 fn try_calls(
@@ -165,5 +167,5 @@ fn gradients_match_finite_differences_when_lengths_vary() {
         }
         compared
     });
-    assert_eq!(tested.len(), 61, "{tested:?}");
+    assert_eq!(tested.len(), DIFFERENTIABLE_NAMES, "{tested:?}");
 }

@@ -148,10 +148,9 @@ fn floor_div_mod<T: Float>(a: T, b: T) -> (T, T) {
     (signed(whole, a / b), signed(rest.widen(), b))
 }
 
-/// Adds `terms` to `sums`, exactly as [`BinaryOp::Add`] would. Panics if their lengths differ.
+/// Adds `terms` to `sums`, exactly as [`BinaryOp::Add`] would. Booleans take their "or".
 #[inline]
 pub fn accumulate<T: Number>(sums: &mut [T], terms: &[T]) {
-    assert_eq!(sums.len(), terms.len());
     vectorized(
         #[inline(always)]
         || {

@@ -52,7 +52,8 @@ impl Isa {
 }
 
 /// Runs a copy of `work` that is compiled for the current set. Only what is inlined into it benefits, so mark
-/// the closure, and anything large that it calls, `#[inline(always)]`.
+/// the closure, and anything large that it calls, `#[inline(always)]`. A large function that is passed by name
+/// is not inlined, however it is marked: wrap it in a closure.
 #[inline(always)]
 pub(super) fn vectorized<R>(work: impl FnOnce() -> R) -> R {
     match Isa::current() {

@@ -41,7 +41,12 @@ pub fn log_softmax(x: &mut Tensor, axis: usize) -> Result<Tensor> {
 pub fn sigmoid_cross_entropy(logits: &mut Tensor, labels: &mut Tensor) -> Result<Tensor> {
     check_same_type(logits.dtype(), labels.dtype())?;
     ensure!(logits.shape() == labels.shape(), "shapes {:?} and {:?} differ", logits.shape(), labels.shape());
-    for_type!(floats, logits.dtype(), |T| zip(logits, labels, logistic_loss::<T>))
+    for_type!(floats, logits.dtype(), |T| zip(
+        logits,
+        labels,
+        #[inline(always)]
+        |x: T, label| logistic_loss(x, label)
+    ))
 }
 
 #[inline(always)]

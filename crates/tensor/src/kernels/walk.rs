@@ -3,6 +3,7 @@
 use smallvec::SmallVec;
 
 use super::check_axis;
+use crate::tensor::to_shape;
 use crate::{Result, Shape, ensure};
 
 /// A shape seen from one axis: `outer` blocks, each of `length` runs, each of `inner` elements.
@@ -40,7 +41,7 @@ pub(super) fn splice(shape: &[usize], axis: usize, with: &[usize]) -> Shape {
 #[inline]
 pub(super) fn broadcast(a: &[usize], b: &[usize]) -> Result<Shape> {
     let (longer, shorter) = if a.len() >= b.len() { (a, b) } else { (b, a) };
-    let mut shape = Shape::from_slice(longer);
+    let mut shape = to_shape(longer);
     for (length, &other) in shape.iter_mut().rev().zip(shorter.iter().rev()) {
         if *length == 1 {
             *length = other;

@@ -21,6 +21,8 @@ pub(super) trait Lanes: Copy {
     /// Makes NaNs canonical on the way.
     unsafe fn store(self, to: *mut Self::Element, count: usize);
     unsafe fn times_plus(self, factor: Self, addend: Self) -> Self;
+    /// The lanes of both, taken in turn.
+    unsafe fn interleave(self, other: Self) -> [Self; 2];
 }
 
 const PORTABLE_WIDTH: usize = 4;
@@ -56,6 +58,12 @@ impl<T: Number> Lanes for Portable<T> {
     unsafe fn times_plus(self, factor: Self, addend: Self) -> Self {
         Self(std::array::from_fn(|lane| self.0[lane].times_plus(factor.0[lane], addend.0[lane])))
     }
+
+    #[inline(always)]
+    unsafe fn interleave(self, other: Self) -> [Self; 2] {
+        let ([a, b, c, d], [e, f, g, h]) = (self.0, other.0);
+        [Self([a, e, b, f]), Self([c, g, d, h])]
+    }
 }
 
 #[cfg(target_arch = "x86_64")]
@@ -67,7 +75,8 @@ mod x86 {
     macro_rules! lanes {
         (
             $vector:ty = [$element:ty; $width:literal], $splat:ident, $fma:ident, $load:ident, $store:ident,
-            |$pointer:ident, $count:ident, $value:ident| $load_part:expr, $store_part:expr
+            |$pointer:ident, $count:ident, $value:ident| $load_part:expr, $store_part:expr,
+            |$a:ident, $b:ident| $interleave:expr
         ) => {
             impl Lanes for $vector {
                 type Element = $element;
@@ -102,6 +111,13 @@ mod x86 {
                     // SAFETY: the caller vouches for the instruction set.
                     unsafe { $fma(self, factor, addend) }
                 }
+
+                #[inline(always)]
+                unsafe fn interleave(self, $b: Self) -> [Self; 2] {
+                    let $a = self;
+                    // SAFETY: the caller vouches for the instruction set.
+                    unsafe { $interleave }
+                }
             }
         };
     }
@@ -119,7 +135,11 @@ mod x86 {
         _mm256_loadu_ps,
         _mm256_storeu_ps,
         |at, count, value| _mm256_maskload_ps(at, first_words(count)),
-        _mm256_maskstore_ps(at, first_words(count), value)
+        _mm256_maskstore_ps(at, first_words(count), value),
+        |a, b| {
+            let (low, high) = (_mm256_unpacklo_ps(a, b), _mm256_unpackhi_ps(a, b));
+            [_mm256_permute2f128_ps::<0x20>(low, high), _mm256_permute2f128_ps::<0x31>(low, high)]
+        }
     );
     lanes!(
         __m256d = [f64; 4],
@@ -128,7 +148,11 @@ mod x86 {
         _mm256_loadu_pd,
         _mm256_storeu_pd,
         |at, count, value| _mm256_maskload_pd(at, first_words(2 * count)),
-        _mm256_maskstore_pd(at, first_words(2 * count), value)
+        _mm256_maskstore_pd(at, first_words(2 * count), value),
+        |a, b| {
+            let (low, high) = (_mm256_unpacklo_pd(a, b), _mm256_unpackhi_pd(a, b));
+            [_mm256_permute2f128_pd::<0x20>(low, high), _mm256_permute2f128_pd::<0x31>(low, high)]
+        }
     );
     lanes!(
         __m512 = [f32; 16],
@@ -137,7 +161,12 @@ mod x86 {
         _mm512_loadu_ps,
         _mm512_storeu_ps,
         |at, count, value| _mm512_maskz_loadu_ps((1 << count) - 1, at),
-        _mm512_mask_storeu_ps(at, (1 << count) - 1, value)
+        _mm512_mask_storeu_ps(at, (1 << count) - 1, value),
+        |a, b| {
+            let low = _mm512_setr_epi32(0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23);
+            let high = _mm512_add_epi32(low, _mm512_set1_epi32(8));
+            [_mm512_permutex2var_ps(a, low, b), _mm512_permutex2var_ps(a, high, b)]
+        }
     );
     lanes!(
         __m512d = [f64; 8],
@@ -146,6 +175,11 @@ mod x86 {
         _mm512_loadu_pd,
         _mm512_storeu_pd,
         |at, count, value| _mm512_maskz_loadu_pd((1 << count) - 1, at),
-        _mm512_mask_storeu_pd(at, (1 << count) - 1, value)
+        _mm512_mask_storeu_pd(at, (1 << count) - 1, value),
+        |a, b| {
+            let low = _mm512_setr_epi64(0, 8, 1, 9, 2, 10, 3, 11);
+            let high = _mm512_add_epi64(low, _mm512_set1_epi64(4));
+            [_mm512_permutex2var_pd(a, low, b), _mm512_permutex2var_pd(a, high, b)]
+        }
     );
 }

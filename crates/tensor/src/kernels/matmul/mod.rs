@@ -4,10 +4,12 @@
 //! Vectors only ever hold different elements' chains, so the bits cannot depend on the instruction set, the
 //! tiling, the other rows or which operands are stored transposed.
 
+mod arrange;
 mod lanes;
 mod tiles;
 
-use self::tiles::{Matrix, Multiply};
+use self::arrange::Tiled;
+use self::tiles::Matrix;
 use super::checks::check_same_type;
 use super::walk::{Walk, broadcast};
 use crate::{DType, Result, Tensor, ensure};
@@ -43,7 +45,7 @@ impl<'a> Factor<'a> {
         if self.transposed { [columns, rows] } else { [rows, columns] }
     }
 
-    fn matrix<T: Multiply>(&self, index: usize) -> Matrix<'a, T> {
+    fn matrix<T: Tiled>(&self, index: usize) -> Matrix<'a, T> {
         let [rows, columns] = self.stored;
         let matrix = Matrix::dense(&self.tensor.values()[index * rows * columns..], rows, columns);
         if self.transposed { matrix.transposed() } else { matrix }
@@ -66,28 +68,34 @@ pub fn matmul(a: &Tensor, transpose_a: bool, b: &Tensor, transpose_b: bool) -> R
     }
     let mut output = Tensor::scratch(a.dtype(), &shape)?;
     for_type!(numbers, a.dtype(), |T| {
-        multiply_stacks::<T>(output.values_mut(), &shape[..stack_rank], &left, &right);
+        multiply_stacks::<T>(output.values_mut(), &shape[..stack_rank], &left, &right)?;
         Ok(output)
     })
 }
 
-fn multiply_stacks<T: Multiply>(output: &mut [T], stack: &[usize], left: &Factor<'_>, right: &Factor<'_>) {
+fn multiply_stacks<T: Tiled>(
+    output: &mut [T],
+    stack: &[usize],
+    left: &Factor<'_>,
+    right: &Factor<'_>,
+) -> Result<()> {
+    let tiles = T::tiles();
     if right.stack.is_empty() && (left.stack.is_empty() || !left.transposed) {
-        // One tall matrix.
         let rows = left.tensor.len() / left.stored[1];
-        let tall = Factor { stack: &[], stored: [rows, left.stored[1]], ..*left };
-        return T::multiply(output, tall.matrix(0), right.matrix(0));
+        let one_tall_matrix = Factor { stack: &[], stored: [rows, left.stored[1]], ..*left };
+        return tiles.multiply(output, one_tall_matrix.matrix(0), right.matrix(0));
     }
     let size = left.shape()[0] * right.shape()[1];
     let walk = Walk::broadcasting(stack, [left.stack, right.stack]);
-    let [left_step, right_step] = walk.steps();
+    let ([left_step, right_step], mut outcome) = (walk.steps(), Ok(()));
     walk.for_each(output, size, |run, [left_start, right_start]| {
         for (i, product) in run.chunks_exact_mut(size).enumerate() {
-            T::multiply(
-                product,
-                left.matrix(left_start + i * left_step),
-                right.matrix(right_start + i * right_step),
-            );
+            let (a, b) =
+                (left.matrix(left_start + i * left_step), right.matrix(right_start + i * right_step));
+            if outcome.is_ok() {
+                outcome = tiles.multiply(product, a, b);
+            }
         }
     });
+    outcome
 }

@@ -2,14 +2,13 @@
 //! packing them first costs as much as the arithmetic.
 #![allow(unsafe_code)]
 
-#[cfg(target_arch = "x86_64")]
-use std::arch::x86_64::{__m256, __m256d, __m512, __m512d};
-
-use super::lanes::{Lanes, Portable};
+use super::lanes::Lanes;
 use crate::kernels::Number;
 
 /// Steps along the summed axis between visits to the output, so that a panel stays in the first-level cache.
 const DEPTH_BLOCK: usize = 96;
+/// The lanes in the widest vector.
+const MAX_WIDTH: usize = 16;
 
 /// A strided view. Every element that its shape names is inside `values`, which the tiles rely on.
 #[derive(Clone, Copy)]
@@ -34,101 +33,50 @@ impl<'a, T: Copy> Matrix<'a, T> {
         Self { values, rows: columns, columns: rows, row_stride: column_stride, column_stride: row_stride }
     }
 
-    fn has_dense_rows(self) -> bool {
+    pub fn shape(self) -> [usize; 2] {
+        [self.rows, self.columns]
+    }
+
+    pub fn has_dense_rows(self) -> bool {
         self.column_stride == 1 || self.columns == 1
     }
-
-    fn copy_to(self, output: &mut [T]) {
-        for (row, output) in output.chunks_exact_mut(self.columns).enumerate() {
-            let values = self.values[row * self.row_stride..].iter().step_by(self.column_stride);
-            output.iter_mut().zip(values).for_each(|(out, &value)| *out = value);
-        }
-    }
 }
 
-/// An element type that matrices can be made of.
-pub(super) trait Multiply: Number {
-    /// Writes `a × b`, densely.
-    fn multiply(output: &mut [Self], a: Matrix<'_, Self>, b: Matrix<'_, Self>);
-}
-
-macro_rules! multiply {
-    ($type:ty $(, $isa:ident => $entry:ident::<$lanes:ty>)*) => {
-        impl Multiply for $type {
-            fn multiply(output: &mut [Self], a: Matrix<'_, Self>, b: Matrix<'_, Self>) {
-                match crate::kernels::Isa::current() {
-                    $(
-                        #[cfg(target_arch = "x86_64")]
-                        // SAFETY: `current` names only sets that the processor has.
-                        crate::kernels::Isa::$isa => arrange(output, a, b, <$lanes>::WIDTH, |output, a, b| unsafe {
-                            $entry::<$lanes>(output, a, b)
-                        }),
-                    )*
-                    // SAFETY: these lanes need nothing of the processor.
-                    _ => arrange(output, a, b, Portable::<Self>::WIDTH, |output, a, b| unsafe {
-                        product::<Portable<Self>>(output, a, b)
-                    }),
+/// Writes the transpose of `x`, densely, a square of vectors at a time.
+///
+/// # Safety
+///
+/// The processor must have `V`'s instruction set.
+#[inline(always)]
+#[allow(clippy::needless_range_loop, reason = "constant indices are what keep the square in registers")]
+pub(super) unsafe fn transpose<V: Lanes>(output: &mut [V::Element], x: Matrix<'_, V::Element>) {
+    assert!(output.len() == x.rows * x.columns && x.has_dense_rows());
+    for top in (0..x.rows).step_by(V::WIDTH) {
+        for left in (0..x.columns).step_by(V::WIDTH) {
+            let (rows, columns) = (V::WIDTH.min(x.rows - top), V::WIDTH.min(x.columns - left));
+            // SAFETY: only the rows and columns of the square that are inside the matrix are read and written.
+            unsafe {
+                let mut square = [V::splat(V::Element::ZERO); MAX_WIDTH];
+                for row in 0..V::WIDTH {
+                    let start = (top + row.min(rows - 1)) * x.row_stride + left;
+                    square[row] = V::load(x.values.as_ptr().add(start), columns);
+                }
+                // Each perfect shuffle moves one bit of the position from the row to the column.
+                for _ in 0..V::WIDTH.ilog2() {
+                    let before = square;
+                    for row in 0..V::WIDTH / 2 {
+                        [square[2 * row], square[2 * row + 1]] =
+                            before[row].interleave(before[row + V::WIDTH / 2]);
+                    }
+                }
+                for column in 0..V::WIDTH {
+                    if column < columns {
+                        square[column].store(output.as_mut_ptr().add((left + column) * x.rows + top), rows);
+                    }
                 }
             }
         }
-    };
-}
-
-multiply!(i32);
-multiply!(i64);
-multiply!(f32, Avx2 => product_avx2::<__m256>, Avx512 => product_avx512::<__m512>);
-multiply!(f64, Avx2 => product_avx2::<__m256d>, Avx512 => product_avx512::<__m512d>);
-
-type Product<T> = fn(&mut [T], Matrix<'_, T>, Matrix<'_, T>);
-
-/// Vectors run along the rows of `b`, which must be dense. Either that is arranged, or the transpose of the
-/// product is computed instead, whichever takes fewer instructions.
-fn arrange<T: Number>(
-    output: &mut [T],
-    a: Matrix<'_, T>,
-    b: Matrix<'_, T>,
-    width: usize,
-    product: Product<T>,
-) {
-    let cost = |a: Matrix<'_, T>, b: Matrix<'_, T>| {
-        b.rows * (a.rows * b.columns.div_ceil(width) + if b.has_dense_rows() { 0 } else { 2 * b.columns })
-    };
-    let directly = |output: &mut [T], a: Matrix<'_, T>, b: Matrix<'_, T>| {
-        if b.has_dense_rows() {
-            return product(output, a, b);
-        }
-        let mut dense = vec![T::ZERO; b.rows * b.columns];
-        b.copy_to(&mut dense);
-        product(output, a, Matrix::dense(&dense, b.rows, b.columns));
-    };
-    if cost(a, b) <= cost(b.transposed(), a.transposed()) + 2 * output.len() {
-        return directly(output, a, b);
     }
-    let mut flipped = vec![T::ZERO; output.len()];
-    directly(&mut flipped, b.transposed(), a.transposed());
-    Matrix::dense(&flipped, b.columns, a.rows).transposed().copy_to(output);
-}
-
-#[cfg(target_arch = "x86_64")]
-#[target_feature(enable = "avx2,fma")]
-unsafe fn product_avx2<V: Lanes>(
-    output: &mut [V::Element],
-    a: Matrix<'_, V::Element>,
-    b: Matrix<'_, V::Element>,
-) {
-    // SAFETY: the caller vouches for `V`.
-    unsafe { product::<V>(output, a, b) }
-}
-
-#[cfg(target_arch = "x86_64")]
-#[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl")]
-unsafe fn product_avx512<V: Lanes>(
-    output: &mut [V::Element],
-    a: Matrix<'_, V::Element>,
-    b: Matrix<'_, V::Element>,
-) {
-    // SAFETY: the caller vouches for `V`.
-    unsafe { product::<V>(output, a, b) }
 }
 
 /// Some columns of the output, and one block of the summed axis.
@@ -149,11 +97,17 @@ struct Panel<T> {
     resumes: bool,
 }
 
+/// Writes `a × b`, densely. The rows of `b` must be dense.
+///
 /// # Safety
 ///
 /// The processor must have `V`'s instruction set.
 #[inline(always)]
-unsafe fn product<V: Lanes>(output: &mut [V::Element], a: Matrix<'_, V::Element>, b: Matrix<'_, V::Element>) {
+pub(super) unsafe fn product<V: Lanes>(
+    output: &mut [V::Element],
+    a: Matrix<'_, V::Element>,
+    b: Matrix<'_, V::Element>,
+) {
     assert!(a.columns == b.rows && output.len() == a.rows * b.columns && b.has_dense_rows());
     let mut column = 0;
     while column < b.columns {

@@ -1,0 +1,100 @@
+//! Picks the tiles for this processor, and the way round in which to compute a product.
+#![allow(unsafe_code)]
+
+#[cfg(target_arch = "x86_64")]
+use std::arch::x86_64::{__m256, __m256d, __m512, __m512d};
+
+use super::lanes::{Lanes, Portable};
+use super::tiles::{self, Matrix};
+use crate::kernels::{Isa, Number};
+use crate::{Result, Tensor};
+
+/// What transposing one vector costs, in multiply-adds.
+const TRANSPOSE_COST: usize = 12;
+
+/// The tiles for one type, compiled for an instruction set that this processor has.
+pub(super) struct Tiles<T> {
+    width: usize,
+    product: unsafe fn(&mut [T], Matrix<'_, T>, Matrix<'_, T>),
+    transpose: unsafe fn(&mut [T], Matrix<'_, T>),
+}
+
+/// An element type that matrices can be made of.
+pub(super) trait Tiled: Number {
+    fn tiles() -> Tiles<Self>;
+}
+
+macro_rules! tiled {
+    ($type:ty $(, $isa:ident $features:literal => $lanes:ty)*) => {
+        impl Tiled for $type {
+            fn tiles() -> Tiles<Self> {
+                match Isa::current() {
+                    $(#[cfg(target_arch = "x86_64")]
+                    Isa::$isa => {
+                        #[target_feature(enable = $features)]
+                        fn product(output: &mut [$type], a: Matrix<'_, $type>, b: Matrix<'_, $type>) {
+                            // SAFETY: this function has the features that the lanes need.
+                            unsafe { tiles::product::<$lanes>(output, a, b) }
+                        }
+                        #[target_feature(enable = $features)]
+                        fn transpose(output: &mut [$type], x: Matrix<'_, $type>) {
+                            // SAFETY: as above.
+                            unsafe { tiles::transpose::<$lanes>(output, x) }
+                        }
+                        Tiles { width: <$lanes>::WIDTH, product, transpose }
+                    })*
+                    _ => Tiles {
+                        width: Portable::<Self>::WIDTH,
+                        product: tiles::product::<Portable<Self>>,
+                        transpose: tiles::transpose::<Portable<Self>>,
+                    },
+                }
+            }
+        }
+    };
+}
+
+tiled!(i32);
+tiled!(i64);
+tiled!(f32, Avx2 "avx2,fma" => __m256, Avx512 "avx512f,avx512bw,avx512dq,avx512vl" => __m512);
+tiled!(f64, Avx2 "avx2,fma" => __m256d, Avx512 "avx512f,avx512bw,avx512dq,avx512vl" => __m512d);
+
+impl<T: Number> Tiles<T> {
+    /// Writes `a × b`, densely. Vectors run along the rows of the right factor, so if those are few or not
+    /// dense, it may be cheaper to compute `bᵀ × aᵀ` and transpose that.
+    pub fn multiply(&self, output: &mut [T], a: Matrix<'_, T>, b: Matrix<'_, T>) -> Result<()> {
+        let ([rows, _], [_, columns]) = (a.shape(), b.shape());
+        let flipped_cost = self.cost(b.transposed(), a.transposed()) + self.transpose_cost([rows, columns]);
+        if self.cost(a, b) <= flipped_cost {
+            return self.directly(output, a, b);
+        }
+        let mut flipped = Tensor::scratch(T::DTYPE, &[columns, rows])?;
+        self.directly(flipped.values_mut(), b.transposed(), a.transposed())?;
+        // SAFETY: `Isa::current` names only sets that the processor has.
+        unsafe { (self.transpose)(output, Matrix::dense(flipped.values(), columns, rows)) };
+        Ok(())
+    }
+
+    fn directly(&self, output: &mut [T], a: Matrix<'_, T>, b: Matrix<'_, T>) -> Result<()> {
+        if b.has_dense_rows() {
+            // SAFETY: `Isa::current` names only sets that the processor has.
+            unsafe { (self.product)(output, a, b) };
+            return Ok(());
+        }
+        let [depth, columns] = b.shape();
+        let mut dense = Tensor::scratch(T::DTYPE, &[depth, columns])?;
+        // SAFETY: as above.
+        unsafe { (self.transpose)(dense.values_mut(), b.transposed()) };
+        self.directly(output, a, Matrix::dense(dense.values(), depth, columns))
+    }
+
+    fn cost(&self, a: Matrix<'_, T>, b: Matrix<'_, T>) -> f64 {
+        let ([rows, depth], [_, columns]) = (a.shape(), b.shape());
+        let arranging = if b.has_dense_rows() { 0.0 } else { self.transpose_cost(b.shape()) };
+        (rows * depth) as f64 * columns.div_ceil(self.width) as f64 + arranging
+    }
+
+    fn transpose_cost(&self, [rows, columns]: [usize; 2]) -> f64 {
+        (rows.next_multiple_of(self.width) * columns.div_ceil(self.width) * TRANSPOSE_COST) as f64
+    }
+}
