@@ -153,7 +153,7 @@ class _Loop:
 
     def _train(self) -> None:
         while True:
-            while len(self.window) < self.in_flight and self._submit_next():
+            while len(self.window) < (self.in_flight if self.checking is None else 1) and self._submit_next():
                 self.saver.start_if_due(
                     self.done + len(self.window), self.done, self.batches.kept_bytes > HURRY_BYTES
                 )
