@@ -1,0 +1,40 @@
+# The client: finding the leader, and keeping retries in order
+
+Everything here is reasoning, checked by the scripted tests in `crates/client/tests/session.rs`, unless it gives a
+measurement.
+
+## A silent leader
+
+A step may honestly take minutes, so a call cannot have a timeout of its own. The client pings instead, and only while
+something is unanswered. What should it do when a ping goes unanswered?
+
+- *Hang up after a few seconds and try the masters in turn.* One number then has to be both short enough for a quick
+  failover and long enough for a loaded box, where a false alarm resends every feed. A frozen master in the list also
+  costs a whole timeout.
+- *Keep the link, and ask all the other masters at once* (chosen). After 1.5 s of silence the client moves only if
+  another master says that it leads, so a false alarm costs two small connections. The same master is dialled again after
+  5 s, in case only the old socket is dead. After 25 s with no leader every call ends.
+
+## When a streak ends
+
+A step that fails for the cluster's reasons takes the later ones of its *streak* with it. The obvious moment to start the
+next streak is when the client's thread hears of the failure. That is too early. A loop with 16 steps in flight submits
+step 17 as soon as step 1 commits; if step 2's failure arrives in between, 17 is in the new streak and commits before the
+retries of 2 to 16, and the night ends with different bits.
+
+So a streak ends when the *program* looks at one of its failures (`Future.result`, `Future.exception`, or `run` raising).
+Until then new steps fail at once, unsent. The price is that a program which ignores a failed future sees its next step
+fail once, truthfully, as not applied.
+
+Only the leader that failed a step knows that its streak is broken. If that link goes before the later steps are answered,
+they end as `OutcomeUnknown`: a new leader would have run them.
+
+## Compiling again
+
+A new link needs the compiled steps again. Sending them all at once would bring back any variable dropped since, so each is
+compiled just before the first step that needs it, and later calls wait behind it to keep their order.
+
+## Python's threads
+
+The client's thread never takes the GIL. A Python thread collects outcomes in batches and settles the futures, so a slow
+callback cannot delay a ping, and `run` waits directly, so it works inside a callback.
