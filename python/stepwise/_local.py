@@ -56,6 +56,7 @@ def local(
     tls: bool = False,
     spares: int = 0,
     store: Folder | None = None,
+    shard_grace: float | None = None,
     parameter_memory: Memory = None,
     compute_memory: Memory = None,
     parameter_speed: Speed = None,
@@ -73,6 +74,7 @@ def local(
         tls: Whether to use mutual TLS, with credentials made in `data`.
         spares: How many more machines to hold in reserve.
         store: Where checkpoints go instead: a folder, or an `s3://` URL.
+        shard_grace: The seconds that a shard may be unreachable before its workspace rolls back.
         parameter_memory: Each parameter task's limit, in bytes or like "4GiB". Here and below, a list is
             cycled through.
         compute_memory: The same for compute tasks.
@@ -86,6 +88,7 @@ def local(
         "masters": masters,
         "spares": spares,
         "store": store,
+        "shard-grace": shard_grace,
         "parameter-memory": parameter_memory,
         "compute-memory": compute_memory,
         "parameter-speed": parameter_speed,

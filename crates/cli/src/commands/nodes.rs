@@ -1,10 +1,12 @@
 //! `stepwise master` and `stepwise agent`.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use clap::Args;
 use stepwise_graph::TaskKind;
 use stepwise_master::MasterConfig;
+use stepwise_protocol::coordinator::Settings;
 use stepwise_transport::Security;
 use stepwise_worker::AgentConfig;
 use tracing_subscriber::filter::Targets;
@@ -38,7 +40,12 @@ struct Node {
     #[arg(long)]
     insecure: bool,
     /// What to log: a level, and any exceptions by module
-    #[arg(long, value_name = "FILTER", env = "STEPWISE_LOG", default_value = "warn,stepwise=info")]
+    #[arg(
+        long,
+        value_name = "FILTER",
+        env = "STEPWISE_LOG",
+        default_value = "warn,stepwise=info,openraft=off"
+    )]
     log: Targets,
     /// End when this process, its parent, does
     #[arg(long, value_name = "PID", hide = true)]
@@ -70,15 +77,25 @@ pub struct Master {
     /// Where checkpoints go: a folder that every machine sees, or s3://BUCKET/PREFIX
     #[arg(long)]
     store: String,
+    /// How long a shard may be unreachable before its workspace rolls back to a checkpoint
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    shard_grace: Option<Duration>,
     #[command(flatten)]
     node: Node,
+}
+
+pub fn seconds(text: &str) -> anyhow::Result<Duration> {
+    Ok(Duration::try_from_secs_f64(text.parse()?)?)
 }
 
 impl Master {
     pub fn run(self) -> anyhow::Result<()> {
         let security = self.node.prepare()?;
-        let Self { listen, peers, data, store, node: Node { advertise, insecure, .. } } = self;
-        Ok(stepwise_master::run(MasterConfig { listen, advertise, peers, data, store, security, insecure })?)
+        let Self { listen, peers, data, store, node: Node { advertise, insecure, .. }, .. } = self;
+        let mut settings = Settings::default();
+        settings.shard_grace = self.shard_grace.unwrap_or(settings.shard_grace);
+        let config = MasterConfig { listen, advertise, peers, data, store, security, insecure, settings };
+        Ok(stepwise_master::run(config)?)
     }
 }
 

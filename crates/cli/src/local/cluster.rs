@@ -35,6 +35,9 @@ pub struct Options {
     /// Use mutual TLS, with credentials made in the data folder
     #[arg(long)]
     tls: bool,
+    /// How long a shard may be unreachable before its workspace rolls back to a checkpoint
+    #[arg(long, value_name = "SECONDS", value_parser = crate::commands::nodes::seconds)]
+    shard_grace: Option<Duration>,
     #[command(flatten)]
     offers: Offers,
 }
@@ -78,6 +81,7 @@ pub struct Cluster {
     folder: Folder,
     record: Record,
     store: String,
+    shard_grace: Option<Duration>,
     offers: Offers,
     node_credentials: Option<PathBuf>,
     nodes: Vec<Node>,
@@ -96,6 +100,7 @@ impl Cluster {
             store: options.store.unwrap_or_else(|| folder.path().join("store").display().to_string()),
             offers: options.offers.sharing_memory(options.size.parameter_tasks, options.size.compute_tasks),
             node_credentials: options.tls.then(|| folder.ensure_credentials()).transpose()?,
+            shard_grace: options.shard_grace,
             nodes: Vec::new(),
             folder,
             record,
@@ -110,12 +115,13 @@ impl Cluster {
     fn add_master(&mut self, index: usize) -> anyhow::Result<()> {
         let name = format!("master-{index}");
         let data = self.folder.path().join(&name);
-        let flags = vec![
+        let mut flags = vec![
             "master".into(),
             format!("--peers={}", self.record.masters.join(",")),
             format!("--data={}", data.display()),
             format!("--store={}", self.store),
         ];
+        flags.extend(self.shard_grace.map(|grace| format!("--shard-grace={}", grace.as_secs_f64())));
         let (address, log) = (self.record.masters[index].clone(), self.folder.log(&name));
         self.nodes.push(Node { role: Role::Master, name, address, pid: None, data: Some(data), log, flags });
         self.spawn(self.nodes.len() - 1)
