@@ -1,0 +1,106 @@
+"""`stepwise bench`."""
+
+from __future__ import annotations
+
+import argparse
+import dataclasses
+import json
+import sys
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import stepwise as sw
+from stepwise.bench import BENCHMARKS, Options, run
+
+
+def _number(kind: type, allowed: Callable[[Any], bool], wanted: str) -> Callable[[str], Any]:
+    def number(text: str) -> Any:
+        if not allowed(value := kind(text)):
+            raise argparse.ArgumentTypeError(f"{text} is not {wanted}")
+        return value
+
+    return number
+
+
+COUNT = _number(int, lambda n: n > 0, "1 or more")
+WHOLE = _number(int, lambda n: 0 <= n < 2**48, "from 0 to 2**48")
+POSITIVE = _number(float, lambda x: 0 < x < float("inf"), "above 0")
+PERIOD = _number(float, lambda x: x >= 0, "0 or more")
+SHARE = _number(float, lambda x: 0 <= x <= 1, "from 0 to 1")
+
+
+def parser() -> argparse.ArgumentParser:
+    """Each flag sets the field of `Options` that has its name."""
+    parser = argparse.ArgumentParser(
+        "stepwise bench",
+        description="Runs a benchmark, by default at full size on a cluster that it starts on this box.",
+        epilog="benchmarks:\n" + "\n".join(f"  {name:10}{job.__doc__}" for name, job in BENCHMARKS.items()),
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+    )
+    parser.add_argument("name", choices=BENCHMARKS)
+    either = argparse.BooleanOptionalAction
+
+    add = parser.add_argument_group("the cluster").add_argument
+    add("--parameter-tasks", type=COUNT, metavar="P", help="default 80, or all those of --connect")
+    add("--compute-tasks", type=COUNT, metavar="C", help="default 400, or all those of --connect")
+    add("--machines", type=COUNT, metavar="M", help="default: one for every 8 tasks")
+    add("--masters", type=COUNT, metavar="N", help="default %(default)s")
+    add("--spares", type=WHOLE, metavar="N", help="machines held in reserve")
+    add("--tls", action=either, help="on by default")
+    add("--data", metavar="FOLDER", help="for the nodes' data; by default a temporary one")
+    add("--store", metavar="URL", help="a folder or s3://bucket/prefix for checkpoints")
+    add(
+        "--connect",
+        metavar="ADDRESSES",
+        help="use a running cluster, in a workspace that is dropped at the end",
+    )
+    add("--credentials", metavar="FOLDER", help="a user's, for --connect")
+
+    add = parser.add_argument_group("the job").add_argument
+    add("--shard-mb", type=POSITIVE, metavar="MB", help="the size of each shard of the table; default 50")
+    add("--input", choices=["generated", "feed"], help="made in the towers (default), or fed by the client")
+    add("--hot", choices=["key", "shard"], help="move most ids onto one row, or into one shard")
+    add("--hot-share", type=SHARE, metavar="SHARE", help="of ids that --hot moves; default %(default)s")
+    add("--seed", type=WHOLE, help="of the data and the first weights; default %(default)s")
+    add("--placer", choices=["cost", "greedy", "round_robin"], help="default %(default)s")
+
+    add = parser.add_argument_group("the run").add_argument
+    add(
+        "--seconds", type=POSITIVE, metavar="S", help="how long to train; default 65, unless --steps is given"
+    )
+    add("--steps", type=COUNT, metavar="N", help="stop after this many")
+    add("--in-flight", type=COUNT, metavar="N", help="steps under way at once; default %(default)s")
+    add(
+        "--save-every",
+        type=PERIOD,
+        metavar="S",
+        help="seconds between checkpoints; default 30, and 0 for none",
+    )
+    add("--final-save", action="store_true", help="save once more, after the timed run")
+    add("--verify", action="store_true", help="replay serially, and compare every fetch and variable")
+    add("--explain", action="store_true", help="show the plan")
+    add("--progress", action=either, help="by default shown on a terminal")
+    add("--json", action="store_true", help="print the figures as one object, on the last line")
+    parser.set_defaults(**dataclasses.asdict(Options()))
+    return parser
+
+
+def main(arguments: Sequence[str] | None = None) -> int:
+    """Returns 0 unless the run fails or differs from the serial one."""
+    settings = vars(parser().parse_args(arguments))
+    as_json = settings.pop("json")
+    try:
+        found = run(Options(**settings))
+    except sw.Error as error:
+        print(f"stepwise bench: {type(error).__name__}: {error}", file=sys.stderr)
+        if as_json:
+            print(json.dumps({"error": type(error).__name__, "message": str(error)}))
+        return 1
+    except KeyboardInterrupt:
+        return 130
+    print(json.dumps(found) if as_json else "\n".join(f"{key:32}{value}" for key, value in found.items()))
+    return 1 if found["verified"] is False else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

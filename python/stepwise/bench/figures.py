@@ -1,0 +1,74 @@
+"""From the record of a run to its figures."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+
+from stepwise.bench.training import Record
+
+LOSS_WINDOW = 100
+
+
+def speed(record: Record, opened: float) -> dict[str, Any]:
+    """The rate is of the steps that still stand, from the first submission to the last result.
+
+    `opened` is when the cluster was ready and the graph not yet built.
+    """
+    times = np.sort([seen.time for seen in record.seen])
+    seconds = times[-1] - record.began
+    steps = sum(report.steps for report in record.reports)
+    p50, p99 = np.percentile([1000 * seen.result.seconds for seen in record.seen], [50, 99])
+    return {
+        "steps_per_minute": round(60 * steps / seconds, 1),
+        "p50_ms": round(p50, 2),
+        "p99_ms": round(p99, 2),
+        "longest_pause_s": round(np.diff(times).max(initial=0.0), 3),
+        "seconds_to_first_step": round(times[0] - opened, 3),
+        "steps": steps,
+        "seconds": round(seconds, 3),
+        "lost_steps": sum(report.lost_steps for report in record.reports),
+        "checkpoints": sum(report.saves for report in record.reports),
+        "step_ms": round(1000 * seconds / max(steps, 1), 3),
+    }
+
+
+def plan(record: Record) -> dict[str, Any]:
+    """What the planner said of one step: the largest, if the clients' differ."""
+    step = max(record.steps, key=lambda step: step.operations)
+    return {
+        "predicted_step_ms": round(1000 * step.predicted_seconds, 3),
+        "operations": step.operations,
+        "operations_as_written": step.operations_as_written,
+        "tasks_per_step": step.tasks,
+    }
+
+
+def learning(record: Record) -> dict[str, Any]:
+    """The first and last losses, and whether the mean over the last steps is below that over the first."""
+    results = sorted((seen.result for seen in record.seen), key=lambda result: result.step)
+    losses = [float(result["loss"]) for result in results if "loss" in result]
+    if not losses:
+        return {}
+    window = max(1, min(LOSS_WINDOW, len(losses) // 4))
+    return {
+        "first_losses": [round(loss, 6) for loss in losses[:3]],
+        "last_losses": [round(loss, 6) for loss in losses[-3:]],
+        "loss_fell": sum(losses[-window:]) < sum(losses[:window]),
+    }
+
+
+def traffic(
+    record: Record, before: Mapping[Any, tuple[int, int]], after: Mapping[Any, tuple[int, int]]
+) -> dict[str, Any]:
+    """Bytes between machines, for each step run. The busiest machine's count both ways."""
+    per_step = np.array([np.subtract(now, before.get(agent, 0)) for agent, now in after.items()]) / len(
+        record.seen
+    )
+    return {
+        "busiest_machine_bytes_per_step": round(per_step.sum(axis=1).max()),
+        "busiest_sender_bytes_per_step": round(per_step[:, 0].max()),
+        "network_bytes_per_step": round(per_step[:, 0].sum()),
+    }

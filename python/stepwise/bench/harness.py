@@ -1,0 +1,67 @@
+"""One run of a benchmark, from an empty cluster to its figures."""
+
+from __future__ import annotations
+
+import itertools
+import sys
+import time
+from collections.abc import Callable
+from typing import Any
+
+from stepwise.bench import figures, verify
+from stepwise.bench.job import Client, Tasks
+from stepwise.bench.larkspur import gangs, heavy, larkspur
+from stepwise.bench.null import null
+from stepwise.bench.options import Options
+from stepwise.bench.site import Site, open_site
+from stepwise.bench.training import train
+
+BENCHMARKS: dict[str, Callable[[Options, Tasks], list[Client]]] = {
+    "larkspur": larkspur,
+    "heavy": heavy,
+    "gangs": gangs,
+    "null": null,
+}
+DIFFERENCES_SHOWN = 5
+
+
+def run(options: Options) -> dict[str, Any]:
+    """Runs a benchmark. Among its figures, `verified` is None unless the options asked for that."""
+    with open_site(options) as site:
+        return measure(site, options)
+
+
+def measure(site: Site, options: Options) -> dict[str, Any]:
+    """`run`, on a cluster that is ready."""
+    tasks, machines, traffic_before = site.tasks(), site.machines(), site.traffic()
+    opened = time.monotonic()
+    clients = BENCHMARKS[options.name](options, tasks)
+    record = train(site, clients)
+    memory_bytes = site.memory_bytes()
+    site.settle()
+    found = {
+        "benchmark": options.name,
+        **figures.speed(record, opened),
+        **figures.plan(record),
+        **figures.learning(record),
+        **figures.traffic(record, traffic_before, site.traffic()),
+        "memory_gib": memory_bytes and round(memory_bytes / 2**30, 3),
+        "tasks": len(tasks.parameter) + len(tasks.compute),
+        "machines": len(machines),
+        "masters": len(site.session.status()["masters"]),
+        "clients": len(clients),
+        **{key: getattr(options, key) for key in ("in_flight", "placer", "input", "shard_mb", "hot", "seed")},
+        "verified": None,
+    }
+    if options.explain:
+        print(record.steps[0].explain(), file=sys.stderr)
+    # The clients have been told of every rollback, and have run its steps again.
+    for loss in site.session.losses()[-1:]:
+        site.session.acknowledge(loss)
+    if options.final_save:
+        found["saved_step"] = site.session.save().step
+    if options.verify:
+        differences = verify.differences(site.session, clients, record, options.progress)
+        found["differences"] = list(itertools.islice(differences, DIFFERENCES_SHOWN))
+        found["verified"] = not found["differences"]
+    return found

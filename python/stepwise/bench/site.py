@@ -1,0 +1,102 @@
+"""The cluster that a benchmark runs on, and what can be measured of it from outside."""
+
+from __future__ import annotations
+
+import contextlib
+import secrets
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import stepwise as sw
+from stepwise.bench.job import Tasks
+from stepwise.bench.options import Options
+
+HEARTBEAT_SECONDS = 0.5
+
+
+class Site:
+    """A workspace of the benchmark's own. `cluster` is None unless the benchmark started it."""
+
+    def __init__(self, options: Options, cluster: sw.LocalCluster | None) -> None:
+        self.options, self.cluster = options, cluster
+        self.workspace = f"{options.name}-{secrets.token_hex(4)}" if cluster is None else options.name
+        self.session = self.open_session()
+        """For everything but training."""
+
+    def open_session(self) -> sw.Session:
+        if self.cluster is not None:
+            return self.cluster.session(self.workspace)
+        return sw.connect(self.options.connect, self.workspace, credentials=self.options.credentials)
+
+    def machines(self) -> list[dict[str, Any]]:
+        """The status of those that can take work."""
+        return [
+            machine for machine in self.session.status()["machines"] if machine["up"] and not machine["spare"]
+        ]
+
+    def tasks(self) -> Tasks:
+        """All of the cluster's tasks, or as many as the options ask for."""
+        tasks = [task for machine in self.machines() for task in machine["tasks"] if task["up"]]
+
+        def named(kind: str, wanted: int | None) -> list[str]:
+            names = [task["name"] for task in tasks if task["kind"].lower() == kind]
+            if len(names) < (wanted or 1):
+                raise sw.PlacementError(
+                    f"the cluster has {len(names)} {kind} tasks, and the job needs {wanted or 1}"
+                )
+            return names[:wanted]
+
+        return Tasks(
+            named("parameter", self.options.parameter_tasks), named("compute", self.options.compute_tasks)
+        )
+
+    def traffic(self) -> dict[tuple[str, int], tuple[int, int]]:
+        """The bytes sent to and received from other machines so far, by machine and its agent's process."""
+        return {(m["name"], m["pid"]): (m["sent_bytes"], m["received_bytes"]) for m in self.machines()}
+
+    def settle(self) -> None:
+        """Waits until the leader has heard from every machine about all that is past."""
+        time.sleep(2.5 * HEARTBEAT_SECONDS)
+
+    def memory_bytes(self) -> int | None:
+        """The proportional set size of the cluster's processes, if they are on this box.
+
+        The masters count only if the benchmark started them: a cluster does not tell their processes.
+        """
+        if self.cluster is not None:
+            pids = [node.pid for node in self.cluster.nodes()]
+        else:
+            machines = self.machines()
+            if not all(machine["address"].startswith(("127.", "[::1]")) for machine in machines):
+                return None
+            pids = [node["pid"] for machine in machines for node in (machine, *machine["tasks"])]
+        return sum(map(_proportional_set_bytes, pids)) or None
+
+
+@contextlib.contextmanager
+def open_site(options: Options) -> Iterator[Site]:
+    """Connects to a cluster and tidies up after the benchmark, or else starts one for it."""
+    if options.connect is None:
+        settings = {"tls": options.tls, "spares": options.spares, "store": options.store}
+        with sw.local(*options.local_size, options.masters, options.data, **settings) as cluster:
+            site = Site(options, cluster)
+            with site.session:
+                yield site
+        return
+    site = Site(options, None)
+    try:
+        yield site
+    finally:
+        site.session.close(wait=False)
+        with contextlib.suppress(sw.Error):
+            site.open_session().drop_workspace()
+
+
+def _proportional_set_bytes(pid: int) -> int:
+    try:
+        lines = Path(f"/proc/{pid}/smaps_rollup").read_text().splitlines()
+    except OSError:
+        return 0
+    return sum(int(line.split()[1]) * 1024 for line in lines if line.startswith("Pss:"))

@@ -1,0 +1,100 @@
+"""Drives a benchmark's clients with `sw.fit`, and records what they saw."""
+
+from __future__ import annotations
+
+import contextlib
+import threading
+import time
+from collections.abc import Sequence
+from concurrent.futures import FIRST_EXCEPTION, Executor, ThreadPoolExecutor, wait
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import stepwise as sw
+from stepwise.bench.job import Client, Feeds
+from stepwise.bench.prefetch import Prefetcher
+from stepwise.bench.site import Site
+
+FEED_THREADS = 4
+
+
+class Seen(NamedTuple):
+    """A result, and when it reached its client."""
+
+    time: float
+    result: sw.Result
+
+
+@dataclass
+class Record:
+    """One run. Times are `time.monotonic()`'s; the lists of steps and reports go by client."""
+
+    steps: list[sw.CompiledStep]
+    began: float
+    seen: list[Seen] = field(default_factory=list)
+    """In order of arrival, and with the steps that a rollback later undid."""
+    reports: list[sw.FitReport] = field(default_factory=list)
+
+
+def parse_key(key: str) -> tuple[int, int]:
+    """The client that ran a step, and the step's index among that client's."""
+    _, client, index = key.rsplit("/", 2)
+    return int(client), int(index)
+
+
+def train(site: Site, clients: Sequence[Client]) -> Record:
+    """Compiles every client's step, and then runs them all at once for as long as the options say."""
+    with contextlib.ExitStack() as stack:
+        sessions = [stack.enter_context(site.open_session()) for _ in clients]
+        steps = [
+            session.compile(fetch=client.fetch, updates=client.updates, placer=site.options.placer)
+            for session, client in zip(sessions, clients, strict=True)
+        ]
+        feeders = stack.enter_context(ThreadPoolExecutor(FEED_THREADS))
+        threads = stack.enter_context(ThreadPoolExecutor(len(clients)))
+        driver = _Driver(site, clients, feeders, Record(steps, time.monotonic()))
+        stack.callback(driver.stopped.set)
+        # One client stays on this thread, where Ctrl-C reaches it at once.
+        if len(clients) == 1:
+            driver.record.reports = [driver.fit(0)]
+        else:
+            fits = [threads.submit(driver.fit, number) for number in range(len(clients))]
+            wait(fits, return_when=FIRST_EXCEPTION)
+            driver.stopped.set()
+            driver.record.reports = [fit.result() for fit in fits]
+        return driver.record
+
+
+@dataclass
+class _Driver:
+    site: Site
+    clients: Sequence[Client]
+    feeders: Executor
+    record: Record
+    stopped: threading.Event = field(default_factory=threading.Event)
+
+    def fit(self, number: int) -> sw.FitReport:
+        options, make = self.site.options, self.clients[number].feeds
+        prefetcher = make and Prefetcher(make, self.feeders, depth=2 * FEED_THREADS)
+
+        def batch(index: int) -> Feeds | None:
+            if self.stopped.is_set():
+                return None
+            return prefetcher(index) if prefetcher else {}
+
+        def share(total: int) -> int:
+            return len(range(number, total, len(self.clients)))
+
+        # A checkpoint holds the whole workspace, so one client saves for all.
+        return sw.fit(
+            self.record.steps[number],
+            batch,
+            in_flight=max(1, share(options.in_flight)),
+            save_every=float(options.save_every) if options.save_every and number == 0 else None,
+            steps=options.steps and share(options.steps),
+            seconds=options.time_limit,
+            on_result=lambda _, result: self.record.seen.append(Seen(time.monotonic(), result)),
+            progress=options.progress if number == 0 else False,
+            name=str(number),
+            final_save=False,
+        )

@@ -1,0 +1,64 @@
+"""Holds a run to the serial interpreter, bit for bit."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+from tqdm.auto import tqdm
+
+import stepwise as sw
+from stepwise.bench.job import Client
+from stepwise.bench.training import Record, parse_key
+
+CHUNK_BYTES = 64 << 20
+
+
+def differences(
+    session: sw.Session, clients: Sequence[Client], record: Record, progress: bool | None
+) -> Iterator[str]:
+    """Replays the committed order, and tells of each way in which the cluster's run differs from it."""
+    history = session.history()
+    yield from _order_differences(history, record)
+    seen = {result.key: result for _, result in record.seen}
+    with sw.serial() as serial:
+        steps = [serial.compile(fetch=client.fetch, updates=client.updates) for client in clients]
+        for number, key in tqdm(
+            history, "Replaying", unit="step", disable=None if progress is None else not progress
+        ):
+            client, index = parse_key(key)
+            make = clients[client].feeds
+            expected, got = steps[client].run(make and make(index)), seen.get(key)
+            if got is None or got.step != number:
+                yield f"step {number} committed, but its client saw {got}"
+                continue
+            for name, value in expected.items():
+                if not _identical(got[name], value):
+                    yield f"step {number} fetched {name} = {got[name]}, and the serial run {value}"
+        yield from _variable_differences(session, serial)
+
+
+def _order_differences(history: Sequence[tuple[int, str]], record: Record) -> Iterator[str]:
+    order = [parse_key(key) for _, key in history]
+    for client, report in enumerate(record.reports):
+        if [index for owner, index in order if owner == client] != list(range(report.steps)):
+            yield f"the history does not hold client {client}'s {report.steps} steps once each and in order"
+
+
+def _variable_differences(session: sw.Session, serial: sw.Session) -> Iterator[str]:
+    held, expected = ({v.name: (v.dtype, v.shape) for v in side.variables()} for side in (session, serial))
+    if held != expected:
+        yield f"the cluster has the variables {held}, and the serial run {expected}"
+        return
+    for name, (dtype, shape) in expected.items():
+        length = max(1, CHUNK_BYTES // max(1, math.prod(shape[1:]) * dtype.itemsize))
+        for rows in (
+            [slice(start, start + length) for start in range(0, shape[0], length)] if shape else [None]
+        ):
+            if not _identical(session.read(name, rows), serial.read(name, rows)):
+                yield f"variable {name!r} differs" + (f" in rows {rows.start} to {rows.stop}" if rows else "")
+
+
+def _identical(a: np.ndarray, b: np.ndarray) -> bool:
+    return (a.dtype, a.shape) == (b.dtype, b.shape) and a.tobytes() == b.tobytes()
