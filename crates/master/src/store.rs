@@ -21,6 +21,7 @@ async fn perform(store: &Store, call: StoreCall) -> Result<StoreOutput, StoreErr
         StoreCall::Create(path, bytes) => {
             StoreOutput::Created(store.create(&path, bytes).await? == Created::New)
         }
+        StoreCall::WritePart(path, piece) => StoreOutput::Written(store.write_part(&path, &piece).await?),
         StoreCall::Get(path) => StoreOutput::Got(store.get(&path).await?),
         StoreCall::List(mut folder) => {
             if !folder.is_empty() && !folder.ends_with('/') {

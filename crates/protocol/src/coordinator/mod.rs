@@ -1,40 +1,168 @@
 //! The leader's decisions, for one term.
+//!
+//! Inputs only take note of what happened. [`Coordinator::effects`] then moves each workspace that they
+//! stirred as far as it can go, so a burst of reports costs one record and a burst of faults one epoch.
+//!
+//! The code that keeps each of the design's rules is marked with a comment that starts `Rule:`.
 
+mod agents;
+mod burial;
+mod clients;
+mod context;
 mod io;
 mod job;
+mod members;
+mod outbox;
+mod recovery;
 mod settings;
+mod status;
+#[cfg(test)]
+mod tests;
+mod wait;
+mod workspace;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 pub use io::{ConnectionId, Effect, Input, StoreCall, StoreCallId, StoreOutput};
 pub use job::{PlanJob, Planned};
 pub use settings::{Leadership, Settings};
 
-use crate::Ledger;
+use self::burial::Burials;
+use self::clients::{Binding, Client};
+use self::context::Context;
+use self::members::Machine;
+use self::outbox::Caller;
+use self::recovery::Recovery;
+use self::workspace::Workspace;
+use crate::ledger::change::Change;
+use crate::{ClusterId, Ledger, WorkspaceId};
 
 /// How often a coordinator wants an [`Input::Tick`].
 pub const TICK: Duration = Duration::from_millis(50);
+/// A longer gap between two inputs was a stall of the leader's own, and counts for only this much.
+const LONGEST_GAP: Duration = Duration::from_millis(250);
 
 /// Everything that the leader decides.
 ///
 /// Its driver makes one on winning a term, and drops it, with every connection that it knew and every
 /// answer that it still awaited, on losing the term.
 #[derive(Debug)]
-pub struct Coordinator {}
+pub struct Coordinator {
+    cx: Context,
+    workspaces: BTreeMap<WorkspaceId, Workspace>,
+    /// The workspaces that something has happened to since the last call of `effects`.
+    stirred: BTreeSet<WorkspaceId>,
+    clients: BTreeMap<ConnectionId, Client>,
+    /// The clients whose `Open` is not yet answered.
+    opening: BTreeSet<ConnectionId>,
+    recovery: Recovery,
+    burials: Burials,
+    /// The driver's time at the last input.
+    last_input: Duration,
+}
 
 impl Coordinator {
     /// Starts from a copy of the ledger, taken once every record of earlier terms has been applied. `now` is
     /// the time since any fixed moment, on a monotonic clock.
-    pub fn new(_ledger: Ledger, _leadership: Leadership, _settings: Settings, _now: Duration) -> Self {
-        Self {}
+    pub fn new(ledger: Ledger, leadership: Leadership, settings: Settings, now: Duration) -> Self {
+        let mut cx = Context::new(ledger, leadership, settings);
+        cx.record(if cx.ledger.recovered {
+            Change::Term
+        } else {
+            Change::Found(ClusterId(cx.leadership.seed))
+        });
+        cx.members.machines.resize_with(cx.ledger.machines.len(), Machine::default);
+        let mut coordinator = Self {
+            workspaces: cx.ledger.workspaces.keys().map(|&id| (id, Workspace::new(&cx, id))).collect(),
+            cx,
+            stirred: BTreeSet::new(),
+            clients: BTreeMap::new(),
+            opening: BTreeSet::new(),
+            recovery: Recovery::starting_at(Duration::ZERO),
+            burials: Burials::default(),
+            last_input: now,
+        };
+        coordinator.tick();
+        coordinator
     }
 
     /// Takes in one event.
-    pub fn handle(&mut self, _now: Duration, _input: Input) {}
+    pub fn handle(&mut self, now: Duration, input: Input) {
+        self.cx.now += now.saturating_sub(self.last_input).min(LONGEST_GAP);
+        self.last_input = self.last_input.max(now);
+        match input {
+            Input::ClientConnected(connection, user) => {
+                self.clients.insert(connection, Client { user, binding: Binding::None });
+            }
+            Input::Request(connection, call, request) => self.request(Caller { connection, call }, request),
+            Input::Report(connection, report) => self.report(connection, report),
+            Input::Disconnected(connection) => match self.cx.members.by_connection.get(&connection) {
+                Some(&machine) => self.lose(machine),
+                None => self.client_left(connection),
+            },
+            Input::Applied(applied) => {
+                self.cx.out.applied(applied);
+                let waiting = self.workspaces.iter().filter(|(_, workspace)| workspace.awaits_log());
+                self.stirred.extend(waiting.map(|(id, _)| id));
+            }
+            Input::Confirmed => self.cx.out.confirmed(),
+            Input::Planned(Planned { workspace, outcome }) => {
+                self.visit(workspace, |workspace, cx| workspace.planned(cx, outcome));
+            }
+            Input::Stored(call, outcome) => self.stored(call, outcome),
+            Input::Masters(masters) => self.cx.leadership.masters = masters,
+            Input::Tick => self.tick(),
+        }
+    }
 
     /// What to do now. Call it after handling all the inputs that are at hand, since whatever they changed
     /// goes into one record.
     pub fn effects(&mut self) -> Vec<Effect> {
-        Vec::new()
+        self.advance_workspaces();
+        self.open_sessions();
+        self.advance_workspaces();
+        self.cx.out.take(self.cx.now)
+    }
+
+    fn advance_workspaces(&mut self) {
+        while let Some(id) = self.stirred.pop_first() {
+            let Some(workspace) = self.workspaces.get_mut(&id) else { continue };
+            if let Some(caller) = workspace.advance(&mut self.cx) {
+                self.burials.await_tombstone(self.cx.book(id).folder.clone(), caller, self.cx.now);
+                self.workspaces.remove(&id).expect("it was just advanced").dissolve(&mut self.cx);
+                self.burials.advance(&mut self.cx);
+            }
+        }
+    }
+
+    fn tick(&mut self) {
+        self.watch_agents();
+        self.survey_when_due();
+        self.burials.advance(&mut self.cx);
+        self.workspaces.values_mut().for_each(|workspace| workspace.tick(&mut self.cx));
+        self.stirred.extend(self.workspaces.keys());
+    }
+
+    fn stored(&mut self, call: StoreCallId, outcome: Result<StoreOutput, String>) {
+        if let (Err(error), None) = (&outcome, &self.cx.store_error) {
+            tracing::warn!(error, "the checkpoint store failed");
+        }
+        self.cx.store_error = outcome.as_ref().err().cloned();
+        match self.cx.store_calls.remove(&call).flatten() {
+            Some(id) => self.visit(id, |workspace, cx| workspace.stored(cx, call, outcome)),
+            None => {
+                self.recovery_heard(call, &outcome);
+                self.burials.heard(&mut self.cx, call, outcome);
+            }
+        }
+    }
+
+    /// Tells a workspace something, unless it has been dropped.
+    fn visit(&mut self, id: WorkspaceId, tell: impl FnOnce(&mut Workspace, &mut Context)) {
+        if let Some(workspace) = self.workspaces.get_mut(&id) {
+            tell(workspace, &mut self.cx);
+            self.stirred.insert(id);
+        }
     }
 }

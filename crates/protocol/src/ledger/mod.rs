@@ -1,29 +1,131 @@
 //! What the masters replicate.
+//!
+//! The ledger decides nothing. The [`Coordinator`](crate::Coordinator) describes each decision as a change,
+//! and every master makes the same changes in the same order.
+
+pub(crate) mod catalog;
+pub(crate) mod change;
+pub(crate) mod history;
+pub(crate) mod manifest;
+pub(crate) mod sessions;
+pub(crate) mod workspace;
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use stepwise_planner::TaskSpec;
+
+use self::change::Change;
+use self::history::History;
+use self::workspace::WorkspaceState;
+use crate::{ClusterId, WorkspaceId};
 
 /// The state that the masters' log builds. A snapshot is its serde form; a clone is cheap.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Ledger {
-    records: u64,
+    /// The last record that was accepted.
+    pub(crate) tip: Tip,
+    pub(crate) cluster: ClusterId,
+    /// Whether every workspace in the store has been taken in. Until then, none is served.
+    pub(crate) recovered: bool,
+    /// By machine id.
+    pub(crate) machines: Vec<MachineEntry>,
+    pub(crate) workspaces: BTreeMap<WorkspaceId, WorkspaceState>,
+    pub(crate) next_workspace: WorkspaceId,
+    /// The folders of dropped workspaces that the store may still hold, and whether each has its tombstone.
+    pub(crate) dropped: BTreeMap<String, bool>,
+    /// The folders that could not be recovered, and why.
+    pub(crate) damaged: BTreeMap<String, String>,
+    /// The history of a workspace that is being recovered, which is too large for one record.
+    incoming: History,
+}
+
+/// A machine that has joined at some time.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct MachineEntry {
+    pub name: String,
+    pub tasks: Vec<TaskSpec>,
+    pub spare: bool,
+    pub presence: Presence,
+}
+
+/// Whether a new leader should expect a machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Presence {
+    Present,
+    Away,
+    /// Its name now belongs to a machine with other tasks.
+    Retired,
+}
+
+/// Names a record: its place among those accepted, and the coordinator that wrote it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Tip {
+    pub position: u64,
+    pub author: u64,
 }
 
 /// One entry in the masters' log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Record {
-    position: u64,
+    pub(crate) follows: Tip,
+    pub(crate) author: u64,
+    pub(crate) changes: Vec<Change>,
 }
 
 /// What became of a record, for [`Input::Applied`](crate::coordinator::Input::Applied).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Applied {
-    position: u64,
+    pub(crate) record: Tip,
+    pub(crate) accepted: bool,
+}
+
+impl Record {
+    pub(crate) fn tip(&self) -> Tip {
+        Tip { position: self.follows.position + 1, author: self.author }
+    }
 }
 
 impl Ledger {
     /// Applies the log's next record. One that was not written against this very state changes nothing.
     pub fn apply(&mut self, record: &Record) -> Applied {
-        self.records += 1;
-        Applied { position: record.position }
+        let accepted = record.follows == self.tip;
+        if accepted {
+            record.changes.iter().for_each(|change| self.change(change));
+            self.tip = record.tip();
+        }
+        Applied { record: record.tip(), accepted }
+    }
+
+    pub(crate) fn change(&mut self, change: &Change) {
+        match change {
+            Change::Found(cluster) => *self = Self { tip: self.tip, cluster: *cluster, ..Self::default() },
+            Change::Recovered(recovered) => self.recovered = *recovered,
+            Change::Term => {
+                self.incoming = History::default();
+                self.workspaces.values_mut().for_each(WorkspaceState::begin_epoch);
+            }
+            Change::AddMachine(machine) => self.machines.push(machine.clone()),
+            Change::Machine { id, spare, presence } => {
+                let machine = &mut self.machines[id.index()];
+                (machine.spare, machine.presence) = (*spare, *presence);
+            }
+            Change::Incoming(stretch) => self.incoming.insert(stretch.clone()),
+            Change::AddWorkspace(book) => {
+                self.damaged.remove(&book.folder);
+                let state = WorkspaceState::new((**book).clone(), std::mem::take(&mut self.incoming));
+                self.workspaces.insert(self.next_workspace, state);
+                self.next_workspace = self.next_workspace.next();
+            }
+            Change::Damaged { folder, reason } => drop(self.damaged.insert(folder.clone(), reason.clone())),
+            Change::DropWorkspace(id) => {
+                self.dropped.extend(self.workspaces.remove(id).map(|state| (state.book.folder, false)));
+            }
+            Change::Buried(folder) => drop(self.dropped.insert(folder.clone(), true)),
+            Change::Erased(folder) => drop(self.dropped.remove(folder)),
+            Change::In(id, edit) => {
+                self.workspaces.get_mut(id).expect("only a workspace that exists is edited").edit(edit);
+            }
+        }
     }
 }

@@ -1,0 +1,149 @@
+//! Clients' connections, and the opening of sessions.
+
+use std::time::Duration;
+
+use super::Coordinator;
+use super::io::{ConnectionId, Effect};
+use super::outbox::Caller;
+use super::workspace::Workspace;
+use crate::WorkspaceId;
+use crate::client::{Error, Open, Reply, Request, SessionId};
+use crate::ledger::change::Change;
+use crate::ledger::manifest::{folder_stem, new_folder};
+use crate::ledger::workspace::Book;
+
+/// The longest name of a workspace, a run or a user.
+pub(super) const NAME_BYTES: usize = 255;
+/// How long a new leader keeps sessions waiting while it compares its log with the store.
+const SURVEY_WAIT: Duration = Duration::from_secs(1);
+/// How long a new session waits to learn whether its workspace is about to roll back.
+const ROLL_CALL_WAIT: Duration = Duration::from_secs(5);
+
+#[derive(Debug)]
+pub(super) struct Client {
+    pub user: Option<String>,
+    pub binding: Binding,
+}
+
+#[derive(Debug)]
+pub(super) enum Binding {
+    None,
+    /// Its `Open`, which arrived at this time, has to wait.
+    Opening(Caller, Open, Duration),
+    Session(WorkspaceId, SessionId),
+}
+
+impl Coordinator {
+    pub(super) fn request(&mut self, caller: Caller, request: Request) {
+        let Some(client) = self.clients.get_mut(&caller.connection) else { return };
+        match (request, &client.binding) {
+            (Request::Ping, _) => self.cx.out.reply(caller, Ok(Reply::Done)),
+            (Request::Status, _) => {
+                let user = client.user.clone();
+                self.cx.out.reply(caller, Ok(Reply::Status(self.status(user.as_deref()))));
+            }
+            (Request::Open(open), Binding::None) => {
+                client.binding = Binding::Opening(caller, open, self.cx.now);
+                self.opening.insert(caller.connection);
+            }
+            (Request::Open(_), _) => self.refuse_as_invalid(caller, "the connection already has a session"),
+            (request, &Binding::Session(id, session)) if self.workspaces.contains_key(&id) => {
+                self.visit(id, |workspace, cx| workspace.request(cx, session, caller, request));
+            }
+            (_, Binding::Session(..)) => self.refuse_as_invalid(caller, "the workspace has been dropped"),
+            _ => self.refuse_as_invalid(caller, "a session must be open first"),
+        }
+    }
+
+    pub(super) fn client_left(&mut self, connection: ConnectionId) {
+        self.opening.remove(&connection);
+        if let Some(Client { binding: Binding::Session(id, session), .. }) = self.clients.remove(&connection)
+        {
+            self.visit(id, |workspace, cx| workspace.close(cx, session, connection));
+        }
+    }
+
+    /// Answers each `Open` that need wait no longer.
+    pub(super) fn open_sessions(&mut self) {
+        for connection in std::mem::take(&mut self.opening) {
+            let client = self.clients.get_mut(&connection).expect("a client that leaves stops opening");
+            let user = client.user.clone();
+            let Binding::Opening(caller, open, arrived) =
+                std::mem::replace(&mut client.binding, Binding::None)
+            else {
+                continue;
+            };
+            let binding = match self.open(caller, &open, user, self.cx.now - arrived) {
+                Ok(Some(id)) => Binding::Session(id, open.session),
+                Ok(None) => {
+                    self.opening.insert(connection);
+                    Binding::Opening(caller, open, arrived)
+                }
+                Err(error) => {
+                    self.cx.out.refuse(caller, error);
+                    Binding::None
+                }
+            };
+            self.clients.entry(connection).and_modify(|client| client.binding = binding);
+        }
+    }
+
+    /// Gives the session's workspace, or none if it is too soon to say.
+    fn open(
+        &mut self,
+        caller: Caller,
+        open: &Open,
+        user: Option<String>,
+        waited: Duration,
+    ) -> Result<Option<WorkspaceId>, Error> {
+        if [&open.workspace, &open.run].iter().any(|name| name.is_empty() || name.len() > NAME_BYTES) {
+            return Err(Error::Invalid(format!("workspaces and runs have names of 1 to {NAME_BYTES} bytes")));
+        }
+        let (cx, stem) = (&self.cx, folder_stem(&open.workspace));
+        let named = cx.ledger.workspaces.iter().find(|(_, state)| state.book.name == open.workspace);
+        let unburied = cx.ledger.dropped.iter().any(|(folder, buried)| folder.starts_with(&stem) && !buried);
+        let surveying = !cx.surveyed && (cx.now < SURVEY_WAIT || named.is_none());
+        if !cx.ledger.recovered || unburied || surveying {
+            let given_up = waited >= cx.settings.patience;
+            return if given_up { Err(Error::Unavailable(cx.store_trouble())) } else { Ok(None) };
+        }
+        let id = match named {
+            Some((&id, _)) => id,
+            None => self.create_workspace(open, user.clone())?,
+        };
+        if !self.cx.book(id).admits(user.as_deref()) {
+            return Err(Error::Denied(format!("the workspace '{}' is not shared with you", open.workspace)));
+        }
+        let workspace = self.workspaces.get_mut(&id).expect("each workspace in the ledger is running");
+        if open.generation.is_none() && waited < ROLL_CALL_WAIT && workspace.is_calling_roll(&self.cx) {
+            return Ok(None);
+        }
+        self.stirred.insert(id);
+        if let Some(silenced) = workspace.open(&mut self.cx, caller, open, user)? {
+            self.clients.remove(&silenced);
+            self.cx.out.at_once(Effect::Close(silenced));
+        }
+        Ok(Some(id))
+    }
+
+    fn create_workspace(&mut self, open: &Open, owner: Option<String>) -> Result<WorkspaceId, Error> {
+        let (ledger, name) = (&self.cx.ledger, open.workspace.clone());
+        let stem = folder_stem(&name);
+        if let Some((_, reason)) = ledger.damaged.iter().find(|(folder, _)| folder.starts_with(&stem)) {
+            return Err(Error::Checkpoint(format!("the workspace '{name}' cannot be recovered: {reason}")));
+        }
+        if open.generation.is_some() {
+            // To go on in an empty workspace of the same name would drop the session's steps in silence.
+            return Err(Error::Invalid(format!("the workspace '{name}' no longer exists")));
+        }
+        let id = ledger.next_workspace;
+        let book = Book { folder: new_folder(&name, ledger.cluster, id), name, owner, ..Book::default() };
+        self.cx.record(Change::AddWorkspace(Box::new(book)));
+        self.workspaces.insert(id, Workspace::new(&self.cx, id));
+        Ok(id)
+    }
+
+    fn refuse_as_invalid(&mut self, caller: Caller, why: &str) {
+        self.cx.out.refuse(caller, Error::Invalid(why.into()));
+    }
+}

@@ -1,0 +1,114 @@
+//! What every part of the coordinator works with.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use stepwise_planner::{MachineId, TaskId};
+
+use super::io::{Effect, StoreCall, StoreCallId};
+use super::members::Members;
+use super::outbox::Outbox;
+use super::settings::{Leadership, Settings};
+use crate::control::Command;
+use crate::ledger::change::{Change, Edit};
+use crate::ledger::workspace::{Book, WorkspaceState};
+use crate::{ChoreId, Ledger, PlanId, WorkspaceId};
+
+#[derive(Debug)]
+pub(super) struct Context {
+    /// The ledger with every change made so far, durable or not.
+    pub ledger: Ledger,
+    pub out: Outbox,
+    pub members: Members,
+    pub leadership: Leadership,
+    pub settings: Settings,
+    /// How long this leader has been awake. Its own stalls do not count, so they are blamed on no one else.
+    pub now: Duration,
+    /// Whether the store is known to hold nothing newer than the ledger. Until then no manifest is written.
+    pub surveyed: bool,
+    /// What the store last said when it failed, unless it has worked since.
+    pub store_error: Option<String>,
+    /// Who waits for each chore, plan and store call.
+    pub chores: BTreeMap<ChoreId, WorkspaceId>,
+    pub installs: BTreeMap<PlanId, WorkspaceId>,
+    pub store_calls: BTreeMap<StoreCallId, Option<WorkspaceId>>,
+    /// How many installed plans use each task.
+    pub plans_on: BTreeMap<TaskId, u32>,
+    /// The workspace that is running a step alone, to see whether it kills its task.
+    pub trial: Option<WorkspaceId>,
+    last_id: u64,
+}
+
+impl Context {
+    pub fn new(ledger: Ledger, leadership: Leadership, settings: Settings) -> Self {
+        Self {
+            out: Outbox::new(ledger.tip, leadership.seed),
+            members: Members::default(),
+            ledger,
+            leadership,
+            settings,
+            now: Duration::ZERO,
+            surveyed: false,
+            store_error: None,
+            chores: BTreeMap::new(),
+            installs: BTreeMap::new(),
+            store_calls: BTreeMap::new(),
+            plans_on: BTreeMap::new(),
+            trial: None,
+            last_id: 0,
+        }
+    }
+
+    pub fn state(&self, id: WorkspaceId) -> &WorkspaceState {
+        &self.ledger.workspaces[&id]
+    }
+
+    pub fn book(&self, id: WorkspaceId) -> &Book {
+        &self.state(id).book
+    }
+
+    pub fn record(&mut self, change: Change) {
+        self.ledger.change(&change);
+        self.out.add(change);
+    }
+
+    pub fn edit(&mut self, id: WorkspaceId, edit: Edit) {
+        self.record(Change::In(id, edit));
+    }
+
+    /// A number that this coordinator has not given before.
+    pub fn fresh_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    /// Commands a machine, if it is connected, once the changes so far are durable.
+    pub fn command(&mut self, machine: MachineId, command: Command) {
+        if let Some(connection) = self.members.connection(machine) {
+            self.out.after_log(Effect::Command(connection, command));
+        }
+    }
+
+    /// Commands it at once, overtaking any commands that wait for the log.
+    pub fn command_at_once(&mut self, machine: MachineId, command: Command) {
+        if let Some(connection) = self.members.connection(machine) {
+            self.out.at_once(Effect::Command(connection, command));
+        }
+    }
+
+    /// Calls the store, once the changes so far are durable, for a workspace or for the cluster.
+    pub fn store(&mut self, workspace: Option<WorkspaceId>, call: StoreCall) -> StoreCallId {
+        let id = StoreCallId(self.fresh_id());
+        self.store_calls.insert(id, workspace);
+        self.out.after_log(Effect::Store(id, call));
+        id
+    }
+
+    /// Why something that waits for the store has not happened.
+    pub fn store_trouble(&self) -> String {
+        format!(
+            "the checkpoint store failed: {}",
+            self.store_error.as_deref().unwrap_or("it does not answer")
+        )
+    }
+}

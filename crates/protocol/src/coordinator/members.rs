@@ -1,0 +1,175 @@
+//! Which machines and tasks there are, and how they are.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use stepwise_planner::{Cluster, MachineId, Task, TaskId};
+
+use super::context::Context;
+use super::io::ConnectionId;
+use super::wait::Wait;
+use crate::control::Health;
+use crate::ledger::{MachineEntry, Presence};
+use crate::{Incarnation, Ledger};
+
+/// What the leader has heard in this term. The ledger has each machine's name and tasks.
+#[derive(Debug, Default)]
+pub(super) struct Members {
+    /// By machine id.
+    pub machines: Vec<Machine>,
+    pub by_connection: BTreeMap<ConnectionId, MachineId>,
+    /// Pairs of machines that cannot reach each other, the lower first, and when that was last reported.
+    pub cuts: BTreeMap<(MachineId, MachineId), Duration>,
+    /// Grows whenever a task becomes usable.
+    pub growth: u64,
+    /// When one last did.
+    pub grew_at: Duration,
+    /// Whether each machine that was present in the last term has joined, or has had time to.
+    pub assembled: bool,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Machine {
+    pub connection: Option<ConnectionId>,
+    pub incarnation: Incarnation,
+    pub address: String,
+    /// The record that its welcome waits for.
+    pub welcomed: u64,
+    /// When it was last heard. It has not been in this term if there is none.
+    pub heard: Option<Duration>,
+    pub health: Health,
+    /// The tasks that are frozen, and since when.
+    pub frozen: BTreeMap<u16, Duration>,
+    /// The lives that the leader has ordered ended, which are no step's fault.
+    pub condemned: BTreeMap<u16, Incarnation>,
+}
+
+/// Why a task cannot be used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Outage {
+    /// It is no longer part of the cluster.
+    Gone,
+    /// Its machine has not joined in this term.
+    Unseen,
+    /// It has not answered since this time.
+    Since(Duration),
+}
+
+impl Members {
+    pub fn connection(&self, machine: MachineId) -> Option<ConnectionId> {
+        self.machines.get(machine.index())?.connection
+    }
+
+    pub fn is_cut(&self, one: MachineId, other: MachineId) -> bool {
+        self.cuts.contains_key(&(one.min(other), one.max(other)))
+    }
+}
+
+impl Context {
+    pub fn outage(&self, task: TaskId) -> Option<Outage> {
+        let entry = self.ledger.machines.get(task.machine.index());
+        if entry.is_none_or(|entry| entry.presence == Presence::Retired) {
+            return Some(Outage::Gone);
+        }
+        let machine = &self.members.machines[task.machine.index()];
+        match (machine.connection, machine.heard) {
+            (Some(_), _) => machine.frozen.get(&task.index).copied().map(Outage::Since),
+            (None, Some(heard)) => Some(Outage::Since(heard)),
+            (None, None) => Some(Outage::Unseen),
+        }
+    }
+
+    /// Checks that the home of a variable's shard can be reached.
+    pub fn reach(&self, variable: &str, shard: u32, home: TaskId) -> Result<(), Wait> {
+        let (since, why) = match self.outage(home) {
+            None => return Ok(()),
+            Some(Outage::Gone) => (Duration::ZERO, "has no task to live on yet".into()),
+            Some(outage) => {
+                let since = if let Outage::Since(since) = outage { since } else { Duration::ZERO };
+                (since, format!("is on {}, which cannot be reached", self.task_name(home)))
+            }
+        };
+        Err(Wait::Trouble(since, format!("shard {shard} of '{variable}' {why}")))
+    }
+
+    pub fn task_name(&self, task: TaskId) -> &str {
+        let machine = self.ledger.machines.get(task.machine.index());
+        machine.and_then(|machine| machine.tasks.get(usize::from(task.index))).map_or("", |spec| &spec.name)
+    }
+
+    /// How long it has been since a task last became usable.
+    pub fn quiet(&self) -> Duration {
+        self.now - self.members.grew_at
+    }
+
+    /// The tasks that can be used now.
+    pub fn cluster(&self) -> Cluster {
+        let mut cluster = self.whole_cluster();
+        cluster.tasks.retain(|task| self.outage(task.id).is_none());
+        cluster.cuts = self.members.cuts.keys().copied().collect();
+        cluster
+    }
+
+    /// The cluster as it would be if every fault healed.
+    pub fn whole_cluster(&self) -> Cluster {
+        let (used, reserve) = (shard_bytes(&self.ledger), self.reserve());
+        let mut tasks = Vec::new();
+        for (machine, entry) in self.machines() {
+            for (index, spec) in (0..).zip(&entry.tasks) {
+                let id = TaskId { machine, index };
+                tasks.push(Task {
+                    id,
+                    spec: spec.clone(),
+                    used_bytes: used.get(&id).copied().unwrap_or(0),
+                    load: 0.0,
+                    spare: reserve.contains(&machine) && !used.contains_key(&id),
+                });
+            }
+        }
+        Cluster { tasks, cuts: Vec::new() }
+    }
+
+    /// Adds each task's load, leaving out one plan on those that are `own`.
+    pub fn loaded(&self, mut cluster: Cluster, own: impl Fn(TaskId) -> bool) -> Cluster {
+        for task in &mut cluster.tasks {
+            // Plans take turns, so the others leave a new one an equal share.
+            let others =
+                f64::from(self.plans_on.get(&task.id).map_or(0, |plans| plans - u32::from(own(task.id))));
+            task.load = others / (others + 1.0);
+        }
+        cluster
+    }
+
+    /// The spares still held back. Each ordinary machine that is away calls up the one most like it.
+    pub fn reserve(&self) -> Vec<MachineId> {
+        let is_up = |id| self.members.connection(id).is_some();
+        let mut spares: Vec<_> = self.machines().filter(|(id, entry)| entry.spare && is_up(*id)).collect();
+        for (_, lost) in self.machines().filter(|(id, entry)| !entry.spare && !is_up(*id)) {
+            let likeness = |spare: &MachineEntry| {
+                lost.tasks.iter().filter(|task| spare.tasks.iter().any(|spec| spec.kind == task.kind)).count()
+            };
+            let alike = (0..spares.len()).rev().filter(|&at| likeness(spares[at].1) > 0);
+            if let Some(best) = alike.max_by_key(|&at| likeness(spares[at].1)) {
+                spares.remove(best);
+            }
+        }
+        spares.into_iter().map(|(id, _)| id).collect()
+    }
+
+    /// Every machine that is not retired.
+    pub fn machines(&self) -> impl Iterator<Item = (MachineId, &MachineEntry)> {
+        let machines = (0..).map(MachineId).zip(&self.ledger.machines);
+        machines.filter(|(_, entry)| entry.presence != Presence::Retired)
+    }
+}
+
+/// The memory that shards take on each task that has any, in every workspace.
+pub(super) fn shard_bytes(ledger: &Ledger) -> BTreeMap<TaskId, u64> {
+    let mut used = BTreeMap::new();
+    for entry in ledger.workspaces.values().flat_map(|state| state.book.catalog.values()) {
+        for (shard, home) in entry.shards() {
+            *used.entry(home).or_default() += entry.declaration.shard_bytes(shard);
+        }
+    }
+    used
+}

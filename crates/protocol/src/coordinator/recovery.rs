@@ -1,0 +1,202 @@
+//! Compares the ledger with the store at the start of each term, and recovers what only the store has.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use stepwise_planner::{Homes, MachineId};
+
+use super::Coordinator;
+use super::io::{Effect, StoreCall, StoreCallId, StoreOutput};
+use super::workspace::Workspace;
+use crate::ledger::change::{Change, Edit, RollBack};
+use crate::ledger::history::Stretch;
+use crate::ledger::manifest::{self, MANIFESTS, Manifest, Serial, TOMBSTONE};
+use crate::{Generation, Ledger};
+
+/// How soon a failed store is tried again.
+pub(super) const STORE_RETRY: Duration = Duration::from_secs(1);
+/// Files of history that are read at once.
+const READS_IN_FLIGHT: usize = 16;
+/// Clients may have seen generations that no manifest recorded. Recovery leaps over any such.
+const GENERATION_LEAP: u64 = 1000;
+/// Set in the id of a machine of an earlier cluster, which makes it none of this one's.
+const FORMER_MACHINE: u32 = 1 << 31;
+
+#[derive(Debug, Default)]
+pub(super) struct Recovery {
+    /// When to list the manifests, if that is the next thing to do.
+    survey_at: Option<Duration>,
+    /// Folders to recover, each with its newest manifest. The last is under way.
+    folders: Vec<(String, Serial)>,
+    manifest: Option<Manifest>,
+    unread: Vec<String>,
+    stretches: Vec<Stretch>,
+    /// The path of each call that is outstanding.
+    calls: BTreeMap<StoreCallId, String>,
+}
+
+impl Recovery {
+    pub fn starting_at(time: Duration) -> Self {
+        Self { survey_at: Some(time), ..Self::default() }
+    }
+}
+
+impl Coordinator {
+    pub(super) fn survey_when_due(&mut self) {
+        if self.recovery.survey_at.take_if(|due| *due <= self.cx.now).is_some() {
+            let call = self.cx.store(None, StoreCall::List(MANIFESTS.into()));
+            self.recovery.calls.insert(call, MANIFESTS.into());
+        }
+    }
+
+    pub(super) fn recovery_heard(&mut self, call: StoreCallId, outcome: &Result<StoreOutput, String>) {
+        let Some(path) = self.recovery.calls.remove(&call) else { return };
+        let read = match outcome {
+            Ok(StoreOutput::Listed(paths)) => return self.survey(paths),
+            Ok(StoreOutput::Got(Some(bytes))) if self.recovery.manifest.is_none() => {
+                self.read_manifest(bytes)
+            }
+            Ok(StoreOutput::Got(Some(bytes))) => {
+                manifest::decode_history(bytes).map(|stretches| self.recovery.stretches.extend(stretches))
+            }
+            Ok(StoreOutput::Got(None)) if self.recovery.manifest.is_some() => Err("it is missing"),
+            // The store failed, or a newer manifest has replaced the one that was listed.
+            _ => return self.recovery = Recovery::starting_at(self.cx.now + STORE_RETRY),
+        };
+        match read {
+            Ok(()) => self.read_history(),
+            Err(flaw) => {
+                // An older manifest would bring back less than was saved, and so is never tried.
+                let (folder, _) = self.recovery.folders.pop().expect("a folder is being read");
+                let reason = format!("'{path}' is damaged: {flaw}");
+                tracing::error!(reason, "a workspace cannot be recovered");
+                self.cx.record(Change::Damaged { folder, reason });
+                self.recover_next();
+            }
+        }
+    }
+
+    fn survey(&mut self, paths: &[String]) {
+        let ledger = &self.cx.ledger;
+        let (mut folders, buried) = newest_manifests(paths);
+        if ledger.recovered && is_behind(ledger, &folders, &buried) {
+            tracing::error!("the store is ahead of the masters' log, and the cluster will recover from it");
+            self.cx.record(Change::Recovered(false));
+            return self.cx.out.after_log(Effect::Resign);
+        }
+        for state in ledger.workspaces.values() {
+            folders.remove(&state.book.folder);
+        }
+        folders.retain(|folder, _| !ledger.dropped.contains_key(folder));
+        self.recovery.folders = folders.into_iter().collect();
+        self.recover_next();
+    }
+
+    fn recover_next(&mut self) {
+        let folders = std::mem::take(&mut self.recovery.folders);
+        self.recovery = Recovery { folders, ..Recovery::default() };
+        if let Some((folder, serial)) = self.recovery.folders.last() {
+            return self.get(manifest::manifest_path(folder, *serial));
+        }
+        if !self.cx.ledger.recovered {
+            self.cx.record(Change::Recovered(true));
+        }
+        self.cx.surveyed = true;
+        self.stirred.extend(self.workspaces.keys());
+    }
+
+    fn get(&mut self, path: String) {
+        let call = self.cx.store(None, StoreCall::Get(path.clone()));
+        self.recovery.calls.insert(call, path);
+    }
+
+    fn read_manifest(&mut self, bytes: &[u8]) -> Result<(), &'static str> {
+        let manifest = Manifest::decode(bytes)?;
+        if self.recovery.folders.last() != Some(&(manifest.book.folder.clone(), manifest.book.serial)) {
+            return Err("it belongs under another name");
+        }
+        self.recovery.unread = manifest.history_paths();
+        self.recovery.manifest = Some(manifest);
+        Ok(())
+    }
+
+    fn read_history(&mut self) {
+        while self.recovery.calls.len() < READS_IN_FLIGHT
+            && let Some(path) = self.recovery.unread.pop()
+        {
+            self.get(path);
+        }
+        if self.recovery.calls.is_empty()
+            && let Some(manifest) = self.recovery.manifest.take()
+        {
+            self.adopt(manifest);
+            self.recovery.folders.pop();
+            self.recover_next();
+        }
+    }
+
+    /// Takes a workspace into the ledger, rolled back to its checkpoint and with no shard at home.
+    fn adopt(&mut self, Manifest { mut book, reserved }: Manifest) {
+        tracing::warn!(workspace = book.name, step = %book.saved_step(), "recovering from the store");
+        let mut steps = 0;
+        for stretch in std::mem::take(&mut self.recovery.stretches) {
+            steps += stretch.requests.len();
+            self.cx.record(Change::Incoming(Arc::new(stretch)));
+            if steps >= 16_384 {
+                self.cx.out.cut_record();
+                steps = 0;
+            }
+        }
+        book.committed = reserved;
+        if book.head > book.archived() {
+            book.head = book.saved_step();
+        }
+        book.catalog.values_mut().for_each(|entry| disown(&mut entry.homes));
+        for state in &mut book.checkpoints {
+            Arc::make_mut(state).variables.values_mut().for_each(|saved| disown(&mut saved.homes));
+        }
+        let rollback = RollBack {
+            checkpoint: book.base,
+            generation: Generation(book.generation().0 + GENERATION_LEAP),
+            reason: Some("the masters' log was lost, and the workspace was recovered from the store".into()),
+            exact: false,
+        };
+        let id = self.cx.ledger.next_workspace;
+        self.cx.record(Change::AddWorkspace(Box::new(book)));
+        self.cx.edit(id, Edit::RollBack(rollback));
+        self.workspaces.insert(id, Workspace::new(&self.cx, id));
+    }
+}
+
+/// Keeps which shards shared a task, so that they can be put together again.
+fn disown(homes: &mut Homes) {
+    homes.iter_mut().for_each(|home| home.machine = MachineId(home.machine.0 | FORMER_MACHINE));
+}
+
+/// The newest manifest in each folder that has no tombstone, and the folders that have one.
+fn newest_manifests(paths: &[String]) -> (BTreeMap<String, Serial>, BTreeSet<&str>) {
+    let (mut newest, mut buried) = (BTreeMap::<String, Serial>::new(), BTreeSet::new());
+    for (folder, name) in paths.iter().filter_map(|path| path.strip_prefix(MANIFESTS)?.split_once('/')) {
+        if name == TOMBSTONE {
+            buried.insert(folder);
+        } else if let Some(serial) = Serial::under("", name) {
+            let newest = newest.entry(folder.into()).or_insert(serial);
+            *newest = serial.max(*newest);
+        }
+    }
+    newest.retain(|folder, _| !buried.contains(folder.as_str()));
+    (newest, buried)
+}
+
+/// Everything in the store was in the log first. So anything there that the ledger lacks shows that the
+/// masters have all come back on old disks.
+fn is_behind(ledger: &Ledger, newest: &BTreeMap<String, Serial>, buried: &BTreeSet<&str>) -> bool {
+    let books = ledger.workspaces.values().map(|state| &state.book);
+    let known: BTreeMap<_, _> = books.map(|book| (book.folder.as_str(), book.serial)).collect();
+    let is_news = |(folder, serial): (&String, &Serial)| match known.get(folder.as_str()) {
+        Some(known) => serial > known,
+        None => !ledger.dropped.contains_key(folder) && !ledger.damaged.contains_key(folder),
+    };
+    newest.iter().any(is_news) || buried.iter().any(|folder| known.contains_key(folder))
+}

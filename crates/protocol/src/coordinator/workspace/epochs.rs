@@ -1,0 +1,161 @@
+//! Ends the epoch when anything goes wrong, and finds the steps that kill their tasks.
+
+use std::collections::BTreeMap;
+
+use stepwise_graph::NodeId;
+use stepwise_planner::{MachineId, TaskId};
+
+use super::Workspace;
+use super::keys::KeyHash;
+use super::sequencer::{Slot, blame};
+use crate::client::Error;
+use crate::coordinator::context::Context;
+use crate::coordinator::wait::Patience;
+use crate::ledger::change::Edit;
+use crate::step::Failure;
+
+/// A step that was running during this many crashes is run alone.
+const CRASHES_TO_SUSPECT: u8 = 2;
+/// And is held to be their cause after this many. Fewer would too often be bad luck.
+const CRASHES_TO_CONVICT: u8 = 4;
+const SUSPECTS_KEPT: usize = 4096;
+
+/// Something that went wrong in the cluster.
+#[derive(Clone, Copy, Debug)]
+pub(in crate::coordinator) enum Fault {
+    MachineLost(MachineId),
+    /// A task died, perhaps because of a step, and has restarted empty.
+    TaskCrashed(TaskId),
+    /// A task froze, or was restarted for that.
+    TaskStopped(TaskId),
+    /// Transfers between these may have been lost.
+    LinkBroke(MachineId, MachineId),
+    /// None can get through.
+    Cut(MachineId, MachineId),
+}
+
+/// How many crashes each request has been running during. It goes by key, to outlast a rollback.
+#[derive(Debug, Default)]
+pub(super) struct Suspects {
+    crashes: BTreeMap<KeyHash, u8>,
+    /// A task that crashed in this epoch under a running step.
+    victim: Option<TaskId>,
+}
+
+impl Fault {
+    /// Whether it has put an end to whatever this task was doing.
+    pub(super) fn stops(self, task: TaskId) -> bool {
+        match self {
+            Self::MachineLost(machine) => task.machine == machine,
+            Self::TaskCrashed(stopped) | Self::TaskStopped(stopped) => task == stopped,
+            Self::LinkBroke(..) | Self::Cut(..) => false,
+        }
+    }
+}
+
+impl Suspects {
+    pub fn must_run_alone(&self, key: KeyHash) -> bool {
+        self.crashes.get(&key).is_some_and(|&crashes| crashes >= CRASHES_TO_SUSPECT)
+    }
+
+    pub fn acquit(&mut self, key: KeyHash) {
+        self.crashes.remove(&key);
+    }
+
+    fn accuse(&mut self, key: KeyHash) -> u8 {
+        if self.crashes.len() >= SUSPECTS_KEPT {
+            self.crashes.clear();
+        }
+        let crashes = self.crashes.entry(key).or_default();
+        *crashes = crashes.saturating_add(1);
+        *crashes
+    }
+}
+
+impl Workspace {
+    pub fn suffer(&mut self, cx: &mut Context, fault: Fault) {
+        self.order.broken |= match fault {
+            Fault::MachineLost(machine) => self.shards.leave(machine),
+            Fault::TaskCrashed(task) | Fault::TaskStopped(task) => self.shards.was_told(task.machine),
+            Fault::LinkBroke(one, other) | Fault::Cut(one, other) => {
+                self.order.flights().any(|flight| flight.route.has(one) && flight.route.has(other))
+            }
+        };
+        if let Fault::TaskCrashed(task) = fault
+            && self.order.flights().any(|flight| flight.route.uses(task))
+        {
+            self.order.suspects.victim = Some(task);
+        }
+        self.plans.suffer(fault);
+        self.shards.interrupt(cx, fault);
+        self.errands.interrupt(cx, fault);
+    }
+
+    pub(super) fn end_broken_epoch(&mut self, cx: &mut Context) {
+        if !self.order.broken {
+            return;
+        }
+        if let Some(task) = self.order.suspects.victim.take() {
+            self.judge(cx, task);
+        }
+        let mut worn_out = Vec::new();
+        for Slot { item, flight } in &mut self.order.slots {
+            let Some(flight) = flight else { continue };
+            if cx.now - flight.launched >= cx.settings.patience {
+                // Whatever troubled it before was over long ago.
+                item.patience = Patience::new(cx.now);
+            }
+            if item.patience.troubled_for(cx.now, cx.now) >= 2 * cx.settings.patience {
+                worn_out.push(item.session);
+            }
+        }
+        self.end_epoch(cx);
+        let error = Error::Unavailable("the step was interrupted by one failure after another".into());
+        worn_out.into_iter().for_each(|session| self.fail_queued_steps(cx, session, &error));
+    }
+
+    /// Drops all uncommitted work. The steps go back to their queues, and their clients notice nothing.
+    pub(super) fn end_epoch(&mut self, cx: &mut Context) {
+        self.abort(cx);
+        cx.edit(self.id, Edit::Epoch);
+        self.announce_epoch(cx);
+    }
+
+    /// Takes back what is in the order. The caller records the end of the epoch.
+    pub(super) fn abort(&mut self, cx: &mut Context) {
+        while let Some(Slot { item, .. }) = self.order.slots.pop_back() {
+            match self.sessions.get_mut(&item.session) {
+                Some(session) if session.connection == item.caller.connection => {
+                    self.turns.retain(|&session| session != item.session);
+                    self.turns.push_front(item.session);
+                    session.queue.push_front(item);
+                }
+                _ => self.discharge(&item),
+            }
+        }
+        (self.order.running, self.order.broken, self.order.suspects.victim) = (0, false, None);
+        self.order.tentative.clear();
+        self.plans.doubt_readiness();
+        cx.trial.take_if(|workspace| *workspace == self.id);
+    }
+
+    /// Counts a crash against each step that was using the task, and fails one that had it to itself.
+    fn judge(&mut self, cx: &mut Context, task: TaskId) {
+        let mut convicted = None;
+        for (at, Slot { item, flight }) in self.order.slots.iter().enumerate() {
+            if let (Some(step), Some(flight)) = (item.step(), flight)
+                && flight.route.uses(task)
+                && self.order.suspects.accuse(step.key) >= CRASHES_TO_CONVICT
+                && cx.trial == Some(self.id)
+            {
+                let message = format!("the task {} died each time that this step ran", cx.task_name(task));
+                convicted =
+                    Some((at, blame(&step.compiled.step, Failure { node: NodeId(u32::MAX), message })));
+            }
+        }
+        if let Some((at, error)) = convicted {
+            let slot = self.order.slots.remove(at).expect("it was just seen");
+            self.fail_step(cx, slot.item, error);
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! One workspace while its leader lasts.
+//!
+//! A step arrives in `admission`, waits in its session's queue (`sessions`), and is launched and committed by
+//! the `sequencer` once `plans` and `shards` say that the workers are ready for it. `epochs` and `rollback`
+//! deal with faults. `reads` and `saves` run as `errands` beside the steps, and `publisher` writes manifests.
+
+mod admission;
+mod compiled;
+mod epochs;
+mod errands;
+mod initializers;
+mod keys;
+mod marks;
+mod planning;
+mod plans;
+mod publisher;
+mod reads;
+mod rollback;
+mod saves;
+mod sequencer;
+mod sessions;
+mod shards;
+
+use std::collections::{BTreeMap, VecDeque};
+
+pub(super) use self::epochs::Fault;
+use self::errands::Errands;
+use self::initializers::Uploads;
+use self::keys::Keys;
+use self::plans::Plans;
+use self::publisher::Publisher;
+use self::reads::Reads;
+use self::saves::Save;
+use self::sequencer::Order;
+use self::sessions::Session;
+use self::shards::Shards;
+use super::context::Context;
+use super::io::{StoreCallId, StoreOutput};
+use super::outbox::Caller;
+use crate::client::{Error, SessionId};
+use crate::control::{ChoreError, ChoreOutput, Command, NewEpoch};
+use crate::ledger::change::Change;
+use crate::{ChoreId, Epoch, WorkspaceId};
+
+#[derive(Debug)]
+pub(super) struct Workspace {
+    id: WorkspaceId,
+    sessions: BTreeMap<SessionId, Session>,
+    /// The sessions with anything in their queues, in the order of their turns.
+    turns: VecDeque<SessionId>,
+    keys: Keys,
+    order: Order,
+    plans: Plans,
+    uploads: Uploads,
+    shards: Shards,
+    errands: Errands,
+    reads: Reads,
+    /// Only the first is being written.
+    saves: VecDeque<Save>,
+    publisher: Publisher,
+    /// Who has dropped the workspace.
+    dropped_by: Option<Caller>,
+}
+
+impl Workspace {
+    pub fn new(cx: &Context, id: WorkspaceId) -> Self {
+        let state = cx.state(id);
+        Self {
+            id,
+            sessions: BTreeMap::new(),
+            turns: VecDeque::new(),
+            keys: Keys::new(state),
+            order: Order::new(state),
+            plans: Plans::default(),
+            uploads: Uploads::default(),
+            shards: Shards::new(&state.book),
+            errands: Errands::default(),
+            reads: Reads::default(),
+            saves: VecDeque::new(),
+            publisher: Publisher::new(cx.now),
+            dropped_by: None,
+        }
+    }
+
+    /// Does all that can be done now. If the workspace is to be dropped, gives the request that said so.
+    pub fn advance(&mut self, cx: &mut Context) -> Option<Caller> {
+        self.end_broken_epoch(cx);
+        self.load_shards(cx);
+        self.advance_compiles(cx);
+        self.commit(cx);
+        while self.dropped_by.is_none() && self.take_turns(cx) {
+            self.commit(cx);
+        }
+        if self.dropped_by.is_none() {
+            self.advance_reads(cx);
+            self.advance_saves(cx);
+            self.publish(cx);
+        }
+        self.dropped_by
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        self.end_broken_epoch(cx);
+        self.watch_homes(cx);
+        self.expire_snapshots(cx);
+        self.tidy_plans(cx);
+        self.spread_watermark(cx);
+    }
+
+    pub fn chore_ended(
+        &mut self,
+        cx: &mut Context,
+        chore: ChoreId,
+        outcome: Result<ChoreOutput, ChoreError>,
+    ) {
+        match self.shards.loads.remove(&chore) {
+            Some((_, shard)) => self.shards.load_ended(shard, outcome.err(), cx.now),
+            None => self.errands.chore_ended(chore, outcome, cx.now),
+        }
+    }
+
+    pub fn stored(&mut self, cx: &mut Context, call: StoreCallId, outcome: Result<StoreOutput, String>) {
+        if self.uploads.awaits(call) {
+            self.uploads.heard(call, outcome, cx.now);
+        } else {
+            self.publisher_heard(cx, call, outcome);
+        }
+    }
+
+    /// Fails whatever is still waiting, and frees all that the workers hold.
+    pub fn dissolve(mut self, cx: &mut Context) {
+        let error = Error::Invalid("the workspace has been dropped".into());
+        self.abort(cx);
+        let mut callers = self.plans.abandon_compiles();
+        callers.extend(self.sessions.values().flat_map(|session| &session.queue).map(|item| item.caller));
+        callers.extend(self.saves.iter().map(|save| save.caller));
+        callers.extend(self.reads.callers().chain(self.publisher.callers()));
+        let machines = self.shards.machines();
+        cx.record(Change::DropWorkspace(self.id));
+        callers.into_iter().for_each(|caller| cx.out.refuse(caller, error.clone()));
+        for machine in machines {
+            let last = NewEpoch { workspace: self.id, epoch: Epoch(u64::MAX), shards: Vec::new() };
+            cx.command(machine, Command::Enter(last));
+        }
+        self.plans.uninstall_all(cx);
+        cx.chores.retain(|_, workspace| *workspace != self.id);
+    }
+}

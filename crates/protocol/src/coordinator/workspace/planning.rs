@@ -1,0 +1,287 @@
+//! Compiles steps: binds their variables to the catalog, has them planned, and creates the new variables.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use stepwise_graph::Step;
+use stepwise_planner::{Homes, Placer, Plan, TaskId};
+
+use super::Workspace;
+use super::compiled::{Compiled, Fingerprint};
+use super::plans::{Layout, PlanEntry, Plans};
+use crate::client::{CompiledId, Error, Explanation, Reply, SessionId};
+use crate::coordinator::context::Context;
+use crate::coordinator::io::{ConnectionId, Effect};
+use crate::coordinator::job::{PlanJob, Unplanned};
+use crate::coordinator::members::shard_bytes;
+use crate::coordinator::outbox::Caller;
+use crate::coordinator::wait::{Patience, Wait};
+use crate::ledger::catalog::Declaration;
+use crate::ledger::change::Edit;
+use crate::{ShardId, VariableId};
+
+const COMPILED_A_SESSION: usize = 4096;
+/// How long the planner's refusal stands as the answer, unless the cluster grows.
+const REFUSAL_STANDS: Duration = Duration::from_secs(1);
+/// Until no machine has joined for this long, more are expected: no refusal is final, and no plan is redone.
+const SETTLING: Duration = Duration::from_secs(1);
+
+/// Each of a step's variables that exists.
+type Bindings = Vec<Option<(VariableId, Homes)>>;
+
+#[derive(Debug)]
+pub(super) struct Compiling {
+    caller: Caller,
+    compiled: Arc<Compiled>,
+    patience: Patience,
+}
+
+/// What the planner is working on.
+#[derive(Debug)]
+pub(super) struct Planning {
+    compiled: Arc<Compiled>,
+    bindings: Bindings,
+    /// For the variables that do not exist.
+    declarations: Vec<Declaration>,
+    growth: u64,
+    /// The memory that shards took on each task.
+    used: BTreeMap<TaskId, u64>,
+}
+
+#[derive(Debug)]
+pub(super) struct Refusal {
+    why: Unplanned,
+    at: Duration,
+    growth: u64,
+}
+
+impl Plans {
+    /// Whether an earlier request on this connection may yet create variables.
+    pub fn is_compiling_before(&self, caller: Caller) -> bool {
+        let mut callers = self.compiles.iter().map(|compiling| compiling.caller);
+        callers.any(|other| other.connection == caller.connection && other.call < caller.call)
+    }
+
+    pub fn forget_compiles(&mut self, connection: ConnectionId) {
+        self.compiles.retain(|compiling| compiling.caller.connection != connection);
+    }
+
+    pub fn abandon_compiles(&mut self) -> Vec<Caller> {
+        self.compiles.drain(..).map(|compiling| compiling.caller).collect()
+    }
+}
+
+impl Workspace {
+    /// The step can be submitted from now on, even if it cannot be planned, so that a retry of a request
+    /// that has committed gets its outcome whatever state the workers are in.
+    pub(super) fn compile(
+        &mut self,
+        cx: &mut Context,
+        session: SessionId,
+        caller: Caller,
+        id: CompiledId,
+        step: Step,
+        placer: Placer,
+    ) -> Result<(), Error> {
+        self.check_access(cx, session)?;
+        let session = self.sessions.get_mut(&session).expect("the session is open");
+        if session.compiled.len().max(self.plans.compiles.len()) >= COMPILED_A_SESSION {
+            return Err(Error::Overloaded("too many steps are compiled; release some".into()));
+        }
+        let compiled = Compiled::new(step, placer).map_err(Error::Graph)?;
+        let entry = self
+            .plans
+            .entries
+            .entry(compiled.fingerprint)
+            .or_insert_with(|| PlanEntry::new(compiled, cx.now));
+        entry.refusal = None;
+        let compiled = entry.compiled.clone();
+        session.compiled.insert(id, compiled.clone());
+        self.plans.compiles.push(Compiling { caller, compiled, patience: Patience::new(cx.now) });
+        Ok(())
+    }
+
+    pub(super) fn advance_compiles(&mut self, cx: &mut Context) {
+        for mut compiling in std::mem::take(&mut self.plans.compiles) {
+            let fingerprint = compiling.compiled.fingerprint;
+            match self.lay_out(cx, fingerprint).map_err(|wait| compiling.patience.bear(wait, cx)) {
+                Ok(()) => {
+                    // Installing starts now, and its outcome is the first step's business.
+                    let _ = self.prepare(cx, fingerprint);
+                    let layout = self.plans.entry(fingerprint).layout.as_ref().expect("it is laid out");
+                    cx.out.reply(compiling.caller, Ok(Reply::Compiled(explain(layout))));
+                }
+                Err(Some(error)) => cx.out.refuse(compiling.caller, error),
+                Err(None) => self.plans.compiles.push(compiling),
+            }
+        }
+    }
+
+    /// Checks that a step has a plan that can be used now, and otherwise sees to getting one.
+    pub(super) fn lay_out(&mut self, cx: &mut Context, fingerprint: Fingerprint) -> Result<(), Wait> {
+        let entry = self.plans.entry(fingerprint);
+        if entry.route().is_some() || entry.layout.as_ref().is_some_and(|layout| layout.is_usable(cx)) {
+            return Ok(());
+        }
+        self.plan(cx, fingerprint)?;
+        Err(Wait::Busy)
+    }
+
+    /// Plans a step again once the cluster has grown. Its old plan runs meanwhile.
+    pub(super) fn improve(&mut self, cx: &mut Context, fingerprint: Fingerprint) {
+        let layout = self.plans.entry(fingerprint).layout.as_ref();
+        let is_dated = layout.is_some_and(|layout| layout.growth != cx.members.growth);
+        if is_dated && cx.quiet() >= SETTLING && self.plans.planning.is_none() {
+            let _ = self.plan(cx, fingerprint);
+        }
+    }
+
+    pub fn planned(&mut self, cx: &mut Context, outcome: Result<(Plan, Vec<Homes>), Unplanned>) {
+        let Some(Planning { compiled, bindings, declarations, growth, used }) = self.plans.planning.take()
+        else {
+            return;
+        };
+        // If the catalog has changed meanwhile, whoever still wants a plan asks again.
+        if self.bind(cx, &compiled.step).ok().as_ref() != Some(&bindings) {
+            return;
+        }
+        let entry = self.plans.entry(compiled.fingerprint);
+        let (plan, homes) = match outcome {
+            Ok(planned) => planned,
+            Err(why) => {
+                // Any old plan will have to do.
+                entry.layout.iter_mut().for_each(|layout| layout.growth = growth);
+                return entry.refusal = Some(Refusal { why, at: cx.now, growth });
+            }
+        };
+        let new_homes: Vec<_> = bindings
+            .iter()
+            .zip(&homes)
+            .filter(|(bound, _)| bound.is_none())
+            .map(|(_, homes)| homes)
+            .collect();
+        if !fit(cx, &used, declarations.iter().zip(new_homes.iter().copied())) {
+            return;
+        }
+        for (declaration, homes) in declarations.into_iter().zip(new_homes) {
+            self.create_variable(cx, declaration, homes.clone());
+        }
+        let book = cx.book(self.id);
+        let id_of = |name| book.variable(name).expect("it was bound or created").0;
+        let variables =
+            compiled.step.graph.variables().iter().map(|variable| id_of(&variable.name)).collect();
+        let entry = self.plans.entry(compiled.fingerprint);
+        let is_same = entry
+            .layout
+            .as_ref()
+            .is_some_and(|old| old.plan.root == plan.root && old.plan.machines == plan.machines);
+        (entry.layout, entry.refusal) = (Some(Layout { plan, variables, homes, growth }), None);
+        if !is_same {
+            self.plans.retire(compiled.fingerprint);
+        }
+    }
+
+    /// Sets the planner to work on a step, if it can be.
+    fn plan(&mut self, cx: &mut Context, fingerprint: Fingerprint) -> Result<(), Wait> {
+        let compiled = self.plans.entry(fingerprint).compiled.clone();
+        let bindings = self.bind(cx, &compiled.step)?;
+        if let Some(refusal) = &self.plans.entry(fingerprint).refusal {
+            refusal.check(cx)?;
+        }
+        if !cx.members.assembled || self.plans.planning.is_some() {
+            return Err(Wait::Busy);
+        }
+        let new = (0..).zip(&bindings).filter(|(_, bound)| bound.is_none());
+        let declarations: Vec<_> = new.map(|(index, _)| self.declare(cx, &compiled, index)).collect();
+        let declarations = declarations.into_iter().collect::<Result<_, _>>()?;
+        self.plans.uninstall_retired(cx);
+        // A step's old plan is no rival to its new one.
+        let own = self.plans.entry(fingerprint).route().cloned();
+        let is_own = |task| own.as_ref().is_some_and(|route| route.uses(task));
+        let job = PlanJob {
+            workspace: self.id,
+            step: compiled.step.clone(),
+            placer: compiled.placer,
+            homes: bindings.iter().map(|bound| bound.as_ref().map(|(_, homes)| homes.clone())).collect(),
+            cluster: cx.loaded(cx.cluster(), is_own),
+            whole: cx.loaded(cx.whole_cluster(), is_own),
+        };
+        cx.out.at_once(Effect::Plan(Box::new(job)));
+        let (growth, used) = (cx.members.growth, shard_bytes(&cx.ledger));
+        self.plans.planning = Some(Planning { compiled, bindings, declarations, growth, used });
+        Ok(())
+    }
+
+    fn bind(&self, cx: &Context, step: &Step) -> Result<Bindings, Wait> {
+        let catalog = cx.book(self.id).catalog.iter();
+        let by_name: BTreeMap<_, _> = catalog.map(|(&id, entry)| (entry.name(), (id, entry))).collect();
+        let variables = step.graph.variables();
+        let found: Vec<_> = variables.iter().map(|variable| by_name.get(variable.name.as_str())).collect();
+        Wait::gravest(variables.iter().zip(&found).map(|(variable, found)| {
+            let Some((_, entry)) = found else { return Ok(()) };
+            let existing = &entry.declaration.variable;
+            if !variable.same_declaration(existing) {
+                return Err(Wait::Hopeless(Error::Graph(variable.redeclared(existing))));
+            }
+            Wait::gravest(entry.shards().map(|(shard, home)| cx.reach(entry.name(), shard, home)))
+        }))?;
+        Ok(found.into_iter().map(|found| found.map(|(id, entry)| (*id, entry.homes.clone()))).collect())
+    }
+
+    fn create_variable(&mut self, cx: &mut Context, declaration: Declaration, homes: Homes) {
+        let variable = cx.book(self.id).next_variable;
+        (0..homes.len() as u32).for_each(|index| self.shards.want(ShardId { variable, index }));
+        cx.edit(self.id, Edit::CreateVariable(Arc::new(declaration), homes));
+        self.publisher.note_change();
+    }
+}
+
+impl Refusal {
+    /// Passes if the planner should be asked again.
+    fn check(&self, cx: &Context) -> Result<(), Wait> {
+        if self.growth != cx.members.growth || cx.now - self.at >= REFUSAL_STANDS {
+            Ok(())
+        } else if self.why.for_now {
+            Err(Wait::Trouble(
+                self.at,
+                format!("the step cannot run on the machines that are up: {}", self.why.error),
+            ))
+        } else if cx.quiet() < SETTLING {
+            Err(Wait::Busy)
+        } else {
+            Err(Wait::Hopeless(Error::Placement(self.why.error.clone())))
+        }
+    }
+}
+
+/// Whether new variables' homes are still up, and still have room if other workspaces have taken any of it.
+fn fit<'a>(
+    cx: &Context,
+    used: &BTreeMap<TaskId, u64>,
+    new: impl Iterator<Item = (&'a Declaration, &'a Homes)>,
+) -> bool {
+    let mut needed = BTreeMap::<TaskId, u64>::new();
+    for (declaration, homes) in new {
+        (0..)
+            .zip(homes)
+            .for_each(|(shard, home)| *needed.entry(*home).or_default() += declaration.shard_bytes(shard));
+    }
+    needed.keys().all(|&home| cx.outage(home).is_none())
+        && cx.whole_cluster().tasks.iter().all(|task| {
+            let is_as_planned = task.used_bytes <= used.get(&task.id).copied().unwrap_or(0);
+            needed
+                .get(&task.id)
+                .is_none_or(|bytes| is_as_planned || task.used_bytes + bytes <= task.spec.memory_bytes)
+        })
+}
+
+fn explain(layout: &Layout) -> Explanation {
+    Explanation {
+        text: layout.plan.explanation.clone(),
+        operations: layout.plan.operations,
+        tasks: layout.tasks().count() as u32,
+        machines: layout.plan.machines.len() as u32,
+        predicted_seconds: layout.plan.predicted_seconds,
+    }
+}

@@ -1,0 +1,219 @@
+//! Keeps the store able to stand in for the log: writes history and manifests, and removes what they outdate.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::Workspace;
+use crate::client::{Error, Reply};
+use crate::coordinator::context::Context;
+use crate::coordinator::io::{StoreCall, StoreCallId, StoreOutput};
+use crate::coordinator::outbox::Caller;
+use crate::coordinator::recovery::STORE_RETRY;
+use crate::coordinator::wait::Wait;
+use crate::ledger::change::Edit;
+use crate::ledger::manifest::{self, Manifest, Serial};
+use crate::ledger::workspace::{Book, WorkspaceState};
+use crate::{StepId, WorkspaceId};
+
+/// The step numbers that a manifest reserves. More are asked for when half are left, so even at 10,000 steps
+/// a second the store can be away for minutes before a step waits for it.
+const RESERVED_STEPS: u64 = 10_000_000;
+/// Changes that no one waits for are gathered for this long.
+const GATHER: Duration = Duration::from_secs(1);
+/// The stretches of history in one file.
+const STRETCHES_A_FILE: usize = 16;
+
+#[derive(Debug, Default)]
+pub(super) struct Publisher {
+    /// Whether the book has changed since the last manifest was begun.
+    changed: bool,
+    /// Since when steps have needed a manifest.
+    needed_since: Duration,
+    /// Whether there may be parts that nothing needs.
+    littered: bool,
+    waiters: Vec<Waiter>,
+    writing: Option<(StoreCallId, Writing)>,
+    sweeping: Vec<(StoreCallId, Sweep)>,
+    begun_at: Duration,
+    retry_at: Duration,
+}
+
+/// An answer that is due once there is a manifest newer than `after`.
+#[derive(Debug)]
+struct Waiter {
+    caller: Caller,
+    reply: Reply,
+    after: Serial,
+    since: Duration,
+}
+
+#[derive(Debug)]
+enum Writing {
+    History(StepId),
+    Manifest { serial: Serial, reserved: StepId, parts: Option<Sweep> },
+}
+
+/// What may go from a folder: whatever has an older serial number than `before`, and is not `needed`.
+///
+/// It is settled when a manifest is begun, so not even a deposed leader removes anything of a later save.
+#[derive(Debug)]
+struct Sweep {
+    folder: String,
+    before: Serial,
+    needed: BTreeSet<String>,
+}
+
+impl Publisher {
+    /// The last leader may have left changes unpublished.
+    pub fn new(now: Duration) -> Self {
+        Self { changed: true, littered: true, needed_since: now, ..Self::default() }
+    }
+
+    pub fn note_change(&mut self) {
+        self.changed = true;
+    }
+
+    /// Notes a change that steps will wait for.
+    pub fn note_urgent_change(&mut self, now: Duration) {
+        (self.changed, self.littered, self.needed_since) = (true, true, now);
+    }
+
+    pub fn note_litter(&mut self) {
+        self.littered = true;
+    }
+
+    pub fn reply_when_published(
+        &mut self,
+        cx: &Context,
+        workspace: WorkspaceId,
+        caller: Caller,
+        reply: Reply,
+    ) {
+        self.changed = true;
+        self.waiters.push(Waiter { caller, reply, after: cx.book(workspace).serial, since: cx.now });
+    }
+
+    pub fn callers(&self) -> impl Iterator<Item = Caller> {
+        self.waiters.iter().map(|waiter| waiter.caller)
+    }
+}
+
+impl Workspace {
+    /// Checks that recovery from the store would know of this generation, and skip the next step's number.
+    pub(super) fn check_store(&self, cx: &Context) -> Result<(), Wait> {
+        let state = cx.state(self.id);
+        if is_generation_published(state) && self.next_step(cx) <= state.reserved {
+            Ok(())
+        } else {
+            Err(Wait::Trouble(self.publisher.needed_since, cx.store_trouble()))
+        }
+    }
+
+    pub(super) fn publish(&mut self, cx: &mut Context) {
+        let publisher = &mut self.publisher;
+        for waiter in
+            publisher.waiters.extract_if(.., |waiter| cx.now - waiter.since >= 2 * cx.settings.patience)
+        {
+            cx.out.refuse(waiter.caller, Error::Checkpoint(cx.store_trouble()));
+        }
+        let state = cx.state(self.id);
+        let is_urgent = !publisher.waiters.is_empty()
+            || !is_generation_published(state)
+            || state.reserved.0 < state.book.committed.0 + RESERVED_STEPS / 2;
+        let is_due = is_urgent || (publisher.changed && cx.now - publisher.begun_at >= GATHER);
+        if is_due && cx.surveyed && publisher.writing.is_none() && cx.now >= publisher.retry_at {
+            let (call, writing) = history_to_write(state).unwrap_or_else(|| self.begin_manifest(cx));
+            self.publisher.writing = Some((cx.store(Some(self.id), call), writing));
+        }
+    }
+
+    pub(super) fn publisher_heard(
+        &mut self,
+        cx: &mut Context,
+        call: StoreCallId,
+        outcome: Result<StoreOutput, String>,
+    ) {
+        let publisher = &mut self.publisher;
+        if let Some((_, sweep)) = publisher.sweeping.extract_if(.., |(sweeping, _)| *sweeping == call).next()
+        {
+            if let Ok(StoreOutput::Listed(paths)) = outcome {
+                sweep.remove(cx, self.id, paths);
+            }
+            return;
+        }
+        let Some((_, writing)) = publisher.writing.take_if(|(writing, _)| *writing == call) else { return };
+        match (writing, outcome) {
+            // A file of history that is already there is an earlier try's, with the same contents.
+            (Writing::History(last), Ok(_)) => cx.edit(self.id, Edit::Archived(last)),
+            (Writing::Manifest { serial, reserved, parts }, Ok(StoreOutput::Created(true))) => {
+                cx.edit(self.id, Edit::Published { serial, reserved });
+                for waiter in publisher.waiters.extract_if(.., |waiter| waiter.after < serial) {
+                    cx.out.reply_after_log(waiter.caller, Ok(waiter.reply));
+                }
+                let folder = manifest::manifests_of(&cx.book(self.id).folder);
+                for sweep in
+                    parts.into_iter().chain([Sweep { folder, before: serial, needed: BTreeSet::new() }])
+                {
+                    publisher
+                        .sweeping
+                        .push((cx.store(Some(self.id), StoreCall::List(sweep.folder.clone())), sweep));
+                }
+            }
+            (_, outcome) => {
+                (publisher.changed, publisher.littered) = (true, true);
+                publisher.retry_at = cx.now + STORE_RETRY;
+                // If the name was only taken, perhaps by the store's own retry, the next serial number will do.
+                if outcome.is_err() {
+                    for waiter in publisher.waiters.drain(..) {
+                        cx.out.refuse(waiter.caller, Error::Checkpoint(cx.store_trouble()));
+                    }
+                }
+            }
+        }
+    }
+
+    fn begin_manifest(&mut self, cx: &mut Context) -> (StoreCall, Writing) {
+        cx.edit(self.id, Edit::Serial);
+        let book = cx.book(self.id).clone();
+        let (serial, reserved) = (book.serial, StepId(book.committed.0 + RESERVED_STEPS));
+        let saving = self.saves.front().and_then(|save| save.writing).map(|(serial, _)| serial);
+        let parts = std::mem::take(&mut self.publisher.littered).then(|| Sweep::of_parts(&book, saving));
+        (self.publisher.changed, self.publisher.begun_at) = (false, cx.now);
+        let path = manifest::manifest_path(&book.folder, serial);
+        let create = StoreCall::Create(path, manifest::seal(&Manifest { book, reserved }));
+        (create, Writing::Manifest { serial, reserved, parts })
+    }
+}
+
+impl Sweep {
+    fn of_parts(book: &Book, saving: Option<Serial>) -> Self {
+        let saved = book.checkpoints.iter().flat_map(|state| state.variables.values());
+        let needed = saved.flat_map(|saved| saved.parts()).map(|part| part.path.clone()).collect();
+        Self { folder: manifest::parts_of(&book.folder), before: saving.unwrap_or(book.serial), needed }
+    }
+
+    fn remove(&self, cx: &mut Context, workspace: WorkspaceId, mut paths: Vec<String>) {
+        let is_old =
+            |path: &str| Serial::under(&self.folder, path).is_some_and(|serial| serial < self.before);
+        paths.retain(|path| is_old(path) && !self.needed.contains(path));
+        if !paths.is_empty() {
+            cx.store(Some(workspace), StoreCall::Delete(paths));
+        }
+    }
+}
+
+fn is_generation_published(state: &WorkspaceState) -> bool {
+    state.published.is_some_and(|serial| serial.generation == state.book.generation())
+}
+
+/// The next file of history that a manifest would refer to, if the store lacks one.
+fn history_to_write(state: &WorkspaceState) -> Option<(StoreCall, Writing)> {
+    let book = &state.book;
+    let named =
+        book.checkpoints.iter().map(|state| state.step).chain(book.losses.iter().map(|loss| loss.from));
+    let (after, needed) = (book.archived(), named.max().filter(|&needed| needed > book.archived())?);
+    let stretches: Vec<_> = state.history.extract(after, needed).take(STRETCHES_A_FILE).collect();
+    let last = stretches.last().map_or(needed, |stretch| stretch.last());
+    let path = manifest::history_path(&book.folder, after, last);
+    Some((StoreCall::Create(path, manifest::seal(&stretches)), Writing::History(last)))
+}

@@ -1,0 +1,133 @@
+//! Goes back to a checkpoint when a shard is lost, and finds new homes for shards whose tasks are.
+
+use std::time::Duration;
+
+use stepwise_planner::{Cluster, Homes, TaskId, place_shards};
+
+use super::Workspace;
+use super::sessions::Job;
+use crate::coordinator::context::Context;
+use crate::coordinator::members::Outage;
+use crate::ledger::catalog::Entry;
+use crate::ledger::change::{Edit, RollBack};
+use crate::ledger::manifest::Serial;
+use crate::{ShardId, VariableId};
+
+const WATCH_EVERY: Duration = Duration::from_millis(250);
+/// Machines come in waves. No task is given up, and no shard is placed, until the last wave is over.
+const QUIET: Duration = Duration::from_secs(2);
+/// The grace for a machine that has missed the start of the term, when going on without it loses nothing.
+const PAINLESS_GRACE: Duration = Duration::from_secs(6);
+
+impl Workspace {
+    /// Rolls back because the only copy of a shard is gone.
+    pub(super) fn lose_shard(&mut self, cx: &mut Context, reason: String) {
+        // A step that killed the task is charged with it first.
+        self.end_broken_epoch(cx);
+        let book = cx.book(self.id);
+        tracing::warn!(workspace = book.name, from = %book.head, to = %book.saved_step(), reason, "rolling back");
+        self.roll_back(cx, book.base, (book.head != book.saved_step()).then_some(reason));
+    }
+
+    /// Starts a new generation from a checkpoint. Clients are told if there is a `reason`.
+    pub(super) fn roll_back(&mut self, cx: &mut Context, checkpoint: Option<Serial>, reason: Option<String>) {
+        let is_loss = reason.is_some();
+        self.abort(cx);
+        let generation = cx.book(self.id).generation().next();
+        cx.edit(self.id, Edit::RollBack(RollBack { checkpoint, generation, reason, exact: true }));
+        self.shards.start_over();
+        self.announce_epoch(cx);
+        self.plans.check_variables(cx.book(self.id));
+        self.publisher.note_urgent_change(cx.now);
+        // Rule: a rollback voids the checkpoints under way.
+        self.errands.clear(cx);
+        self.void_saves(cx, is_loss);
+        self.void_reads(cx, is_loss);
+        if is_loss {
+            self.keys.reindex(cx.state(self.id));
+            self.refuse_queued_steps(cx);
+        }
+    }
+
+    /// Gives up on tasks that have been away too long, if there is room for their shards elsewhere.
+    pub(super) fn watch_homes(&mut self, cx: &mut Context) {
+        if cx.now - self.shards.watched_at < WATCH_EVERY || cx.quiet() < QUIET || !cx.members.assembled {
+            return;
+        }
+        self.shards.watched_at = cx.now;
+        let book = cx.book(self.id);
+        let is_all_saved = book.head == book.saved_step();
+        let (mut moves, mut lost, mut cluster) = (Vec::new(), None, None);
+        for (&id, entry) in &book.catalog {
+            let is_painless = is_all_saved || entry.is_pristine();
+            let stays = |home: &TaskId| !is_given_up(cx, *home, is_painless);
+            let kept: Vec<_> = entry.homes.iter().map(|home| Some(*home).filter(stays)).collect();
+            let Some(shard) = kept.iter().position(Option::is_none) else { continue };
+            let cluster = cluster.get_or_insert_with(|| cx.cluster());
+            let beside = moves.iter().find(|(other, _)| book.catalog[other].homes == entry.homes);
+            let Some(homes) = rehome(entry, &kept, beside.map(|(_, homes)| homes), cluster) else { continue };
+            moves.push((id, homes));
+            if !entry.is_pristine() {
+                let task = cx.task_name(entry.homes[shard]);
+                lost = Some(format!("{task} has gone, and with it shard {shard} of '{}'", entry.name()));
+            }
+        }
+        if let Some(reason) = lost {
+            self.lose_shard(cx, reason);
+        }
+        moves.into_iter().for_each(|(variable, homes)| self.move_variable(cx, variable, homes));
+    }
+
+    /// No step that uses the variable is running: one of its shards has been out of reach all this epoch.
+    fn move_variable(&mut self, cx: &mut Context, variable: VariableId, homes: Homes) {
+        let Some(entry) = cx.book(self.id).catalog.get(&variable) else { return };
+        for (index, _) in entry.shards().filter(|&(index, home)| homes[index as usize] != home) {
+            self.shards.want(ShardId { variable, index });
+        }
+        cx.edit(self.id, Edit::MoveVariable(variable, homes));
+        self.plans.check_variables(cx.book(self.id));
+    }
+
+    /// Marks stay, since each looks for losses when its turn comes.
+    fn refuse_queued_steps(&mut self, cx: &mut Context) {
+        for id in self.turns.clone() {
+            let Err(error) = self.check_losses(cx, id) else { continue };
+            let session = self.sessions.get_mut(&id).expect("it has a turn");
+            let (steps, marks) = session.queue.drain(..).partition(|item| matches!(item.job, Job::Step(_)));
+            session.queue = marks;
+            for item in steps {
+                self.discharge(&item);
+                cx.out.refuse(item.caller, error.clone());
+            }
+        }
+        self.turns.retain(|id| !self.sessions[id].queue.is_empty());
+    }
+}
+
+fn is_given_up(cx: &Context, task: TaskId, is_painless: bool) -> bool {
+    let grace = cx.settings.shard_grace;
+    match cx.outage(task) {
+        None => false,
+        Some(Outage::Gone) => true,
+        Some(Outage::Unseen) => cx.now >= if is_painless { PAINLESS_GRACE.min(grace) } else { grace },
+        Some(Outage::Since(since)) => cx.now - since >= grace,
+    }
+}
+
+/// Places the shards that have no home in `kept`, and charges the cluster's tasks for them.
+fn rehome(
+    entry: &Entry,
+    kept: &[Option<TaskId>],
+    beside: Option<&Homes>,
+    cluster: &mut Cluster,
+) -> Option<Homes> {
+    if cluster.tasks.is_empty() {
+        return None;
+    }
+    let homes = place_shards(&entry.declaration.variable, kept, beside.map(Vec::as_slice), cluster).ok()?;
+    for (shard, home) in (0..).zip(&homes).filter(|(shard, _)| kept[*shard as usize].is_none()) {
+        let task = cluster.tasks.iter_mut().find(|task| task.id == *home)?;
+        task.used_bytes += entry.declaration.shard_bytes(shard);
+    }
+    Some(homes)
+}

@@ -1,0 +1,261 @@
+//! Brings the workers' shards into line with the ledger, epoch by epoch.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use stepwise_planner::{MachineId, TaskId};
+
+use super::{Fault, Workspace};
+use crate::client::Error;
+use crate::control::{Chore, ChoreError, ChoreOrder, Command, NewEpoch};
+use crate::coordinator::context::Context;
+use crate::coordinator::wait::Wait;
+use crate::ledger::workspace::Book;
+use crate::{ChoreId, Epoch, ShardId, VariableId, Version};
+
+/// How long a failed load stands as the answer before it is tried again.
+const RELOAD_AFTER: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub(super) struct Shards {
+    /// The machines that have been told of this epoch, and whether each has answered.
+    entered: BTreeMap<MachineId, bool>,
+    /// Each shard of the catalog.
+    states: BTreeMap<ShardId, State>,
+    /// Whether any might be `Missing`.
+    any_missing: bool,
+    pub loads: BTreeMap<ChoreId, (TaskId, ShardId)>,
+    /// When the homes were last checked for tasks that are not coming back.
+    pub watched_at: Duration,
+}
+
+/// What the leader knows of a shard at its home.
+#[derive(Clone, Debug, PartialEq)]
+enum State {
+    /// Its task has not said yet, in this epoch.
+    Unknown,
+    /// It is not there, and no step has written its variable since that was loaded.
+    Missing,
+    Loading,
+    /// The load failed, at this time.
+    Failed(ChoreError, Duration),
+    Held,
+}
+
+impl Shards {
+    pub fn new(book: &Book) -> Self {
+        let mut shards = Self::default();
+        shards.follow(book);
+        shards
+    }
+
+    pub fn machines(&self) -> Vec<MachineId> {
+        self.entered.keys().copied().collect()
+    }
+
+    pub fn was_told(&self, machine: MachineId) -> bool {
+        self.entered.contains_key(&machine)
+    }
+
+    pub fn has_entered(&self, machine: MachineId) -> bool {
+        self.entered.get(&machine) == Some(&true)
+    }
+
+    /// Forgets a machine that was lost, and says whether it had been told of the epoch.
+    pub fn leave(&mut self, machine: MachineId) -> bool {
+        self.entered.remove(&machine).is_some()
+    }
+
+    /// Notes that a pristine variable's shard has a new home.
+    pub fn want(&mut self, shard: ShardId) {
+        self.loads.retain(|_, (_, loading)| *loading != shard);
+        self.states.insert(shard, State::Missing);
+        self.any_missing = true;
+    }
+
+    /// Forgets all that was known of the shards, whose versions have changed.
+    pub fn start_over(&mut self) {
+        self.states.clear();
+        self.loads.clear();
+    }
+
+    pub fn interrupt(&mut self, cx: &mut Context, fault: Fault) {
+        let stopped: Vec<_> = self.loads.extract_if(.., |_, (task, _)| fault.stops(*task)).collect();
+        for (chore, (_, shard)) in stopped {
+            cx.chores.remove(&chore);
+            self.want(shard);
+        }
+    }
+
+    pub fn load_ended(&mut self, shard: ShardId, error: Option<ChoreError>, now: Duration) {
+        if let Some(state) = self.states.get_mut(&shard) {
+            *state = error.map_or(State::Held, |error| State::Failed(error, now));
+        }
+    }
+
+    /// Starts an epoch: every shard that was held must be vouched for again.
+    fn follow(&mut self, book: &Book) {
+        self.states
+            .retain(|shard, state| *state != State::Held && book.catalog.contains_key(&shard.variable));
+        for (&variable, entry) in &book.catalog {
+            for (index, _) in entry.shards() {
+                self.states.entry(ShardId { variable, index }).or_insert(State::Unknown);
+            }
+        }
+    }
+}
+
+impl Workspace {
+    /// Tells a machine of the epoch, unless it has been told or cannot be.
+    ///
+    /// Rule: a shard that slept through epochs learns where each one ended. Its last committed version says
+    /// so, because a version names the epoch that wrote it.
+    pub fn enter(&mut self, cx: &mut Context, machine: MachineId) {
+        // A broken epoch may have reached this machine before it was lost, so it must hear of the next.
+        self.end_broken_epoch(cx);
+        if self.shards.was_told(machine) || cx.members.connection(machine).is_none() {
+            return;
+        }
+        let state = cx.state(self.id);
+        let mut shards = Vec::new();
+        for (&variable, entry) in &state.book.catalog {
+            let here = entry.shards().filter(|(_, home)| home.machine == machine);
+            shards.extend(here.map(|(index, home)| (home.index, ShardId { variable, index }, entry.version)));
+        }
+        cx.command(machine, Command::Enter(NewEpoch { workspace: self.id, epoch: state.epoch, shards }));
+        self.shards.entered.insert(machine, false);
+    }
+
+    pub(super) fn announce_epoch(&mut self, cx: &mut Context) {
+        let book = cx.book(self.id);
+        self.shards.follow(book);
+        let mut machines: Vec<_> = std::mem::take(&mut self.shards.entered).into_keys().collect();
+        machines.extend(book.catalog.values().flat_map(|entry| &entry.homes).map(|home| home.machine));
+        machines.into_iter().for_each(|machine| self.enter(cx, machine));
+    }
+
+    pub fn entered(&mut self, cx: &Context, machine: MachineId, epoch: Epoch) {
+        if epoch == cx.state(self.id).epoch {
+            self.shards.entered.entry(machine).and_modify(|answered| *answered = true);
+        }
+    }
+
+    pub fn holding(&mut self, cx: &mut Context, task: TaskId, epoch: Epoch, missing: &[ShardId]) {
+        let state = cx.state(self.id);
+        if epoch != state.epoch {
+            return;
+        }
+        let mut lost = None;
+        for (&variable, entry) in &state.book.catalog {
+            for (index, _) in entry.shards().filter(|&(_, home)| home == task) {
+                let shard = ShardId { variable, index };
+                if self.shards.states[&shard] != State::Unknown {
+                } else if !missing.contains(&shard) {
+                    self.shards.states.insert(shard, State::Held);
+                } else if entry.is_pristine() {
+                    self.shards.want(shard);
+                } else {
+                    lost = Some(format!(
+                        "{} no longer has shard {index} of '{}'",
+                        cx.task_name(task),
+                        entry.name()
+                    ));
+                }
+            }
+        }
+        if let Some(reason) = lost {
+            self.lose_shard(cx, reason);
+        }
+    }
+
+    /// Whether tasks that will soon answer have yet to say if they still hold their shards.
+    pub fn is_calling_roll(&self, cx: &Context) -> bool {
+        let catalog = &cx.book(self.id).catalog;
+        let mut unknown = self.shards.states.iter().filter(|(_, state)| **state == State::Unknown);
+        unknown.any(|(shard, _)| {
+            let entry = &catalog[&shard.variable];
+            !entry.is_pristine()
+                && (!cx.members.assembled || cx.outage(entry.homes[shard.index as usize]).is_none())
+        })
+    }
+
+    pub(super) fn load_shards(&mut self, cx: &mut Context) {
+        if !std::mem::take(&mut self.shards.any_missing) {
+            return;
+        }
+        let missing = self.shards.states.iter().filter(|(_, state)| **state == State::Missing);
+        for shard in missing.map(|(&shard, _)| shard).collect::<Vec<_>>() {
+            self.load(cx, shard);
+        }
+    }
+
+    /// Checks that every shard of a variable is held.
+    pub(super) fn check_variable(&mut self, cx: &mut Context, variable: VariableId) -> Result<(), Wait> {
+        let shards = cx.book(self.id).catalog[&variable].homes.len() as u32;
+        Wait::gravest((0..shards).map(|index| self.check_shard(cx, ShardId { variable, index }).map(drop)))
+    }
+
+    /// The task that holds a shard, if one does.
+    pub(super) fn check_shard(&mut self, cx: &mut Context, shard: ShardId) -> Result<TaskId, Wait> {
+        let Some(entry) = cx.book(self.id).catalog.get(&shard.variable) else {
+            return Err(Wait::Hopeless(Error::Invalid("the variable has been dropped".into())));
+        };
+        let home = entry.homes[shard.index as usize];
+        cx.reach(entry.name(), shard.index, home)?;
+        match &self.shards.states[&shard] {
+            State::Held => Ok(home),
+            State::Failed(error, at) if cx.now - *at < RELOAD_AFTER => {
+                let why = format!("shard {} of '{}' cannot be loaded: {error}", shard.index, entry.name());
+                Err(match error {
+                    ChoreError::Damaged(_) => Wait::Hopeless(Error::Checkpoint(why)),
+                    ChoreError::Invalid(_) => {
+                        Wait::Hopeless(Error::Placement(entry.declaration.variable.blame(why)))
+                    }
+                    ChoreError::Store(_) | ChoreError::Gone => Wait::Trouble(*at, why),
+                })
+            }
+            State::Failed(..) => {
+                self.load(cx, shard);
+                Err(Wait::Busy)
+            }
+            _ => Err(Wait::Busy),
+        }
+    }
+
+    pub(super) fn give_chore(
+        &mut self,
+        cx: &mut Context,
+        home: TaskId,
+        (shard, version): (ShardId, Version),
+        chore: impl FnOnce(ChoreId) -> Chore,
+    ) -> ChoreId {
+        self.enter(cx, home.machine);
+        let (id, workspace) = (ChoreId(cx.fresh_id()), self.id);
+        cx.chores.insert(id, workspace);
+        let order = ChoreOrder { id, task: home.index, workspace, shard, version, chore: chore(id) };
+        cx.command(home.machine, Command::Chore(order));
+        id
+    }
+
+    fn load(&mut self, cx: &mut Context, shard: ShardId) {
+        let book = cx.book(self.id);
+        let entry = &book.catalog[&shard.variable];
+        assert!(entry.is_pristine(), "loading a variable that has been written would undo steps in silence");
+        let home = entry.homes[shard.index as usize];
+        if cx.outage(home).is_some() {
+            self.shards.any_missing = true;
+            return;
+        }
+        let variable = &entry.declaration.variable;
+        let saved = book.base().and_then(|base| base.variables.get(&shard.variable));
+        let load = Chore::Load {
+            dtype: variable.dtype,
+            shape: variable.shape.clone(),
+            rows: variable.sharding().range(shard.index),
+            source: entry.declaration.source(saved, shard.index),
+        };
+        let chore = self.give_chore(cx, home, (shard, entry.version), |_| load);
+        self.shards.loads.insert(chore, (home, shard));
+        self.shards.states.insert(shard, State::Loading);
+    }
+}

@@ -1,0 +1,142 @@
+//! Variables, as they are now and as checkpoints hold them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use stepwise_graph::Variable;
+use stepwise_planner::{Homes, TaskId};
+
+use super::manifest::Serial;
+use crate::client::Checkpoint;
+use crate::control::Source;
+use crate::{Part, StepId, VariableId, Version};
+
+/// What a variable was created as.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Declaration {
+    pub variable: Variable,
+    /// Its first value, if that was too large for the log. The variable's own initializer is then void.
+    pub first_value: Option<Vec<Part>>,
+}
+
+/// A variable that exists.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    pub declaration: Arc<Declaration>,
+    pub homes: Homes,
+    /// Its last committed value.
+    pub version: Version,
+    /// The version that it was created or restored at.
+    pub loaded: Version,
+    /// The version whose value the base checkpoint holds, or the initializer if that lacks the variable.
+    pub saved: Version,
+}
+
+/// A checkpoint.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SavedState {
+    pub serial: Serial,
+    pub step: StepId,
+    /// Written for it, not counting its parents'.
+    pub bytes: u64,
+    pub variables: BTreeMap<VariableId, SavedVariable>,
+}
+
+/// A variable in a checkpoint.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SavedVariable {
+    pub declaration: Arc<Declaration>,
+    pub homes: Homes,
+    /// Its version when it was saved.
+    pub version: Version,
+    /// One for each shard, or none if it still had its first value.
+    pub chains: Vec<Chain>,
+}
+
+/// A full save of a shard, and the increments laid over it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Chain {
+    pub parts: Vec<Part>,
+    pub increments: u32,
+    pub full_bytes: u64,
+}
+
+impl Declaration {
+    pub fn row_bytes(&self) -> u64 {
+        (self.variable.row_shape().iter().product::<usize>() * self.variable.dtype.size()) as u64
+    }
+
+    pub fn shard_bytes(&self, shard: u32) -> u64 {
+        self.variable.sharding().range(shard).len() as u64 * self.row_bytes()
+    }
+
+    /// Where a shard's values are, given how the variable was last saved. Parts are chosen by their rows, so
+    /// it does not matter how many shards wrote them.
+    pub fn source(&self, saved: Option<&SavedVariable>, shard: u32) -> Source {
+        let rows = self.variable.sharding().range(shard);
+        let concerns = |part: &&Part| part.span.start < rows.end && rows.start < part.span.end;
+        match (saved.filter(|saved| !saved.chains.is_empty()), &self.first_value) {
+            (Some(saved), _) => Source::Parts(saved.parts().filter(concerns).cloned().collect()),
+            (None, Some(parts)) => Source::Parts(parts.iter().filter(concerns).cloned().collect()),
+            (None, None) => Source::Initializer(self.variable.init.clone()),
+        }
+    }
+}
+
+impl Entry {
+    pub fn new(declaration: Arc<Declaration>, homes: Homes, version: Version) -> Self {
+        Self { declaration, homes, version, loaded: version, saved: version }
+    }
+
+    pub fn name(&self) -> &str {
+        &self.declaration.variable.name
+    }
+
+    /// Whether no step has written it since it was loaded, so that loading it again loses nothing.
+    pub fn is_pristine(&self) -> bool {
+        self.version == self.loaded
+    }
+
+    /// Each shard's index and home.
+    pub fn shards(&self) -> impl Iterator<Item = (u32, TaskId)> {
+        (0..).zip(self.homes.iter().copied())
+    }
+}
+
+impl SavedState {
+    pub fn summary(&self) -> Checkpoint {
+        let Serial { generation, count } = self.serial;
+        let id = format!("step-{}.{generation}.{count}", self.step);
+        Checkpoint { id, step: self.step, bytes: self.bytes }
+    }
+}
+
+impl SavedVariable {
+    pub fn parts(&self) -> impl Iterator<Item = &Part> {
+        self.chains.iter().flat_map(|chain| &chain.parts)
+    }
+}
+
+impl Chain {
+    /// More increments than this make a restore slow, however small they are.
+    const LONGEST: u32 = 16;
+
+    /// Whether the next save should start afresh. A restore then never reads much over twice the shard.
+    pub fn is_spent(&self) -> bool {
+        self.increments >= Self::LONGEST || bytes_of(&self.parts) >= self.full_bytes.saturating_mul(2)
+    }
+
+    pub fn full(parts: Vec<Part>) -> Self {
+        Self { full_bytes: bytes_of(&parts), increments: 0, parts }
+    }
+
+    pub fn extended(&self, increment: Vec<Part>) -> Self {
+        let increments = self.increments + u32::from(!increment.is_empty());
+        Self { parts: [self.parts.clone(), increment].concat(), increments, full_bytes: self.full_bytes }
+    }
+}
+
+pub(crate) fn bytes_of(parts: &[Part]) -> u64 {
+    parts.iter().fold(0, |bytes, part| bytes.saturating_add(part.bytes))
+}

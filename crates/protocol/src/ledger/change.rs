@@ -1,0 +1,115 @@
+//! The decisions that go in the log.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use stepwise_graph::GraphError;
+use stepwise_planner::{Homes, MachineId};
+use stepwise_tensor::Tensor;
+
+use super::catalog::{Declaration, SavedState};
+use super::history::{Request, Stretch};
+use super::manifest::Serial;
+use super::workspace::Book;
+use super::{MachineEntry, Presence};
+use crate::client::{CallId, SessionId};
+use crate::{ClusterId, Generation, StepId, VariableId, WorkspaceId};
+
+/// One decision about the cluster.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Change {
+    /// Starts from nothing, under an identity that fences the workers of any earlier cluster.
+    Found(ClusterId),
+    /// Says whether the ledger can be trusted. If not, the next coordinator founds a new cluster.
+    Recovered(bool),
+    /// A new leader starts a new epoch in every workspace.
+    Term,
+    AddMachine(MachineEntry),
+    Machine {
+        id: MachineId,
+        spare: bool,
+        presence: Presence,
+    },
+    /// Some history for the next workspace to be added.
+    Incoming(Arc<Stretch>),
+    AddWorkspace(Box<Book>),
+    Damaged {
+        folder: String,
+        reason: String,
+    },
+    DropWorkspace(WorkspaceId),
+    /// A dropped workspace's tombstone is in the store.
+    Buried(String),
+    /// Nothing else of it is.
+    Erased(String),
+    In(WorkspaceId, Edit),
+}
+
+/// One decision about a workspace.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Edit {
+    /// Ends the epoch: no step launched so far and not yet committed ever will be.
+    Epoch,
+    Commit(Commit),
+    CreateVariable(Arc<Declaration>, Homes),
+    MoveVariable(VariableId, Homes),
+    DropVariable(VariableId),
+    Share(Vec<String>),
+    BeginRun(String),
+    Acknowledge(String, Generation),
+    EndRun(String),
+    Session(SessionId, SessionEdit),
+    /// Takes the next serial number, for a save or a manifest.
+    Serial,
+    /// A checkpoint's parts are durable. Only the newest `keep` checkpoints stay.
+    Saved {
+        state: Arc<SavedState>,
+        keep: usize,
+    },
+    /// The store holds the history up to this step.
+    Archived(StepId),
+    /// The store holds this manifest, which reserves the step numbers up to `reserved`.
+    Published {
+        serial: Serial,
+        reserved: StepId,
+    },
+    RollBack(RollBack),
+}
+
+/// The next step has committed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Commit {
+    pub session: SessionId,
+    pub call: CallId,
+    pub request: Request,
+    pub writes: Arc<[VariableId]>,
+    /// Its fetches if they are small, and otherwise none.
+    pub kept: Vec<Tensor>,
+}
+
+/// What a session's next connection must know, at whichever leader.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum SessionEdit {
+    Opened {
+        attempt: u64,
+    },
+    /// No earlier call may take effect any more.
+    Passed(CallId),
+    /// A call that must not be repeated took effect.
+    Did(CallId),
+    Failed(CallId, GraphError),
+    BrokeStreak {
+        streak: u64,
+        call: CallId,
+    },
+}
+
+/// Every variable goes back to a checkpoint, or to its initializer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct RollBack {
+    pub checkpoint: Option<Serial>,
+    pub generation: Generation,
+    /// What to tell clients, unless nothing is lost.
+    pub reason: Option<String>,
+    pub exact: bool,
+}

@@ -1,0 +1,266 @@
+//! One workspace in the ledger.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use stepwise_tensor::Tensor;
+
+use super::catalog::{Entry, SavedState};
+use super::change::{Commit, Edit, RollBack, SessionEdit};
+use super::history::{History, RunId};
+use super::manifest::Serial;
+use super::sessions::Sessions;
+use crate::client::Loss;
+use crate::{Epoch, Generation, StepId, VariableId, Version};
+
+/// The most that one step's fetches may weigh and still be kept with its key: 64 KiB, and their overhead.
+pub(crate) const KEPT_BYTES_A_STEP: usize = 68 << 10;
+/// What a workspace's kept fetches may weigh in all. The oldest make room.
+const KEPT_BYTES: usize = 16 << 20;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct WorkspaceState {
+    pub book: Book,
+    pub history: History,
+    pub sessions: Sessions,
+    pub epoch: Epoch,
+    /// The newest manifest that this cluster has written.
+    pub published: Option<Serial>,
+    /// No step may take a number above this, since recovery from the store would use it again.
+    pub reserved: StepId,
+    fetches: VecDeque<(StepId, Arc<[Tensor]>)>,
+    fetch_bytes: usize,
+}
+
+/// The part of a workspace that a manifest holds.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Book {
+    pub name: String,
+    /// Its name in the store, which no other workspace has ever had.
+    pub folder: String,
+    /// There is none when security is off.
+    pub owner: Option<String>,
+    pub shared: Vec<String>,
+    /// Its generation, and the last serial number taken.
+    pub serial: Serial,
+    /// The highest step number used.
+    pub committed: StepId,
+    /// The last step that stands. It is `committed`, except just after a rollback.
+    pub head: StepId,
+    pub catalog: BTreeMap<VariableId, Entry>,
+    pub next_variable: VariableId,
+    pub runs: BTreeMap<String, Run>,
+    pub losses: Vec<LossEntry>,
+    /// Oldest first.
+    pub checkpoints: Vec<Arc<SavedState>>,
+    /// The checkpoint last saved or restored: the next save's parent, and where a rollback goes.
+    pub base: Option<Serial>,
+    /// The last step of each file of history in the store.
+    pub archives: Vec<StepId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Run {
+    pub id: RunId,
+    pub acknowledged: Generation,
+    pub ended: bool,
+}
+
+/// A [`Loss`] without its list of steps, which the history gives.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct LossEntry {
+    pub generation: Generation,
+    pub from: StepId,
+    pub to: StepId,
+    pub exact: bool,
+    pub reason: String,
+}
+
+/// The memory that tensors take, counting the small ones fairly.
+pub(crate) fn weight(tensors: &[Tensor]) -> usize {
+    tensors.iter().map(|tensor| tensor.bytes().len() + 256).sum()
+}
+
+impl Book {
+    pub fn generation(&self) -> Generation {
+        self.serial.generation
+    }
+
+    pub fn admits(&self, user: Option<&str>) -> bool {
+        self.is_owner(user) || self.shared.iter().any(|name| Some(name.as_str()) == user)
+    }
+
+    pub fn is_owner(&self, user: Option<&str>) -> bool {
+        user.is_none() || self.owner.is_none() || self.owner.as_deref() == user
+    }
+
+    pub fn variable(&self, name: &str) -> Option<(VariableId, &Entry)> {
+        self.catalog.iter().find(|(_, entry)| entry.name() == name).map(|(&id, entry)| (id, entry))
+    }
+
+    pub fn checkpoint(&self, serial: Option<Serial>) -> Option<&Arc<SavedState>> {
+        self.checkpoints.iter().find(|state| Some(state.serial) == serial)
+    }
+
+    pub fn base(&self) -> Option<&Arc<SavedState>> {
+        self.checkpoint(self.base)
+    }
+
+    /// The step that a rollback would go back to.
+    pub fn saved_step(&self) -> StepId {
+        self.base().map_or(StepId(0), |base| base.step)
+    }
+
+    pub fn archived(&self) -> StepId {
+        self.archives.last().copied().unwrap_or_default()
+    }
+
+    /// Whether there has been a loss since this generation.
+    pub fn is_stale(&self, acknowledged: Generation) -> bool {
+        self.losses.last().is_some_and(|loss| loss.generation > acknowledged)
+    }
+}
+
+impl WorkspaceState {
+    pub fn new(book: Book, history: History) -> Self {
+        Self {
+            book,
+            history,
+            sessions: Sessions::default(),
+            epoch: Epoch(1),
+            published: None,
+            reserved: StepId(0),
+            fetches: VecDeque::new(),
+            fetch_bytes: 0,
+        }
+    }
+
+    pub fn kept_fetches(&self, step: StepId) -> Option<&[Tensor]> {
+        let found = self.fetches.binary_search_by_key(&step, |(step, _)| *step).ok()?;
+        Some(&self.fetches[found].1)
+    }
+
+    pub fn losses_since(&self, acknowledged: Generation) -> Vec<Loss> {
+        let losses = self.book.losses.iter().filter(|loss| loss.generation > acknowledged);
+        let describe = |loss: &LossEntry| Loss {
+            generation: loss.generation,
+            restored_step: loss.to,
+            steps: self
+                .history
+                .undone(loss.from, loss.to)
+                .map(|(step, r)| (step, r.key.to_string()))
+                .collect(),
+            exact: loss.exact,
+            reason: loss.reason.clone(),
+        };
+        losses.map(describe).collect()
+    }
+
+    pub(super) fn begin_epoch(&mut self) {
+        self.epoch = self.epoch.next();
+    }
+
+    pub(super) fn edit(&mut self, edit: &Edit) {
+        let version = self.load_version();
+        let book = &mut self.book;
+        match edit {
+            Edit::Epoch => self.begin_epoch(),
+            Edit::Commit(commit) => self.commit(commit),
+            Edit::CreateVariable(declaration, homes) => {
+                book.catalog
+                    .insert(book.next_variable, Entry::new(declaration.clone(), homes.clone(), version));
+                book.next_variable = book.next_variable.next();
+            }
+            Edit::MoveVariable(id, homes) => {
+                book.catalog.entry(*id).and_modify(|entry| entry.homes.clone_from(homes));
+            }
+            Edit::DropVariable(id) => drop(book.catalog.remove(id)),
+            Edit::Share(users) => book.shared.clone_from(users),
+            Edit::BeginRun(name) => {
+                let run =
+                    Run { id: RunId(book.runs.len() as u32), acknowledged: book.generation(), ended: false };
+                book.runs.insert(name.clone(), run);
+            }
+            Edit::Acknowledge(run, generation) => {
+                book.runs.entry(run.clone()).and_modify(|run| run.acknowledged = *generation);
+            }
+            Edit::EndRun(run) => {
+                book.runs.entry(run.clone()).and_modify(|run| run.ended = true);
+            }
+            Edit::Session(session, edit) => self.sessions.edit(*session, edit, book.generation()),
+            Edit::Serial => book.serial.count += 1,
+            Edit::Saved { state, keep } => self.add_checkpoint(state, *keep),
+            Edit::Archived(step) => book.archives.push(*step),
+            Edit::Published { serial, reserved } => {
+                (self.published, self.reserved) = (Some(*serial), *reserved)
+            }
+            Edit::RollBack(rollback) => self.roll_back(rollback),
+        }
+    }
+
+    fn load_version(&self) -> Version {
+        Version { epoch: self.epoch, step: self.book.committed }
+    }
+
+    fn commit(&mut self, commit: &Commit) {
+        let step = self.book.committed.next();
+        self.history.push(step, self.book.head, commit.request.clone());
+        (self.book.committed, self.book.head) = (step, step);
+        for id in commit.writes.iter() {
+            let entry =
+                self.book.catalog.get_mut(id).expect("a drop ends the epoch of the variable's writers");
+            entry.version = Version { epoch: self.epoch, step };
+        }
+        self.sessions.edit(commit.session, &SessionEdit::Passed(commit.call), self.book.generation());
+        if !commit.kept.is_empty() {
+            self.fetch_bytes += weight(&commit.kept);
+            self.fetches.push_back((step, commit.kept.as_slice().into()));
+        }
+        while self.fetch_bytes > KEPT_BYTES
+            && let Some((_, oldest)) = self.fetches.pop_front()
+        {
+            self.fetch_bytes -= weight(&oldest);
+        }
+    }
+
+    fn add_checkpoint(&mut self, state: &Arc<SavedState>, keep: usize) {
+        let book = &mut self.book;
+        for (id, saved) in &state.variables {
+            book.catalog.entry(*id).and_modify(|entry| entry.saved = saved.version);
+        }
+        book.base = Some(state.serial);
+        book.checkpoints.push(state.clone());
+        book.checkpoints.drain(..book.checkpoints.len().saturating_sub(keep.max(1)));
+    }
+
+    fn roll_back(&mut self, rollback: &RollBack) {
+        self.begin_epoch();
+        let version = self.load_version();
+        let book = &mut self.book;
+        book.serial.generation = rollback.generation;
+        book.base = rollback.checkpoint;
+        let (from, to) = (book.head, book.saved_step());
+        book.head = to;
+        if let Some(reason) = rollback.reason.clone() {
+            book.losses.push(LossEntry {
+                generation: rollback.generation,
+                from,
+                to,
+                exact: rollback.exact,
+                reason,
+            });
+            // Drops are ordered with the steps, and so undone with them.
+            for (id, saved) in book.base().cloned().iter().flat_map(|base| &base.variables) {
+                if !book.catalog.contains_key(id) {
+                    book.catalog.retain(|_, entry| entry.name() != saved.declaration.variable.name);
+                    book.catalog
+                        .insert(*id, Entry::new(saved.declaration.clone(), saved.homes.clone(), version));
+                }
+            }
+        }
+        for entry in book.catalog.values_mut() {
+            (entry.version, entry.loaded, entry.saved) = (version, version, version);
+        }
+    }
+}
