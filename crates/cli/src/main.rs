@@ -9,7 +9,7 @@ mod tasks;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use commands::{credentials, inspect, nodes, python, up};
+use commands::{credentials, inspect, masters, nodes, python, up};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -39,6 +39,8 @@ enum Command {
     Status(inspect::ShowStatus),
     /// List checkpoints
     Checkpoints(inspect::ShowCheckpoints),
+    /// List, add, remove or replace a cluster's masters
+    Masters(masters::Masters),
     /// Run one master of a real cluster
     Master(nodes::Master),
     /// Run one machine of a real cluster: an agent and its tasks
@@ -75,6 +77,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Down(down) => down.run(),
         Command::Status(status) => status.run(),
         Command::Checkpoints(checkpoints) => checkpoints.run(),
+        Command::Masters(masters) => masters.run(),
         Command::Master(master) => master.run(),
         Command::Agent(agent) => agent.run(),
         Command::Credentials(credentials) => credentials.run(),

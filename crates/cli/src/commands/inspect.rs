@@ -24,23 +24,24 @@ const PATIENCE: Duration = Duration::from_secs(10);
 
 /// Which cluster to ask, and how to answer.
 #[derive(Args)]
-struct Target {
+pub(super) struct Target {
     /// One or more of the masters [default: the cluster that `up` started]
-    #[arg(long, value_name = "ADDRESSES", value_delimiter = ',', env = "STEPWISE_ADDRESS")]
+    #[arg(long, value_name = "ADDRESSES", value_delimiter = ',', env = "STEPWISE_ADDRESS", global = true)]
     connect: Vec<String>,
     /// A user's folder from `stepwise credentials`
-    #[arg(long, value_name = "FOLDER", env = "STEPWISE_CREDENTIALS")]
+    #[arg(long, value_name = "FOLDER", env = "STEPWISE_CREDENTIALS", global = true)]
     credentials: Option<PathBuf>,
     /// The folder that `up` was given
-    #[arg(long, value_name = "FOLDER", env = "STEPWISE_DATA", default_value = DEFAULT_DATA)]
+    #[arg(long, value_name = "FOLDER", env = "STEPWISE_DATA", default_value = DEFAULT_DATA, global = true)]
     data: PathBuf,
     /// Print one JSON object
-    #[arg(long)]
-    json: bool,
+    #[arg(long, global = true)]
+    pub json: bool,
 }
 
 impl Target {
-    fn config(&self) -> anyhow::Result<Config> {
+    /// The masters, and how to call them. `local` picks the credentials for a cluster that `up` started.
+    pub fn find(&self, local: fn(&Folder) -> PathBuf) -> anyhow::Result<(Vec<String>, Security)> {
         let (mut masters, mut credentials) = (self.connect.clone(), self.credentials.clone());
         if masters.is_empty() {
             let folder = Folder::new(&self.data)?;
@@ -48,9 +49,13 @@ impl Target {
             let record =
                 record.with_context(|| format!("no cluster is up in {folder}; name one with --connect"))?;
             masters = record.masters;
-            credentials = credentials.or(record.tls.then(|| folder.user_credentials()));
+            credentials = credentials.or(record.tls.then(|| local(&folder)));
         }
-        let security = Security::from_folder(credentials.as_deref())?;
+        Ok((masters, Security::from_folder(credentials.as_deref())?))
+    }
+
+    fn config(&self) -> anyhow::Result<Config> {
+        let (masters, security) = self.find(Folder::user_credentials)?;
         Ok(Config {
             masters,
             security,
@@ -67,7 +72,7 @@ fn status(config: Config) -> anyhow::Result<Status> {
     }
 }
 
-fn show(text: impl std::fmt::Display) -> anyhow::Result<()> {
+pub(super) fn show(text: impl std::fmt::Display) -> anyhow::Result<()> {
     match write!(std::io::stdout(), "{text}") {
         Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => Err(error.into()),
         _ => Ok(()),

@@ -2,6 +2,7 @@
 
 pub mod credentials;
 pub mod inspect;
+pub mod masters;
 pub mod nodes;
 pub mod python;
 pub mod up;

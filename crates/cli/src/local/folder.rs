@@ -84,6 +84,10 @@ impl Folder {
         Ok(credentials::node_folder(&root))
     }
 
+    pub fn node_credentials(&self) -> PathBuf {
+        credentials::node_folder(&self.0.join("credentials"))
+    }
+
     pub fn user_credentials(&self) -> PathBuf {
         credentials::user_folder(&self.0.join("credentials"), USER)
     }
