@@ -97,7 +97,8 @@ fn fuzz<T: Serialize + DeserializeOwned>(inspect: impl Fn(T)) -> Vec<u8> {
 /// Also checks that the fuzzer got through every variant.
 fn fuzz_enum<T: Serialize + DeserializeOwned>(inspect: impl Fn(T)) {
     let reached = fuzz(inspect);
-    let exists = |tag: &u8| !matches!(postcard::from_bytes::<T>(&[*tag]), Err(postcard::Error::SerdeDeCustom));
+    let exists =
+        |tag: &u8| !matches!(postcard::from_bytes::<T>(&[*tag]), Err(postcard::Error::SerdeDeCustom));
     let missed: Vec<u8> = (0..128).filter(exists).filter(|tag| !reached.contains(tag)).collect();
     assert!(missed.is_empty(), "no input decoded as variants {missed:?}");
 }

@@ -47,17 +47,22 @@ impl Masters {
     pub fn run(self) -> anyhow::Result<()> {
         let (addresses, security) = self.target.find(Folder::node_credentials)?;
         let admin = Admin { addresses, security };
-        let members = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-            match &self.change {
-                Some(Change::Add { address }) => admin.add(address).await?,
-                Some(Change::Remove { address }) => admin.remove(address).await?,
-                Some(Change::Replace { old, new }) => admin.replace(old, new).await?,
-                Some(Change::Resume { .. }) if admin.resume().await? => eprintln!("Resumed with the whole log."),
-                Some(Change::Resume { .. }) => eprintln!("Resumed: workspaces go back to their checkpoints."),
-                None => {}
-            }
-            admin.members().await
-        })?;
+        let members =
+            tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+                match &self.change {
+                    Some(Change::Add { address }) => admin.add(address).await?,
+                    Some(Change::Remove { address }) => admin.remove(address).await?,
+                    Some(Change::Replace { old, new }) => admin.replace(old, new).await?,
+                    Some(Change::Resume { .. }) if admin.resume().await? => {
+                        eprintln!("Resumed with the whole log.")
+                    }
+                    Some(Change::Resume { .. }) => {
+                        eprintln!("Resumed: workspaces go back to their checkpoints.")
+                    }
+                    None => {}
+                }
+                admin.members().await
+            })?;
         if self.target.json {
             return show(format!("{}\n", json!({"masters": members})));
         }
