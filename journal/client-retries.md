@@ -26,13 +26,14 @@ So a streak ends when the *program* looks at one of its failures (`Future.result
 Until then new steps fail at once, unsent. The price is that a program which ignores a failed future sees its next step
 fail once, truthfully, as not applied.
 
-Only the leader that failed a step knows that its streak is broken. If that link goes before the later steps are answered,
-they end as `OutcomeUnknown`: a new leader would have run them.
+The first version also refused to resend the rest of a broken streak to a new leader, and held steps back until their plan was
+compiled again. Both were dropped: the masters' log remembers broken streaks, and the leader takes a step as soon as it has
+the graph, so it can give a true answer where the client could only say `OutcomeUnknown`.
 
 ## Compiling again
 
 A new link needs the compiled steps again. Sending them all at once would bring back any variable dropped since, so each is
-compiled just before the first step that needs it, and later calls wait behind it to keep their order.
+compiled just before the first step that needs it.
 
 ## Python's threads
 

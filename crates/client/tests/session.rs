@@ -202,25 +202,24 @@ fn no_step_overtakes_a_failure_that_the_caller_has_not_seen() {
 }
 
 #[test]
-fn a_step_behind_a_failed_one_is_not_sent_to_a_leader_that_would_run_it() {
+fn a_step_behind_a_failed_one_stays_in_its_streak_at_the_next_leader() {
     let mut world = World::new();
-    let (first, second) = (world.submit("x"), world.submit("y"));
+    let (first, _) = (world.submit("x"), world.submit("y"));
     world.answer(first, unavailable());
+    world.session.notice(first);
+    world.submit("x");
     world.fail_over();
-    assert_eq!(world.outcomes[&second], unknown("y"));
-    assert_eq!(world.transcript(), ["open 2 in 0"]);
+    assert_eq!(world.transcript(), ["open 2 in 0", "compile", "y in streak 0", "x in streak 1"]);
 }
 
 #[test]
-fn a_failed_recompile_never_claims_that_a_sent_step_was_not_applied() {
+fn a_retry_gets_its_outcome_even_if_it_cannot_be_planned_again() {
     let mut world = World::new();
     let step = world.submit("x");
     world.compile_outcome = unavailable();
     world.fail_over();
-    assert_eq!(world.outcomes[&step], unknown("x"));
-    world.session.notice(step);
-    let fresh = world.submit("y");
-    assert_eq!(world.outcomes[&fresh], unavailable());
+    world.answer(step, committed());
+    assert_eq!(world.outcomes[&step], committed());
 }
 
 #[test]

@@ -6,6 +6,7 @@ import contextlib
 import itertools
 import math
 import threading
+from collections import OrderedDict
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
 from typing import NamedTuple
@@ -16,17 +17,17 @@ from stepwise import _core
 from stepwise._session.base import NoSuchVariable, Selector, Session
 from stepwise._session.records import Checkpoint, Commit, Explanation, Result, VariableInfo
 from stepwise._session.step import Committed
-from stepwise.errors import InvalidRequest, KeyConflict, Loss, ResultExpired, StepsLost
+from stepwise.errors import CheckpointError, InvalidRequest, KeyConflict, Loss, ResultExpired, StepsLost
 
-# Both keep memory bounded, as on a cluster.
+# These keep memory bounded, as on a cluster.
 CHECKPOINTS_KEPT = 5
-KEPT_FETCH_BYTES = 4096
+KEPT_BYTES_A_STEP = 64 << 10
+KEPT_BYTES = 16 << 20
 
 
 class _Done(NamedTuple):
     step: int
     fingerprint: int
-    fetches: list[np.ndarray] | None
 
 
 class _Saved(NamedTuple):
@@ -48,6 +49,8 @@ class SerialSession(Session):
         self._lock = threading.Lock()
         self._interpreter: _core.Interpreter | None = _core.Interpreter()
         self._keys: dict[str, _Done] = {}
+        self._fetches: OrderedDict[int, list[np.ndarray]] = OrderedDict()
+        self._fetch_bytes = 0
         # Step numbers are not used again after a restore.
         self._steps = itertools.count(1)
         self._saves = itertools.count(1)
@@ -115,14 +118,28 @@ class SerialSession(Session):
         fingerprint = _core.Interpreter.fingerprint(handle, feeds)
         with self._turn() as interpreter:
             if key in self._keys:
-                return _recall(key, self._keys[key], fingerprint)
+                return self._recall(key, fingerprint)
             fetches = interpreter.run(handle, feeds)
-            small = sum(array.nbytes for array in fetches) <= KEPT_FETCH_BYTES
-            done = _Done(
-                next(self._steps), fingerprint, [array.copy() for array in fetches] if small else None
-            )
-            self._keys[key] = done
+            self._keys[key] = done = _Done(next(self._steps), fingerprint)
+            self._keep(done.step, fetches)
             return done.step, fetches
+
+    def _keep(self, step: int, fetches: list[np.ndarray]) -> None:
+        if _size(fetches) <= KEPT_BYTES_A_STEP:
+            self._fetches[step] = [array.copy() for array in fetches]
+            self._fetch_bytes += _size(fetches)
+        while self._fetch_bytes > KEPT_BYTES:
+            self._fetch_bytes -= _size(self._fetches.popitem(last=False)[1])
+
+    def _recall(self, key: str, fingerprint: int) -> Committed:
+        step, first = self._keys[key]
+        if first != fingerprint:
+            raise KeyConflict(f"the key '{key}' was used for a different graph or different feeds", key)
+        if step not in self._fetches:
+            raise ResultExpired(
+                f"the request committed as step {step}, but its fetches are no longer kept", step
+            )
+        return step, [array.copy() for array in self._fetches[step]]
 
     def _submit(
         self, handle: _core.Step, key: str, feeds: _core.Feeds, finish: Callable[[Committed], Result]
@@ -137,7 +154,7 @@ class SerialSession(Session):
     def _restore(self, checkpoint_id: str) -> Loss:
         with self._turn():
             if checkpoint_id not in self._saved:
-                raise InvalidRequest(f"the workspace has no checkpoint {checkpoint_id!r}")
+                raise CheckpointError(f"there is no checkpoint {checkpoint_id!r}, or it is no longer kept")
             checkpoint, variables, keys = self._saved[checkpoint_id]
             undone = {key: done.step for key, done in self._keys.items() if keys.get(key) is not done}
             reason = f"checkpoint {checkpoint.id} was restored"
@@ -158,14 +175,8 @@ def _variables(interpreter: _core.Interpreter) -> list[VariableInfo]:
     return [VariableInfo.from_wire(fields) for fields in interpreter.variables()]
 
 
-def _recall(key: str, done: _Done, fingerprint: int) -> Committed:
-    if done.fingerprint != fingerprint:
-        raise KeyConflict(f"the key '{key}' was used for a different graph or different feeds", key)
-    if done.fetches is None:
-        raise ResultExpired(
-            f"the request committed as step {done.step}, but its fetches are no longer kept", done.step
-        )
-    return done.step, [array.copy() for array in done.fetches]
+def _size(arrays: list[np.ndarray]) -> int:
+    return sum(array.nbytes for array in arrays)
 
 
 def _resolved(value: object) -> Future:

@@ -12,9 +12,6 @@ struct Call {
     request: Request,
     /// Whether any leader may have seen it.
     sent: bool,
-    /// An earlier step of its streak failed. Only the leader that said so knows to fail this one too, so it
-    /// must never be sent to another.
-    doomed: bool,
 }
 
 impl Call {
@@ -33,18 +30,11 @@ impl Call {
     }
 }
 
-#[derive(Debug, PartialEq, Eq)]
-enum Presence {
-    Absent,
-    Requested,
-    Present,
-}
-
 /// A compiled step, kept so that it can be compiled again on a new link.
 #[derive(Debug)]
 struct Compiled {
     request: Request,
-    on_link: Presence,
+    on_link: bool,
     /// One for each of its unanswered steps, and one until it is released.
     holders: usize,
 }
@@ -111,7 +101,7 @@ impl Calls {
 
     pub(super) fn add(&mut self, request: Request) -> CallId {
         self.last = self.last.next();
-        self.pending.insert(self.last, Call { request, sent: false, doomed: false });
+        self.pending.insert(self.last, Call { request, sent: false });
         self.last
     }
 
@@ -133,8 +123,7 @@ impl Calls {
     pub(super) fn release(&mut self, id: CompiledId) {
         let Some(compiled) = self.compiled.get_mut(&id) else { return };
         compiled.holders -= 1;
-        if compiled.holders == 0 && self.compiled.remove(&id).is_some_and(|it| it.on_link != Presence::Absent)
-        {
+        if compiled.holders == 0 && self.compiled.remove(&id).is_some_and(|it| it.on_link) {
             self.tidying.push(Request::Release(id));
         }
     }
@@ -150,7 +139,7 @@ impl Calls {
         }
     }
 
-    /// Sends what has not gone out on this link yet, in order, stopping at a step whose plan is not there.
+    /// Sends what has not gone out on this link yet, in order.
     pub(super) fn send(&mut self, link: LinkId, out: &mut VecDeque<Output>) {
         for request in self.tidying.drain(..) {
             self.last = self.last.next();
@@ -160,12 +149,9 @@ impl Calls {
             let mut request = call.request.clone();
             if let Request::Submit(step) = &request {
                 let compiled = self.compiled.get_mut(&step.compiled).expect("held by this step");
-                if compiled.on_link == Presence::Absent {
-                    compiled.on_link = Presence::Requested;
+                if !std::mem::replace(&mut compiled.on_link, true) {
+                    // The answer does not matter: if the plan cannot be made, the step is told so itself.
                     out.push_back(Output::Send(link, CallId(step.compiled.0), compiled.request.clone()));
-                }
-                if compiled.on_link != Presence::Present {
-                    return;
                 }
             } else if let Request::Read(snapshot, ..) = &mut request {
                 let Some(&leaders) = self.snapshots.get(snapshot) else {
@@ -181,85 +167,49 @@ impl Calls {
 
     /// Takes in the leader's answer.
     pub(super) fn answer(&mut self, id: CallId, mut outcome: Outcome) {
-        let Some(call) = self.remove(id) else { return self.recompiled(CompiledId(id.0), outcome) };
-        match (call.request, &mut outcome) {
-            (request @ Request::Compile(..), Ok(_)) => {
-                let compiled = Compiled { request, on_link: Presence::Present, holders: 1 };
-                self.compiled.insert(CompiledId(id.0), compiled);
+        let Some(call) = self.remove(id) else { return };
+        match (&call.request, &mut outcome) {
+            (&Request::Compile(compiled, ..), Ok(_)) => {
+                self.compiled.insert(compiled, Compiled { request: call.request, on_link: true, holders: 1 });
+                return self.finished.push_back((id, outcome));
             }
+            (&Request::Compile(compiled, ..), Err(_)) => self.tidying.push(Request::Release(compiled)),
             (Request::Pin, Ok(Reply::Pinned(snapshot, _))) => {
                 self.snapshots.insert(SnapshotId(id.0), std::mem::replace(snapshot, SnapshotId(id.0)));
             }
-            (Request::Submit(step), Err(error)) if is_contagious(error) => {
-                self.finished.push_back((id, Err(error.clone())));
-                return self.break_streak(step.streak, id, error);
-            }
             _ => {}
         }
-        self.finished.push_back((id, outcome));
-    }
-
-    fn recompiled(&mut self, id: CompiledId, outcome: Outcome) {
-        let Some(compiled) = self.compiled.get_mut(&id) else { return };
-        let Err(cause) = outcome else { return compiled.on_link = Presence::Present };
-        compiled.on_link = Presence::Absent;
-        self.abandon_where(&cause, |call| call.step().is_some_and(|step| step.compiled == id));
+        self.finish(id, &call, outcome);
     }
 
     /// Forgets what only the last link knew.
     pub(super) fn link_lost(&mut self) {
         self.cursor = OPEN;
         self.snapshots.clear();
-        self.abandon_where(&Error::OutcomeUnknown(String::new()), |call| call.doomed);
-        self.compiled.values_mut().for_each(|compiled| compiled.on_link = Presence::Absent);
+        self.compiled.values_mut().for_each(|compiled| compiled.on_link = false);
         self.tidying.clear();
     }
 
-    /// Ends every step with no known outcome.
-    pub(super) fn abandon_steps(&mut self) {
-        self.abandon_where(&Error::OutcomeUnknown(String::new()), |call| call.step().is_some());
-    }
-
-    pub(super) fn abandon_all(&mut self, cause: &Error) {
-        self.abandon_where(cause, |_| true);
-    }
-
-    fn abandon_where(&mut self, cause: &Error, chosen: impl Fn(&Call) -> bool) {
-        let ids: Vec<_> = self.pending.iter().filter(|(_, call)| chosen(call)).map(|(&id, _)| id).collect();
-        let mut broken = BTreeMap::new();
-        for id in ids {
-            if let Some((streak, error)) = self.abandon(id, cause).filter(|(_, error)| is_contagious(error)) {
-                broken.entry(streak).or_insert((id, error));
-            }
-        }
-        for (streak, (id, error)) in broken {
-            self.break_streak(streak, id, &error);
+    /// Ends every call without the leader's word, for one reason if it is a step and another if not.
+    pub(super) fn abandon_all(&mut self, for_steps: &Error, for_others: &Error) {
+        while let Some((&id, call)) = self.pending.first_key_value() {
+            self.abandon(id, if call.step().is_some() { for_steps } else { for_others });
         }
     }
 
-    /// Ends a call without the leader's word. For a step, gives its streak and what it was told.
-    fn abandon(&mut self, id: CallId, cause: &Error) -> Option<(u64, Error)> {
-        let call = self.remove(id)?;
-        let error = call.abandoned(cause);
-        self.finished.push_back((id, Err(error.clone())));
-        call.step().map(|step| (step.streak, error))
+    fn abandon(&mut self, id: CallId, cause: &Error) {
+        let call = self.remove(id).expect("only a pending call is abandoned");
+        self.finish(id, &call, Err(call.abandoned(cause)));
     }
 
-    /// Keeps the steps after `failed` in its streak from overtaking its retry.
-    fn break_streak(&mut self, streak: u64, failed: CallId, cause: &Error) {
-        if streak == self.streak.number {
-            self.streak.broken_by.get_or_insert_with(|| cause.clone());
+    fn finish(&mut self, id: CallId, call: &Call, outcome: Outcome) {
+        if let (Some(step), Err(error)) = (call.step(), &outcome)
+            && step.streak == self.streak.number
+            && is_contagious(error)
+        {
+            self.streak.broken_by.get_or_insert_with(|| error.clone());
         }
-        let mut unsent = Vec::new();
-        for (&id, call) in self.pending.range_mut(failed..) {
-            if call.step().is_some_and(|step| step.streak == streak) {
-                call.doomed = true;
-                unsent.extend((id >= self.cursor).then_some(id));
-            }
-        }
-        for id in unsent {
-            self.abandon(id, cause);
-        }
+        self.finished.push_back((id, outcome));
     }
 
     fn remove(&mut self, id: CallId) -> Option<Call> {

@@ -130,8 +130,7 @@ impl Session {
     pub fn give_up(&mut self, reason: String) {
         self.drop_link();
         self.search.stop(&mut self.outputs);
-        self.calls.abandon_steps();
-        self.calls.abandon_all(&Error::Unavailable(reason));
+        self.calls.abandon_all(&Error::OutcomeUnknown(String::new()), &Error::Unavailable(reason));
     }
 
     /// Lets time pass.
@@ -194,7 +193,8 @@ impl Session {
             self.trouble = format!("{address}: {reason}");
             self.outputs.push_back(Output::Close(link));
             if self.link.is_none() && self.search.is_hopeless() {
-                self.calls.abandon_all(&Error::Denied(self.trouble.clone()));
+                let denied = Error::Denied(self.trouble.clone());
+                self.calls.abandon_all(&denied, &denied);
             }
         }
         self.tick(now);
@@ -252,7 +252,8 @@ impl Session {
             other => {
                 self.drop_link();
                 let nonsense = || Error::Invalid("the leader did not open the session".into());
-                self.calls.abandon_all(&other.err().unwrap_or_else(nonsense));
+                let refusal = other.err().unwrap_or_else(nonsense);
+                self.calls.abandon_all(&refusal, &refusal);
             }
         }
     }
