@@ -110,6 +110,7 @@ impl<'a> Pruner<'a> {
     /// Which nodes have to be copied.
     fn needed(&self, fetches: &[Value], updates: &[NodeId]) -> Vec<bool> {
         let computed = |value: &Value| (!self.fed.contains_key(value)).then_some(value.node);
+        let anchors = self.anchoring_reads();
         let mut needed = vec![false; self.nodes.len()];
         let mut pending: Vec<NodeId> =
             fetches.iter().filter_map(computed).chain(updates.iter().copied()).collect();
@@ -120,9 +121,7 @@ impl<'a> Pruner<'a> {
             let node = self.graph.node(id);
             pending.extend(node.inputs.iter().filter_map(computed).chain(node.after.iter().copied()));
             // A variable is still somewhere when the step does not use it, so one that is an anchor stays.
-            pending.extend(
-                self.anchors(&node.constraint).find(|&near| matches!(self.graph.node(near).op, Op::Read(_))),
-            );
+            pending.extend(anchors[id.index()]);
             pending.extend(
                 node.op.variable().and_then(|variable| self.graph.variable(variable).constraint.near),
             );
@@ -130,9 +129,18 @@ impl<'a> Pruner<'a> {
         needed
     }
 
-    /// What a node is near, what that is near, and so on.
-    fn anchors(&self, constraint: &Constraint) -> impl Iterator<Item = NodeId> {
-        std::iter::successors(constraint.near, |&near| self.graph.node(near).constraint.near)
+    /// For each node, the read that it is near, directly or through other nodes.
+    fn anchoring_reads(&self) -> Vec<Option<NodeId>> {
+        let mut anchors: Vec<Option<NodeId>> = Vec::new();
+        for node in self.graph.nodes() {
+            let is_read = |near: NodeId| matches!(self.graph.node(near).op, Op::Read(_));
+            anchors.push(
+                node.constraint
+                    .near
+                    .and_then(|near| if is_read(near) { Some(near) } else { anchors[near.index()] }),
+            );
+        }
+        anchors
     }
 
     fn copy_variables(&mut self, needed: &[bool]) {
@@ -196,7 +204,7 @@ impl<'a> Pruner<'a> {
     /// To be near a node that was pruned away is to be where that node would have had to be.
     fn constraint(&self, constraint: &Constraint) -> Constraint {
         let mut kept = Constraint { near: None, ..constraint.clone() };
-        for near in self.anchors(constraint) {
+        for near in std::iter::successors(constraint.near, |&near| self.graph.node(near).constraint.near) {
             kept.near = self.nodes[near.index()];
             if kept.near.is_some() {
                 break;
