@@ -56,7 +56,7 @@ def assert_same(actual: np.ndarray, expected: Any) -> None:
 def check(
     function: Callable[..., Any], *arrays: np.ndarray, reference: Callable[..., Any] | None = None
 ) -> None:
-    """`function(sw, *inputs)` must equal `function(np, *arrays)`, with fixed lengths and with varying ones."""
+    """`function(sw, *inputs)` must equal `function(np, *arrays)`, whether lengths are fixed or vary."""
     with np.errstate(all="ignore"):
         expected = function(np, *arrays) if reference is None else reference(*arrays)
     for varying in (False, True):

@@ -86,7 +86,7 @@ def test_layout(name, dtype):
 
 MASK = np.array([[True, False, True, True], [False] * 4, [True, True, False, False]])
 KEYS = [
-    *np.s_[0, -1, 1:, ::-1, ::2, 5:, -9:9, 2:0:-1, None, ..., [2, 0, 2], [], [[0], [-1]]],
+    *np.s_[0, -1, 1:, ::-1, ::2, 5:, -9:9, 2:0:-1, None, ..., [2, 0, 2], [], [[0], [1]]],
     *[(), (1, 2), (1, 2, 3), (-1, None), np.int64(1), MASK, MASK[:, 0], (MASK, 1), (slice(None), MASK[0])],
     np.s_[:, 1], np.s_[..., -2], np.s_[None, :, None, 1:3], np.s_[1, ..., ::-2], np.s_[:, [1, 3]],
     np.s_[[0, 2], 1:], np.s_[[0, 2], [1, -1]], np.s_[[0, 2], :, [1, 4]], np.s_[:, [[0], [1]], [1, 2]],
@@ -103,6 +103,7 @@ def test_indexing(key):
 
 
 def test_indexing_by_tensors():
+    check(lambda _, x, i: [x[i], x[i, 1], x[i, i]], sample((3, 4)), np.array([[-1], [-3]]))
     check(
         lambda xp, x, i: [x[i], x[xp.arange(3), i], x[x > 0], x[i[0]]],
         sample((3, 4)),

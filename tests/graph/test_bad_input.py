@@ -29,8 +29,8 @@ def _compile(**arguments):
 
 
 WHILE_BUILDING = [
-    (lambda t: t.x + np.ones(4, "float32"), r"add.*\[None, 3\] and \[4\]"),
-    (lambda t: t.x @ t.v, r"matmul.*\[None, 3\] by \[4, 3\]"),
+    (lambda t: t.x + np.ones(4, "float32"), r"add.*\[\?, 3\] and \[4\]"),
+    (lambda t: t.x @ t.v, r"matmul.*\[\?, 3\] by \[4, 3\]"),
     (lambda t: t.x & t.x, "and.*float32"),
     (lambda t: t.x + "text", "add.*not an array of numbers"),
     (lambda t: t.x + None, "add.*not an array of numbers"),

@@ -92,7 +92,8 @@ def test_unary_beyond_numpy(name, reference, dtype):
     "name",
     [
         "add", "subtract", "multiply", "divide", "floor_divide", "remainder", "minimum", "maximum", "equal",
-        "not_equal", "less", "less_equal", "greater", "greater_equal", "logical_and", "logical_or", "logical_xor",
+        "not_equal", "less", "less_equal", "greater", "greater_equal", "logical_and", "logical_or",
+        "logical_xor",
     ],
 )  # fmt: skip
 def test_binary(name, dtype):

@@ -8,9 +8,9 @@ import stepwise as sw
 from stepwise._step import build_step
 
 ONE = [
-    sw.negative, sw.abs, sw.square, sw.exp, sw.expm1, sw.sin, sw.cos, sw.tanh, sw.erf, sw.sigmoid, sw.softplus,
+    sw.negative, sw.abs, sw.square, sw.exp, sw.expm1, sw.sin, sw.cos, sw.tanh, sw.erf, sw.sigmoid,
     sw.relu, sw.floor, sw.identity, sw.nn.gelu, sw.nn.elu, sw.nn.silu, sw.nn.leaky_relu, sw.nn.log_sigmoid,
-    sw.nn.softmax, sw.nn.log_softmax, sw.sort, sw.flip, sw.transpose, sw.cumsum,
+    sw.nn.softmax, sw.nn.log_softmax, sw.sort, sw.flip, sw.transpose, sw.cumsum, sw.softplus,
 ]  # fmt: skip
 POSITIVE = [sw.log, sw.log1p, sw.sqrt, sw.rsqrt, sw.reciprocal]
 TWO = [sw.add, sw.subtract, sw.multiply, sw.divide, sw.power, sw.remainder, sw.minimum, sw.maximum]

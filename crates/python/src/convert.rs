@@ -32,7 +32,6 @@ fn copy<T: Element + numpy::Element>(array: &Bound<'_, PyAny>) -> PyResult<Tenso
 }
 
 /// A copy of a tensor as a NumPy array.
-#[allow(dead_code)]
 pub(crate) fn to_numpy<'py>(py: Python<'py>, tensor: &Tensor) -> PyResult<Bound<'py, PyAny>> {
     fn shaped<'py, T: numpy::Element>(
         py: Python<'py>,

@@ -29,7 +29,10 @@ def to_array(value: Any, dtype: np.dtype | None = None) -> np.ndarray:
     Floats may be rounded, but nothing else is lost in silence: that raises `ValueError`.
     """
     try:
-        array = np.asarray(value)
+        # NumPy would keep an integer beyond 64 bits as an object.
+        array = np.asarray(
+            float(value) if type(value) is int and dtype is not None and dtype.kind == "f" else value
+        )
     except (TypeError, OverflowError) as error:
         raise ValueError(str(error)) from None
     if array.dtype.kind not in "biuf":

@@ -66,8 +66,6 @@ def promoted(operation: str, *operands: Like, floating: bool = False, numeric: b
     weak = [x for x in strong if not isinstance(x, Tensor)] + [0.0] * floating + [0] * numeric
     dtype = dtypes.promote([x.dtype for x in strong if isinstance(x, Tensor)], weak)
     nodes = host(strong)
-    if dtype.kind == "f":
-        strong = [x if isinstance(x, Tensor) else float(x) for x in strong]
     return [cast(x, dtype) if isinstance(x, Tensor) else constant(x, dtype, operation, nodes) for x in strong]
 
 

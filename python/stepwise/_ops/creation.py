@@ -7,7 +7,8 @@ from typing import Any
 import numpy as np
 
 from stepwise._graph import dtypes
-from stepwise._graph.tensor import Tensor
+from stepwise._graph.nodes import host
+from stepwise._graph.tensor import Tensor, emit
 from stepwise._ops import base
 from stepwise._ops.base import Like, ShapeLike, gaps, pure
 from stepwise._ops.layout import broadcast_to, shape
@@ -50,7 +51,9 @@ def ones(shape: ShapeLike, dtype: Any = "float32") -> Tensor:
 def full_like(x: Like, fill_value: Like, dtype: Any = None) -> Tensor:
     """`fill_value` in the shape and type of `x`."""
     x = base.tensor(x, "full_like")
-    return full(shape(x), fill_value, x.dtype if dtype is None else dtype)
+    fill, nodes = asarray(fill_value, x.dtype if dtype is None else dtype), host([x])
+    # In the graph of `x` even if the shape is fixed, since a step may fetch it alone and still be fed `x`.
+    return broadcast_to(emit(base.spec("identity"), [fill], nodes), shape(x))
 
 
 def zeros_like(x: Like, dtype: Any = None) -> Tensor:

@@ -133,11 +133,12 @@ def index(x: Tensor, key: Any) -> Tensor:
     picks = [position for position, item in enumerate(items) if isinstance(item, int | Tensor)]
     apart = any(isinstance(item, Tensor) for item in items) and picks[-1] - picks[0] >= len(picks)
     x, items = _without_masks(x, _without_ellipsis(x, items))
-    if items and isinstance(items[0], int) and isinstance(x, Variable) and len(picks) == 1:
-        x, items = x.gather(_position(x, 0, items[0])), items[1:]
-    elif items and isinstance(items[0], Tensor) and len(picks) == 1:
-        # Before any slicing, so that a variable's rows are looked up and not read whole.
-        return index(gather(x, items[0]), (*[slice(None)] * items[0].ndim, *items[1:]))
+    # Rows are picked before anything else is done, so that a variable is looked up and not read whole.
+    if items and not any(isinstance(item, Tensor) for item in items[1:]):
+        if isinstance(items[0], Tensor):
+            return index(gather(x, items[0]), (*[slice(None)] * items[0].ndim, *items[1:]))
+        if isinstance(items[0], int):
+            return index(gather(x, _position(x, 0, items[0])), tuple(items[1:]))
     x = expand_dims(x, [axis for axis, item in enumerate(items) if item is None])
     for axis, item in enumerate(items):
         x = slice_axis(x, axis, item) if isinstance(item, slice) else x
