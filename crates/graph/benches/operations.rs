@@ -11,7 +11,7 @@ use stepwise_tensor::kernels::{self, Isa, random::Stream};
 use stepwise_tensor::{DType, Memory, Pool, Tensor};
 
 const LINE_BYTES: usize = 64;
-const POOLED_BYTES: usize = 4096;
+const POOLED_BYTES: usize = 512;
 const SAMPLES: usize = 201;
 const EVICTING_BYTES: usize = 8 << 20;
 

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering, fence};
 use std::sync::{Arc, OnceLock};
 
-use crate::{Result, TensorError};
+use crate::{Element, Result, TensorError};
 
 /// Bytes that something else manages, aligned to at least 8.
 pub trait Memory: Send + Sync {
@@ -43,6 +43,13 @@ pub(crate) enum Buffer {
 }
 
 impl Buffer {
+    #[inline]
+    pub(crate) fn scalar<T: Element>(value: T) -> Self {
+        let mut words = [0; INLINE_WORDS];
+        bytemuck::cast_slice_mut(&mut words)[0] = value;
+        Self::Inline(words)
+    }
+
     /// Arbitrary contents, from the pool if it wants to serve this size.
     #[inline]
     pub(crate) fn scratch(bytes: usize) -> Result<Self> {

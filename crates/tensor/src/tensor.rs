@@ -104,8 +104,10 @@ impl Tensor {
     }
 
     /// A tensor with no axes.
+    #[inline]
     pub fn scalar<T: Element>(value: T) -> Self {
-        Self::from_slice(&[], &[value]).expect("a scalar is stored inline")
+        let buffer = Arc::new(Buffer::scalar(value));
+        Self { dtype: T::DTYPE, shape: Shape::new(), span: 0..size_of::<T>(), buffer }
     }
 
     /// A tensor over the start of `memory`, without a copy.

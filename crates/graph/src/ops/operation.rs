@@ -151,11 +151,17 @@ pub(super) fn take_length(inputs: &mut &[Tensor]) -> Result<usize> {
 }
 
 /// Takes a run-time length for each gap in `shape`.
+#[inline]
 pub(super) fn take_shape(inputs: &mut &[Tensor], shape: &[Option<usize>]) -> Result<Shape> {
-    shape.iter().map(|length| length.map_or_else(|| take_length(inputs), Ok)).collect()
+    let mut lengths = Shape::new();
+    for length in shape {
+        lengths.push(length.map_or_else(|| take_length(inputs), Ok)?);
+    }
+    Ok(lengths)
 }
 
 /// Fills the gaps in `shape` with exactly these inputs.
+#[inline]
 pub(super) fn into_shape(mut inputs: &[Tensor], shape: &[Option<usize>]) -> Result<Shape> {
     let shape = take_shape(&mut inputs, shape)?;
     ensure!(inputs.is_empty(), "got more lengths than the shape has gaps");

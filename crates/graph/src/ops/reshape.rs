@@ -31,16 +31,17 @@ impl Reshape {
 
     /// The shape with 1 in place of the -1, and where that was.
     fn pattern(&self) -> Result<(Pattern, Option<usize>)> {
-        let free = self.shape.iter().position(|&length| length == Some(-1));
-        let length = |(axis, length): (usize, &Option<i64>)| match *length {
-            _ if Some(axis) == free => Ok(Some(1)),
-            length => length.map(usize::try_from).transpose(),
-        };
-        let pattern = self.shape.iter().enumerate().map(length).collect::<std::result::Result<_, _>>();
-        Ok((
-            pattern.map_err(|_| TensorError::Mismatch("only one length may be negative, as -1".into()))?,
-            free,
-        ))
+        let (mut pattern, mut free) = (Pattern::new(), None);
+        for (axis, &length) in self.shape.iter().enumerate() {
+            if let Some(negative @ ..0) = length {
+                ensure!(
+                    negative == -1 && free.replace(axis).is_none(),
+                    "only one length may be negative, as -1"
+                );
+            }
+            pattern.push(length.map(|length| length.unsigned_abs() as usize));
+        }
+        Ok((pattern, free))
     }
 }
 

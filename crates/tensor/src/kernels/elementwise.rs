@@ -85,6 +85,11 @@ fn drive<T: Element, U: Element>(
 }
 
 fn drive_in_place<T: Element>(a: &mut Tensor, b: &mut Tensor, kernel: Kernel<'_, T, T>) -> Result<Tensor> {
+    if a.shape().is_empty() && b.shape().is_empty() {
+        let mut result = [T::default()];
+        kernel(&mut result, Run::Each(a.values()), Run::Each(b.values()));
+        return Ok(Tensor::scalar(result[0]));
+    }
     let shape = broadcast(a.shape(), b.shape())?;
     let fits = |x: &mut Tensor| x.shape().iter().eq(&shape) && x.is_exclusive();
     if fits(a) {
