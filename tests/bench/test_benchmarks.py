@@ -1,0 +1,115 @@
+"""Small runs of each benchmark, the data that they train on, and that --verify can fail."""
+
+import dataclasses
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import stepwise as sw
+from stepwise.bench import BENCHMARKS, Options, harness
+from stepwise.bench.__main__ import main
+from stepwise.bench.clicks import FEATURES, Clicks, GraphDraws, NumpyDraws, zipf_ranks
+
+SMALL = ["--shard-mb=0.5", "--steps=200", "--save-every=0.1", "--verify", "--json"]
+FULL_SIZE = Clicks(shards=80, shard_rows=390_625)
+KEYS = [
+    *("steps_per_minute", "p50_ms", "p99_ms", "longest_pause_s", "lost_steps", "seconds_to_first_step"),
+    *("operations", "operations_as_written", "tasks", "machines", "in_flight", "memory_gib"),
+    *("busiest_machine_bytes_per_step", "predicted_step_ms", "verified"),
+]
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with sw.local(4, 16, machines=4) as cluster:
+        yield cluster
+
+
+def bench(capsys, cluster, *arguments: str) -> tuple[int, dict]:
+    status = main([*SMALL, f"--connect={cluster.address}", *arguments])
+    return status, json.loads(capsys.readouterr().out.splitlines()[-1])
+
+
+def test_the_command_starts_its_own_cluster_and_reports_every_figure():
+    command = [Path(sys.executable).with_name("stepwise"), "bench", "larkspur", *SMALL]
+    output = subprocess.check_output([*command, "--parameter-tasks=4", "--compute-tasks=20"], text=True)
+    found = json.loads(output.splitlines()[-1])
+    assert all(found[key] is not None for key in KEYS)
+    assert found["verified"] is True and found["loss_fell"]
+    assert [found[key] for key in ("tasks", "tasks_per_step", "machines", "masters")] == [24, 24, 3, 3]
+    assert (
+        found["operations"] > found["operations_as_written"] and found["busiest_machine_bytes_per_step"] > 0
+    )
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        "larkspur --input=feed",
+        "larkspur --hot=key --placer=greedy",
+        "larkspur --hot=shard --placer=round_robin",
+        "heavy",
+        "heavy --input=feed",
+        "gangs",
+        "gangs --input=feed",
+        "null --in-flight=1",
+    ],
+)
+def test_a_small_run_equals_the_serial_one(capsys, cluster, arguments):
+    status, found = bench(capsys, cluster, *arguments.split())
+    assert (status, found.get("differences")) == (0, []), found
+    assert (found["steps"], found["lost_steps"], found.get("loss_fell", True)) == (200, 0, True)
+    assert cluster.status()["workspaces"] == []
+
+
+@pytest.mark.parametrize("seed_of_replay", [1, 2])
+def test_verify_finds_one_wrong_bit_or_a_wrong_fetch(capsys, cluster, monkeypatch, seed_of_replay):
+    differences = harness.verify.differences
+
+    def against_another_job(session, _, record, progress):
+        options = Options(shard_mb=0.5, seed=seed_of_replay)
+        tasks = harness.Tasks(["parameter"] * 4, ["compute"] * 16)
+        (client,) = BENCHMARKS["larkspur"](options, tasks)
+        # Nothing that is fetched depends on this row, which lies past the last feature's.
+        state = client.fetch["loss"].graph.variables["table/adagrad"]
+        nudge = state.scatter_assign([state.shape[0] - 1], np.nextafter(np.float32(0.1), np.float32(1)))
+        return differences(
+            session, [dataclasses.replace(client, updates=[*client.updates, nudge])], record, progress
+        )
+
+    monkeypatch.setattr(harness.verify, "differences", against_another_job)
+    status, found = bench(capsys, cluster, "larkspur")
+    assert (status, found["verified"]) == (1, False)
+    assert found["differences"][0].startswith("variable 'table/adagrad'" if seed_of_replay == 1 else "step ")
+
+
+def generated_ids(clicks: Clicks, steps: int) -> list[np.ndarray]:
+    counter = sw.Graph().variable("counter", (), "int64")
+    ids = sw.replicate(lambda: clicks.draw(GraphDraws(1, counter), 16)["ids"], 400)()
+    step = sw.serial().compile(ids, counter.add(1))
+    return [step.run().value for _ in range(steps)]
+
+
+def test_a_full_size_step_touches_about_67_000_rows_and_new_ones_each_time():
+    fed = [FULL_SIZE.feeds(6400, 1, 0, step)["ids"] for step in range(2)]
+    for first, second in (generated_ids(FULL_SIZE, 2), fed):
+        assert 66_000 < len(np.unique(first)) < 68_000
+        assert len(np.union1d(first, second)) > 110_000
+        assert (first // (FULL_SIZE.rows // FEATURES) == np.arange(FEATURES)).all()
+
+
+def test_ranks_follow_zipfs_law():
+    count = FULL_SIZE.rows // FEATURES
+    weights = np.arange(1, count + 1) ** -1.1
+    drawn = np.bincount(zipf_ranks(NumpyDraws(1), (2_000_000,), count), minlength=count)
+    assert np.abs(np.cumsum(drawn) / drawn.sum() - np.cumsum(weights) / weights.sum()).max() < 0.003
+
+
+@pytest.mark.parametrize(("hot", "rows"), [("key", 1), ("shard", FULL_SIZE.shard_rows)])
+def test_skew_moves_nine_ids_in_ten(hot, rows):
+    (ids,) = generated_ids(dataclasses.replace(FULL_SIZE, hot=hot), 1)
+    assert 0.895 < (ids < rows).mean() < 0.91

@@ -1,0 +1,45 @@
+"""Ways to watch and disturb a local cluster."""
+
+from __future__ import annotations
+
+import os
+import time
+from collections.abc import Callable
+from typing import Any, TypeVar
+
+import numpy as np
+
+import stepwise as sw
+
+T = TypeVar("T")
+PATIENCE_SECONDS = 120
+
+
+def eventually(probe: Callable[[], T]) -> T:
+    """The first true value of `probe`."""
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while not (value := probe()):
+        assert time.monotonic() < deadline, "it never happened"
+        time.sleep(0.05)
+    return value
+
+
+def pids(cluster: sw.LocalCluster) -> dict[str, int | None]:
+    return {node.name: node.pid for node in cluster.nodes()}
+
+
+def send(cluster: sw.LocalCluster, name: str, signal: int) -> None:
+    os.kill(pids(cluster)[name], signal)
+
+
+def task_status(cluster: sw.LocalCluster, name: str) -> dict[str, Any]:
+    return next(task for m in cluster.status()["machines"] for task in m["tasks"] if task["name"] == name)
+
+
+def bits(array: np.ndarray) -> tuple[str, tuple[int, ...], bytes]:
+    return array.dtype.name, array.shape, array.tobytes()
+
+
+def state(session: sw.Session) -> dict[str, Any]:
+    """Every variable, for comparing bit for bit."""
+    return {variable.name: bits(session.read(variable.name)) for variable in session.variables()}

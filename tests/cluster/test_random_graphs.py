@@ -1,0 +1,67 @@
+"""Random graphs under random placements, from several clients at once, equal the serial run bit for bit."""
+
+import os
+from collections import deque
+from concurrent.futures import Future, ThreadPoolExecutor
+
+import pytest
+from probes import bits, state
+from random_graphs import RandomGraph
+
+import stepwise as sw
+
+CASES = int(os.environ.get("STEPWISE_RANDOM_GRAPHS", 60))
+CLIENTS, STEPS, IN_FLIGHT = 3, 40, 16
+PLACERS = ["cost", "greedy", "round_robin"]
+
+
+@pytest.fixture(scope="module", params=[1, 5], ids=["one machine", "five machines"])
+def cluster(request):
+    with sw.local(4, 7, machines=request.param) as cluster:
+        yield cluster
+
+
+def is_bad(case: int, index: int) -> bool:
+    return case % 2 == 1 and index % 13 == 5
+
+
+def drive(cluster, case: int, client: int, graph: RandomGraph) -> list[Future]:
+    with cluster.session(f"case-{case}") as session:
+        step = session.compile(
+            graph.fetch, graph.updates, placer=PLACERS[(case // 2 + client) % len(PLACERS)]
+        )
+        futures, window = [], deque()
+        for index in range(STEPS):
+            if len(window) == IN_FLIGHT:
+                window.popleft().exception()
+            window.append(step.submit(graph.feeds(index, is_bad(case, index)), key=f"{client}/{index}"))
+            futures.append(window[-1])
+        return futures
+
+
+@pytest.mark.parametrize("case", range(CASES))
+def test_equals_the_serial_run(cluster, case):
+    tasks = [[node.name for node in cluster.nodes(role)] for role in ("parameter", "compute")]
+    graphs = [RandomGraph(case, client, *tasks) for client in range(CLIENTS)]
+    with ThreadPoolExecutor(CLIENTS) as pool:
+        futures = list(pool.map(lambda client: drive(cluster, case, client, graphs[client]), range(CLIENTS)))
+
+    with cluster.session(f"case-{case}") as session, sw.serial() as serial:
+        order = [(number, *map(int, key.split("/"))) for number, key in session.history()]
+        for client in range(CLIENTS):
+            errors = [future.exception() for future in futures[client]]
+            for index, error in enumerate(errors):
+                assert isinstance(error, sw.StepFailed) if is_bad(case, index) else error is None, error
+            good = [index for index, error in enumerate(errors) if error is None]
+            assert [index for _, owner, index in order if owner == client] == good
+
+        steps = [serial.compile(graph.fetch, graph.updates) for graph in graphs]
+        for number, client, index in order:
+            got, expected = (
+                futures[client][index].result(),
+                steps[client].run(graphs[client].feeds(index, False)),
+            )
+            assert got.step == number
+            assert list(map(bits, got)) == list(map(bits, expected)), f"client {client}, step {index}"
+        assert state(session) == state(serial)
+        session.drop_workspace()

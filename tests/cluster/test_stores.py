@@ -1,0 +1,158 @@
+"""Checkpoints in a folder and in a real S3 server, and what happens when either lets us down."""
+
+import contextlib
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from probes import eventually, pids, state
+from seaweed import Seaweed
+from trainer import Trainer, state_after
+
+import stepwise as sw
+
+
+@pytest.fixture(scope="module")
+def seaweed(tmp_path_factory):
+    server = Seaweed(tmp_path_factory.mktemp("s3") / "seaweed")
+    try:
+        server.start()
+        yield server
+    finally:
+        server.stop()
+
+
+@pytest.fixture
+def small_disk(tmp_path):
+    """A file system of 16 MB, mounted where only one process and those who look through it can see it."""
+    mount = f"mount -t tmpfs -o size=16m tmpfs '{tmp_path}' && echo mounted && exec cat"
+    command = ["sh", "-c", 'exec unshare --map-root-user --mount sh -c "$0"', mount]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        if not holder.stdout.readline():
+            pytest.skip("this system does not allow private mounts")
+        yield Path(f"/proc/{holder.pid}/root{tmp_path}")
+
+
+@pytest.mark.parametrize("kind", ["folder", "s3"])
+def test_a_cluster_with_no_disks_recovers_from_the_store_alone(request, tmp_path, kind):
+    store = request.getfixturevalue("seaweed").url("alone") if kind == "s3" else tmp_path / "store"
+    with sw.local(3, 3, 3, store=store) as cluster, cluster.session("night", "run") as session:
+        trainer, saved = Trainer(session), []
+        for start in (0, 10, 20):
+            saved += trainer.run(start, start + 10)
+            checkpoint = session.save()
+        unsaved = trainer.run(30, 40)
+
+    with sw.local(2, 2, 2, store=store) as cluster, cluster.session("night", "run") as session:
+        with pytest.raises(sw.StepsLost) as lost:
+            session.read("counter")
+        assert lost.value.restored_step == checkpoint.step and not lost.value.exact
+        session.acknowledge(lost.value)
+        assert state(session) == state_after(30)
+
+        # The store has each saved key's step but not its fetches, so a retry is told that it did commit.
+        trainer = Trainer(session)
+        retries = [future.exception() for future in trainer.submit(0, 30)]
+        assert all(isinstance(error, sw.ResultExpired) for error in retries)
+        assert [error.step for error in retries] == [result.step for result in saved]
+        assert saved[-1].step == checkpoint.step
+        assert trainer.run(30, 40)[0].step > unsaved[-1].step
+        assert state(session) == state_after(40)
+
+
+@pytest.mark.parametrize("harm", ["flip", "truncate", "remove"])
+def test_a_damaged_part_is_named_and_nothing_older_passes_for_it(tmp_path, harm):
+    store = tmp_path / "store"
+    with (
+        sw.local(3, 3, 3, data=tmp_path / "data", store=store) as cluster,
+        cluster.session("night", "run") as session,
+    ):
+        trainer = Trainer(session)
+        trainer.run(0, 10)
+        session.save()
+        older = set(store.rglob("*.safetensors"))
+        trainer.run(10, 20)
+        session.save()
+    part = max(set(store.rglob("*.safetensors")) - older, key=lambda path: path.stat().st_size)
+    good = part.read_bytes()
+    part.unlink()
+    if harm != "remove":
+        part.write_bytes(good[:-1] + (bytes([good[-1] ^ 1]) if harm == "flip" else b""))
+
+    def read_all(session):
+        try:
+            return state(session)
+        except sw.StepsLost as error:
+            assert error.steps == []
+            session.acknowledge(error)
+            return state(session)
+
+    def once_mended(session):
+        with contextlib.suppress(sw.CheckpointError, sw.Unavailable):
+            return read_all(session)
+
+    with (
+        sw.local(3, 3, 3, data=tmp_path / "data", store=store) as cluster,
+        cluster.session("night", "run") as session,
+    ):
+        with pytest.raises((sw.CheckpointError, sw.Unavailable)) as caught:
+            read_all(session)
+        assert str(part.relative_to(store)) in str(caught.value)
+        part.write_bytes(good)
+        assert eventually(lambda: once_mended(session)) == state_after(20)
+
+
+def saving_fails_and_training_goes_on(store, outage, reason: str) -> None:
+    with sw.local(3, 3, 3, store=store) as cluster, cluster.session() as session:
+        trainer, processes = Trainer(session), pids(cluster)
+        trainer.run(0, 10)
+        first = session.save()
+        trainer.run(10, 20)
+        with outage:
+            saving = session.start_save()
+            trainer.run(20, 60)
+            with pytest.raises(sw.CheckpointError, match=reason):
+                saving.result()
+            trainer.run(60, 70)
+            assert session.checkpoints() == [first]
+
+        # The rows that the failed save should have held must be in the next one.
+        checkpoint = session.save()
+        trainer.run(70, 80)
+        session.restore(checkpoint)
+        assert state(session) == state_after(70)
+        assert pids(cluster) == processes
+
+
+def test_a_full_disk_fails_only_the_save(small_disk):
+    @contextlib.contextmanager
+    def full():
+        with pytest.raises(OSError, match="No space"):
+            (small_disk / "ballast").write_bytes(bytes(17 << 20))
+        yield
+        (small_disk / "ballast").unlink()
+
+    saving_fails_and_training_goes_on(small_disk / "store", full(), "No space left")
+
+
+def test_an_absent_folder_fails_only_the_save(tmp_path):
+    @contextlib.contextmanager
+    def absent():
+        (tmp_path / "store").rename(tmp_path / "away")
+        yield
+        (tmp_path / "away").rename(tmp_path / "store")
+
+    saving_fails_and_training_goes_on(tmp_path / "store", absent(), "folder is not there")
+
+
+def test_a_frozen_s3_server_fails_only_the_save(seaweed):
+    @contextlib.contextmanager
+    def frozen():
+        seaweed.process.send_signal(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            seaweed.process.send_signal(signal.SIGCONT)
+
+    saving_fails_and_training_goes_on(seaweed.url("frozen"), frozen(), "does not answer")

@@ -1,0 +1,38 @@
+"""A small model for tests of checkpoints, with variables of every kind."""
+
+from __future__ import annotations
+
+from typing import Any
+
+import numpy as np
+from probes import state
+
+import stepwise as sw
+
+
+class Trainer:
+    """Runs batch n under the key `str(n)`."""
+
+    def __init__(self, session: sw.Session, rows: int = 20_000) -> None:
+        g = sw.Graph()
+        table = g.variable("table", (rows, 16), init=sw.init.uniform(-1, 1), shards=3)
+        weights = g.variable("dense/weights", (16,), "float64", init=np.linspace(-1, 1, 16))
+        seen = g.variable("seen", (rows,), bool, init=False, shards=2)
+        counter = g.variable("counter", (), "int64")
+        ids = sw.random.integers((64,), 0, rows, seed=1, counter=counter)
+        loss = sw.replicate(lambda ids: sw.square(table[ids] @ weights - 1), 3)(ids).mean()
+        updates = [sw.optim.Adagrad(0.1).minimize(loss), seen.scatter_assign(ids, True), counter.add(1)]
+        self.step = session.compile({"loss": loss}, updates)
+
+    def submit(self, start: int, stop: int) -> list:
+        return [self.step.submit(key=str(batch)) for batch in range(start, stop)]
+
+    def run(self, start: int, stop: int) -> list[sw.Result]:
+        return [future.result() for future in self.submit(start, stop)]
+
+
+def state_after(batches: int, **model: int) -> dict[str, Any]:
+    """What the serial run has by then."""
+    with sw.serial() as serial:
+        Trainer(serial, **model).run(0, batches)
+        return state(serial)
