@@ -40,7 +40,7 @@ def test_updates_inside_replicas():
     def tower(ids):
         return count.add(1), added.scatter_add(ids, 1), assigned.scatter_assign(ids, sw.replica_index() + 1)
 
-    updates = sw.replicate(tower, 3)(np.array([0, 2, 2, 2, 1]))
+    updates = sw.replicate(tower, 3)([0, 2, 2, 2, 1])
     assert [after(v, updates) for v in (count, added, assigned)] == [[3, 3, 3], [1, 1, 3], [1, 3, 2]]
 
 
@@ -125,6 +125,21 @@ def test_control_edges_bring_in_checks_and_updates():
     assert after(v, [second, first, unrelated], {"x": 1}) == 1011
     with pytest.raises(sw.StepFailed, match="x must be positive"):
         evaluate(seen, {"x": -1})
+
+
+def test_placement_changes_no_result():
+    g = sw.Graph()
+    anchor = g.variable("anchor", (4,), shards=2)
+    with g.place(near=anchor):
+        v = g.variable("v", (4,), init=2, shards=2)
+    with g.place(task=["a", "b"], kind="compute"):
+        ones = sw.ones(4)
+        with g.place(near=ones):
+            y = (v * v * ones).sum()
+    assert ones.graph is g
+    assert evaluate(sw.grad(y, v)).tolist() == [4] * 4
+    with pytest.raises(sw.GraphError, match="near an earlier variable only"), g.place(near=y):
+        g.variable("w", ())
 
 
 def test_a_tensor_of_constants_serves_any_graph():

@@ -8,6 +8,7 @@ from contextvars import ContextVar
 from typing import Any
 
 from stepwise._graph.arguments import as_int
+from stepwise._graph.dtypes import is_weak
 from stepwise._graph.nodes import encode
 from stepwise._graph.origin import graph_error
 from stepwise._graph.tensor import Tensor, emit
@@ -49,10 +50,11 @@ def replicate(f: Callable[..., Any], n: int) -> Callable[..., Any]:
 
 
 def _map(function: Callable[[Any], Tensor], tree: Any) -> Any:
-    """Applies `function` to the leaves. None, and updates, pass through as they are."""
+    """Applies `function` to the leaves. A list of numbers is one, and None and updates pass through."""
     if isinstance(tree, Mapping):
         return {key: _map(function, value) for key, value in tree.items()}
-    if isinstance(tree, tuple | list):
+    is_vector = isinstance(tree, list) and any(map(is_weak, tree))
+    if isinstance(tree, tuple | list) and not is_vector:
         members = [_map(function, member) for member in tree]
         return type(tree)(*members) if hasattr(tree, "_fields") else type(tree)(members)
     return tree if tree is None or isinstance(tree, Update) else function(tree)
