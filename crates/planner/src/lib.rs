@@ -41,12 +41,15 @@ pub fn plan(request: &Request) -> Result<(Plan, Vec<Homes>), GraphError> {
     let links = links::Links::new(request.cluster);
     let cluster = links.island(request.cluster, request.homes);
     let flow = flow::Flow::new(request.step, costs);
-    let placement = place::place(&flow, &cluster, request.homes, request.placer)?;
-    let net = lower::lower(&flow, &placement);
+    let work_out = |placement| {
+        let net = partition::insert_transfers(lower::lower(&flow, &placement), &links, costs);
+        let messages = partition::bundle(&net);
+        (predict::predict(&net, &messages, &cluster, costs), placement, net, messages)
+    };
+    let finalists = place::place(&flow, &cluster, request.homes, request.placer)?.into_iter().map(work_out);
+    let (prediction, placement, net, messages) =
+        finalists.min_by(|a, b| a.0.seconds.total_cmp(&b.0.seconds)).expect("there is a placement");
     let operations = net.work.iter().filter(|work| work.is_operation()).count() as u64;
-    let net = partition::insert_transfers(net, &links, costs);
-    let messages = partition::bundle(&net);
-    let prediction = predict::predict(&net, &messages, &cluster, costs);
     let report = explain::Report {
         flow: &flow,
         cluster: &cluster,

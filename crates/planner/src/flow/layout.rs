@@ -48,7 +48,9 @@ impl Flow<'_> {
             self.layout(input.node) == Layout::Anywhere && self.node(input.node).inputs.is_empty()
         });
         let is_constant = self.constant(Value { node: id, output: 0 }).is_some();
-        from_nothing && self.is_free(id) && (is_constant || self.is_cheap(id) && !self.readers(id).is_empty())
+        // The scheduler does not see this work, so it must take no longer than a message would.
+        let is_quick = self.seconds(id) <= self.costs.message_seconds && !self.readers(id).is_empty();
+        from_nothing && self.is_free(id) && (is_constant || is_quick)
     }
 
     /// The `SumRows` whose distinct ids these are, if each shard's share of them is that shard's in `variable` too.

@@ -22,6 +22,7 @@ use crate::flow::Flow;
 use crate::{Cluster, Homes, MachineId, Placer, TaskId};
 
 /// Where everything runs.
+#[derive(Clone)]
 pub(crate) struct Placement {
     /// The machine at which feeds enter and fetches leave.
     pub root: MachineId,
@@ -33,12 +34,13 @@ pub(crate) struct Placement {
     pub tasks: Vec<Option<TaskId>>,
 }
 
+/// Gives one placement, or a few that only a full prediction can tell apart.
 pub(crate) fn place(
     flow: &Flow,
     cluster: &Cluster,
     homes: &[Option<Homes>],
     placer: Placer,
-) -> Result<Placement, GraphError> {
+) -> Result<Vec<Placement>, GraphError> {
     if cluster.tasks.is_empty() {
         let message = "the cluster has no tasks".into();
         return Err(GraphError { operation: "step".into(), origin: Origin::default(), message });
@@ -50,9 +52,9 @@ pub(crate) fn place(
     constraints.settle_variables(flow, &room, &homes)?;
     let spreads = replicas::place(flow, &mut room, &mut constraints)?;
     let root = choose_root(flow, &mut room, &homes, &spreads);
-    let mut placement = Placement { root, homes, spreads, tasks: Vec::new() };
-    placement.tasks = singles::place(flow, &mut room, &constraints, &affinity, &placement, placer)?;
-    Ok(placement)
+    let placement = Placement { root, homes, spreads, tasks: Vec::new() };
+    let finalists = singles::place(flow, &mut room, &constraints, &affinity, &placement, placer)?;
+    Ok(finalists.into_iter().map(|tasks| Placement { tasks, ..placement.clone() }).collect())
 }
 
 /// Feeds should enter beside replicas. Otherwise the root is best with the dense variables: the step starts

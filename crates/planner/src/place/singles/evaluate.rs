@@ -13,8 +13,22 @@ pub(super) struct Score {
 }
 
 impl Score {
+    /// The better comes first.
+    pub fn compare(&self, other: &Self) -> std::cmp::Ordering {
+        self.excess_bytes.cmp(&other.excess_bytes).then(self.smoothed.total_cmp(&other.smoothed))
+    }
+
     pub fn beats(&self, other: &Self) -> bool {
-        (self.excess_bytes, self.smoothed) < (other.excess_bytes, other.smoothed)
+        self.compare(other).is_lt()
+    }
+
+    pub fn fits_as_well_as(&self, other: &Self) -> bool {
+        self.excess_bytes <= other.excess_bytes
+    }
+
+    /// By more than the error of the estimates. A smaller gain is not worth the hops that bought it.
+    pub fn clearly_beats(&self, other: &Self) -> bool {
+        Self { smoothed: 1.02 * self.smoothed, ..*self }.beats(other)
     }
 }
 
@@ -81,7 +95,7 @@ impl<'a> Evaluator<'a> {
     fn tally_work(&mut self) {
         let problem = self.problem;
         self.busy.clone_from(&problem.busy);
-        self.busy.resize(self.agent(problem.machines), 0.0);
+        self.busy.resize(self.agent(problem.machines), problem.agent_busy);
         self.last_received.clear();
         self.last_received.resize(self.busy.len(), usize::MAX);
         for (job, spot) in problem.jobs.iter().zip(&self.spots) {

@@ -63,7 +63,7 @@ pub(super) fn schedule(problem: &Problem, weights: Weights) -> Assignment {
         goals: if weights.looks_ahead { goals(problem) } else { vec![None; problem.jobs.len()] },
         clocks: vec![0.0; problem.busy.len()],
         busy: problem.busy.clone(),
-        agents_busy: vec![0.0; problem.machines],
+        agents_busy: vec![problem.agent_busy; problem.machines],
         free_bytes: problem.free_bytes.clone(),
         crossed: FxHashSet::default(),
     };

@@ -21,6 +21,7 @@ type Assignment = Vec<usize>;
 /// List scheduling weighs every task for every job. This bounds that product, over all the schedules tried.
 const SCHEDULING_EFFORT: usize = 200_000_000;
 
+/// Gives the assignments that are worth a full prediction: for each, the task of each node.
 pub(super) fn place(
     flow: &Flow,
     room: &mut Room,
@@ -28,24 +29,27 @@ pub(super) fn place(
     affinity: &Affinity,
     placement: &Placement,
     placer: Placer,
-) -> Result<Vec<Option<TaskId>>, GraphError> {
+) -> Result<Vec<Vec<Option<TaskId>>>, GraphError> {
     let affinity = Some(affinity).filter(|_| placer == Placer::Cost);
     let problem = Problem::new(flow, room, constraints, affinity, placement)?;
-    let assignment = match placer {
+    let finalists = match placer {
         Placer::Cost => best_in_steady_state(&problem),
-        Placer::Greedy => list::schedule(&problem, Weights::EARLIEST_FINISH),
-        Placer::RoundRobin => in_turn(&problem, |unit, _| unit),
+        Placer::Greedy => vec![list::schedule(&problem, Weights::EARLIEST_FINISH)],
+        Placer::RoundRobin => vec![in_turn(&problem, |unit, _| unit)],
         Placer::Random(_) => {
-            in_turn(&problem, |_, tasks| room.dice.as_mut().map_or(0, |dice| dice.below(tasks)))
+            vec![in_turn(&problem, |_, tasks| room.dice.as_mut().map_or(0, |dice| dice.below(tasks)))]
         }
     };
-    let mut tasks = vec![None; flow.id_limit()];
-    for job in &problem.jobs {
-        if let Site::Unit(unit) = job.site {
-            tasks[job.node.index()] = Some(room.id(assignment[unit]));
+    let by_node = |assignment: Assignment| {
+        let mut tasks = vec![None; flow.id_limit()];
+        for job in &problem.jobs {
+            if let Site::Unit(unit) = job.site {
+                tasks[job.node.index()] = Some(room.id(assignment[unit]));
+            }
         }
-    }
-    Ok(tasks)
+        tasks
+    };
+    Ok(finalists.into_iter().map(by_node).collect())
 }
 
 /// Gives each unit the first task with room, counting from where `start` says among so many tasks.
@@ -61,33 +65,51 @@ fn in_turn(problem: &Problem, mut start: impl FnMut(usize, usize) -> usize) -> A
     problem.units.iter().enumerate().map(choose).collect()
 }
 
-/// Tries list schedules, from one that cares only for latency to some that care mostly for the busiest process,
-/// and refines the best.
-fn best_in_steady_state(problem: &Problem) -> Assignment {
+/// List schedules, from those that care only for latency to those that care mostly for the busiest process. Each
+/// has the weight of finishing early, that of the work of transfers, and a cap as a share of the best period so far.
+const RECIPES: [(f64, f64, f64); 9] = [
+    (1.0, 1.0, f64::INFINITY),
+    (0.05, 1.0, 0.7),
+    (1.0, 1.0, 0.6),
+    (1.0, 6.0, f64::INFINITY),
+    (0.05, 1.0, 0.7),
+    (0.0, 1.0, 0.85),
+    (0.05, 1.0, 0.5),
+    (1.0, 1.0, 0.3),
+    (0.05, 1.0, 0.9),
+];
+
+/// Refines the best of some list schedules. The quick score misses queues at agents, so the runners-up go on too.
+fn best_in_steady_state(problem: &Problem) -> Vec<Assignment> {
     let mut evaluator = Evaluator::new(problem);
-    let mut best = list::schedule(problem, Weights::EARLIEST_FINISH);
-    let mut best_score = evaluator.score(&best);
+    let plain = list::schedule(problem, Weights { looks_ahead: true, ..Weights::EARLIEST_FINISH });
+    let plain_score = evaluator.score(&plain);
+    let greedy = list::schedule(problem, Weights::EARLIEST_FINISH);
+    let mut tried = vec![(plain_score, plain.clone()), (evaluator.score(&greedy), greedy.clone())];
     let attempts = SCHEDULING_EFFORT / (problem.jobs.len() * problem.slowness.len()).max(1);
-    // The weight of finishing early, that of the work of transfers, and the cap as a share of the best period.
-    let recipes = [
-        (1.0, 1.0, f64::INFINITY),
-        (0.05, 1.0, 0.7),
-        (1.0, 1.0, 0.8),
-        (1.0, 6.0, f64::INFINITY),
-        (0.05, 1.0, 0.7),
-        (0.0, 1.0, 0.85),
-        (0.05, 1.0, 0.5),
-        (0.3, 1.0, 0.9),
-        (0.05, 1.0, 0.9),
-    ];
-    for (finish, transfers, cap) in recipes.into_iter().take(attempts.max(2)) {
-        let cap_seconds = cap * best_score.period.max(f64::MIN_POSITIVE);
-        let assignment =
-            list::schedule(problem, Weights { finish, transfers, cap_seconds, looks_ahead: true });
-        let score = evaluator.score(&assignment);
-        if score.beats(&best_score) {
-            (best, best_score) = (assignment, score);
+    for (finish, transfers, cap) in RECIPES.into_iter().take(attempts.max(2)) {
+        let period = tried.iter().map(|(score, _)| score.period).fold(f64::INFINITY, f64::min);
+        let weights = Weights {
+            finish,
+            transfers,
+            cap_seconds: cap * period.max(f64::MIN_POSITIVE),
+            looks_ahead: true,
+        };
+        let assignment = list::schedule(problem, weights);
+        tried.push((evaluator.score(&assignment), assignment));
+    }
+    tried.sort_by(|(a, _), (b, _)| a.compare(b));
+    let refined = refine::refine(problem, &mut evaluator, tried[0].1.clone());
+    let best = evaluator.score(&refined);
+    if !best.clearly_beats(&plain_score) {
+        return vec![plain];
+    }
+    let runners_up = tried.into_iter().take(attempts.min(3)).map(|(_, assignment)| assignment);
+    let mut finalists = Vec::new();
+    for assignment in [refined, greedy].into_iter().chain(runners_up) {
+        if !finalists.contains(&assignment) && evaluator.score(&assignment).fits_as_well_as(&best) {
+            finalists.push(assignment);
         }
     }
-    refine::refine(problem, &mut evaluator, best)
+    finalists
 }

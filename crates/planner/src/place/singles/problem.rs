@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use stepwise_graph::{GraphError, NodeId, Op, VariableRef};
+use stepwise_graph::{GraphError, Node, NodeId, Op, VariableRef};
 
 use crate::Costs;
 use crate::flow::{Flow, Layout};
@@ -67,6 +67,8 @@ pub(super) struct Problem<'a> {
     /// The jobs, with those that have the longest way still to go first.
     pub order: Vec<usize>,
     pub machines: usize,
+    /// Roughly the time that each agent already spends on exchanges between replicas and shards.
+    pub agent_busy: f64,
     // For each task:
     pub machine_of: Vec<usize>,
     pub slowness: Vec<f64>,
@@ -93,6 +95,7 @@ impl<'a> Problem<'a> {
             units: Vec::new(),
             order: Vec::new(),
             machines: machines.len(),
+            agent_busy: exchanged_seconds(flow) / machines.len() as f64,
             machine_of: room.cluster.tasks.iter().map(|task| machine(task.id.machine)).collect(),
             slowness: (0..room.busy.len()).map(|task| room.slowness(task)).collect(),
             free_bytes: room.free_bytes.clone(),
@@ -166,6 +169,19 @@ impl<'a> Problem<'a> {
     }
 }
 
+/// The agents' time for all that goes into replicas from shards, or comes out of them.
+fn exchanged_seconds(flow: &Flow) -> f64 {
+    let seconds = |(id, node): (NodeId, &Node)| {
+        let moved = match node.op {
+            Op::Lookup(_) | Op::Split { .. } | Op::SplitBy => id.into(),
+            Op::Join | Op::ReplicaSum | Op::SumRows { .. } => *node.inputs.last()?,
+            _ => return None,
+        };
+        Some(f64::from(flow.width(id)?) * flow.costs.frame(flow.bytes(moved)))
+    };
+    flow.nodes().filter_map(seconds).sum()
+}
+
 struct Builder<'a, 'b> {
     flow: &'b Flow<'a>,
     room: &'b Room<'b>,
@@ -225,6 +241,11 @@ impl Builder<'_, '_> {
         let (spot, seconds) = match (&flow.node(id).op, flow.layout(id)) {
             _ if flow.needs_task(id) => return Ok((Site::Unit(self.unit(id)?), seconds)),
             (Op::Input { .. }, _) => (self.root, 0.0),
+            (Op::Pure(_), Layout::Single)
+                if matches!(flow.node(flow.node(id).inputs[0].node).op, Op::Input { .. }) =>
+            {
+                (self.root, 0.0)
+            }
             (&Op::Read(variable) | &Op::Update(variable, _), _)
                 if flow.graph.variable(variable).shards == 1 =>
             {

@@ -1,0 +1,87 @@
+//! No placement changes a bit of any result.
+
+use stepwise_graph::Op;
+use stepwise_graph::ops::{BinaryOp, Check};
+use stepwise_graph::serial::Interpreter;
+use stepwise_planner::{Cluster, Costs, MachineId, Placer};
+use stepwise_tensor::{DType, Tensor};
+
+use crate::models::Ranker;
+use crate::random_graph::{Dice, feeds, random_feeds, random_step};
+use crate::runner::Runner;
+use crate::sketch::Sketch;
+use crate::{cluster, plan, plan_with};
+
+/// Costs under which even tiny tensors are striped, or even small exchanges get relays.
+fn odd_costs(dice: &mut Dice) -> Costs {
+    match dice.below(3) {
+        0 => Costs::default(),
+        1 => Costs { network_bytes_per_second: dice.pick(&[1e3, 1e5, 1e6]), ..Costs::default() },
+        _ => Costs { frame_seconds: 1.0, ..Costs::default() },
+    }
+}
+
+fn random_cluster(dice: &mut Dice) -> Cluster {
+    let mut cluster = cluster(1 + dice.below(10), dice.below(40), dice.pick(&[1, 1, 2, 3, 4, 8]));
+    cluster.tasks.iter_mut().for_each(|task| task.spec.speed = dice.pick(&[1.0, 1.0, 1.0, 0.3]));
+    let machines = cluster.tasks.last().unwrap().id.machine.0 as usize + 1;
+    // Neighbours stay linked, so that every machine can be reached somehow.
+    let cuts = (0..dice.pick(&[0, 0, 5, 400])).map(|_| [(); 2].map(|()| dice.below(machines) as u32));
+    cluster.cuts = cuts.filter(|[a, b]| a.abs_diff(*b) > 1).map(|pair| pair.map(MachineId).into()).collect();
+    cluster
+}
+
+/// `STEPWISE_SEEDS` asks for a longer run.
+#[test]
+fn random_graphs_equal_the_serial_run_under_every_placer() {
+    let serial = Interpreter::new();
+    for seed in 0..std::env::var("STEPWISE_SEEDS").map_or(150, |seeds| seeds.parse().unwrap()) {
+        let (step, mut dice) = (random_step(seed), Dice(!seed));
+        for placer in [Placer::Cost, Placer::Greedy, Placer::RoundRobin, Placer::Random(seed)] {
+            println!("seed {seed}, {placer:?}");
+            let (plan, homes) =
+                plan_with(&step, &random_cluster(&mut dice), placer, &odd_costs(&mut dice)).unwrap();
+            let feeds = [(); 3].map(|()| random_feeds(&step, &mut dice));
+            Runner::new(&step, &plan, &homes, serial.clone()).run(&feeds);
+        }
+    }
+}
+
+#[test]
+fn training_equals_the_serial_run() {
+    let (serial, mut dice) = (Interpreter::new(), Dice(1));
+    for (towers, per_machine, is_fed) in [(40, 8, false), (37, 5, true), (70, 1, true), (70, 1, false)] {
+        let step = Ranker { towers, rows: 5000, shards: 16, hidden: 64, is_fed }.step();
+        for placer in [Placer::Cost, Placer::Random(1)] {
+            let cluster = cluster(16, 70, per_machine);
+            let (plan, homes) = plan_with(&step, &cluster, placer, &Costs::default()).unwrap();
+            let feeds = [301, 50, 140].map(|batch| feeds(&step, batch, 5000, &mut dice));
+            Runner::new(&step, &plan, &homes, serial.clone()).run(&feeds);
+        }
+    }
+}
+
+#[test]
+fn what_can_fail_still_does_when_only_its_length_is_used() {
+    let mut s = Sketch::default();
+    let table = s.variable("table", &[10, 2], 3);
+    let ids = s.input("ids", DType::I64, &[Some(2)]);
+    let rows = s.add(Op::Lookup(table), &[ids]);
+    let length = s.op(stepwise_graph::Pure::Dim { axis: 0 }, &[rows]);
+    let step = s.step(&[length]);
+    let (plan, homes) = plan(&step, &cluster(3, 1, 1));
+    let runner = Runner::new(&step, &plan, &homes, Interpreter::new());
+    let error = runner.fail(&[Tensor::from_slice(&[2], &[1i64, 10]).unwrap()]);
+    assert!(error.starts_with("gather from 'table' at sketch:1"), "{error}");
+}
+
+#[test]
+fn a_constant_that_fails_to_fold_fails_in_the_step() {
+    let mut s = Sketch::default();
+    let one = s.constant(Tensor::scalar(1i64));
+    let never = s.op(BinaryOp::Lt, &[one, one]);
+    let checked = s.op(Check { message: "never true".into() }, &[never, one]);
+    let step = s.step(&[checked]);
+    let (plan, homes) = plan(&step, &cluster(1, 1, 1));
+    assert!(Runner::new(&step, &plan, &homes, Interpreter::new()).fail(&[]).contains("never true"));
+}

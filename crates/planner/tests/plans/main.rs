@@ -1,0 +1,51 @@
+//! Plans, checked for their structure and run in one process against the serial interpreter.
+
+mod equivalence;
+mod models;
+mod placement;
+mod random_graph;
+mod runner;
+mod shape;
+mod sketch;
+mod validate;
+
+use stepwise_graph::{GraphError, Step, TaskKind};
+use stepwise_planner::{Cluster, Costs, Homes, MachineId, Placer, Plan, Request, Task, TaskId, TaskSpec};
+
+/// Parameter machines and then compute machines, of `per_machine` tasks each.
+fn cluster(parameter_tasks: usize, compute_tasks: usize, per_machine: usize) -> Cluster {
+    let mut tasks = Vec::new();
+    let kinds =
+        [(TaskKind::Parameter, "parameter", parameter_tasks), (TaskKind::Compute, "compute", compute_tasks)];
+    for (kind, name, count) in kinds {
+        let first_machine = tasks.last().map_or(0, |task: &Task| task.id.machine.0 + 1);
+        tasks.extend((0..count).map(|n| Task {
+            id: TaskId {
+                machine: MachineId(first_machine + (n / per_machine) as u32),
+                index: (n % per_machine) as u16,
+            },
+            spec: TaskSpec { name: format!("{name}-{n}"), kind, speed: 1.0, memory_bytes: 1 << 30 },
+            used_bytes: 0,
+            load: 0.0,
+            spare: false,
+        }));
+    }
+    Cluster { tasks, cuts: Vec::new() }
+}
+
+/// Plans a step whose variables are all new, and validates the plan.
+fn plan_with(
+    step: &Step,
+    cluster: &Cluster,
+    placer: Placer,
+    costs: &Costs,
+) -> Result<(Plan, Vec<Homes>), GraphError> {
+    let homes = vec![None; step.graph.variables().len()];
+    let (plan, homes) = stepwise_planner::plan(&Request { step, cluster, homes: &homes, placer, costs })?;
+    validate::validate(&plan, step, cluster, &homes);
+    Ok((plan, homes))
+}
+
+fn plan(step: &Step, cluster: &Cluster) -> (Plan, Vec<Homes>) {
+    plan_with(step, cluster, Placer::Cost, &Costs::default()).unwrap()
+}

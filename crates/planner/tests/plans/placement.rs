@@ -1,0 +1,206 @@
+//! Constraints, memory, load, and how the placers compare.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stepwise_graph::ops::{BroadcastTo, ReduceOp, UnaryOp};
+use stepwise_graph::{Constraint, GraphError, Step, TaskKind, UpdateKind, Value};
+use stepwise_planner::{
+    Action, Cluster, Costs, MachineId, Place, Placer, Plan, Request, TaskId, place_shards,
+};
+use stepwise_tensor::DType;
+
+use crate::models::{Ranker, irregular};
+use crate::sketch::Sketch;
+use crate::validate::instructions;
+use crate::{cluster, plan, plan_with};
+
+const PLACERS: [Placer; 4] = [Placer::Cost, Placer::Greedy, Placer::RoundRobin, Placer::Random(3)];
+const SMALL: Ranker = Ranker { towers: 25, rows: 1000, shards: 4, hidden: 8, is_fed: false };
+
+/// How many operations of this name each task runs.
+fn running(plan: &Plan, name: &str) -> BTreeMap<TaskId, usize> {
+    let mut counts = BTreeMap::new();
+    for (place, instruction) in instructions(plan) {
+        if let (Place::Task(task), Action::Compute(pure)) = (place, &instruction.action) {
+            *counts.entry(task).or_default() += usize::from(pure.name() == name);
+        }
+    }
+    counts.retain(|_, count| *count > 0);
+    counts
+}
+
+fn named(cluster: &Cluster, name: &str) -> TaskId {
+    cluster.tasks.iter().find(|task| task.spec.name == name).unwrap().id
+}
+
+fn on(names: &[&str]) -> Constraint {
+    Constraint { tasks: names.iter().map(|&name| name.into()).collect(), ..Constraint::default() }
+}
+
+fn near(value: Value) -> Constraint {
+    Constraint { near: Some(value.node), ..Constraint::default() }
+}
+
+fn refusal(step: &Step, cluster: &Cluster) -> GraphError {
+    plan_with(step, cluster, Placer::Cost, &Costs::default()).unwrap_err()
+}
+
+#[test]
+fn every_placer_honours_names_kinds_and_nearness() {
+    let mut s = Sketch::default();
+    let x = s.input("x", DType::F32, &[]);
+    let first = s.op(UnaryOp::Sin, &[x]);
+    s.context.constraint = Constraint { near: Some(first.node), ..on(&["compute-5", "parameter-1"]) };
+    let second = s.op(UnaryOp::Cos, &[first]);
+    s.context.constraint = Constraint { kind: Some(TaskKind::Compute), ..near(second) };
+    let third = s.op(UnaryOp::Exp, &[second]);
+    s.context.constraint = on(&["compute-2"]);
+    let pinned = s.variable("pinned", &[], 1);
+    s.context.constraint = near(s.read(pinned));
+    let (follower, fourth) = (s.variable("follower", &[], 1), s.op(UnaryOp::Tanh, &[third]));
+    s.update(follower, UpdateKind::Add, &[fourth]);
+    let (step, cluster) = (s.step(&[]), cluster(4, 8, 2));
+    for placer in PLACERS {
+        let (plan, homes) = plan_with(&step, &cluster, placer, &Costs::default()).unwrap();
+        for (operation, task) in [("sin", 5), ("cos", 5), ("exp", 5), ("tanh", 2)] {
+            assert_eq!(running(&plan, operation), [(named(&cluster, &format!("compute-{task}")), 1)].into());
+        }
+        assert_eq!(homes, [[named(&cluster, "compute-2")]; 2]);
+    }
+}
+
+#[test]
+fn an_impossible_constraint_names_its_operation() {
+    let mut s = Sketch::default();
+    let x = s.input("x", DType::F32, &[]);
+    s.context.constraint = on(&["compute-0"]);
+    let first = s.op(UnaryOp::Sin, &[x]);
+    s.context.constraint = on(&["nowhere"]);
+    let lost = s.op(UnaryOp::Cos, &[x]);
+    s.context.constraint = Constraint { near: Some(first.node), ..on(&["compute-1"]) };
+    let torn = s.op(UnaryOp::Exp, &[x]);
+    let [lost, torn] =
+        [lost, torn].map(|fetch| refusal(&s.step(&[first, fetch]), &cluster(1, 2, 1)).to_string());
+    assert!(lost.starts_with("cos at sketch:2") && lost.contains("'nowhere'"), "{lost}");
+    assert!(torn.starts_with("exp at sketch:3"), "{torn}");
+}
+
+#[test]
+fn what_does_not_fit_is_refused_and_what_barely_does_is_found_room() {
+    let mut cluster = cluster(4, 3, 2);
+    let error = refusal(&Ranker { rows: 30_000_000, ..SMALL }.step(), &cluster).to_string();
+    assert!(error.contains("'table/adagrad") && error.contains("does not fit"), "{error}");
+
+    let mut s = Sketch::default();
+    let x = s.input("x", DType::F32, &[]);
+    let large = s.op(BroadcastTo { shape: vec![Some(1 << 29)] }, &[x]);
+    let sum = s.reduce(ReduceOp::Sum, large, &[0], false);
+    let step = s.step(&[sum]);
+    assert!(refusal(&step, &cluster).to_string().starts_with("broadcast_to at sketch:1: it needs 2.1 GB"));
+    cluster.tasks[5].spec.memory_bytes = 3 << 30;
+    for placer in PLACERS {
+        let (plan, _) = plan_with(&step, &cluster, placer, &Costs::default()).unwrap();
+        assert_eq!(running(&plan, "broadcast_to"), [(cluster.tasks[5].id, 1)].into());
+    }
+}
+
+#[test]
+fn clients_land_on_different_tasks_and_leave_spares_alone() {
+    let (step, mut cluster, costs) = (SMALL.step(), cluster(8, 408, 8), Costs::default());
+    cluster.tasks[8..16].iter_mut().for_each(|task| task.spare = true);
+    let (mut homes, mut used) = (vec![None; step.graph.variables().len()], BTreeSet::new());
+    for _ in 0..16 {
+        let request =
+            Request { step: &step, cluster: &cluster, homes: &homes, placer: Placer::Cost, costs: &costs };
+        let (plan, placed) = stepwise_planner::plan(&request).unwrap();
+        assert!(
+            homes
+                .iter()
+                .zip(&placed)
+                .all(|(before, after)| before.as_ref().is_none_or(|before| before == after))
+        );
+        homes = placed.into_iter().map(Some).collect();
+        used.extend(running(&plan, "concat").into_keys());
+        cluster.tasks.iter_mut().filter(|task| used.contains(&task.id)).for_each(|task| task.load = 0.3);
+    }
+    assert_eq!(used, cluster.tasks[16..].iter().map(|task| task.id).collect());
+}
+
+#[test]
+fn faster_tasks_take_more_replicas_and_named_tasks_take_all() {
+    let mut cluster = cluster(1, 4, 2);
+    cluster.tasks[1].spec.speed = 2.0;
+    assert_eq!(
+        Vec::from_iter(running(&plan(&SMALL.step(), &cluster).0, "concat").into_values()),
+        [10, 5, 5, 5]
+    );
+
+    let mut s = Sketch::default();
+    s.context.constraint = on(&["compute-1", "compute-3"]);
+    let tasks = running(&plan(&SMALL.step_in(s), &cluster).0, "matmul");
+    assert_eq!(
+        Vec::from_iter(tasks.into_keys()),
+        ["compute-1", "compute-3"].map(|name| named(&cluster, name))
+    );
+}
+
+#[test]
+fn lost_shards_are_spread_over_survivors_and_followed_by_their_state() {
+    let (step, mut cluster) = (Ranker { shards: 6, ..SMALL }.step(), cluster(6, 2, 2));
+    let before = plan(&step, &cluster).1.swap_remove(0);
+    cluster.tasks.retain(|task| task.id.machine != MachineId(1));
+    let kept: Vec<_> = before.iter().map(|&home| (home.machine != MachineId(1)).then_some(home)).collect();
+    let table = &step.graph.variables()[0];
+    let after = place_shards(table, &kept, None, &cluster).unwrap();
+    assert_eq!(after, [0, 1, 0, 1, 4, 5].map(|shard| before[shard]));
+    let beside = [0, 1, 5, 5, 4, 5].map(|shard| before[shard]);
+    assert_eq!(place_shards(table, &kept, Some(&beside), &cluster).unwrap(), beside);
+}
+
+#[test]
+fn a_machine_that_nobody_reaches_is_left_out() {
+    let mut cluster = cluster(2, 8, 2);
+    cluster.cuts = [0, 1, 3, 4].map(|other| (MachineId(2), MachineId(other))).to_vec();
+    assert!(!plan(&SMALL.step(), &cluster).0.machines.contains_key(&MachineId(2)));
+}
+
+#[test]
+fn the_cost_placer_predicts_better_than_the_others_and_repeats_itself() {
+    let cluster = cluster(4, 28, 8);
+    for is_trained in [false, true] {
+        let step = irregular(600, 12, is_trained);
+        let plans = PLACERS.map(|placer| plan_with(&step, &cluster, placer, &Costs::default()).unwrap().0);
+        let [cost, greedy, round_robin, _] = plans.each_ref().map(|plan| plan.predicted_seconds);
+        println!("cost {cost}, greedy {greedy}, round robin {round_robin}");
+        assert!(cost <= greedy && cost < round_robin);
+        assert!(plan(&step, &cluster).0 == plans[0]);
+    }
+}
+
+/// Run with `cargo test --release -p stepwise-planner -- --ignored --nocapture`.
+#[test]
+#[ignore = "a benchmark"]
+fn report_planning_times() {
+    let ten_times = Ranker { towers: 4000, shards: 800, ..Ranker::FULL };
+    let cases = [
+        ("400 towers", Ranker::FULL.step(), cluster(80, 400, 8)),
+        ("400 towers, a task a machine", Ranker::FULL.step(), cluster(80, 400, 1)),
+        ("4,000 towers", ten_times.step(), cluster(800, 4000, 5)),
+        ("3,000 operations, pipelined", irregular(3000, 50, false), cluster(80, 400, 8)),
+        ("3,000 operations, chained", irregular(3000, 50, true), cluster(80, 400, 8)),
+        ("100,000 operations", irregular(100_000, 500, true), cluster(80, 400, 8)),
+    ];
+    for (name, step, cluster) in cases {
+        for placer in [Placer::Cost, Placer::Greedy, Placer::RoundRobin] {
+            let (homes, costs) = (vec![None; step.graph.variables().len()], Costs::default());
+            let started = std::time::Instant::now();
+            let request = Request { step: &step, cluster: &cluster, homes: &homes, placer, costs: &costs };
+            let (plan, _) = stepwise_planner::plan(&request).unwrap();
+            let (elapsed, predicted_ms) = (started.elapsed(), plan.predicted_seconds * 1e3);
+            let peers = plan.machines.values().map(|machine| machine.peers.len()).max().unwrap();
+            println!(
+                "{name}, {placer:?}: planned in {elapsed:.2?}, predicts {predicted_ms:.2} ms, {peers} peers at most"
+            );
+        }
+    }
+}

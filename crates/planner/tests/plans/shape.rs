@@ -1,0 +1,116 @@
+//! What travels, and in how many messages.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stepwise_graph::ops::{BinaryOp, Cast, ReduceOp};
+use stepwise_graph::serial::Interpreter;
+use stepwise_graph::{Op, Step, TaskKind};
+use stepwise_planner::{Action, Cluster, MachineId, Place, Plan, Program};
+use stepwise_tensor::DType;
+
+use crate::models::Ranker;
+use crate::runner::Runner;
+use crate::sketch::Sketch;
+use crate::validate::{instructions, programs};
+use crate::{cluster, plan};
+
+fn towers<'a>(plan: &'a Plan, cluster: &Cluster) -> Vec<&'a Program> {
+    let (programs, tasks) =
+        (programs(plan), cluster.tasks.iter().filter(|task| task.spec.kind == TaskKind::Compute));
+    tasks.map(|task| programs[&Place::Task(task.id)]).collect()
+}
+
+/// The number of tensors in each receive, and in each send.
+fn messages(program: &Program) -> (Vec<usize>, Vec<usize>) {
+    let receives = program.instructions.iter().filter(|x| x.action == Action::Receive);
+    let sends = program.instructions.iter().filter(|x| matches!(x.action, Action::Send { .. }));
+    (receives.map(|x| x.outputs.len()).collect(), sends.map(|x| x.inputs.len()).collect())
+}
+
+#[test]
+fn a_tower_wakes_twice_and_sends_twice() {
+    let cluster = cluster(80, 400, 8);
+    let (plan, homes) = plan(&Ranker::FULL.step(), &cluster);
+    println!("{}", plan.explanation);
+    for program in towers(&plan, &cluster) {
+        let (mut receives, sends) = messages(program);
+        receives.sort_unstable();
+        // The counter, then the rows with six weights. The ids, then seven gradients with the losses.
+        assert_eq!((receives, sends), (vec![1, 7], vec![1, 8]));
+    }
+    let sharded: Vec<_> = homes.iter().filter(|homes| homes.len() > 1).collect();
+    assert_eq!(sharded, [&Vec::from_iter(cluster.tasks[..80].iter().map(|task| task.id)); 2]);
+    assert!(!instructions(&plan).any(|(_, x)| matches!(x.action, Action::Collect | Action::Deal(_))));
+}
+
+#[test]
+fn with_a_fed_batch_the_gradient_does_not_wait_for_the_loss() {
+    let cluster = cluster(8, 40, 8);
+    let (plan, _) =
+        plan(&Ranker { towers: 40, rows: 9999, shards: 8, is_fed: true, ..Ranker::FULL }.step(), &cluster);
+    println!("{}", plan.explanation);
+    // The first machine also works out the mean. Elsewhere, the losses leave with the gradients.
+    for program in &towers(&plan, &cluster)[8..] {
+        assert_eq!(messages(program).1.last(), Some(&8), "{:?}", messages(program));
+    }
+}
+
+#[test]
+fn no_machine_has_peers_in_proportion_to_a_large_cluster() {
+    let ranker = Ranker { towers: 800, shards: 200, ..Ranker::FULL };
+    let (plan, _) = plan(&ranker.step(), &cluster(200, 800, 1));
+    let most = plan.machines.values().map(|machine| machine.peers.len()).max().unwrap();
+    assert!(most < 150, "{most} peers");
+}
+
+const WEIGHT_BYTES: usize = 4 * 64;
+
+/// Every replica reads a variable twice over.
+fn readers(replicas: u32, rows: usize) -> Step {
+    let mut s = Sketch::default();
+    let weight = s.variable("weight", &[rows, WEIGHT_BYTES / 4], 1);
+    let index = s.add(Op::ReplicaIndex { replicas }, &[]);
+    let (mut x, reads) = (s.op(Cast { dtype: DType::F32 }, &[index]), [s.read(weight), s.read(weight)]);
+    for read in reads {
+        x = s.op(BinaryOp::Mul, &[x, read]);
+    }
+    let sum = s.reduce(ReduceOp::Sum, x, &[0, 1], false);
+    let total = s.add(Op::ReplicaSum, &[sum]);
+    s.step(&[total])
+}
+
+/// The whole copies of the variable that its machine sends, and that each other machine receives.
+fn copies(replicas: u32, rows: usize) -> (usize, BTreeMap<MachineId, usize>) {
+    let step = readers(replicas, rows);
+    let (plan, homes) = plan(&step, &cluster(1, replicas as usize, 8));
+    let mut runner = Runner::new(&step, &plan, &homes, Interpreter::new());
+    runner.run(&[Vec::new()]);
+    let (home, bytes) = (homes[0][0].machine, rows * WEIGHT_BYTES);
+    runner.received_bytes.remove(&home);
+    (
+        runner.sent_bytes[&home] / bytes,
+        runner.received_bytes.into_iter().map(|(machine, all)| (machine, all / bytes)).collect(),
+    )
+}
+
+#[test]
+fn a_variable_crosses_to_each_machine_once_and_its_own_sends_no_more_for_more_readers() {
+    for rows in [4, 100, 1000] {
+        let ((few, _), (many, received)) = (copies(40, rows), copies(400, rows));
+        assert!(many <= few, "{few} copies for 40 readers, and {many} for 400");
+        assert_eq!((received.len(), BTreeSet::from_iter(received.into_values())), (50, BTreeSet::from([1])));
+    }
+}
+
+#[test]
+fn a_read_that_is_only_an_anchor_moves_no_data() {
+    let mut s = Sketch::default();
+    let table = s.variable("table", &[1000, 8], 4);
+    let (x, anchor) = (s.input("x", DType::F32, &[]), s.read(table));
+    s.context.constraint.near = Some(anchor.node);
+    let y = s.scale(x, 2.0);
+    let (plan, homes) = plan(&s.step(&[y]), &cluster(8, 8, 2));
+    assert!(!instructions(&plan).any(|(_, x)| matches!(x.action, Action::Read(_))));
+    let mut computing = instructions(&plan).filter(|(_, x)| matches!(x.action, Action::Compute(_)));
+    assert!(computing.all(|(place, _)| homes[0].iter().any(|&home| Place::Task(home) == place)));
+}
