@@ -218,3 +218,26 @@ impl Link {
         self.call(request).await
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+        /// Small bytes get deep into a message, and runs of 0xff make huge lengths there.
+        #[test]
+        fn no_bytes_crash_the_decoders(
+            runs in prop::collection::vec((prop_oneof![12 => 0..3u8, 2 => 0..10u8, 1 => Just(0xff)], 1..6usize), 0..40),
+            start in (0..10u8, 0..3u8, 0..3u8, 0..3u8, 0..6u8),
+        ) {
+            let rest = runs.into_iter().flat_map(|(byte, count)| std::iter::repeat_n(byte, count));
+            let bytes: Vec<u8> = <[u8; 5]>::from(start).into_iter().chain(rest).collect();
+            let _ = postcard::from_bytes::<Request>(&bytes);
+            let _ = postcard::from_bytes::<Reply>(&bytes);
+        }
+    }
+}

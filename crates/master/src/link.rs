@@ -3,7 +3,7 @@
 //! The coordinator never waits for a link. What it sends is encoded at once and counted in bytes: a client
 //! that falls behind is not read from, and any peer that falls too far behind, or stops, is dropped.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -12,7 +12,7 @@ use stepwise_protocol::control::{Command, Report};
 use stepwise_protocol::coordinator::{ConnectionId, Input};
 use stepwise_transport::{Connection, Error, Receiver, Sender, frame};
 use tokio::sync::{mpsc, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 /// A client's next request is not read while this much waits to be written to it.
 const BACKLOG_BYTES: usize = 16 << 20;
@@ -153,4 +153,71 @@ fn queue<T: Outgoing>(sender: &mut Sender<T>, message: T) -> Result<(), Error> {
         Some(excuse) => sender.queue(&excuse),
         None => Err(error),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use stepwise_transport::{Listener, Security, Service, connect};
+
+    use super::*;
+
+    struct Ends {
+        outbox: mpsc::UnboundedSender<Answer>,
+        inbox: mpsc::Receiver<Input>,
+        requests: Sender<(CallId, Request)>,
+        answers: Receiver<Answer>,
+    }
+
+    async fn link() -> Ends {
+        let mut listener = Listener::bind("127.0.0.1:0", Security::Plain, false).await.unwrap();
+        let address = listener.local_addr().to_string();
+        let (client, master) =
+            tokio::join!(connect(&address, Service::Client, &Security::Plain), listener.accept());
+        let ((outbox, queued), (inputs, inbox)) = (mpsc::unbounded_channel(), mpsc::channel(1));
+        tokio::spawn(carry::<Answer>(ConnectionId(1), master, queued, inputs));
+        let (requests, answers) = client.unwrap().split();
+        Ends { outbox, inbox, requests, answers }
+    }
+
+    fn large_answer() -> Answer {
+        (CallId(0), Err(client::Error::Invalid("x".repeat(3 * BACKLOG_BYTES))))
+    }
+
+    #[tokio::test]
+    async fn a_client_that_does_not_read_is_not_read_until_it_does() {
+        let Ends { outbox, mut inbox, mut requests, mut answers } = link().await;
+        outbox.send(large_answer()).unwrap();
+        tokio::task::yield_now().await;
+        for call in 1..=3 {
+            requests.send(&(CallId(call), Request::Ping)).await.unwrap();
+        }
+        let mut read = 0;
+        while timeout(Duration::from_millis(300), inbox.recv()).await.is_ok() {
+            read += 1;
+        }
+        assert!(read <= 1, "only the read that was under way may finish");
+        assert!(answers.recv().await.unwrap() == large_answer());
+        for _ in read..3 {
+            assert!(matches!(inbox.recv().await, Some(Input::Request(..))));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_client_that_never_reads_is_dropped() {
+        let mut ends = link().await;
+        ends.outbox.send(large_answer()).unwrap();
+        tokio::time::pause();
+        let began = Instant::now();
+        assert!(matches!(ends.inbox.recv().await, Some(Input::Disconnected(_))));
+        assert!(began.elapsed() >= STALL);
+    }
+
+    #[tokio::test]
+    async fn closing_comes_after_what_was_sent() {
+        let Ends { outbox, mut answers, inbox: _inbox, requests: _requests } = link().await;
+        outbox.send((CallId(7), Ok(Reply::Done))).unwrap();
+        drop(outbox);
+        assert_eq!(answers.recv().await.unwrap(), (CallId(7), Ok(Reply::Done)));
+        assert!(matches!(answers.recv().await, Err(Error::Closed)));
+    }
 }

@@ -22,8 +22,6 @@ use crate::{Master, Replicated, store};
 const INPUTS: usize = 256;
 /// How many plans are made at once.
 const PLANNERS: usize = 4;
-/// The most that the coordinator's clock moves between two events.
-const LONGEST_GAP: Duration = Duration::from_millis(500);
 
 /// Why a reign ended.
 type End = &'static str;
@@ -32,7 +30,7 @@ struct Reign {
     master: Arc<Master>,
     leadership: Leadership<Replicated>,
     coordinator: Coordinator,
-    clock: Clock,
+    began: Instant,
     links: HashMap<ConnectionId, Outbox>,
     last_link: ConnectionId,
     inputs: mpsc::Sender<Input>,
@@ -61,7 +59,7 @@ impl Reign {
             coordinator: Coordinator::new(ledger, terms, master.settings.clone(), Duration::ZERO),
             master,
             leadership,
-            clock: Clock { now: Duration::ZERO, read: Instant::now() },
+            began: Instant::now(),
             links: HashMap::new(),
             last_link: ConnectionId(0),
             inputs,
@@ -79,6 +77,7 @@ impl Reign {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut batch = Vec::new();
         loop {
+            self.coordinator.effects().into_iter().try_for_each(|effect| self.perform(effect))?;
             tokio::select! {
                 _ = inbox.recv_many(&mut batch, INPUTS) => batch.drain(..).for_each(|input| self.handle(input)),
                 event = self.leadership.next() => self.follow(event)?,
@@ -86,7 +85,6 @@ impl Reign {
                 _ = ticks.tick() => self.handle(Input::Tick),
                 Some(Err(_)) = self.tasks.join_next() => Break("a job panicked, and its answer will never come")?,
             }
-            self.coordinator.effects().into_iter().try_for_each(|effect| self.perform(effect))?;
         }
     }
 
@@ -101,7 +99,7 @@ impl Reign {
             _ => true,
         };
         if is_wanted {
-            self.coordinator.handle(self.clock.now(), input);
+            self.coordinator.handle(self.began.elapsed(), input);
         }
     }
 
@@ -174,19 +172,4 @@ async fn plan(job: Box<PlanJob>, planners: Arc<Semaphore>) -> Input {
     let planned = tokio::task::spawn_blocking(move || job.run()).await;
     tracing::debug!(took = ?began.elapsed(), "planned");
     Input::Planned(planned.expect("a plan job turns the planner's panics into errors"))
-}
-
-/// A clock that stands still while this process does. Otherwise a leader that had been paused or starved
-/// would wake to find every agent silent, and give them all up before reading their heartbeats.
-struct Clock {
-    now: Duration,
-    read: Instant,
-}
-
-impl Clock {
-    fn now(&mut self) -> Duration {
-        let last = std::mem::replace(&mut self.read, Instant::now());
-        self.now += (self.read - last).min(LONGEST_GAP);
-        self.now
-    }
 }
