@@ -36,8 +36,8 @@ def main() -> int:
     }
     options = Options(**size, **vars(arguments), save_every=10, final_save=True, progress=True)
     print(
-        f"Starting {options.masters} masters, {shards} parameter tasks and {options.compute_tasks} compute tasks,"
-        f" as {options.machines} machines.\nTraining a ranking model with a table of"
+        f"Starting {options.masters} masters, {shards} parameter tasks and {options.compute_tasks} compute"
+        f" tasks, as {options.machines} machines.\nTraining a ranking model with a table of"
         f" {shards * options.shard_mb:.0f} MB for {options.seconds:g} s. Every step is a transaction.",
         flush=True,
     )
@@ -49,7 +49,8 @@ def main() -> int:
     except KeyboardInterrupt:
         return 130
     print(
-        f"Committed {found['steps_per_minute']:,.0f} steps a minute, each of {found['operations']:,} operations.\n"
+        f"Committed {found['steps_per_minute']:,.0f} steps a minute, "
+        f"each of {found['operations']:,} operations.\n"
         f"The loss went from {found['first_losses'][0]:.4f} to {found['last_losses'][-1]:.4f}.\n"
         f"Saved a checkpoint at step {found['saved_step']:,}"
         + (f", in {options.data}." if options.data else ". Give --data to keep it.")
