@@ -86,6 +86,8 @@ pub struct Open {
     pub attempt: u64,
     /// What the session has acknowledged, unless it is new and takes its run's word.
     pub generation: Option<Generation>,
+    /// The highest step number that the session has been told, or 0. A log that lacks it has been rewound.
+    pub seen: StepId,
 }
 
 /// One step to run.

@@ -53,6 +53,9 @@ pub enum Command {
 pub enum Report {
     /// The first message on a connection.
     Join(Join),
+    /// Answers a [`Command::Welcome`] to a cluster that the agent already knew: its epoch in each workspace, and
+    /// the last step that it has heard to be committed. A log that has less has been rewound.
+    Progress(Vec<StepKey>),
     /// Twice a second, and at once when a task dies or a peer's reachability changes.
     Heartbeat(Health),
     /// A connection to this peer broke, so transfers in either direction may have been lost.

@@ -94,7 +94,8 @@ impl Agent {
                 self.executor = Executor::default();
                 self.outputs.extend(self.task_indices().map(AgentOutput::Restart));
             }
-            _ => {}
+            Some(_) => self.outputs.push(AgentOutput::Leader(Report::Progress(self.executor.progress()))),
+            None => {}
         }
         self.tell_tasks(AgentOutput::TaskLater, &ToTask::Store(welcome.store.clone()));
         self.welcome = Some(welcome);

@@ -16,8 +16,8 @@ pub use io::{Identity, Limits, LinkId, Outcome, Output};
 use search::Search;
 use stepwise_graph::Step;
 use stepwise_planner::Placer;
-use stepwise_protocol::Generation;
 use stepwise_protocol::client::{CallId, CompiledId, Error, Open, Reply, Request, SnapshotId};
+use stepwise_protocol::{Generation, StepId};
 use stepwise_tensor::Tensor;
 
 /// How often a session with unanswered calls wants a [`Session::tick`].
@@ -51,6 +51,8 @@ pub struct Session {
     limits: Limits,
     attempt: u64,
     generation: Option<Generation>,
+    /// The highest step number that the leader has given.
+    seen: StepId,
     search: Search,
     link: Option<Link>,
     calls: Calls,
@@ -69,6 +71,7 @@ impl Session {
             limits,
             attempt: 0,
             generation: None,
+            seen: StepId(0),
             search: Search::new(masters),
             link: None,
             calls: Calls::new(),
@@ -178,6 +181,9 @@ impl Session {
                 {
                     self.generation = self.generation.max(Some(generation));
                 }
+                if let Ok(Reply::Committed(step, _)) | Err(Error::ResultExpired(step)) = outcome {
+                    self.seen = self.seen.max(step);
+                }
                 self.calls.answer(call, outcome);
             }
         }
@@ -231,7 +237,14 @@ impl Session {
         self.link = Some(Link { id: probe, address, open, pinged: false, silent_since: now });
         if let Some(Identity { workspace, run, session }) = self.identity.clone() {
             self.attempt += 1;
-            let open = Open { workspace, run, session, attempt: self.attempt, generation: self.generation };
+            let open = Open {
+                workspace,
+                run,
+                session,
+                attempt: self.attempt,
+                generation: self.generation,
+                seen: self.seen,
+            };
             self.outputs.push_back(Output::Send(probe, OPEN, Request::Open(open)));
         }
     }

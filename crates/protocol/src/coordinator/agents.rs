@@ -29,6 +29,7 @@ impl Coordinator {
         self.cx.members.machines[machine.index()].heard = Some(self.cx.now);
         match report {
             Report::Join(_) => self.lose(machine),
+            Report::Progress(progress) => self.compare_progress(&progress),
             Report::Heartbeat(health) => self.heartbeat(machine, health),
             Report::LinkBroke(peer) => self.tell_all(Fault::LinkBroke(machine, peer)),
             Report::Entered(id, epoch) => {

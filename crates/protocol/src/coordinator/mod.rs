@@ -58,6 +58,8 @@ pub struct Coordinator {
     opening: BTreeSet<ConnectionId>,
     recovery: Recovery,
     burials: Burials,
+    /// Whether it only waits for the log to record that it cannot be trusted.
+    is_resigning: bool,
     /// The driver's time at the last input.
     last_input: Duration,
 }
@@ -81,6 +83,7 @@ impl Coordinator {
             opening: BTreeSet::new(),
             recovery: Recovery::starting_at(Duration::ZERO),
             burials: Burials::default(),
+            is_resigning: false,
             last_input: now,
         };
         coordinator.tick();
@@ -91,6 +94,9 @@ impl Coordinator {
     pub fn handle(&mut self, now: Duration, input: Input) {
         self.cx.now += now.saturating_sub(self.last_input).min(LONGEST_GAP);
         self.last_input = self.last_input.max(now);
+        if self.is_resigning && !matches!(input, Input::Applied(_)) {
+            return;
+        }
         match input {
             Input::ClientConnected(connection, user) => {
                 self.clients.insert(connection, Client { user, binding: Binding::None });
@@ -119,9 +125,11 @@ impl Coordinator {
     /// What to do now. Call it after handling all the inputs that are at hand, since whatever they changed
     /// goes into one record.
     pub fn effects(&mut self) -> Vec<Effect> {
-        self.advance_workspaces();
-        self.open_sessions();
-        self.advance_workspaces();
+        if !self.is_resigning {
+            self.advance_workspaces();
+            self.open_sessions();
+            self.advance_workspaces();
+        }
         self.cx.out.take(self.cx.now)
     }
 

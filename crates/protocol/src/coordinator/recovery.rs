@@ -12,14 +12,14 @@ use super::workspace::Workspace;
 use crate::ledger::change::{Change, Edit, RollBack};
 use crate::ledger::history::Stretch;
 use crate::ledger::manifest::{self, MANIFESTS, Manifest, Serial, TOMBSTONE};
-use crate::{Generation, Ledger};
+use crate::{Generation, Ledger, StepKey};
 
 /// How soon a failed store is tried again.
 pub(super) const STORE_RETRY: Duration = Duration::from_secs(1);
 /// Files of history that are read at once.
 const READS_IN_FLIGHT: usize = 16;
 /// Clients may have seen generations that no manifest recorded. Recovery leaps over any such.
-const GENERATION_LEAP: u64 = 1000;
+pub(super) const GENERATION_LEAP: u64 = 1000;
 /// Set in the id of a machine of an earlier cluster, which makes it none of this one's.
 const FORMER_MACHINE: u32 = 1 << 31;
 
@@ -77,13 +77,31 @@ impl Coordinator {
         }
     }
 
+    /// An agent hears only of what is durable. So it knows more than the ledger only if that was rewound.
+    pub(super) fn compare_progress(&mut self, progress: &[StepKey]) {
+        let ledger = &self.cx.ledger;
+        let is_news = |key: &StepKey| match ledger.workspaces.get(&key.workspace) {
+            Some(state) => key.epoch > state.epoch || key.step > state.book.committed,
+            None => key.workspace >= ledger.next_workspace,
+        };
+        if progress.iter().any(is_news) {
+            self.distrust_log("a machine");
+        }
+    }
+
+    /// Leaves it to the next coordinator to recover from the store. This one decides nothing more.
+    fn distrust_log(&mut self, witness: &str) {
+        tracing::error!("{witness} is ahead of the masters' log, so the cluster will recover from the store");
+        self.cx.record(Change::Recovered(false));
+        self.cx.out.after_log(Effect::Resign);
+        self.is_resigning = true;
+    }
+
     fn survey(&mut self, paths: &[String]) {
         let ledger = &self.cx.ledger;
         let (mut folders, buried) = newest_manifests(paths);
         if ledger.recovered && is_behind(ledger, &folders, &buried) {
-            tracing::error!("the store is ahead of the masters' log, and the cluster will recover from it");
-            self.cx.record(Change::Recovered(false));
-            return self.cx.out.after_log(Effect::Resign);
+            return self.distrust_log("the store");
         }
         for state in ledger.workspaces.values() {
             folders.remove(&state.book.folder);

@@ -235,6 +235,10 @@ impl WorkspaceState {
     }
 
     fn roll_back(&mut self, rollback: &RollBack) {
+        if !rollback.exact {
+            // Clients may have seen any number that was reserved.
+            self.book.committed = self.book.committed.max(self.reserved);
+        }
         self.begin_epoch();
         let version = self.load_version();
         let book = &mut self.book;

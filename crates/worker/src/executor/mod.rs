@@ -81,6 +81,13 @@ impl Executor {
         self.standings.iter().map(|(&workspace, standing)| (workspace, standing.epoch))
     }
 
+    /// Each workspace's epoch, and the last step known in it to have committed.
+    pub fn progress(&self) -> Vec<StepKey> {
+        let key =
+            |(&workspace, at): (_, &Standing)| StepKey { workspace, epoch: at.epoch, step: at.committed };
+        self.standings.iter().map(key).collect()
+    }
+
     /// Moves to `epoch`, dropping all work of earlier ones. Says how it compared with the epoch before.
     pub fn enter(&mut self, workspace: WorkspaceId, epoch: Epoch) -> std::cmp::Ordering {
         let before = self.standings.get(&workspace);

@@ -1,1 +1,6 @@
-//! Scripted runs of the coordinator.
+//! Scripted runs of the coordinator. Each test plays the clients, and says when the world misbehaves.
+
+mod checkpoints;
+mod faults;
+mod order;
+mod world;

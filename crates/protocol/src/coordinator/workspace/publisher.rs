@@ -20,6 +20,8 @@ use crate::{StepId, WorkspaceId};
 const RESERVED_STEPS: u64 = 10_000_000;
 /// Changes that no one waits for are gathered for this long.
 const GATHER: Duration = Duration::from_secs(1);
+/// While steps commit there is a manifest this often, by which a log that has been rewound can be told.
+const WITNESS_EVERY: Duration = Duration::from_secs(10);
 /// The stretches of history in one file.
 const STRETCHES_A_FILE: usize = 16;
 
@@ -120,7 +122,9 @@ impl Workspace {
         let is_urgent = !publisher.waiters.is_empty()
             || !is_generation_published(state)
             || state.reserved.0 < state.book.committed.0 + RESERVED_STEPS / 2;
-        let is_due = is_urgent || (publisher.changed && cx.now - publisher.begun_at >= GATHER);
+        let (age, has_run) =
+            (cx.now - publisher.begun_at, state.reserved.0 < state.book.committed.0 + RESERVED_STEPS);
+        let is_due = is_urgent || (publisher.changed && age >= GATHER) || (has_run && age >= WITNESS_EVERY);
         if is_due && cx.surveyed && publisher.writing.is_none() && cx.now >= publisher.retry_at {
             let (call, writing) = history_to_write(state).unwrap_or_else(|| self.begin_manifest(cx));
             self.publisher.writing = Some((cx.store(Some(self.id), call), writing));

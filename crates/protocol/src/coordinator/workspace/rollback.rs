@@ -6,12 +6,14 @@ use stepwise_planner::{Cluster, Homes, TaskId, place_shards};
 
 use super::Workspace;
 use super::sessions::Job;
+use crate::client::{Error, Open};
 use crate::coordinator::context::Context;
 use crate::coordinator::members::Outage;
+use crate::coordinator::recovery::GENERATION_LEAP;
 use crate::ledger::catalog::Entry;
 use crate::ledger::change::{Edit, RollBack};
 use crate::ledger::manifest::Serial;
-use crate::{ShardId, VariableId};
+use crate::{Generation, ShardId, VariableId};
 
 const WATCH_EVERY: Duration = Duration::from_millis(250);
 /// Machines come in waves. No task is given up, and no shard is placed, until the last wave is over.
@@ -31,10 +33,44 @@ impl Workspace {
 
     /// Starts a new generation from a checkpoint. Clients are told if there is a `reason`.
     pub(super) fn roll_back(&mut self, cx: &mut Context, checkpoint: Option<Serial>, reason: Option<String>) {
-        let is_loss = reason.is_some();
-        self.abort(cx);
         let generation = cx.book(self.id).generation().next();
-        cx.edit(self.id, Edit::RollBack(RollBack { checkpoint, generation, reason, exact: true }));
+        self.begin_generation(cx, RollBack { checkpoint, generation, reason, exact: true });
+    }
+
+    /// Rolls back if a returning session knows more than the ledger does. It can only if the masters have come
+    /// back on old disks, and its last steps are then gone.
+    pub(super) fn compare_memory(&mut self, cx: &mut Context, open: &Open) -> Result<(), Error> {
+        let state = cx.state(self.id);
+        let book = &state.book;
+        if open.seen <= book.committed && open.generation <= Some(book.generation()) {
+            return Ok(());
+        }
+        if !cx.surveyed {
+            return Err(Error::Unavailable(cx.store_trouble()));
+        }
+        // Its workspace may have been dropped, and this one made under the same name.
+        if state.sessions.get(open.session).is_none() {
+            let name = &book.name;
+            return Err(Error::Invalid(format!(
+                "'{name}' is not the workspace that ran this session's steps"
+            )));
+        }
+        tracing::error!(workspace = book.name, "a session is ahead of the masters' log");
+        let rollback = RollBack {
+            checkpoint: book.base,
+            generation: Generation(book.generation().0 + GENERATION_LEAP),
+            reason: Some("the masters' log had lost its last records".into()),
+            exact: false,
+        };
+        self.begin_generation(cx, rollback);
+        Ok(())
+    }
+
+    fn begin_generation(&mut self, cx: &mut Context, rollback: RollBack) {
+        let is_loss = rollback.reason.is_some();
+        self.abort(cx);
+        cx.edit(self.id, Edit::RollBack(rollback));
+        self.order.note_recorded(cx.out.position(), cx.book(self.id).committed);
         self.shards.start_over();
         self.announce_epoch(cx);
         self.plans.check_variables(cx.book(self.id));

@@ -75,6 +75,11 @@ impl Order {
         Self { durable: state.book.committed, ..Self::default() }
     }
 
+    /// Notes that the steps up to this one will be durable with the record at this position.
+    pub fn note_recorded(&mut self, position: u64, step: StepId) {
+        self.recorded.push_back((position, step));
+    }
+
     pub fn has_any_of(&self, session: SessionId) -> bool {
         self.slots.iter().any(|slot| slot.item.session == session)
     }
@@ -199,7 +204,7 @@ impl Workspace {
         cx.out.reply_after_log(caller, Ok(Reply::Committed(id, fetches)));
         self.keys.commit(step.key, id);
         self.order.suspects.acquit(step.key);
-        self.order.recorded.push_back((cx.out.position(), id));
+        self.order.note_recorded(cx.out.position(), id);
     }
 
     fn take_turn(&mut self, cx: &mut Context, id: SessionId) -> Turn {

@@ -79,6 +79,7 @@ impl Workspace {
         if cx.state(self.id).sessions.get(open.session).is_some_and(|trace| trace.attempt > open.attempt) {
             return Err(Error::Invalid("the session has a newer connection".into()));
         }
+        self.compare_memory(cx, open)?;
         if !cx.book(self.id).runs.contains_key(&open.run) {
             cx.edit(self.id, Edit::BeginRun(open.run.clone()));
             self.publisher.note_change();

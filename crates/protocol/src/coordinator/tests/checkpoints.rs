@@ -1,0 +1,194 @@
+//! Saves, the store, and recovery from it.
+
+use stepwise_planner::Placer;
+use stepwise_tensor::Tensor;
+
+use super::world::{Client, PARAMETER, World, adding, seconds};
+use crate::client::{Checkpoint, CompiledId, Error, Loss, Reply, Request};
+use crate::control::{Chore, Report, Source};
+use crate::{Epoch, Ledger, StepId, StepKey, WorkspaceId};
+
+fn save(world: &mut World, client: &mut Client) -> Checkpoint {
+    match world.call(client, Request::Save) {
+        Ok(Reply::Saved(checkpoint)) => checkpoint,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// A world where "a" is saved as step 1 and "b" has committed since.
+fn half_saved() -> (World, Client) {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    world.run(&mut client, "a").unwrap();
+    save(&mut world, &mut client);
+    world.run(&mut client, "b").unwrap();
+    (world, client)
+}
+
+fn meet_loss(world: &mut World, client: &mut Client) -> Loss {
+    let Err(Error::StepsLost(mut losses)) = world.run(client, "probe") else { panic!("no loss was told") };
+    let loss = losses.pop().unwrap();
+    world.acknowledge(client, loss.generation);
+    loss
+}
+
+fn paths(world: &World, within: &str) -> Vec<String> {
+    world.store.keys().filter(|path| path.contains(within)).cloned().collect()
+}
+
+#[test]
+fn saves_are_incremental_until_the_chain_is_heavy_and_old_parts_go() {
+    let mut world = World::new();
+    world.settings.checkpoints_kept = 1;
+    world.elect();
+    let mut client = world.client("run");
+    let sizes = ["a", "b", "c", "d", "e"].map(|key| {
+        world.run(&mut client, key).unwrap();
+        (save(&mut world, &mut client).bytes, paths(&world, "/parts/").len())
+    });
+    assert_eq!(sizes, [(2000, 2), (800, 4), (800, 6), (800, 8), (2000, 2)]);
+    assert_eq!(paths(&world, "manifests/").len(), 1);
+}
+
+#[test]
+fn a_rollback_voids_the_save_under_way() {
+    let (mut world, mut client) = half_saved();
+    world.saves = Some(Vec::new());
+    let call = world.send(&mut client, Request::Save);
+    world.restart_task(PARAMETER);
+    world.release_saves();
+    assert!(matches!(world.wait(&client, call), Err(Error::StepsLost(_))));
+    let Ok(Reply::Checkpoints(kept)) = world.call(&mut client, Request::Checkpoints) else { panic!() };
+    assert_eq!(kept.iter().map(|checkpoint| checkpoint.step).collect::<Vec<_>>(), [StepId(1)]);
+}
+
+#[test]
+fn without_the_store_saves_fail_and_training_goes_on_but_a_rollback_waits() {
+    let (mut world, mut client) = half_saved();
+    world.store_is_down = true;
+    assert!(matches!(world.call(&mut client, Request::Save), Err(Error::Checkpoint(_))));
+    world.elect();
+    world.reconnect(&mut client);
+    assert_eq!(world.run(&mut client, "c"), Ok(3));
+
+    world.restart_task(PARAMETER);
+    meet_loss(&mut world, &mut client);
+    assert!(matches!(world.run(&mut client, "b"), Err(Error::Unavailable(_))));
+    (world.store_is_down, client.streak) = (false, 1);
+    assert_eq!(world.run(&mut client, "b"), Ok(4));
+}
+
+#[test]
+fn the_store_alone_brings_back_keys_and_never_a_step_number() {
+    let (mut world, mut client) = half_saved();
+    let cluster = world.ledger.cluster;
+    world.ledger = Ledger::default();
+    world.elect();
+    assert_ne!(world.ledger.cluster, cluster);
+    world.reconnect(&mut client);
+    let loss = meet_loss(&mut world, &mut client);
+    assert_eq!((loss.restored_step, loss.exact), (StepId(1), false));
+    assert_eq!(world.run(&mut client, "a"), Err(Error::ResultExpired(StepId(1))));
+    assert!(world.run(&mut client, "b").unwrap() > 2);
+    assert_eq!(world.history(&mut client), ["a", "b"]);
+}
+
+#[test]
+fn a_rewound_log_is_shown_up_by_the_store_or_a_machine_or_a_session() {
+    for witness in ["store", "machine", "session"] {
+        let (mut world, mut client) = half_saved();
+        let (old, seen) = (world.ledger.clone(), client.open.seen);
+        world.run(&mut client, "c").unwrap();
+        if witness == "store" {
+            save(&mut world, &mut client);
+        }
+        if witness != "session" {
+            client.open.seen = seen;
+        }
+        world.ledger = old;
+        world.elect();
+        if witness == "machine" {
+            let progress = StepKey { workspace: WorkspaceId(0), epoch: Epoch(1), step: StepId(3) };
+            world.report(PARAMETER, Report::Progress(vec![progress]));
+        }
+        world.reconnect(&mut client);
+        let loss = meet_loss(&mut world, &mut client);
+        assert_eq!((loss.restored_step.0, loss.exact), (if witness == "store" { 3 } else { 1 }, false));
+        assert!(world.run(&mut client, "d").unwrap() > 3, "{witness}");
+    }
+}
+
+#[test]
+fn a_damaged_part_is_named_and_no_older_checkpoint_stands_in() {
+    let (mut world, mut client) = half_saved();
+    save(&mut world, &mut client);
+    let damaged = paths(&world, "/parts/").pop().unwrap();
+    world.store.remove(&damaged);
+    world.restart_task(PARAMETER);
+    for outcome in [world.run(&mut client, "c").map(drop), world.call(&mut client, Request::Save).map(drop)] {
+        assert!(matches!(&outcome, Err(Error::Checkpoint(why)) if why.contains(&damaged)), "{outcome:?}");
+    }
+}
+
+#[test]
+fn a_damaged_manifest_is_named_and_its_workspace_is_not_made_afresh() {
+    let (mut world, _) = half_saved();
+    let damaged = paths(&world, "manifests/").pop().unwrap();
+    *world.store.get_mut(&damaged).unwrap().last_mut().unwrap() ^= 1;
+    world.ledger = Ledger::default();
+    world.elect();
+    let mut client = world.stranger("run", None);
+    assert!(matches!(world.open(&mut client), Err(Error::Checkpoint(why)) if why.contains(&damaged)));
+}
+
+#[test]
+fn a_restore_can_be_undone_by_another_and_is_not_repeated_when_sent_again() {
+    let (mut world, mut client) = half_saved();
+    let later = save(&mut world, &mut client);
+    let Ok(Reply::Checkpoints(kept)) = world.call(&mut client, Request::Checkpoints) else { panic!() };
+    let restore = Request::Restore(kept[0].id.clone());
+    let call = world.send(&mut client, restore.clone());
+    let first = world.wait(&client, call);
+    world.elect();
+    world.reconnect(&mut client);
+    world.send_as(&client, call, restore);
+    assert_eq!(world.wait(&client, call), first);
+
+    meet_loss(&mut world, &mut client);
+    world.run(&mut client, "c").unwrap();
+    assert_eq!(world.history(&mut client), ["a", "c"]);
+    world.call(&mut client, Request::Restore(later.id)).unwrap();
+    assert_eq!(meet_loss(&mut world, &mut client).steps, [(StepId(3), "c".into())]);
+    assert_eq!(world.history(&mut client), ["a", "b"]);
+}
+
+#[test]
+fn a_large_initializer_stays_out_of_the_log_and_each_shard_gets_its_own_rows() {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    let step = adding("large", Tensor::from_slice(&[100_000], &vec![7i64; 100_000]).unwrap(), 100_000);
+    world.call(&mut client, Request::Compile(CompiledId(1), Box::new(step), Placer::Cost)).unwrap();
+    assert!(postcard::to_stdvec(&world.ledger).unwrap().len() < 10_000);
+    let Chore::Load { rows, source: Source::Parts(parts), .. } = &world.chores.last().unwrap().chore else {
+        panic!("it was not loaded from the store")
+    };
+    assert_eq!(parts.iter().map(|part| &part.span).collect::<Vec<_>>(), [rows]);
+}
+
+#[test]
+fn a_dropped_workspace_leaves_only_a_tombstone_and_never_comes_back() {
+    let (mut world, mut client) = half_saved();
+    let before = world.store.clone();
+    world.call(&mut client, Request::DropWorkspace).unwrap();
+    world.pass(seconds(1));
+    assert_eq!(paths(&world, ""), paths(&world, "/dropped"));
+
+    // As if a deposed leader's writes had landed late.
+    world.store.extend(before);
+    world.ledger = Ledger::default();
+    world.elect();
+    assert!(matches!(world.open(&mut client), Err(Error::Invalid(_))));
+    let mut fresh = world.client("run");
+    assert_eq!(world.run(&mut fresh, "b"), Ok(1));
+    assert!(matches!(world.open(&mut client), Err(Error::Invalid(_))));
+}

@@ -1,0 +1,114 @@
+//! Machines and tasks that fail.
+
+use super::world::{COMPUTE, PARAMETER, World, number, seconds};
+use crate::StepId;
+use crate::client::{Error, Reply, Request};
+use crate::coordinator::Input;
+
+#[test]
+fn a_lost_connection_costs_only_a_pause() {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    world.run(&mut client, "a").unwrap();
+    world.take_launches();
+    let call = world.submit(&mut client, "b");
+    world.launches = None;
+    world.disconnect(PARAMETER);
+    world.pass(seconds(2));
+    world.join(PARAMETER);
+    assert_eq!(number(world.wait(&client, call)), Ok(2));
+}
+
+#[test]
+fn the_leaders_own_stall_is_blamed_on_no_agent() {
+    let mut world = World::new();
+    world.now += seconds(60);
+    world.input(Input::Tick);
+    assert!(world.agents.iter().all(|agent| agent.connection.is_some()));
+    world.agents[COMPUTE].is_silent = true;
+    world.pass(seconds(4));
+    assert_eq!(world.agents.iter().filter(|agent| agent.connection.is_some()).count(), 2);
+}
+
+#[test]
+fn an_unreachable_shard_fails_its_steps_together_and_rolls_back_only_after_its_grace() {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    world.run(&mut client, "a").unwrap();
+    world.disconnect(PARAMETER);
+    let calls = ["b", "c"].map(|key| world.submit(&mut client, key));
+    let Err(Error::Unavailable(why)) = world.wait(&client, calls[0]) else { panic!() };
+    assert!(why.contains("'v'") && why.contains("task-0"), "{why}");
+    assert!(matches!(world.reply(&client, calls[1]), Some(Err(Error::Unavailable(_)))));
+
+    // A retry of what did commit needs no shard, and no plan.
+    world.elect();
+    world.reconnect(&mut client);
+    client.streak = 1;
+    assert_eq!(world.run(&mut client, "a"), Ok(1));
+    assert_eq!(world.call(&mut client, Request::Losses), Ok(Reply::Losses(Vec::new())));
+
+    world.pass(world.settings.shard_grace + seconds(1));
+    let Err(Error::StepsLost(losses)) = world.run(&mut client, "b") else { panic!() };
+    assert_eq!(losses[0].steps, [(StepId(1), "a".into())]);
+    world.acknowledge(&mut client, losses[0].generation);
+    assert_eq!(world.run(&mut client, "a"), Ok(2));
+}
+
+#[test]
+fn a_shard_that_restarts_empty_rolls_back_at_once_and_every_run_is_told() {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    world.run(&mut client, "a").unwrap();
+    world.call(&mut client, Request::Save).unwrap();
+    world.run(&mut client, "b").unwrap();
+    world.restart_task(PARAMETER);
+
+    let mut restarted = world.client("run");
+    let Err(Error::StepsLost(losses)) = world.call(&mut restarted, Request::Save) else { panic!() };
+    assert_eq!((losses[0].restored_step, &losses[0].steps[..]), (StepId(1), &[(StepId(2), "b".into())][..]));
+    world.acknowledge(&mut restarted, losses[0].generation);
+    assert_eq!(["a", "b"].map(|key| world.run(&mut restarted, key)), [Ok(1), Ok(3)]);
+    assert!(matches!(world.run(&mut client, "c"), Err(Error::StepsLost(_))));
+    let mut newcomer = world.client("new");
+    assert_eq!(world.run(&mut newcomer, "a"), Ok(4));
+}
+
+#[test]
+fn a_rollback_that_loses_no_step_is_not_reported() {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    world.restart_task(PARAMETER);
+    assert_eq!(world.run(&mut client, "a"), Ok(1));
+    world.call(&mut client, Request::Save).unwrap();
+    world.restart_task(PARAMETER);
+    assert_eq!(world.run(&mut client, "b"), Ok(2));
+    assert_eq!(world.call(&mut client, Request::Losses), Ok(Reply::Losses(Vec::new())));
+}
+
+#[test]
+fn the_step_that_kills_its_task_is_found_by_running_it_alone() {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    world.take_launches();
+    let calls = ["killer", "bystander"].map(|key| world.submit(&mut client, key));
+    for running in [2, 2, 1, 1] {
+        assert_eq!(world.take_launches().len(), running);
+        world.restart_task(PARAMETER);
+    }
+    let Err(Error::StepFailed(error)) = world.wait(&client, calls[0]) else { panic!() };
+    assert!(error.message.contains("task-0"), "{error}");
+    world.take_launches().iter().for_each(|launch| world.stage(launch));
+    assert_eq!(number(world.wait(&client, calls[1])), Ok(1));
+}
+
+#[test]
+fn a_long_step_is_not_a_fault() {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    world.take_launches();
+    let call = world.submit(&mut client, "a");
+    world.pass(seconds(120));
+    world.take_launches().iter().for_each(|launch| world.stage(launch));
+    assert_eq!(number(world.wait(&client, call)), Ok(1));
+}

@@ -1,0 +1,463 @@
+//! A log, a store and some agents that answer a coordinator at once, unless a test holds them back.
+//!
+//! The agents compute nothing. They keep only which versions each shard has had.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use stepwise_graph::{Graph, Initializer, Op, Step, TaskKind, TensorType, UpdateKind, Variable};
+use stepwise_planner::{Placer, TaskSpec};
+use stepwise_tensor::{DType, Tensor};
+
+use crate::client::{CallId, CompiledId, Error, Open, Reply, Request, SessionId, Submit};
+use crate::control::{
+    Chore, ChoreError, ChoreOrder, ChoreOutput, Command, Health, Join, NewEpoch, Report, Source, TaskHealth,
+};
+use crate::coordinator::{
+    ConnectionId, Coordinator, Effect, Input, Leadership, Settings, StoreCall, StoreOutput, TICK,
+};
+use crate::step::Launch;
+use crate::{Generation, Incarnation, Ledger, Part, Record, Rows, ShardId, StepId, Term, Version};
+
+/// The machines: one parameter task on each of the first two, and one compute task on the third.
+pub const PARAMETER: usize = 0;
+pub const COMPUTE: usize = 2;
+
+pub type Outcome = Result<Reply, Error>;
+
+#[derive(Default)]
+pub struct Agent {
+    pub connection: Option<ConnectionId>,
+    pub is_silent: bool,
+    life: u64,
+    versions: BTreeMap<ShardId, BTreeSet<Version>>,
+}
+
+pub struct World {
+    coordinator: Coordinator,
+    pub ledger: Ledger,
+    pub settings: Settings,
+    pub now: Duration,
+    last_id: u64,
+    pub agents: Vec<Agent>,
+    pub store: BTreeMap<String, Vec<u8>>,
+    pub store_is_down: bool,
+    /// While the log is stalled, records wait here and leadership is not confirmed.
+    pub stalled: Option<Vec<Record>>,
+    /// While steps are held, their launches wait here.
+    pub launches: Option<VecDeque<Launch>>,
+    /// While saves are held, their chores wait here.
+    pub saves: Option<Vec<(usize, ChoreOrder)>>,
+    pub chores: Vec<ChoreOrder>,
+    replies: BTreeMap<(ConnectionId, CallId), Outcome>,
+    inputs: VecDeque<Input>,
+}
+
+/// A session, as its client remembers it.
+#[derive(Clone)]
+pub struct Client {
+    pub connection: ConnectionId,
+    pub open: Open,
+    pub user: Option<String>,
+    pub streak: u64,
+    last_call: CallId,
+}
+
+/// Adds a feed to a variable of two shards, and fetches the feed.
+pub fn adding(name: &str, init: Tensor, rows: usize) -> Step {
+    let mut graph = Graph::default();
+    let (constraint, origin) = Default::default();
+    let (dtype, init) = (DType::I64, Initializer::Value(init));
+    let variable =
+        Variable { name: name.into(), dtype, shape: vec![rows], shards: 2, init, constraint, origin };
+    let variable = graph.declare(variable).unwrap();
+    let input = Op::Input { name: "x".into(), ty: TensorType::fixed(dtype, &[]) };
+    let x = graph.add(input, &[], Default::default()).unwrap().into();
+    let update = graph.add(Op::Update(variable, UpdateKind::Add), &[x], Default::default()).unwrap();
+    Step::prune(&graph, &[], &[x], &[update]).unwrap()
+}
+
+pub fn seconds(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+impl World {
+    pub fn new() -> Self {
+        let mut world = Self {
+            coordinator: Coordinator::new(
+                Ledger::default(),
+                leadership(0),
+                Settings::default(),
+                Duration::ZERO,
+            ),
+            ledger: Ledger::default(),
+            settings: Settings::default(),
+            now: Duration::ZERO,
+            last_id: 0,
+            agents: (0..3).map(|_| Agent::default()).collect(),
+            store: BTreeMap::new(),
+            store_is_down: false,
+            stalled: None,
+            launches: None,
+            saves: None,
+            chores: Vec::new(),
+            replies: BTreeMap::new(),
+            inputs: VecDeque::new(),
+        };
+        world.elect();
+        world
+    }
+
+    /// A new leader starts from a snapshot of the ledger, and the agents that were connected find it.
+    pub fn elect(&mut self) {
+        let is_first = self.last_id == 0;
+        let snapshot = postcard::to_stdvec(&self.ledger).unwrap();
+        let (ledger, term) = (postcard::from_bytes(&snapshot).unwrap(), self.fresh_id());
+        self.coordinator = Coordinator::new(ledger, leadership(term), self.settings.clone(), self.now);
+        self.inputs.clear();
+        self.stalled = None;
+        self.launches.iter_mut().for_each(VecDeque::clear);
+        let mut machines: Vec<_> = (0..self.agents.len()).collect();
+        machines.retain(|&machine| self.agents[machine].connection.take().is_some() || is_first);
+        machines.into_iter().for_each(|machine| self.send_join(machine));
+        self.settle();
+    }
+
+    pub fn join(&mut self, machine: usize) {
+        self.send_join(machine);
+        self.settle();
+    }
+
+    pub fn disconnect(&mut self, machine: usize) {
+        let connection = self.agents[machine].connection.take().unwrap();
+        self.input(Input::Disconnected(connection));
+    }
+
+    pub fn restart_task(&mut self, machine: usize) {
+        self.agents[machine].life += 1;
+        self.agents[machine].versions.clear();
+        self.launches.iter_mut().for_each(VecDeque::clear);
+        self.report(machine, Report::Heartbeat(self.health(machine)));
+    }
+
+    pub fn report(&mut self, machine: usize, report: Report) {
+        self.queue_report(machine, report);
+        self.settle();
+    }
+
+    pub fn input(&mut self, input: Input) {
+        self.inputs.push_back(input);
+        self.settle();
+    }
+
+    pub fn pass(&mut self, time: Duration) {
+        for _ in 0..time.as_millis() / TICK.as_millis() {
+            self.now += TICK;
+            (0..self.agents.len()).for_each(|at| self.queue_report(at, Report::Heartbeat(self.health(at))));
+            self.input(Input::Tick);
+        }
+    }
+
+    pub fn release_log(&mut self) {
+        self.stalled.take().into_iter().flatten().for_each(|record| self.perform(Effect::Propose(record)));
+        self.input(Input::Confirmed);
+    }
+
+    pub fn release_saves(&mut self) {
+        self.saves.take().into_iter().flatten().for_each(|(machine, order)| self.chore(machine, order));
+        self.settle();
+    }
+
+    pub fn take_launches(&mut self) -> Vec<Launch> {
+        self.launches.replace(VecDeque::new()).unwrap_or_default().into()
+    }
+
+    pub fn stage(&mut self, launch: &Launch) {
+        self.queue_staged(launch);
+        self.settle();
+    }
+
+    /// Opens a session on the workspace "w" and compiles a step that adds to "v".
+    pub fn client(&mut self, run: &str) -> Client {
+        let mut client = self.stranger(run, None);
+        self.reconnect(&mut client);
+        client
+    }
+
+    pub fn stranger(&mut self, run: &str, user: Option<&str>) -> Client {
+        let (workspace, session) = ("w".into(), SessionId(self.fresh_id()));
+        let open =
+            Open { workspace, run: run.into(), session, attempt: 0, generation: None, seen: StepId(0) };
+        Client {
+            connection: ConnectionId(0),
+            open,
+            user: user.map(Into::into),
+            streak: 0,
+            last_call: CallId(2),
+        }
+    }
+
+    pub fn open(&mut self, client: &mut Client) -> Outcome {
+        client.connection = ConnectionId(self.fresh_id());
+        client.open.attempt += 1;
+        self.input(Input::ClientConnected(client.connection, client.user.clone()));
+        self.send_as(client, CallId(1), Request::Open(client.open.clone()));
+        self.wait(client, CallId(1)).inspect(|reply| {
+            let Reply::Opened { generation, .. } = reply else { panic!("{reply:?}") };
+            client.open.generation = Some(*generation);
+        })
+    }
+
+    pub fn reconnect(&mut self, client: &mut Client) {
+        self.open(client).unwrap();
+        let step = Box::new(adding("v", Tensor::scalar(0i64), 4));
+        self.send_as(client, CallId(2), Request::Compile(CompiledId(0), step, Placer::Cost));
+    }
+
+    pub fn send_as(&mut self, client: &Client, call: CallId, request: Request) {
+        self.input(Input::Request(client.connection, call, request));
+    }
+
+    pub fn send(&mut self, client: &mut Client, request: Request) -> CallId {
+        client.last_call = client.last_call.next();
+        self.send_as(client, client.last_call, request);
+        client.last_call
+    }
+
+    pub fn submit(&mut self, client: &mut Client, key: &str) -> CallId {
+        self.send(client, step(key, 1, client.streak))
+    }
+
+    pub fn reply(&mut self, client: &Client, call: CallId) -> Option<Outcome> {
+        self.replies.remove(&(client.connection, call))
+    }
+
+    /// Lets time pass until there is an answer, as there must be within 30 seconds.
+    pub fn wait(&mut self, client: &Client, call: CallId) -> Outcome {
+        let began = self.now;
+        loop {
+            match self.reply(client, call) {
+                Some(outcome) => return outcome,
+                None => assert!(self.now - began < seconds(30), "call {call} hangs"),
+            }
+            self.pass(TICK);
+        }
+    }
+
+    pub fn call(&mut self, client: &mut Client, request: Request) -> Outcome {
+        let call = self.send(client, request);
+        self.wait(client, call)
+    }
+
+    /// Runs a step, and gives its number.
+    pub fn run(&mut self, client: &mut Client, key: &str) -> Result<u64, Error> {
+        let step = number(self.call(client, step(key, 1, client.streak)))?;
+        client.open.seen = client.open.seen.max(StepId(step));
+        Ok(step)
+    }
+
+    pub fn acknowledge(&mut self, client: &mut Client, generation: Generation) {
+        self.call(client, Request::Acknowledge(generation)).unwrap();
+        client.open.generation = Some(generation);
+    }
+
+    pub fn history(&mut self, client: &mut Client) -> Vec<String> {
+        let Ok(Reply::History(steps)) = self.call(client, Request::History(StepId(0))) else { panic!() };
+        steps.into_iter().map(|(_, key)| key).collect()
+    }
+
+    fn fresh_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    fn health(&self, machine: usize) -> Health {
+        let task =
+            TaskHealth { incarnation: Incarnation(self.agents[machine].life), ..TaskHealth::default() };
+        Health { tasks: vec![task], ..Health::default() }
+    }
+
+    fn send_join(&mut self, machine: usize) {
+        self.agents[machine].connection = Some(ConnectionId(self.fresh_id()));
+        let kind = if machine == COMPUTE { TaskKind::Compute } else { TaskKind::Parameter };
+        let join = Join {
+            name: format!("machine-{machine}"),
+            incarnation: Incarnation(0),
+            address: String::new(),
+            spare: false,
+            tasks: vec![TaskSpec {
+                name: format!("task-{machine}"),
+                kind,
+                speed: 1.0,
+                memory_bytes: 1 << 30,
+            }],
+            health: self.health(machine),
+            workspaces: Vec::new(),
+        };
+        self.queue_report(machine, Report::Join(join));
+    }
+
+    fn queue_report(&mut self, machine: usize, report: Report) {
+        if let Agent { connection: Some(connection), is_silent: false, .. } = self.agents[machine] {
+            self.inputs.push_back(Input::Report(connection, report));
+        }
+    }
+
+    fn queue_staged(&mut self, launch: &Launch) {
+        let shards = self.agents.iter_mut().flat_map(|agent| agent.versions.values_mut());
+        for versions in shards.filter(|versions| versions.contains(&launch.versions[0])) {
+            versions.insert(launch.key.version());
+        }
+        let root =
+            self.agents.iter().position(|agent| agent.connection.is_some() && !agent.is_silent).unwrap();
+        self.queue_report(root, Report::Staged(launch.key, vec![Tensor::scalar(launch.key.step.0 as i64)]));
+    }
+
+    fn settle(&mut self) {
+        loop {
+            while let Some(input) = self.inputs.pop_front() {
+                self.coordinator.handle(self.now, input);
+            }
+            let effects = self.coordinator.effects();
+            if effects.is_empty() {
+                return;
+            }
+            if effects.iter().any(|effect| matches!(effect, Effect::Resign)) {
+                return self.elect();
+            }
+            effects.into_iter().for_each(|effect| self.perform(effect));
+        }
+    }
+
+    fn perform(&mut self, effect: Effect) {
+        let machine_on =
+            |connection| self.agents.iter().position(|agent| agent.connection == Some(connection));
+        match effect {
+            Effect::Reply(connection, call, outcome) => {
+                assert!(self.replies.insert((connection, call), outcome).is_none(), "answered twice");
+            }
+            Effect::Command(connection, command) => {
+                machine_on(connection).into_iter().for_each(|machine| self.obey(machine, command.clone()));
+            }
+            Effect::Close(connection) => {
+                machine_on(connection).into_iter().for_each(|machine| self.agents[machine].connection = None);
+            }
+            Effect::Propose(record) => match &mut self.stalled {
+                Some(records) => records.push(record),
+                None => self.inputs.push_back(Input::Applied(self.ledger.apply(&record))),
+            },
+            Effect::Confirm => self.inputs.extend(self.stalled.is_none().then_some(Input::Confirmed)),
+            Effect::Plan(job) => self.inputs.push_back(Input::Planned(job.run())),
+            Effect::Store(id, call) => {
+                let outcome =
+                    if self.store_is_down { Err("it is down".into()) } else { Ok(self.call_store(call)) };
+                self.inputs.push_back(Input::Stored(id, outcome));
+            }
+            Effect::Resign => unreachable!("an election follows at once"),
+        }
+    }
+
+    fn call_store(&mut self, call: StoreCall) -> StoreOutput {
+        match call {
+            StoreCall::Create(path, _) if self.store.contains_key(&path) => StoreOutput::Created(false),
+            StoreCall::Create(path, bytes) => StoreOutput::Created(self.store.insert(path, bytes).is_none()),
+            StoreCall::WritePart(path, piece) => {
+                let Rows::Range(span) = piece.rows else { panic!("an initializer is whole") };
+                StoreOutput::Written(self.write_part(path, span, 1000))
+            }
+            StoreCall::Get(path) => StoreOutput::Got(self.store.get(&path).cloned()),
+            StoreCall::List(folder) => StoreOutput::Listed(
+                self.store.keys().filter(|path| path.starts_with(&folder)).cloned().collect(),
+            ),
+            StoreCall::Delete(paths) => {
+                self.store.retain(|path, _| !paths.contains(path));
+                StoreOutput::Deleted
+            }
+        }
+    }
+
+    fn write_part(&mut self, path: String, span: std::ops::Range<usize>, bytes: u64) -> Part {
+        self.store.insert(path.clone(), Vec::new());
+        Part { path, span, bytes, checksum: 0 }
+    }
+
+    fn obey(&mut self, machine: usize, command: Command) {
+        match command {
+            Command::Enter(NewEpoch { workspace, epoch, shards }) => {
+                let agent = &mut self.agents[machine];
+                let is_wanted = |id: &ShardId, versions: &mut BTreeSet<Version>| {
+                    shards.iter().any(|(_, shard, version)| shard == id && versions.contains(version))
+                };
+                agent.versions.retain(is_wanted);
+                let missing =
+                    shards.iter().map(|shard| shard.1).filter(|id| !agent.versions.contains_key(id));
+                let (incarnation, missing) = (Incarnation(agent.life), missing.collect());
+                self.queue_report(machine, Report::Entered(workspace, epoch));
+                self.queue_report(
+                    machine,
+                    Report::Holding { task: 0, incarnation, workspace, epoch, missing },
+                );
+            }
+            Command::Install(install) => self.queue_report(machine, Report::Installed(install.id)),
+            Command::Launch(launch, _) => match &mut self.launches {
+                Some(launches) => launches.push_back(launch),
+                None => self.queue_staged(&launch),
+            },
+            Command::Chore(order) => match (&mut self.saves, &order.chore) {
+                (Some(saves), Chore::Save { .. }) => saves.push((machine, order)),
+                _ => self.chore(machine, order),
+            },
+            _ => {}
+        }
+    }
+
+    fn chore(&mut self, machine: usize, order: ChoreOrder) {
+        self.chores.push(order.clone());
+        let ChoreOrder { id, shard, version, chore, .. } = order;
+        let outcome = match chore {
+            Chore::Load { source: Source::Parts(ref parts), .. }
+                if let Some(part) = parts.iter().find(|part| !self.store.contains_key(&part.path)) =>
+            {
+                Err(ChoreError::Damaged(format!("{} is missing", part.path)))
+            }
+            Chore::Load { .. } => {
+                self.agents[machine].versions.insert(shard, [version].into());
+                Ok(ChoreOutput::Loaded)
+            }
+            Chore::Save { .. } if self.store_is_down => Err(ChoreError::Store("it is down".into())),
+            Chore::Save { prefix, since } => {
+                let (start, complete) = (2 * shard.index as usize, since.is_none());
+                let part = self.write_part(prefix + "0", start..start + 2, if complete { 1000 } else { 400 });
+                Ok(ChoreOutput::Saved { parts: vec![part], complete })
+            }
+            // Each row holds a hundred times the step that wrote it, plus its id.
+            Chore::Read(rows) => {
+                let ids = match rows {
+                    Rows::Range(rows) => rows.map(|row| row as i64).collect(),
+                    Rows::Listed(ids) => ids.values::<i64>().to_vec(),
+                };
+                let values: Vec<_> = ids.iter().map(|id| 100 * version.step.0 as i64 + id).collect();
+                Ok(ChoreOutput::Rows(Tensor::from_slice(&[values.len()], &values).unwrap()))
+            }
+        };
+        self.queue_report(machine, Report::Chore(id, outcome));
+    }
+}
+
+pub fn step(key: &str, feed: i64, streak: u64) -> Request {
+    Request::Submit(Submit {
+        compiled: CompiledId(0),
+        key: key.into(),
+        feeds: vec![Tensor::scalar(feed)],
+        streak,
+    })
+}
+
+pub fn number(outcome: Outcome) -> Result<u64, Error> {
+    outcome.map(|reply| if let Reply::Committed(step, _) = reply { step.0 } else { panic!("{reply:?}") })
+}
+
+fn leadership(term: u64) -> Leadership {
+    let (address, masters, store) = Default::default();
+    Leadership { term: Term(term), seed: term, address, masters, store }
+}
