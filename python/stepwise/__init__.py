@@ -21,6 +21,7 @@ from stepwise._session.records import Checkpoint, Commit, Result, VariableInfo
 from stepwise._session.remote import connect
 from stepwise._session.serial import serial
 from stepwise._session.step import CompiledStep
+from stepwise._session.trace import Trace
 from stepwise.errors import (
     CheckpointError,
     Denied,

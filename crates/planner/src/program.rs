@@ -123,3 +123,28 @@ pub enum Action {
     /// `(x...) -> (x)`: concatenates along the first axis.
     Concat,
 }
+
+impl Action {
+    /// The name that traces use.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Compute(pure) => pure.name(),
+            Self::Signal => "signal",
+            Self::Feed(_) => "feed",
+            Self::Fetch(_) => "fetch",
+            Self::Send { .. } => "send",
+            Self::Receive => "receive",
+            Self::Read(_) => "read",
+            Self::ReadRows(_) => "read rows",
+            Self::Write(..) => "write",
+            Self::Route(_) => "route ids",
+            Self::Stitch => "stitch rows",
+            Self::Combine { .. } => "combine rows",
+            Self::Deal(_) => "deal rows",
+            Self::Collect => "collect rows",
+            Self::TreeSum { .. } => "sum replicas",
+            Self::Divide { .. } | Self::DivideBy => "divide",
+            Self::Concat => "join",
+        }
+    }
+}

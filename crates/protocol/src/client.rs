@@ -69,6 +69,8 @@ pub enum Request {
     Checkpoints,
     /// Answered by [`Reply::Variables`].
     Variables,
+    /// Traces the workspace's next few steps, whoever submits them. Answered by [`Reply::Traced`].
+    Trace(u32),
     /// Needs no session. Answered by [`Reply::Status`].
     Status,
 }
@@ -134,6 +136,8 @@ pub enum Reply {
     Checkpoints(Vec<Checkpoint>),
     /// The workspace's variables.
     Variables(Vec<VariableInfo>),
+    /// The trace, with its machines' clocks not yet aligned.
+    Traced(Box<stepwise_trace::Trace>),
     /// The cluster.
     Status(Status),
 }

@@ -13,8 +13,8 @@ use stepwise_tensor::{DType, Tensor};
 
 use crate::step::{Failure, Launch, Watermark};
 use crate::{
-    ChoreId, ClusterId, Epoch, Incarnation, Part, PlanId, Rows, ShardId, StepKey, Term, VariableId, Version,
-    WorkspaceId,
+    ChoreId, ClusterId, Epoch, Incarnation, Part, PlanId, Rows, ShardId, StepKey, Term, TraceId, VariableId,
+    Version, WorkspaceId,
 };
 
 /// From the leader to an agent.
@@ -44,6 +44,8 @@ pub enum Command {
     Chore(ChoreOrder),
     /// Kills this life of a task, which the leader has given up on, and starts another.
     Restart(u16, Incarnation),
+    /// Asks for a [`Report::Timeline`] from the agent and from each of its tasks.
+    SendTrace(WorkspaceId, TraceId),
     /// Stops the agent and its tasks.
     Shutdown,
 }
@@ -81,6 +83,8 @@ pub enum Report {
     Staged(StepKey, Vec<Tensor>),
     /// From any machine: an operation failed. The step will never be staged.
     Failed(StepKey, Failure),
+    /// What one process did in a trace's steps.
+    Timeline(WorkspaceId, TraceId, stepwise_trace::Timeline),
     /// A chore's outcome.
     Chore(ChoreId, Result<ChoreOutput, ChoreError>),
 }

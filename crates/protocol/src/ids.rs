@@ -42,6 +42,11 @@ id! {
     ChoreId(u64)
 }
 
+id! {
+    /// A request to trace some steps. Never reused within a term.
+    TraceId(u64)
+}
+
 /// One value of a variable: the step that wrote it, or the point at which it was loaded.
 ///
 /// A step number is used again after an abort, but never in the same epoch. So a version names one value

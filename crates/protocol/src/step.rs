@@ -5,7 +5,7 @@ use stepwise_graph::NodeId;
 use stepwise_planner::EdgeId;
 use stepwise_tensor::Tensor;
 
-use crate::{PlanId, StepId, StepKey, Version};
+use crate::{PlanId, StepId, StepKey, TraceId, Version};
 
 /// Starts one attempt at a step.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -18,6 +18,8 @@ pub struct Launch {
     pub versions: Vec<Version>,
     /// What shards may forget.
     pub watermark: Watermark,
+    /// The trace to record it in, if any.
+    pub trace: Option<TraceId>,
 }
 
 /// How much of a workspace's past is still needed.

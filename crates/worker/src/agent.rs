@@ -6,10 +6,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use stepwise_planner::{MachineId, Place, TaskId};
 use stepwise_protocol::control::{Command, Install, NewEpoch, Report, Welcome};
 use stepwise_protocol::step::{Launch, Transfer};
-use stepwise_protocol::{Incarnation, PlanId, StepKey, WorkspaceId};
+use stepwise_protocol::{Incarnation, PlanId, StepKey, TraceId, WorkspaceId};
 use stepwise_tensor::Tensor;
 
-use crate::executor::{Event, Executor, Shards, starts_by_itself};
+use crate::executor::{Clock, Event, Executor, Shards, starts_by_itself};
 use crate::{FromTask, PeerMessage, ToTask};
 
 /// What an agent wants done. Messages to one place must arrive in this order.
@@ -69,6 +69,13 @@ impl Agent {
         Self { welcome: None, tasks, parts, staging, executor, outputs: Vec::new() }
     }
 
+    /// Gives it a clock to time traced steps by.
+    #[must_use]
+    pub fn with_clock(mut self, clock: Clock) -> Self {
+        self.executor.use_clock(clock);
+        self
+    }
+
     /// What it wants done, in order.
     pub fn outputs(&mut self) -> Vec<AgentOutput> {
         std::mem::take(&mut self.outputs)
@@ -91,7 +98,7 @@ impl Agent {
             Some(last) if last.cluster == welcome.cluster && last.term > welcome.term => return false,
             Some(last) if last.cluster != welcome.cluster => {
                 // Ids and versions start again in another cluster, so nothing held here means anything.
-                self.executor = Executor::default();
+                self.executor.forget_epochs();
                 self.outputs.extend(self.task_indices().map(AgentOutput::Restart));
             }
             Some(_) => self.outputs.push(AgentOutput::Leader(Report::Progress(self.executor.progress()))),
@@ -140,6 +147,7 @@ impl Agent {
             Command::Chore(order) => {
                 self.outputs.push(AgentOutput::Task(order.task, ToTask::Chore(order.into())))
             }
+            Command::SendTrace(workspace, trace) => self.send_trace(workspace, trace),
             Command::Restart(task, incarnation) => {
                 if self.tasks.get(usize::from(task)).is_some_and(|state| state.incarnation == incarnation) {
                     self.outputs.push(AgentOutput::Restart(task));
@@ -173,6 +181,7 @@ impl Agent {
                 return self.staged(key, Place::Task(TaskId { machine: self.id(), index }));
             }
             FromTask::Failed(key, failure) => Report::Failed(key, failure),
+            FromTask::Timeline(workspace, trace, timeline) => Report::Timeline(workspace, trace, timeline),
             FromTask::Chore(chore, outcome) => Report::Chore(chore, outcome),
             FromTask::Holding(workspace, epoch, missing) => {
                 Report::Holding { task: index, incarnation: task.incarnation, workspace, epoch, missing }
@@ -265,6 +274,16 @@ impl Agent {
                 Some(parent) => AgentOutput::Peer(parent, PeerMessage::Staged(key)),
                 None => AgentOutput::Leader(Report::Staged(key, fetches)),
             });
+        }
+    }
+
+    fn send_trace(&mut self, workspace: WorkspaceId, trace: TraceId) {
+        let machine = self.id();
+        let timeline = self.executor.take_timeline(trace, Place::Agent(machine));
+        self.outputs.push(AgentOutput::Leader(Report::Timeline(workspace, trace, timeline)));
+        for index in self.task_indices() {
+            let place = Place::Task(TaskId { machine, index });
+            self.outputs.push(AgentOutput::Task(index, ToTask::SendTrace(workspace, trace, place)));
         }
     }
 

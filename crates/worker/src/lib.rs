@@ -11,7 +11,7 @@ mod process;
 mod task;
 
 pub use agent::{Agent, AgentOutput};
-pub use executor::{Event, Executor, Shards};
+pub use executor::{Clock, Event, Executor, Shards};
 pub use message::{FromTask, PeerMessage, ToTask};
 pub use process::{AgentConfig, WorkerError, run_agent, run_task};
 pub use task::{PartId, Task, TaskOutput};

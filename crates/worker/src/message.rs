@@ -2,11 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 use stepwise_fabric::Cargo;
-use stepwise_planner::Program;
+use stepwise_planner::{Place, Program};
 use stepwise_protocol::control::{ChoreError, ChoreOrder, ChoreOutput};
 use stepwise_protocol::step::{Failure, Launch, Transfer, Watermark};
-use stepwise_protocol::{ChoreId, Epoch, PlanId, ShardId, StepKey, VariableId, Version, WorkspaceId};
+use stepwise_protocol::{
+    ChoreId, Epoch, PlanId, ShardId, StepKey, TraceId, VariableId, Version, WorkspaceId,
+};
 use stepwise_tensor::Tensor;
+use stepwise_trace::Timeline;
 
 /// From an agent to one of its tasks.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -27,6 +30,8 @@ pub enum ToTask {
     Advance(WorkspaceId, Epoch, Watermark),
     /// Tensors for a step.
     Transfer(Transfer),
+    /// Answered by [`FromTask::Timeline`]. The task is told its own place, which it has no other use for.
+    SendTrace(WorkspaceId, TraceId, Place),
     /// Work on a shard.
     Chore(Box<ChoreOrder>),
 }
@@ -44,6 +49,8 @@ pub enum FromTask {
     Staged(StepKey),
     /// An operation failed.
     Failed(StepKey, Failure),
+    /// What the task did in a trace's steps.
+    Timeline(WorkspaceId, TraceId, Timeline),
     /// A chore's outcome.
     Chore(ChoreId, Result<ChoreOutput, ChoreError>),
 }

@@ -16,6 +16,7 @@ from stepwise._session.base import Selector, Session
 from stepwise._session.connection import Addresses, Call, Connection, Folder
 from stepwise._session.records import Checkpoint, Commit, Explanation, Result, VariableInfo
 from stepwise._session.step import Committed
+from stepwise._session.trace import Trace
 from stepwise.errors import Loss, StepsLost
 
 # Reads pass through the leader, in chunks small enough not to hold up other clients' steps.
@@ -53,6 +54,10 @@ class RemoteSession(Session):
     def status(self) -> dict[str, Any]:
         """The cluster's masters, machines, tasks and workspaces, as `stepwise status --json` gives them."""
         return self._connection.call("Status")
+
+    def trace(self, steps: int = 3) -> Future[Trace]:
+        """Traces the workspace's next steps on every process, whoever submits them, waiting up to 10 s."""
+        return self._connection.start({"Trace": steps}, lambda texts: Trace(*texts))
 
     def start_save(self) -> Future[Checkpoint]:
         return self._connection.start("Save", lambda fields: Checkpoint(**fields))

@@ -78,6 +78,7 @@ def parser() -> argparse.ArgumentParser:
     )
     add("--final-save", action="store_true", help="save once more, after the timed run")
     add("--verify", action="store_true", help="replay serially, and compare every fetch and variable")
+    add("--trace", metavar="FILE", help="trace a few steps of the run, and show their critical path")
     add("--explain", action="store_true", help="show the plan")
     add("--progress", action=either, help="by default shown on a terminal")
     add("--json", action="store_true", help="print the figures as one object, on the last line")

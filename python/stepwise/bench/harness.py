@@ -55,6 +55,9 @@ def measure(site: Site, options: Options) -> dict[str, Any]:
     }
     if options.explain:
         print(record.steps[0].explain(), file=sys.stderr)
+    if options.trace and record.trace:
+        record.trace.result().save(options.trace)
+        print(record.trace.result(), file=sys.stderr)
     # The clients have been told of every rollback, and have run its steps again.
     for loss in site.session.losses()[-1:]:
         site.session.acknowledge(loss)

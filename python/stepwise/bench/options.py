@@ -39,6 +39,7 @@ class Options:
     final_save: bool = False
     verify: bool = False
     explain: bool = False
+    trace: str | None = None
     progress: bool | None = None
 
     @property

@@ -6,7 +6,7 @@ import contextlib
 import threading
 import time
 from collections.abc import Sequence
-from concurrent.futures import FIRST_EXCEPTION, Executor, ThreadPoolExecutor, wait
+from concurrent.futures import FIRST_EXCEPTION, Executor, Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -16,6 +16,7 @@ from stepwise.bench.prefetch import Prefetcher
 from stepwise.bench.site import Site
 
 FEED_THREADS = 4
+STEPS_BEFORE_TRACE = 100
 
 
 class Seen(NamedTuple):
@@ -34,6 +35,7 @@ class Record:
     seen: list[Seen] = field(default_factory=list)
     """In order of arrival, and with the steps that a rollback later undid."""
     reports: list[sw.FitReport] = field(default_factory=list)
+    trace: Future[sw.Trace] | None = None
 
 
 def parse_key(key: str) -> tuple[int, int]:
@@ -82,6 +84,11 @@ class _Driver:
                 return None
             return prefetcher(index) if prefetcher else {}
 
+        def note(index: int, result: sw.Result) -> None:
+            self.record.seen.append(Seen(time.monotonic(), result))
+            if options.trace and (number, index) == (0, STEPS_BEFORE_TRACE):
+                self.record.trace = self.site.session.trace(4)
+
         def share(total: int) -> int:
             return len(range(number, total, len(self.clients)))
 
@@ -93,7 +100,7 @@ class _Driver:
             save_every=float(options.save_every) if options.save_every and number == 0 else None,
             steps=options.steps and share(options.steps),
             seconds=options.time_limit,
-            on_result=lambda _, result: self.record.seen.append(Seen(time.monotonic(), result)),
+            on_result=note,
             progress=options.progress if number == 0 else False,
             name=str(number),
             final_save=False,

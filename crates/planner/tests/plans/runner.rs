@@ -94,8 +94,13 @@ impl<'a> Runner<'a> {
     fn launch(&mut self, feeds: &[Tensor]) {
         self.launched += 1;
         let key = StepKey { workspace: WORKSPACE, epoch: EPOCH, step: StepId(self.launched) };
-        let launch =
-            Launch { key, plan: PlanId(0), versions: self.versions.clone(), watermark: Watermark::default() };
+        let launch = Launch {
+            key,
+            plan: PlanId(0),
+            versions: self.versions.clone(),
+            watermark: Watermark::default(),
+            trace: None,
+        };
         for (&place, (executor, _)) in &mut self.processes {
             executor.launch(
                 &launch,

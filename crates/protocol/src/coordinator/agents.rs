@@ -54,6 +54,9 @@ impl Coordinator {
             Report::Failed(key, failure) => {
                 self.visit(key.workspace, |workspace, _| workspace.finished(key, Err(failure)));
             }
+            Report::Timeline(id, trace, timeline) => {
+                self.visit(id, |workspace, cx| workspace.timeline_arrived(cx, trace, machine, timeline));
+            }
             Report::Chore(chore, outcome) => {
                 if let Some(id) = self.cx.chores.remove(&chore) {
                     self.visit(id, |workspace, cx| workspace.chore_ended(cx, chore, outcome));

@@ -26,6 +26,10 @@ pub(super) fn value(py: Python<'_>, outcome: Outcome) -> PyResult<Bound<'_, PyAn
     match outcome.map_err(|error| exception(py, error))? {
         Reply::Committed(step, fetches) => (step.0, arrays(py, &fetches)?).into_bound_py_any(py),
         Reply::Rows(rows) => to_numpy(py, &rows),
+        Reply::Traced(mut trace) => {
+            trace.align_clocks();
+            py.detach(|| (trace.summary(), trace.to_perfetto())).into_bound_py_any(py)
+        }
         Reply::Done => Ok(py.None().into_bound(py)),
         other => Ok(plain(py, &other)?.call_method0("popitem")?.get_item(1)?),
     }

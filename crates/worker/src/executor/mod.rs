@@ -2,6 +2,7 @@
 //! [`Event`]s come out. Nothing ever blocks; an instruction that must wait is simply not ready.
 
 mod perform;
+mod recorder;
 mod run;
 mod table;
 
@@ -12,10 +13,13 @@ use std::sync::Arc;
 use stepwise_planner::{Action, Place, Program};
 use stepwise_protocol::shard::Shard;
 use stepwise_protocol::step::{Failure, Launch, Transfer};
-use stepwise_protocol::{Epoch, PlanId, ShardId, StepId, StepKey, VariableId, Version, WorkspaceId};
+use stepwise_protocol::{Epoch, PlanId, ShardId, StepId, StepKey, TraceId, VariableId, Version, WorkspaceId};
 use stepwise_tensor::{Tensor, TensorError};
+use stepwise_trace::Timeline;
 
 use self::perform::ShardVersion;
+pub use self::recorder::Clock;
+use self::recorder::{Ran, Recorder};
 use self::run::Run;
 use self::table::Table;
 pub(crate) use self::table::starts_by_itself;
@@ -63,6 +67,7 @@ pub struct Executor {
     /// The instructions that wait for each version.
     blocked: BTreeMap<ShardVersion, Vec<(Ticket, u32)>>,
     next_ticket: Ticket,
+    recorder: Recorder,
 }
 
 impl Executor {
@@ -104,7 +109,24 @@ impl Executor {
     pub fn reset(&mut self) {
         self.standings.values_mut().for_each(|standing| standing.open = false);
         self.tables.clear();
+        self.recorder.clear();
         self.drop_stale();
+    }
+
+    /// Forgets even which epochs it has been in, for a move to another cluster.
+    pub fn forget_epochs(&mut self) {
+        self.standings.clear();
+        self.reset();
+    }
+
+    /// Gives it a clock to time traced steps by.
+    pub fn use_clock(&mut self, clock: Clock) {
+        self.recorder.clock = Some(clock);
+    }
+
+    /// What it has recorded for a trace.
+    pub fn take_timeline(&mut self, trace: TraceId, place: Place) -> Timeline {
+        self.recorder.take(trace, place)
     }
 
     /// Notes that steps have committed. False if `epoch` is not the current one.
@@ -124,8 +146,12 @@ impl Executor {
         let current = self.commit(key.workspace, key.epoch, launch.watermark.committed);
         let new = current && is_live(&self.standings, key) && !self.tickets.contains_key(&key);
         let Some(table) = self.tables.get(&launch.plan).filter(|_| new) else { return false };
-        let mut run = Run::new(table, key, launch.versions.clone(), feeds);
-        self.early.remove(&key).into_iter().flatten().for_each(|transfer| run.receive(table, transfer));
+        let mut run = Run::new(table, launch, feeds);
+        self.early
+            .remove(&key)
+            .into_iter()
+            .flatten()
+            .for_each(|transfer| run.receive(table, transfer, &mut self.recorder));
         self.next_ticket += 1;
         self.tickets.insert(key, self.next_ticket);
         self.runs.insert(self.next_ticket, (table.clone(), run));
@@ -139,7 +165,7 @@ impl Executor {
     pub fn deliver(&mut self, transfer: Transfer) {
         if let Some(&ticket) = self.tickets.get(&transfer.key) {
             let (table, run) = self.runs.get_mut(&ticket).expect("every ticket has a run");
-            run.receive(table, transfer);
+            run.receive(table, transfer, &mut self.recorder);
             self.ready.insert(ticket);
         } else if is_live(&self.standings, transfer.key) {
             self.early.entry(transfer.key).or_default().push(transfer);
@@ -185,6 +211,7 @@ impl Executor {
                 self.ready.insert(ticket);
                 break;
             }
+            let traced = run.trace.map(|trace| (trace, run.input_bytes(instruction), self.recorder.now()));
             inputs.extend(instruction.inputs.iter().map(|&slot| run.take(slot)));
             // A kernel's bug must cost its step, not the shards that this process holds.
             let perform = AssertUnwindSafe(|| run.perform(table, action, &mut inputs, shards, events));
@@ -198,6 +225,10 @@ impl Executor {
                 }
             }
             written.extend(run.written(table, action));
+            if let Some((trace, bytes, start)) = traced {
+                let (key, needed, written) = (run.key, run.needed(table, action), run.written(table, action));
+                self.recorder.record(trace, Ran { key, index, instruction, start, bytes, needed, written });
+            }
         }
         if failure.is_some() || run.left == 0 {
             events.push(self.end(ticket, failure));

@@ -21,16 +21,24 @@ impl Run {
         (self.key.workspace, id, self.versions[shard.variable.index()])
     }
 
-    /// The version that `action` must still wait for, if any. A write needs it to be the newest.
+    /// The version that `action` reads or builds on, if it touches a shard.
+    #[inline]
+    pub(super) fn needed(&self, table: &Table, action: &Action) -> Option<ShardVersion> {
+        let (Action::Read(shard) | Action::ReadRows(shard) | Action::Write(shard, _)) = action else {
+            return None;
+        };
+        Some(self.shard_version(table, *shard))
+    }
+
+    /// That version, if it is not there yet. A write needs it to be the newest.
     #[inline]
     pub(super) fn awaited(&self, table: &Table, action: &Action, shards: &Shards) -> Option<ShardVersion> {
-        let (shard, is_there): (_, fn(&Shard, Version) -> bool) = match action {
-            Action::Read(shard) | Action::ReadRows(shard) => (shard, Shard::holds),
-            Action::Write(shard, _) => (shard, |shard, version| shard.head() == version),
-            _ => return None,
+        let needed @ (workspace, id, version) = self.needed(table, action)?;
+        let is_there = |shard: &Shard| match action {
+            Action::Write(..) => shard.head() == version,
+            _ => shard.holds(version),
         };
-        let needed @ (workspace, id, version) = self.shard_version(table, *shard);
-        (!shards.get(&(workspace, id)).is_some_and(|shard| is_there(shard, version))).then_some(needed)
+        (!shards.get(&(workspace, id)).is_some_and(is_there)).then_some(needed)
     }
 
     /// The version that `action` made, if it is a write.

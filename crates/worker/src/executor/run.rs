@@ -1,14 +1,16 @@
 //! One step's progress through one program.
 
 use stepwise_planner::{Action, Instruction, Slot};
-use stepwise_protocol::step::Transfer;
-use stepwise_protocol::{StepKey, Version};
+use stepwise_protocol::step::{Launch, Transfer};
+use stepwise_protocol::{StepKey, TraceId, Version};
 use stepwise_tensor::Tensor;
 
+use super::recorder::{Ran, Recorder};
 use super::table::Table;
 
 pub(super) struct Run {
     pub(super) key: StepKey,
+    pub(super) trace: Option<TraceId>,
     /// The version of each variable that this step reads and builds on.
     pub(super) versions: Vec<Version>,
     pub(super) feeds: Vec<Tensor>,
@@ -24,11 +26,12 @@ pub(super) struct Run {
 }
 
 impl Run {
-    pub(super) fn new(table: &Table, key: StepKey, versions: Vec<Version>, feeds: Vec<Tensor>) -> Self {
+    pub(super) fn new(table: &Table, launch: &Launch, feeds: Vec<Tensor>) -> Self {
         let left = table.instructions.len();
         let mut run = Self {
-            key,
-            versions,
+            key: launch.key,
+            trace: launch.trace,
+            versions: launch.versions.clone(),
             feeds,
             fetches: Vec::new(),
             left,
@@ -98,14 +101,23 @@ impl Run {
     }
 
     /// Completes the receive that `transfer` names. A repeat, or one that fits no receive, is dropped.
-    pub(super) fn receive(&mut self, table: &Table, Transfer { edge, tensors, .. }: Transfer) {
-        if let Some(Instruction { action: Action::Receive, outputs, .. }) =
+    pub(super) fn receive(&mut self, table: &Table, transfer: Transfer, recorder: &mut Recorder) {
+        let Transfer { key, edge, tensors } = transfer;
+        if let Some(instruction @ Instruction { action: Action::Receive, .. }) =
             table.instructions.get(edge.index())
-            && outputs.len() == tensors.len()
+            && instruction.outputs.len() == tensors.len()
             && self.waits[edge.index()] == 1
         {
+            if let Some(trace) = self.trace {
+                let (start, bytes) =
+                    (recorder.now(), tensors.iter().map(|tensor| tensor.bytes().len()).sum());
+                recorder.record(
+                    trace,
+                    Ran { key, index: edge.0, instruction, start, bytes, needed: None, written: None },
+                );
+            }
             self.waits[edge.index()] = 0;
-            self.finish(table, outputs, tensors);
+            self.finish(table, &instruction.outputs, tensors);
         }
     }
 }

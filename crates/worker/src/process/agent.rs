@@ -71,7 +71,7 @@ impl AgentProcess {
             watch::Sender::new(Join { name, incarnation, address, spare, tasks, health, workspaces: vec![] });
         let waker = Arc::new(Waker::new(poll.registry(), leader_token)?);
         let leader_events = leader::start(masters, security, join.subscribe(), waker)?;
-        let (agent, next_tick) = (Agent::new(lives), Instant::now());
+        let (agent, next_tick) = (Agent::new(lives).with_clock(super::clock), Instant::now());
         Ok(Self {
             agent,
             poll,

@@ -60,3 +60,7 @@ fn new_incarnation() -> std::io::Result<Incarnation> {
     rustix::rand::getrandom(&mut bytes, rustix::rand::GetRandomFlags::empty())?;
     Ok(Incarnation(u64::from_le_bytes(bytes)))
 }
+
+fn clock() -> i64 {
+    std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_nanos() as i64)
+}

@@ -38,7 +38,8 @@ pub fn run_task() -> Result<(), WorkerError> {
     stepwise_tensor::use_pool(Box::new(pool.clone()));
     stepwise_tensor::limit_tensor_bytes(usize::try_from(setup.memory_bytes).unwrap_or(usize::MAX));
     keep_beating(segment.clone(), setup.region)?;
-    let (task, store, channel) = (Task::default(), StoreThread::default(), Channel::new(pool));
+    let (task, store, channel) =
+        (Task::default().with_clock(super::clock), StoreThread::default(), Channel::new(pool));
     let error =
         TaskProcess { task, store, channel, input, output, segment, setup, owed: Duration::ZERO }.run();
     match error.kind() {

@@ -10,7 +10,7 @@ use stepwise_protocol::{Epoch, Part, Piece, ShardId, Version, WorkspaceId};
 
 use self::chores::Chores;
 pub use self::chores::PartId;
-use crate::executor::{Event, Executor, Shards};
+use crate::executor::{Clock, Event, Executor, Shards};
 use crate::{FromTask, ToTask};
 
 /// What a task wants done.
@@ -36,6 +36,13 @@ pub struct Task {
 }
 
 impl Task {
+    /// Gives it a clock to time traced steps by.
+    #[must_use]
+    pub fn with_clock(mut self, clock: Clock) -> Self {
+        self.executor.use_clock(clock);
+        self
+    }
+
     /// What it wants done, in order.
     pub fn outputs(&mut self) -> Vec<TaskOutput> {
         std::mem::take(&mut self.outputs)
@@ -69,6 +76,10 @@ impl Task {
                 }
             }
             ToTask::Transfer(transfer) => self.executor.deliver(transfer),
+            ToTask::SendTrace(workspace, trace, place) => {
+                let timeline = self.executor.take_timeline(trace, place);
+                self.outputs.push(TaskOutput::Agent(FromTask::Timeline(workspace, trace, timeline)));
+            }
             ToTask::Chore(order) => self.chores.begin(*order, &mut self.shards, &mut self.outputs),
         }
     }

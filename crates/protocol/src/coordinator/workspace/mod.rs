@@ -20,6 +20,7 @@ mod saves;
 mod sequencer;
 mod sessions;
 mod shards;
+mod traces;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -34,6 +35,7 @@ use self::saves::Save;
 use self::sequencer::Order;
 use self::sessions::Session;
 use self::shards::Shards;
+use self::traces::Tracing;
 use super::context::Context;
 use super::io::{StoreCallId, StoreOutput};
 use super::outbox::Caller;
@@ -58,6 +60,7 @@ pub(super) struct Workspace {
     /// Only the first is being written.
     saves: VecDeque<Save>,
     publisher: Publisher,
+    tracing: Option<Tracing>,
     /// Who has dropped the workspace.
     dropped_by: Option<Caller>,
 }
@@ -78,6 +81,7 @@ impl Workspace {
             reads: Reads::default(),
             saves: VecDeque::new(),
             publisher: Publisher::new(cx.now),
+            tracing: None,
             dropped_by: None,
         }
     }
@@ -95,6 +99,7 @@ impl Workspace {
             self.advance_reads(cx);
             self.advance_saves(cx);
             self.publish(cx);
+            self.advance_trace(cx);
         }
         self.dropped_by
     }
@@ -135,6 +140,7 @@ impl Workspace {
         callers.extend(self.sessions.values().flat_map(|session| &session.queue).map(|item| item.caller));
         callers.extend(self.saves.iter().map(|save| save.caller));
         callers.extend(self.reads.callers().chain(self.publisher.callers()));
+        callers.extend(self.tracing.iter().map(|tracing| tracing.caller));
         let machines = self.shards.machines();
         cx.record(Change::DropWorkspace(self.id));
         callers.into_iter().for_each(|caller| cx.out.refuse(caller, error.clone()));

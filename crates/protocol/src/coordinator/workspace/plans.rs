@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use stepwise_planner::{Homes, MachineId, MachinePlan, Plan, TaskId};
+use stepwise_planner::{Homes, MachineId, MachinePlan, Place, Plan, TaskId};
 
 use super::compiled::{Compiled, Fingerprint};
 use super::planning::{Compiling, Planning, Refusal};
@@ -76,6 +76,10 @@ impl Route {
 
     pub fn uses(&self, task: TaskId) -> bool {
         self.tasks.binary_search(&task).is_ok()
+    }
+
+    pub fn places(&self) -> impl Iterator<Item = Place> {
+        self.machines.iter().copied().map(Place::Agent).chain(self.tasks.iter().copied().map(Place::Task))
     }
 
     fn uninstall(&self, cx: &mut Context) {

@@ -303,7 +303,8 @@ impl Workspace {
             |id| self.order.tentative.get(id).copied().unwrap_or_else(|| state.book.catalog[id].version);
         let versions = route.variables.iter().map(version).collect();
         self.order.tentative.extend(route.writes.iter().map(|&id| (id, key.version())));
-        let launch = Launch { key, plan: route.plan, versions, watermark: self.watermark() };
+        let trace = self.mark_for_trace(key.step, &step.compiled.step, &route);
+        let launch = Launch { key, plan: route.plan, versions, watermark: self.watermark(), trace };
         cx.command_at_once(route.root, Command::Launch(launch, step.feeds.clone()));
         Flight { key, route, launched: cx.now, outcome: None }
     }

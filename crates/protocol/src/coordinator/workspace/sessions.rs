@@ -130,6 +130,7 @@ impl Workspace {
             Request::Submit(submit) => return self.submit(cx, id, caller, submit),
             Request::Compile(compiled, step, placer) => self.compile(cx, id, caller, compiled, *step, placer),
             Request::Read(snapshot, name, rows) => self.read(cx, id, caller, snapshot, &name, rows),
+            Request::Trace(steps) => self.check_access(cx, id).and_then(|()| self.trace(cx, caller, steps)),
             Request::Acknowledge(generation) => return self.acknowledge(cx, id, caller, generation),
             Request::Release(compiled) => {
                 self.sessions.entry(id).and_modify(|session| drop(session.compiled.remove(&compiled)));

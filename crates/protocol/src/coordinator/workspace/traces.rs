@@ -1,0 +1,88 @@
+//! Traces: marks the next few launches, and once those steps are over gathers every process's timeline.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use stepwise_graph::Step;
+use stepwise_planner::{MachineId, Place};
+use stepwise_trace::{Timeline, Trace};
+
+use super::Workspace;
+use super::plans::Route;
+use crate::client::{Error, Reply};
+use crate::control::Command;
+use crate::coordinator::context::Context;
+use crate::coordinator::outbox::Caller;
+use crate::{StepId, TraceId};
+
+const MOST_STEPS: u32 = 32;
+/// How long a trace waits for its steps, and then for its timelines. After that it makes do with what it has.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// The trace that is being taken.
+#[derive(Debug)]
+pub(super) struct Tracing {
+    id: TraceId,
+    pub caller: Caller,
+    /// How many more launches to mark.
+    launches: u32,
+    /// The processes that ran any of the steps, until each has answered.
+    places: BTreeSet<Place>,
+    gathering: bool,
+    since: Duration,
+    trace: Trace,
+}
+
+impl Workspace {
+    pub(super) fn trace(&mut self, cx: &mut Context, caller: Caller, steps: u32) -> Result<(), Error> {
+        if !(1..=MOST_STEPS).contains(&steps) {
+            return Err(Error::Invalid(format!("a trace is of 1 to {MOST_STEPS} steps")));
+        }
+        if self.tracing.is_some() {
+            return Err(Error::Overloaded("the workspace is being traced already".into()));
+        }
+        let (id, places, trace) = (TraceId(cx.fresh_id()), BTreeSet::new(), Trace::default());
+        self.tracing =
+            Some(Tracing { id, caller, launches: steps, places, gathering: false, since: cx.now, trace });
+        Ok(())
+    }
+
+    /// The trace that a launch belongs to, if any.
+    pub(super) fn mark_for_trace(&mut self, id: StepId, step: &Step, route: &Route) -> Option<TraceId> {
+        let tracing = self.tracing.as_mut().filter(|tracing| tracing.launches > 0 && !tracing.gathering)?;
+        tracing.launches -= 1;
+        tracing.places.extend(route.places());
+        tracing.trace.steps.insert(id.0, step.graph.nodes().iter().map(|node| node.origin.clone()).collect());
+        Some(tracing.id)
+    }
+
+    pub fn timeline_arrived(&mut self, cx: &Context, id: TraceId, machine: MachineId, timeline: Timeline) {
+        let Some(tracing) = self.tracing.as_mut().filter(|tracing| tracing.id == id) else { return };
+        if timeline.place.machine() == machine && tracing.places.remove(&timeline.place) {
+            let entry = &cx.ledger.machines[machine.index()];
+            let task = match timeline.place {
+                Place::Task(task) => entry.tasks.get(usize::from(task.index)),
+                Place::Agent(_) => None,
+            };
+            tracing.trace.timelines.push((task.map_or(&entry.name, |task| &task.name).clone(), timeline));
+        }
+    }
+
+    pub(super) fn advance_trace(&mut self, cx: &mut Context) {
+        let Some(tracing) = &mut self.tracing else { return };
+        let overdue = cx.now - tracing.since >= PATIENCE;
+        let is_over = |&last: &u64| cx.book(self.id).committed.0 >= last || self.order.running == 0;
+        let all_over = tracing.launches == 0 && tracing.trace.steps.keys().next_back().is_some_and(is_over);
+        if !tracing.gathering && (all_over || overdue) {
+            (tracing.gathering, tracing.since) = (true, cx.now);
+            let machines: BTreeSet<_> = tracing.places.iter().map(|place| place.machine()).collect();
+            machines
+                .into_iter()
+                .for_each(|machine| cx.command(machine, Command::SendTrace(self.id, tracing.id)));
+        } else if tracing.gathering && (tracing.places.is_empty() || overdue) {
+            let Tracing { caller, mut trace, .. } = self.tracing.take().expect("it was there");
+            trace.timelines.sort_by_key(|(_, timeline)| (timeline.place.machine(), timeline.place));
+            cx.out.reply(caller, Ok(Reply::Traced(Box::new(trace))));
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! Keeps a timeline of the steps that the leader has marked for tracing. Others pay one branch.
+
+use std::collections::BTreeMap;
+
+use stepwise_planner::{Action, EdgeId, Instruction, Place, Slot};
+use stepwise_protocol::{StepKey, TraceId};
+use stepwise_trace::{Cause, Span, Timeline};
+
+use super::perform::ShardVersion;
+
+/// Nanoseconds since some fixed time, by this machine's clock. Only traces ever read it.
+pub type Clock = fn() -> i64;
+
+const MOST_SPANS: usize = 1 << 20;
+/// Traces that no one came for are dropped, oldest first.
+const MOST_TRACES: usize = 8;
+
+#[derive(Default)]
+pub(super) struct Recorder {
+    pub(super) clock: Option<Clock>,
+    recordings: BTreeMap<TraceId, Recording>,
+}
+
+#[derive(Default)]
+struct Recording {
+    labels: Vec<&'static str>,
+    spans: Vec<Span>,
+    /// The span that filled each slot, and the one that wrote each version.
+    fillers: rustc_hash::FxHashMap<(StepKey, Slot), u32>,
+    writers: BTreeMap<ShardVersion, u32>,
+}
+
+/// An instruction that has just run.
+pub(super) struct Ran<'a> {
+    pub(super) key: StepKey,
+    pub(super) index: u32,
+    pub(super) instruction: &'a Instruction,
+    pub(super) start: i64,
+    pub(super) bytes: usize,
+    pub(super) needed: Option<ShardVersion>,
+    pub(super) written: Option<ShardVersion>,
+}
+
+impl Recorder {
+    pub(super) fn now(&self) -> i64 {
+        self.clock.map_or(0, |clock| clock())
+    }
+
+    pub(super) fn record(&mut self, trace: TraceId, ran: Ran) {
+        let end = self.now();
+        if !self.recordings.contains_key(&trace) && self.recordings.len() >= MOST_TRACES {
+            self.recordings.pop_first();
+        }
+        let recording = self.recordings.entry(trace).or_default();
+        if recording.spans.len() < MOST_SPANS {
+            recording.add(ran, end);
+        }
+    }
+
+    pub(super) fn take(&mut self, trace: TraceId, place: Place) -> Timeline {
+        let Recording { labels, spans, .. } = self.recordings.remove(&trace).unwrap_or_default();
+        Timeline { place, labels: labels.into_iter().map(String::from).collect(), spans }
+    }
+
+    pub(super) fn clear(&mut self) {
+        self.recordings.clear();
+    }
+}
+
+impl Recording {
+    fn add(&mut self, Ran { key, index, instruction, start, bytes, needed, written }: Ran, end: i64) {
+        let Instruction { action, inputs, after, outputs, node } = instruction;
+        let fillers = inputs.iter().chain(after).filter_map(|&slot| self.fillers.get(&(key, slot)));
+        let last = fillers.chain(needed.and_then(|version| self.writers.get(&version))).max();
+        let (cause, sent) = match (action, last.map_or(Cause::Launch, |&span| Cause::Span(span))) {
+            (Action::Receive, _) => (Cause::Transfer(EdgeId(index)), None),
+            (&Action::Send { to, edge }, cause) => (cause, Some((to, edge))),
+            (_, cause) => (cause, None),
+        };
+        let label = self.labels.iter().position(|&label| label == action.name()).unwrap_or_else(|| {
+            self.labels.push(action.name());
+            self.labels.len() - 1
+        });
+        let (position, label, bytes) = (self.spans.len() as u32, label as u32, bytes as u64);
+        self.spans.push(Span { step: key.step.0, node: *node, label, start, end, bytes, cause, sent });
+        self.fillers.extend(outputs.iter().map(|&slot| ((key, slot), position)));
+        self.writers.extend(written.map(|version| (version, position)));
+    }
+}
