@@ -39,3 +39,13 @@ compiled just before the first step that needs it.
 
 The client's thread never takes the GIL. A Python thread collects outcomes in batches and settles the futures, so a slow
 callback cannot delay a ping, and `run` waits directly, so it works inside a callback.
+
+## First measurements
+
+One Python thread, three masters, a 32-core box under a load average near 60, so the rates are floors. One run each, plain
+and under TLS: 11,200 and 13,000 one-scalar steps a second through `submit`, at 54 and 62 µs of the client's CPU a step; 290
+and 247 steps a second with a feed of 1.7 MB, at 1.9 ms of its CPU a step; a 4 GB `read` in 22 and 18 s, with no second copy in
+the client.
+
+The read is slower than it should be. Most of its CPU time is system time in the leader and the agent, probably fresh pages for
+every chunk. Chunks from 256 KiB to 4 MiB could not be told apart under that load, so they stay at 4 MiB.

@@ -120,11 +120,12 @@ class LocalCluster:
     def __init__(self, flags: list[str], data: Folder | None) -> None:
         temporary = tempfile.mkdtemp(prefix="stepwise-") if data is None else None
         command = [executable(), "up", "--controlled", "--json", f"--data={temporary or data}", *flags]
+        command += ["--temporary"] if temporary else []
         # In a session of its own, Ctrl-C interrupts the program without taking its cluster away.
         pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
         self._supervisor = subprocess.Popen(command, text=True, start_new_session=True, **pipes)
         self._stop = weakref.finalize(self, _stop, self._supervisor, temporary, os.getpid())
-        self._lock = threading.Lock()
+        self._lock, self._unanswered = threading.Lock(), 0
         self._sessions: weakref.WeakSet[RemoteSession] = weakref.WeakSet()
         try:
             description = self._hear()
@@ -223,7 +224,11 @@ class LocalCluster:
             if self._supervisor.poll() is not None:
                 raise LaunchError("the cluster has stopped")
             print(json.dumps(order), file=self._supervisor.stdin, flush=True)
-            answer = self._hear()
+            # Ctrl-C may have left an earlier order's answer unread.
+            self._unanswered += 1
+            while self._unanswered:
+                answer = self._hear()
+                self._unanswered -= 1
         if "error" in answer:
             raise LaunchError(answer["error"])
         return answer["ok"]
@@ -257,5 +262,5 @@ def _stop(supervisor: subprocess.Popen, temporary: str | None, owner: int) -> No
         return  # A forked child is exiting, and the cluster is still its parent's.
     with supervisor:
         supervisor.terminate()
-    if temporary is not None:
+    if temporary is not None:  # It removes the folder itself, unless it was killed.
         shutil.rmtree(temporary, ignore_errors=True)

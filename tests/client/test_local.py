@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import socket
 import subprocess
 import sys
 import threading
@@ -60,19 +61,23 @@ def test_it_lists_every_process_and_ends_them_all_even_frozen():
 
 @pytest.mark.parametrize("victim", ["program", "supervisor"])
 def test_nothing_outlives_a_killed_parent(tmp_path, victim):
-    script = f"""
+    script = """
 import json, time, stepwise as sw
-cluster = sw.local(1, 1, data={str(tmp_path)!r})
+cluster = sw.local(1, 1)
 print(json.dumps([node.pid for node in cluster.nodes()]), flush=True)
 time.sleep(600)
 """
-    with subprocess.Popen([sys.executable, "-c", script], stdout=subprocess.PIPE) as program:
+    environment = {**os.environ, "TMPDIR": str(tmp_path)}
+    with subprocess.Popen([sys.executable, "-c", script], stdout=subprocess.PIPE, env=environment) as program:
         try:
-            pids, supervisor = json.loads(program.stdout.readline()), int((tmp_path / "lock").read_text())
+            pids = json.loads(program.stdout.readline())
+            (data,) = tmp_path.iterdir()
+            supervisor = int((data / "lock").read_text())
             for pid in pids:
                 os.kill(pid, signal.SIGSTOP)
             os.kill(program.pid if victim == "program" else supervisor, signal.SIGKILL)
             eventually(lambda: not running([*pids, supervisor]))
+            assert victim == "supervisor" or not data.exists()
         finally:
             program.kill()
 
@@ -154,3 +159,24 @@ def test_up_status_checkpoints_and_down(tmp_path):
     tasks = [task["pid"] for machine in status["machines"] for task in machine["tasks"]]
     assert len(tasks) == 6 and not running([*tasks, *(node["pid"] for node in up["nodes"])])
     assert "No cluster" in stepwise("down", data)
+
+
+def test_a_master_and_agents_started_by_hand_make_a_cluster(tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        address = f"127.0.0.1:{free.getsockname()[1]}"
+    commands = [
+        ["master", "--listen", address, "--data", "master", "--store", "store"],
+        ["agent", "--join", address, "--name", "a", "--parameter-tasks", "1"],
+        ["agent", "--join", address, "--name", "b", "--compute-tasks", "2", "--first-compute", "7"],
+    ]
+    nodes = [subprocess.Popen([executable(), *command], cwd=tmp_path) for command in commands]
+    try:
+        with sw.connect(address, "w") as session:
+            eventually(lambda: len(session.status()["machines"]) == 2)
+            names = {task["name"] for machine in session.status()["machines"] for task in machine["tasks"]}
+            assert names == {"a-parameter-0", "compute-7", "compute-8"}
+            assert counter(session).run().step == session.save().step
+    finally:
+        for node in nodes:
+            node.kill()
+            node.wait()

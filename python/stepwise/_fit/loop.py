@@ -161,11 +161,10 @@ class _Loop:
                 return
             self._take_oldest()
             self.saver.collect(wait=self.batches.kept_bytes > FULL_BYTES)
+            self.batches.forget(self.saver.safe)
             # With no checkpoint to be had, memory stays bounded at the price of not being able to replay.
-            too_full = self.batches.kept_bytes > FULL_BYTES
-            self.batches.forget(
-                max(self.saver.safe, min(self.batches.first + 2, self.done) if too_full else 0)
-            )
+            if self.saver.failing and self.batches.kept_bytes > FULL_BYTES:
+                self.batches.forget(self.done)
 
     def _submit_next(self) -> bool:
         index = self.done + len(self.window)

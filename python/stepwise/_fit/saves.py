@@ -33,6 +33,8 @@ class Saver:
         self._under_way: tuple[Future[Checkpoint], int] | None = None
         self._last_index, self._last_time = 0, time.monotonic()
         self.checkpoints: list[Checkpoint] = []
+        self.failing = False
+        """Whether the last save failed."""
         self.safe = 0
         """Batches before this index are in a checkpoint."""
 
@@ -52,10 +54,11 @@ class Saver:
         (future, committed), self._under_way = self._under_way, None
         try:
             self.checkpoints.append(future.result())
-            self.safe = committed
+            self.safe, self.failing = committed, False
         except StepsLost:
             pass  # The steps are told too, and the loop deals with it there.
         except Error as error:
+            self.failing = True
             warnings.warn(f"a checkpoint failed, and training goes on: {error}", RuntimeWarning, stacklevel=1)
 
     def rewind(self, index: int) -> None:

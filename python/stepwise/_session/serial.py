@@ -16,8 +16,16 @@ import numpy as np
 from stepwise import _core
 from stepwise._session.base import NoSuchVariable, Selector, Session
 from stepwise._session.records import Checkpoint, Commit, Explanation, Result, VariableInfo
-from stepwise._session.step import Committed
-from stepwise.errors import CheckpointError, InvalidRequest, KeyConflict, Loss, ResultExpired, StepsLost
+from stepwise._session.step import Committed, failed
+from stepwise.errors import (
+    CheckpointError,
+    Error,
+    InvalidRequest,
+    KeyConflict,
+    Loss,
+    ResultExpired,
+    StepsLost,
+)
 
 # These keep memory bounded, as on a cluster.
 CHECKPOINTS_KEPT = 5
@@ -144,7 +152,10 @@ class SerialSession(Session):
     def _submit(
         self, handle: _core.Step, key: str, feeds: _core.Feeds, finish: Callable[[Committed], Result]
     ) -> Future[Result]:
-        return _resolved(finish(self._run(handle, key, feeds)))
+        try:
+            return _resolved(finish(self._run(handle, key, feeds)))
+        except Error as error:
+            return failed(error)
 
     def _read(self, select: Selector) -> np.ndarray:
         with self._turn() as interpreter:

@@ -25,6 +25,13 @@ Committed = tuple[int, list[np.ndarray]]
 """A step's number and its fetches."""
 
 
+def failed(error: Error) -> Future:
+    """A future that already has this error."""
+    future: Future = Future()
+    future.set_exception(error)
+    return future
+
+
 class Variant:
     """A step pruned for one set of fed tensors, and the session's handle on it."""
 
@@ -79,9 +86,7 @@ class CompiledStep:
         try:
             return self._submit(self._prepare(feeds), key)
         except Error as error:
-            future: Future[Result] = Future()
-            future.set_exception(error)
-            return future
+            return failed(error)
 
     __call__ = run
 

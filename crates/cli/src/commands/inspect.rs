@@ -87,7 +87,9 @@ pub struct ShowStatus {
 
 impl ShowStatus {
     pub fn run(self) -> anyhow::Result<()> {
-        let status = status(self.target.config()?)?;
+        let mut status = status(self.target.config()?)?;
+        // Shorter names first, so that machine-2 comes before machine-10.
+        status.machines.sort_by_key(|machine| (machine.name.len(), machine.name.clone()));
         if self.target.json {
             return show(format!("{}\n", serde_json::to_string(&status)?));
         }

@@ -30,6 +30,9 @@ pub struct Up {
     /// Take orders on standard input, and stop when it closes
     #[arg(long, hide = true)]
     controlled: bool,
+    /// Remove the data folder at the end
+    #[arg(long, hide = true)]
+    temporary: bool,
     /// Be the process that `--detach` leaves behind
     #[arg(long, hide = true)]
     detached: bool,
@@ -44,7 +47,15 @@ impl Up {
         }
         let supervision = Supervision { outlive_parent: self.detached, controlled: self.controlled };
         let options = self.options.clone();
-        local::supervise(|| Cluster::start(options), supervision, |description| self.announce(description))
+        let outcome = local::supervise(
+            || Cluster::start(options),
+            supervision,
+            |description| self.announce(description),
+        );
+        if self.temporary {
+            let _ = std::fs::remove_dir_all(&self.options.data);
+        }
+        outcome
     }
 
     /// Runs the same command again in the background, and passes on what it says until it is up.
