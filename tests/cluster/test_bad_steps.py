@@ -5,6 +5,7 @@ only those made before it. The graph crate tests the cycles that could come off 
 """
 
 import inspect
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -152,7 +153,7 @@ def test_bad_input_harms_nothing(cluster, build, error_type, operation):
 
         error = caught.value
         assert operation in error.operation and error.operation in str(error)
-        assert error.origin.endswith(f"test_bad_input.py:{line_at_fault(build)}") and error.origin in str(
+        assert error.origin.endswith(f"{Path(__file__).name}:{line_at_fault(build)}") and error.origin in str(
             error
         )
         assert [np.unique(future.result().value).tolist() for future in futures] == [
