@@ -13,7 +13,9 @@ use crate::predict::Prediction;
 use crate::{Cluster, MachineId, Place, Placer, TaskId};
 
 /// The most lines in one list.
-const LISTED: usize = 40;
+const LISTED: usize = 24;
+/// The most operations named in one line.
+const NAMED: usize = 3;
 
 pub(crate) struct Report<'a> {
     pub flow: &'a Flow<'a>,
@@ -79,35 +81,43 @@ impl Report<'_> {
         variables.map(line).collect()
     }
 
-    /// Replicated and sharded work by the set of tasks, then single operations with the costliest first.
+    /// Replicated and sharded work by its set of tasks, then single operations by task, the busiest first.
     fn operations(&self) -> Vec<String> {
-        let mut wide: BTreeMap<(&str, &[TaskId]), (usize, f64)> = BTreeMap::new();
-        let mut singles = Vec::new();
-        for (id, _) in self.flow.nodes() {
-            let key = match (self.flow.layout(id), &self.placement.spreads[id.index()]) {
-                (Layout::Replicated, Some(spread)) => ("replicas", &spread[..]),
-                (Layout::ByShard(key), _) => {
-                    ("shards", &self.placement.homes[self.flow.keyed_variable(key).index()][..])
+        let (flow, placement) = (self.flow, self.placement);
+        let mut wide: BTreeMap<(&str, &[TaskId]), Vec<NodeId>> = BTreeMap::new();
+        let mut singles: BTreeMap<TaskId, Vec<NodeId>> = BTreeMap::new();
+        for (id, _) in flow.nodes() {
+            let group = match (flow.layout(id), &placement.spreads[id.index()], placement.tasks[id.index()]) {
+                (Layout::Replicated, Some(spread), _) => wide.entry(("replicas", spread)).or_default(),
+                (Layout::ByShard(key), ..) => {
+                    wide.entry(("shards", &placement.homes[flow.keyed_variable(key).index()])).or_default()
                 }
-                _ => {
-                    singles.extend(self.placement.tasks[id.index()].map(|task| (id, task)));
-                    continue;
-                }
+                (.., Some(task)) => singles.entry(task).or_default(),
+                _ => continue,
             };
-            let (count, seconds) = wide.entry(key).or_default();
-            (*count, *seconds) = (*count + 1, *seconds + self.flow.seconds(id));
+            group.push(id);
         }
-        singles.sort_by(|a, b| self.flow.seconds(b.0).total_cmp(&self.flow.seconds(a.0)));
-        let wide = wide.into_iter().map(|((what, tasks), (count, _))| {
-            format!("{count} in each of {} {what} on {}", tasks.len(), self.names(tasks))
+        let mut singles = Vec::from_iter(singles);
+        singles.sort_by(|a, b| self.seconds(&b.1).total_cmp(&self.seconds(&a.1)));
+        let wide = wide.into_iter().map(|((what, tasks), nodes)| {
+            format!("{} {what} on {}, each with {}", tasks.len(), self.names(tasks), self.summarize(nodes))
         });
-        let singles = singles.into_iter().enumerate().map(|(rank, (id, task))| match rank {
-            ..LISTED => {
-                format!("{} on {}, {}", self.describe(id), self.name(task), time(self.flow.seconds(id)))
-            }
-            _ => String::new(),
+        let singles = singles.into_iter().map(|(task, nodes)| {
+            format!("{} ({}) has {}", self.name(task), time(self.seconds(&nodes)), self.summarize(nodes))
         });
         wide.chain(singles).collect()
+    }
+
+    fn seconds(&self, nodes: &[NodeId]) -> f64 {
+        nodes.iter().map(|&id| self.flow.seconds(id)).sum()
+    }
+
+    /// How many nodes there are, and the costliest few.
+    fn summarize(&self, mut nodes: Vec<NodeId>) -> String {
+        nodes.sort_by(|&a, &b| self.flow.seconds(b).total_cmp(&self.flow.seconds(a)));
+        let named: Vec<String> = nodes.iter().take(NAMED).map(|&id| self.describe(id)).collect();
+        let rest = if nodes.len() > NAMED { ", ..." } else { "" };
+        format!("{} operation(s): {}{rest}", nodes.len(), named.join(", "))
     }
 
     fn traffic(&self) -> String {

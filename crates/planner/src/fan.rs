@@ -15,7 +15,7 @@ pub(crate) struct Fan {
 
 impl Fan {
     /// The most copies of a tensor that its source's machine sends.
-    pub const SOURCE_COPIES: usize = 4;
+    const SOURCE_COPIES: usize = 4;
     /// Shapes are chosen as if for this many machines, whatever their number, so that what a source sends
     /// cannot grow with its readers.
     const NOMINAL_MACHINES: f64 = 64.0;
@@ -39,6 +39,11 @@ impl Fan {
         let dealing = if self.stripes > 1 { level(self.stripes) } else { 0.0 };
         let penalty = Self::STRIPE_PENALTY * self.stripes as f64 * costs.frame_seconds;
         dealing + Self::NOMINAL_MACHINES.log(self.radix as f64) * level(self.radix) + penalty
+    }
+
+    /// The whole copies of a tensor that its source sends.
+    pub fn source_copies(self) -> usize {
+        if self.stripes > 1 { 1 } else { self.radix.min(Self::SOURCE_COPIES) }
     }
 
     /// Whether one of the tensors that travel together is worth dividing. The rest go with the first stripe.

@@ -162,7 +162,7 @@ impl<'a> Flow<'a> {
 }
 
 /// Estimates stop here, far beyond any memory, so that sums and products of them cannot overflow.
-const MOST_BYTES: u64 = 1 << 44;
+const MOST_BYTES: u64 = 1 << 40;
 
 fn bytes_of(ty: &TensorType, lengths: impl Iterator<Item = usize>) -> u64 {
     lengths.fold(ty.dtype.size() as u64, |bytes, length| bytes.saturating_mul(length as u64)).min(MOST_BYTES)

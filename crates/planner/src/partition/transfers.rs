@@ -1,6 +1,8 @@
 //! Brings each tensor to the places that read it, one link at a time, and to each machine once.
 
-use rustc_hash::FxHashMap;
+use std::hash::BuildHasher;
+
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::fan::{Fan, even_parts};
 use crate::links::Links;
@@ -106,11 +108,12 @@ impl Mover<'_> {
         stripe: usize,
     ) {
         let mut machines = machines.to_vec();
-        let turn = stripe * machines.len() / fan.stripes + stripe;
-        let copies = if fan.stripes > 1 { 1 } else { fan.radix.min(Fan::SOURCE_COPIES) };
+        // Other convoys start elsewhere, or the first machine would be an inner node of every tree.
+        let first = FxBuildHasher.hash_one((source, &machines)) as u16 as usize;
+        let turn = first + stripe * machines.len() / fan.stripes + stripe;
         let count = machines.len();
         machines.rotate_left(turn % count);
-        self.send_down(wire, source, &machines, copies, fan.radix);
+        self.send_down(wire, source, &machines, fan.source_copies(), fan.radix);
     }
 
     fn send_down(

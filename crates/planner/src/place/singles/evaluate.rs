@@ -105,16 +105,17 @@ impl<'a> Evaluator<'a> {
         }
         for (index, product) in problem.products.iter().enumerate() {
             let from = self.spots[product.maker];
+            let mut crossings = 0;
             for &reader in &product.readers {
                 if self.spots[reader] != from {
-                    self.tally_transfer(index, from, self.spots[reader]);
+                    self.tally_transfer(index, from, self.spots[reader], &mut crossings);
                 }
             }
         }
     }
 
     /// A product leaves its task once, crosses to a machine once, and enters a task once.
-    fn tally_transfer(&mut self, product: usize, from: Spot, to: Spot) {
+    fn tally_transfer(&mut self, product: usize, from: Spot, to: Spot, crossings: &mut usize) {
         let (problem, costs) = (self.problem, self.problem.costs);
         for end in [from, to] {
             if let Spot::Task(task) = end
@@ -131,7 +132,9 @@ impl<'a> Evaluator<'a> {
                 .is_none_or(|agent| std::mem::replace(&mut self.last_received[agent], product) != product)
         {
             let frame = costs.frame(problem.products[product].bytes);
-            [source, target].into_iter().flatten().for_each(|agent| self.busy[agent] += frame);
+            let sender = if *crossings < problem.products[product].source_copies { source } else { target };
+            *crossings += 1;
+            [sender, target].into_iter().flatten().for_each(|agent| self.busy[agent] += frame);
         }
     }
 

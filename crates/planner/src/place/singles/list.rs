@@ -42,6 +42,8 @@ struct Schedule<'a> {
     free_bytes: Vec<u64>,
     /// The machines that each product has crossed to.
     crossed: FxHashSet<(usize, usize)>,
+    /// How many those are, for each product.
+    crossings: Vec<usize>,
 }
 
 /// What it takes to bring a job's inputs to one machine, or to one task.
@@ -66,6 +68,7 @@ pub(super) fn schedule(problem: &Problem, weights: Weights) -> Assignment {
         agents_busy: vec![problem.agent_busy; problem.machines],
         free_bytes: problem.free_bytes.clone(),
         crossed: FxHashSet::default(),
+        crossings: vec![0; problem.products.len()],
     };
     problem.order.iter().for_each(|&job| schedule.place(job));
     schedule.assignment
@@ -180,7 +183,11 @@ impl Schedule<'_> {
             {
                 let frame = costs.frame(product.bytes);
                 supply.agent_seconds += frame;
-                supply.other_seconds += frame + self.overload(self.agents_busy[source], frame);
+                if self.crossings[input] < product.source_copies {
+                    supply.other_seconds += frame + self.overload(self.agents_busy[source], frame);
+                } else {
+                    supply.agent_seconds += frame;
+                }
             }
         }
         supply
@@ -202,7 +209,13 @@ impl Schedule<'_> {
             && self.crossed.insert((product, machine))
         {
             let frame = problem.costs.frame(problem.products[product].bytes);
-            [source, machine].into_iter().for_each(|agent| self.agents_busy[agent] += frame);
+            let sender = if self.crossings[product] < problem.products[product].source_copies {
+                source
+            } else {
+                machine
+            };
+            self.crossings[product] += 1;
+            [sender, machine].into_iter().for_each(|agent| self.agents_busy[agent] += frame);
         }
     }
 }

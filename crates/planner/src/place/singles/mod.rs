@@ -85,7 +85,9 @@ fn best_in_steady_state(problem: &Problem) -> Vec<Assignment> {
     let plain = list::schedule(problem, Weights { looks_ahead: true, ..Weights::EARLIEST_FINISH });
     let plain_score = evaluator.score(&plain);
     let greedy = list::schedule(problem, Weights::EARLIEST_FINISH);
-    let mut tried = vec![(plain_score, plain.clone()), (evaluator.score(&greedy), greedy.clone())];
+    let baselines = [greedy, in_turn(problem, |unit, _| unit)];
+    let mut tried = vec![(plain_score, plain.clone())];
+    tried.extend(baselines.iter().map(|assignment| (evaluator.score(assignment), assignment.clone())));
     let attempts = SCHEDULING_EFFORT / (problem.jobs.len() * problem.slowness.len()).max(1);
     for (finish, transfers, cap) in RECIPES.into_iter().take(attempts.max(2)) {
         let period = tried.iter().map(|(score, _)| score.period).fold(f64::INFINITY, f64::min);
@@ -106,7 +108,7 @@ fn best_in_steady_state(problem: &Problem) -> Vec<Assignment> {
     }
     let runners_up = tried.into_iter().take(attempts.min(3)).map(|(_, assignment)| assignment);
     let mut finalists = Vec::new();
-    for assignment in [refined, greedy].into_iter().chain(runners_up) {
+    for assignment in [refined].into_iter().chain(baselines).chain(runners_up) {
         if !finalists.contains(&assignment) && evaluator.score(&assignment).fits_as_well_as(&best) {
             finalists.push(assignment);
         }

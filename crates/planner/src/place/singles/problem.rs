@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 use stepwise_graph::{GraphError, Node, NodeId, Op, VariableRef};
 
 use crate::Costs;
+use crate::fan::Fan;
 use crate::flow::{Flow, Layout};
 use crate::place::affinity::Affinity;
 use crate::place::constraints::{Allowed, Anchor};
@@ -47,6 +48,9 @@ pub(super) struct Job {
 pub(super) struct Product {
     pub maker: usize,
     pub bytes: u64,
+    /// The copies that its own machine sends. Further ones go down a tree, in which each machine that takes one
+    /// passes about one on.
+    pub source_copies: usize,
     pub readers: SmallVec<[usize; 3]>,
 }
 
@@ -217,7 +221,11 @@ impl Builder<'_, '_> {
         job.outputs = first..first + node.outputs.len() + 1;
         self.first_products[id.index()] = Some(first);
         let sizes = flow.outputs(id).map(|output| flow.bytes(output)).chain([0]);
-        self.problem.products.extend(sizes.map(|bytes| Product { maker, bytes, readers: SmallVec::new() }));
+        let product = |bytes| {
+            let source_copies = Fan::choose(bytes, usize::MAX, flow.costs).source_copies();
+            Product { maker, bytes, source_copies, readers: SmallVec::new() }
+        };
+        self.problem.products.extend(sizes.map(product));
         Ok(())
     }
 
