@@ -1,0 +1,8 @@
+"""`stepwise chaos`: the five promises, checked on real processes under faults.
+
+Three parts share nothing but a folder of `records`:
+
+- `load` runs `client` processes, which put the `workload` on any cluster and write down every call.
+- `storms` strikes a `cluster` on a private `network` with `faults`.
+- `check` reads the folder, and replays it through `sw.serial()`.
+"""

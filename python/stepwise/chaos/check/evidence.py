@@ -1,0 +1,76 @@
+"""What one workspace's clients were told, and whether they were all told the same."""
+
+from __future__ import annotations
+
+from collections import defaultdict
+from pathlib import Path
+from typing import NamedTuple
+
+import stepwise as sw
+from stepwise.chaos import records
+from stepwise.chaos.records import Call, Event
+
+
+class Violation(NamedTuple):
+    rule: str
+    message: str
+
+
+class Evidence:
+    """`events` is the journal of faults, or None if they came from outside."""
+
+    def __init__(self, workspace: Path, events: list[Event] | None) -> None:
+        self.shape, self.events = records.read_shape(workspace), events
+        lives = records.lives(workspace)
+        self.sessions = [records.read_calls(life) for life in lives]
+        self.calls = [call for session in self.sessions for call in session]
+        self.violations: list[Violation] = []
+        self.audit = next((call for call in self.calls if call.history is not None), None)
+        last_lives = {life.name.split(".")[0]: life for life in lives}
+        self.unfinished = [
+            client
+            for client, life in last_lives.items()
+            if client != records.AUDITOR
+            and not life.read_bytes().rstrip().rpartition(b"\n")[2].count(b"finished")
+        ]
+        self._end = max((call.end or call.start for call in self.calls), default=0)
+        self.attempts: dict[str, list[Call]] = defaultdict(list)
+        """Every call under each key."""
+        self.keys: dict[int, str] = {}
+        """The key of every step that anyone says committed."""
+        self.results: dict[int, list[Call]] = defaultdict(list)
+        """The calls that were answered with each step."""
+        self._losses: dict[int, sw.Loss] = {}
+        for call in self.calls:
+            self._take(call)
+        self.losses = [self._losses[generation] for generation in sorted(self._losses)]
+
+    def wait(self, call: Call) -> float:
+        return (call.end or call.given_up or self._end) - call.start
+
+    def _take(self, call: Call) -> None:
+        if call.key is not None:
+            self.attempts[call.key].append(call)
+            if call.succeeded:
+                self.results[call.step].append(call)
+                self._name(call.step, call.key)
+        for step, key in call.history or ():
+            self._name(step, key)
+        for loss in (sw.Loss(**fields) for fields in call.losses):
+            if (first := self._losses.get(loss.generation)) is None:
+                self._losses[loss.generation] = loss
+                for step, key in zip(loss.steps, loss.keys, strict=True):
+                    self._name(step, key)
+            elif not _agree(first, loss):
+                self.violations.append(
+                    Violation("losses", f"{call} was told of {loss}, and another of {first}")
+                )
+
+    def _name(self, step: int, key: str) -> None:
+        if self.keys.setdefault(step, key) != key:
+            self.violations.append(Violation("numbers", f"step {step} is both {self.keys[step]} and {key}"))
+
+
+def _agree(first: sw.Loss, second: sw.Loss) -> bool:
+    both_exact = first.exact and second.exact
+    return first.restored_step == second.restored_step and (not both_exact or first.steps == second.steps)

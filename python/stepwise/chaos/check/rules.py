@@ -1,0 +1,160 @@
+"""What must hold of the calls, given the timeline."""
+
+from __future__ import annotations
+
+import bisect
+import heapq
+from collections import defaultdict
+from collections.abc import Iterator
+
+import stepwise as sw
+from stepwise.chaos.check.evidence import Evidence, Violation
+from stepwise.chaos.check.timeline import Moment, Timeline
+from stepwise.chaos.records import AUDITOR, Call
+from stepwise.chaos.workload import must_fail
+
+BOUND_SECONDS = 30
+ANY_CALL_MAY_GET = ("Unavailable", "Overloaded", "StepsLost")
+MAY_ALSO_GET = {
+    "step": ("OutcomeUnknown", "ResultExpired"),
+    "repeat": ("OutcomeUnknown", "ResultExpired"),
+    "save": ("CheckpointError",),
+    "restore": ("CheckpointError",),
+}
+Violations = Iterator[Violation]
+
+
+def calls_are_answered_in_time(evidence: Evidence, _: Timeline) -> Violations:
+    for call in evidence.calls:
+        if (seconds := evidence.wait(call)) >= BOUND_SECONDS:
+            outcome = (call.error or "its result") if call.end else "nothing"
+            yield Violation("bounded", f"{call} waited {seconds:.1f} s from {call.start:.1f} for {outcome}")
+
+
+def errors_are_deserved(evidence: Evidence, _: Timeline) -> Violations:
+    for call in evidence.calls:
+        deserved = call.error == "StepFailed" and call.key and must_fail(call.key)
+        if not deserved and call.error not in (None, *ANY_CALL_MAY_GET, *MAY_ALSO_GET.get(call.what, ())):
+            yield Violation("errors", f"{call} got {call.error} at {call.end:.1f}: {call.message}")
+
+
+def refused_steps_are_not_applied(evidence: Evidence, _: Timeline) -> Violations:
+    """Each commit of a key needs an attempt that was not refused, or that was told of that commit's loss."""
+    commits = defaultdict(list)
+    for step, key in evidence.keys.items():
+        commits[key].append(step)
+    for key, steps in commits.items():
+        attempts = evidence.attempts.get(key, [])
+        told = {step for call in attempts for loss in call.losses for step in loss["steps"]}
+        unexplained = [step for step in steps if step not in told and step not in evidence.results]
+        if attempts and len(unexplained) > sum(not (call.refused or call.succeeded) for call in attempts):
+            said = [call.error for call in attempts]
+            yield Violation("not applied", f"{key} committed as {unexplained}, but was only told {said}")
+
+
+def saved_steps_stay(evidence: Evidence, timeline: Timeline) -> Violations:
+    for call in evidence.calls:
+        if call.what == "save" and call.succeeded:
+            loss = timeline.undone_by.get(call.step)
+            if loss and not _was_asked_for(loss, evidence):
+                yield Violation("saved", f"{call} saved step {call.step}, which was undone by {loss}")
+
+
+def losses_have_causes(evidence: Evidence, _: Timeline) -> Violations:
+    """Losing compute tasks, or masters whose disks come back, must lose no step."""
+    if evidence.events is None:
+        return
+    for loss in evidence.losses:
+        told = min(
+            call.end or call.start
+            for call in evidence.calls
+            if any(fields["generation"] == loss.generation for fields in call.losses)
+        )
+        faults = [event for event in evidence.events if event["event"] == "fault" and event["at"] < told]
+        if not _was_asked_for(loss, evidence) and not any(fault["may_lose_steps"] for fault in faults):
+            yield Violation("losses", f"no fault accounts for {loss}")
+        if not loss.exact and not any(fault["spoiled_disks"] for fault in faults):
+            yield Violation("losses", f"no master lost its disk, and yet {loss}")
+
+
+def calls_take_effect_in_order(evidence: Evidence, timeline: Timeline) -> Violations:
+    """A call takes effect after every call that had ended, and in a generation that its run knew of."""
+    ended: list[tuple[float, int]] = []
+    floor, session_floors = 0, defaultdict(int)
+    calls = [
+        call for call in evidence.calls if call.succeeded and (call.key or call.what in ("read", "save"))
+    ]
+    for start, call in sorted(((_first_asked(call, evidence), call) for call in calls), key=lambda it: it[0]):
+        while ended and ended[0][0] < start:
+            floor = max(floor, heapq.heappop(ended)[1])
+        session, is_first = (call.client, call.life), start == call.start
+        earliest = max(floor, session_floors[session] if is_first else 0)
+        moments = _moments(call, timeline)
+        moment = next(iter(moments[bisect.bisect_left(moments, (earliest,)) :]), None)
+        if moment is None:
+            if not (call.what == "read" and _may_see_unknown_step(call, evidence)):
+                yield _out_of_order(call, moments)
+            continue
+        if moment.generation > call.generation:
+            yield Violation("losses", f"{call} succeeded without being told of loss {moment.generation}")
+        heapq.heappush(ended, (call.end, moment.position))
+        if is_first and call.key:
+            session_floors[session] = moment.position
+
+
+def work_resumes(evidence: Evidence, _: Timeline) -> Violations:
+    steps = [call for call in evidence.calls if call.what == "step" and call.succeeded]
+    for calm in (event for event in evidence.events or () if event["event"] == "calm"):
+        if not any(calm["since"] < call.start and call.end <= calm["at"] for call in steps):
+            seconds = calm["at"] - calm["since"]
+            yield Violation("progress", f"nothing committed in the {seconds:.0f} s after {calm['since']:.1f}")
+    for client in evidence.unfinished:
+        yield Violation("progress", f"{client} never finished")
+    if evidence.audit is None or not steps:
+        yield Violation("progress", "nothing committed, or the workspace could not be read at the end")
+
+
+def _was_asked_for(loss: sw.Loss, evidence: Evidence) -> bool:
+    restores = (call for call in evidence.calls if call.what == "restore")
+    return any(call.step == loss.restored_step and call.generation < loss.generation for call in restores)
+
+
+def _first_asked(call: Call, evidence: Evidence) -> float:
+    """A retry may be given the outcome of any earlier attempt that was not refused."""
+    attempts = evidence.attempts[call.key] if call.key else [call]
+    return min(it.start for it in attempts if not it.refused and (not it.succeeded or it.step == call.step))
+
+
+def _moments(call: Call, timeline: Timeline) -> list[Moment]:
+    """When the call could have taken effect, going by its outcome."""
+    if call.what == "read":
+        return timeline.holding.get((call.variable, call.digest), [])
+    return timeline.after_step.get(call.step, [])[: 1 if call.key else None]
+
+
+def _may_see_unknown_step(call: Call, evidence: Evidence) -> bool:
+    """Whether the masters' log was lost soon enough after a read to take along a step that only it saw."""
+    following = (loss for loss in evidence.losses if loss.generation > call.generation)
+    loss = next((loss for loss in following if loss.steps or not loss.exact), None)
+    if loss is None or loss.exact or call.client == AUDITOR:
+        return False
+    unsettled = (it for it in evidence.calls if it.key and not it.succeeded and it.error != "StepFailed")
+    return any(it.generation == call.generation and it.start < call.end for it in unsettled)
+
+
+def _out_of_order(call: Call, moments: list[Moment]) -> Violation:
+    if not moments:
+        return Violation("atomic", f"{call} saw a state that no step left")
+    rule = "order" if call.key else "saved" if call.what == "save" else "serial"
+    return Violation(rule, f"{call} took effect before a call that came before it")
+
+
+RULES = (
+    calls_are_answered_in_time,
+    errors_are_deserved,
+    refused_steps_are_not_applied,
+    saved_steps_stay,
+    losses_have_causes,
+    calls_take_effect_in_order,
+    work_resumes,
+)

@@ -1,0 +1,210 @@
+"""A cluster under TLS whose every node is a host of its own, started as an operator would start it."""
+
+from __future__ import annotations
+
+import concurrent.futures
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from stepwise._local import executable
+from stepwise._session.connection import Connection
+from stepwise.chaos.network import Loopback, Routed
+from stepwise.errors import Error, LaunchError
+
+PORT = 7400
+START_SECONDS = 180
+USER = "chaos"
+
+
+@dataclass(eq=False)
+class Node:
+    """A master, or a machine: an agent and its tasks, which make one process group."""
+
+    name: str
+    host: str
+    command: list[str]
+    log: Path
+    data: Path | None = None
+    parameter_tasks: int = 0
+    compute_tasks: int = 0
+    old_disks: list[Path] = field(default_factory=list)
+    process: subprocess.Popen | None = None
+    gone: bool = False
+    doomed: bool = False
+    """Whether its process was killed on purpose, and not yet cleared away."""
+
+    def start(self) -> None:
+        """Does nothing if it runs already, since faults overlap."""
+        if self.doomed:
+            self.kill()
+        if self.process is None and not self.gone:
+            with self.log.open("ab") as log:
+                self.process = subprocess.Popen(
+                    self.command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+                )
+
+    def signal(self, number: int) -> None:
+        """Signals all of its processes. Its id cannot go to another, since only `kill` waits for it."""
+        if self.process:
+            os.killpg(self.process.pid, number)
+
+    def kill(self) -> None:
+        self.signal(signal.SIGKILL)
+        if self.process:
+            self.process.wait()
+        self.process, self.doomed = None, False
+
+    def kill_agent(self) -> None:
+        """Leaves its tasks to notice."""
+        if self.process:
+            os.kill(self.process.pid, signal.SIGKILL)
+            self.doomed = True
+
+    def has_died(self) -> bool:
+        """Whether it ended with nobody killing it."""
+        flags = os.WEXITED | os.WNOHANG | os.WNOWAIT
+        return bool(self.process and not self.doomed and os.waitid(os.P_PID, self.process.pid, flags))
+
+    def tasks(self) -> list[int]:
+        """The ids of its agent's children."""
+        children = []
+        for stat in Path("/proc").glob("[0-9]*/stat") if self.process else ():
+            with contextlib.suppress(OSError, IndexError):
+                if int(stat.read_text().rpartition(")")[2].split()[1]) == self.process.pid:
+                    children.append(int(stat.parent.name))
+        return sorted(children)
+
+    def copy_disk(self) -> None:
+        """Takes a backup as a careless operator would, while the master writes."""
+        copy = self.data.with_name(f"{self.name}-backup-{time.monotonic_ns()}")
+        with contextlib.suppress(OSError):
+            shutil.copytree(self.data, copy)
+        if copy.exists():
+            self.old_disks.append(copy)
+        if len(self.old_disks) > 3:
+            shutil.rmtree(self.old_disks.pop(0))
+
+    def swap_disk(self, backup: Path | None) -> None:
+        """Leaves it down, with that backup for a disk or else an empty one."""
+        self.kill()
+        shutil.rmtree(self.data, ignore_errors=True)
+        if backup:
+            shutil.copytree(backup, self.data)
+
+
+class Cluster:
+    """It must be used from the main thread, with which its nodes end."""
+
+    def __init__(self, folder: Path, network: Loopback | Routed, masters: int, shard_grace: float) -> None:
+        self.network, self._folder = network, folder
+        (folder / "logs").mkdir(parents=True)
+        secrets = folder / "credentials"
+        subprocess.run(
+            [executable(), "credentials", secrets, f"--user={USER}"], check=True, capture_output=True
+        )
+        self.credentials = secrets / "users" / USER
+        self.client_host = network.add_host()
+        hosts = [network.add_host() for _ in range(masters)]
+        self.address = ",".join(f"{host}:{PORT}" for host in hosts)
+        self.masters = [self._master(f"master-{i}", host, shard_grace) for i, host in enumerate(hosts)]
+        self.machines: list[Node] = []
+        self._machines_made = 0
+
+    @property
+    def nodes(self) -> list[Node]:
+        return [*self.masters, *self.machines]
+
+    def add_machine(self, parameter_tasks: int, compute_tasks: int) -> Node:
+        name, self._machines_made = f"machine-{self._machines_made}", self._machines_made + 1
+        counts = [f"--parameter-tasks={parameter_tasks}", f"--compute-tasks={compute_tasks}"]
+        node = self._start(
+            name, self.network.add_host(), ["agent", f"--name={name}", f"--join={self.address}", *counts]
+        )
+        node.parameter_tasks, node.compute_tasks = parameter_tasks, compute_tasks
+        self.machines.append(node)
+        return node
+
+    def remove_machine(self, node: Node) -> None:
+        """It never comes back, whatever other faults meant to do with it."""
+        node.kill()
+        node.gone = True
+        self.machines = [machine for machine in self.machines if machine is not node]
+
+    def status(self, seconds: float) -> dict | None:
+        """What the leader says, if one answers in time. Faults use it to aim; the checker never does."""
+        connection = Connection(self.address, None, self.credentials)
+        try:
+            return connection.start("Status").result(seconds)
+        except (Error, concurrent.futures.TimeoutError):
+            return None
+        finally:
+            connection.close(wait=False)
+
+    def leader(self) -> Node | None:
+        status = self.status(0.3)
+        return status and next(node for node in self.masters if status["leader"] == f"{node.host}:{PORT}")
+
+    def wait_until_up(self) -> None:
+        deadline = time.monotonic() + START_SECONDS
+        while time.monotonic() < deadline and not any(node.has_died() for node in self.nodes):
+            machines = (self.status(2) or {"machines": []})["machines"]
+            if sum(m["up"] and all(task["up"] for task in m["tasks"]) for m in machines) == len(
+                self.machines
+            ):
+                return
+            time.sleep(0.1)
+        raise LaunchError(f"the cluster did not come up; see {self._folder / 'logs'}")
+
+    def panics(self) -> list[tuple[str, str]]:
+        """Each node that panicked, and where. An agent restarts its tasks, so only its log shows theirs."""
+        logs = {log.stem: log.read_text(errors="replace") for log in (self._folder / "logs").iterdir()}
+        return [
+            (name, text[at : at + 300])
+            for name, text in logs.items()
+            if (at := text.find("panicked at")) >= 0
+        ]
+
+    def close(self) -> None:
+        for node in self.nodes:
+            node.kill()
+
+    def _master(self, name: str, host: str, shard_grace: float) -> Node:
+        data, store = self._folder / name, self._folder / "store"
+        flags = [
+            f"--peers={self.address}",
+            f"--data={data}",
+            f"--store={store}",
+            f"--shard-grace={shard_grace}",
+        ]
+        node = self._start(name, host, ["master", *flags])
+        node.data = data
+        return node
+
+    def _start(self, name: str, host: str, arguments: list[str]) -> Node:
+        credentials = self._folder / "credentials" / "node"
+        common = [f"--listen={host}:{PORT}", f"--credentials={credentials}", f"--die-with={os.getpid()}"]
+        command = self.network.wrap(host, [str(executable()), *arguments, *common])
+        node = Node(name, host, command, self._folder / "logs" / f"{name}.log")
+        node.start()
+        return node
+
+
+def layout(parameter_tasks: int, compute_tasks: int, machines: int) -> list[tuple[int, int]]:
+    """Each machine's parameter and compute tasks. The kinds get machines in proportion to their numbers."""
+    if machines == 1:
+        return [(parameter_tasks, compute_tasks)]
+    share = round(machines * parameter_tasks / (parameter_tasks + compute_tasks))
+    holding = min(max(share, 1, machines - compute_tasks), parameter_tasks, machines - 1)
+
+    def spread(tasks: int, over: int) -> list[int]:
+        return [(tasks + index) // over for index in range(over)]
+
+    return [(n, 0) for n in spread(parameter_tasks, holding)] + [
+        (0, n) for n in spread(compute_tasks, machines - holding)
+    ]

@@ -1,0 +1,293 @@
+"""Everything that can be done to a cluster.
+
+A fault is a generator: it strikes, yields the seconds that it wants to pass, and heals. Others strike
+meanwhile, so it must expect to find any node dead or frozen. To add one, write it and mark it with `@fault`.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import itertools
+import os
+import random
+import signal
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from stepwise.chaos.cluster import Cluster, Node
+
+Course = Iterator[float]
+
+
+@dataclass
+class Strike:
+    """One occurrence of a fault: what it may use, and what it tells the records before its first yield."""
+
+    cluster: Cluster
+    dice: random.Random
+    longest_seconds: float
+    targets: list[str] = field(default_factory=list)
+    may_lose_steps: bool = False
+    """Whether it could excuse a rollback."""
+    spoiled_disks: int = 0
+
+    def aim(self, nodes: Sequence[Node]) -> Sequence[Node]:
+        self.targets += [node.name for node in nodes]
+        self.may_lose_steps |= any(node.parameter_tasks for node in nodes)
+        return nodes
+
+    def machine(self) -> Node:
+        return self.aim([self.dice.choice(self.cluster.machines)])[0]
+
+    def master(self) -> Node:
+        return self.aim([self.dice.choice(self.cluster.masters)])[0]
+
+    def leader(self) -> Node:
+        """Any master, if none leads."""
+        fallback = self.dice.choice(self.cluster.masters)
+        return self.aim([self.cluster.leader() or fallback])[0]
+
+    def most_masters(self) -> Sequence[Node]:
+        masters = self.cluster.masters
+        return self.aim(self.dice.sample(masters, self.dice.randint(len(masters) // 2 + 1, len(masters))))
+
+    def seconds(self) -> float:
+        """Mostly about as long as it takes to detect a failure; sometimes a blink, or past every patience."""
+        limit = self.dice.choices((0.5, 6, 16, 40), weights=(4, 12, 3, 1))[0]
+        return self.dice.uniform(limit / 6, limit) * min(1, self.longest_seconds / limit)
+
+
+class Fault(NamedTuple):
+    course: Callable[[Strike], Course]
+    weight: float
+    cuts: bool
+
+
+FAULTS: dict[str, Fault] = {}
+
+
+def fault(weight: float, cuts: bool = False) -> Callable[[Callable[[Strike], Course]], None]:
+    """Adds a fault under its function's name. `weight` is how often it is drawn."""
+    return lambda course: FAULTS.update({course.__name__: Fault(course, weight, cuts)})
+
+
+def _kill(strike: Strike, nodes: Sequence[Node]) -> Course:
+    for node in nodes:
+        node.kill()
+    yield strike.seconds()
+    for node in nodes:
+        node.start()
+
+
+def _freeze(strike: Strike, nodes: Sequence[Node]) -> Course:
+    for node in nodes:
+        node.signal(signal.SIGSTOP)
+    yield strike.seconds()
+    for node in nodes:
+        node.signal(signal.SIGCONT)
+
+
+def _spoil(strike: Strike, masters: Sequence[Node], rewind: bool) -> Course:
+    strike.spoiled_disks = len(masters)
+    strike.may_lose_steps = True
+    for node in masters:
+        node.kill()
+    for node in masters:
+        node.swap_disk(strike.dice.choice(node.old_disks) if rewind and node.old_disks else None)
+    yield from _kill(strike, masters)
+
+
+def _cut(strike: Strike, ours: Iterable[str], theirs: Iterable[str], one_way: bool) -> Course:
+    links = [(a, b) for a, b in itertools.product(ours, theirs) if a != b]
+    back = [(b, a) for a, b in links]
+    links = strike.dice.choice((links, back)) if one_way else links + back
+    strike.cluster.network.cut(links)
+    yield strike.seconds()
+    strike.cluster.network.mend(links)
+
+
+def _isolate(strike: Strike, nodes: Sequence[Node], one_way: bool) -> Course:
+    others = [node.host for node in strike.cluster.nodes if node not in nodes]
+    return _cut(strike, _hosts(nodes), [*others, strike.cluster.client_host], one_way)
+
+
+def _hosts(nodes: Iterable[Node]) -> list[str]:
+    return [node.host for node in nodes]
+
+
+@contextlib.contextmanager
+def _task_of(strike: Strike, machine: Node) -> Iterator[Callable[[int], None]]:
+    """Gives a way to signal one task, which cannot reach another process that later gets its id."""
+    tasks, draw, handle = machine.tasks(), strike.dice.random(), None
+    with contextlib.suppress(ProcessLookupError, IndexError):
+        handle = os.pidfd_open(tasks[int(draw * len(tasks))])
+
+    def send(number: int) -> None:
+        if handle is not None:
+            with contextlib.suppress(ProcessLookupError):
+                signal.pidfd_send_signal(handle, number)
+
+    yield send
+    if handle is not None:
+        os.close(handle)
+
+
+@fault(4)
+def kill_task(strike: Strike) -> Course:
+    with _task_of(strike, strike.machine()) as send:
+        send(signal.SIGKILL)
+    yield 0
+
+
+@fault(3)
+def freeze_task(strike: Strike) -> Course:
+    with _task_of(strike, strike.machine()) as send:
+        send(signal.SIGSTOP)
+        yield strike.seconds()
+        send(signal.SIGCONT)
+
+
+@fault(1)
+def kill_agent(strike: Strike) -> Course:
+    machine = strike.machine()
+    machine.kill_agent()
+    yield strike.seconds()
+    machine.start()
+
+
+@fault(3)
+def kill_machine(strike: Strike) -> Course:
+    return _kill(strike, [strike.machine()])
+
+
+@fault(3)
+def freeze_machine(strike: Strike) -> Course:
+    return _freeze(strike, [strike.machine()])
+
+
+@fault(2)
+def slow_machine(strike: Strike) -> Course:
+    """It runs for a tenth of the time."""
+    machine = strike.machine()
+    for _ in range(1 + int(strike.seconds() / 0.2)):
+        machine.signal(signal.SIGSTOP)
+        yield 0.18
+        machine.signal(signal.SIGCONT)
+        yield 0.02
+
+
+@fault(1)
+def join_and_leave(strike: Strike) -> Course:
+    machine = strike.aim([strike.cluster.add_machine(0, 2)])[0]
+    yield strike.seconds()
+    strike.cluster.remove_machine(machine)
+
+
+@fault(1)
+def replace_machine(strike: Strike) -> Course:
+    """One leaves for good, and a new one like it joins."""
+    machine = strike.machine()
+    machine.kill()
+    machine.gone = True
+    yield strike.seconds()
+    strike.cluster.remove_machine(machine)
+    strike.cluster.add_machine(machine.parameter_tasks, machine.compute_tasks)
+
+
+@fault(2)
+def kill_master(strike: Strike) -> Course:
+    return _kill(strike, [strike.master()])
+
+
+@fault(1)
+def freeze_master(strike: Strike) -> Course:
+    return _freeze(strike, [strike.master()])
+
+
+@fault(3)
+def kill_leader(strike: Strike) -> Course:
+    return _kill(strike, [strike.leader()])
+
+
+@fault(2)
+def freeze_leader(strike: Strike) -> Course:
+    return _freeze(strike, [strike.leader()])
+
+
+@fault(1)
+def kill_most_masters(strike: Strike) -> Course:
+    return _kill(strike, strike.most_masters())
+
+
+@fault(1)
+def freeze_most_masters(strike: Strike) -> Course:
+    return _freeze(strike, strike.most_masters())
+
+
+@fault(1.5)
+def wipe_master(strike: Strike) -> Course:
+    return _spoil(strike, [strike.master()], rewind=False)
+
+
+@fault(1.5)
+def rewind_master(strike: Strike) -> Course:
+    return _spoil(strike, [strike.master()], rewind=True)
+
+
+@fault(0.5)
+def wipe_most_masters(strike: Strike) -> Course:
+    return _spoil(strike, strike.most_masters(), rewind=False)
+
+
+@fault(0.5)
+def rewind_most_masters(strike: Strike) -> Course:
+    return _spoil(strike, strike.most_masters(), rewind=True)
+
+
+@fault(0.5)
+def kill_everything(strike: Strike) -> Course:
+    return _kill(strike, strike.aim(strike.cluster.nodes))
+
+
+@fault(3, cuts=True)
+def cut_machine(strike: Strike) -> Course:
+    return _isolate(strike, [strike.machine()], one_way=strike.dice.random() < 0.5)
+
+
+@fault(2, cuts=True)
+def cut_leader(strike: Strike) -> Course:
+    return _isolate(strike, [strike.leader()], one_way=strike.dice.random() < 0.5)
+
+
+@fault(1, cuts=True)
+def cut_leader_from_masters(strike: Strike) -> Course:
+    """Clients and machines still reach it."""
+    return _cut(strike, [strike.leader().host], _hosts(strike.cluster.masters), strike.dice.random() < 0.5)
+
+
+@fault(1, cuts=True)
+def cut_machine_from_leader(strike: Strike) -> Course:
+    return _cut(strike, [strike.machine().host], [strike.leader().host], strike.dice.random() < 0.5)
+
+
+@fault(3, cuts=True)
+def cut_between_workers(strike: Strike) -> Course:
+    """Both sides still reach the masters. Plans use few of the pairs, so one machine loses several."""
+    machines = strike.cluster.machines
+    others = strike.aim(strike.dice.sample(machines, strike.dice.randint(1, (len(machines) + 1) // 2)))
+    return _cut(strike, [strike.machine().host], _hosts(others), strike.dice.random() < 0.5)
+
+
+@fault(1, cuts=True)
+def cut_clients(strike: Strike) -> Course:
+    masters = strike.most_masters()
+    return _cut(strike, [strike.cluster.client_host], _hosts(masters), strike.dice.random() < 0.5)
+
+
+@fault(1.5, cuts=True)
+def partition(strike: Strike) -> Course:
+    nodes = strike.cluster.nodes
+    strike.may_lose_steps = True
+    side = strike.aim(strike.dice.sample(nodes, strike.dice.randint(1, len(nodes) // 2)))
+    return _isolate(strike, side, one_way=strike.dice.random() < 0.3)

@@ -1,0 +1,125 @@
+"""Runs the clients, starts each again when it crashes, and audits their workspaces at the end."""
+
+from __future__ import annotations
+
+import dataclasses
+import json
+import os
+import secrets
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+import stepwise as sw
+from stepwise.chaos import records
+from stepwise.chaos.client import describe_array, record
+from stepwise.chaos.records import Recorder
+from stepwise.chaos.workload import Shape
+
+FINISH_SECONDS = 150
+"""Time to outwait a shard's grace, roll back and replay."""
+TAIL_BYTES = 1 << 15
+
+
+class Load:
+    """Client processes on several workspaces. `wrap` gives the command that runs one where it belongs."""
+
+    def __init__(
+        self,
+        addresses: str,
+        folder: Path,
+        shapes: Sequence[Shape],
+        clients_each: int,
+        seed: int,
+        wrap: Callable[[list[str]], list[str]] = lambda command: command,
+    ) -> None:
+        self._addresses, self._folder, self._seed, self._wrap = addresses, folder, seed, wrap
+        # New names, so that a cluster can be used again, or from several machines at once.
+        token = secrets.token_hex(3)
+        self._workspaces = [folder / f"chaos-{token}-{index}" for index in range(len(shapes))]
+        self._processes: dict[tuple[Path, str], subprocess.Popen] = {}
+        for index, (workspace, shape) in enumerate(zip(self._workspaces, shapes, strict=True)):
+            workspace.mkdir(parents=True)
+            records.write_shape(workspace, shape)
+            for number in range(clients_each):
+                self._start(workspace, f"client-{seed}-{index}-{number}")
+
+    def tend(self) -> None:
+        """Starts the next life of each client that has crashed on purpose."""
+        for (workspace, name), process in list(self._processes.items()):
+            if process.poll() == -signal.SIGKILL:
+                self._start(workspace, name)
+            elif process.returncode is not None:
+                del self._processes[workspace, name]
+
+    def has_progressed(self, since: float) -> bool:
+        """Whether every workspace has committed a step that was asked for after that time."""
+        return all(
+            any(_committed_since(records.lives(w, name), since) for at, name in self._processes if at == w)
+            for w in self._workspaces
+        )
+
+    def finish(self) -> None:
+        """Lets the clients settle their requests, and then records how each workspace ended."""
+        (self._folder / records.STOP).touch()
+        deadline = time.monotonic() + FINISH_SECONDS
+        while self._processes and time.monotonic() < deadline:
+            self.tend()
+            time.sleep(0.05)
+        self.close()
+        for workspace in self._workspaces:
+            audit(self._addresses, workspace, deadline)
+
+    def close(self) -> None:
+        while self._processes:
+            _, process = self._processes.popitem()
+            process.kill()
+            process.wait()
+
+    def _start(self, workspace: Path, name: str) -> None:
+        arguments = [self._addresses, str(workspace), name, str(self._seed)]
+        command = self._wrap([sys.executable, "-m", "stepwise.chaos.client", *arguments])
+        environment = {**os.environ, "OPENBLAS_NUM_THREADS": "1"}
+        # A client ends when this pipe closes, so none outlives this process.
+        self._processes[workspace, name] = subprocess.Popen(command, env=environment, stdin=subprocess.PIPE)
+
+
+def _committed_since(lives: list[Path], since: float) -> bool:
+    if not lives:
+        return False
+    with lives[-1].open("rb") as file:
+        file.seek(max(0, lives[-1].stat().st_size - TAIL_BYTES))
+        events = [json.loads(line) for line in file.read().split(b"\n")[1:-1]]
+    calls = [event for event in events if event["event"] == "call" and event["at"] > since]
+    asked = {call["id"] for call in calls if call["what"] == "step"}
+    return any("digest" in event and event["id"] in asked for event in events)
+
+
+def audit(addresses: str, workspace: Path, deadline: float) -> None:
+    """Records the history, the losses and every variable. They are claims, which the replay must bear out."""
+    while True:
+        recorder = Recorder(records.next_life(workspace, records.AUDITOR))
+        try:
+            with sw.connect(addresses, workspace.name) as session:
+                return _audit(session, recorder)
+        except sw.Error as error:
+            print(f"the audit of {workspace.name} failed: {error!r}", file=sys.stderr)
+            if time.monotonic() > deadline:
+                return
+            time.sleep(1)
+
+
+def _audit(session: sw.Session, recorder: Recorder) -> None:
+    # Were there another loss after this list, the session's later calls would fail.
+    losses = session.losses()
+    generation = max((loss.generation for loss in losses), default=0)
+    session.acknowledge(sw.StepsLost("", losses))
+    history = session.history()
+    for name in (variable.name for variable in session.variables()):
+        fields = {"variable": name, "generation": generation}
+        record(recorder, "read", lambda name=name: session.read(name), describe_array, **fields)
+    described = [dataclasses.asdict(loss) for loss in losses]
+    recorder.succeed(recorder.begin("audit", generation=generation), history=history, losses=described)

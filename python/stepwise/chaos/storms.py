@@ -1,0 +1,91 @@
+"""When faults strike: in storms, within which they overlap and hit recoveries, with a calm after each."""
+
+from __future__ import annotations
+
+import heapq
+import itertools
+import random
+import time
+from collections.abc import Callable, Sequence
+
+from stepwise.chaos.cluster import Cluster
+from stepwise.chaos.faults import FAULTS, Course, Strike
+from stepwise.chaos.load import Load
+from stepwise.chaos.records import Recorder
+
+STORM_SIZES = (1, 2, 3, 4, 6, 8)
+MEAN_GAP_SECONDS = 1.2
+CALM_SECONDS = 1.0
+RECOVERY_SECONDS = 60
+"""How long after everything has healed a workspace may take to commit again."""
+
+
+class Storms:
+    """A seed fixes the faults and their order. What they hit depends on real timing too."""
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        load: Load,
+        recorder: Recorder,
+        seed: int,
+        kinds: Sequence[str],
+        longest_seconds: float,
+        say: Callable[[str], None],
+    ) -> None:
+        self._cluster, self._load, self._recorder, self._say = cluster, load, recorder, say
+        self._dice, self._kinds, self._longest_seconds = random.Random(seed), kinds, longest_seconds
+        self._due: list[tuple[float, int, Course]] = []
+        self._order = itertools.count()
+
+    def run(self, seconds: float, faults: int) -> None:
+        """Goes on until both are reached, or until a calm brings no recovery."""
+        struck, end = 0, time.monotonic() + seconds
+        while self._calm() and (struck < faults or time.monotonic() < end):
+            for master in self._cluster.masters:
+                master.copy_disk()
+            self._pass(CALM_SECONDS)
+            for _ in range(self._dice.choice(STORM_SIZES) if self._kinds else 0):
+                self._strike()
+                struck += 1
+                self._pass(self._dice.expovariate(1 / MEAN_GAP_SECONDS))
+            while self._due:
+                self._pass(0.05)
+
+    def _strike(self) -> None:
+        kind = self._dice.choices(self._kinds, [FAULTS[kind].weight for kind in self._kinds])[0]
+        strike = Strike(self._cluster, random.Random(self._dice.random()), self._longest_seconds)
+        at, course = time.monotonic(), FAULTS[kind].course(strike)
+        seconds = self._advance(course)
+        facts = {name: getattr(strike, name) for name in ("targets", "may_lose_steps", "spoiled_disks")}
+        self._recorder.write("fault", at=at, kind=kind, seconds=seconds, **facts)
+        self._say(f"{kind} {' '.join(strike.targets[:6])} for {seconds:.1f} s")
+
+    def _advance(self, course: Course) -> float | None:
+        if (seconds := next(course, None)) is not None:
+            heapq.heappush(self._due, (time.monotonic() + seconds, next(self._order), course))
+        return seconds
+
+    def _calm(self) -> bool:
+        start = time.monotonic()
+        while (
+            not (recovered := self._load.has_progressed(start))
+            and time.monotonic() < start + RECOVERY_SECONDS
+        ):
+            self._pass(0.1)
+        self._recorder.write("calm", since=start)
+        self._say(f"calm: {'going again' if recovered else 'STUCK'} after {time.monotonic() - start:.1f} s")
+        return recovered
+
+    def _pass(self, seconds: float) -> None:
+        end = time.monotonic() + seconds
+        while time.monotonic() < end:
+            while self._due and self._due[0][0] <= time.monotonic():
+                self._advance(heapq.heappop(self._due)[2])
+            self._load.tend()
+            for node in self._cluster.nodes:
+                if node.has_died():
+                    self._recorder.write("death", node=node.name, message=node.log.read_text()[-500:])
+                    node.kill()
+                    node.start()
+            time.sleep(0.01)
