@@ -1,5 +1,7 @@
 //! Machines and tasks that fail.
 
+use stepwise_planner::MachineId;
+
 use super::world::{COMPUTE, PARAMETER, World, number, seconds};
 use crate::StepId;
 use crate::client::{Error, Reply, Request};
@@ -111,4 +113,22 @@ fn a_long_step_is_not_a_fault() {
     world.pass(seconds(120));
     world.take_launches().iter().for_each(|launch| world.stage(launch));
     assert_eq!(number(world.wait(&client, call)), Ok(1));
+}
+
+#[test]
+fn a_cut_is_planned_round_if_it_can_be_and_fails_the_step_if_not() {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    world.run(&mut client, "a").unwrap();
+    let peer = world.agents[PARAMETER].peers[0];
+    world.agents[PARAMETER].unreachable = vec![peer];
+    world.pass(seconds(1));
+    assert_eq!(world.run(&mut client, "b"), Ok(2));
+    assert!(!world.agents[PARAMETER].peers.contains(&peer));
+
+    world.agents[PARAMETER].unreachable = vec![MachineId(1), MachineId(2)];
+    world.pass(seconds(1));
+    assert!(matches!(world.run(&mut client, "c"), Err(Error::Unavailable(_))));
+    (world.agents[PARAMETER].unreachable, client.streak) = (Vec::new(), 1);
+    assert_eq!(world.run(&mut client, "c"), Ok(3));
 }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use stepwise_graph::{Graph, Initializer, Op, Step, TaskKind, TensorType, UpdateKind, Variable};
-use stepwise_planner::{Placer, TaskSpec};
+use stepwise_planner::{MachineId, Placer, TaskSpec};
 use stepwise_tensor::{DType, Tensor};
 
 use crate::client::{CallId, CompiledId, Error, Open, Reply, Request, SessionId, Submit};
@@ -29,6 +29,9 @@ pub type Outcome = Result<Reply, Error>;
 pub struct Agent {
     pub connection: Option<ConnectionId>,
     pub is_silent: bool,
+    pub unreachable: Vec<MachineId>,
+    /// Those of its newest plan.
+    pub peers: Vec<MachineId>,
     life: u64,
     versions: BTreeMap<ShardId, BTreeSet<Version>>,
 }
@@ -274,7 +277,11 @@ impl World {
     fn health(&self, machine: usize) -> Health {
         let task =
             TaskHealth { incarnation: Incarnation(self.agents[machine].life), ..TaskHealth::default() };
-        Health { tasks: vec![task], ..Health::default() }
+        Health {
+            tasks: vec![task],
+            unreachable: self.agents[machine].unreachable.clone(),
+            ..Health::default()
+        }
     }
 
     fn send_join(&mut self, machine: usize) {
@@ -398,7 +405,10 @@ impl World {
                     Report::Holding { task: 0, incarnation, workspace, epoch, missing },
                 );
             }
-            Command::Install(install) => self.queue_report(machine, Report::Installed(install.id)),
+            Command::Install(install) => {
+                self.queue_report(machine, Report::Installed(install.id));
+                self.agents[machine].peers = install.plan.peers;
+            }
             Command::Launch(launch, _) => match &mut self.launches {
                 Some(launches) => launches.push_back(launch),
                 None => self.queue_staged(&launch),
