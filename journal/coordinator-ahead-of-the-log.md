@@ -28,3 +28,13 @@ leader, which is small because history is shared in immutable stretches.
 **Simplifications, each of which costs only time.** Any fault ends the epoch of every workspace on that machine.
 A plan is reinstalled everywhere under a new id rather than patched, so no late acknowledgement can be mistaken.
 A session that reconnects while its steps run ends the epoch, rather than having them handed over.
+
+**Measured** with three masters and a step that adds to one scalar, from Python, in two runs of 4 s each. The box
+(32 cores) had a load average of 110 to 140 from other work, so these are floors and far apart.
+
+| Clients × steps in flight | Steps a second | The leader's CPU for each (second run) |
+|---|---|---|
+| 1 × 1 | 626, 729 | 339 µs |
+| 1 × 64 | 8,526, 14,238 | 24 µs |
+| 8 × 8 | 8,306, 17,791 | 32 µs |
+| 60 × 1 | 6,340, 4,344 | 64 µs |
