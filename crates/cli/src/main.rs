@@ -9,7 +9,7 @@ mod tasks;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use commands::{credentials, inspect, masters, nodes, python, up};
+use commands::{credentials, inspect, masters, nodes, python, simulate, up};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -53,6 +53,8 @@ enum Command {
     /// Check the promises on real processes, under faults
     #[command(disable_help_flag = true)]
     Chaos(python::Forwarded),
+    /// Check the promises on a simulated cluster, under seeded faults
+    Simulate(simulate::Simulate),
 }
 
 fn main() -> ExitCode {
@@ -83,5 +85,6 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Credentials(credentials) => credentials.run(),
         Command::Bench(arguments) => arguments.run("stepwise.bench"),
         Command::Chaos(arguments) => arguments.run("stepwise.chaos"),
+        Command::Simulate(simulate) => simulate.run(),
     }
 }

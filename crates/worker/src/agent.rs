@@ -86,6 +86,11 @@ impl Agent {
         self.executor.epochs().map(|(workspace, _)| workspace).collect()
     }
 
+    /// Whether it holds nothing of any plan or step.
+    pub fn is_idle(&self) -> bool {
+        self.parts.is_empty() && self.staging.is_empty() && self.executor.is_empty()
+    }
+
     /// The machines that its plans talk to.
     pub fn peers(&self) -> BTreeSet<MachineId> {
         self.parts.values().flat_map(|part| part.peers.iter().copied()).collect()

@@ -5,4 +5,5 @@ pub mod inspect;
 pub mod masters;
 pub mod nodes;
 pub mod python;
+pub mod simulate;
 pub mod up;

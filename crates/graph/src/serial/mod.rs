@@ -25,7 +25,20 @@ const MAX_THREADS: usize = 16;
 pub struct Interpreter {
     variables: BTreeMap<String, (Variable, Tensor)>,
     /// Its own and not rayon's global pool, which a forked child would inherit without the threads.
-    threads: Arc<rayon::ThreadPool>,
+    threads: Threads,
+}
+
+/// With no pool, work goes to whichever the caller is in.
+#[derive(Clone)]
+struct Threads(Option<Arc<rayon::ThreadPool>>);
+
+impl Threads {
+    fn install<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
+        match &self.0 {
+            Some(pool) => pool.install(work),
+            None => work(),
+        }
+    }
 }
 
 impl Default for Interpreter {
@@ -40,7 +53,12 @@ impl Interpreter {
         let count = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(MAX_THREADS));
         let threads =
             rayon::ThreadPoolBuilder::new().num_threads(count).build().expect("cannot start threads");
-        Self { variables: BTreeMap::new(), threads: Arc::new(threads) }
+        Self { variables: BTreeMap::new(), threads: Threads(Some(Arc::new(threads))) }
+    }
+
+    /// An empty workspace that starts no threads, for a caller that makes many and has a rayon pool.
+    pub fn in_callers_pool() -> Self {
+        Self { variables: BTreeMap::new(), threads: Threads(None) }
     }
 
     /// Creates those of the variables that do not exist yet: all of them, or on an error none.

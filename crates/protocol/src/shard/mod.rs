@@ -62,6 +62,11 @@ impl Shard {
         &self.value
     }
 
+    /// Whether it keeps any version but the newest.
+    pub fn has_past(&self) -> bool {
+        !self.writes.is_empty() || !self.snapshots.is_empty()
+    }
+
     /// Whether it can answer for `version`.
     pub fn holds(&self, version: Version) -> bool {
         self.past(version).is_some()

@@ -101,6 +101,10 @@ impl Chores {
         }
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.jobs.is_empty()
+    }
+
     pub(super) fn clear(&mut self) {
         self.jobs.clear();
     }

@@ -53,6 +53,11 @@ impl Task {
         &self.shards
     }
 
+    /// Whether it holds nothing of any step or chore.
+    pub fn is_idle(&self) -> bool {
+        self.executor.is_empty() && self.chores.is_empty()
+    }
+
     /// Hears from its agent.
     pub fn handle(&mut self, message: ToTask) {
         match message {

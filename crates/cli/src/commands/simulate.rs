@@ -1,0 +1,80 @@
+//! `stepwise simulate`: the promises, checked on a simulated cluster.
+
+use std::io::{IsTerminal, Write};
+use std::num::NonZeroUsize;
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use serde_json::json;
+use stepwise_simulator::{Summary, replay, sweep};
+
+/// More failing seeds than this are only counted.
+const SHOWN: usize = 20;
+
+#[derive(Args)]
+pub struct Simulate {
+    /// How many seeds to run
+    #[arg(long, default_value_t = 1000)]
+    seeds: u64,
+    /// The first of them
+    #[arg(long, default_value_t = 0)]
+    first_seed: u64,
+    /// Run only this seed, and print everything that happens in it
+    #[arg(long, value_name = "SEED", conflicts_with_all = ["seeds", "first_seed"])]
+    trace: Option<u64>,
+    /// How many seeds run at once [default: one for each core]
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
+    /// End with one line of JSON
+    #[arg(long)]
+    json: bool,
+}
+
+impl Simulate {
+    pub fn run(self) -> Result<()> {
+        let began = Instant::now();
+        let summary = match self.trace {
+            Some(seed) => trace(seed)?,
+            None => self.sweep(),
+        };
+        let seconds = began.elapsed().as_secs_f64();
+        for (seed, violation) in summary.violations.iter().take(SHOWN) {
+            println!("seed {seed}: {violation}");
+        }
+        let Summary { seeds, steps, faults, rollbacks, longest_wait, simulated, violations } = &summary;
+        let (hours, failed) = (simulated.as_secs_f64() / 3600.0, violations.len());
+        println!(
+            "{seeds} seeds and {hours:.1} simulated hours in {seconds:.1} s: {steps} steps, {faults} faults, \
+             {rollbacks} rollbacks, longest wait {longest_wait:.1?}, {failed} violations"
+        );
+        if self.json {
+            let report = json!({
+                "seeds": seeds, "steps": steps, "faults": faults, "violations": failed, "rollbacks": rollbacks,
+                "longest_wait_seconds": longest_wait.as_secs_f64(), "simulated_hours": hours, "seconds": seconds,
+                "failing_seeds": violations.keys().take(SHOWN).collect::<Vec<_>>(),
+            });
+            println!("{report}");
+        }
+        ensure!(failed == 0, "a promise was broken; `stepwise simulate --trace SEED` shows how");
+        Ok(())
+    }
+
+    fn sweep(&self) -> Summary {
+        let threads =
+            self.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from);
+        let is_watched = std::io::stderr().is_terminal();
+        sweep(self.first_seed..self.first_seed.saturating_add(self.seeds), threads, |so_far| {
+            if is_watched && so_far.seeds.is_multiple_of(100) {
+                eprint!("{} of {} seeds, {} violations\r", so_far.seeds, self.seeds, so_far.violations.len());
+            }
+        })
+    }
+}
+
+fn trace(seed: u64) -> Result<Summary> {
+    let (outcome, mut summary, mut out) = (replay(seed), Summary::default(), std::io::stdout().lock());
+    outcome.trace.iter().try_for_each(|line| writeln!(out, "{line}"))?;
+    summary.add(seed, outcome);
+    Ok(summary)
+}

@@ -1,0 +1,29 @@
+//! Clients meet only the errors that the design allows for, and none of the cluster's making in calm weather.
+
+use stepwise_protocol::client::Error;
+
+use super::{Evidence, Verdict, require};
+use crate::history::Ask;
+
+pub fn check(evidence: &Evidence) -> Verdict {
+    let is_stormy = !evidence.faults.is_empty();
+    for call in &evidence.calls {
+        let is_allowed = match (call.error(), &call.ask) {
+            (None | Some(Error::StepsLost(_) | Error::Overloaded(_)), _) => true,
+            (Some(Error::StepFailed(_) | Error::ResultExpired(_)), Ask::Submit(_)) => true,
+            (Some(Error::KeyConflict(_)), Ask::Misuse(_)) => true,
+            // It may follow a step that was turned away, or be told so when another attempt still waits.
+            (Some(Error::Unavailable(_) | Error::OutcomeUnknown(_)), Ask::Submit(_) | Ask::Misuse(_)) => {
+                is_stormy
+                    || evidence.calls.iter().any(|call| matches!(call.error(), Some(Error::Overloaded(_))))
+            }
+            // The checkpoint may no longer be kept.
+            (Some(Error::Checkpoint(_)), Ask::Restore(_)) => true,
+            (Some(Error::Unavailable(_) | Error::Checkpoint(_)), _) => is_stormy,
+            (Some(Error::NotLeader(_)), Ask::Read { .. }) => is_stormy,
+            _ => false,
+        };
+        require!(is_allowed, "errors", "{call} has no cause");
+    }
+    Ok(())
+}

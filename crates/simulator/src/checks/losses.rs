@@ -1,0 +1,100 @@
+//! No step goes in silence: each loss names exactly what it undid, everybody is told the same, and nobody
+//! carries on without having acknowledged it.
+
+use stepwise_protocol::StepId;
+use stepwise_protocol::client::{Error, Loss, Reply};
+
+use super::{Evidence, Verdict, require};
+use crate::history::{Ask, Call};
+
+pub fn check(evidence: &Evidence) -> Verdict {
+    check_lists(evidence)?;
+    for &call in &evidence.calls {
+        let era = evidence.era(call);
+        if let Some(step) = call.step() {
+            require!(evidence.tree.stands(step, era), "losses", "{call} was not a step of its generation");
+        }
+        check_report(evidence, call)?;
+        check_freshness(evidence, call)?;
+        if let (Ask::Open, Some(_)) = (&call.ask, call.reply()) {
+            check_resumption(evidence, call)?;
+        }
+    }
+    Ok(())
+}
+
+fn check_lists(Evidence { tree, losses, standing, .. }: &Evidence) -> Verdict {
+    let numbers = |steps: &[(StepId, String)]| steps.iter().map(|(step, _)| step.0).collect::<Vec<_>>();
+    for (loss, lineage) in losses.iter().zip(&tree.lineages) {
+        let restored = tree.path_to(loss.restored_step);
+        let undone = lineage.iter().filter(|step| restored.binary_search(step).is_err());
+        let (undone, named) = (undone.map(|step| step.0).collect::<Vec<_>>(), numbers(&loss.steps));
+        let is_right =
+            if loss.exact { named == undone } else { named.iter().all(|step| undone.contains(step)) };
+        require!(is_right, "losses", "loss {} names {named:?}, but undid {undone:?}", loss.generation);
+    }
+    let expected: Vec<_> = tree.lineages[losses.len()].iter().map(|step| step.0).collect();
+    let history = numbers(standing);
+    require!(history == expected, "losses", "the history is {history:?}, but {expected:?} were never lost");
+    Ok(())
+}
+
+fn reported(call: &Call) -> &[Loss] {
+    match &call.outcome {
+        Some(Ok(Reply::Losses(losses)) | Err(Error::StepsLost(losses))) => losses,
+        _ => &[],
+    }
+}
+
+fn check_report(evidence: &Evidence, call: &Call) -> Verdict {
+    let (losses, told) = (evidence.losses, reported(call));
+    let is_restore = matches!((&call.ask, call.reply()), (Ask::Restore(_), Some(_)));
+    for loss in told {
+        let next = losses.iter().find(|recorded| recorded.generation >= loss.generation);
+        // One that went with the log is covered by the report of that, unless it was confirmed as done.
+        let is_covered = !is_restore && next.is_some_and(|it| !it.exact && it.generation > loss.generation);
+        require!(next == Some(loss) || is_covered, "losses", "{} was told {loss:?}, not {next:?}", call.run);
+    }
+    if let (Ask::Restore(checkpoint), true) = (&call.ask, is_restore) {
+        let restored = told.last().map(|loss| loss.restored_step);
+        require!(restored == Some(checkpoint.step), "losses", "{call} restored {restored:?}");
+    }
+    if let Some(Error::StepsLost(_)) = call.error() {
+        let news = told.last().filter(|last| Some(last.generation) > call.generation);
+        let due = losses[evidence.era(call)..].iter();
+        let mut due = due.take_while(|loss| news.is_some_and(|last| loss.generation <= last.generation));
+        require!(news.is_some() && due.all(|loss| told.contains(loss)), "losses", "{call} is not the news");
+    }
+    Ok(())
+}
+
+/// A call that began after anybody had heard of a loss must not succeed in ignorance of it.
+fn check_freshness(evidence: &Evidence, call: &Call) -> Verdict {
+    let is_guarded =
+        matches!(call.ask, Ask::Submit(_) | Ask::Pin | Ask::Read { .. } | Ask::Save | Ask::Restore(_));
+    let next = evidence.losses.get(evidence.era(call)).filter(|_| is_guarded && call.reply().is_some());
+    let Some(next) = next else { return Ok(()) };
+    let knew = |other: &&&Call| {
+        other.precedes(call) && reported(other).iter().any(|loss| loss.generation == next.generation)
+    };
+    let informed = evidence.calls.iter().find(knew);
+    require!(informed.is_none(), "losses", "{call} succeeded after loss {} was known", next.generation);
+    Ok(())
+}
+
+/// A new session of a run starts from what the run had acknowledged: never more, and less only if the log is lost.
+fn check_resumption(evidence: &Evidence, open: &Call) -> Verdict {
+    let earlier = || evidence.calls.iter().filter(|call| call.run == open.run && call.began < open.began);
+    let offered = |call: &&Call| if let Ask::Acknowledge(it) = call.ask { Some(it) } else { call.generation };
+    let Some(most) = earlier().filter_map(offered).max() else { return Ok(()) };
+    let least = earlier().filter(|call| call.reply().is_some()).filter_map(offered).max();
+    let has_log = evidence.losses.iter().all(|loss| loss.exact);
+    let missed = evidence
+        .losses
+        .iter()
+        .find(|loss| most < loss.generation && Some(loss.generation) <= open.generation);
+    let has_stepped = earlier().any(|call| call.step().is_some());
+    require!(missed.is_none() || !(has_log || has_stepped), "losses", "{open} was not told of {missed:?}");
+    require!(open.generation >= least || !has_log, "losses", "{open} forgot what its run had acknowledged");
+    Ok(())
+}

@@ -1,0 +1,84 @@
+//! The verdict. All but `leftovers` judge only by what clients asked and were told.
+
+mod atomic;
+pub mod bounded;
+mod errors;
+mod evidence;
+pub mod leftovers;
+mod losses;
+mod once;
+mod order;
+mod saved;
+mod serial;
+mod tree;
+
+use std::collections::BTreeSet;
+
+use stepwise_protocol::client::{Error, Reply};
+
+use self::evidence::Evidence;
+use crate::faults::Fault;
+use crate::history::Call;
+use crate::programs::Workspace;
+
+type Verdict = Result<(), Violation>;
+
+const CHECKS: [fn(&Evidence) -> Verdict; 7] =
+    [once::check, losses::check, saved::check, serial::check, atomic::check, order::check, errors::check];
+
+/// A promise that was broken.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
+pub struct Violation {
+    /// Which.
+    pub promise: &'static str,
+    /// What showed it.
+    pub detail: String,
+}
+
+impl Violation {
+    pub(crate) fn new(promise: &'static str, detail: impl Into<String>) -> Self {
+        Self { promise, detail: detail.into() }
+    }
+
+    pub(crate) fn from_panic(panic: &(dyn std::any::Any + Send)) -> Self {
+        let text =
+            panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        Self::new("no panic", text.unwrap_or("something panicked"))
+    }
+}
+
+impl std::fmt::Display for Violation {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}: {}", self.promise, self.detail)
+    }
+}
+
+macro_rules! require {
+    ($condition:expr, $promise:literal, $($detail:tt)+) => {
+        if !$condition {
+            return Err($crate::Violation::new($promise, format!($($detail)+)));
+        }
+    };
+}
+use require;
+
+/// Judges one workspace, which has been audited.
+pub fn check(workspace: &Workspace, history: &[Call], faults: &[Fault]) -> Verdict {
+    let evidence = Evidence::gather(workspace, history, faults)?;
+    CHECKS.iter().try_for_each(|check| check(&evidence))
+}
+
+pub fn count_steps(history: &[Call]) -> u64 {
+    let steps = history.iter().filter_map(|call| Some((&call.workspace, call.step()?)));
+    steps.collect::<BTreeSet<_>>().len() as u64
+}
+
+pub fn count_rollbacks(history: &[Call]) -> u64 {
+    let mut rollbacks = BTreeSet::new();
+    for call in history {
+        if let Some(Ok(Reply::Losses(losses)) | Err(Error::StepsLost(losses))) = &call.outcome {
+            rollbacks.extend(losses.iter().map(|loss| (&call.workspace, loss.generation)));
+        }
+    }
+    rollbacks.len() as u64
+}

@@ -1,0 +1,44 @@
+//! Promise 3: a checkpoint holds all that came before its save, and once it is acknowledged only a deliberate
+//! restore undoes any of that.
+
+use stepwise_protocol::client::Reply;
+
+use super::{Evidence, Verdict, require};
+use crate::faults::Harm;
+use crate::history::Ask;
+
+pub fn check(evidence: &Evidence) -> Verdict {
+    let Evidence { tree, losses, faults, .. } = evidence;
+    let accidents: Vec<_> = (0..losses.len()).filter(|&era| !is_deliberate(evidence, era)).collect();
+    for loss in accidents.iter().map(|&era| &losses[era]) {
+        let harm = if loss.exact { Harm::Steps } else { Harm::Log };
+        require!(faults.iter().any(|fault| fault.harm >= harm), "saved", "no fault accounts for {loss:?}");
+    }
+    for call in &evidence.calls {
+        let Some(Reply::Saved(checkpoint)) = call.reply() else { continue };
+        let (step, saved_in) = (checkpoint.step, evidence.era(call));
+        require!(
+            evidence.moments(call).any(|at| at == step),
+            "saved",
+            "{call} saved the state at step {step}"
+        );
+        let saved = tree.path_to(step);
+        for &era in accidents.iter().filter(|&&era| era >= saved_in) {
+            let restored = tree.path_to(losses[era].restored_step);
+            let undone =
+                saved.iter().find(|&&step| tree.stands(step, era) && restored.binary_search(&step).is_err());
+            require!(undone.is_none(), "saved", "{call} saved step {step}, and then came {:?}", losses[era]);
+        }
+    }
+    Ok(())
+}
+
+/// Whether somebody asked for the loss that ended this era.
+fn is_deliberate(evidence: &Evidence, era: usize) -> bool {
+    let loss = &evidence.losses[era];
+    evidence.calls.iter().any(|call| {
+        matches!(&call.ask, Ask::Restore(checkpoint) if checkpoint.step == loss.restored_step)
+            && evidence.era(call) == era
+            && loss.exact
+    })
+}

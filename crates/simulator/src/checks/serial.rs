@@ -1,0 +1,35 @@
+//! Promise 2: fetched results equal running the steps serially, bit for bit. So does failing.
+
+use stepwise_protocol::client::{Error, Reply};
+
+use super::{Evidence, Verdict, require};
+
+/// How the leader convicts a step that was running each time that a task died, and after how many deaths.
+const CONVICTION: (&str, usize) = ("died each time", 4);
+
+pub fn check(evidence: &Evidence) -> Verdict {
+    for call in &evidence.calls {
+        let Some(work) = call.work() else { continue };
+        match &call.outcome {
+            Some(Ok(Reply::Committed(step, fetches))) => {
+                let expected = evidence.replayed.get(step).map_or(fetches, |(_, expected)| expected);
+                require!(fetches == expected, "serial", "{call} fetched {fetches:?}, not {expected:?}");
+            }
+            Some(Err(Error::StepFailed(error))) if error.message.contains(CONVICTION.0) => {
+                require!(evidence.faults.len() >= CONVICTION.1, "serial", "{call} was blamed for too little");
+            }
+            Some(Err(Error::StepFailed(_))) => {
+                let step = &evidence.workspace.programs[work.program].0.step;
+                let fails =
+                    evidence.may_have_seen(call, |state| state.clone().run(step, &work.feeds).is_err());
+                require!(
+                    fails && !work.is_sound,
+                    "serial",
+                    "{call} fails in no state that it could have met"
+                );
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,196 @@
+//! What goes wrong, and the nemesis that decides when.
+
+mod clients;
+mod machines;
+mod masters;
+mod network;
+mod store;
+mod tasks;
+
+use std::time::Duration;
+
+use crate::Violation;
+use crate::random::Random;
+use crate::scenario::Scenario;
+use crate::world::{Cue, Node, Role, World};
+
+pub const FAULTS: &[Fault] = &[
+    clients::CRASH,
+    machines::CRASH,
+    machines::FREEZE,
+    machines::JOIN,
+    machines::LEAVE,
+    machines::BLACKOUT,
+    masters::CRASH,
+    masters::FREEZE,
+    masters::DEPOSE,
+    masters::LOSE_QUORUM,
+    masters::LOSE_LOG,
+    network::BREAK,
+    network::CUT,
+    network::CUT_WORKERS,
+    network::ISOLATE,
+    network::PARTITION,
+    store::ABSENT,
+    store::FULL,
+    store::FORGETFUL,
+    store::SLOW,
+    store::DAMAGED,
+    tasks::CRASH_COMPUTE,
+    tasks::CRASH_PARAMETER,
+    tasks::FREEZE,
+];
+
+const CUES: [Cue; 12] = [
+    Cue::Launch,
+    Cue::Launch,
+    Cue::Staged,
+    Cue::Staged,
+    Cue::Propose,
+    Cue::Install,
+    Cue::NewEpoch,
+    Cue::Election,
+    Cue::Load,
+    Cue::Save,
+    Cue::Read,
+    Cue::StoreCall,
+];
+
+/// One way for things to go wrong.
+#[derive(Clone, Copy)]
+pub struct Fault {
+    pub name: &'static str,
+    pub harm: Harm,
+    /// Does nothing, and gives `None`, if there is nothing to strike.
+    strike: fn(&mut World, &mut Random) -> Option<Blow>,
+}
+
+impl std::fmt::Debug for Fault {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(self.name)
+    }
+}
+
+/// The worst that a fault may cost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Harm {
+    Time,
+    /// A rollback, with an exact report.
+    Steps,
+    /// A rollback that cannot name all its steps.
+    Log,
+}
+
+type Repair = Box<dyn FnOnce(&mut World)>;
+
+/// A fault that has struck.
+struct Blow {
+    target: String,
+    repair: Repair,
+}
+
+impl Blow {
+    fn new(target: impl Into<String>, repair: impl FnOnce(&mut World) + 'static) -> Option<Self> {
+        Some(Self { target: target.into(), repair: Box::new(repair) })
+    }
+
+    /// One that leaves nothing to repair.
+    fn passing(target: impl Into<String>) -> Option<Self> {
+        Self::new(target, |_| {})
+    }
+
+    fn crash(nodes: Vec<Node>, world: &mut World, random: &mut Random) -> Option<Self> {
+        let silent = random.chance(0.4);
+        nodes.iter().for_each(|&node| world.crash(node, silent));
+        Self::new(names(&nodes, world), move |world| nodes.into_iter().for_each(|node| world.start(node)))
+    }
+
+    fn freeze(node: Node, world: &mut World) -> Option<Self> {
+        world.freeze(node);
+        Self::new(world.env.name(node), move |world| world.thaw(node))
+    }
+}
+
+fn names(nodes: &[Node], world: &World) -> String {
+    nodes.iter().map(|&node| world.env.name(node)).collect::<Vec<_>>().join(", ")
+}
+
+fn running(world: &World, test: impl Fn(&Role) -> bool) -> Vec<Node> {
+    world.nodes(test).into_iter().filter(|&node| world.env.is_running(node)).collect()
+}
+
+fn running_machines(world: &World) -> Vec<Node> {
+    running(world, |role| matches!(role, Role::Machine(_)))
+}
+
+pub struct Nemesis {
+    pub struck: Vec<Fault>,
+    faults: Vec<Fault>,
+    storm: Duration,
+    longest_gap_ms: u64,
+    longest_fault_ms: u64,
+    random: Random,
+    /// Latest first.
+    repairs: Vec<(Duration, Fault, Blow)>,
+}
+
+impl Nemesis {
+    pub fn new(scenario: &Scenario, random: Random) -> Self {
+        let &Scenario { storm, longest_gap_ms, longest_fault_ms, .. } = scenario;
+        let (faults, struck, repairs) = (scenario.faults.clone(), Vec::new(), Vec::new());
+        Self { struck, faults, storm, longest_gap_ms, longest_fault_ms, random, repairs }
+    }
+
+    /// Runs the world through the storm, and leaves every fault healed.
+    ///
+    /// Most of the time nothing is in flight, so most faults wait for a cue. One that comes hard on the heels
+    /// of another lands in the middle of its recovery.
+    pub fn rage(&mut self, world: &mut World) -> Result<(), Violation> {
+        while world.env.now() < self.storm {
+            if self.struck.is_empty() || self.random.chance(0.7) {
+                let gap = self.random.span(self.longest_gap_ms / 16, self.longest_gap_ms);
+                self.wait(world, gap, None)?;
+            }
+            let (cue, patience) = (self.random.one_of(CUES), self.random.span(250, 8_000));
+            if self.wait(world, patience, Some(cue))? && self.random.chance(0.7) {
+                let pace = world.env.pace;
+                let scale = self.random.one_of([pace.process, pace.network, pace.log, pace.store]);
+                let moment = self.random.around(2 * scale);
+                self.wait(world, moment, None)?;
+            }
+            self.strike(world);
+        }
+        while !self.repairs.is_empty() {
+            self.repair(world);
+        }
+        Ok(())
+    }
+
+    fn strike(&mut self, world: &mut World) {
+        let Some(fault) = self.random.pick(&self.faults) else { return };
+        let Some(blow) = (fault.strike)(world, &mut self.random) else { return };
+        world.env.trace(format_args!("FAULT {}: {}", fault.name, blow.target));
+        self.struck.push(fault);
+        let until = world.env.now() + self.random.span(self.longest_fault_ms / 128, self.longest_fault_ms);
+        self.repairs.insert(self.repairs.partition_point(|(at, ..)| *at > until), (until, fault, blow));
+    }
+
+    fn repair(&mut self, world: &mut World) {
+        if let Some((_, fault, blow)) = self.repairs.pop() {
+            world.env.trace(format_args!("HEALED {}: {}", fault.name, blow.target));
+            (blow.repair)(world);
+        }
+    }
+
+    /// Lets time pass, making the repairs that fall due. True if the cue came.
+    fn wait(&mut self, world: &mut World, time: Duration, cue: Option<Cue>) -> Result<bool, Violation> {
+        let deadline = self.storm.min(world.env.now() + time);
+        while let Some(&(due, ..)) = self.repairs.last().filter(|(due, ..)| *due <= deadline) {
+            if world.run_until(due, cue)? {
+                return Ok(true);
+            }
+            self.repair(world);
+        }
+        world.run_until(deadline, cue)
+    }
+}

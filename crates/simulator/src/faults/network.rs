@@ -1,0 +1,76 @@
+//! Connections break, and routes are cut in one direction or both. What was sent into a cut arrives when it
+//! heals, unless its sender has given up by then.
+
+use std::time::Duration;
+
+use super::{Blow, Fault, Harm, names, running_machines};
+use crate::random::Random;
+use crate::world::{Node, World};
+
+pub const BREAK: Fault = Fault {
+    name: "break connections",
+    harm: Harm::Steps,
+    strike: |world, random| {
+        let mut broken = Vec::new();
+        for _ in 0..random.within(1..=4) {
+            let Some(socket) = random.pick(&world.env.network.sockets()) else { break };
+            let first = if random.chance(0.5) { Duration::ZERO } else { random.span(10, 5_000) };
+            world.env.reset(socket, [first, random.span(1, 8_000)]);
+            broken.push(socket);
+        }
+        Blow::passing(format!("{broken:?}"))
+    },
+};
+
+pub const CUT: Fault = Fault {
+    name: "cut the leader from a node",
+    harm: Harm::Steps,
+    strike: |world, random| {
+        let leader = world.env.log.leader()?;
+        let other = random.pick(&world.nodes(|_| true)).filter(|&other| other != leader)?;
+        cut(&[leader], &[other], world, random)
+    },
+};
+
+pub const CUT_WORKERS: Fault = Fault {
+    name: "cut two machines apart",
+    harm: Harm::Steps,
+    strike: |world, random| {
+        let mut machines = running_machines(world);
+        let one = random.pick(&machines)?;
+        machines.retain(|&other| other != one);
+        cut(&[one], &[random.pick(&machines)?], world, random)
+    },
+};
+
+pub const ISOLATE: Fault = Fault {
+    name: "isolate a node",
+    harm: Harm::Steps,
+    strike: |world, random| {
+        let mut others = world.nodes(|_| true);
+        let one = others.remove(random.within(0..=others.len() - 1));
+        cut(&[one], &others, world, random)
+    },
+};
+
+pub const PARTITION: Fault = Fault {
+    name: "partition",
+    harm: Harm::Steps,
+    strike: |world, random| {
+        let (left, right): (Vec<_>, Vec<_>) =
+            world.nodes(|_| true).into_iter().partition(|_| random.chance(0.5));
+        cut(&left, &right, world, random)
+    },
+};
+
+fn cut(left: &[Node], right: &[Node], world: &mut World, random: &mut Random) -> Option<Blow> {
+    let (arrow, rightward, leftward) =
+        random.one_of([("->", true, false), ("<-", false, true), ("<->", true, true), ("<->", true, true)]);
+    let mut routes = Vec::new();
+    for (&one, &other) in left.iter().flat_map(|one| right.iter().map(move |other| (one, other))) {
+        routes.extend(rightward.then_some((one, other)).into_iter().chain(leftward.then_some((other, one))));
+    }
+    routes.iter().for_each(|&(from, to)| world.env.network.cut(from, to));
+    let target = format!("{} {arrow} {}", names(left, world), names(right, world));
+    Blow::new(target, move |world| world.env.mend(&routes))
+}

@@ -1,0 +1,31 @@
+//! The checkpoint store misbehaves for a while. None of this may cost a step.
+
+use super::{Blow, Fault, Harm};
+use crate::world::{Trouble, World};
+
+pub const ABSENT: Fault =
+    Fault { name: "lose the store", harm: Harm::Time, strike: |world, _| trouble(world, Trouble::Absent) };
+
+pub const FULL: Fault =
+    Fault { name: "fill the store", harm: Harm::Time, strike: |world, _| trouble(world, Trouble::Full) };
+
+pub const FORGETFUL: Fault = Fault {
+    name: "lose the store's answers",
+    harm: Harm::Time,
+    strike: |world, _| trouble(world, Trouble::Forgetful),
+};
+
+pub const SLOW: Fault =
+    Fault { name: "slow the store", harm: Harm::Time, strike: |world, _| trouble(world, Trouble::Slow) };
+
+/// The repair stands for an operator who puts the parts back from a backup.
+pub const DAMAGED: Fault =
+    Fault { name: "damage parts", harm: Harm::Time, strike: |world, _| trouble(world, Trouble::Damaged) };
+
+fn trouble(world: &mut World, trouble: Trouble) -> Option<Blow> {
+    if world.env.store.troubles.contains(&trouble) {
+        return None;
+    }
+    world.env.store.troubles.push(trouble);
+    Blow::new("the store", move |world| world.env.store.troubles.retain(|&other| other != trouble))
+}

@@ -1,0 +1,54 @@
+//! Single tasks die or freeze, while their agent and their neighbours carry on.
+
+use stepwise_graph::TaskKind;
+
+use super::{Blow, Fault, Harm, running_machines};
+use crate::random::Random;
+use crate::world::{Node, World};
+
+pub const CRASH_COMPUTE: Fault = Fault {
+    name: "crash a compute task",
+    harm: Harm::Time,
+    strike: |world, random| crash(TaskKind::Compute, world, random),
+};
+
+pub const CRASH_PARAMETER: Fault = Fault {
+    name: "crash a parameter task",
+    harm: Harm::Steps,
+    strike: |world, random| crash(TaskKind::Parameter, world, random),
+};
+
+pub const FREEZE: Fault = Fault {
+    name: "freeze a task",
+    harm: Harm::Steps,
+    strike: |world, random| {
+        let (node, index, name) =
+            choose(random.one_of([TaskKind::Compute, TaskKind::Parameter]), world, random)?;
+        let set_frozen = move |world: &mut World, frozen| {
+            world
+                .machine(node)
+                .into_iter()
+                .for_each(|(machine, env)| machine.set_task_frozen(index, frozen, env))
+        };
+        set_frozen(world, true);
+        Blow::new(name, move |world| set_frozen(world, false))
+    },
+};
+
+fn crash(kind: TaskKind, world: &mut World, random: &mut Random) -> Option<Blow> {
+    let (node, index, name) = choose(kind, world, random)?;
+    let (machine, env) = world.machine(node)?;
+    machine.kill_task(index, env);
+    Blow::passing(name)
+}
+
+fn choose(kind: TaskKind, world: &mut World, random: &mut Random) -> Option<(Node, usize, String)> {
+    let mut tasks = Vec::new();
+    for node in running_machines(world) {
+        let specs = world.machine(node)?.0.introduction().tasks.iter().enumerate();
+        tasks.extend(
+            specs.filter(|(_, spec)| spec.kind == kind).map(|(at, spec)| (node, at, spec.name.clone())),
+        );
+    }
+    random.pick(&tasks)
+}

@@ -1,0 +1,86 @@
+//! What clients asked and what they were told. The checks of the promises see nothing else.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use stepwise_client::session::Outcome;
+use stepwise_protocol::client::{Checkpoint, Error, Reply};
+use stepwise_protocol::{Generation, StepId};
+
+use crate::programs::Work;
+
+/// One call of one session.
+#[derive(Debug)]
+pub struct Call {
+    pub workspace: String,
+    pub run: String,
+    pub session: u64,
+    /// What the session had acknowledged. It is `None` only until the session has opened.
+    pub generation: Option<Generation>,
+    pub ask: Ask,
+    pub began: Duration,
+    /// When it was answered, or when its client crashed.
+    pub ended: Option<Duration>,
+    pub outcome: Option<Outcome>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Ask {
+    Open,
+    Compile(usize),
+    Submit(Rc<Work>),
+    /// Different work, under a key that the session knows to be used.
+    Misuse(Rc<Work>),
+    Pin,
+    /// Some rows of a variable, from the snapshot that the call at this position in the history pinned.
+    Read {
+        pin: usize,
+        variable: String,
+        rows: Vec<i64>,
+    },
+    Save,
+    Restore(Checkpoint),
+    Acknowledge(Generation),
+    History(StepId),
+    Losses,
+    Checkpoints,
+}
+
+impl Call {
+    pub fn work(&self) -> Option<&Rc<Work>> {
+        if let Ask::Submit(work) = &self.ask { Some(work) } else { None }
+    }
+
+    pub fn reply(&self) -> Option<&Reply> {
+        self.outcome.as_ref()?.as_ref().ok()
+    }
+
+    pub fn error(&self) -> Option<&Error> {
+        self.outcome.as_ref()?.as_ref().err()
+    }
+
+    /// The step that it was told it committed as.
+    pub fn step(&self) -> Option<StepId> {
+        match self.outcome {
+            Some(Ok(Reply::Committed(step, _)) | Err(Error::ResultExpired(step))) => Some(step),
+            _ => None,
+        }
+    }
+
+    /// Whether it had ended before `other` began.
+    pub fn precedes(&self, other: &Self) -> bool {
+        self.ended.is_some_and(|ended| ended < other.began)
+    }
+}
+
+impl std::fmt::Display for Call {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { run, ask, began, outcome, .. } = self;
+        write!(f, "{run}'s {ask:?} at {began:.6?}")?;
+        match outcome {
+            Some(Ok(Reply::Committed(step, _))) => write!(f, " (committed as step {step})"),
+            Some(Err(error)) => write!(f, " ({error:?})"),
+            _ => Ok(()),
+        }
+    }
+}

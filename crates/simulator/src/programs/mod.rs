@@ -1,0 +1,135 @@
+//! The graphs that clients run. They share a workspace's variables in different ways, and every result
+//! depends on the order of all that went before, so a step that is lost, repeated or out of place shows.
+
+mod builder;
+mod exchange;
+mod observe;
+mod ring;
+mod tally;
+mod towers;
+
+use stepwise_graph::{Initializer, Origin, Step, Variable};
+use stepwise_planner::Placer;
+use stepwise_tensor::{DType, Tensor};
+
+use self::builder::Builder;
+use crate::over_the_wire;
+use crate::random::Random;
+
+const PROGRAMS: [fn(Builder, &mut Random) -> Program; 5] =
+    [ring::build, towers::build, exchange::build, tally::build, observe::build];
+
+/// The length of a row.
+const WIDTH: usize = 2;
+
+/// A step. It is fed some row ids and a token.
+pub struct Program {
+    pub name: &'static str,
+    pub step: Step,
+    /// The fewest ids that it takes.
+    least_ids: usize,
+    /// Whether some states make it fail a check.
+    is_fussy: bool,
+}
+
+pub struct Workspace {
+    pub name: String,
+    pub variables: Vec<Variable>,
+    pub programs: Vec<(Program, Placer)>,
+    rows: usize,
+    /// The share of steps that name a row which does not exist.
+    bad_feeds: f64,
+    seed: u64,
+}
+
+/// One request of a run. It is the same whenever it is made, even after a crash.
+pub struct Work {
+    pub key: String,
+    /// Its place among its run's requests.
+    pub index: usize,
+    pub program: usize,
+    pub feeds: Vec<Tensor>,
+    /// Whether it cannot fail by its own fault.
+    pub is_sound: bool,
+}
+
+impl Workspace {
+    pub fn draw(name: String, random: &mut Random) -> Self {
+        let rows = random.one_of([3, 8, 64]);
+        let variable = |name: &str, dtype, shape: &[usize], shards: usize, init| Variable {
+            name: name.into(),
+            dtype,
+            shape: shape.into(),
+            shards: shards as u32,
+            init,
+            constraint: Default::default(),
+            origin: Origin("simulator".into()),
+        };
+        let (zero, small) =
+            (Initializer::Value(Tensor::scalar(0i64)), Initializer::Value(Tensor::scalar(0.1f32)));
+        let uniform = |seed| Initializer::Uniform { low: -1.0, high: 1.0, seed };
+        let numbered = Tensor::from_slice(&[rows, WIDTH], &Vec::from_iter(0..(rows * WIDTH) as i64));
+        let numbered = Initializer::Value(numbered.expect("it is small"));
+        let [cells, mirror, table] = [(); 3].map(|()| random.within(1..=rows.min(5)));
+        let variables = vec![
+            variable("cells", DType::I64, &[rows, WIDTH], cells, numbered),
+            variable("mirror", DType::I64, &[rows, WIDTH], mirror, zero.clone()),
+            variable("count", DType::I64, &[], 1, zero),
+            variable("table", DType::F32, &[rows, WIDTH], table, uniform(1)),
+            variable("squares", DType::F32, &[rows, WIDTH], table, small),
+            variable("weights", DType::F32, &[WIDTH], 1, uniform(2)),
+        ];
+        let program = |first: bool, random: &mut Random| {
+            // The first always writes.
+            let build = PROGRAMS[random.within(0..=PROGRAMS.len() - 1 - usize::from(first))];
+            let mut program = build(Builder::new(&variables), random);
+            program.step = over_the_wire(&program.step);
+            let (anywhere, elsewhere) = (Placer::Random(random.bits()), Placer::Random(random.bits()));
+            (program, random.one_of([Placer::Cost, Placer::Greedy, Placer::RoundRobin, anywhere, elsewhere]))
+        };
+        let programs = (0..random.within(1..=4)).map(|index| program(index == 0, random)).collect();
+        Self {
+            name,
+            variables,
+            programs,
+            rows,
+            bad_feeds: random.one_of([0.0, 0.02, 0.1]),
+            seed: random.bits(),
+        }
+    }
+
+    pub fn work(&self, run: &str, index: usize) -> Work {
+        let key = format!("{run}/{index}");
+        let mix = |seed: u64, byte: u8| Random::new(seed ^ u64::from(byte)).bits();
+        let mut random = Random::new(key.bytes().fold(self.seed, mix));
+        let position = random.within(0..=self.programs.len() - 1);
+        let Program { least_ids, is_fussy, .. } = self.programs[position].0;
+        let mut ids: Vec<_> =
+            (0..least_ids + random.within(0..=3)).map(|_| random.within(0..=self.rows - 1) as i64).collect();
+        let is_bad = random.chance(self.bad_feeds);
+        if is_bad {
+            ids.push(self.rows as i64);
+        }
+        let feeds = vec![vector(&ids), Tensor::scalar((random.bits() >> 8) as i64)];
+        Work { key, index, program: position, feeds, is_sound: !is_bad && !is_fussy }
+    }
+}
+
+pub fn vector(values: &[i64]) -> Tensor {
+    Tensor::from_slice(&[values.len()], values).expect("it is small")
+}
+
+impl std::fmt::Debug for Workspace {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let programs: Vec<_> = self.programs.iter().map(|(program, placer)| (program.name, placer)).collect();
+        let shards: Vec<_> =
+            self.variables.iter().map(|variable| (&variable.name, variable.shards)).collect();
+        f.write_str(&format!("{}: {} rows, shards {shards:?}, programs {programs:?}", self.name, self.rows))
+    }
+}
+
+impl std::fmt::Debug for Work {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.key)
+    }
+}

@@ -1,0 +1,31 @@
+//! Training in small: replicas look rows up, their gradients are summed, and Adagrad updates a sharded table
+//! and dense weights. The sums are of floats, so their order shows in the bits.
+
+use stepwise_graph::ops::{BinaryOp, UnaryOp};
+use stepwise_graph::{Op, UpdateKind, Value};
+
+use super::{Builder, Program};
+use crate::random::Random;
+
+pub fn build(mut g: Builder, random: &mut Random) -> Program {
+    let replicas = random.within(1..=6);
+    let ids = g.add(Op::Split { replicas: replicas as u32 }, &[g.ids]);
+    let (rows, weights) = (g.lookup("table", ids), g.read("weights"));
+    let logits = g.pure(BinaryOp::Add, &[rows, weights]);
+    let errors = g.pure(UnaryOp::Cos, &[logits]);
+    let losses = g.add(Op::Join, &[errors]);
+
+    let own = g.sum(errors, 1);
+    let dense = g.add(Op::ReplicaSum, &[own]);
+    g.update("weights", UpdateKind::Add, &[dense]);
+
+    let distinct = g.add(Op::SumRows { variable: g.variable("table") }, &[ids, errors]);
+    let gradient = Value { output: 1, ..distinct };
+    let (squared, before) = (g.pure(UnaryOp::Square, &[gradient]), g.lookup("squares", distinct));
+    let after = g.pure(BinaryOp::Add, &[before, squared]);
+    let scale = g.pure(UnaryOp::Rsqrt, &[after]);
+    let change = g.pure(BinaryOp::Mul, &[gradient, scale]);
+    g.update("squares", UpdateKind::ScatterAssign, &[distinct, after]);
+    g.update("table", UpdateKind::ScatterAdd, &[distinct, change]);
+    Program { name: "towers", step: g.finish(&[losses]), least_ids: replicas - 1, is_fussy: false }
+}

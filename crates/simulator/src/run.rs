@@ -1,0 +1,98 @@
+//! One seed from start to finish: the storm, the calm, the audit and the verdict.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use crate::checks::{self, Violation};
+use crate::faults::Nemesis;
+use crate::random::Random;
+use crate::scenario::Scenario;
+use crate::workloads::Script;
+use crate::world::{Role, World};
+
+/// How long clients have to finish once every fault has healed. A machine that has left for good holds its
+/// workspaces up for a whole grace period.
+const RECOVERY: Duration = Duration::from_secs(120);
+/// How long workers have to tidy up once the last client has gone.
+const TIDYING: Duration = Duration::from_secs(30);
+
+/// What came of one seed.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Outcome {
+    /// The steps that clients saw commit.
+    pub steps: u64,
+    /// The faults that struck.
+    pub faults: u64,
+    /// The rollbacks that clients were told of.
+    pub rollbacks: u64,
+    /// The longest that a call waited for its outcome.
+    pub longest_wait: Duration,
+    /// The time that passed in the simulation.
+    pub simulated: Duration,
+    /// The first promise found broken.
+    pub violation: Option<Violation>,
+    /// Everything that happened, a line each, if that was asked for.
+    pub trace: Vec<String>,
+}
+
+pub fn run(seed: u64, traced: bool) -> Outcome {
+    let mut random = Random::new(seed);
+    let scenario = Scenario::draw(&mut random);
+    let mut world = World::new(&scenario, random.fork(), traced);
+    let mut nemesis = Nemesis::new(&scenario, random.fork());
+    let verdict = catch_unwind(AssertUnwindSafe(|| play(&scenario, &mut world, &mut nemesis)));
+    let violation = verdict.unwrap_or_else(|panic| Err(Violation::from_panic(&*panic))).err();
+    let (trace, history) = (world.env.take_trace(), world.history.borrow());
+    let waits = history.iter().filter_map(|call| Some(call.ended? - call.began));
+    Outcome {
+        steps: checks::count_steps(&history),
+        faults: nemesis.struck.len() as u64,
+        rollbacks: checks::count_rollbacks(&history),
+        longest_wait: waits.max().unwrap_or_default(),
+        simulated: world.env.now(),
+        violation,
+        trace,
+    }
+}
+
+fn play(scenario: &Scenario, world: &mut World, nemesis: &mut Nemesis) -> Result<(), Violation> {
+    world.env.trace(format_args!("{scenario:#?}"));
+    nemesis.rage(world)?;
+    world.calm();
+    let finished = finish_clients(world).and_then(|()| {
+        for workspace in &scenario.workspaces {
+            world.add(Role::Client(Script::audit(workspace.clone())));
+        }
+        finish_clients(world)
+    });
+    // A call that hangs says more than that its client never finished.
+    checks::bounded::check(&world.history.borrow(), world.env.now())?;
+    finished?;
+    for workspace in &scenario.workspaces {
+        checks::check(workspace, &world.history.borrow(), &nemesis.struck)?;
+    }
+    let deadline = world.env.now() + TIDYING;
+    while let Err(violation) = checks::leftovers::check(world) {
+        if world.env.now() >= deadline {
+            return Err(violation);
+        }
+        world.run_for(Duration::from_millis(250))?;
+    }
+    Ok(())
+}
+
+fn finish_clients(world: &mut World) -> Result<(), Violation> {
+    let deadline = world.env.now() + RECOVERY;
+    while let Some(run) = world.unfinished_client() {
+        if world.env.now() >= deadline {
+            let history = world.history.borrow();
+            let last = history.iter().rfind(|call| call.run == run && call.error().is_some());
+            let last = last.map_or("nothing".into(), ToString::to_string);
+            let detail =
+                format!("{run} had not finished {RECOVERY:?} after faults healed; last to fail: {last}");
+            return Err(Violation::new("progress", detail));
+        }
+        world.run_for(Duration::from_millis(100))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,122 @@
+//! What a seed stands for. Each draws its own sizes, speeds and mix of faults, and leaves much out, since a
+//! bug that needs one thing to happen often is hidden when everything happens a little.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use stepwise_graph::TaskKind;
+use stepwise_planner::TaskSpec;
+use stepwise_protocol::coordinator::Settings;
+
+use crate::faults::{FAULTS, Fault};
+use crate::programs::Workspace;
+use crate::random::Random;
+use crate::workloads::{Habits, Script, WORKLOADS};
+
+#[derive(Debug)]
+pub struct Scenario {
+    pub masters: usize,
+    pub machines: Vec<MachineSpec>,
+    pub workspaces: Vec<Rc<Workspace>>,
+    pub clients: Vec<Script>,
+    pub settings: Settings,
+    pub pace: Pace,
+    pub faults: Vec<Fault>,
+    /// How long faults go on for.
+    pub storm: Duration,
+    /// The longest wait between two faults.
+    pub longest_gap_ms: u64,
+    /// The longest that a fault lasts.
+    pub longest_fault_ms: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct MachineSpec {
+    pub name: String,
+    pub tasks: Vec<TaskSpec>,
+    pub spare: bool,
+    /// Whether it listens on another port after each restart.
+    pub moves: bool,
+}
+
+/// How long things take on average.
+#[derive(Clone, Copy, Debug)]
+pub struct Pace {
+    pub network: Duration,
+    pub process: Duration,
+    pub log: Duration,
+    pub store: Duration,
+    pub planner: Duration,
+    /// The share of delays that are far longer than the rest.
+    pub stragglers: f64,
+}
+
+impl Scenario {
+    pub fn draw(random: &mut Random) -> Self {
+        let storm = random.span(4_000, 100_000);
+        let workspaces: Vec<_> = (0..random.one_of([1, 1, 1, 2]))
+            .map(|index| Rc::new(Workspace::draw(format!("space-{index}"), random)))
+            .collect();
+        let clients = (0..random.within(workspaces.len()..=4)).map(|index| Script {
+            workload: if index == 0 { WORKLOADS[0] } else { random.one_of(WORKLOADS) },
+            workspace: workspaces[index % workspaces.len()].clone(),
+            run: format!("run-{index}"),
+            habits: Habits::draw(storm, random),
+        });
+        let clients = clients.collect();
+        let share = random.one_of([0.1, 0.2, 0.4, 1.0]);
+        Self {
+            masters: random.one_of([1, 3, 3, 5]),
+            machines: (0..random.within(1..=6)).map(|index| MachineSpec::draw(index, random)).collect(),
+            workspaces,
+            clients,
+            settings: Settings {
+                in_flight: random.one_of([1, 2, 4, 16, 16]),
+                queued_steps: random.one_of([6, 4096, 4096, 4096]),
+                shard_grace: random.one_of([Duration::from_secs(8), Settings::default().shard_grace]),
+                checkpoints_kept: random.one_of([1, 2, 5]),
+                ..Settings::default()
+            },
+            pace: Pace::draw(random),
+            faults: FAULTS.iter().copied().filter(|_| random.chance(share)).collect(),
+            storm,
+            longest_gap_ms: storm.as_millis() as u64 / random.one_of([1, 2, 8]),
+            longest_fault_ms: random.one_of([1_000, 8_000, 64_000]),
+        }
+    }
+}
+
+impl MachineSpec {
+    /// The first machine can run anything by itself, so there can be progress whichever others leave.
+    pub fn draw(index: usize, random: &mut Random) -> Self {
+        let least = usize::from(index == 0);
+        let parameter = random.within(least..=2);
+        let compute = random.within(least.max(usize::from(parameter == 0))..=2);
+        let kinds = [(TaskKind::Parameter, "parameter", parameter), (TaskKind::Compute, "compute", compute)];
+        let mut tasks = Vec::new();
+        for (kind, label, count) in kinds {
+            tasks.extend((0..count).map(|position| TaskSpec {
+                name: format!("{label}-{index}-{position}"),
+                kind,
+                speed: random.one_of([1.0, 1.0, 1.0, 0.1]),
+                memory_bytes: 1 << 30,
+            }));
+        }
+        let spare = index > 0 && random.chance(0.1);
+        Self { name: format!("machine-{index}"), tasks, spare, moves: random.chance(0.5) }
+    }
+}
+
+impl Pace {
+    fn draw(random: &mut Random) -> Self {
+        let mut micros = |choices: [u64; 3]| Duration::from_micros(random.one_of(choices));
+        Self {
+            network: micros([100, 1_000, 10_000]),
+            process: micros([20, 200, 2_000]),
+            log: micros([200, 3_000, 30_000]),
+            store: micros([500, 10_000, 100_000]),
+            planner: micros([500, 10_000, 200_000]),
+            stragglers: random.one_of([0.0, 0.002, 0.02]),
+        }
+    }
+}

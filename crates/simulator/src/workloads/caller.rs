@@ -1,0 +1,240 @@
+//! A workload's handle on its session. Every call goes through here, and so into the history.
+
+use std::cell::{RefCell, RefMut};
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::task::Poll;
+use std::time::Duration;
+
+use stepwise_client::session::{Identity, Limits, LinkId, Outcome, Session};
+use stepwise_protocol::client::{CallId, CompiledId, Error, Reply, Request, SessionId, VariableInfo};
+use stepwise_protocol::{Generation, Rows, StepId};
+
+use super::Script;
+use crate::history::{Ask, Call};
+use crate::programs::vector;
+use crate::random::Random;
+
+/// A call's position in the history.
+pub type Ticket = usize;
+
+#[derive(Clone)]
+pub struct Caller {
+    pub script: Script,
+    desk: Rc<RefCell<Desk>>,
+}
+
+/// What a workload shares with the process that runs it.
+pub struct Desk {
+    pub session: Session,
+    pub history: Rc<RefCell<Vec<Call>>>,
+    pub now: Duration,
+    pub is_calm: bool,
+    /// How soon the workload wants waking.
+    pub alarm: Option<Duration>,
+    id: u64,
+    random: Random,
+    generation: Option<Generation>,
+    compiled: BTreeMap<usize, CompiledId>,
+    pending: BTreeMap<CallId, Ticket>,
+    /// The steps that have failed without the workload's having looked yet.
+    unnoticed: BTreeMap<Ticket, CallId>,
+}
+
+impl Desk {
+    pub fn received(&mut self, link: LinkId, call: CallId, outcome: Outcome) {
+        if let Ok(Reply::Opened { generation, .. }) = outcome {
+            self.generation.get_or_insert(generation);
+        }
+        self.session.received(self.now, link, call, outcome);
+    }
+
+    pub fn finish(&mut self, id: CallId, outcome: Outcome) -> Ticket {
+        let ticket = self.pending.remove(&id).expect("a call has one outcome");
+        let call = &mut self.history.borrow_mut()[ticket];
+        match (&call.ask, &outcome) {
+            (Ask::Open, Ok(_)) => call.generation = self.generation,
+            (&Ask::Acknowledge(generation), Ok(_)) => self.generation = self.generation.max(Some(generation)),
+            (&Ask::Compile(program), Ok(_)) => drop(self.compiled.insert(program, CompiledId(id.0))),
+            (Ask::Submit(_) | Ask::Misuse(_), Err(_)) => drop(self.unnoticed.insert(ticket, id)),
+            _ => {}
+        }
+        (call.ended, call.outcome) = (Some(self.now), Some(outcome));
+        ticket
+    }
+
+    pub fn abandon(&mut self, now: Duration) {
+        self.pending.values().for_each(|&ticket| self.history.borrow_mut()[ticket].ended = Some(now));
+    }
+
+    fn request(&self, ask: &Ask) -> Request {
+        match ask {
+            Ask::Open => Request::Ping,
+            Ask::Pin => Request::Pin,
+            Ask::Read { pin, variable, rows } => match self.history.borrow()[*pin].reply() {
+                Some(&Reply::Pinned(snapshot, _)) => {
+                    let is_range = !rows.is_empty() && rows.iter().copied().eq(0..rows.len() as i64);
+                    let rows = if is_range { Rows::Range(0..rows.len()) } else { Rows::Listed(vector(rows)) };
+                    Request::Read(snapshot, variable.clone(), rows)
+                }
+                _ => unreachable!("only a snapshot is read"),
+            },
+            Ask::Save => Request::Save,
+            Ask::Restore(checkpoint) => Request::Restore(checkpoint.id.clone()),
+            Ask::Acknowledge(generation) => Request::Acknowledge(*generation),
+            Ask::History(after) => Request::History(*after),
+            Ask::Losses => Request::Losses,
+            Ask::Checkpoints => Request::Checkpoints,
+            Ask::Compile(_) | Ask::Submit(_) | Ask::Misuse(_) => unreachable!("it has a method of its own"),
+        }
+    }
+}
+
+impl Caller {
+    pub fn new(
+        script: Script,
+        masters: Vec<String>,
+        history: Rc<RefCell<Vec<Call>>>,
+        mut random: Random,
+    ) -> Self {
+        let id = random.bits();
+        let (workspace, run) = (script.workspace.name.clone(), script.run.clone());
+        let identity = Identity { workspace, run, session: SessionId(id) };
+        let desk = Desk {
+            session: Session::new(masters, Some(identity), Limits::default()),
+            history,
+            now: Duration::ZERO,
+            is_calm: false,
+            alarm: None,
+            id,
+            random,
+            generation: None,
+            compiled: BTreeMap::new(),
+            pending: BTreeMap::new(),
+            unnoticed: BTreeMap::new(),
+        };
+        Self { script, desk: Rc::new(RefCell::new(desk)) }
+    }
+
+    pub fn desk(&self) -> RefMut<'_, Desk> {
+        self.desk.borrow_mut()
+    }
+
+    pub fn random(&self) -> Random {
+        self.desk().random.fork()
+    }
+
+    pub fn is_calm(&self) -> bool {
+        self.desk().is_calm
+    }
+
+    pub fn start(&self, ask: Ask) -> Ticket {
+        let (desk, Script { workspace, run, .. }) = (&mut *self.desk(), &self.script);
+        let id = match &ask {
+            &Ask::Compile(program) => {
+                let (program, placer) = &workspace.programs[program];
+                desk.session.compile(desk.now, program.step.clone(), *placer).0
+            }
+            Ask::Submit(work) | Ask::Misuse(work) => desk.session.submit(
+                desk.now,
+                desk.compiled[&work.program],
+                work.key.clone(),
+                work.feeds.clone(),
+            ),
+            other => desk.session.call(desk.now, desk.request(other)),
+        };
+        let mut history = desk.history.borrow_mut();
+        desk.pending.insert(id, history.len());
+        history.push(Call {
+            workspace: workspace.name.clone(),
+            run: run.clone(),
+            session: desk.id,
+            generation: desk.generation,
+            ask,
+            began: desk.now,
+            ended: None,
+            outcome: None,
+        });
+        history.len() - 1
+    }
+
+    pub async fn wait(&self, ticket: Ticket) -> Outcome {
+        let outcome = || self.desk().history.borrow()[ticket].outcome.clone();
+        let outcome = poll_fn(|_| outcome().map_or(Poll::Pending, Poll::Ready)).await;
+        let mut desk = self.desk();
+        desk.unnoticed.remove(&ticket).into_iter().for_each(|failed| desk.session.notice(failed));
+        outcome
+    }
+
+    pub async fn call(&self, ask: Ask) -> Outcome {
+        self.wait(self.start(ask)).await
+    }
+
+    /// Pauses for about `mean`, or only briefly once the storm is over.
+    pub async fn rest(&self, mean: Duration) {
+        let time =
+            self.random().around(if self.is_calm() { mean.min(Duration::from_millis(200)) } else { mean });
+        let until = self.desk().now + time;
+        self.desk().alarm = Some(time);
+        poll_fn(|_| if self.desk().now >= until { Poll::Ready(()) } else { Poll::Pending }).await
+    }
+
+    /// Opens the session, runs `work` until it succeeds, and acknowledges each loss on the way.
+    pub async fn persist(&self, mut work: impl AsyncFnMut() -> Result<(), Error>) {
+        while self.call(Ask::Open).await.is_err() {
+            self.back_off().await;
+        }
+        while let Err(error) = work().await {
+            let pending: Vec<_> = self.desk().pending.values().copied().collect();
+            let unnoticed: Vec<_> = self.desk().unnoticed.keys().copied().collect();
+            for ticket in pending.into_iter().chain(unnoticed) {
+                let _ = self.wait(ticket).await;
+            }
+            if let Error::StepsLost(losses) = error {
+                let generation = losses.last().map(|loss| loss.generation).unwrap_or_default();
+                while self.call(Ask::Acknowledge(generation)).await.is_err() {
+                    self.back_off().await;
+                }
+            }
+            self.back_off().await;
+        }
+    }
+
+    pub async fn compile(&self, program: usize) -> Result<(), Error> {
+        if !self.desk().compiled.contains_key(&program) {
+            self.call(Ask::Compile(program)).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn history(&self) -> Result<Vec<(StepId, String)>, Error> {
+        match self.call(Ask::History(StepId(0))).await? {
+            Reply::History(steps) => Ok(steps),
+            other => unreachable!("asked for history, and got {other:?}"),
+        }
+    }
+
+    /// Reads every variable from a snapshot, one after another, and lets it go.
+    pub async fn read(&self, pin: Ticket, whole: bool) -> Result<(), Error> {
+        let Reply::Pinned(snapshot, variables) = self.wait(pin).await? else { unreachable!("it was a pin") };
+        let (mut random, mut outcome) = (self.random(), Ok(()));
+        for VariableInfo { name, shape, .. } in variables {
+            let count = shape.first().copied().unwrap_or(1);
+            let rows = match whole || random.chance(0.7) {
+                true => (0..count as i64).collect(),
+                false => (0..3).map(|_| random.within(0..=count - 1) as i64).collect(),
+            };
+            if outcome.is_ok() {
+                outcome = self.call(Ask::Read { pin, variable: name, rows }).await.map(drop);
+            }
+        }
+        self.desk().session.unpin(snapshot);
+        outcome
+    }
+
+    async fn back_off(&self) {
+        let mean = self.random().span(10, 1_000);
+        self.rest(mean).await
+    }
+}

@@ -1,0 +1,75 @@
+//! What clients do. Each workload is an ordinary async program that the world runs on simulated time.
+
+mod audit;
+mod caller;
+mod fit;
+mod rewind;
+mod watch;
+
+use std::pin::Pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+pub use self::caller::Caller;
+use crate::programs::Workspace;
+use crate::random::Random;
+
+/// Every scenario has a client of the first. One that is listed twice is drawn twice as often.
+pub const WORKLOADS: [Workload; 5] = [fit::FIT, fit::FIT, fit::FIT, watch::WATCH, rewind::REWIND];
+
+pub type Job = Pin<Box<dyn Future<Output = ()>>>;
+
+#[derive(Clone, Copy)]
+pub struct Workload {
+    name: &'static str,
+    /// Also called after each crash. The job must end soon after the storm does.
+    pub start: fn(Caller) -> Job,
+}
+
+/// One client.
+#[derive(Clone)]
+pub struct Script {
+    pub workload: Workload,
+    pub workspace: Rc<Workspace>,
+    pub run: String,
+    pub habits: Habits,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Habits {
+    in_flight: usize,
+    /// The mean pause between bursts of work.
+    rest: Duration,
+    /// How likely each of these is to follow a step.
+    saves: f64,
+    reads: f64,
+    retries: f64,
+}
+
+impl Habits {
+    pub fn draw(storm: Duration, random: &mut Random) -> Self {
+        let in_flight = random.one_of([1, 2, 4, 12]);
+        let steps = random.within(20..=80);
+        Self {
+            in_flight,
+            rest: storm * in_flight as u32 / steps as u32,
+            saves: random.one_of([0.0, 0.05, 0.3]),
+            reads: random.one_of([0.0, 0.05, 0.2]),
+            retries: random.one_of([0.0, 0.1]),
+        }
+    }
+}
+
+impl Script {
+    /// The client that comes last, and asks for the workspace's own account of itself.
+    pub fn audit(workspace: Rc<Workspace>) -> Self {
+        Self { workload: audit::AUDIT, run: "audit".into(), workspace, habits: Habits::default() }
+    }
+}
+
+impl std::fmt::Debug for Script {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { workload, workspace, run, habits } = self;
+        f.write_str(&format!("{run} does '{}' in {} with {habits:?}", workload.name, workspace.name))
+    }
+}

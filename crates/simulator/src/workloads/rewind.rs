@@ -1,0 +1,25 @@
+//! Saves, and goes back on purpose to any checkpoint that is kept, even one that an earlier restore undid.
+
+use stepwise_protocol::client::Reply;
+
+use super::{Caller, Workload};
+use crate::history::Ask;
+
+pub const REWIND: Workload = Workload { name: "rewind", start: |caller| Box::pin(rewind(caller)) };
+
+async fn rewind(caller: Caller) {
+    let (rest, mut random) = (4 * caller.script.habits.rest, caller.random());
+    let attempt = async || {
+        while !caller.is_calm() {
+            caller.rest(rest).await;
+            caller.call(Ask::Save).await?;
+            if let Reply::Checkpoints(checkpoints) = caller.call(Ask::Checkpoints).await?
+                && let Some(checkpoint) = random.pick(&checkpoints).filter(|_| random.chance(0.5))
+            {
+                caller.call(Ask::Restore(checkpoint)).await?;
+            }
+        }
+        Ok(())
+    };
+    caller.persist(attempt).await
+}

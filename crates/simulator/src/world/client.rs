@@ -1,0 +1,102 @@
+//! A client's process: a production session, its sockets, and the workload that calls it.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::task::{Context, Waker};
+use std::time::Duration;
+
+use stepwise_client::session::{LinkId, Output, TICK};
+
+use super::Env;
+use super::env::Life;
+use super::network::Socket;
+use super::signal::{Message, Signal};
+use crate::history::Call;
+use crate::workloads::{Caller, Job, Script};
+
+pub struct Client {
+    me: Life,
+    caller: Caller,
+    /// `None` once it has finished.
+    job: Option<Job>,
+    links: BTreeMap<LinkId, Socket>,
+    is_ticking: bool,
+}
+
+impl Client {
+    pub fn start(me: Life, script: &Script, history: &Rc<RefCell<Vec<Call>>>, env: &mut Env) -> Self {
+        let caller = Caller::new(script.clone(), env.master_addresses(), history.clone(), env.random.fork());
+        let job = Some((script.workload.start)(caller.clone()));
+        env.post(me, Duration::ZERO, Signal::Turn);
+        Self { me, caller, job, links: BTreeMap::new(), is_ticking: false }
+    }
+
+    pub fn has_finished(&self) -> bool {
+        self.job.is_none()
+    }
+
+    /// The process has died, and its calls wait no more.
+    pub fn abandon(&self, now: Duration) {
+        self.caller.desk().abandon(now);
+    }
+
+    pub fn handle(&mut self, signal: Signal, env: &mut Env) {
+        let mut is_due = matches!(signal, Signal::Turn);
+        self.hear(signal, env);
+        is_due |= self.speak(env);
+        while is_due && let Some(job) = &mut self.job {
+            if job.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready() {
+                self.job = None;
+                self.caller.desk().session.give_up("the session is closed".into());
+            }
+            is_due = self.speak(env);
+        }
+        let mut desk = self.caller.desk();
+        desk.alarm.take().into_iter().for_each(|delay| env.post(self.me, delay, Signal::Turn));
+        if !desk.session.is_idle() && !std::mem::replace(&mut self.is_ticking, true) {
+            env.post(self.me, TICK, Signal::Tick);
+        }
+    }
+
+    fn hear(&mut self, signal: Signal, env: &Env) {
+        let (mut desk, now) = (self.caller.desk(), env.now());
+        (desk.now, desk.is_calm) = (now, env.is_calm);
+        let link = self.links.iter().find(|&(_, &socket)| Some(socket) == signal.socket());
+        match (signal, link) {
+            (Signal::Tick, _) => {
+                self.is_ticking = false;
+                desk.session.tick(now);
+            }
+            (Signal::Received(_, Message::Answer(call, outcome)), Some((&link, _))) => {
+                desk.received(link, call, outcome)
+            }
+            (Signal::Closed(_), Some((&link, _))) => desk.session.link_failed(now, link, "it closed", false),
+            _ => {}
+        }
+    }
+
+    /// Does what the session asks. True if a call has ended.
+    fn speak(&mut self, env: &mut Env) -> bool {
+        let (mut desk, mut has_news) = (self.caller.desk(), false);
+        while let Some(output) = desk.session.poll() {
+            match output {
+                Output::Connect(link, address) => {
+                    self.links.insert(link, env.connect(self.me.node, &address));
+                }
+                Output::Send(link, call, request) => {
+                    env.send(self.links[&link], Message::Request(call, request))
+                }
+                Output::Close(link) => {
+                    self.links.remove(&link).into_iter().for_each(|socket| env.abort(socket))
+                }
+                Output::Finish(call, outcome) => {
+                    let position = desk.finish(call, outcome);
+                    env.trace_at(self.me.node, format_args!("ends {}", desk.history.borrow()[position]));
+                    has_news = true;
+                }
+            }
+        }
+        has_news
+    }
+}

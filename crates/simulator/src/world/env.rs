@@ -1,0 +1,220 @@
+//! Everything outside the processes: the clock, the queue of events, the hosts and the trace. The network,
+//! the log and the store add their methods in their own files.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::fmt::Arguments;
+use std::time::Duration;
+
+use super::log::Log;
+use super::network::{Network, Socket};
+use super::signal::Signal;
+use super::store::Store;
+use crate::random::Random;
+use crate::scenario::Pace;
+
+const STRAGGLER_FACTOR: u32 = 15;
+const LONGEST_TRACE_LINE: usize = 600;
+
+/// A host. The masters come first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Node(pub usize);
+
+/// One life of the process on a host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Life {
+    pub node: Node,
+    pub number: u32,
+}
+
+/// A moment at which a fault is more likely to find a bug.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cue {
+    Launch,
+    Staged,
+    Propose,
+    Install,
+    NewEpoch,
+    Election,
+    Load,
+    Save,
+    Read,
+    StoreCall,
+}
+
+pub enum Event {
+    Signal(Life, Signal),
+    /// The oldest thing on its way to this socket arrives.
+    Deliver(Socket),
+    Act(Box<dyn FnOnce(&mut Env)>),
+}
+
+struct Host {
+    name: String,
+    lives: u32,
+    up: bool,
+    frozen: bool,
+}
+
+pub struct Env {
+    pub random: Random,
+    pub pace: Pace,
+    pub network: Network,
+    pub log: Log,
+    pub store: Store,
+    pub is_calm: bool,
+    now: Duration,
+    /// Each event's time in nanoseconds, its number, which breaks ties, and its slot.
+    queue: BinaryHeap<Reverse<(u64, u64, usize)>>,
+    slots: Vec<Option<Event>>,
+    free_slots: Vec<usize>,
+    scheduled: u64,
+    hosts: Vec<Host>,
+    awaited: Option<Cue>,
+    cued: bool,
+    trace: Option<Vec<String>>,
+}
+
+impl Env {
+    pub(super) fn new(pace: Pace, masters: usize, random: Random, traced: bool) -> Self {
+        Self {
+            random,
+            pace,
+            network: Network::default(),
+            log: Log::new(masters),
+            store: Store::default(),
+            is_calm: false,
+            now: Duration::ZERO,
+            queue: BinaryHeap::new(),
+            slots: Vec::new(),
+            free_slots: Vec::new(),
+            scheduled: 0,
+            hosts: Vec::new(),
+            awaited: None,
+            cued: false,
+            trace: traced.then(Vec::new),
+        }
+    }
+
+    pub fn now(&self) -> Duration {
+        self.now
+    }
+
+    /// How long something takes this time.
+    pub(super) fn delay(&mut self, mean: Duration) -> Duration {
+        let straggles = self.random.chance(self.pace.stragglers);
+        self.random.around(if straggles { mean * STRAGGLER_FACTOR } else { mean })
+    }
+
+    pub(super) fn schedule(&mut self, delay: Duration, event: Event) {
+        let slot = self.free_slots.pop().unwrap_or_else(|| {
+            self.slots.push(None);
+            self.slots.len() - 1
+        });
+        self.slots[slot] = Some(event);
+        self.scheduled += 1;
+        self.queue.push(Reverse(((self.now + delay).as_nanos() as u64, self.scheduled, slot)));
+    }
+
+    pub(super) fn post(&mut self, to: Life, delay: Duration, signal: Signal) {
+        self.schedule(delay, Event::Signal(to, signal));
+    }
+
+    pub(super) fn later(&mut self, delay: Duration, act: impl FnOnce(&mut Self) + 'static) {
+        self.schedule(delay, Event::Act(Box::new(act)));
+    }
+
+    /// Moves the clock to the next event, or to the deadline if that comes first.
+    pub(super) fn next_event(&mut self, deadline: Duration) -> Option<Event> {
+        let due = self.queue.peek().map(|&Reverse((time, _, slot))| (Duration::from_nanos(time), slot));
+        let Some((time, slot)) = due.filter(|&(time, _)| time <= deadline) else {
+            self.now = self.now.max(deadline);
+            return None;
+        };
+        self.queue.pop();
+        self.free_slots.push(slot);
+        self.now = time;
+        self.slots[slot].take()
+    }
+
+    pub(super) fn add_host(&mut self, name: String) -> Node {
+        self.hosts.push(Host { name, lives: 0, up: false, frozen: false });
+        Node(self.hosts.len() - 1)
+    }
+
+    pub fn name(&self, node: Node) -> &str {
+        &self.hosts[node.0].name
+    }
+
+    pub(super) fn boot(&mut self, node: Node) -> Life {
+        let host = &mut self.hosts[node.0];
+        (host.lives, host.up) = (host.lives + 1, true);
+        Life { node, number: host.lives }
+    }
+
+    pub(super) fn halt(&mut self, node: Node, silent: bool) {
+        (self.hosts[node.0].up, self.hosts[node.0].frozen) = (false, false);
+        self.close_all(node, silent);
+    }
+
+    pub(super) fn life(&self, node: Node) -> Option<Life> {
+        let host = &self.hosts[node.0];
+        host.up.then_some(Life { node, number: host.lives })
+    }
+
+    pub(super) fn is_alive(&self, life: Life) -> bool {
+        self.life(life.node) == Some(life)
+    }
+
+    pub(super) fn set_frozen(&mut self, node: Node, frozen: bool) {
+        self.hosts[node.0].frozen = frozen && self.hosts[node.0].up;
+    }
+
+    pub(super) fn is_frozen(&self, node: Node) -> bool {
+        self.hosts[node.0].frozen
+    }
+
+    pub fn is_running(&self, node: Node) -> bool {
+        self.hosts[node.0].up && !self.hosts[node.0].frozen
+    }
+
+    pub(super) fn await_cue(&mut self, cue: Option<Cue>) {
+        (self.awaited, self.cued) = (cue, false);
+    }
+
+    pub(super) fn cue(&mut self, cue: Cue) {
+        self.cued |= self.awaited == Some(cue);
+    }
+
+    pub(super) fn was_cued(&self) -> bool {
+        self.cued
+    }
+
+    /// Notes that a node is about to handle a signal.
+    pub(super) fn witness(&mut self, node: Node, signal: &Signal) {
+        signal.cue().into_iter().for_each(|cue| self.cue(cue));
+        if self.trace.is_some() && !signal.is_routine() {
+            let from =
+                signal.socket().map(|socket| format!("from {} ", self.name(self.network.peer(socket))));
+            self.trace_at(node, format_args!("{}{signal:?}", from.unwrap_or_default()));
+        }
+    }
+
+    pub(super) fn trace_at(&mut self, node: Node, text: Arguments) {
+        if self.trace.is_some() {
+            let mut line = format!("{:<10} {text}", self.name(node));
+            line.truncate(line.floor_char_boundary(LONGEST_TRACE_LINE));
+            self.trace(format_args!("{line}"));
+        }
+    }
+
+    pub fn trace(&mut self, text: Arguments) {
+        if let Some(trace) = &mut self.trace {
+            trace.push(format!("{:>11.6} {text}", self.now.as_secs_f64()));
+        }
+    }
+
+    pub fn take_trace(&mut self) -> Vec<String> {
+        self.trace.take().unwrap_or_default()
+    }
+}

@@ -1,0 +1,155 @@
+//! Raft, taken as given: one log that only the newest leader can add to, and only with a quorum.
+//!
+//! Everything that Raft permits is done. A deposed leader is not told for a while, and any prefix of its last
+//! proposals may commit without its hearing so.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use stepwise_protocol::coordinator::Input;
+use stepwise_protocol::{Ledger, Record, Term};
+
+use super::env::Life;
+use super::signal::Signal;
+use super::{Cue, Env, Node};
+use crate::over_the_wire;
+
+const WATCH: Duration = Duration::from_millis(100);
+
+/// One coordinator's hold on the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reign {
+    pub term: Term,
+    number: u64,
+}
+
+pub struct Log {
+    masters: usize,
+    ledger: Ledger,
+    reign: Reign,
+    leader: Option<Life>,
+    proposed: VecDeque<Record>,
+    /// When the last record's outcome reaches the leader. The next must not overtake it.
+    told_at: Duration,
+    election_at: Option<Duration>,
+}
+
+impl Log {
+    pub(super) fn new(masters: usize) -> Self {
+        let (ledger, proposed, told_at) = Default::default();
+        let reign = Reign { term: Term(0), number: 0 };
+        Self { masters, ledger, reign, leader: None, proposed, told_at, election_at: Some(Duration::ZERO) }
+    }
+
+    pub fn masters(&self) -> Vec<Node> {
+        (0..self.masters).map(Node).collect()
+    }
+
+    pub fn leader(&self) -> Option<Node> {
+        self.leader.map(|leader| leader.node)
+    }
+
+    /// Forgets everything. Every master must be down.
+    pub fn wipe(&mut self) {
+        let reign = Reign { term: Term(0), ..self.reign };
+        *self = Self { reign, ..Self::new(self.masters) };
+    }
+}
+
+impl Env {
+    pub(super) fn master_addresses(&self) -> Vec<String> {
+        (0..self.log.masters).map(|index| format!("master-{index}")).collect()
+    }
+
+    /// Holds an election whenever there has been no leader with a quorum for a while.
+    pub(super) fn watch_leader(&mut self) {
+        if self.leads(self.log.reign) {
+            self.log.election_at = None;
+        } else if self.log.election_at.is_none() {
+            self.log.election_at = Some(self.now() + self.random.span(300, 2_400));
+        } else if self.log.election_at <= Some(self.now()) {
+            self.elect();
+        }
+        self.later(WATCH, Self::watch_leader);
+    }
+
+    /// Ends the term, and starts another if any master has a quorum.
+    pub fn elect(&mut self) {
+        if let Some(deposed) = self.log.leader.take() {
+            let delay = self.random.span(10, 6_000);
+            self.post(deposed, delay, Signal::Deposed(self.log.reign));
+        }
+        let candidates: Vec<_> =
+            self.log.masters().into_iter().filter(|&node| self.has_quorum(node)).collect();
+        if let Some(winner) = self.random.pick(&candidates).and_then(|node| self.life(node)) {
+            let kept = self.random.within(0..=self.log.proposed.len());
+            self.log.proposed.truncate(kept);
+            self.log.reign.term = self.log.reign.term.next();
+            self.crown(winner);
+        }
+    }
+
+    /// Starts another coordinator in the same term, if it has not ended.
+    pub(super) fn resign(&mut self, reign: Reign) {
+        self.with_quorum(reign, |env, leader| env.crown(leader));
+    }
+
+    pub(super) fn propose(&mut self, reign: Reign, record: Record) {
+        self.cue(Cue::Propose);
+        if reign != self.log.reign {
+            return;
+        }
+        self.log.proposed.push_back(record);
+        self.with_quorum(reign, move |env, leader| {
+            let record = env.log.proposed.pop_front().expect("there is one for each proposal");
+            env.trace_at(leader.node, format_args!("commits {record:?}"));
+            let applied = env.log.ledger.apply(&over_the_wire(&record));
+            env.tell(leader, Signal::Input(reign, Input::Applied(applied)));
+        });
+    }
+
+    pub(super) fn confirm(&mut self, reign: Reign) {
+        self.with_quorum(reign, move |env, leader| {
+            let delay = env.delay(env.pace.log);
+            env.post(leader, delay, Signal::Input(reign, Input::Confirmed));
+        });
+    }
+
+    fn crown(&mut self, leader: Life) {
+        for record in std::mem::take(&mut self.log.proposed) {
+            self.trace(format_args!("unknown to its proposer, the log commits {record:?}"));
+            self.log.ledger.apply(&record);
+        }
+        self.log.reign.number += 1;
+        (self.log.leader, self.log.election_at) = (Some(leader), None);
+        // As if from a snapshot.
+        self.log.ledger = over_the_wire(&self.log.ledger);
+        self.tell(leader, Signal::Elected(self.log.reign, self.log.ledger.clone().into()));
+    }
+
+    fn tell(&mut self, leader: Life, signal: Signal) {
+        self.log.told_at = (self.now() + self.delay(self.pace.log)).max(self.log.told_at);
+        self.post(leader, self.log.told_at - self.now(), signal);
+    }
+
+    /// Acts once the reign's leader has reached a quorum, which may be never.
+    fn with_quorum(&mut self, reign: Reign, act: impl FnOnce(&mut Self, Life) + 'static) {
+        let delay = self.delay(self.pace.log) + if self.leads(reign) { Duration::ZERO } else { WATCH };
+        self.later(delay, move |env| match env.log.leader.filter(|_| env.log.reign == reign) {
+            Some(leader) if env.leads(reign) => act(env, leader),
+            Some(_) => env.with_quorum(reign, act),
+            None => {}
+        });
+    }
+
+    fn leads(&self, reign: Reign) -> bool {
+        let sound = |leader: Life| self.is_alive(leader) && self.has_quorum(leader.node);
+        reign == self.log.reign && self.log.leader.is_some_and(sound)
+    }
+
+    fn has_quorum(&self, master: Node) -> bool {
+        let follows = |&other: &Node| self.is_running(other) && self.network.joins(master, other);
+        self.is_running(master)
+            && 2 * (0..self.log.masters).map(Node).filter(follows).count() > self.log.masters
+    }
+}

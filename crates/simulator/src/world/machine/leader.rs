@@ -1,0 +1,96 @@
+//! An agent's search for the leader, and its connection to it.
+
+use stepwise_protocol::control::{Command, Join, Report, Welcome};
+
+use crate::world::network::Socket;
+use crate::world::signal::{Message, Signal};
+use crate::world::{Env, Node};
+
+const SILENCE_TICKS: u32 = 25;
+const JOIN_TICKS: u32 = 50;
+
+pub enum LeaderEvent {
+    Joined(Welcome),
+    Command(Command),
+    Lost,
+}
+
+/// A connection, and the ticks since anything came on it.
+type Line = (Socket, u32);
+
+pub struct LeaderLink {
+    node: Node,
+    /// Each master's address, and the join that it has yet to answer.
+    masters: Vec<(String, Option<Line>)>,
+    joined: Option<Line>,
+}
+
+impl LeaderLink {
+    pub fn new(node: Node, masters: Vec<String>) -> Self {
+        Self { node, masters: masters.into_iter().map(|address| (address, None)).collect(), joined: None }
+    }
+
+    pub fn owns(&self, socket: Socket) -> bool {
+        let asked = self.masters.iter().filter_map(|(_, line)| *line);
+        self.joined.into_iter().chain(asked).any(|(own, _)| own == socket)
+    }
+
+    pub fn report(&self, report: Report, env: &mut Env) {
+        if let Some((socket, _)) = self.joined {
+            env.send(socket, Message::Report(report));
+        }
+    }
+
+    pub fn hang_up(&mut self, env: &mut Env) {
+        self.joined.take().into_iter().for_each(|(socket, _)| env.abort(socket));
+    }
+
+    pub fn hear(&mut self, signal: Signal, env: &mut Env) -> Option<LeaderEvent> {
+        let socket = signal.socket()?;
+        let command = match signal {
+            Signal::Received(_, Message::Command(command)) => Some(command),
+            _ => None,
+        };
+        if let Some((_, silent)) = &mut self.joined {
+            *silent = 0;
+            return Some(command.map_or_else(|| self.lose(env), LeaderEvent::Command));
+        }
+        self.masters.iter_mut().for_each(|(_, line)| *line = line.filter(|(own, _)| *own != socket));
+        match command {
+            Some(Command::Welcome(welcome)) => {
+                let others = self.masters.iter_mut().filter_map(|(_, line)| line.take());
+                others.for_each(|(other, _)| env.abort(other));
+                self.joined = Some((socket, 0));
+                return Some(LeaderEvent::Joined(welcome));
+            }
+            Some(Command::Refuse(reason)) => panic!("a sound machine was refused: {reason}"),
+            _ => env.close(socket),
+        }
+        None
+    }
+
+    pub fn tick(&mut self, join: &Join, env: &mut Env) -> Option<LeaderEvent> {
+        if let Some((_, silent)) = &mut self.joined {
+            *silent += 1;
+            return (*silent >= SILENCE_TICKS).then(|| self.lose(env));
+        }
+        for (address, line) in &mut self.masters {
+            match line {
+                Some((_, silent)) if *silent < JOIN_TICKS => *silent += 1,
+                Some(_) => line.take().into_iter().for_each(|(socket, _)| env.abort(socket)),
+                None => {
+                    let socket = env.connect(self.node, address);
+                    env.send(socket, Message::Report(Report::Join(join.clone())));
+                    *line = Some((socket, 0));
+                }
+            }
+        }
+        None
+    }
+
+    fn lose(&mut self, env: &mut Env) -> LeaderEvent {
+        env.trace_at(self.node, format_args!("has lost the leader"));
+        self.hang_up(env);
+        LeaderEvent::Lost
+    }
+}

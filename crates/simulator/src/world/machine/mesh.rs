@@ -1,0 +1,174 @@
+//! An agent's connections to its peers. It dials, greets, waits and gives up as `stepwise_fabric`'s mesh does.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stepwise_planner::MachineId;
+use stepwise_protocol::ClusterId;
+use stepwise_worker::PeerMessage;
+
+use crate::world::network::Socket;
+use crate::world::signal::{Message, Signal};
+use crate::world::{Env, Node};
+
+const PING_TICKS: u32 = 5;
+const SILENCE_TICKS: u32 = 30;
+const PROBE_TICKS: u32 = 6000;
+
+pub enum MeshEvent {
+    Message(MachineId, PeerMessage),
+    Broke(MachineId),
+}
+
+#[derive(Default)]
+struct Peer {
+    address: Option<String>,
+    wanted: bool,
+    link: Option<Link>,
+    /// Messages that wait for a greeted link.
+    waiting: Vec<PeerMessage>,
+    silent_ticks: u32,
+}
+
+struct Link {
+    socket: Socket,
+    greeted: bool,
+    ticks_since_read: u32,
+    ticks_since_write: u32,
+}
+
+impl Link {
+    fn new(socket: Socket, greeted: bool) -> Self {
+        Self { socket, greeted, ticks_since_read: 0, ticks_since_write: 0 }
+    }
+
+    fn send(&mut self, message: Message, env: &mut Env) {
+        self.ticks_since_write = 0;
+        env.send(self.socket, message);
+    }
+}
+
+impl Peer {
+    fn close(&mut self, id: MachineId, events: &mut Vec<MeshEvent>, env: &mut Env) {
+        if let Some(link) = self.link.take() {
+            env.abort(link.socket);
+            events.extend(link.greeted.then_some(MeshEvent::Broke(id)));
+        }
+    }
+
+    /// Of two peers, the one with the lower id dials.
+    fn dial(&mut self, node: Node, identity: Option<(ClusterId, MachineId)>, to: MachineId, env: &mut Env) {
+        if let (Some((cluster, from)), Some(address), None) = (identity, &self.address, &self.link)
+            && from < to
+        {
+            let link = self.link.insert(Link::new(env.connect(node, address), false));
+            link.send(Message::Hello { cluster, from, to }, env);
+        }
+    }
+}
+
+pub struct Mesh {
+    pub events: Vec<MeshEvent>,
+    node: Node,
+    identity: Option<(ClusterId, MachineId)>,
+    peers: BTreeMap<MachineId, Peer>,
+}
+
+impl Mesh {
+    pub fn new(node: Node) -> Self {
+        Self { events: Vec::new(), node, identity: None, peers: BTreeMap::new() }
+    }
+
+    pub fn identify(&mut self, cluster: ClusterId, id: MachineId, env: &mut Env) {
+        if self.identity.replace((cluster, id)) != Some((cluster, id)) {
+            let links = std::mem::take(&mut self.peers).into_values().filter_map(|peer| peer.link);
+            links.for_each(|link| env.abort(link.socket));
+        }
+    }
+
+    pub fn locate(&mut self, id: MachineId, address: &str) {
+        let peer = self.peers.entry(id).or_default();
+        if peer.address.replace(address.into()).as_deref() != Some(address) {
+            peer.silent_ticks = 0;
+        }
+    }
+
+    pub fn want(&mut self, wanted: &BTreeSet<MachineId>, env: &mut Env) {
+        self.peers.values_mut().for_each(|peer| peer.wanted = false);
+        for &id in wanted {
+            let peer = self.peers.entry(id).or_default();
+            peer.wanted = true;
+            peer.dial(self.node, self.identity, id, env);
+        }
+    }
+
+    pub fn unreachable(&self) -> impl Iterator<Item = MachineId> {
+        self.peers.iter().filter(|(_, peer)| peer.silent_ticks >= SILENCE_TICKS).map(|(&id, _)| id)
+    }
+
+    pub fn send(&mut self, to: MachineId, message: PeerMessage, env: &mut Env) {
+        let peer = self.peers.entry(to).or_default();
+        match peer.link.as_mut().filter(|link| link.greeted) {
+            Some(link) => link.send(Message::Peer(message), env),
+            None => peer.waiting.push(message),
+        }
+    }
+
+    pub fn hear(&mut self, signal: Signal, env: &mut Env) {
+        let Some(socket) = signal.socket() else { return };
+        if let Signal::Received(_, Message::Hello { cluster, from, to }) = signal
+            && self.identity == Some((cluster, to))
+        {
+            return self.greet(socket, Message::Hello { cluster, from: to, to: from }, from, env);
+        }
+        let uses_socket = |peer: &Peer| peer.link.as_ref().is_some_and(|link| link.socket == socket);
+        let Some((&id, peer)) = self.peers.iter_mut().find(|(_, peer)| uses_socket(peer)) else {
+            return env.close(socket);
+        };
+        peer.link.iter_mut().for_each(|link| link.ticks_since_read = 0);
+        match signal {
+            Signal::Received(_, Message::Peer(message)) => self.events.push(MeshEvent::Message(id, message)),
+            Signal::Received(_, Message::Ping) => {}
+            _ => peer.close(id, &mut self.events, env),
+        }
+    }
+
+    fn greet(&mut self, socket: Socket, answer: Message, id: MachineId, env: &mut Env) {
+        let peer = self.peers.entry(id).or_default();
+        if peer.link.as_ref().is_none_or(|link| link.socket != socket) {
+            peer.close(id, &mut self.events, env);
+            env.send(socket, answer);
+        }
+        let link = peer.link.insert(Link::new(socket, true));
+        peer.waiting.drain(..).for_each(|message| link.send(Message::Peer(message), env));
+        peer.silent_ticks = 0;
+    }
+
+    pub fn tick(&mut self, env: &mut Env) {
+        self.peers.retain(|&id, peer| {
+            if let Some(link) = &mut peer.link {
+                link.ticks_since_read += 1;
+                link.ticks_since_write += 1;
+                if link.ticks_since_read > SILENCE_TICKS {
+                    peer.close(id, &mut self.events, env);
+                } else if link.greeted {
+                    if link.ticks_since_write >= PING_TICKS {
+                        link.send(Message::Ping, env);
+                    }
+                    peer.silent_ticks = link.ticks_since_read;
+                    return true;
+                }
+            }
+            peer.silent_ticks += 1;
+            if peer.silent_ticks >= SILENCE_TICKS && !std::mem::take(&mut peer.waiting).is_empty() {
+                self.events.push(MeshEvent::Broke(id));
+            }
+            let probing = peer.silent_ticks < PROBE_TICKS && peer.address.is_some();
+            let is_kept = peer.wanted || probing || peer.link.is_some() || !peer.waiting.is_empty();
+            if is_kept && (peer.silent_ticks < SILENCE_TICKS || peer.silent_ticks.is_multiple_of(PING_TICKS))
+            {
+                peer.dial(self.node, self.identity, id, env);
+            }
+            is_kept
+        });
+    }
+}

@@ -1,0 +1,191 @@
+//! A machine: a production agent and its tasks, driven as `stepwise_worker`'s processes drive them.
+
+mod leader;
+mod mesh;
+mod task;
+
+use std::time::Duration;
+
+use stepwise_protocol::Incarnation;
+use stepwise_protocol::control::{Command, Health, Join, Report};
+use stepwise_worker::{Agent, AgentOutput, Task};
+
+use self::leader::{LeaderEvent, LeaderLink};
+use self::mesh::{Mesh, MeshEvent};
+use self::task::TaskProcess;
+use super::Env;
+use super::env::Life;
+use super::signal::{Signal, TaskSignal};
+use crate::scenario::MachineSpec;
+
+const TICK: Duration = Duration::from_millis(100);
+const HEARTBEAT_TICKS: u64 = 5;
+
+pub struct Machine {
+    pub agent: Agent,
+    me: Life,
+    tasks: Vec<TaskProcess>,
+    mesh: Mesh,
+    leader: LeaderLink,
+    /// What the next leader will be told: how things were at the last heartbeat.
+    join: Join,
+    ticks: u64,
+    has_turn_coming: bool,
+}
+
+impl Machine {
+    pub(super) fn start(me: Life, spec: MachineSpec, env: &mut Env) -> Self {
+        let address = format!("{}:{}", spec.name, if spec.moves { me.number } else { 0 });
+        env.network.listen(address.clone(), me);
+        let tasks: Vec<_> = (0..)
+            .zip(&spec.tasks)
+            .map(|(index, task)| TaskProcess::start(me, index, task.speed, env))
+            .collect();
+        let join = Join {
+            name: spec.name,
+            incarnation: Incarnation(env.random.bits()),
+            address,
+            spare: spec.spare,
+            tasks: spec.tasks,
+            health: Health { tasks: tasks.iter().map(TaskProcess::health).collect(), ..Health::default() },
+            workspaces: Vec::new(),
+        };
+        let delay = env.random.around(TICK);
+        env.post(me, delay, Signal::Tick);
+        let agent = Agent::new(tasks.iter().map(|task| task.incarnation));
+        let (mesh, leader) = (Mesh::new(me.node), LeaderLink::new(me.node, env.master_addresses()));
+        Self { agent, me, tasks, mesh, leader, join, ticks: 0, has_turn_coming: false }
+    }
+
+    pub fn introduction(&self) -> &Join {
+        &self.join
+    }
+
+    pub fn tasks(&self) -> impl Iterator<Item = &Task> {
+        self.tasks.iter().map(|process| &process.task)
+    }
+
+    pub fn kill_task(&mut self, index: usize, env: &mut Env) {
+        self.tasks[index].die(env);
+    }
+
+    pub fn set_task_frozen(&mut self, index: usize, frozen: bool, env: &mut Env) {
+        self.tasks[index].set_frozen(frozen, env);
+    }
+
+    pub(super) fn handle(&mut self, signal: Signal, env: &mut Env) {
+        match signal {
+            Signal::Tick => self.tick(env),
+            Signal::Turn => self.has_turn_coming = false,
+            Signal::Task(index, incarnation, signal) => {
+                if self.tasks[usize::from(index)].incarnation == incarnation {
+                    self.hear_task(index, signal, env);
+                }
+            }
+            signal if signal.socket().is_some_and(|socket| self.leader.owns(socket)) => {
+                self.leader.hear(signal, env).into_iter().for_each(|event| self.hear_leader(event, env));
+            }
+            signal => self.mesh.hear(signal, env),
+        }
+        for event in std::mem::take(&mut self.mesh.events) {
+            match event {
+                MeshEvent::Message(peer, message) => self.agent.peer_said(peer, message),
+                MeshEvent::Broke(peer) => self.leader.report(Report::LinkBroke(peer), env),
+            }
+        }
+        self.agent.advance();
+        self.speak(env);
+        if self.agent.is_ready() && !std::mem::replace(&mut self.has_turn_coming, true) {
+            let delay = env.delay(env.pace.process);
+            env.post(self.me, delay, Signal::Turn);
+        }
+    }
+
+    fn hear_task(&mut self, index: u16, signal: TaskSignal, env: &mut Env) {
+        let task = &mut self.tasks[usize::from(index)];
+        let has_died = matches!(signal, TaskSignal::Died);
+        if !has_died && !matches!(signal, TaskSignal::Spoke) {
+            return task.handle(signal, env);
+        }
+        task.take_said().into_iter().for_each(|message| self.agent.task_said(index, message));
+        if has_died {
+            self.restart(index, env);
+        }
+    }
+
+    fn hear_leader(&mut self, event: LeaderEvent, env: &mut Env) {
+        match event {
+            LeaderEvent::Joined(welcome) => {
+                let (cluster, machine) = (welcome.cluster, welcome.machine);
+                if !self.agent.welcome(welcome) {
+                    return self.leader.hang_up(env);
+                }
+                self.mesh.identify(cluster, machine, env);
+                self.speak(env);
+                self.heartbeat(env);
+            }
+            LeaderEvent::Lost => {
+                self.agent.leader_lost();
+                self.mesh.want(&self.agent.peers(), env);
+                self.speak(env);
+            }
+            LeaderEvent::Command(command) => {
+                if let Command::Install(install) = &command {
+                    install.addresses.iter().for_each(|(peer, address)| self.mesh.locate(*peer, address));
+                }
+                let changes_plans = matches!(command, Command::Install(_) | Command::Uninstall(_));
+                self.agent.command(command);
+                if changes_plans {
+                    self.mesh.want(&self.agent.peers(), env);
+                }
+            }
+        }
+    }
+
+    fn speak(&mut self, env: &mut Env) {
+        let mut doomed = Vec::new();
+        for output in self.agent.outputs() {
+            match output {
+                AgentOutput::Leader(report) => self.leader.report(report, env),
+                AgentOutput::Peer(peer, message) => self.mesh.send(peer, message, env),
+                AgentOutput::Task(index, message) => {
+                    self.tasks[usize::from(index)].queue(message);
+                    self.tasks[usize::from(index)].flush(env);
+                }
+                AgentOutput::TaskLater(index, message) => self.tasks[usize::from(index)].queue(message),
+                AgentOutput::Restart(index) => doomed.push(index),
+            }
+        }
+        doomed.into_iter().for_each(|index| self.restart(index, env));
+    }
+
+    /// Replaces a task. What was meant for the old one goes with it.
+    fn restart(&mut self, index: u16, env: &mut Env) {
+        self.speak(env);
+        let task = TaskProcess::start(self.me, index, self.join.tasks[usize::from(index)].speed, env);
+        env.trace_at(self.me.node, format_args!("restarts task {index} as {}", task.incarnation));
+        self.agent.task_started(index, task.incarnation);
+        self.tasks[usize::from(index)] = task;
+        self.heartbeat(env);
+    }
+
+    fn tick(&mut self, env: &mut Env) {
+        env.post(self.me, TICK, Signal::Tick);
+        self.ticks += 1;
+        self.leader.tick(&self.join, env).into_iter().for_each(|event| self.hear_leader(event, env));
+        self.mesh.tick(env);
+        let froze = self.tasks.iter_mut().fold(false, |froze, task| task.tick(env) | froze);
+        let known = self.mesh.unreachable().eq(self.join.health.unreachable.iter().copied());
+        if self.ticks.is_multiple_of(HEARTBEAT_TICKS) || froze || !known {
+            self.heartbeat(env);
+        }
+    }
+
+    fn heartbeat(&mut self, env: &mut Env) {
+        let tasks = self.tasks.iter().map(TaskProcess::health).collect();
+        self.join.health =
+            Health { tasks, unreachable: self.mesh.unreachable().collect(), ..Health::default() };
+        self.join.workspaces = self.agent.workspaces();
+        self.leader.report(Report::Heartbeat(self.join.health.clone()), env);
+    }
+}

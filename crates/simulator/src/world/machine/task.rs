@@ -1,0 +1,173 @@
+//! A task's process, and its pipes to its agent.
+
+use std::time::Duration;
+
+use stepwise_protocol::Incarnation;
+use stepwise_protocol::control::{ChoreError, TaskHealth};
+use stepwise_protocol::coordinator::{StoreCall, StoreOutput};
+use stepwise_worker::{FromTask, Task, TaskOutput, ToTask};
+
+use crate::world::Env;
+use crate::world::env::Life;
+use crate::world::signal::{Signal, TaskSignal};
+
+const FROZEN_TICKS: u32 = 30;
+
+#[derive(PartialEq, Eq)]
+enum State {
+    Running,
+    Frozen,
+    Dead,
+}
+
+pub struct TaskProcess {
+    pub task: Task,
+    pub incarnation: Incarnation,
+    machine: Life,
+    index: u16,
+    turn_time: Duration,
+    state: State,
+    /// From the agent. Only the first `flushed` have left it.
+    inbox: Vec<ToTask>,
+    flushed: usize,
+    from_store: Vec<TaskSignal>,
+    said: Vec<FromTask>,
+    has_turn_coming: bool,
+    ticks_since_beat: u32,
+}
+
+impl TaskProcess {
+    pub fn start(machine: Life, index: u16, speed: f64, env: &mut Env) -> Self {
+        Self {
+            task: Task::default(),
+            incarnation: Incarnation(env.random.bits()),
+            machine,
+            index,
+            turn_time: env.pace.process.div_f64(speed),
+            state: State::Running,
+            inbox: Vec::new(),
+            flushed: 0,
+            from_store: Vec::new(),
+            said: Vec::new(),
+            has_turn_coming: false,
+            ticks_since_beat: 0,
+        }
+    }
+
+    pub fn health(&self) -> TaskHealth {
+        let frozen = self.ticks_since_beat >= FROZEN_TICKS;
+        TaskHealth { incarnation: self.incarnation, frozen, ..TaskHealth::default() }
+    }
+
+    pub fn queue(&mut self, message: ToTask) {
+        self.inbox.push(message);
+    }
+
+    pub fn flush(&mut self, env: &mut Env) {
+        if std::mem::replace(&mut self.flushed, self.inbox.len()) < self.inbox.len() {
+            self.wake(env);
+        }
+    }
+
+    pub fn take_said(&mut self) -> Vec<FromTask> {
+        std::mem::take(&mut self.said)
+    }
+
+    /// Takes its pulse. True if it has just been found frozen, or thawed.
+    pub fn tick(&mut self, env: &mut Env) -> bool {
+        let was_frozen = self.health().frozen;
+        self.ticks_since_beat = if self.state == State::Running { 0 } else { self.ticks_since_beat + 1 };
+        self.flush(env);
+        self.health().frozen != was_frozen
+    }
+
+    /// It may die in the middle of a write.
+    pub fn die(&mut self, env: &mut Env) {
+        self.state = State::Dead;
+        self.said.truncate(env.random.within(0..=self.said.len()));
+        let delay = env.random.span(1, 100);
+        env.post(self.machine, delay, self.signal(TaskSignal::Died));
+    }
+
+    pub fn set_frozen(&mut self, frozen: bool, env: &mut Env) {
+        if self.state != State::Dead {
+            self.state = if frozen { State::Frozen } else { State::Running };
+            self.wake(env);
+        }
+    }
+
+    pub fn handle(&mut self, signal: TaskSignal, env: &mut Env) {
+        if !matches!(signal, TaskSignal::Turn) {
+            self.from_store.push(signal);
+            return self.wake(env);
+        }
+        self.has_turn_coming = false;
+        if self.state == State::Running {
+            self.turn(env);
+        }
+    }
+
+    fn turn(&mut self, env: &mut Env) {
+        for outcome in self.from_store.drain(..) {
+            match outcome {
+                TaskSignal::Written(id, part) => self.task.part_written(id, part),
+                TaskSignal::Read(id, piece) => self.task.part_read(id, piece),
+                other => unreachable!("the store said {other:?}"),
+            }
+        }
+        self.inbox.drain(..std::mem::take(&mut self.flushed)).for_each(|message| self.task.handle(message));
+        if self.task.is_ready() {
+            self.task.advance();
+        }
+        // A real chore takes many slices, and steps go on between them.
+        if self.task.has_chores() && env.random.chance(0.3) {
+            self.task.advance_chores();
+        }
+        self.task.outputs().into_iter().for_each(|output| self.perform(output, env));
+        if self.task.is_ready() || self.task.has_chores() {
+            self.wake(env);
+        }
+    }
+
+    fn perform(&mut self, output: TaskOutput, env: &mut Env) {
+        let (index, incarnation) = (self.index, self.incarnation);
+        let signal = move |signal| Signal::Task(index, incarnation, signal);
+        match output {
+            TaskOutput::Agent(message) => {
+                env.trace_at(self.machine.node, format_args!("task {index} says {message:?}"));
+                if self.said.is_empty() {
+                    let delay = env.delay(env.pace.process);
+                    env.post(self.machine, delay, signal(TaskSignal::Spoke));
+                }
+                self.said.push(message);
+            }
+            TaskOutput::UseStore(_) => {}
+            TaskOutput::WritePart(id, path, piece) => {
+                env.call_store(self.machine, StoreCall::WritePart(path, piece), move |outcome| {
+                    signal(TaskSignal::Written(
+                        id,
+                        match outcome {
+                            Ok(StoreOutput::Written(part)) => Ok(part),
+                            Ok(other) => unreachable!("a write gave {other:?}"),
+                            Err(reason) => Err(ChoreError::Store(reason)),
+                        },
+                    ))
+                });
+            }
+            TaskOutput::ReadPart(id, part) => {
+                env.read_part(self.machine, part, move |piece| signal(TaskSignal::Read(id, piece)))
+            }
+        }
+    }
+
+    fn wake(&mut self, env: &mut Env) {
+        if !std::mem::replace(&mut self.has_turn_coming, true) {
+            let delay = env.delay(self.turn_time);
+            env.post(self.machine, delay, self.signal(TaskSignal::Turn));
+        }
+    }
+
+    fn signal(&self, signal: TaskSignal) -> Signal {
+        Signal::Task(self.index, self.incarnation, signal)
+    }
+}

@@ -1,0 +1,161 @@
+//! A master's process: it carries out a coordinator's effects while it has one, and redirects otherwise.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use stepwise_protocol::client::Error;
+use stepwise_protocol::control::Command;
+use stepwise_protocol::coordinator::{ConnectionId, Effect, Input, Leadership, Settings, TICK};
+use stepwise_protocol::{Coordinator, Ledger};
+
+use super::Env;
+use super::env::Life;
+use super::log::Reign;
+use super::network::Socket;
+use super::signal::{Message, Signal};
+
+/// As in a real master, the coordinator's clock all but stands still while the process does.
+const LONGEST_GAP: Duration = Duration::from_millis(500);
+
+pub struct Master {
+    me: Life,
+    settings: Settings,
+    leading: Option<Leading>,
+    redirected: BTreeSet<Socket>,
+    is_ticking: bool,
+}
+
+struct Leading {
+    reign: Reign,
+    coordinator: Coordinator,
+    sockets: BTreeSet<Socket>,
+    clock: Duration,
+    clock_read: Duration,
+}
+
+fn connection(socket: Socket) -> ConnectionId {
+    ConnectionId(socket.0 as u64)
+}
+
+impl Leading {
+    fn handle(&mut self, input: Input, env: &Env) {
+        self.clock += (env.now() - std::mem::replace(&mut self.clock_read, env.now())).min(LONGEST_GAP);
+        self.coordinator.handle(self.clock, input);
+    }
+}
+
+impl Master {
+    pub fn start(me: Life, settings: Settings, env: &mut Env) -> Self {
+        env.network.listen(env.name(me.node).into(), me);
+        Self { me, settings, leading: None, redirected: BTreeSet::new(), is_ticking: false }
+    }
+
+    pub fn handle(&mut self, signal: Signal, env: &mut Env) {
+        let is_turn = matches!(signal, Signal::Turn);
+        match (signal, &mut self.leading) {
+            (Signal::Elected(reign, ledger), _) => self.lead(reign, *ledger, env),
+            (Signal::Deposed(reign), Some(leading)) if leading.reign == reign => self.step_down(env),
+            (Signal::Input(reign, input), Some(leading)) if leading.reign == reign => {
+                leading.handle(input, env)
+            }
+            (Signal::Tick, Some(leading)) => {
+                leading.handle(Input::Tick, env);
+                env.post(self.me, TICK, Signal::Tick);
+            }
+            (Signal::Tick, None) => self.is_ticking = false,
+            (Signal::Received(socket, message), _) => self.receive(socket, message, env),
+            (Signal::Closed(socket), leading) => {
+                env.close(socket);
+                self.redirected.remove(&socket);
+                if let Some(leading) = leading
+                    && leading.sockets.remove(&socket)
+                {
+                    leading.handle(Input::Disconnected(connection(socket)), env);
+                }
+            }
+            _ => {}
+        }
+        // A real master takes in all that is at hand before it acts.
+        if !is_turn && env.random.chance(0.1) {
+            let delay = env.delay(env.pace.process);
+            env.post(self.me, delay, Signal::Turn);
+        } else if let Some(leading) = &mut self.leading {
+            leading.coordinator.effects().into_iter().for_each(|effect| self.perform(effect, env));
+        }
+    }
+
+    fn lead(&mut self, reign: Reign, ledger: Ledger, env: &mut Env) {
+        self.step_down(env);
+        let leadership = Leadership {
+            term: reign.term,
+            seed: env.random.bits(),
+            address: env.name(self.me.node).into(),
+            masters: env.master_addresses(),
+            store: "store".into(),
+        };
+        let coordinator = Coordinator::new(ledger, leadership, self.settings.clone(), Duration::ZERO);
+        let (sockets, clock) = Default::default();
+        self.leading = Some(Leading { reign, coordinator, sockets, clock, clock_read: env.now() });
+        if !std::mem::replace(&mut self.is_ticking, true) {
+            env.post(self.me, Duration::ZERO, Signal::Tick);
+        }
+    }
+
+    fn step_down(&mut self, env: &mut Env) {
+        self.leading.take().into_iter().flat_map(|it| it.sockets).for_each(|socket| env.abort(socket));
+    }
+
+    fn receive(&mut self, socket: Socket, message: Message, env: &mut Env) {
+        let Some(leading) = self.leading.as_mut().filter(|_| !self.redirected.contains(&socket)) else {
+            self.redirected.insert(socket);
+            let leader = env.log.leader().map(|leader| env.name(leader).to_string());
+            return env.send(
+                socket,
+                match message {
+                    Message::Request(call, _) => Message::Answer(call, Err(Error::NotLeader(leader))),
+                    _ => Message::Command(Command::Redirect(leader)),
+                },
+            );
+        };
+        let (id, is_new) = (connection(socket), leading.sockets.insert(socket));
+        match message {
+            Message::Request(call, request) => {
+                if is_new {
+                    leading.handle(Input::ClientConnected(id, None), env);
+                }
+                leading.handle(Input::Request(id, call, request), env);
+            }
+            Message::Report(report) => leading.handle(Input::Report(id, report), env),
+            other => unreachable!("a master was sent {other:?}"),
+        }
+    }
+
+    fn perform(&mut self, effect: Effect, env: &mut Env) {
+        let Some(leading) = &mut self.leading else { return };
+        let reign = leading.reign;
+        match effect {
+            Effect::Reply(id, call, outcome) => env.send(Socket(id.index()), Message::Answer(call, outcome)),
+            Effect::Command(id, command) => env.send(Socket(id.index()), Message::Command(command)),
+            Effect::Close(id) => {
+                if leading.sockets.remove(&Socket(id.index())) {
+                    env.close(Socket(id.index()));
+                    env.post(self.me, Duration::ZERO, Signal::Input(reign, Input::Disconnected(id)));
+                }
+            }
+            Effect::Propose(record) => env.propose(reign, record),
+            Effect::Confirm => env.confirm(reign),
+            Effect::Plan(job) => {
+                let delay = env.delay(env.pace.planner);
+                env.post(self.me, delay, Signal::Input(reign, Input::Planned(job.run())));
+            }
+            Effect::Store(id, call) => {
+                env.call_store(self.me, call, move |outcome| Signal::Input(reign, Input::Stored(id, outcome)))
+            }
+            Effect::Resign => {
+                env.trace_at(self.me.node, format_args!("resigns"));
+                self.step_down(env);
+                env.resign(reign);
+            }
+        }
+    }
+}

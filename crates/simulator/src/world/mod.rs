@@ -1,0 +1,202 @@
+//! The simulated cluster: its processes, and the loop that hands each its next event.
+
+mod client;
+mod env;
+mod log;
+mod machine;
+mod master;
+mod network;
+mod signal;
+mod store;
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use stepwise_protocol::coordinator::Settings;
+
+use self::client::Client;
+use self::env::Event;
+pub use self::env::{Cue, Env, Node};
+pub use self::machine::Machine;
+use self::master::Master;
+use self::signal::Signal;
+pub use self::store::Trouble;
+use crate::Violation;
+use crate::history::Call;
+use crate::random::Random;
+use crate::scenario::{MachineSpec, Scenario};
+use crate::workloads::Script;
+
+/// Far more than any healthy seed has.
+const MOST_EVENTS: u64 = 20_000_000;
+
+/// What a node runs whenever it starts.
+pub enum Role {
+    Master,
+    Machine(MachineSpec),
+    Client(Script),
+}
+
+enum Process {
+    Master(Box<Master>),
+    Machine(Box<Machine>),
+    Client(Box<Client>),
+}
+
+struct Member {
+    role: Role,
+    process: Option<Process>,
+    /// What came while it was frozen.
+    backlog: Vec<Signal>,
+}
+
+pub struct World {
+    pub env: Env,
+    pub history: Rc<RefCell<Vec<Call>>>,
+    members: Vec<Member>,
+    settings: Settings,
+    events: u64,
+}
+
+impl World {
+    pub fn new(scenario: &Scenario, random: Random, traced: bool) -> Self {
+        let env = Env::new(scenario.pace, scenario.masters, random, traced);
+        let settings = scenario.settings.clone();
+        let mut world = Self { env, history: Rc::default(), members: Vec::new(), settings, events: 0 };
+        let masters = (0..scenario.masters).map(|_| Role::Master);
+        let machines = scenario.machines.iter().cloned().map(Role::Machine);
+        for role in masters.chain(machines).chain(scenario.clients.iter().cloned().map(Role::Client)) {
+            world.add(role);
+        }
+        world.env.watch_leader();
+        world
+    }
+
+    /// Adds a node and starts it.
+    pub fn add(&mut self, role: Role) -> Node {
+        let node = self.env.add_host(match &role {
+            Role::Master => format!("master-{}", self.members.len()),
+            Role::Machine(spec) => spec.name.clone(),
+            Role::Client(script) => script.run.clone(),
+        });
+        self.members.push(Member { role, process: None, backlog: Vec::new() });
+        self.start(node);
+        node
+    }
+
+    /// Starts a node, unless it is running.
+    pub fn start(&mut self, node: Node) {
+        let (member, env) = (&mut self.members[node.0], &mut self.env);
+        if member.process.is_some() {
+            return;
+        }
+        let me = env.boot(node);
+        member.process = Some(match &member.role {
+            Role::Master => Process::Master(Master::start(me, self.settings.clone(), env).into()),
+            Role::Machine(spec) => Process::Machine(Machine::start(me, spec.clone(), env).into()),
+            Role::Client(script) => Process::Client(Client::start(me, script, &self.history, env).into()),
+        });
+    }
+
+    /// Kills a node. If it is `silent`, as in a power cut, its peers are slow to hear that it has gone.
+    pub fn crash(&mut self, node: Node, silent: bool) {
+        let member = &mut self.members[node.0];
+        member.backlog.clear();
+        if let Some(Process::Client(client)) = member.process.take() {
+            client.abandon(self.env.now());
+        }
+        self.env.halt(node, silent);
+    }
+
+    pub fn freeze(&mut self, node: Node) {
+        self.env.set_frozen(node, true);
+    }
+
+    pub fn thaw(&mut self, node: Node) {
+        self.env.set_frozen(node, false);
+        for signal in std::mem::take(&mut self.members[node.0].backlog) {
+            self.signal(node, signal);
+        }
+    }
+
+    /// The nodes whose role passes the test, running or not.
+    pub fn nodes(&self, test: impl Fn(&Role) -> bool) -> Vec<Node> {
+        (0..self.members.len()).filter(|&index| test(&self.members[index].role)).map(Node).collect()
+    }
+
+    /// The machine at a node, if it is one and is running.
+    pub fn machine(&mut self, node: Node) -> Option<(&mut Machine, &mut Env)> {
+        match &mut self.members[node.0].process {
+            Some(Process::Machine(machine)) => Some((machine, &mut self.env)),
+            _ => None,
+        }
+    }
+
+    /// Every machine that is running.
+    pub fn machines(&self) -> impl Iterator<Item = &Machine> {
+        self.members.iter().filter_map(|member| match &member.process {
+            Some(Process::Machine(machine)) => Some(&**machine),
+            _ => None,
+        })
+    }
+
+    /// Tells the clients that the storm is over, so that they do their last work and stop.
+    pub fn calm(&mut self) {
+        self.env.trace(format_args!("every fault has healed"));
+        self.env.is_calm = true;
+    }
+
+    /// The run of some client that has work left.
+    pub fn unfinished_client(&self) -> Option<String> {
+        self.members.iter().find_map(|member| match (&member.role, &member.process) {
+            (_, Some(Process::Client(client))) if client.has_finished() => None,
+            (Role::Client(script), _) => Some(script.run.clone()),
+            _ => None,
+        })
+    }
+
+    pub fn run_for(&mut self, time: Duration) -> Result<(), Violation> {
+        self.run_until(self.env.now() + time, None).map(drop)
+    }
+
+    /// Runs until the deadline, or until just after `cue`. True if it was the cue.
+    pub fn run_until(&mut self, deadline: Duration, cue: Option<Cue>) -> Result<bool, Violation> {
+        self.env.await_cue(cue);
+        while let Some(event) = self.env.next_event(deadline) {
+            match event {
+                Event::Signal(to, signal) if self.env.is_alive(to) => self.signal(to.node, signal),
+                Event::Signal(..) => {}
+                Event::Deliver(socket) => {
+                    self.env.deliver(socket).into_iter().for_each(|(node, signal)| self.signal(node, signal))
+                }
+                Event::Act(act) => act(&mut self.env),
+            }
+            self.events += 1;
+            if self.events > MOST_EVENTS {
+                return Err(Violation::new("progress", "the cluster is busy without end"));
+            }
+            if self.env.was_cued() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn signal(&mut self, node: Node, signal: Signal) {
+        let (member, env) = (&mut self.members[node.0], &mut self.env);
+        if env.is_frozen(node) {
+            return member.backlog.push(signal);
+        }
+        if signal.socket().is_some_and(|socket| !env.network.is_open(socket)) {
+            return;
+        }
+        env.witness(node, &signal);
+        match &mut member.process {
+            Some(Process::Master(master)) => master.handle(signal, env),
+            Some(Process::Machine(machine)) => machine.handle(signal, env),
+            Some(Process::Client(client)) => client.handle(signal, env),
+            None => {}
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! Connections, as TCP makes them: each direction keeps its order, and can stall or lose its tail, but never
+//! loses anything in the middle.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use super::env::{Event, Life};
+use super::signal::{Message, Signal};
+use super::{Env, Node};
+
+/// One end of a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Socket(pub usize);
+
+impl Socket {
+    fn other(self) -> Self {
+        Self(self.0 ^ 1)
+    }
+}
+
+struct End {
+    node: Node,
+    open: bool,
+    /// What is on its way here. There is one [`Event::Deliver`] for each, unless that is counted in `stalled`.
+    incoming: VecDeque<Message>,
+    stalled: usize,
+    /// Nothing more will be added to `incoming`.
+    severed: bool,
+    /// Whether the handshake, which needs both directions, is over.
+    established: bool,
+}
+
+#[derive(Default)]
+pub struct Network {
+    ends: Vec<End>,
+    listeners: BTreeMap<String, Life>,
+    /// Nothing passes from the first to the second. Faults overlap, so a pair may be listed twice.
+    cuts: Vec<(Node, Node)>,
+    stalled: Vec<Socket>,
+}
+
+impl Network {
+    pub(super) fn listen(&mut self, address: String, listener: Life) {
+        self.listeners.insert(address, listener);
+    }
+
+    pub(super) fn is_open(&self, socket: Socket) -> bool {
+        self.ends[socket.0].open
+    }
+
+    pub(super) fn peer(&self, socket: Socket) -> Node {
+        self.ends[socket.other().0].node
+    }
+
+    pub(super) fn joins(&self, one: Node, other: Node) -> bool {
+        !self.cuts.contains(&(one, other)) && !self.cuts.contains(&(other, one))
+    }
+
+    /// Every socket whose connection is whole.
+    pub fn sockets(&self) -> Vec<Socket> {
+        let whole = |socket: &Socket| !self.ends[socket.0].severed && !self.ends[socket.other().0].severed;
+        (0..self.ends.len()).map(Socket).filter(whole).collect()
+    }
+
+    pub fn cut(&mut self, from: Node, to: Node) {
+        self.cuts.push((from, to));
+    }
+}
+
+impl Env {
+    pub(super) fn connect(&mut self, from: Node, address: &str) -> Socket {
+        let listener = self.network.listeners.get(address).copied();
+        let accepted = listener.is_some_and(|listener| self.is_alive(listener));
+        let end = |node, open| End {
+            node,
+            open,
+            incoming: VecDeque::new(),
+            stalled: 0,
+            severed: !open,
+            established: false,
+        };
+        let socket = Socket(self.network.ends.len());
+        self.network.ends.extend([end(from, true), end(listener.map_or(from, |life| life.node), accepted)]);
+        if !accepted {
+            self.sever(socket, Duration::ZERO);
+        }
+        socket
+    }
+
+    pub(super) fn send(&mut self, from: Socket, message: Message) {
+        let end = &mut self.network.ends[from.other().0];
+        if !end.severed {
+            end.incoming.push_back(message);
+            self.carry(from.other());
+        }
+    }
+
+    /// The other end hears of it after all that was sent.
+    pub(super) fn close(&mut self, socket: Socket) {
+        self.shut(socket);
+        self.sever(socket.other(), Duration::ZERO);
+    }
+
+    /// As [`Self::close`], but some of what was sent may never leave.
+    pub(super) fn abort(&mut self, socket: Socket) {
+        self.lose_tail(socket.other());
+        self.close(socket);
+    }
+
+    /// Breaks a connection under both its ends, which notice after these delays.
+    pub fn reset(&mut self, socket: Socket, delays: [Duration; 2]) {
+        for (end, delay) in [socket, socket.other()].into_iter().zip(delays) {
+            self.lose_tail(end);
+            self.sever(end, delay);
+        }
+    }
+
+    pub(super) fn close_all(&mut self, node: Node, silent: bool) {
+        for socket in (0..self.network.ends.len()).map(Socket) {
+            if self.network.ends[socket.0].node == node && self.network.is_open(socket) {
+                let delay = if silent { self.random.span(2_000, 20_000) } else { Duration::ZERO };
+                self.shut(socket);
+                self.lose_tail(socket.other());
+                self.sever(socket.other(), delay);
+            }
+        }
+    }
+
+    pub fn mend(&mut self, routes: &[(Node, Node)]) {
+        let cuts = &mut self.network.cuts;
+        for route in routes {
+            cuts.swap_remove(cuts.iter().position(|cut| cut == route).expect("it was cut"));
+        }
+        for socket in std::mem::take(&mut self.network.stalled) {
+            // A sender that has backed off takes a while to try again.
+            let backoff = self.random.span(1, 1_000);
+            for _ in 0..std::mem::take(&mut self.network.ends[socket.0].stalled) {
+                self.schedule(backoff, Event::Deliver(socket));
+            }
+        }
+    }
+
+    pub(super) fn deliver(&mut self, socket: Socket) -> Option<(Node, Signal)> {
+        let (from, network) = (self.network.peer(socket), &mut self.network);
+        let End { node, open, established, .. } = network.ends[socket.0];
+        if !open {
+            return None;
+        }
+        if network.cuts.contains(&(from, node)) || !(established || network.joins(from, node)) {
+            network.stalled.extend((network.ends[socket.0].stalled == 0).then_some(socket));
+            network.ends[socket.0].stalled += 1;
+            return None;
+        }
+        network.ends[socket.other().0].established = true;
+        let end = &mut network.ends[socket.0];
+        end.established = true;
+        Some((
+            node,
+            end.incoming.pop_front().map_or(Signal::Closed(socket), |it| Signal::Received(socket, it)),
+        ))
+    }
+
+    fn carry(&mut self, to: Socket) {
+        let delay = self.delay(self.pace.network);
+        self.schedule(delay, Event::Deliver(to));
+    }
+
+    fn shut(&mut self, socket: Socket) {
+        let end = &mut self.network.ends[socket.0];
+        (end.open, end.severed, end.incoming) = (false, true, VecDeque::new());
+    }
+
+    /// A delivery that finds nothing on its way is the end of the stream.
+    fn sever(&mut self, to: Socket, delay: Duration) {
+        if !std::mem::replace(&mut self.network.ends[to.0].severed, true) {
+            let delay = delay + self.delay(self.pace.network);
+            self.schedule(delay, Event::Deliver(to));
+        }
+    }
+
+    fn lose_tail(&mut self, to: Socket) {
+        let incoming = &mut self.network.ends[to.0].incoming;
+        incoming.truncate(self.random.within(0..=incoming.len()));
+    }
+}

@@ -1,0 +1,89 @@
+//! What can happen to a process.
+
+use stepwise_client::session::Outcome;
+use stepwise_planner::MachineId;
+use stepwise_protocol::client::{CallId, Request};
+use stepwise_protocol::control::{Chore, ChoreError, Command, Report};
+use stepwise_protocol::coordinator::Input;
+use stepwise_protocol::{ClusterId, Incarnation, Ledger, Part, Piece};
+use stepwise_worker::{PartId, PeerMessage};
+
+use super::Cue;
+use super::log::Reign;
+use super::network::Socket;
+
+/// What connections carry.
+#[derive(Debug)]
+pub enum Message {
+    Request(CallId, Request),
+    Answer(CallId, Outcome),
+    Report(Report),
+    Command(Command),
+    Hello { cluster: ClusterId, from: MachineId, to: MachineId },
+    Ping,
+    Peer(PeerMessage),
+}
+
+#[derive(Debug)]
+pub enum Signal {
+    Tick,
+    /// The process asked to be run again.
+    Turn,
+    Received(Socket, Message),
+    Closed(Socket),
+    Elected(Reign, Box<Ledger>),
+    Deposed(Reign),
+    /// From the log, the planner or the store, for the coordinator of this reign.
+    Input(Reign, Input),
+    /// For one life of one of a machine's tasks.
+    Task(u16, Incarnation, TaskSignal),
+}
+
+#[derive(Debug)]
+pub enum TaskSignal {
+    /// The task gets to run.
+    Turn,
+    /// Its agent gets to read what it has said.
+    Spoke,
+    /// Its agent notices that it is dead.
+    Died,
+    Written(PartId, Result<Part, ChoreError>),
+    Read(PartId, Result<Piece, ChoreError>),
+}
+
+impl Signal {
+    pub fn socket(&self) -> Option<Socket> {
+        if let Self::Received(socket, _) | Self::Closed(socket) = self { Some(*socket) } else { None }
+    }
+
+    /// Whether it would only clutter a trace.
+    pub fn is_routine(&self) -> bool {
+        match self {
+            Self::Tick | Self::Turn | Self::Task(_, _, TaskSignal::Turn | TaskSignal::Spoke) => true,
+            Self::Received(_, Message::Ping | Message::Command(Command::Pong | Command::Redirect(_))) => true,
+            Self::Received(_, Message::Report(Report::Heartbeat(health))) => {
+                health.unreachable.is_empty() && health.tasks.iter().all(|task| !task.frozen)
+            }
+            _ => false,
+        }
+    }
+
+    pub fn cue(&self) -> Option<Cue> {
+        match self {
+            Self::Elected(..) => Some(Cue::Election),
+            Self::Received(_, Message::Report(Report::Staged(..))) => Some(Cue::Staged),
+            Self::Received(_, Message::Command(command)) => match command {
+                Command::Launch(..) => Some(Cue::Launch),
+                Command::Install(_) => Some(Cue::Install),
+                Command::Enter(_) => Some(Cue::NewEpoch),
+                Command::Chore(order) => Some(match order.chore {
+                    Chore::Load { .. } => Cue::Load,
+                    Chore::Save { .. } => Cue::Save,
+                    _ => Cue::Read,
+                }),
+                _ => None,
+            },
+            _ => None,
+        }
+    }
+}

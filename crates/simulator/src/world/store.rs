@@ -1,0 +1,156 @@
+//! The checkpoint store. A call takes effect at some moment after it is made, even if its caller has died or
+//! been told that it failed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use stepwise_protocol::control::ChoreError;
+use stepwise_protocol::coordinator::{StoreCall, StoreOutput};
+use stepwise_protocol::{Part, Piece, Rows};
+
+use super::env::Life;
+use super::signal::Signal;
+use super::{Cue, Env};
+
+/// What is wrong with the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trouble {
+    /// Every call fails.
+    Absent,
+    /// Every write fails.
+    Full,
+    /// Some calls are said to have failed, and take effect all the same, perhaps afterwards.
+    Forgetful,
+    /// Some calls take seconds.
+    Slow,
+    /// Some parts do not read back as they were written.
+    Damaged,
+}
+
+enum Object {
+    Bytes(Vec<u8>),
+    Part(Part, Piece),
+}
+
+#[derive(Default)]
+pub struct Store {
+    pub troubles: Vec<Trouble>,
+    objects: BTreeMap<String, Object>,
+    parts_written: u64,
+}
+
+const FAILURE: &str = "the store did not answer";
+
+impl Store {
+    fn perform(&mut self, call: StoreCall) -> Result<StoreOutput, String> {
+        Ok(match call {
+            StoreCall::Create(..) | StoreCall::WritePart(..) if self.troubles.contains(&Trouble::Full) => {
+                return Err("the store is full".into());
+            }
+            StoreCall::Create(path, _) if self.objects.contains_key(&path) => StoreOutput::Created(false),
+            StoreCall::Create(path, bytes) => {
+                self.objects.insert(path, Object::Bytes(bytes));
+                StoreOutput::Created(true)
+            }
+            StoreCall::WritePart(path, piece) => StoreOutput::Written(self.write_part(path, piece)),
+            StoreCall::Get(path) => StoreOutput::Got(match self.objects.get(&path) {
+                Some(Object::Bytes(bytes)) => Some(bytes.clone()),
+                _ => None,
+            }),
+            StoreCall::List(mut folder) => {
+                folder.extend((!folder.is_empty() && !folder.ends_with('/')).then_some('/'));
+                let paths = self.objects.keys().rev().filter(|path| path.starts_with(&folder));
+                StoreOutput::Listed(paths.cloned().collect())
+            }
+            StoreCall::Delete(paths) => {
+                paths.iter().for_each(|path| drop(self.objects.remove(path)));
+                StoreOutput::Deleted
+            }
+        })
+    }
+
+    fn write_part(&mut self, path: String, piece: Piece) -> Part {
+        let span = match &piece.rows {
+            Rows::Range(range) => range.clone(),
+            Rows::Listed(ids) => match *ids.values::<i64>() {
+                [] => 0..0,
+                [first, ..] => first as usize..ids.values::<i64>()[ids.len() - 1] as usize + 1,
+            },
+        };
+        self.parts_written += 1;
+        let checksum = match self.objects.get(&path) {
+            Some(Object::Part(part, same)) if *same == piece => part.checksum,
+            _ => self.parts_written,
+        };
+        let part = Part { path: path.clone(), span, bytes: piece.values.bytes().len() as u64, checksum };
+        self.objects.insert(path, Object::Part(part.clone(), piece));
+        part
+    }
+
+    fn read_part(&self, part: &Part) -> Result<Piece, ChoreError> {
+        let is_damaged = self.troubles.contains(&Trouble::Damaged) && part.checksum.is_multiple_of(2);
+        match self.objects.get(&part.path) {
+            Some(Object::Part(stored, piece)) if stored == part && !is_damaged => Ok(piece.clone()),
+            Some(_) => Err(ChoreError::Damaged(format!("checkpoint part {} is damaged", part.path))),
+            None => Err(ChoreError::Damaged(format!("checkpoint part {} is missing", part.path))),
+        }
+    }
+}
+
+impl Env {
+    pub(super) fn call_store(
+        &mut self,
+        caller: Life,
+        call: StoreCall,
+        answer: impl FnOnce(Result<StoreOutput, String>) -> Signal + 'static,
+    ) {
+        self.cue(Cue::StoreCall);
+        match &call {
+            StoreCall::Create(path, _) => self.trace_at(caller.node, format_args!("creates {path}")),
+            call => self.trace_at(caller.node, format_args!("asks the store to {call:?}")),
+        }
+        self.use_store(caller, FAILURE.into(), |store| store.perform(call), answer);
+    }
+
+    pub(super) fn read_part(
+        &mut self,
+        caller: Life,
+        part: Part,
+        answer: impl FnOnce(Result<Piece, ChoreError>) -> Signal + 'static,
+    ) {
+        self.use_store(
+            caller,
+            ChoreError::Store(FAILURE.into()),
+            move |store| store.read_part(&part),
+            answer,
+        );
+    }
+
+    fn use_store<T, E: 'static>(
+        &mut self,
+        caller: Life,
+        failure: E,
+        perform: impl FnOnce(&mut Store) -> Result<T, E> + 'static,
+        answer: impl FnOnce(Result<T, E>) -> Signal + 'static,
+    ) {
+        let (there, back) = (self.store_delay(), self.store_delay());
+        if self.store.troubles.contains(&Trouble::Absent) {
+            let delay = self.random.span(1, 5_000);
+            self.post(caller, delay, answer(Err(failure)));
+        } else if self.store.troubles.contains(&Trouble::Forgetful) && self.random.chance(0.4) {
+            let delay = self.random.span(1, 2_000);
+            self.later(delay, |env| drop(perform(&mut env.store)));
+            self.post(caller, there + back, answer(Err(failure)));
+        } else {
+            self.later(there, move |env| {
+                let outcome = perform(&mut env.store);
+                env.post(caller, back, answer(outcome));
+            });
+        }
+    }
+
+    fn store_delay(&mut self) -> Duration {
+        let is_slow = self.store.troubles.contains(&Trouble::Slow) && self.random.chance(0.2);
+        if is_slow { self.random.span(250, 4_000) } else { self.delay(self.pace.store) }
+    }
+}

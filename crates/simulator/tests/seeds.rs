@@ -1,0 +1,24 @@
+//! A short run of the simulator. `stepwise simulate` makes long ones.
+
+use stepwise_simulator::{replay, sweep};
+
+#[test]
+fn the_promises_hold() {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    let summary = sweep(0..400, threads, |_| {});
+    assert_eq!(summary.violations.first_key_value(), None, "see `stepwise simulate --trace SEED`");
+    assert!(summary.steps > 10_000 && summary.faults > 1_000 && summary.rollbacks > 100, "{summary:?}");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..20 {
+        let (first, again) = (replay(seed), replay(seed));
+        assert!(first.trace.len() > 100);
+        assert_eq!(first.trace.iter().zip(&again.trace).find(|(first, again)| first != again), None);
+        assert!(first == again);
+
+        let untraced = sweep(seed..seed + 1, 1, |_| {});
+        assert_eq!((untraced.steps, untraced.simulated), (first.steps, first.simulated));
+    }
+}
