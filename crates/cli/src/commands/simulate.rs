@@ -1,5 +1,6 @@
 //! `stepwise simulate`: the promises, checked on a simulated cluster.
 
+use std::collections::BTreeMap;
 use std::io::{IsTerminal, Write};
 use std::num::NonZeroUsize;
 use std::time::Instant;
@@ -9,8 +10,8 @@ use clap::Args;
 use serde_json::json;
 use stepwise_simulator::{Summary, replay, sweep};
 
-/// More failing seeds than this are only counted.
-const SHOWN: usize = 20;
+/// How many of the seeds that break each promise are described.
+const SHOWN: usize = 5;
 
 #[derive(Args)]
 pub struct Simulate {
@@ -39,9 +40,7 @@ impl Simulate {
             None => self.sweep(),
         };
         let seconds = began.elapsed().as_secs_f64();
-        for (seed, violation) in summary.violations.iter().take(SHOWN) {
-            println!("seed {seed}: {violation}");
-        }
+        describe_violations(&summary);
         let Summary { seeds, steps, faults, rollbacks, longest_wait, simulated, violations } = &summary;
         let (hours, failed) = (simulated.as_secs_f64() / 3600.0, violations.len());
         println!(
@@ -69,6 +68,19 @@ impl Simulate {
                 eprint!("{} of {} seeds, {} violations\r", so_far.seeds, self.seeds, so_far.violations.len());
             }
         })
+    }
+}
+
+fn describe_violations(summary: &Summary) {
+    let mut by_promise = BTreeMap::<_, Vec<_>>::new();
+    for (seed, violation) in &summary.violations {
+        by_promise.entry(violation.promise).or_default().push((seed, violation));
+    }
+    for (promise, broken) in by_promise {
+        broken.iter().take(SHOWN).for_each(|(seed, violation)| println!("seed {seed}: {violation}"));
+        if broken.len() > SHOWN {
+            println!("and {} more of '{promise}'", broken.len() - SHOWN);
+        }
     }
 }
 

@@ -43,8 +43,8 @@ struct Compiled {
 #[derive(Debug, Default)]
 struct Streak {
     number: u64,
-    first: CallId,
-    broken_by: Option<Error>,
+    /// Its earliest step to have failed for the cluster's reasons.
+    broken_by: Option<(CallId, Error)>,
 }
 
 #[derive(Debug)]
@@ -107,7 +107,7 @@ impl Calls {
 
     pub(super) fn add_step(&mut self, compiled: CompiledId, key: String, feeds: Vec<Tensor>) -> CallId {
         let step = Submit { compiled, key, feeds, streak: self.streak.number };
-        let mut refusal = self.streak.broken_by.clone();
+        let mut refusal = self.streak.broken_by.clone().map(|(_, error)| error);
         self.feed_bytes += feed_bytes(&step);
         match self.compiled.get_mut(&compiled) {
             Some(compiled) => compiled.holders += 1,
@@ -134,8 +134,9 @@ impl Calls {
 
     /// Starts a new streak if the one that `failed` belongs to is the current one, and broken.
     pub(super) fn notice(&mut self, failed: CallId) {
-        if self.streak.broken_by.is_some() && failed >= self.streak.first {
-            self.streak = Streak { number: self.streak.number + 1, first: self.next_id(), broken_by: None };
+        // An earlier step that failed by its own fault tells the caller nothing of the break.
+        if self.streak.broken_by.as_ref().is_some_and(|(first, _)| failed >= *first) {
+            self.streak = Streak { number: self.streak.number + 1, broken_by: None };
         }
     }
 
@@ -206,8 +207,9 @@ impl Calls {
         if let (Some(step), Err(error)) = (call.step(), &outcome)
             && step.streak == self.streak.number
             && is_contagious(error)
+            && self.streak.broken_by.as_ref().is_none_or(|(first, _)| id < *first)
         {
-            self.streak.broken_by.get_or_insert_with(|| error.clone());
+            self.streak.broken_by = Some((id, error.clone()));
         }
         self.finished.push_back((id, outcome));
     }

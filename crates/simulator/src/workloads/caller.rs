@@ -171,13 +171,10 @@ impl Caller {
         self.wait(self.start(ask)).await
     }
 
-    /// Pauses for about `mean`, or only briefly once the storm is over.
+    /// Pauses for about `mean`, or until the storm is over.
     pub async fn rest(&self, mean: Duration) {
-        let time =
-            self.random().around(if self.is_calm() { mean.min(Duration::from_millis(200)) } else { mean });
-        let until = self.desk().now + time;
-        self.desk().alarm = Some(time);
-        poll_fn(|_| if self.desk().now >= until { Poll::Ready(()) } else { Poll::Pending }).await
+        let time = self.random().around(mean);
+        self.sleep(time, |desk| desk.is_calm).await
     }
 
     /// Opens the session, runs `work` until it succeeds, and acknowledges each loss on the way.
@@ -234,7 +231,14 @@ impl Caller {
     }
 
     async fn back_off(&self) {
-        let mean = self.random().span(10, 1_000);
-        self.rest(mean).await
+        let time = self.random().span(10, 1_000);
+        self.sleep(time, |_| false).await
+    }
+
+    async fn sleep(&self, time: Duration, is_roused: fn(&Desk) -> bool) {
+        let until = self.desk().now + time;
+        self.desk().alarm = Some(time);
+        let is_over = |desk: &Desk| desk.now >= until || is_roused(desk);
+        poll_fn(|_| if is_over(&self.desk()) { Poll::Ready(()) } else { Poll::Pending }).await
     }
 }

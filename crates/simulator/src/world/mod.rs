@@ -145,6 +145,9 @@ impl World {
     pub fn calm(&mut self) {
         self.env.trace(format_args!("every fault has healed"));
         self.env.is_calm = true;
+        for client in self.nodes(|role| matches!(role, Role::Client(_))) {
+            self.signal(client, Signal::Turn);
+        }
     }
 
     /// The run of some client that has work left.
