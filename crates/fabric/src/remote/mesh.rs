@@ -123,9 +123,13 @@ impl<M: Cargo> Mesh<M> {
         }
     }
 
-    /// The peers that have been silent for too long.
+    /// The wanted peers that have been silent for too long. The silence of any other proves nothing: it may have
+    /// moved, or restarted and forgotten that it is the one to dial.
     pub fn unreachable(&self) -> impl Iterator<Item = PeerId> {
-        self.peers.iter().filter(|(_, peer)| peer.silent_ticks >= SILENCE_TICKS).map(|(&id, _)| id)
+        self.peers
+            .iter()
+            .filter(|(_, peer)| peer.wanted && peer.silent_ticks >= SILENCE_TICKS)
+            .map(|(&id, _)| id)
     }
 
     /// The bytes written to the sockets so far, and the bytes read.

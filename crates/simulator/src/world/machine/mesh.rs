@@ -102,7 +102,10 @@ impl Mesh {
     }
 
     pub fn unreachable(&self) -> impl Iterator<Item = MachineId> {
-        self.peers.iter().filter(|(_, peer)| peer.silent_ticks >= SILENCE_TICKS).map(|(&id, _)| id)
+        self.peers
+            .iter()
+            .filter(|(_, peer)| peer.wanted && peer.silent_ticks >= SILENCE_TICKS)
+            .map(|(&id, _)| id)
     }
 
     pub fn send(&mut self, to: MachineId, message: PeerMessage, env: &mut Env) {
