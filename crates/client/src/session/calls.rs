@@ -228,6 +228,10 @@ impl Calls {
 fn is_contagious(error: &Error) -> bool {
     matches!(
         error,
-        Error::Unavailable(_) | Error::Overloaded(_) | Error::OutcomeUnknown(_) | Error::StepsLost(_)
+        Error::Unavailable(_)
+            | Error::Checkpoint(_)
+            | Error::Overloaded(_)
+            | Error::OutcomeUnknown(_)
+            | Error::StepsLost(_)
     )
 }

@@ -262,7 +262,9 @@ impl Workspace {
         let item = self.sessions.get_mut(&id).and_then(|session| session.queue.front_mut());
         match item.expect("a step is waiting").patience.bear(wait, cx) {
             None => return Turn::Passed,
-            Some(error @ Error::Unavailable(_)) => self.fail_queued_steps(cx, id, &error),
+            Some(error @ (Error::Unavailable(_) | Error::Checkpoint(_))) => {
+                self.fail_queued_steps(cx, id, &error)
+            }
             Some(error) => {
                 let item = self.next_of(id);
                 self.discharge(&item);
