@@ -152,7 +152,12 @@ impl AgentProcess {
             }
         }
         let changes_plans = matches!(command, Command::Install(_) | Command::Uninstall(_));
+        let enters = matches!(command, Command::Enter(_));
         self.agent.command(command);
+        if enters {
+            // The next leader clears only the workspaces that it is told of, and may come before a heartbeat.
+            self.join.send_modify(|join| join.workspaces = self.agent.workspaces());
+        }
         if changes_plans {
             self.want_peers();
         }

@@ -134,7 +134,11 @@ impl Machine {
                     install.addresses.iter().for_each(|(peer, address)| self.mesh.locate(*peer, address));
                 }
                 let changes_plans = matches!(command, Command::Install(_) | Command::Uninstall(_));
+                let enters = matches!(command, Command::Enter(_));
                 self.agent.command(command);
+                if enters {
+                    self.join.workspaces = self.agent.workspaces();
+                }
                 if changes_plans {
                     self.mesh.want(&self.agent.peers(), env);
                 }
