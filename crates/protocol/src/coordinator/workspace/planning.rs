@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stepwise_graph::Step;
+use stepwise_graph::{Step, TaskKind};
 use stepwise_planner::{Homes, Placer, Plan, TaskId};
 
 use super::Workspace;
 use super::compiled::{Compiled, Fingerprint};
 use super::plans::{Layout, PlanEntry, Plans};
+use super::rollback::is_given_up;
 use crate::client::{CompiledId, Error, Explanation, Reply, SessionId};
 use crate::coordinator::context::Context;
 use crate::coordinator::io::{ConnectionId, Effect};
@@ -192,6 +193,9 @@ impl Workspace {
         if !cx.members.assembled || self.plans.planning.is_some() {
             return Err(Wait::Busy);
         }
+        if bindings.contains(&None) {
+            await_parameter_tasks(cx)?;
+        }
         let new = (0..).zip(&bindings).filter(|(_, bound)| bound.is_none());
         let declarations: Vec<_> = new.map(|(index, _)| self.declare(cx, &compiled, index)).collect();
         let declarations = declarations.into_iter().collect::<Result<_, _>>()?;
@@ -252,6 +256,25 @@ impl Refusal {
         } else {
             Err(Wait::Hopeless(Error::Placement(self.why.error.clone())))
         }
+    }
+}
+
+/// With no parameter task up, new shards would go to compute tasks, and stay there. So that waits until no more
+/// machines are arriving, and until those that have parameter tasks have been given up.
+fn await_parameter_tasks(cx: &Context) -> Result<(), Wait> {
+    let tasks = cx.whole_cluster().tasks;
+    let holders = || tasks.iter().filter(|task| task.spec.kind == TaskKind::Parameter && !task.spare);
+    if holders().any(|task| cx.outage(task.id).is_none()) {
+        Ok(())
+    } else if let Some(task) = holders().find(|task| !is_given_up(cx, task.id, false)) {
+        Err(Wait::Trouble(
+            cx.now,
+            format!("{} cannot be reached, nor any other parameter task", task.spec.name),
+        ))
+    } else if cx.quiet() < SETTLING {
+        Err(Wait::Busy)
+    } else {
+        Ok(())
     }
 }
 

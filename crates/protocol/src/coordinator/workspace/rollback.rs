@@ -140,7 +140,7 @@ impl Workspace {
     }
 }
 
-fn is_given_up(cx: &Context, task: TaskId, is_painless: bool) -> bool {
+pub(super) fn is_given_up(cx: &Context, task: TaskId, is_painless: bool) -> bool {
     let grace = cx.settings.shard_grace;
     match cx.outage(task) {
         None => false,
