@@ -28,6 +28,10 @@ id! {
     SnapshotId(u64)
 }
 
+/// Starts the name of a run that the user did not name, and so will not resume. Its steps need not wait for the
+/// store to know of it.
+pub const UNNAMED_RUN: &str = "unnamed-";
+
 /// From a client to the leader.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {

@@ -37,7 +37,7 @@ class Session(ABC):
         self._finished_fits = 0
         self.workspace = workspace
         """The name of its workspace."""
-        self.run = self._token if run is None else run
+        self.run = f"unnamed-{self._token}" if run is None else run
         """The name of the run that its keys and acknowledged losses belong to."""
 
     def compile(

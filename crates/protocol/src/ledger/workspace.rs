@@ -65,6 +65,8 @@ pub(crate) struct Run {
     pub id: RunId,
     pub acknowledged: Generation,
     pub ended: bool,
+    /// Any later manifest knows of the run.
+    pub began: Serial,
 }
 
 /// A [`Loss`] without its list of steps, which the history gives.
@@ -178,8 +180,12 @@ impl WorkspaceState {
             Edit::DropVariable(id) => drop(book.catalog.remove(id)),
             Edit::Share(users) => book.shared.clone_from(users),
             Edit::BeginRun(name) => {
-                let run =
-                    Run { id: RunId(book.runs.len() as u32), acknowledged: book.generation(), ended: false };
+                let run = Run {
+                    id: RunId(book.runs.len() as u32),
+                    acknowledged: book.generation(),
+                    ended: false,
+                    began: book.serial,
+                };
                 book.runs.insert(name.clone(), run);
             }
             Edit::Acknowledge(run, generation) => {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::Workspace;
-use crate::client::{Error, Reply};
+use crate::client::{Error, Reply, SessionId, UNNAMED_RUN};
 use crate::coordinator::context::Context;
 use crate::coordinator::io::{StoreCall, StoreCallId, StoreOutput};
 use crate::coordinator::outbox::Caller;
@@ -29,6 +29,8 @@ const STRETCHES_A_FILE: usize = 16;
 pub(super) struct Publisher {
     /// Whether the book has changed since the last manifest was begun.
     changed: bool,
+    /// Whether a step has waited for those changes, in this turn.
+    awaited: bool,
     /// Since when steps have needed a manifest.
     needed_since: Duration,
     /// Whether there may be parts that nothing needs.
@@ -111,6 +113,17 @@ impl Workspace {
         }
     }
 
+    /// Checks that recovery from the store would know of a session's run. If it did not, it would take the run's
+    /// next session for a new one's, and not tell it what was lost.
+    pub(super) fn check_run(&mut self, cx: &Context, session: SessionId) -> Result<(), Wait> {
+        let (state, run) = (cx.state(self.id), &self.sessions[&session].run);
+        if state.published > Some(state.book.runs[run].began) || run.starts_with(UNNAMED_RUN) {
+            return Ok(());
+        }
+        self.publisher.awaited = true;
+        Err(Wait::Trouble(cx.now, cx.store_trouble()))
+    }
+
     pub(super) fn publish(&mut self, cx: &mut Context) {
         let publisher = &mut self.publisher;
         for waiter in
@@ -119,7 +132,8 @@ impl Workspace {
             cx.out.refuse(waiter.caller, Error::Checkpoint(cx.store_trouble()));
         }
         let state = cx.state(self.id);
-        let is_urgent = !publisher.waiters.is_empty()
+        let is_urgent = std::mem::take(&mut publisher.awaited)
+            || !publisher.waiters.is_empty()
             || !is_generation_published(state)
             || state.reserved.0 < state.book.committed.0 + RESERVED_STEPS / 2;
         let (age, has_run) =

@@ -217,7 +217,8 @@ impl Workspace {
             return Turn::Taken;
         }
         let (key, fingerprint) = (step.key, step.compiled.fingerprint);
-        let route = match self.check_store(cx).and_then(|()| self.prepare(cx, fingerprint)) {
+        let stored = self.check_store(cx).and_then(|()| self.check_run(cx, id));
+        let route = match stored.and_then(|()| self.prepare(cx, fingerprint)) {
             Ok(route) => route,
             Err(wait) => return self.bear(cx, id, wait),
         };
