@@ -3,6 +3,8 @@
 //! A connection carries `(CallId, Request)` one way and `(CallId, Result<Reply, Error>)` the other. Requests
 //! take effect in the order sent; replies come in any order.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use stepwise_graph::{GraphError, Step, TaskKind};
 use stepwise_planner::Placer;
@@ -28,6 +30,9 @@ id! {
     SnapshotId(u64)
 }
 
+/// A call that has waited this long on one connection, with no fault in that time, is waiting for honest work.
+pub const STEADY: Duration = Duration::from_secs(10);
+
 /// Starts the name of a run that the user did not name, and so will not resume. Its steps need not wait for the
 /// store to know of it.
 pub const UNNAMED_RUN: &str = "unnamed-";
@@ -37,7 +42,7 @@ pub const UNNAMED_RUN: &str = "unnamed-";
 pub enum Request {
     /// Binds the connection to a session. Answered by [`Reply::Opened`].
     Open(Open),
-    /// Answered by [`Reply::Done`] only while this master still leads a quorum.
+    /// Answered by [`Reply::Done`] or [`Reply::Troubled`], and only while this master still leads a quorum.
     Ping,
     /// Creates any variables that are new, and plans the step. Answered by [`Reply::Compiled`].
     Compile(CompiledId, Box<Step>, Placer),
@@ -144,6 +149,8 @@ pub enum Reply {
     Traced(Box<stepwise_trace::Trace>),
     /// The cluster.
     Status(Status),
+    /// The session's workspace has met a fault within the last [`STEADY`].
+    Troubled,
 }
 
 /// Why a request failed. Each says whether a step happened.

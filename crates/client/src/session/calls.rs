@@ -1,6 +1,7 @@
 //! The calls that have no outcome yet, and the order among them.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use stepwise_protocol::client::{CallId, CompiledId, Error, Reply, Request, SnapshotId, Submit};
 use stepwise_tensor::Tensor;
@@ -10,6 +11,7 @@ use super::{LinkId, OPEN, Outcome, Output};
 #[derive(Debug)]
 struct Call {
     request: Request,
+    began: Duration,
     /// Whether any leader may have seen it.
     sent: bool,
 }
@@ -91,6 +93,11 @@ impl Calls {
         self.feed_bytes
     }
 
+    /// When the oldest was made.
+    pub(super) fn waiting_since(&self) -> Option<Duration> {
+        self.pending.values().next().map(|call| call.began)
+    }
+
     pub(super) fn next_id(&self) -> CallId {
         self.last.next()
     }
@@ -99,13 +106,19 @@ impl Calls {
         self.pending.get(&id).map(|call| &call.request)
     }
 
-    pub(super) fn add(&mut self, request: Request) -> CallId {
+    pub(super) fn add(&mut self, now: Duration, request: Request) -> CallId {
         self.last = self.last.next();
-        self.pending.insert(self.last, Call { request, sent: false });
+        self.pending.insert(self.last, Call { request, began: now, sent: false });
         self.last
     }
 
-    pub(super) fn add_step(&mut self, compiled: CompiledId, key: String, feeds: Vec<Tensor>) -> CallId {
+    pub(super) fn add_step(
+        &mut self,
+        now: Duration,
+        compiled: CompiledId,
+        key: String,
+        feeds: Vec<Tensor>,
+    ) -> CallId {
         let step = Submit { compiled, key, feeds, streak: self.streak.number };
         let mut refusal = self.streak.broken_by.clone().map(|(_, error)| error);
         self.feed_bytes += feed_bytes(&step);
@@ -113,7 +126,7 @@ impl Calls {
             Some(compiled) => compiled.holders += 1,
             None => refusal = Some(Error::Invalid("the step is not compiled in this session".into())),
         }
-        let id = self.add(Request::Submit(step));
+        let id = self.add(now, Request::Submit(step));
         if let Some(cause) = refusal {
             self.abandon(id, &cause);
         }

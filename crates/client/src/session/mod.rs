@@ -16,7 +16,7 @@ pub use io::{Identity, Limits, LinkId, Outcome, Output};
 use search::Search;
 use stepwise_graph::Step;
 use stepwise_planner::Placer;
-use stepwise_protocol::client::{CallId, CompiledId, Error, Open, Reply, Request, SnapshotId};
+use stepwise_protocol::client::{CallId, CompiledId, Error, Open, Reply, Request, STEADY, SnapshotId};
 use stepwise_protocol::{Generation, StepId};
 use stepwise_tensor::Tensor;
 
@@ -40,6 +40,9 @@ struct Link {
     id: LinkId,
     address: String,
     open: bool,
+    made_at: Duration,
+    /// When the last ping was sent, and whether it is still unanswered.
+    pinged_at: Duration,
     pinged: bool,
     silent_since: Duration,
 }
@@ -56,8 +59,9 @@ pub struct Session {
     search: Search,
     link: Option<Link>,
     calls: Calls,
-    /// Since when calls have waited with no word from a leader that has opened the session.
-    waiting_since: Duration,
+    /// When a leader last showed that calls were waiting for honest work. Any other word from it does not
+    /// renew their patience, since one leader after another might each keep them waiting afresh.
+    vouched_at: Duration,
     /// The latest thing that went wrong, to explain giving up.
     trouble: String,
     outputs: VecDeque<Output>,
@@ -75,7 +79,7 @@ impl Session {
             search: Search::new(masters),
             link: None,
             calls: Calls::new(),
-            waiting_since: Duration::ZERO,
+            vouched_at: Duration::ZERO,
             trouble: String::new(),
             outputs: VecDeque::new(),
         }
@@ -87,7 +91,7 @@ impl Session {
         if matches!(request, Request::Acknowledge(_)) {
             self.calls.notice(self.calls.next_id());
         }
-        self.begin(now, |calls| calls.add(request))
+        self.begin(now, |calls| calls.add(now, request))
     }
 
     /// Compiles a step. The id may be submitted once the call has succeeded.
@@ -98,7 +102,7 @@ impl Session {
 
     /// Runs a step, after all those submitted before it. Callers should wait for [`Self::has_room`].
     pub fn submit(&mut self, now: Duration, step: CompiledId, key: String, feeds: Vec<Tensor>) -> CallId {
-        self.begin(now, |calls| calls.add_step(step, key, feeds))
+        self.begin(now, |calls| calls.add_step(now, step, key, feeds))
     }
 
     /// Says that the caller has seen this step fail.
@@ -138,18 +142,21 @@ impl Session {
 
     /// Lets time pass.
     pub fn tick(&mut self, now: Duration) {
-        if self.is_idle() {
-            return self.search.stop(&mut self.outputs);
-        }
-        let waited = now.saturating_sub(self.waiting_since);
+        let Some(oldest) = self.calls.waiting_since() else { return self.search.stop(&mut self.outputs) };
+        let waited = now.saturating_sub(oldest.max(self.vouched_at));
         if waited >= self.limits.patience {
+            if self.link.as_ref().is_some_and(|link| link.open && now < link.silent_since + SEARCH_AFTER) {
+                return self.give_up(format!("the cluster met one fault after another for {waited:.0?}"));
+            }
             let (masters, trouble) = (self.search.addresses(), &self.trouble);
             let trouble = if trouble.is_empty() { String::new() } else { format!(" ({trouble})") };
             return self.give_up(format!("no leader among {masters} answered in {waited:.0?}{trouble}"));
         }
         let Some(link) = &mut self.link else { return self.search.poll(now, None, &mut self.outputs) };
         let silence = now.saturating_sub(link.silent_since);
-        if silence >= PING_AFTER && !std::mem::replace(&mut link.pinged, true) {
+        let needs_vouching = now >= oldest + STEADY && now >= link.pinged_at + PING_AFTER;
+        if (silence >= PING_AFTER || needs_vouching) && !std::mem::replace(&mut link.pinged, true) {
+            link.pinged_at = now;
             self.outputs.push_back(Output::Send(link.id, PING, Request::Ping));
         }
         if silence >= SEARCH_AFTER {
@@ -169,13 +176,16 @@ impl Session {
             return self.adopt(now, from);
         };
         link.silent_since = now;
-        if link.open {
-            self.waiting_since = now;
-        }
         self.search.stop(&mut self.outputs);
         match call {
-            PING => link.pinged = false,
-            OPEN => self.opened(now, outcome),
+            PING => {
+                link.pinged = false;
+                let since = self.calls.waiting_since().unwrap_or(now).max(link.made_at);
+                if link.open && outcome == Ok(Reply::Done) && link.pinged_at >= since + STEADY {
+                    self.vouched_at = link.pinged_at;
+                }
+            }
+            OPEN => self.opened(outcome),
             _ => {
                 if let (Some(&Request::Acknowledge(generation)), Ok(_)) = (self.calls.request(call), &outcome)
                 {
@@ -218,7 +228,6 @@ impl Session {
 
     fn begin(&mut self, now: Duration, add: impl FnOnce(&mut Calls) -> CallId) -> CallId {
         if self.is_idle() {
-            self.waiting_since = now;
             self.link.iter_mut().for_each(|link| link.silent_since = now);
         }
         let call = add(&mut self.calls);
@@ -234,7 +243,15 @@ impl Session {
         self.search.stop(&mut self.outputs);
         self.drop_link();
         let open = self.identity.is_none();
-        self.link = Some(Link { id: probe, address, open, pinged: false, silent_since: now });
+        self.link = Some(Link {
+            id: probe,
+            address,
+            open,
+            made_at: now,
+            pinged_at: now,
+            pinged: false,
+            silent_since: now,
+        });
         if let Some(Identity { workspace, run, session }) = self.identity.clone() {
             self.attempt += 1;
             let open = Open {
@@ -249,13 +266,12 @@ impl Session {
         }
     }
 
-    fn opened(&mut self, now: Duration, outcome: Outcome) {
+    fn opened(&mut self, outcome: Outcome) {
         match outcome {
             Ok(Reply::Opened { generation, masters }) => {
                 self.generation.get_or_insert(generation);
                 masters.into_iter().for_each(|address| self.search.learn(address));
                 self.link.iter_mut().for_each(|link| link.open = true);
-                self.waiting_since = now;
                 self.trouble.clear();
             }
             Err(Error::Unavailable(reason) | Error::Overloaded(reason)) => {

@@ -37,6 +37,11 @@ impl Coordinator {
     pub(super) fn request(&mut self, caller: Caller, request: Request) {
         let Some(client) = self.clients.get_mut(&caller.connection) else { return };
         match (request, &client.binding) {
+            (Request::Ping, Binding::Session(id, _))
+                if self.workspaces.get(id).is_some_and(|workspace| workspace.is_troubled(&self.cx)) =>
+            {
+                self.cx.out.reply(caller, Ok(Reply::Troubled))
+            }
             (Request::Ping, _) => self.cx.out.reply(caller, Ok(Reply::Done)),
             (Request::Status, _) => {
                 let user = client.user.clone();

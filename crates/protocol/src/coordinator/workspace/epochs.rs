@@ -95,6 +95,7 @@ impl Workspace {
         if !self.order.broken {
             return;
         }
+        self.troubled_at = Some(cx.now);
         if let Some(task) = self.order.suspects.victim.take() {
             self.judge(cx, task);
         }

@@ -132,6 +132,7 @@ impl Workspace {
             Some((ChoreError::Invalid(why), _)) => Err(Wait::Hopeless(Error::Invalid(why.clone()))),
             Some((error, _)) => Err(Wait::Hopeless(Error::Checkpoint(error.to_string()))),
         };
+        let progress = progress.inspect_err(|wait| self.note_wait(cx, wait));
         if let Some(error) = progress.err().and_then(|wait| errand.patience.bear(wait, cx)) {
             self.errands.cancel(cx, id);
             Some(Err(error))

@@ -23,6 +23,7 @@ mod shards;
 mod traces;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 pub(super) use self::epochs::Fault;
 use self::errands::Errands;
@@ -39,7 +40,8 @@ use self::traces::Tracing;
 use super::context::Context;
 use super::io::{StoreCallId, StoreOutput};
 use super::outbox::Caller;
-use crate::client::{Error, SessionId};
+use super::wait::Wait;
+use crate::client::{Error, STEADY, SessionId};
 use crate::control::{ChoreError, ChoreOutput, Command, NewEpoch};
 use crate::ledger::change::Change;
 use crate::{ChoreId, Epoch, WorkspaceId};
@@ -61,6 +63,8 @@ pub(super) struct Workspace {
     saves: VecDeque<Save>,
     publisher: Publisher,
     tracing: Option<Tracing>,
+    /// When a fault last ended an epoch or held a request up.
+    troubled_at: Option<Duration>,
     /// Who has dropped the workspace.
     dropped_by: Option<Caller>,
 }
@@ -82,6 +86,7 @@ impl Workspace {
             saves: VecDeque::new(),
             publisher: Publisher::new(cx.now),
             tracing: None,
+            troubled_at: None,
             dropped_by: None,
         }
     }
@@ -110,6 +115,16 @@ impl Workspace {
         self.expire_snapshots(cx);
         self.tidy_plans(cx);
         self.spread_watermark(cx);
+    }
+
+    pub fn is_troubled(&self, cx: &Context) -> bool {
+        self.troubled_at.is_some_and(|at| cx.now - at < STEADY)
+    }
+
+    fn note_wait(&mut self, cx: &Context, wait: &Wait) {
+        if matches!(wait, Wait::Trouble(..)) {
+            self.troubled_at = Some(cx.now);
+        }
     }
 
     pub fn chore_ended(

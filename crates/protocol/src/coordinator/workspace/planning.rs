@@ -106,7 +106,8 @@ impl Workspace {
     pub(super) fn advance_compiles(&mut self, cx: &mut Context) {
         for mut compiling in std::mem::take(&mut self.plans.compiles) {
             let fingerprint = compiling.compiled.fingerprint;
-            match self.lay_out(cx, fingerprint).map_err(|wait| compiling.patience.bear(wait, cx)) {
+            let progress = self.lay_out(cx, fingerprint).inspect_err(|wait| self.note_wait(cx, wait));
+            match progress.map_err(|wait| compiling.patience.bear(wait, cx)) {
                 Ok(()) => {
                     // Installing starts now, and its outcome is the first step's business.
                     let _ = self.prepare(cx, fingerprint);

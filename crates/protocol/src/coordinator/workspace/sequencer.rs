@@ -260,6 +260,7 @@ impl Workspace {
     }
 
     fn bear(&mut self, cx: &mut Context, id: SessionId, wait: Wait) -> Turn {
+        self.note_wait(cx, &wait);
         let item = self.sessions.get_mut(&id).and_then(|session| session.queue.front_mut());
         match item.expect("a step is waiting").patience.bear(wait, cx) {
             None => return Turn::Passed,
