@@ -40,7 +40,8 @@ struct Link {
     id: LinkId,
     address: String,
     open: bool,
-    made_at: Duration,
+    /// Since when it has answered promptly.
+    prompt_since: Duration,
     /// When the last ping was sent, and whether it is still unanswered.
     pinged_at: Duration,
     pinged: bool,
@@ -175,12 +176,14 @@ impl Session {
         let Some(link) = self.link.as_mut().filter(|link| link.id == from) else {
             return self.adopt(now, from);
         };
-        link.silent_since = now;
+        if now >= std::mem::replace(&mut link.silent_since, now) + SEARCH_AFTER {
+            link.prompt_since = now;
+        }
         self.search.stop(&mut self.outputs);
         match call {
             PING => {
                 link.pinged = false;
-                let since = self.calls.waiting_since().unwrap_or(now).max(link.made_at);
+                let since = self.calls.waiting_since().unwrap_or(now).max(link.prompt_since);
                 if link.open && outcome == Ok(Reply::Done) && link.pinged_at >= since + STEADY {
                     self.vouched_at = link.pinged_at;
                 }
@@ -247,7 +250,7 @@ impl Session {
             id: probe,
             address,
             open,
-            made_at: now,
+            prompt_since: now,
             pinged_at: now,
             pinged: false,
             silent_since: now,

@@ -131,6 +131,9 @@ impl Workspace {
         {
             cx.out.refuse(waiter.caller, Error::Checkpoint(cx.store_trouble()));
         }
+        if publisher.waiters.iter().any(|waiter| cx.now - waiter.since >= STORE_RETRY) {
+            self.troubled_at = Some(cx.now);
+        }
         let state = cx.state(self.id);
         let is_urgent = std::mem::take(&mut publisher.awaited)
             || !publisher.waiters.is_empty()
