@@ -3,6 +3,7 @@
 use super::Workspace;
 use super::keys::KeyHash;
 use super::sessions::{Item, Job, Submitted};
+use crate::StepId;
 use crate::client::{CallId, Error, Reply, SessionId, Submit};
 use crate::coordinator::context::Context;
 use crate::coordinator::outbox::Caller;
@@ -23,7 +24,8 @@ impl Workspace {
         let is_resent = trace.is_some_and(|trace| trace.has_passed(caller.call));
         let losses = self.check_losses(cx, session);
         let answer = match (self.first_outcome(cx, &step), losses) {
-            (Some(outcome), losses) if is_resent || losses.is_ok() => outcome,
+            (Some(outcome), Ok(())) => outcome,
+            (Some(outcome), _) if is_resent && self.committed_before_loss(cx, session, &step) => outcome,
             (_, Err(lost)) => Err(lost),
             _ => match self.check_turn(cx, session, caller.call, &step) {
                 Ok(()) => {
@@ -107,6 +109,16 @@ impl Workspace {
         let run = cx.book(self.id).runs[&session.run].id;
         let request = Request { run, key: key.into(), work: compiled.work(&feeds) };
         Ok(Submitted { key: KeyHash::of(&request), compiled, request, feeds, streak })
+    }
+
+    /// Whether a request's step stood before the first loss that its session has yet to hear of. If not, a restore
+    /// has brought back some other use of its key.
+    fn committed_before_loss(&self, cx: &Context, session: SessionId, retry: &Submitted) -> bool {
+        let (state, acknowledged) = (cx.state(self.id), self.sessions[&session].acknowledged);
+        let loss = state.book.losses.iter().find(|loss| loss.generation > acknowledged);
+        self.keys.committed(retry.key).zip(loss).is_some_and(|(step, loss)| {
+            state.history.steps(StepId(step.0 - 1), loss.from).next().is_some_and(|(next, _)| next == step)
+        })
     }
 
     /// Checks that a step would commit in its session's order, and that there is room for it.
