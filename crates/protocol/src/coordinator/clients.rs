@@ -109,8 +109,7 @@ impl Coordinator {
         let unburied = cx.ledger.dropped.iter().any(|(folder, buried)| folder.starts_with(&stem) && !buried);
         let surveying = !cx.surveyed && (cx.now < SURVEY_WAIT || named.is_none());
         if !cx.ledger.recovered || unburied || surveying {
-            let given_up = waited >= cx.settings.patience;
-            return if given_up { Err(Error::Unavailable(cx.store_trouble())) } else { Ok(None) };
+            return self.await_store(waited);
         }
         let id = match named {
             Some((&id, _)) => id,
@@ -118,6 +117,11 @@ impl Coordinator {
         };
         if !self.cx.book(id).admits(user.as_deref()) {
             return Err(Error::Denied(format!("the workspace '{}' is not shared with you", open.workspace)));
+        }
+        // A session could not go on if the log were lost and the store had never heard of its workspace.
+        if self.cx.state(id).published.is_none() && self.cx.book(id).losses.is_empty() {
+            self.stirred.insert(id);
+            return self.await_store(waited);
         }
         let workspace = self.workspaces.get_mut(&id).expect("each workspace in the ledger is running");
         if open.generation.is_none() && waited < ROLL_CALL_WAIT && workspace.is_calling_roll(&self.cx) {
@@ -129,6 +133,11 @@ impl Coordinator {
             self.cx.out.at_once(Effect::Close(silenced));
         }
         Ok(Some(id))
+    }
+
+    fn await_store(&self, waited: Duration) -> Result<Option<WorkspaceId>, Error> {
+        let given_up = waited >= self.cx.settings.patience;
+        if given_up { Err(Error::Unavailable(self.cx.store_trouble())) } else { Ok(None) }
     }
 
     fn create_workspace(&mut self, open: &Open, owner: Option<String>) -> Result<WorkspaceId, Error> {
