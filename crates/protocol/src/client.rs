@@ -113,6 +113,8 @@ pub struct Submit {
     /// Counts the failures for the cluster's reasons that the session had heard of. Once a step fails so,
     /// every later step of the same streak does too, even one that was still on its way.
     pub streak: u64,
+    /// Whether this very call went out on an earlier connection. A leader that has lost its log cannot tell.
+    pub resent: bool,
 }
 
 /// The answer to a request that succeeded.

@@ -119,7 +119,7 @@ impl Calls {
         key: String,
         feeds: Vec<Tensor>,
     ) -> CallId {
-        let step = Submit { compiled, key, feeds, streak: self.streak.number };
+        let step = Submit { compiled, key, feeds, streak: self.streak.number, resent: false };
         let mut refusal = self.streak.broken_by.clone().map(|(_, error)| error);
         self.feed_bytes += feed_bytes(&step);
         match self.compiled.get_mut(&compiled) {
@@ -161,7 +161,8 @@ impl Calls {
         }
         while let Some((&id, call)) = self.pending.range_mut(self.cursor..).next() {
             let mut request = call.request.clone();
-            if let Request::Submit(step) = &request {
+            if let Request::Submit(step) = &mut request {
+                step.resent = call.sent;
                 let compiled = self.compiled.get_mut(&step.compiled).expect("held by this step");
                 if !std::mem::replace(&mut compiled.on_link, true) {
                     // The answer does not matter: if the plan cannot be made, the step is told so itself.

@@ -16,12 +16,15 @@ const KEY_BYTES: usize = 1024;
 
 impl Workspace {
     pub(super) fn submit(&mut self, cx: &mut Context, session: SessionId, caller: Caller, submit: Submit) {
+        let (book, acknowledged) = (cx.book(self.id), self.sessions[&session].acknowledged);
+        let is_forgotten = book.losses.iter().any(|loss| loss.generation > acknowledged && !loss.exact);
+        let may_have_run = submit.resent && is_forgotten;
         let step = match self.examine(cx, session, submit) {
             Ok(step) => step,
             Err(error) => return cx.out.refuse(caller, error),
         };
         let trace = cx.state(self.id).sessions.get(session);
-        let is_resent = trace.is_some_and(|trace| trace.has_passed(caller.call));
+        let is_resent = may_have_run || trace.is_some_and(|trace| trace.has_passed(caller.call));
         let losses = self.check_losses(cx, session);
         let answer = match (self.first_outcome(cx, &step), losses) {
             (Some(outcome), Ok(())) => outcome,
@@ -98,7 +101,7 @@ impl Workspace {
 
     fn examine(&self, cx: &Context, id: SessionId, submit: Submit) -> Result<Submitted, Error> {
         self.check_access(cx, id)?;
-        let (session, Submit { compiled, key, feeds, streak }) = (&self.sessions[&id], submit);
+        let (session, Submit { compiled, key, feeds, streak, .. }) = (&self.sessions[&id], submit);
         let Some(compiled) = session.compiled.get(&compiled).cloned() else {
             return Err(Error::Invalid("the step is not compiled on this connection".into()));
         };
