@@ -42,6 +42,7 @@ pub enum Cue {
     StoreCall,
 }
 
+#[expect(clippy::large_enum_variant, reason = "most events are signals, and each stays in its slot")]
 pub enum Event {
     Signal(Life, Signal),
     /// The oldest thing on its way to this socket arrives.

@@ -122,6 +122,8 @@ impl Workspace {
         }
         cx.edit(self.id, Edit::MoveVariable(variable, homes));
         self.plans.check_variables(cx.book(self.id));
+        // The next epoch tells the old home to let go, should it only have been frozen.
+        self.order.broken = true;
     }
 
     /// Marks stay, since each looks for losses when its turn comes.
