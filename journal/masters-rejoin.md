@@ -38,9 +38,9 @@ Since a life never reads its own disk, the log is a deque in memory and an appen
 Votes are not stored at all, only terms.
 
 **What Raft cannot see.** If a majority of disks are *old* rather than empty (or a lone master's is), the logs may agree
-and still be behind. Only outside evidence shows it: a manifest in the store, or an agent that has seen a later term,
-epoch or commit. Either sends the cluster to recovery from the store. If every agent restarted too and nothing was
-saved since, no evidence is left, and unsaved steps after the old disks' last go unreported.
+and still be behind. Only outside evidence shows it: a manifest in the store, an agent that has seen a later term,
+epoch or commit, or a session that was told of a later step. Any of them leads to a rollback that is reported. If every
+agent and client restarted too and nothing was saved since, no evidence is left, and the history just seems shorter.
 
 ## Numbers
 
@@ -53,11 +53,19 @@ saved since, no evidence is left, and unsaved steps after the old disks' last go
 | 3 | 1 | 1,788 | 0.55 ms | 0.80 ms |
 | 3 | 16 | 25,264 | 0.62 ms | 1.06 ms |
 
+Through a whole local cluster (release build, one counter, a Python client, the box at a load average near 90), three
+masters did 17,400 steps a second with 128 submitted at once, and their leader took 0.08 cores at 150 a second. The next
+step after the leader was killed took 1.7 to 2.2 s (four kills), and 2.2 to 2.4 s after it was frozen (two).
+
+Four seeds of `restarts_in_the_middle_of_recovery` with `STEPWISE_ROUNDS=80` lost no acknowledged entry.
+
 One entry is under way at a time, holding whatever was proposed meanwhile. The reason is not speed: openraft refuses
 writes while its lease has lapsed, and with several entries in flight a later one could pass a refused one.
 
 ## What went wrong
 
+- With only the store as a witness, rewinding every master to after the last save hung the next step for good: the
+  agents were in a later epoch, and ignored the leader's. Agents and sessions now say what they have seen.
 - `replace` first refused a new master that was still starting. It now waits for it.
 - `remove` first counted any voter heard from in the last 1.2 s as alive. Removing a live master just after another
   died would have begun a joint change that could never commit. Found by rereading a test that passed; the voters that

@@ -58,6 +58,9 @@ pub enum Report {
     /// Answers a [`Command::Welcome`] to a cluster that the agent already knew: its epoch in each workspace, and
     /// the last step that it has heard to be committed. A log that has less has been rewound.
     Progress(Vec<StepKey>),
+    /// Answers a [`Command::Welcome`] whose term is older than one that the agent has seen, and then it hangs
+    /// up. A leader that can still commit after hearing this has had its log rewound.
+    Superseded,
     /// Twice a second, and at once when a task dies or a peer's reachability changes.
     Heartbeat(Health),
     /// A connection to this peer broke, so transfers in either direction may have been lost.

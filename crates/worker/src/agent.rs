@@ -96,7 +96,8 @@ impl Agent {
         self.parts.values().flat_map(|part| part.peers.iter().copied()).collect()
     }
 
-    /// A leader has accepted the machine. False if it is a deposed one, which must be hung up on.
+    /// A leader has accepted the machine. False if it seems a deposed one, which must be told
+    /// [`Report::Superseded`] and hung up on.
     #[must_use]
     pub fn welcome(&mut self, welcome: Welcome) -> bool {
         match &self.welcome {

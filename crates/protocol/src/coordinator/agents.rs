@@ -30,6 +30,8 @@ impl Coordinator {
         match report {
             Report::Join(_) => self.lose(machine),
             Report::Progress(progress) => self.compare_progress(&progress),
+            // A leader that really was deposed can commit nothing, so for it this comes to nothing.
+            Report::Superseded => self.distrust_log("a machine's term"),
             Report::Heartbeat(health) => self.heartbeat(machine, health),
             Report::LinkBroke(peer) => self.tell_all(Fault::LinkBroke(machine, peer)),
             Report::Entered(id, epoch) => {

@@ -90,7 +90,7 @@ impl Coordinator {
     }
 
     /// Leaves it to the next coordinator to recover from the store. This one decides nothing more.
-    fn distrust_log(&mut self, witness: &str) {
+    pub(super) fn distrust_log(&mut self, witness: &str) {
         tracing::error!("{witness} is ahead of the masters' log, so the cluster will recover from the store");
         self.cx.record(Change::Recovered(false));
         self.cx.out.after_log(Effect::Resign);

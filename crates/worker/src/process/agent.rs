@@ -126,6 +126,8 @@ impl AgentProcess {
                     self.reports = Some(reports);
                     self.speak();
                     self.heartbeat();
+                } else {
+                    let _ = reports.send(Report::Superseded);
                 }
             }
             // From a deposed leader, which has been hung up on.
