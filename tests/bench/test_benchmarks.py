@@ -2,6 +2,8 @@
 
 import dataclasses
 import json
+import os
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -13,6 +15,7 @@ import stepwise as sw
 from stepwise.bench import BENCHMARKS, Options, harness
 from stepwise.bench.__main__ import main
 from stepwise.bench.clicks import FEATURES, Clicks, GraphDraws, NumpyDraws, zipf_ranks
+from stepwise.bench.site import open_site
 
 SMALL = ["--shard-mb=0.5", "--steps=200", "--save-every=0.1", "--verify", "--json"]
 FULL_SIZE = Clicks(shards=80, shard_rows=390_625)
@@ -113,3 +116,20 @@ def test_ranks_follow_zipfs_law():
 def test_skew_moves_nine_ids_in_ten(hot, rows):
     (ids,) = generated_ids(dataclasses.replace(FULL_SIZE, hot=hot), 1)
     assert 0.895 < (ids < rows).mean() < 0.91
+
+
+def test_steps_that_were_rolled_back_are_reported_and_not_counted(monkeypatch):
+    options = Options("larkspur", 2, 4, 3, shard_mb=0.5, steps=200, save_every=0, input="feed", verify=True)
+    feeds = Clicks.feeds
+    with open_site(options) as site:
+        victims = {100: site.cluster.nodes("parameter")[0].pid}
+
+        def feeds_that_kill(clicks, count, seed, client, index):
+            if index in victims:
+                os.kill(victims.pop(index), signal.SIGKILL)
+            return feeds(clicks, count, seed, client, index)
+
+        monkeypatch.setattr(Clicks, "feeds", feeds_that_kill)
+        found = harness.measure(site, options)
+    assert found["verified"] and found["steps"] == 200 and found["lost_steps"] > 50
+    assert found["steps_per_minute"] == pytest.approx(60 * 200 / found["seconds"], rel=0.01)
