@@ -156,3 +156,16 @@ def test_a_frozen_s3_server_fails_only_the_save(seaweed):
             seaweed.process.send_signal(signal.SIGCONT)
 
     saving_fails_and_training_goes_on(seaweed.url("frozen"), frozen(), "does not answer")
+
+
+def test_what_a_dead_writer_left_behind_is_swept_away(tmp_path):
+    with sw.local(3, 3, store=tmp_path) as cluster, cluster.session() as session:
+        trainer = Trainer(session)
+        trainer.run(0, 1)
+        session.save()
+        part = next(tmp_path.rglob("*.safetensors"))
+        draft = part.with_name(f"{part.name}.0123.unfinished")
+        draft.write_text("half a part")
+        trainer.run(1, 2)
+        session.save()
+        eventually(lambda: not draft.exists())

@@ -9,8 +9,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use crate::direct;
 use crate::store::{Created, Fetched, Mode, buffer};
 
-/// Ends the name of a file that is being written, or whose writer died.
-pub(crate) const UNFINISHED: &str = ".unfinished";
+/// These end the name of a file that is being written, or whose writer died.
+const PART_DRAFT: &str = ".unfinished";
+const RECORD_DRAFT: &str = ".unpublished";
 
 pub(crate) struct Folder {
     root: PathBuf,
@@ -46,13 +47,13 @@ impl Folder {
 
     pub fn put(&self, name: &str, head: &[u8], body: &[u8], mode: Mode) -> io::Result<Created> {
         let path = self.root.join(name);
-        let (file, draft) = self.start_draft(name)?;
+        let (file, draft) = self.start_draft(name, mode)?;
         let written = direct::write(&file, head, body).and_then(|()| file.sync_all());
         let published = written.and_then(|()| match mode {
             Mode::Replace => fs::rename(&draft, &path),
             Mode::IfAbsent => fs::hard_link(&draft, &path),
         });
-        // Gone already after a rename; and if this fails, `delete_all` gets it.
+        // Gone already after a rename, and harmless if it stays.
         let _ = fs::remove_file(&draft);
         let outcome = match published {
             Ok(()) => Created::New,
@@ -66,8 +67,12 @@ impl Folder {
         Ok(outcome)
     }
 
-    fn start_draft(&self, name: &str) -> io::Result<(File, PathBuf)> {
-        let draft = self.root.join(format!("{name}.{:016x}{UNFINISHED}", RandomState::new().hash_one(name)));
+    fn start_draft(&self, name: &str, mode: Mode) -> io::Result<(File, PathBuf)> {
+        let ending = match mode {
+            Mode::Replace => PART_DRAFT,
+            Mode::IfAbsent => RECORD_DRAFT,
+        };
+        let draft = self.root.join(format!("{name}.{:016x}{ending}", RandomState::new().hash_one(name)));
         let attempt = || {
             self.require_root()?;
             fs::create_dir_all(draft.parent().expect("it is under the root"))?;
@@ -94,7 +99,6 @@ impl Folder {
         Ok(Fetched::Whole(contents))
     }
 
-    /// The names that start with `prefix`, unfinished ones too.
     pub fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
         let mut folders = vec![prefix[..prefix.rfind('/').map_or(0, |slash| slash + 1)].to_string()];
@@ -108,8 +112,8 @@ impl Folder {
                 let name = format!("{folder}{}", entry.file_name().to_string_lossy());
                 match (name.starts_with(prefix), entry.file_type()?.is_dir()) {
                     (true, true) => folders.push(name + "/"),
-                    (true, false) => names.push(name),
-                    (false, _) => {}
+                    (true, false) if !name.ends_with(RECORD_DRAFT) => names.push(name),
+                    _ => {}
                 }
             }
         }

@@ -10,7 +10,7 @@ use stepwise_tensor::{DType, Tensor};
 use url::Url;
 
 use crate::bucket::Bucket;
-use crate::folder::{Folder, UNFINISHED};
+use crate::folder::Folder;
 use crate::format::{self, Encoded};
 use crate::{Result, StoreError};
 
@@ -133,9 +133,18 @@ impl Store {
     }
 
     /// Every name that starts with `prefix`, in order. The prefix need not end at a `/`.
+    ///
+    /// A part that is half written shows under a longer name, so that whoever sweeps away unwanted parts
+    /// also gets those whose writers died. A record shows only once it is whole.
     pub async fn list(&self, prefix: &str) -> Result<Vec<String>> {
-        let mut names = self.list_with_drafts(prefix).await?;
-        names.retain(|name| !name.ends_with(UNFINISHED));
+        parse(&format!("{prefix}*"))?;
+        self.establish().await?;
+        let owned = prefix.to_string();
+        let names = match &self.backend {
+            Backend::Folder(folder) => blocking(folder, move |folder| folder.list(&owned)).await,
+            Backend::Bucket(bucket) => bucket.list(prefix).await,
+        };
+        let mut names = names.map_err(|error| self.unavailable(prefix, error))?;
         names.sort_unstable();
         Ok(names)
     }
@@ -148,25 +157,6 @@ impl Store {
             Backend::Bucket(bucket) => bucket.delete(&path).await,
         };
         outcome.map_err(|error| self.unavailable(name, error))
-    }
-
-    /// Removes everything whose name starts with `prefix`, and whatever writers that died there left behind.
-    pub async fn delete_all(&self, prefix: &str) -> Result<()> {
-        for name in self.list_with_drafts(prefix).await? {
-            self.delete(&name).await?;
-        }
-        Ok(())
-    }
-
-    async fn list_with_drafts(&self, prefix: &str) -> Result<Vec<String>> {
-        parse(&format!("{prefix}*"))?;
-        self.establish().await?;
-        let owned = prefix.to_string();
-        let names = match &self.backend {
-            Backend::Folder(folder) => blocking(folder, move |folder| folder.list(&owned)).await,
-            Backend::Bucket(bucket) => bucket.list(prefix).await,
-        };
-        names.map_err(|error| self.unavailable(prefix, error))
     }
 
     async fn establish(&self) -> Result<()> {

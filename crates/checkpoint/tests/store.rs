@@ -103,11 +103,16 @@ async fn listing_and_deleting_go_by_prefix() {
     for name in ["w/b-2", "w/a/deep/1", "w/b-1", "wide"] {
         assert_eq!(store.create(name, "x").await.unwrap(), Created::New);
     }
-    fs::write(root.path().join("w/a/2.0123.unfinished"), "left by a crash").unwrap();
-    assert_eq!(store.list("w/").await.unwrap(), ["w/a/deep/1", "w/b-1", "w/b-2"]);
+    for draft in ["w/a/part.0123.unfinished", "record.0123.unpublished"] {
+        fs::write(root.path().join(draft), "left by a crash").unwrap();
+    }
+    let names = store.list("w/").await.unwrap();
+    assert_eq!(names, ["w/a/deep/1", "w/a/part.0123.unfinished", "w/b-1", "w/b-2"]);
     assert_eq!(store.list("w/b-").await.unwrap(), ["w/b-1", "w/b-2"]);
     store.delete("never/there").await.unwrap();
-    store.delete_all("w/").await.unwrap();
+    for name in names {
+        store.delete(&name).await.unwrap();
+    }
     assert_eq!(store.list("").await.unwrap(), ["wide"]);
     assert!(!root.path().join("w").exists());
 }
