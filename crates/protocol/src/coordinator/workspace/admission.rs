@@ -24,11 +24,13 @@ impl Workspace {
             Err(error) => return cx.out.refuse(caller, error),
         };
         let trace = cx.state(self.id).sessions.get(session);
-        let is_resent = may_have_run || trace.is_some_and(|trace| trace.has_passed(caller.call));
+        let is_resent = trace.is_some_and(|trace| trace.has_passed(caller.call));
         let losses = self.check_losses(cx, session);
         let answer = match (self.first_outcome(cx, &step), losses) {
             (Some(outcome), Ok(())) => outcome,
             (Some(outcome), _) if is_resent && self.committed_before_loss(cx, session, &step) => outcome,
+            // Whether this call is the one that committed went with the log. Its retry hears of the loss.
+            (Some(_), _) if may_have_run => Err(Error::OutcomeUnknown(step.request.key.to_string())),
             (_, Err(lost)) => Err(lost),
             _ => match self.check_turn(cx, session, caller.call, &step) {
                 Ok(()) => {
