@@ -39,6 +39,7 @@ pub enum Ask {
         rows: Vec<i64>,
     },
     Save,
+    DropScratch,
     Restore(Checkpoint),
     Acknowledge(Generation),
     History(StepId),

@@ -12,6 +12,7 @@ pub fn check(evidence: &Evidence) -> Verdict {
             (None | Some(Error::StepsLost(_) | Error::Overloaded(_)), _) => true,
             (Some(Error::StepFailed(_) | Error::ResultExpired(_)), Ask::Submit(_)) => true,
             (Some(Error::KeyConflict(_)), Ask::Misuse(_)) => true,
+            (Some(Error::Invalid(why)), Ask::DropScratch) => why.contains("there is no variable"),
             // It may follow a step that was turned away, or be told so when another attempt still waits.
             (Some(Error::Unavailable(_) | Error::OutcomeUnknown(_)), Ask::Submit(_) | Ask::Misuse(_)) => {
                 is_stormy

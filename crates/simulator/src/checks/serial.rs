@@ -3,9 +3,12 @@
 use stepwise_protocol::client::{Error, Reply};
 
 use super::{Evidence, Verdict, require};
+use crate::faults::POISON;
 
-/// How the leader convicts a step that was running each time that a task died, and after how many deaths.
-const CONVICTION: (&str, usize) = ("died each time", 4);
+/// How the leader convicts a step that was running each time that a task died.
+const CONVICTION: &str = "died each time";
+/// The crashes that it takes. Half of them may be the doing of a lethal step that ran beside it.
+const CRASHES: usize = 4;
 
 pub fn check(evidence: &Evidence) -> Verdict {
     for call in &evidence.calls {
@@ -15,8 +18,11 @@ pub fn check(evidence: &Evidence) -> Verdict {
                 let expected = evidence.replayed.get(step).map_or(fetches, |(_, expected)| expected);
                 require!(fetches == expected, "serial", "{call} fetched {fetches:?}, not {expected:?}");
             }
-            Some(Err(Error::StepFailed(error))) if error.message.contains(CONVICTION.0) => {
-                require!(evidence.faults.len() >= CONVICTION.1, "serial", "{call} was blamed for too little");
+            Some(Err(Error::StepFailed(error))) if error.message.contains(CONVICTION) => {
+                let is_poisoned = evidence.faults.iter().any(|fault| fault.name == POISON.name);
+                let others = evidence.faults.len() - usize::from(is_poisoned);
+                let is_fair = others >= CRASHES || is_poisoned && (work.is_lethal || others >= CRASHES / 2);
+                require!(is_fair, "serial", "{call} was blamed for too little");
             }
             Some(Err(Error::StepFailed(_))) => {
                 let step = &evidence.workspace.programs[work.program].0.step;

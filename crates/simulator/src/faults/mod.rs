@@ -9,6 +9,7 @@ mod tasks;
 
 use std::time::Duration;
 
+pub use self::tasks::POISON;
 use crate::Violation;
 use crate::random::Random;
 use crate::scenario::Scenario;
@@ -39,6 +40,7 @@ pub const FAULTS: &[Fault] = &[
     tasks::CRASH_COMPUTE,
     tasks::CRASH_PARAMETER,
     tasks::FREEZE,
+    tasks::POISON,
 ];
 
 const CUES: [Cue; 12] = [

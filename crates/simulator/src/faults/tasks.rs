@@ -35,6 +35,15 @@ pub const FREEZE: Fault = Fault {
     },
 };
 
+/// It never heals: the leader has to find the steps that are to blame, and fail them.
+pub const POISON: Fault = Fault {
+    name: "let some feeds kill",
+    harm: Harm::Time,
+    strike: |world, _| {
+        Blow::passing("compute tasks").filter(|_| !std::mem::replace(&mut world.env.is_poisoned, true))
+    },
+};
+
 fn crash(kind: TaskKind, world: &mut World, random: &mut Random) -> Option<Blow> {
     let (node, index, name) = choose(kind, world, random)?;
     let (machine, env) = world.machine(node)?;

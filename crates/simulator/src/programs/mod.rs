@@ -5,6 +5,7 @@ mod builder;
 mod exchange;
 mod observe;
 mod ring;
+mod scribble;
 mod tally;
 mod towers;
 
@@ -16,11 +17,17 @@ use self::builder::Builder;
 use crate::over_the_wire;
 use crate::random::Random;
 
-const PROGRAMS: [fn(Builder, &mut Random) -> Program; 5] =
-    [ring::build, towers::build, exchange::build, tally::build, observe::build];
+const PROGRAMS: [fn(Builder, &mut Random) -> Program; 6] =
+    [ring::build, towers::build, exchange::build, tally::build, scribble::build, observe::build];
 
 /// The length of a row.
 const WIDTH: usize = 2;
+
+/// A variable that nothing reads, so that dropping it changes no result.
+pub const SCRATCH: &str = "scratch";
+
+/// A token that crashes any compute task that it reaches, once that fault has struck.
+pub const LETHAL: i64 = -666;
 
 /// A step. It is fed some row ids and a token.
 pub struct Program {
@@ -39,6 +46,8 @@ pub struct Workspace {
     rows: usize,
     /// The share of steps that name a row which does not exist.
     bad_feeds: f64,
+    /// The share whose token is [`LETHAL`].
+    lethal_feeds: f64,
     seed: u64,
 }
 
@@ -51,6 +60,7 @@ pub struct Work {
     pub feeds: Vec<Tensor>,
     /// Whether it cannot fail by its own fault.
     pub is_sound: bool,
+    pub is_lethal: bool,
 }
 
 impl Workspace {
@@ -74,6 +84,7 @@ impl Workspace {
         let variables = vec![
             variable("cells", DType::I64, &[rows, WIDTH], cells, numbered),
             variable("mirror", DType::I64, &[rows, WIDTH], mirror, zero.clone()),
+            variable(SCRATCH, DType::I64, &[rows, WIDTH], mirror, zero.clone()),
             variable("count", DType::I64, &[], 1, zero),
             variable("table", DType::F32, &[rows, WIDTH], table, uniform(1)),
             variable("squares", DType::F32, &[rows, WIDTH], table, small),
@@ -94,6 +105,7 @@ impl Workspace {
             programs,
             rows,
             bad_feeds: random.one_of([0.0, 0.02, 0.1]),
+            lethal_feeds: random.one_of([0.0, 0.0, 0.03]),
             seed: random.bits(),
         }
     }
@@ -110,8 +122,10 @@ impl Workspace {
         if is_bad {
             ids.push(self.rows as i64);
         }
-        let feeds = vec![vector(&ids), Tensor::scalar((random.bits() >> 8) as i64)];
-        Work { key, index, program: position, feeds, is_sound: !is_bad && !is_fussy }
+        let is_lethal = random.chance(self.lethal_feeds);
+        let feeds =
+            vec![vector(&ids), Tensor::scalar(if is_lethal { LETHAL } else { (random.bits() >> 8) as i64 })];
+        Work { key, index, program: position, feeds, is_sound: !is_bad && !is_fussy && !is_lethal, is_lethal }
     }
 }
 

@@ -13,7 +13,7 @@ use stepwise_protocol::{Generation, Rows, StepId};
 
 use super::Script;
 use crate::history::{Ask, Call};
-use crate::programs::vector;
+use crate::programs::{SCRATCH, vector};
 use crate::random::Random;
 
 /// A call's position in the history.
@@ -80,6 +80,7 @@ impl Desk {
                 }
                 _ => unreachable!("only a snapshot is read"),
             },
+            Ask::DropScratch => Request::DropVariable(SCRATCH.into()),
             Ask::Save => Request::Save,
             Ask::Restore(checkpoint) => Request::Restore(checkpoint.id.clone()),
             Ask::Acknowledge(generation) => Request::Acknowledge(*generation),
@@ -216,7 +217,7 @@ impl Caller {
     pub async fn read(&self, pin: Ticket, whole: bool) -> Result<(), Error> {
         let Reply::Pinned(snapshot, variables) = self.wait(pin).await? else { unreachable!("it was a pin") };
         let (mut random, mut outcome) = (self.random(), Ok(()));
-        for VariableInfo { name, shape, .. } in variables {
+        for VariableInfo { name, shape, .. } in variables.into_iter().filter(|info| info.name != SCRATCH) {
             let count = shape.first().copied().unwrap_or(1);
             let rows = match whole || random.chance(0.7) {
                 true => (0..count as i64).collect(),

@@ -4,6 +4,7 @@ mod audit;
 mod caller;
 mod fit;
 mod rewind;
+mod tidy;
 mod watch;
 
 use std::pin::Pin;
@@ -15,7 +16,7 @@ use crate::programs::Workspace;
 use crate::random::Random;
 
 /// Every scenario has a client of the first. One that is listed twice is drawn twice as often.
-pub const WORKLOADS: [Workload; 5] = [fit::FIT, fit::FIT, fit::FIT, watch::WATCH, rewind::REWIND];
+pub const WORKLOADS: [Workload; 6] = [fit::FIT, fit::FIT, fit::FIT, watch::WATCH, rewind::REWIND, tidy::TIDY];
 
 pub type Job = Pin<Box<dyn Future<Output = ()>>>;
 

@@ -64,6 +64,8 @@ pub struct Env {
     pub log: Log,
     pub store: Store,
     pub is_calm: bool,
+    /// Whether a lethal feed kills the compute task that it reaches.
+    pub is_poisoned: bool,
     now: Duration,
     /// Each event's time in nanoseconds, its number, which breaks ties, and its slot.
     queue: BinaryHeap<Reverse<(u64, u64, usize)>>,
@@ -85,6 +87,7 @@ impl Env {
             log: Log::new(masters),
             store: Store::default(),
             is_calm: false,
+            is_poisoned: false,
             now: Duration::ZERO,
             queue: BinaryHeap::new(),
             slots: Vec::new(),

@@ -37,10 +37,8 @@ impl Machine {
     pub(super) fn start(me: Life, spec: MachineSpec, env: &mut Env) -> Self {
         let address = format!("{}:{}", spec.name, if spec.moves { me.number } else { 0 });
         env.network.listen(address.clone(), me);
-        let tasks: Vec<_> = (0..)
-            .zip(&spec.tasks)
-            .map(|(index, task)| TaskProcess::start(me, index, task.speed, env))
-            .collect();
+        let tasks: Vec<_> =
+            (0..).zip(&spec.tasks).map(|(index, task)| TaskProcess::start(me, index, task, env)).collect();
         let join = Join {
             name: spec.name,
             incarnation: Incarnation(env.random.bits()),
@@ -166,7 +164,7 @@ impl Machine {
     /// Replaces a task. What was meant for the old one goes with it.
     fn restart(&mut self, index: u16, env: &mut Env) {
         self.speak(env);
-        let task = TaskProcess::start(self.me, index, self.join.tasks[usize::from(index)].speed, env);
+        let task = TaskProcess::start(self.me, index, &self.join.tasks[usize::from(index)], env);
         env.trace_at(self.me.node, format_args!("restarts task {index} as {}", task.incarnation));
         self.agent.task_started(index, task.incarnation);
         self.tasks[usize::from(index)] = task;

@@ -2,11 +2,15 @@
 
 use std::time::Duration;
 
+use stepwise_graph::TaskKind;
+use stepwise_planner::TaskSpec;
 use stepwise_protocol::Incarnation;
 use stepwise_protocol::control::{ChoreError, TaskHealth};
 use stepwise_protocol::coordinator::{StoreCall, StoreOutput};
+use stepwise_tensor::Tensor;
 use stepwise_worker::{FromTask, Task, TaskOutput, ToTask};
 
+use crate::programs::LETHAL;
 use crate::world::Env;
 use crate::world::env::Life;
 use crate::world::signal::{Signal, TaskSignal};
@@ -26,6 +30,7 @@ pub struct TaskProcess {
     machine: Life,
     index: u16,
     turn_time: Duration,
+    kind: TaskKind,
     state: State,
     /// From the agent. Only the first `flushed` have left it.
     inbox: Vec<ToTask>,
@@ -37,13 +42,14 @@ pub struct TaskProcess {
 }
 
 impl TaskProcess {
-    pub fn start(machine: Life, index: u16, speed: f64, env: &mut Env) -> Self {
+    pub fn start(machine: Life, index: u16, spec: &TaskSpec, env: &mut Env) -> Self {
         Self {
             task: Task::default(),
             incarnation: Incarnation(env.random.bits()),
             machine,
             index,
-            turn_time: env.pace.process.div_f64(speed),
+            turn_time: env.pace.process.div_f64(spec.speed),
+            kind: spec.kind,
             state: State::Running,
             inbox: Vec::new(),
             flushed: 0,
@@ -108,6 +114,13 @@ impl TaskProcess {
     }
 
     fn turn(&mut self, env: &mut Env) {
+        let is_lethal = |message: &ToTask| matches!(message, ToTask::Transfer(transfer) if transfer.tensors.contains(&Tensor::scalar(LETHAL)));
+        if env.is_poisoned
+            && self.kind == TaskKind::Compute
+            && self.inbox[..self.flushed].iter().any(is_lethal)
+        {
+            return self.die(env);
+        }
         for outcome in self.from_store.drain(..) {
             match outcome {
                 TaskSignal::Written(id, part) => self.task.part_written(id, part),
