@@ -80,6 +80,11 @@ impl Order {
         self.recorded.push_back((position, step));
     }
 
+    /// Notes that some machine may have missed the last watermark.
+    pub fn spread_again(&mut self) {
+        self.spread = Watermark::default();
+    }
+
     pub fn has_any_of(&self, session: SessionId) -> bool {
         self.slots.iter().any(|slot| slot.item.session == session)
     }

@@ -137,6 +137,7 @@ impl Workspace {
     pub fn entered(&mut self, cx: &Context, machine: MachineId, epoch: Epoch) {
         if epoch == cx.state(self.id).epoch {
             self.shards.entered.entry(machine).and_modify(|answered| *answered = true);
+            self.order.spread_again();
         }
     }
 
