@@ -78,13 +78,17 @@ impl Workspace {
         let (zero, small) =
             (Initializer::Value(Tensor::scalar(0i64)), Initializer::Value(Tensor::scalar(0.1f32)));
         let uniform = |seed| Initializer::Uniform { low: -1.0, high: 1.0, seed };
-        let numbered = Tensor::from_slice(&[rows, WIDTH], &Vec::from_iter(0..(rows * WIDTH) as i64));
-        let numbered = Initializer::Value(numbered.expect("it is small"));
+        let numbered = |rows: usize| {
+            let values = Tensor::from_slice(&[rows, WIDTH], &Vec::from_iter(0..(rows * WIDTH) as i64));
+            Initializer::Value(values.expect("it is small"))
+        };
+        // A first value of this size is kept in the store and not in the log.
+        let scratch_rows = if random.chance(0.05) { 4200 } else { rows };
         let [cells, mirror, table] = [(); 3].map(|()| random.within(1..=rows.min(5)));
         let variables = vec![
-            variable("cells", DType::I64, &[rows, WIDTH], cells, numbered),
+            variable("cells", DType::I64, &[rows, WIDTH], cells, numbered(rows)),
             variable("mirror", DType::I64, &[rows, WIDTH], mirror, zero.clone()),
-            variable(SCRATCH, DType::I64, &[rows, WIDTH], mirror, zero.clone()),
+            variable(SCRATCH, DType::I64, &[scratch_rows, WIDTH], mirror, numbered(scratch_rows)),
             variable("count", DType::I64, &[], 1, zero),
             variable("table", DType::F32, &[rows, WIDTH], table, uniform(1)),
             variable("squares", DType::F32, &[rows, WIDTH], table, small),
