@@ -1,0 +1,40 @@
+"""Short runs of `stepwise chaos`."""
+
+from __future__ import annotations
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from one_way_cut import CANNOT_CUT
+
+from stepwise._local import executable
+
+
+def chaos(flags: str) -> dict:
+    done = subprocess.run([executable(), "chaos", "--json", *flags.split()], capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr
+    return json.loads(done.stdout.splitlines()[-1])
+
+
+def test_the_promises_hold_under_faults():
+    report = chaos("--seed 1 --faults 20 --longest-fault 6 --workspaces 2 --clients 2")
+    assert report["violations"] == 0 and report["faults"] >= 20 and report["steps"] > 0
+    assert report["longest_wait_seconds"] < 30
+
+
+def test_masters_that_keep_their_disks_lose_no_step():
+    only = "kill_master,kill_leader,freeze_leader,kill_most_masters"
+    report = chaos(
+        f"--seed 2 --faults 8 --longest-fault 3 --masters 5 --workspaces 1 --clients 2 --only {only}"
+    )
+    assert report["violations"] == 0 and report["steps"] > 0
+
+
+def test_a_link_cut_one_way_fails_the_steps_that_cross_it(tmp_path):
+    done = subprocess.run([sys.executable, Path(__file__).with_name("one_way_cut.py"), tmp_path / "cluster"])
+    if done.returncode == CANNOT_CUT:
+        pytest.skip("network namespaces are not allowed here")
+    assert done.returncode == 0

@@ -1,0 +1,214 @@
+"""The checker passes true records, and catches each way of doctoring them."""
+
+from __future__ import annotations
+
+import json
+import shutil
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+
+import stepwise as sw
+from stepwise.chaos import records
+from stepwise.chaos.check import check
+from stepwise.chaos.load import Load
+from stepwise.chaos.workload import Shape, kind_of, must_fail
+
+
+class Records:
+    """One workspace's events, to be changed and written back."""
+
+    def __init__(self, folder: Path) -> None:
+        self.files = {
+            life: records.read_events(life) for life in records.lives(records.workspaces(folder)[0])
+        }
+        (self.audit,) = (outcome for _, outcome in self.calls("audit"))
+        self.standing = {step for step, _ in self.audit["history"]}
+        self.loss = next(loss for loss in self.audit["losses"] if "no longer has" in loss["reason"])
+
+    def calls(self, what: str) -> Iterator[tuple[dict, dict]]:
+        """Each call of one kind, with its outcome."""
+        for events in self.files.values():
+            asked = {event["id"]: event for event in events if event.get("what") == what}
+            yield from (
+                (asked[it["id"]], it) for it in events if it["event"] == "outcome" and it["id"] in asked
+            )
+
+    def steps(self, kind: str) -> list[tuple[dict, dict]]:
+        """Those that stand, and that were asked for only once."""
+        keys = [event.get("key") for events in self.files.values() for event in events]
+        standing = (pair for pair in self.calls("step") if pair[1].get("step") in self.standing)
+        return [
+            pair for pair in standing if kind_of(pair[0]["key"]) == kind and keys.count(pair[0]["key"]) == 1
+        ]
+
+    def reports_of_loss(self) -> Iterator[dict]:
+        losses = (
+            loss for events in self.files.values() for event in events for loss in event.get("losses", ())
+        )
+        return (loss for loss in losses if loss["generation"] == self.loss["generation"])
+
+    def append_step(self, key: str) -> None:
+        self.audit["history"].append([max(self.standing) + 10_000, key])
+
+    def write(self) -> None:
+        for life, events in self.files.items():
+            life.write_text("".join(f"{json.dumps(event)}\n" for event in events))
+
+
+@pytest.fixture(scope="module")
+def recorded(tmp_path_factory) -> Path:
+    """Two clients on a cluster that is not the load's own, with a shard lost on the way."""
+    folder = tmp_path_factory.mktemp("records")
+    with sw.local(2, 2, machines=2) as cluster:
+        load = Load(cluster.address, folder, [Shape(2, 2)], clients_each=2, seed=0)
+        (workspace,) = records.workspaces(folder)
+
+        def wait_for(what: str, count: int) -> None:
+            since = time.monotonic()
+            while True:
+                load.tend()
+                calls = [call for life in records.lives(workspace) for call in records.read_calls(life)]
+                if (
+                    sum(call.what == what and call.succeeded and call.start > since for call in calls)
+                    >= count
+                ):
+                    return
+                time.sleep(0.1)
+
+        with cluster.session(workspace.name) as session:
+            wait_for("save", 1)
+            while not any("no longer has" in it.reason and len(it.steps) > 1 for it in session.losses()):
+                wait_for("step", 100)
+                cluster.restart(cluster.nodes("parameter")[0].machine, wait=True)
+                wait_for("step", 100)
+        wait_for("read", 5)
+        wait_for("save", 1)
+        load.finish()
+    return folder
+
+
+DOCTORS: dict[str, tuple[Callable[[Records], None], str]] = {}
+
+
+def caught_as(rule: str) -> Callable[[Callable[[Records], None]], None]:
+    return lambda doctor: DOCTORS.update({doctor.__name__: (doctor, rule)})
+
+
+@caught_as("serial")
+def a_fetch_has_other_bits(it: Records) -> None:
+    it.steps("train")[5][1]["digest"] = "0"
+
+
+@caught_as("serial")
+def a_read_is_stale(it: Records) -> None:
+    reads = [out for call, out in it.calls("read") if call["variable"] == "table" and "digest" in out]
+    call, outcome = next(
+        pair for pair in it.calls("read") if pair[1] is max(reads, key=lambda out: out["at"])
+    )
+    earlier = min((pair for pair in it.calls("read") if "digest" in pair[1]), key=lambda pair: pair[1]["at"])
+    call["variable"], outcome["digest"] = earlier[0]["variable"], earlier[1]["digest"]
+
+
+@caught_as("atomic")
+def a_read_sees_a_state_that_never_was(it: Records) -> None:
+    next(outcome for _, outcome in it.calls("read") if "digest" in outcome)["digest"] = "0"
+
+
+@caught_as("atomic")
+def a_failing_step_commits(it: Records) -> None:
+    it.append_step(next(call["key"] for call, _ in it.calls("step") if must_fail(call["key"])))
+
+
+@caught_as("once")
+def a_key_commits_twice(it: Records) -> None:
+    it.append_step(it.steps("peek")[0][0]["key"])
+
+
+@caught_as("order")
+def two_steps_change_places(it: Records) -> None:
+    (first, _), (second, _) = it.steps("move")[:2]
+    swap = {first["key"]: second["key"], second["key"]: first["key"]}
+    first["key"], second["key"] = second["key"], first["key"]
+    it.audit["history"] = [[step, swap.get(key, key)] for step, key in it.audit["history"]]
+
+
+@caught_as("order")
+def a_step_takes_effect_before_it_was_asked_for(it: Records) -> None:
+    call, outcome = it.steps("move")[0]
+    call["at"] = outcome["at"] = it.audit["at"]
+
+
+@caught_as("numbers")
+def a_lost_steps_number_is_used_again(it: Records) -> None:
+    it.steps("peek")[-1][1]["step"] = it.loss["steps"][0]
+
+
+@caught_as("not applied")
+def a_refused_step_is_applied(it: Records) -> None:
+    outcome = it.steps("move")[3][1]
+    del outcome["step"], outcome["digest"]
+    outcome["error"] = "Unavailable"
+
+
+@caught_as("losses")
+def a_committed_step_vanishes(it: Records) -> None:
+    step = it.steps("peek")[0][1]["step"]
+    it.audit["history"] = [pair for pair in it.audit["history"] if pair[0] != step]
+
+
+@caught_as("losses")
+def a_loss_leaves_a_step_out(it: Records) -> None:
+    seen = {outcome.get("step") for _, outcome in it.calls("step")}
+    at = next(at for at, step in enumerate(it.loss["steps"]) if step in seen)
+    for loss in it.reports_of_loss():
+        del loss["steps"][at], loss["keys"][at]
+
+
+@caught_as("losses")
+def a_client_is_not_told_of_a_loss(it: Records) -> None:
+    it.steps("move")[-1][0]["generation"] = 0
+
+
+@caught_as("saved")
+def a_saved_step_is_lost(it: Records) -> None:
+    next(outcome for _, outcome in it.calls("save") if "step" in outcome)["step"] = it.loss["steps"][0]
+
+
+@caught_as("saved")
+def a_save_lacks_earlier_steps(it: Records) -> None:
+    saves = [outcome for _, outcome in it.calls("save") if "step" in outcome]
+    max(saves, key=lambda outcome: outcome["at"])["step"] = min(it.standing)
+
+
+@caught_as("bounded")
+def an_answer_is_late(it: Records) -> None:
+    it.steps("train")[0][1]["at"] += 30
+
+
+@caught_as("errors")
+def a_sound_step_is_blamed(it: Records) -> None:
+    call, _ = next(pair for pair in it.calls("step") if pair[1].get("error") == "StepFailed")
+    call["key"] = next(key for n in range(100) if not must_fail(key := f"other/{n}"))
+
+
+@caught_as("progress")
+def a_client_never_finishes(it: Records) -> None:
+    next(events for events in it.files.values() if events and events[-1]["event"] == "finished").pop()
+
+
+def test_true_records_pass(recorded):
+    report = check(recorded)
+    assert report["violations"] == 0, report
+    assert report["lost_steps"] > 0 and report["saves"] > 0 and report["errors"]["StepFailed"] > 0
+
+
+@pytest.mark.parametrize("name", DOCTORS)
+def test_doctored_records_are_caught(recorded, tmp_path, name):
+    doctor, rule = DOCTORS[name]
+    folder = Path(shutil.copytree(recorded, tmp_path / "doctored"))
+    doctor(doctored := Records(folder))
+    doctored.write()
+    assert rule in check(folder)["violations_by_rule"]
