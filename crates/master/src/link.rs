@@ -1,7 +1,8 @@
 //! One client's or agent's connection to the coordinator.
 //!
 //! The coordinator never waits for a link. What it sends is encoded at once and counted in bytes: a client
-//! that falls behind is not read from, and any peer that falls too far behind, or stops, is dropped.
+//! that falls behind is not read from and its steps wait, and any peer that falls too far behind, or stops,
+//! is dropped.
 
 use std::time::Duration;
 
@@ -84,6 +85,7 @@ pub(crate) async fn carry<T: Outgoing>(
     let (backlogged, held_back) = watch::channel(false);
     let ended = tokio::select! {
         ended = write(sender, outbox, backlogged) => ended,
+        ended = tell_of_backlog(id, &inputs, held_back.clone()), if T::HOLDS_BACK_READS => ended,
         ended = read::<T>(id, receiver, &inputs, held_back) => ended,
     };
     match ended {
@@ -91,6 +93,18 @@ pub(crate) async fn carry<T: Outgoing>(
         Err(error) => tracing::warn!(%address, %error, "dropped a connection"),
     }
     let _ = inputs.send(Input::Disconnected(id)).await;
+}
+
+async fn tell_of_backlog(
+    id: ConnectionId,
+    inputs: &mpsc::Sender<Input>,
+    mut backlogged: watch::Receiver<bool>,
+) -> Result<(), Error> {
+    loop {
+        backlogged.changed().await.map_err(|_| Error::Closed)?;
+        let is_behind = *backlogged.borrow_and_update();
+        inputs.send(Input::Backlogged(id, is_behind)).await.map_err(|_| Error::Closed)?;
+    }
 }
 
 async fn read<T: Outgoing>(
@@ -192,13 +206,16 @@ mod tests {
             requests.send(&(CallId(call), Request::Ping)).await.unwrap();
         }
         let mut read = 0;
-        while timeout(Duration::from_millis(300), inbox.recv()).await.is_ok() {
-            read += 1;
+        while let Ok(input) = timeout(Duration::from_millis(300), inbox.recv()).await {
+            read += usize::from(!matches!(input, Some(Input::Backlogged(_, true))));
         }
         assert!(read <= 1, "only the read that was under way may finish");
         assert!(answers.recv().await.unwrap() == large_answer());
-        for _ in read..3 {
-            assert!(matches!(inbox.recv().await, Some(Input::Request(..))));
+        while read < 3 {
+            match inbox.recv().await {
+                Some(Input::Request(..)) => read += 1,
+                other => assert!(matches!(other, Some(Input::Backlogged(..)))),
+            }
         }
     }
 
@@ -208,6 +225,7 @@ mod tests {
         ends.outbox.send(large_answer()).unwrap();
         tokio::time::pause();
         let began = Instant::now();
+        assert!(matches!(ends.inbox.recv().await, Some(Input::Backlogged(_, true))));
         assert!(matches!(ends.inbox.recv().await, Some(Input::Disconnected(_))));
         assert!(began.elapsed() >= STALL);
     }

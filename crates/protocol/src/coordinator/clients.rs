@@ -60,6 +60,12 @@ impl Coordinator {
         }
     }
 
+    pub(super) fn backlogged(&mut self, connection: ConnectionId, is_behind: bool) {
+        if let Some(&Client { binding: Binding::Session(id, session), .. }) = self.clients.get(&connection) {
+            self.visit(id, |workspace, _| workspace.backlogged(session, connection, is_behind));
+        }
+    }
+
     pub(super) fn client_left(&mut self, connection: ConnectionId) {
         self.opening.remove(&connection);
         if let Some(Client { binding: Binding::Session(id, session), .. }) = self.clients.remove(&connection)

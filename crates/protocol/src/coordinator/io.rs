@@ -24,6 +24,8 @@ pub enum Input {
     ClientConnected(ConnectionId, Option<String>),
     /// A client's next request.
     Request(ConnectionId, CallId, Request),
+    /// Whether a client has fallen behind in taking its replies. Its steps wait while it has.
+    Backlogged(ConnectionId, bool),
     /// An agent's next report. Its first is a [`Report::Join`].
     Report(ConnectionId, Report),
     /// A client's or an agent's connection ended.

@@ -102,6 +102,7 @@ impl Coordinator {
                 self.clients.insert(connection, Client { user, binding: Binding::None });
             }
             Input::Request(connection, call, request) => self.request(Caller { connection, call }, request),
+            Input::Backlogged(connection, is_behind) => self.backlogged(connection, is_behind),
             Input::Report(connection, report) => self.report(connection, report),
             Input::Disconnected(connection) => match self.cx.members.by_connection.get(&connection) {
                 Some(&machine) => self.lose(machine),

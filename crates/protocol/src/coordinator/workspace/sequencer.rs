@@ -215,6 +215,9 @@ impl Workspace {
     fn take_turn(&mut self, cx: &mut Context, id: SessionId) -> Turn {
         let Some(item) = self.sessions[&id].queue.front() else { return Turn::Taken };
         let Some(step) = item.step() else { return self.place_mark(cx, id) };
+        if self.sessions[&id].is_behind {
+            return Turn::Passed;
+        }
         if let Some(outcome) = self.first_outcome(cx, step) {
             let item = self.next_of(id);
             self.discharge(&item);

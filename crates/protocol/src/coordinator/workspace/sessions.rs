@@ -29,6 +29,8 @@ pub(super) struct Session {
     pub acknowledged: Generation,
     pub compiled: BTreeMap<CompiledId, Arc<Compiled>>,
     pub queue: VecDeque<Item>,
+    /// Whether replies are piling up for it. More steps would only add their fetches to the pile.
+    pub is_behind: bool,
 }
 
 /// A request that takes a place in the order.
@@ -100,8 +102,11 @@ impl Workspace {
         }
         cx.edit(self.id, Edit::Session(open.session, SessionEdit::Opened { attempt: open.attempt }));
         let (connection, run) = (caller.connection, open.run.clone());
-        let (compiled, queue) = Default::default();
-        self.sessions.insert(open.session, Session { connection, user, run, acknowledged, compiled, queue });
+        let (compiled, queue, is_behind) = Default::default();
+        self.sessions.insert(
+            open.session,
+            Session { connection, user, run, acknowledged, compiled, queue, is_behind },
+        );
         let masters = cx.leadership.masters.clone();
         cx.out.reply_after_log(caller, Ok(Reply::Opened { generation: acknowledged, masters }));
         Ok(silenced)
@@ -115,6 +120,12 @@ impl Workspace {
             self.turns.retain(|&session| session != id);
             self.plans.forget_compiles(connection);
             self.forget_reads(cx, connection);
+        }
+    }
+
+    pub fn backlogged(&mut self, id: SessionId, connection: ConnectionId, is_behind: bool) {
+        if let Some(session) = self.sessions.get_mut(&id).filter(|session| session.connection == connection) {
+            session.is_behind = is_behind;
         }
     }
 
