@@ -52,6 +52,7 @@ def parser() -> argparse.ArgumentParser:
         ("--masters", int, 3, "3 or 5"),
         ("--shard-grace", float, 10, "the seconds before an unreachable shard causes a rollback"),
         ("--workspaces", int, 3, "each is narrower than the one before"),
+        ("--width", int, 4, "the floats in a row; thousands make transfers and checkpoints large"),
         ("--clients", int, 3, "processes for each workspace"),
     ):
         suffix = "" if default is None else f" [default: {default}]"
@@ -67,7 +68,7 @@ def parser() -> argparse.ArgumentParser:
 def parse() -> argparse.Namespace:
     options = (command := parser()).parse_args()
     tasks = (options.parameter_tasks, options.compute_tasks)
-    if min(*tasks, options.machines, options.masters, options.workspaces, options.clients) < 1:
+    if min(*tasks, options.machines, options.masters, options.workspaces, options.clients, options.width) < 1:
         command.error("every count must be 1 or more")
     if not options.connect and options.machines > sum(tasks):
         command.error(f"{sum(tasks)} tasks cannot make {options.machines} machines")
@@ -83,7 +84,7 @@ def parse() -> argparse.Namespace:
 def shapes(options: argparse.Namespace) -> list[Shape]:
     """The first workspace uses every task. Narrower ones go on while a shard that they lack is away."""
     return [
-        Shape(-(-options.parameter_tasks // 2**index), -(-options.compute_tasks // 3**index))
+        Shape(-(-options.parameter_tasks // 2**index), -(-options.compute_tasks // 3**index), options.width)
         for index in range(options.workspaces)
     ]
 

@@ -15,7 +15,6 @@ import numpy as np
 import stepwise as sw
 
 ROWS_A_SHARD = 8
-WIDTH = 4
 IDS_A_REPLICA = 2
 KINDS = ("train",) * 8 + ("move",) * 8 + ("peek",) * 2 + ("false check", "bad row")
 READABLE = ("table", "stamps", "accounts")
@@ -27,6 +26,8 @@ class Shape:
 
     shards: int
     replicas: int
+    width: int = 4
+    """The floats in a row of the table. Wide rows fill links and shared memory."""
 
     @property
     def rows(self) -> int:
@@ -65,11 +66,11 @@ class Workload:
     def __init__(self, session: sw.Session, shape: Shape) -> None:
         self._shape = shape
         self.graph = g = sw.Graph()
-        rows, shards = shape.rows, shape.shards
+        rows, shards, width = shape.rows, shape.shards, shape.width
         table = g.variable(
-            "table", (rows, WIDTH), "float32", init=sw.init.uniform(-1, 1, seed=1), shards=shards
+            "table", (rows, width), "float32", init=sw.init.uniform(-1, 1, seed=1), shards=shards
         )
-        weights = g.variable("weights", (WIDTH,), "float32", init=np.ones(WIDTH, "float32"))
+        weights = g.variable("weights", (width,), "float32", init=np.ones(width, "float32"))
         stamps = g.variable("stamps", (shards,), "int64", init=0, shards=shards)
         accounts = g.variable("accounts", (rows,), "int64", init=1 << 40, shards=shards)
         token, ids = g.input("token", (), "int64"), g.input("ids", (None,), "int64")
