@@ -84,6 +84,7 @@ impl Chores {
                 None => Load::new(dtype, shape, rows, source).map(Work::Load),
             },
             Chore::Save { prefix, since } => {
+                self.abandon_saves(key);
                 let held = shards.get_mut(&key).filter(|held| held.holds(version)).ok_or(ChoreError::Gone);
                 held.map(|held| Work::Save(Save::new(held, version, since, prefix)))
             }
@@ -98,6 +99,16 @@ impl Chores {
                 work,
             }),
             Err(error) => answer(&[id], &Err(error), outputs),
+        }
+    }
+
+    /// A workspace's saves go one at a time. So when another begins the leader has given up on any earlier one,
+    /// which would only hold it up.
+    fn abandon_saves(&mut self, shard: (WorkspaceId, ShardId)) {
+        for job in self.jobs.iter_mut().filter(|job| job.shard == shard) {
+            if let Work::Save(save) = &mut job.work {
+                save.abandon();
+            }
         }
     }
 

@@ -70,6 +70,10 @@ impl Save {
         }
     }
 
+    pub(super) fn abandon(&mut self) {
+        self.error.get_or_insert(ChoreError::Gone);
+    }
+
     /// It ends only once the store is quiet, so that nothing is written after a failed save is cleared away.
     pub(super) fn is_ready(&self) -> bool {
         self.writing == 0 || (self.rows_left > 0 && self.error.is_none() && self.writing < BUFFERS)
