@@ -10,7 +10,6 @@ use stepwise_planner::{Homes, Placer, Plan, TaskId};
 use super::Workspace;
 use super::compiled::{Compiled, Fingerprint};
 use super::plans::{Layout, PlanEntry, Plans};
-use super::rollback::is_given_up;
 use crate::client::{CompiledId, Error, Explanation, Reply, SessionId};
 use crate::coordinator::context::Context;
 use crate::coordinator::io::{ConnectionId, Effect};
@@ -260,14 +259,14 @@ impl Refusal {
     }
 }
 
-/// With no parameter task up, new shards would go to compute tasks, and stay there. So that waits until no more
-/// machines are arriving, and until those that have parameter tasks have been given up.
+/// With no parameter task up, new shards would go to compute tasks, and stay there. So that happens only in a
+/// cluster that has none, once no more machines are arriving.
 fn await_parameter_tasks(cx: &Context) -> Result<(), Wait> {
     let tasks = cx.whole_cluster().tasks;
     let holders = || tasks.iter().filter(|task| task.spec.kind == TaskKind::Parameter && !task.spare);
     if holders().any(|task| cx.outage(task.id).is_none()) {
         Ok(())
-    } else if let Some(task) = holders().find(|task| !is_given_up(cx, task.id, false)) {
+    } else if let Some(task) = holders().next() {
         Err(Wait::Trouble(
             cx.now,
             format!("{} cannot be reached, nor any other parameter task", task.spec.name),
