@@ -16,8 +16,10 @@ use crate::executor::Shards;
 
 /// How much of a shard one slice of a chore copies: about a tenth of a millisecond's worth.
 pub(super) const SLICE_BYTES: usize = 256 << 10;
-/// More at once would only take more memory.
-const MOST_SAVES_AT_ONCE: usize = 1;
+/// Large saves go one at a time, since more would only take more memory. Small ones mostly wait for the store, so
+/// this many go together while their pieces come to no more than this.
+const MOST_SAVES_AT_ONCE: usize = 16;
+const SMALL_SAVES_BYTES: usize = 4 << 20;
 
 /// One request to the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -158,12 +160,12 @@ impl Chores {
     }
 
     fn first_ready(&self) -> Option<usize> {
-        let mut saves = 0;
+        let (mut saves, mut bytes) = (0, 0);
         self.jobs.iter().position(|job| match &job.work {
             Work::Load(load) => load.is_ready(),
             Work::Save(save) => {
-                saves += 1;
-                saves <= MOST_SAVES_AT_ONCE && save.is_ready()
+                (saves, bytes) = (saves + 1, bytes + save.piece_bytes);
+                (saves == 1 || saves <= MOST_SAVES_AT_ONCE && bytes <= SMALL_SAVES_BYTES) && save.is_ready()
             }
         })
     }

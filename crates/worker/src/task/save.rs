@@ -22,6 +22,7 @@ pub(super) struct Save {
     rows_left: usize,
     complete: bool,
     piece_rows: usize,
+    pub(super) piece_bytes: usize,
     /// The piece being filled, and the ids in it so far.
     filling: Option<Tensor>,
     ids: Vec<i64>,
@@ -53,6 +54,7 @@ impl Save {
             rows_left,
             complete,
             piece_rows,
+            piece_bytes: piece_rows * shard.value().row_bytes(),
             filling,
             ids,
             buffers,
