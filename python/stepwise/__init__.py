@@ -1,8 +1,10 @@
 """Stepwise: a distributed engine for stateful dataflow graphs, where every step is a transaction."""
 
-from stepwise import init, nn, optim, random
+from stepwise import init, layers, metrics, nn, optim, random, schedules
 from stepwise._core import __version__
 from stepwise._fit.loop import FitReport, fit
+from stepwise._graph.conditions import when
+from stepwise._graph.control import cond, scan, while_loop
 from stepwise._graph.dtypes import bool_, float32, float64, int32, int64
 from stepwise._graph.gradients import SparseRows, grad, grad_or_none
 from stepwise._graph.graph import Graph
@@ -12,6 +14,7 @@ from stepwise._graph.update import Update, group
 from stepwise._graph.variable import Variable
 from stepwise._local import LocalCluster, Node, local
 from stepwise._ops.creation import *
+from stepwise._ops.einsum import *
 from stepwise._ops.elementwise import *
 from stepwise._ops.indexing import *
 from stepwise._ops.layout import *
@@ -23,6 +26,7 @@ from stepwise._session.serial import serial
 from stepwise._session.step import CompiledStep
 from stepwise._session.trace import Trace
 from stepwise.errors import (
+    Cancelled,
     CheckpointError,
     Denied,
     Error,
@@ -39,3 +43,12 @@ from stepwise.errors import (
     StepsLost,
     Unavailable,
 )
+
+
+def __getattr__(name: str) -> object:
+    """`sw.onnx` is imported at its first use, since it needs a package that is optional."""
+    if name == "onnx":
+        import stepwise.onnx
+
+        return stepwise.onnx
+    raise AttributeError(f"module 'stepwise' has no attribute {name!r}")

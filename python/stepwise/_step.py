@@ -10,7 +10,7 @@ import numpy as np
 
 from stepwise import _core
 from stepwise._graph import dtypes
-from stepwise._graph.nodes import Nodes, host
+from stepwise._graph.nodes import PARAMETER, Nodes, host
 from stepwise._graph.origin import graph_error
 from stepwise._graph.tensor import Shape, Tensor
 from stepwise._graph.update import effect_nodes, flatten_effects
@@ -102,6 +102,9 @@ def build_step(fetch: Any = None, updates: Any = (), feed: Iterable[Tensor | str
         [nodes.value(tensor) for tensor in fetches.values()],
         [node for effect in effects for node in effect_nodes(nodes, effect)],
     )
+    for name, origin in native.inputs():
+        if name.startswith(PARAMETER):
+            raise graph_error("compile", f"a tensor from inside the loop at {origin} is used outside it")
     feeds = tuple(
         Feed(fed[position] if position < len(fed) else nodes.graph.inputs[name], name, origin)
         for position, (name, origin) in enumerate(native.inputs())

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Sequence
+from concurrent.futures import CancelledError
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -30,6 +31,10 @@ class PlacementError(_OperationError):
 
 class StepFailed(_OperationError):
     """The step failed by its own fault, such as a bad feed or a false check. It was not applied."""
+
+
+class Cancelled(StepFailed, CancelledError):
+    """The step was taken back, by `future.cancel()` or by its `timeout`. It was not applied."""
 
 
 class Unavailable(Error):

@@ -1,4 +1,4 @@
-"""Activations and losses. A loss gives one number for each example: take the mean of it yourself."""
+"""Activations, losses and `sw.layers`. A loss gives one number for each example: take the mean yourself."""
 
 from __future__ import annotations
 
@@ -12,11 +12,50 @@ from stepwise._ops.base import Like, promoted, pure, tensor
 from stepwise._ops.elementwise import relu, sigmoid, softplus, tanh
 from stepwise._ops.indexing import one_hot, take_along_axis
 from stepwise._ops.reductions import logsumexp
+from stepwise.layers import (
+    Dropout,
+    Embedding,
+    EmbeddingBag,
+    LayerNorm,
+    Linear,
+    MultiHeadAttention,
+    attention,
+    dropout,
+    embedding_bag,
+    layer_norm,
+)
 
 __all__ = [
-    "cross_entropy", "elu", "gelu", "huber", "leaky_relu", "log_sigmoid", "log_softmax", "logsumexp",
-    "mean_squared_error", "one_hot", "relu", "sigmoid", "sigmoid_cross_entropy", "silu", "softmax",
-    "softmax_cross_entropy", "softplus", "sparse_softmax_cross_entropy", "squared_error", "tanh",
+    "Dropout",
+    "Embedding",
+    "EmbeddingBag",
+    "LayerNorm",
+    "Linear",
+    "MultiHeadAttention",
+    "attention",
+    "cross_entropy",
+    "dropout",
+    "elu",
+    "embedding_bag",
+    "gelu",
+    "huber",
+    "layer_norm",
+    "leaky_relu",
+    "log_sigmoid",
+    "log_softmax",
+    "logsumexp",
+    "mean_squared_error",
+    "one_hot",
+    "relu",
+    "sigmoid",
+    "sigmoid_cross_entropy",
+    "silu",
+    "softmax",
+    "softmax_cross_entropy",
+    "softplus",
+    "sparse_softmax_cross_entropy",
+    "squared_error",
+    "tanh",
 ]  # fmt: skip
 
 

@@ -5,13 +5,24 @@ Where a gradient is `SparseRows`, they read and write only those rows, of the va
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from typing import Any
 
 import stepwise as sw
 from stepwise._graph.origin import graph_error
 
-__all__ = ["SGD", "Adagrad", "Adam", "Optimizer", "RowAdagrad", "Rows"]
+__all__ = [
+    "SGD",
+    "Adagrad",
+    "Adam",
+    "AdamW",
+    "Optimizer",
+    "RowAdagrad",
+    "Rows",
+    "clip_by_global_norm",
+    "global_norm",
+]
 
 
 @dataclass(frozen=True)
@@ -30,18 +41,54 @@ class Rows:
         return variable.add(value) if self.ids is None else variable.scatter_add(self.ids, value)
 
 
-class Optimizer:
-    """Turns gradients into updates. The rate may be a scalar tensor, such as a schedule or an input."""
+def global_norm(gradients: Iterable[Any] | Mapping[Any, Any]) -> sw.Tensor:
+    """The length of a list or a dict of gradients, dense or sparse, as if they were one vector."""
+    listed = gradients.values() if isinstance(gradients, Mapping) else gradients
+    values = [g.values if isinstance(g, sw.SparseRows) else g for g in listed if g is not None]
+    # Row by row first, which for a sparse gradient happens where its rows live.
+    return sw.sqrt(sum(sw.square(x).sum(range(1, x.ndim)).sum() for x in values))
 
-    def __init__(self, learning_rate: float | sw.Tensor) -> None:
-        self.learning_rate = learning_rate
+
+def clip_by_global_norm(gradients: Iterable[Any] | Mapping[Any, Any], max_norm: float) -> Any:
+    """The gradients, all scaled down alike if their `global_norm` is over `max_norm`. Sparse ones stay so."""
+    if isinstance(gradients, Mapping):
+        return dict(zip(gradients, clip_by_global_norm(gradients.values(), max_norm), strict=True))
+    gradients = list(gradients)
+    scale = max_norm / sw.maximum(global_norm(gradients), max_norm)
+    return [None if g is None else g * scale.astype(getattr(g, "values", g).dtype) for g in gradients]
+
+
+class Optimizer:
+    """Turns gradients into updates. The rate may be a scalar tensor, such as a schedule or an input.
+
+    `weight_decay` adds that multiple of a variable to its gradient. Only the rows that a step touches decay.
+    """
+
+    weight_decay = 0.0
+
+    def __init__(self, learning_rate: float | sw.Tensor, *, weight_decay: float = 0.0) -> None:
+        self.learning_rate, self.weight_decay = learning_rate, float(weight_decay)
+
+    def __repr__(self) -> str:
+        return (
+            f"{type(self).__name__}({', '.join(f'{name}={value!r}' for name, value in vars(self).items())})"
+        )
 
     def update(self, variable: sw.Variable, rows: Rows, gradient: sw.Tensor) -> list[sw.Update]:
         """The updates to one variable and its state, given the gradient of `rows`."""
         raise NotImplementedError
 
-    def minimize(self, loss: sw.Tensor, variables: Iterable[sw.Variable] | None = None) -> sw.Update:
-        """One step down the gradient of `loss`, by default for every trainable variable that it uses."""
+    def minimize(
+        self,
+        loss: sw.Tensor,
+        variables: Iterable[sw.Variable] | None = None,
+        *,
+        clip_norm: float | None = None,
+    ) -> sw.Update:
+        """One step down the gradient of `loss`, by default for every trainable variable that it uses.
+
+        With `clip_norm`, the gradients first go through `clip_by_global_norm`.
+        """
         if not isinstance(loss, sw.Tensor) or loss.graph is None or loss.replicas is not None:
             raise graph_error(
                 "minimize", f"it needs a graph's scalar from outside sw.replicate, not {loss!r}"
@@ -49,7 +96,12 @@ class Optimizer:
         if variables is None:
             variables = [v for v in loss.graph.variables.values() if v.trainable and v.dtype.kind == "f"]
         variables = [variables] if isinstance(variables, sw.Variable) else list(dict.fromkeys(variables))
-        pairs = zip(sw.grad_or_none(loss, variables), variables, strict=True)
+        gradients = sw.grad_or_none(loss, variables)
+        pairs = zip(
+            gradients if clip_norm is None else clip_by_global_norm(gradients, clip_norm),
+            variables,
+            strict=True,
+        )
         pairs = [(gradient, variable) for gradient, variable in pairs if gradient is not None]
         if not pairs:
             raise graph_error("minimize", "the loss has no gradient with respect to any of the variables")
@@ -63,7 +115,10 @@ class Optimizer:
                 raise graph_error("apply_gradients", f"{variable!r} is not a variable")
             sparse = isinstance(gradient, sw.SparseRows)
             rows, values = (Rows(gradient.ids), gradient.values) if sparse else (Rows(None), gradient)
-            updates += self.update(variable, rows, sw.asarray(values, variable.dtype))
+            values = sw.asarray(values, variable.dtype)
+            if self.weight_decay:
+                values += self.weight_decay * rows.read(variable)
+            updates += self.update(variable, rows, values)
         return sw.group(updates)
 
     def state(
@@ -93,18 +148,29 @@ class Optimizer:
 
 
 class SGD(Optimizer):
-    """`variable -= rate * velocity`, where `velocity = momentum * velocity + gradient`."""
+    """`variable -= rate * velocity`, where `velocity = momentum * velocity + gradient`.
 
-    def __init__(self, learning_rate: float | sw.Tensor = 0.01, momentum: float = 0.0) -> None:
-        super().__init__(learning_rate)
-        self.momentum = float(momentum)
+    With `nesterov`, the step is `gradient + momentum * velocity` instead.
+    """
+
+    def __init__(
+        self,
+        learning_rate: float | sw.Tensor = 0.01,
+        momentum: float = 0.0,
+        *,
+        nesterov: bool = False,
+        weight_decay: float = 0.0,
+    ) -> None:
+        super().__init__(learning_rate, weight_decay=weight_decay)
+        self.momentum, self.nesterov = float(momentum), nesterov
 
     def update(self, variable: sw.Variable, rows: Rows, gradient: sw.Tensor) -> list[sw.Update]:
         if not self.momentum:
             return [rows.add(variable, -self.rate(variable) * gradient)]
         state = self.state(variable, "momentum")
         velocity = self.momentum * rows.read(state) + gradient
-        return [rows.assign(state, velocity), rows.add(variable, -self.rate(variable) * velocity)]
+        step = gradient + self.momentum * velocity if self.nesterov else velocity
+        return [rows.assign(state, velocity), rows.add(variable, -self.rate(variable) * step)]
 
 
 class Adagrad(Optimizer):
@@ -118,8 +184,10 @@ class Adagrad(Optimizer):
         learning_rate: float | sw.Tensor = 0.01,
         initial_accumulator: float = 0.1,
         epsilon: float | None = None,
+        *,
+        weight_decay: float = 0.0,
     ) -> None:
-        super().__init__(learning_rate)
+        super().__init__(learning_rate, weight_decay=weight_decay)
         self.initial_accumulator = initial_accumulator
         self.epsilon = float(epsilon if epsilon is not None else 0 if initial_accumulator else 1e-10)
 
@@ -156,8 +224,10 @@ class Adam(Optimizer):
         beta1: float = 0.9,
         beta2: float = 0.999,
         epsilon: float = 1e-8,
+        *,
+        weight_decay: float = 0.0,
     ) -> None:
-        super().__init__(learning_rate)
+        super().__init__(learning_rate, weight_decay=weight_decay)
         self.beta1, self.beta2, self.epsilon = float(beta1), float(beta2), float(epsilon)
 
     def update(self, variable: sw.Variable, rows: Rows, gradient: sw.Tensor) -> list[sw.Update]:
@@ -173,3 +243,23 @@ class Adam(Optimizer):
             steps.add(1),
             rows.add(variable, change),
         ]
+
+
+class AdamW(Adam):
+    """Adam, with a decay that bypasses the moments: `variable -= rate * weight_decay * variable`."""
+
+    def __init__(
+        self,
+        learning_rate: float | sw.Tensor = 0.001,
+        beta1: float = 0.9,
+        beta2: float = 0.999,
+        epsilon: float = 1e-8,
+        *,
+        weight_decay: float = 0.01,
+    ) -> None:
+        super().__init__(learning_rate, beta1, beta2, epsilon)
+        self.decoupled_decay = float(weight_decay)
+
+    def update(self, variable: sw.Variable, rows: Rows, gradient: sw.Tensor) -> list[sw.Update]:
+        decay = rows.add(variable, -self.rate(variable) * self.decoupled_decay * rows.read(variable))
+        return [decay, *super().update(variable, rows, gradient)]

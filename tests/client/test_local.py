@@ -1,5 +1,6 @@
 """Local clusters: starting, steering, and leaving nothing behind."""
 
+import functools
 import json
 import os
 import signal
@@ -130,11 +131,15 @@ def test_ctrl_c_interrupts_a_wait_on_a_frozen_cluster():
     with sw.local(1, 1) as cluster, cluster.session() as session:
         step, master = counter(session), cluster.leader()
         os.kill(master.pid, signal.SIGSTOP)
-        for wait in (step.run, session.save, session.history, lambda: session.read("count")):
+        run = functools.partial(step.run, key="once")
+        for wait in (run, session.save, session.history, lambda: session.read("count")):
             threading.Timer(0.2, signal.pthread_kill, (threading.main_thread().ident, signal.SIGINT)).start()
             with pytest.raises(KeyboardInterrupt):
                 wait()
         os.kill(master.pid, signal.SIGCONT)
+        # Ctrl-C cancels the step unless it commits first, and its key settles which.
+        assert session.read("count") == len(session.history())
+        run()
         assert session.read("count") == 1
 
 

@@ -97,6 +97,9 @@ pub struct Graph {
     /// it, two splits of one batch would not be known to match.
     #[serde(skip)]
     pub(crate) shares: HashMap<(Dim, u32), Dim>,
+    /// The nodes that differentiation added. They rely on lengths of one name being equal.
+    #[serde(skip)]
+    pub(crate) derived: Vec<std::ops::Range<usize>>,
 }
 
 impl PartialEq for Graph {

@@ -84,7 +84,7 @@ impl Graph {
     }
 
     /// The length that a scalar is known to equal.
-    fn as_length(&self, value: Value) -> Dim {
+    pub(crate) fn as_length(&self, value: Value) -> Dim {
         let node = self.node(value.node);
         match (&node.op, &node.inputs[..]) {
             (Op::Pure(pure), &[source]) => pure.as_length(&[self.type_of(source)]),
@@ -194,6 +194,10 @@ fn check_update(variable: &Variable, kind: UpdateKind, types: &[&TensorType]) ->
             } else {
                 Err(format!("the variable is {}, but the value is {x}", variable.ty()))
             }
+        }
+        // A scalar is its own row 0, so that an assignment to one can depend on a condition.
+        (UpdateKind::ScatterAssign, [ids, x]) if variable.shape.is_empty() => {
+            check_rows(&Variable { shape: vec![1], ..variable.clone() }, ids, x)
         }
         (UpdateKind::ScatterAssign | UpdateKind::ScatterAdd, [ids, x]) => check_rows(variable, ids, x),
         _ => Err(format!("it cannot take {} inputs", types.len())),

@@ -9,6 +9,7 @@ mod initializer;
 pub mod limits;
 mod op;
 pub mod ops;
+mod outline;
 mod prune;
 pub mod serial;
 mod step;
@@ -21,6 +22,7 @@ pub use graph::{Constraint, Context, Graph, Node, NodeId, Origin, TaskKind, Valu
 pub use initializer::Initializer;
 pub use op::{Op, UpdateKind};
 pub use ops::Pure;
+pub use outline::{Outline, Region};
 pub use step::Step;
 pub use types::{Dim, TensorType};
 pub use variable::{Sharding, Variable, VariableRef};

@@ -8,5 +8,7 @@ pub const MAX_SHARDS: u32 = 1 << 16;
 pub const MAX_NODES: usize = 1 << 21;
 /// The most operations and edges in a step, counting each once for every replica or shard that it touches.
 pub const MAX_EXPANDED_SIZE: u64 = 1 << 26;
+/// The deepest that branches and loops may be nested.
+pub const MAX_NESTING: usize = 16;
 /// The longest name of a variable or an input.
 pub const MAX_NAME_BYTES: usize = 512;

@@ -2,13 +2,15 @@
 
 use std::collections::HashMap;
 
-use crate::{Constraint, Context, Graph, GraphError, NodeId, Op, Step, Value, VariableRef};
+use crate::ops::{BinaryOp, Check};
+use crate::{Constraint, Context, Dim, Graph, GraphError, NodeId, Op, Pure, Step, Value, VariableRef};
 
 impl Step {
     /// The step that computes `fetches` and applies `updates`, given the values in `fed`.
     ///
     /// - Its feeds are `fed`, in order and whether needed or not, and then every other input that it needs,
-    ///   in the graph's order. A fed value keeps its known lengths, and the others become free.
+    ///   in the graph's order. A fed value keeps its known lengths, and the others become free. But if the
+    ///   step has a gradient, lengths that the graph knew to be equal must still be, or the step fails.
     /// - `updates` may name any node that has to run, such as a check. Each runs once however often it is
     ///   listed, and updates apply in the graph's order, not the list's.
     /// - A control edge brings its source into the step, so an update applies if anything needed comes after
@@ -29,6 +31,9 @@ impl Step {
             if matches!(graph.node(id).op, Op::Input { .. }) {
                 feeds.push(copy);
             }
+        }
+        if graph.derived.iter().any(|nodes| needed[nodes.clone()].contains(&true)) {
+            pruner.check_fed_lengths(fed, &needed)?;
         }
         for variable in &mut pruner.pruned.variables {
             variable.constraint.near = variable.constraint.near.and_then(|near| pruner.nodes[near.index()]);
@@ -55,6 +60,9 @@ fn check_request(
         None => Ok(()),
     }
 }
+
+/// An axis of a value, or else a scalar that is a length itself.
+type Length = (Value, Option<usize>);
 
 /// Copies nodes from `graph` into `pruned`, and remembers what each became.
 struct Pruner<'a> {
@@ -105,6 +113,43 @@ impl<'a> Pruner<'a> {
             self.nodes[value.node.index()] = Some(input);
         }
         Ok(input)
+    }
+
+    /// A gradient has no operation to undo a broadcast that the graph had ruled out, so feeds must not cause one.
+    fn check_fed_lengths(&mut self, fed: &[Value], needed: &[bool]) -> Result<(), GraphError> {
+        let mut first_seen: HashMap<Dim, Length> = HashMap::new();
+        for &value in fed {
+            let axes =
+                self.graph.type_of(value).dims.iter().enumerate().map(|(axis, &dim)| (dim, Some(axis)));
+            for (dim, axis) in axes.chain([(self.graph.as_length(value), None)]) {
+                let Dim::Of(source, source_axis) = dim else { continue };
+                let own = (self.value(value), axis);
+                let other = match needed[source.node.index()] {
+                    true => (self.value(source), Some(usize::from(source_axis))),
+                    false => *first_seen.entry(dim).or_insert(own),
+                };
+                if other != own {
+                    self.check_equal(value.node, [own, other])?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn check_equal(&mut self, fed: NodeId, lengths: [Length; 2]) -> Result<(), GraphError> {
+        let node = self.graph.node(fed);
+        let context = Context { origin: node.origin.clone(), ..Context::default() };
+        let mut emit = |op: Pure, inputs: &[Value]| {
+            self.pruned.add(Op::Pure(op), inputs, context.clone()).map(Value::from)
+        };
+        let [a, b] = lengths.map(|(x, axis)| axis.map_or(Ok(x), |axis| emit(Pure::Dim { axis }, &[x])));
+        let equal = emit(BinaryOp::Eq.into(), &[a?, b?])?;
+        let message = format!(
+            "the step has a gradient, so the feed for this {} must keep the lengths that it shares with the \
+             step's other tensors",
+            node.op.name(self.graph)
+        );
+        emit(Check { message }.into(), &[equal, equal]).map(drop)
     }
 
     /// Which nodes have to be copied.

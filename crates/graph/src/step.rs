@@ -74,6 +74,11 @@ impl Step {
         Ok(())
     }
 
+    /// Whether it has a loop, and so may never end.
+    pub fn loops(&self) -> bool {
+        self.graph.nodes().iter().any(|node| matches!(&node.op, Op::Pure(pure) if pure.loops()))
+    }
+
     /// What must hold of a step beyond each node being right.
     pub(crate) fn check_whole(&self) -> Result<(), GraphError> {
         self.check_size()?;

@@ -82,6 +82,9 @@ pub enum Request {
     Trace(u32),
     /// Needs no session. Answered by [`Reply::Status`].
     Status,
+    /// Takes back the step that this call submitted, which then gets [`Error::Cancelled`] unless it has had
+    /// its outcome already. Answered by [`Reply::Done`] either way.
+    Cancel(CallId),
 }
 
 /// Who is calling.
@@ -197,6 +200,9 @@ pub enum Error {
     /// The request makes no sense, such as by naming something that does not exist.
     #[error("{0}")]
     Invalid(String),
+    /// The client took the step back. Not applied.
+    #[error("the step was cancelled, and was not applied")]
+    Cancelled,
 }
 
 /// What the planner made of a step.

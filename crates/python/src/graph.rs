@@ -5,9 +5,10 @@ use std::sync::Arc;
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
 use serde::de::DeserializeOwned;
+use stepwise_graph::ops::{Cond, Scan, While};
 use stepwise_graph::{
-    Constraint, Context, Gradient, Graph, GraphError, Initializer, NodeId, Op, Origin, Pure, Step, Value,
-    Variable,
+    Constraint, Context, Gradient, Graph, GraphError, Initializer, NodeId, Op, Origin, Pure, Region, Step,
+    Value, Variable,
 };
 
 use crate::convert::to_tensor;
@@ -49,6 +50,18 @@ fn context(scope: Option<PyScope>, origin: &str) -> PyResult<Context> {
     })
 }
 
+/// A branch or a loop, ready to be added to a graph.
+#[pyclass(name = "Control", module = "stepwise._core", frozen)]
+pub(crate) struct PyControl(Pure);
+
+/// Which operation some bodies are for.
+#[derive(serde::Deserialize)]
+enum ControlKind {
+    Cond,
+    While,
+    Scan { carries: usize, sequences: usize, reverse: bool },
+}
+
 /// A graph under construction.
 #[pyclass(name = "Graph", module = "stepwise._core")]
 #[derive(Default)]
@@ -67,7 +80,7 @@ impl PyGraph {
         self.graph.nodes().len()
     }
 
-    /// Adds an operation given as JSON, or a constant given as an array.
+    /// Adds an operation given as JSON or as a branch or loop, or a constant given as an array.
     fn add<'py>(
         &mut self,
         op: &Bound<'py, PyAny>,
@@ -77,7 +90,10 @@ impl PyGraph {
     ) -> PyResult<PyNode<'py>> {
         let parsed = match op.extract::<&str>() {
             Ok(json) => parse(json, origin)?,
-            Err(_) => Op::Pure(Pure::Constant(to_tensor(op)?)),
+            Err(_) => Op::Pure(match op.cast::<PyControl>() {
+                Ok(control) => control.get().0.clone(),
+                Err(_) => Pure::Constant(to_tensor(op)?),
+            }),
         };
         let id = self.graph.add(parsed, &values(inputs), context(scope, origin)?).map_err(graph_error)?;
         self.describe(op.py(), id.0)
@@ -132,6 +148,30 @@ impl PyGraph {
         Ok(gradients.map_err(graph_error)?.into_iter().map(parts).collect())
     }
 
+    /// See [`Graph::outline`]. Gives the operation, what it captures, and the nodes that it must come after.
+    fn outline(
+        &self,
+        kind: &str,
+        parameters: &str,
+        first: Option<u32>,
+        results: Vec<Vec<PyValue>>,
+        origin: &str,
+    ) -> PyResult<(PyControl, Vec<PyValue>, Vec<u32>)> {
+        let region = Region { parameters: parse(parameters, origin)?, first: first.map(NodeId) };
+        let results: Vec<_> = results.into_iter().map(values).collect();
+        let outline = self.graph.outline(&region, &results).map_err(graph_error)?;
+        let op = match (parse(kind, origin)?, &outline.bodies[..]) {
+            (ControlKind::Cond, [a, b]) => Cond { then: a.clone(), otherwise: b.clone() }.into(),
+            (ControlKind::While, [a, b]) => While { condition: a.clone(), body: b.clone() }.into(),
+            (ControlKind::Scan { carries, sequences, reverse }, [body]) => {
+                Scan { body: body.clone(), carries, sequences, reverse }.into()
+            }
+            _ => return Err(pyo3::exceptions::PyValueError::new_err("the wrong number of bodies")),
+        };
+        let captures = outline.captures.iter().map(|value| (value.node.0, value.output)).collect();
+        Ok((PyControl(op), captures, outline.after.iter().map(|node| node.0).collect()))
+    }
+
     /// See [`Step::prune`].
     fn prune(&self, fed: Vec<PyValue>, fetches: Vec<PyValue>, updates: Vec<u32>) -> PyResult<PyStep> {
         let updates: Vec<NodeId> = updates.into_iter().map(NodeId).collect();
@@ -151,6 +191,11 @@ impl PyStep {
     /// How many nodes it has, counting a replicated one once.
     fn __len__(&self) -> usize {
         self.step.graph.nodes().len()
+    }
+
+    /// Whether it has a loop, and so may never end.
+    fn loops(&self) -> bool {
+        self.step.loops()
     }
 
     /// The name and the user's line of each input, in the order of feeds.

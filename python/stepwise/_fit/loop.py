@@ -16,6 +16,7 @@ from tqdm.auto import tqdm
 
 from stepwise._fit.batches import FULL_BYTES, HURRY_BYTES, Batches, by_index
 from stepwise._fit.saves import Period, Saver
+from stepwise._session.cancellable import abandon
 from stepwise._session.records import Checkpoint, Result
 from stepwise._session.step import CompiledStep
 from stepwise.errors import Error, Loss, OutcomeUnknown, Overloaded, ResultExpired, StepsLost, Unavailable
@@ -135,6 +136,11 @@ class _Loop:
             except (Unavailable, Overloaded, OutcomeUnknown) as error:
                 self._drain()
                 self._back_off(error, patience)
+            except KeyboardInterrupt:
+                # The newest first, so that the batches which commit leave no gap.
+                for future in reversed(self.window):
+                    abandon(future)
+                raise
             except Exception:
                 self._drain()
                 raise
@@ -180,9 +186,10 @@ class _Loop:
 
     def _take_oldest(self) -> None:
         try:
-            result = self.window.popleft().result()
+            result = self.window[0].result()
         except ResultExpired:
             result = None
+        self.window.popleft()
         index, self.done, self.failing_since = self.done, self.done + 1, None
         if index == self.checking:
             self.checking = None

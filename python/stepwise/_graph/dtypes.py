@@ -29,11 +29,12 @@ def to_array(value: Any, dtype: np.dtype | None = None) -> np.ndarray:
     Floats may be rounded, but nothing else is lost in silence: that raises `ValueError`.
     """
     try:
+        value = from_dlpack(value)
         # NumPy would keep an integer beyond 64 bits as an object.
         array = np.asarray(
             float(value) if type(value) is int and dtype is not None and dtype.kind == "f" else value
         )
-    except (TypeError, OverflowError) as error:
+    except (TypeError, OverflowError, BufferError, RuntimeError) as error:
         raise ValueError(str(error)) from None
     if array.dtype.kind not in "biuf":
         raise ValueError(f"{value!r:.80} is not an array of numbers that a tensor can hold")
@@ -50,6 +51,13 @@ def to_array(value: Any, dtype: np.dtype | None = None) -> np.ndarray:
     if dtype.kind != "f" and not np.array_equal(converted, array):
         raise ValueError(f"some of the values do not fit in {dtype}")
     return converted
+
+
+def from_dlpack(value: Any) -> Any:
+    """Another library's array as NumPy's, with no copy. Anything else is left as it is."""
+    if isinstance(value, np.ndarray) or not hasattr(value, "__dlpack__"):
+        return value
+    return np.from_dlpack(value)
 
 
 def is_weak(value: Any) -> bool:

@@ -23,12 +23,17 @@ if TYPE_CHECKING:
 
 Value = tuple[int, int]
 """A node and one of its outputs."""
-Operation = str | np.ndarray
-"""The JSON of a native operation, or a constant."""
+Operation = Any
+"""The JSON of a native operation, an array for a constant, or a native branch or loop."""
 Described = tuple[int, int | None, list[tuple[str, tuple[int | None, ...]]]]
 """A node, its replicas, and the dtype and shape of each output."""
 
 encode = json.JSONEncoder(separators=(",", ":")).encode
+
+PARAMETER = "\0parameter"
+"""How the name begins of an input that stands for a loop's argument while the loop is traced."""
+watchers: ContextVar[tuple[dict[Nodes, int], ...]] = ContextVar("watchers", default=())
+"""For each branch that is being traced, its first node in each graph. It cannot know which it is in."""
 
 
 class Scope(NamedTuple):
@@ -57,8 +62,10 @@ class Nodes:
         """Appends a node in the current scope."""
         origin = origin or user_line()
         described = self.native.add(op, inputs, self.scope, origin)
+        for starts in watchers.get():
+            starts.setdefault(self, described[0])
         if self.graph is None:
-            self._draft.append((op if isinstance(op, str) else op.copy(), inputs, origin))
+            self._draft.append((op.copy() if isinstance(op, np.ndarray) else op, inputs, origin))
         return described
 
     def value(self, tensor: Tensor) -> Value:

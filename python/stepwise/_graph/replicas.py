@@ -3,12 +3,12 @@
 from __future__ import annotations
 
 import functools
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from contextvars import ContextVar
 from typing import Any
 
+from stepwise._graph import trees
 from stepwise._graph.arguments import as_int
-from stepwise._graph.dtypes import is_weak
 from stepwise._graph.nodes import encode
 from stepwise._graph.origin import graph_error
 from stepwise._graph.tensor import Tensor, emit
@@ -50,14 +50,8 @@ def replicate(f: Callable[..., Any], n: int) -> Callable[..., Any]:
 
 
 def _map(function: Callable[[Any], Tensor], tree: Any) -> Any:
-    """Applies `function` to the leaves. A list of numbers is one, and None and updates pass through."""
-    if isinstance(tree, Mapping):
-        return {key: _map(function, value) for key, value in tree.items()}
-    is_vector = isinstance(tree, list) and any(map(is_weak, tree))
-    if isinstance(tree, tuple | list) and not is_vector:
-        members = [_map(function, member) for member in tree]
-        return type(tree)(*members) if hasattr(tree, "_fields") else type(tree)(members)
-    return tree if tree is None or isinstance(tree, Update) else function(tree)
+    """Applies `function` to the leaves, but for updates."""
+    return trees.map_leaves(lambda leaf: leaf if isinstance(leaf, Update) else function(leaf), tree)
 
 
 def replica_count() -> int:

@@ -128,7 +128,9 @@ class Tensor:
         return (self[row] for row in range(len(self)))
 
     def __bool__(self) -> bool:
-        raise graph_error("bool", f"{self!r} has no value until a step runs: use sw.where or sw.check")
+        raise graph_error(
+            "bool", f"{self!r} has no value until a step runs: use sw.where, sw.cond or sw.check"
+        )
 
     def __array__(self, *args: Any, **kwargs: Any) -> np.ndarray:
         raise graph_error(

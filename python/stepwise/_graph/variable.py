@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 import stepwise as sw
-from stepwise._graph import dtypes, replicas
+from stepwise._graph import conditions, dtypes, replicas
 from stepwise._graph.nodes import Described, Nodes, encode
 from stepwise._graph.origin import graph_error
 from stepwise._graph.tensor import Tensor, emit, emit_all
@@ -21,6 +21,8 @@ class Variable(Tensor):
 
     Inside `sw.replicate`, `add` and `scatter_add` gain the sum of what the replicas give, and
     `scatter_assign` takes the replicas in order. `assign` needs one value for all of them.
+
+    An update that is made under `sw.when` applies only if its condition holds.
     """
 
     __slots__ = ("_index", "name", "origin", "shards", "trainable")
@@ -41,11 +43,20 @@ class Variable(Tensor):
 
     def assign(self, value: Any) -> Update:
         """Makes it `value`, which is broadcast to its shape."""
-        return self._update("Assign", self._whole(value, "assign to"))
+        value = self._whole(value, "assign to")
+        if (condition := conditions.current.get()) is None:
+            return self._update("Assign", value)
+        # To assign the old value instead would undo the step's earlier updates.
+        operands = (sw.arange(len(self)) if self.ndim else sw.asarray(0), sw.broadcast_to(value, self.shape))
+        return self._update("ScatterAssign", *(conditions.once_if(condition, x) for x in operands))
 
     def add(self, value: Any) -> Update:
         """Adds `value`, which is broadcast to its shape."""
-        value = replicas.lift(self._value(value, "add to"), replicas.current.get())
+        value = self._value(value, "add to")
+        if (condition := conditions.current.get()) is not None:
+            # Adding +0.0 would change -0.0.
+            value = sw.where(condition, value, np.array(-0.0).astype(self.dtype))
+        value = replicas.lift(value, replicas.current.get())
         return self._update("Add", self._whole(replicas.sum_of_replicas(value), "add to"))
 
     def subtract(self, value: Any) -> Update:
@@ -70,6 +81,8 @@ class Variable(Tensor):
         return self._update("ScatterAdd", ids, values)
 
     def _update(self, kind: str, *operands: Tensor) -> Update:
+        if conditions.in_loop.get():
+            raise graph_error(f"update of {self.name!r}", "a loop cannot update: carry the value out of it")
         inputs = [self._nodes.value(operand) for operand in operands]
         node, _, _ = self._nodes.add(encode({"Update": [self._index, kind]}), inputs)
         return Update(self._nodes, [node], f"{kind} to {self.name!r}")
@@ -98,8 +111,12 @@ class Variable(Tensor):
         return self._broadcast(value, self.shape) if value.ndim else value
 
     def _scattered(self, rows: Any, values: Any, verb: str) -> tuple[Tensor, Tensor]:
+        if not self.ndim:
+            raise graph_error(f"{verb} {self.name!r}", "a scalar has no rows")
         ids, values = self._ids(rows, verb), self._value(values, verb)
         values = self._broadcast(values, (*ids.shape, *self.shape[1:]), ids)
+        if (condition := conditions.current.get()) is not None:
+            ids, values = conditions.once_if(condition, ids), conditions.once_if(condition, values)
         count = ids.replicas or values.replicas or replicas.current.get()
         return replicas.lift(ids, count), replicas.lift(values, count)
 

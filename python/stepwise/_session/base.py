@@ -125,7 +125,10 @@ class Session(ABC):
 
     @abstractmethod
     def close(self, wait: bool = True) -> None:
-        """Ends the session. Its steps finish first; or, without `wait`, they get `OutcomeUnknown`."""
+        """Ends the session. Its steps finish first; or, without `wait`, they get `OutcomeUnknown`.
+
+        A loop that is still running when its session ends, or its program dies, is stopped.
+        """
 
     def __enter__(self) -> Session:
         return self

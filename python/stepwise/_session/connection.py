@@ -7,21 +7,21 @@ import os
 import threading
 import weakref
 from collections.abc import Callable, Iterable
-from concurrent.futures import Future
 from typing import Any
 
 from stepwise import _core
+from stepwise._session.cancellable import Cancellable
 
 Addresses = str | Iterable[str]
 Folder = str | os.PathLike[str]
 
 
-class Call(Future):
-    """A call under way. It cannot be cancelled, since the cluster may already have acted on it."""
+class Call(Cancellable):
+    """A call under way. Only a step can be cancelled."""
 
     def __init__(self, connection: Connection, finish: Callable[[Any], Any] = lambda value: value) -> None:
         super().__init__()
-        self.set_running_or_notify_cancel()
+        self._settled_by = connection._settler
         self._connection = connection
         self._finish = finish
         self._failed_as: int | None = None

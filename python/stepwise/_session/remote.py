@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 import math
 from collections import deque
 from collections.abc import Callable, Iterable
@@ -108,7 +109,8 @@ class RemoteSession(Session):
         self, handle: int, key: str, feeds: _core.Feeds, finish: Callable[[Committed], Result]
     ) -> Future[Result]:
         call = Call(self._connection, finish)
-        self._native.submit(call, handle, key, feeds)
+        number = self._native.submit(call, handle, key, feeds)
+        call._ask_to_stop = functools.partial(self._native.cancel, number)
         return call
 
     def _restore(self, checkpoint_id: str) -> Loss:

@@ -8,6 +8,7 @@ import math
 import threading
 from collections import OrderedDict
 from collections.abc import Callable, Iterable, Iterator
+from concurrent import futures
 from concurrent.futures import Future
 from typing import NamedTuple
 
@@ -15,6 +16,7 @@ import numpy as np
 
 from stepwise import _core
 from stepwise._session.base import NoSuchVariable, Selector, Session
+from stepwise._session.cancellable import Background, abandon, wait_or_cancel
 from stepwise._session.records import Checkpoint, Commit, Explanation, Result, VariableInfo
 from stepwise._session.step import Committed, failed
 from stepwise.errors import (
@@ -31,6 +33,7 @@ from stepwise.errors import (
 CHECKPOINTS_KEPT = 5
 KEPT_BYTES_A_STEP = 64 << 10
 KEPT_BYTES = 16 << 20
+BACKGROUND_STEPS = 512
 
 
 class _Done(NamedTuple):
@@ -55,6 +58,8 @@ class SerialSession(Session):
     def __init__(self, workspace: str, run: str | None) -> None:
         super().__init__(workspace, run)
         self._lock = threading.Lock()
+        # Steps with loops run on threads of their own, so that they can be cancelled. These have not ended.
+        self._background: list[Background] = []
         self._interpreter: _core.Interpreter | None = _core.Interpreter()
         self._keys: dict[str, _Done] = {}
         self._fetches: OrderedDict[int, list[np.ndarray]] = OrderedDict()
@@ -102,11 +107,27 @@ class SerialSession(Session):
         """Does nothing: no one else can reach the workspace."""
 
     def close(self, wait: bool = True) -> None:
+        try:
+            if wait:
+                self._catch_up()
+        finally:
+            for future in self._background[::-1]:
+                abandon(future)
         with self._lock:
             self._interpreter, self._saved = None, {}
 
+    def _catch_up(self) -> None:
+        """Waits for the steps that were submitted earlier."""
+        futures.wait(list(self._background))
+
     @contextlib.contextmanager
     def _turn(self) -> Iterator[_core.Interpreter]:
+        self._catch_up()
+        with self._open() as interpreter:
+            yield interpreter
+
+    @contextlib.contextmanager
+    def _open(self) -> Iterator[_core.Interpreter]:
         with self._lock:
             if self._interpreter is None:
                 raise InvalidRequest("the session is closed")
@@ -123,11 +144,17 @@ class SerialSession(Session):
         pass
 
     def _run(self, handle: _core.Step, key: str, feeds: _core.Feeds) -> Committed:
+        if handle.loops():
+            return wait_or_cancel(self._submit(handle, key, feeds, lambda committed: committed), None)
+        self._catch_up()
+        return self._commit(handle, key, feeds, None)
+
+    def _commit(self, handle: _core.Step, key: str, feeds: _core.Feeds, stop: _core.Stop | None) -> Committed:
         fingerprint = _core.Interpreter.fingerprint(handle, feeds)
-        with self._turn() as interpreter:
+        with self._open() as interpreter:
             if key in self._keys:
                 return self._recall(key, fingerprint)
-            fetches = interpreter.run(handle, feeds)
+            fetches = interpreter.run(handle, feeds, stop)
             self._keys[key] = done = _Done(next(self._steps), fingerprint)
             self._keep(done.step, fetches)
             return done.step, fetches
@@ -152,10 +179,18 @@ class SerialSession(Session):
     def _submit(
         self, handle: _core.Step, key: str, feeds: _core.Feeds, finish: Callable[[Committed], Result]
     ) -> Future[Result]:
-        try:
-            return _resolved(finish(self._run(handle, key, feeds)))
-        except Error as error:
-            return failed(error)
+        if not self._background and not handle.loops():
+            try:
+                return _resolved(finish(self._run(handle, key, feeds)))
+            except Error as error:
+                return failed(error)
+        futures.wait(self._background[-BACKGROUND_STEPS : 1 - BACKGROUND_STEPS])
+        future = Background(
+            lambda stop: finish(self._commit(handle, key, feeds, stop)), list(self._background)
+        )
+        self._background.append(future)
+        future.add_done_callback(self._background.remove)
+        return future
 
     def _read(self, select: Selector) -> np.ndarray:
         with self._turn() as interpreter:

@@ -13,6 +13,7 @@ import numpy as np
 from stepwise import _core
 from stepwise._graph.tensor import Tensor
 from stepwise._graph.update import flatten_effects
+from stepwise._session.cancellable import wait_or_cancel
 from stepwise._session.records import Form, Result
 from stepwise._step import BuiltStep, build_step
 from stepwise.errors import Error
@@ -65,12 +66,17 @@ class CompiledStep:
         self._plain = self._compile(self._fed)
         self._variants: dict[tuple[Tensor, ...], Variant] = {}
 
-    def run(self, feeds: Feeds | None = None, key: str | None = None) -> Result:
+    def run(self, feeds: Feeds | None = None, key: str | None = None, timeout: float | None = None) -> Result:
         """Runs the step and waits for it to commit.
 
         `feeds` maps inputs, by name or as tensors, to arrays. Any other tensor may be fed too, and what only
         it needed is then not run. Running again under the same `key` never applies the updates twice.
+
+        After `timeout` seconds the step is cancelled and raises `sw.Cancelled`, unless it commits first.
+        Ctrl-C cancels it too, but does not wait to learn which happened.
         """
+        if timeout is not None:
+            return wait_or_cancel(self._submit(self._prepare(feeds), self.session._key(key)), timeout)
         key, (variant, copied) = self.session._key(key), self._prepare(feeds)
         finish = self._finisher(key)
         return finish(self.session._run(variant.handle, key, copied))
@@ -80,7 +86,7 @@ class CompiledStep:
 
         Steps commit in the order submitted. The arrays are copied, and may be reused straight away. If a step
         fails for the cluster's reasons, so do the session's later ones, until the program has looked at one
-        of those failures; so retries keep their order.
+        of those failures; so retries keep their order. `future.cancel()` takes the step back.
         """
         key = self.session._key(key)
         try:

@@ -4,6 +4,7 @@
 //! A value's gradient has the value's own replicas. So what the replicas owe to a tensor that they all saw
 //! whole is added up within each replica first, and crosses between them once.
 
+mod control;
 mod emitter;
 mod sparse;
 
@@ -11,10 +12,11 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use stepwise_tensor::{Tensor, kernels};
 
+use self::control::ControlCall;
 use self::emitter::Emitter;
 use self::sparse::Rows;
 use crate::ops::Call;
-use crate::{Constraint, Context, Dim, Graph, GraphError, NodeId, Op, Pure, Value, VariableRef};
+use crate::{Constraint, Context, Dim, Graph, GraphError, Node, NodeId, Op, Pure, Value, VariableRef};
 
 type Result<T> = std::result::Result<T, GraphError>;
 
@@ -43,7 +45,7 @@ impl Graph {
         self.check_differentiable(y, xs, &context)?;
         let one =
             kernels::cast(&Tensor::scalar(1.0), self.type_of(y).dtype).expect("a scalar casts to any type");
-        let replicas = self.replicas_of(y);
+        let (replicas, first) = (self.replicas_of(y), self.nodes().len());
         let mut pass = Backpropagation {
             reached: self.reached_from(xs, y.node),
             wanted: xs.iter().map(|&x| (x, None)).collect(),
@@ -65,6 +67,7 @@ impl Graph {
                 entry.insert(pass.result(x)?);
             }
         }
+        self.derived.push(first..self.nodes().len());
         Ok(xs.iter().map(|x| gradients[x]).collect())
     }
 
@@ -130,15 +133,14 @@ impl Backpropagation<'_> {
             return Ok(());
         }
         let node = self.emitter.graph.node(id).clone();
-        // No operation has more than one float output.
-        let output = Value { node: id, output: matches!(node.op, Op::SumRows { .. }).into() };
-        let Some(terms) = self.terms.remove(&output) else { return Ok(()) };
-        self.emitter.context = Context { origin: node.origin.clone(), ..self.caller.clone() };
-        if node.constraint != Constraint::default() {
-            self.emitter.context.constraint = node.constraint.clone();
+        if let Op::Pure(pure) = &node.op
+            && pure.bodies().next().is_some()
+        {
+            return self.visit_control(id, &node, pure);
         }
-        let grad = self.total(terms, node.replicas)?;
-        self.wanted.entry(output).and_modify(|wanted| *wanted = Some(grad));
+        // No other operation has more than one float output.
+        let output = Value { node: id, output: matches!(node.op, Op::SumRows { .. }).into() };
+        let Some(grad) = self.complete(output, &node)? else { return Ok(()) };
         match &node.op {
             Op::Read(variable) => self.reads.entry(*variable).or_default().push(grad),
             Op::Lookup(variable) => {
@@ -146,12 +148,48 @@ impl Backpropagation<'_> {
             }
             op => {
                 for (position, &input) in node.inputs.iter().enumerate() {
-                    if self.reached[input.node.index()] && self.emitter.graph.type_of(input).dtype.is_float()
-                    {
+                    if self.is_wanted(input) {
                         self.pass_back(op, Call { inputs: &node.inputs, output, grad }, position)?;
                     }
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// The gradient of one of a node's outputs, unless it is zero. What is added next is on the node's behalf.
+    fn complete(&mut self, output: Value, node: &Node) -> Result<Option<Value>> {
+        let Some(terms) = self.terms.remove(&output) else { return Ok(None) };
+        self.emitter.context = Context { origin: node.origin.clone(), ..self.caller.clone() };
+        if node.constraint != Constraint::default() {
+            self.emitter.context.constraint = node.constraint.clone();
+        }
+        let grad = self.total(terms, node.replicas)?;
+        self.wanted.entry(output).and_modify(|wanted| *wanted = Some(grad));
+        Ok(Some(grad))
+    }
+
+    fn is_wanted(&self, input: Value) -> bool {
+        self.reached[input.node.index()] && self.emitter.graph.type_of(input).dtype.is_float()
+    }
+
+    /// A branch or a loop passes the gradients of all its outputs back at once.
+    fn visit_control(&mut self, id: NodeId, node: &Node, op: &Pure) -> Result<()> {
+        let mut grads = Vec::new();
+        for output in 0..node.outputs.len() {
+            let grad = self.complete(Value { node: id, output: output as u16 }, node)?;
+            grads.extend(grad.map(|grad| (output, grad)));
+        }
+        let wanted: Vec<_> = (0..node.inputs.len()).filter(|&at| self.is_wanted(node.inputs[at])).collect();
+        let call = ControlCall { inputs: &node.inputs, grads: &grads, wanted: &wanted };
+        let terms = match op {
+            _ if grads.is_empty() || wanted.is_empty() => return Ok(()),
+            Pure::Cond(cond) => control::cond(&mut self.emitter, cond, &call)?,
+            Pure::Scan(scan) => control::scan(&mut self.emitter, scan, &call)?,
+            _ => return Err(self.emitter.graph.blame(id, "it has no gradient: use scan, or stop_gradient")),
+        };
+        for (position, term) in wanted.into_iter().zip(terms) {
+            self.owe(node.inputs[position], term, self.emitter.graph.replicas_of(term))?;
         }
         Ok(())
     }

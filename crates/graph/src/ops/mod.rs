@@ -9,6 +9,7 @@
 mod backward;
 mod basic;
 mod binary;
+pub(crate) mod control;
 mod index;
 mod layout;
 mod matmul;
@@ -29,6 +30,7 @@ use self::backward::Backward;
 pub use self::backward::{Builder, Call};
 pub use self::basic::{Cast, Check, Identity, Select, StopGradient};
 pub use self::binary::Binary;
+pub use self::control::{Body, Cond, Execution, Scan, While};
 pub use self::index::{Gather, OneHot, Scatter, TakeAlongAxis};
 pub use self::layout::{Concat, Pad, Slice, Transpose, Unslice};
 pub use self::matmul::Matmul;
@@ -130,6 +132,9 @@ operations! {
     RandomUniform = "random_uniform",
     RandomNormal = "random_normal",
     RandomIntegers = "random_integers",
+    Cond = "cond",
+    While = "while_loop",
+    Scan = "scan",
 }
 
 impl Pure {

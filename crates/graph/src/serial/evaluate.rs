@@ -1,13 +1,15 @@
 //! One pass over a step's nodes, in order, that changes no variable.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use rayon::prelude::*;
 use smallvec::{SmallVec, smallvec};
-use stepwise_tensor::{Result, Tensor};
+use stepwise_tensor::{Result, Tensor, TensorError};
 
 use super::update::Update;
 use super::{rows, sums};
-use crate::ops::Outputs;
-use crate::{GraphError, Node, Op, Step, Value, VariableRef};
+use crate::ops::{Execution, Outputs};
+use crate::{GraphError, Node, Op, Pure, Step, Value, VariableRef};
 
 /// A value in each of its replicas. An unreplicated value has one tensor.
 type Replicas = Vec<Tensor>;
@@ -18,6 +20,7 @@ pub(super) fn evaluate(
     step: &Step,
     feeds: &[Tensor],
     variables: &[&Tensor],
+    stop: &AtomicBool,
 ) -> std::result::Result<(Vec<Tensor>, Updates), GraphError> {
     let mut live = Live::new(step);
     let mut updates = Vec::new();
@@ -28,7 +31,7 @@ pub(super) fn evaluate(
         let node = step.graph.node(id);
         let inputs = node.inputs.iter().map(|&input| live.take(input)).collect();
         let outputs =
-            run(node, inputs, variables, &mut updates).map_err(|error| step.graph.blame(id, error))?;
+            run(node, inputs, variables, &mut updates, stop).map_err(|error| step.graph.blame(id, error))?;
         for (output, tensors) in outputs.into_iter().enumerate() {
             live.put(Value { node: id, output: output as u16 }, tensors);
         }
@@ -41,8 +44,12 @@ fn run(
     mut inputs: Vec<Replicas>,
     variables: &[&Tensor],
     updates: &mut Updates,
+    stop: &AtomicBool,
 ) -> Result<Vec<Replicas>> {
     Ok(match node.op {
+        Op::Pure(ref pure) if pure.loops() => {
+            in_each_replica(node, inputs, |arguments| run_loop(pure, arguments, stop))?
+        }
         Op::Pure(ref pure) => in_each_replica(node, inputs, |arguments| pure.eval(arguments))?,
         Op::Input { .. } => Vec::new(),
         Op::Read(variable) => vec![vec![variables[variable.index()].clone()]],
@@ -65,6 +72,16 @@ fn run(
             vec![vec![ids], vec![sums]]
         }
     })
+}
+
+fn run_loop(op: &Pure, inputs: &[Tensor], stop: &AtomicBool) -> Result<Outputs> {
+    let mut execution = Execution::new(op.clone(), inputs.to_vec());
+    while !stop.load(Ordering::Relaxed) {
+        if let Some(outputs) = execution.resume()? {
+            return Ok(outputs);
+        }
+    }
+    Err(TensorError::Invalid("it was stopped".into()))
 }
 
 /// Calls `kernel` on each replica's inputs. If several fail, the error is that of the lowest.

@@ -9,6 +9,7 @@ mod update;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use rayon::prelude::*;
 use stepwise_tensor::{Tensor, TensorError};
@@ -78,13 +79,23 @@ impl Interpreter {
     /// Runs a step, first creating any variable that it lacks, and gives its fetches. On an error no variable
     /// has changed.
     pub fn run(&mut self, step: &Step, feeds: &[Tensor]) -> Result<Vec<Tensor>, GraphError> {
+        self.run_until(step, feeds, &AtomicBool::new(false))
+    }
+
+    /// As [`Self::run`], but any loop fails soon after `stop` is set.
+    pub fn run_until(
+        &mut self,
+        step: &Step,
+        feeds: &[Tensor],
+        stop: &AtomicBool,
+    ) -> Result<Vec<Tensor>, GraphError> {
         step.check_feeds(feeds)?;
         let declared = step.graph.variables();
         self.declare(declared)?;
         let variables = &mut self.variables;
         self.threads.install(|| {
             let before: Vec<&Tensor> = declared.iter().map(|variable| &variables[&variable.name].1).collect();
-            let (fetches, updates) = evaluate::evaluate(step, feeds, &before)?;
+            let (fetches, updates) = evaluate::evaluate(step, feeds, &before, stop)?;
             for (variable, update) in updates {
                 let (_, value) = variables.get_mut(&declared[variable.index()].name).expect("declared above");
                 update.apply(value);

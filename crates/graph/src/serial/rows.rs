@@ -4,9 +4,7 @@ use stepwise_tensor::{DType, Result, Tensor, TensorError};
 
 /// The ids as positions among the rows of `table`.
 pub(super) fn positions(table: &Tensor, ids: &Tensor) -> Result<Vec<usize>> {
-    let Some(&size) = table.shape().first() else {
-        return Err(TensorError::Mismatch("a scalar has no rows".into()));
-    };
+    let size = table.rows();
     let position = |index: i64| {
         usize::try_from(index).ok().filter(|&row| row < size).ok_or(TensorError::OutOfRange { index, size })
     };
@@ -30,6 +28,7 @@ pub(super) fn check_values(table: &Tensor, ids: &Tensor, values: &Tensor) -> Res
 }
 
 pub(super) fn gather(table: &Tensor, ids: &Tensor) -> Result<Tensor> {
+    stepwise_tensor::ensure!(!table.shape().is_empty(), "a scalar has no rows");
     let positions = positions(table, ids)?;
     let mut rows = Tensor::scratch(table.dtype(), &[ids.shape(), table.row_shape()].concat())?;
     let (source, width) = (table.bytes(), table.row_bytes());

@@ -86,7 +86,7 @@ impl Flow<'_> {
         let mut inputs = inputs.collect::<Option<Vec<_>>>()?;
         match &node.op {
             Op::Pure(Pure::Constant(tensor)) => Some(tensor.clone()),
-            Op::Pure(pure) if is_small_and_static(self, id) => {
+            Op::Pure(pure) if pure.bodies().next().is_none() && is_small_and_static(self, id) => {
                 let seconds = self.estimate_seconds(id);
                 *budget_seconds = Some(*budget_seconds - seconds).filter(|&left| left >= 0.0)?;
                 pure.eval(&mut inputs).ok()?.pop()

@@ -140,7 +140,7 @@ impl Connection {
         self.client.release(CompiledId(compiled));
     }
 
-    /// Gives the step's number and its fetches.
+    /// Gives the step's number and its fetches. Ctrl-C cancels the step.
     fn run<'py>(
         &self,
         py: Python<'py>,
@@ -152,11 +152,11 @@ impl Connection {
         self.wait_for_room(py)?;
         let (reply, pending) = Pending::new();
         let call = self.client.submit(CompiledId(compiled), key, feeds.0.clone(), reply);
-        let outcome = wait(py, pending)?;
+        let outcome = wait(py, pending).inspect_err(|_| self.cancel(call.0))?;
         value(py, outcome.inspect_err(|_| self.client.notice(call)))
     }
 
-    /// Blocks only while too many steps are unanswered.
+    /// Gives the call's id. Blocks only while too many steps are unanswered.
     fn submit(
         &self,
         py: Python<'_>,
@@ -164,10 +164,14 @@ impl Connection {
         compiled: u64,
         key: String,
         feeds: &Feeds,
-    ) -> PyResult<()> {
+    ) -> PyResult<u64> {
         self.wait_for_room(py)?;
-        self.client.submit(CompiledId(compiled), key, feeds.0.clone(), self.reply_to(py, token)?);
-        Ok(())
+        Ok(self.client.submit(CompiledId(compiled), key, feeds.0.clone(), self.reply_to(py, token)?).0)
+    }
+
+    /// Asks the leader to take a step back. The step's own outcome says whether it did.
+    fn cancel(&self, call: u64) {
+        self.client.call_then(Request::Cancel(CallId(call)), |_, _| {});
     }
 
     /// Says that the user has seen this step fail.

@@ -10,5 +10,6 @@ use pyo3::prelude::*;
 pub(crate) fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<connection::Connection>()?;
     module.add_class::<feeds::Feeds>()?;
+    module.add_class::<serial::Stop>()?;
     module.add_class::<serial::PyInterpreter>()
 }

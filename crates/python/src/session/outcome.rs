@@ -55,6 +55,7 @@ pub(super) fn exception(py: Python<'_>, error: Error) -> PyErr {
             Error::Checkpoint(_) => errors.call_method1("CheckpointError", (&text,)),
             Error::Denied(_) => errors.call_method1("Denied", (&text,)),
             Error::Invalid(_) => errors.call_method1("InvalidRequest", (&text,)),
+            Error::Cancelled => errors.call_method1("Cancelled", (&text,)),
             // Only a read gets this, and it starts again.
             Error::NotLeader(_) => Err(PyConnectionResetError::new_err("the snapshot went with its leader")),
         }

@@ -1,6 +1,7 @@
 //! The serial interpreter, for `sw.serial()`.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use pyo3::prelude::*;
 use stepwise_graph::serial::Interpreter;
@@ -10,6 +11,23 @@ use super::feeds::Feeds;
 use super::outcome::{arrays, exception, plain};
 use crate::convert::{to_numpy, to_tensor};
 use crate::graph::{PyStep, graph_error};
+
+/// Stops a step's loops, from another thread.
+#[pyclass(module = "stepwise._core", frozen)]
+#[derive(Default)]
+pub(super) struct Stop(AtomicBool);
+
+#[pymethods]
+impl Stop {
+    #[new]
+    fn new() -> Self {
+        Self::default()
+    }
+
+    fn set(&self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
 
 /// A workspace's variables, in this process. The caller keeps threads from using it at once.
 #[pyclass(name = "Interpreter", module = "stepwise._core")]
@@ -36,9 +54,14 @@ impl PyInterpreter {
         py: Python<'py>,
         step: &PyStep,
         feeds: &Feeds,
+        stop: Option<&Stop>,
     ) -> PyResult<Vec<Bound<'py, PyAny>>> {
-        let fetches = py.detach(|| self.0.run(&step.step, &feeds.0));
-        arrays(py, &fetches.map_err(|error| exception(py, Error::StepFailed(error)))?)
+        let never = Stop::default();
+        let Stop(stop) = stop.unwrap_or(&never);
+        let fetches = py.detach(|| self.0.run_until(&step.step, &feeds.0, stop));
+        let cause =
+            |error| if stop.load(Ordering::Relaxed) { Error::Cancelled } else { Error::StepFailed(error) };
+        arrays(py, &fetches.map_err(|error| exception(py, cause(error)))?)
     }
 
     /// The whole of a variable, or the rows with these ids.

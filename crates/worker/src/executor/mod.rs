@@ -1,15 +1,17 @@
 //! Runs programs, for agents and tasks alike. It does no I/O: launches and transfers are handed in, and
 //! [`Event`]s come out. Nothing ever blocks; an instruction that must wait is simply not ready.
 
+mod loops;
 mod perform;
 mod recorder;
 mod run;
 mod table;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
+use stepwise_graph::ops::Execution;
 use stepwise_planner::{Action, Place, Program};
 use stepwise_protocol::shard::Shard;
 use stepwise_protocol::step::{Failure, Launch, Transfer};
@@ -17,6 +19,7 @@ use stepwise_protocol::{Epoch, PlanId, ShardId, StepId, StepKey, TraceId, Variab
 use stepwise_tensor::{Tensor, TensorError};
 use stepwise_trace::Timeline;
 
+use self::loops::Loop;
 use self::perform::ShardVersion;
 pub use self::recorder::Clock;
 use self::recorder::{Ran, Recorder};
@@ -66,6 +69,10 @@ pub struct Executor {
     early: BTreeMap<StepKey, Vec<Transfer>>,
     /// The instructions that wait for each version.
     blocked: BTreeMap<ShardVersion, Vec<(Ticket, u32)>>,
+    /// The loops under way, in the order of their turns.
+    loops: VecDeque<Loop>,
+    /// Whether the last turn was a loop's.
+    looped_last: bool,
     next_ticket: Ticket,
     recorder: Recorder,
 }
@@ -184,7 +191,7 @@ impl Executor {
 
     /// Whether [`Self::advance`] has anything to do.
     pub fn is_ready(&self) -> bool {
-        !self.ready.is_empty()
+        !self.ready.is_empty() || !self.loops.is_empty()
     }
 
     /// Whether nothing of any step is held.
@@ -192,8 +199,13 @@ impl Executor {
         self.runs.is_empty() && self.early.is_empty()
     }
 
-    /// Runs the oldest step that can run, until it must wait or has sent something that should not.
+    /// Runs the oldest step that can run, until it must wait or has sent something that should not. While
+    /// there are loops, every other turn is a slice of one.
     pub fn advance(&mut self, shards: &mut Shards, events: &mut Vec<Event>) {
+        self.looped_last = !self.loops.is_empty() && (self.ready.is_empty() || !self.looped_last);
+        if self.looped_last {
+            return self.advance_loop(events);
+        }
         let Some(ticket) = self.ready.pop_first() else { return };
         let (table, run) = self.runs.get_mut(&ticket).expect("a ready ticket has a run");
         let (events_before, mut inputs, mut written) = (events.len(), Vec::new(), Vec::new());
@@ -213,6 +225,13 @@ impl Executor {
             }
             let traced = run.trace.map(|trace| (trace, run.input_bytes(instruction), self.recorder.now()));
             inputs.extend(instruction.inputs.iter().map(|&slot| run.take(slot)));
+            if let Action::Compute(pure) = action
+                && pure.loops()
+            {
+                let execution = Execution::new(pure.clone(), std::mem::take(&mut inputs));
+                self.loops.push_back(Loop { ticket, instruction: index, execution, traced });
+                continue;
+            }
             // A kernel's bug must cost its step, not the shards that this process holds.
             let perform = AssertUnwindSafe(|| run.perform(table, action, &mut inputs, shards, events));
             let outputs = catch_unwind(perform).unwrap_or_else(|panic| Err(describe(action, panic)));
@@ -241,6 +260,8 @@ impl Executor {
     fn end(&mut self, ticket: Ticket, failure: Option<Failure>) -> Event {
         let (_, mut run) = self.runs.remove(&ticket).expect("it was running");
         self.tickets.remove(&run.key);
+        self.ready.remove(&ticket);
+        self.loops.retain(|turn| turn.ticket != ticket);
         run.fetches.sort_by_key(|(position, _)| *position);
         match failure {
             Some(failure) => Event::Failed(run.key, failure),
@@ -253,6 +274,7 @@ impl Executor {
         self.tickets.retain(|&key, _| is_live(&self.standings, key));
         self.runs.retain(|_, (_, run)| self.tickets.contains_key(&run.key));
         self.ready.retain(|ticket| self.runs.contains_key(ticket));
+        self.loops.retain(|turn| self.runs.contains_key(&turn.ticket));
         self.blocked.retain(|_, waiting| waiting.iter().any(|(ticket, _)| self.runs.contains_key(ticket)));
     }
 }

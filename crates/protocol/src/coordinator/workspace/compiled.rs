@@ -35,7 +35,9 @@ impl Compiled {
         let mut writes: Vec<_> = updated.collect();
         writes.sort_unstable();
         writes.dedup();
-        let nodes: Vec<_> = nodes.iter().map(|node| (&node.op, &node.inputs, &node.after)).collect();
+        let bare =
+            |op: &Op| if let Op::Pure(pure) = op { Op::Pure(pure.without_origins()) } else { op.clone() };
+        let nodes: Vec<_> = nodes.iter().map(|node| (bare(&node.op), &node.inputs, &node.after)).collect();
         let variables: Vec<_> = variables.iter().map(|v| (&v.name, v.dtype, &v.shape)).collect();
         let meaning = hash(&(nodes, variables, &step.feeds, &step.fetches));
         let fingerprint = Fingerprint(hash(&(&step, placer)));

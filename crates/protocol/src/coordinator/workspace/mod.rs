@@ -5,6 +5,7 @@
 //! deal with faults. `reads` and `saves` run as `errands` beside the steps, and `publisher` writes manifests.
 
 mod admission;
+mod cancel;
 mod compiled;
 mod epochs;
 mod errands;

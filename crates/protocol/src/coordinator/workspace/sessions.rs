@@ -120,6 +120,7 @@ impl Workspace {
             self.turns.retain(|&session| session != id);
             self.plans.forget_compiles(connection);
             self.forget_reads(cx, connection);
+            self.cancel_orphaned_loops(cx, id);
         }
     }
 
@@ -145,6 +146,10 @@ impl Workspace {
             Request::Acknowledge(generation) => return self.acknowledge(cx, id, caller, generation),
             Request::Release(compiled) => {
                 self.sessions.entry(id).and_modify(|session| drop(session.compiled.remove(&compiled)));
+                return cx.out.reply_after_log(caller, Ok(Reply::Done));
+            }
+            Request::Cancel(call) => {
+                self.cancel(cx, id, call);
                 return cx.out.reply_after_log(caller, Ok(Reply::Done));
             }
             Request::Unpin(snapshot) => {

@@ -1,0 +1,246 @@
+//! Runs a branch or a loop a slice at a time, so that whoever runs it can do other work, or drop it.
+
+use smallvec::SmallVec;
+use stepwise_tensor::{DType, Result, Tensor, TensorError, ensure, mismatch};
+
+use super::{Body, Cond, Line, Scan, While};
+use crate::ops::Outputs;
+use crate::{Pure, TensorType, Value};
+
+/// The work in one slice, in rough nanoseconds. It is counted and not timed, so runs can be replayed.
+const SLICE: usize = 200_000;
+const CALL: usize = 100;
+const BYTES_A_NANOSECOND: usize = 8;
+
+/// What is left of a slice.
+type Budget = usize;
+
+/// One operation under way.
+pub struct Execution(State);
+
+enum State {
+    New(Pure, Vec<Tensor>),
+    Branch(Frame),
+    While(Box<Looping>),
+    Scan(Box<Scanning>),
+}
+
+impl Execution {
+    /// Does no work yet.
+    pub fn new(op: Pure, inputs: Vec<Tensor>) -> Self {
+        Self(State::New(op, inputs))
+    }
+
+    /// Works for a fraction of a millisecond, or for one long kernel. Gives the outputs once it has ended.
+    pub fn resume(&mut self) -> Result<Option<Outputs>> {
+        Ok(self.work(&mut { SLICE })?.map(Outputs::from_vec))
+    }
+
+    fn work(&mut self, budget: &mut Budget) -> Result<Option<Vec<Tensor>>> {
+        match &mut self.0 {
+            State::New(op, inputs) => {
+                self.0 = match op {
+                    Pure::Cond(cond) => State::Branch(choose(cond, std::mem::take(inputs))?),
+                    Pure::While(op) => State::While(Box::new(Looping::new(op, std::mem::take(inputs))?)),
+                    Pure::Scan(op) => State::Scan(Box::new(Scanning::new(op, std::mem::take(inputs))?)),
+                    plain => return plain.eval(inputs).map(|outputs| Some(outputs.into_vec())),
+                };
+                self.work(budget)
+            }
+            State::Branch(frame) => frame.work(budget),
+            State::While(looping) => looping.work(budget),
+            State::Scan(scanning) => scanning.work(budget),
+        }
+    }
+}
+
+fn is_true(condition: Option<&Tensor>) -> Result<bool> {
+    let condition = condition.filter(|x| x.dtype() == DType::Bool && x.shape().is_empty());
+    condition.map(|x| x.bytes()[0] != 0).ok_or_else(|| mismatch!("a condition is a boolean scalar"))
+}
+
+fn choose(cond: &Cond, mut inputs: Vec<Tensor>) -> Result<Frame> {
+    let body = if is_true(inputs.first())? { &cond.then } else { &cond.otherwise };
+    Frame::new(body, inputs.split_off(1))
+}
+
+/// One call of a body.
+struct Frame {
+    body: Body,
+    /// The line to run next.
+    line: usize,
+    slots: Vec<Option<Tensor>>,
+    reads: Vec<u32>,
+    /// That line, if it is a branch or a loop that has begun.
+    inner: Option<Box<Execution>>,
+}
+
+impl Frame {
+    fn new(body: &Body, arguments: Vec<Tensor>) -> Result<Self> {
+        check_types(body.parameters(), &arguments)?;
+        let reads = body.0.reads.clone();
+        let mut frame =
+            Self { body: body.clone(), line: 0, slots: vec![None; reads.len()], reads, inner: None };
+        frame.put(0, arguments);
+        Ok(frame)
+    }
+
+    fn work(&mut self, budget: &mut Budget) -> Result<Option<Vec<Tensor>>> {
+        let body = self.body.clone();
+        let source = &body.0.source;
+        while *budget > 0 {
+            *budget = budget.saturating_sub(CALL);
+            let Some(line) = source.lines.get(self.line) else {
+                let results: Vec<_> = source.results.iter().map(|&result| self.take(result)).collect();
+                return check_types(&source.types, &results).map(|()| Some(results));
+            };
+            let blame =
+                |error| TensorError::Invalid(format!("{} at {}: {error}", line.op.name(), line.origin));
+            if let Some(outputs) = self.run(line, budget).map_err(blame)? {
+                self.put(body.0.first_slots[source.parameters.len() + self.line], outputs);
+                (self.line, self.inner) = (self.line + 1, None);
+            }
+        }
+        Ok(None)
+    }
+
+    fn run(&mut self, line: &Line, budget: &mut Budget) -> Result<Option<Outputs>> {
+        if let Some(inner) = &mut self.inner {
+            return Ok(inner.work(budget)?.map(Outputs::from_vec));
+        }
+        let mut inputs: SmallVec<[Tensor; 3]> = line.inputs.iter().map(|&input| self.take(input)).collect();
+        if line.op.bodies().next().is_some() {
+            self.inner = Some(Box::new(Execution::new(line.op.clone(), inputs.into_vec())));
+            return Ok(None);
+        }
+        let outputs = line.op.eval(&mut inputs)?;
+        let bytes: usize = inputs.iter().chain(&outputs).map(|x| x.bytes().len()).sum();
+        *budget = budget.saturating_sub(bytes / BYTES_A_NANOSECOND);
+        Ok(Some(outputs))
+    }
+
+    fn put(&mut self, first_slot: usize, tensors: impl IntoIterator<Item = Tensor>) {
+        for (slot, tensor) in (first_slot..).zip(tensors) {
+            self.slots[slot] = (self.reads[slot] > 0).then_some(tensor);
+        }
+    }
+
+    /// The last reader gets the tensor itself, and may overwrite it.
+    fn take(&mut self, value: Value) -> Tensor {
+        let slot = self.body.0.first_slots[value.node.index()] + usize::from(value.output);
+        self.reads[slot] -= 1;
+        let held = &mut self.slots[slot];
+        if self.reads[slot] == 0 { held.take() } else { held.clone() }
+            .expect("a line reads only earlier ones")
+    }
+}
+
+fn check_types(types: &[TensorType], tensors: &[Tensor]) -> Result<()> {
+    ensure!(types.len() == tensors.len(), "its body has {} tensors for {}", tensors.len(), types.len());
+    match types.iter().zip(tensors).find(|(ty, tensor)| !ty.admits(tensor)) {
+        Some((ty, tensor)) => Err(mismatch!("its body has {} where it needs {ty}", TensorType::of(tensor))),
+        None => Ok(()),
+    }
+}
+
+struct Looping {
+    op: While,
+    fixed: Vec<Tensor>,
+    /// The carry while the condition is being worked out. The body takes it away.
+    carry: Option<Vec<Tensor>>,
+    frame: Frame,
+}
+
+impl Looping {
+    fn new(op: &While, mut inputs: Vec<Tensor>) -> Result<Self> {
+        let frame = Frame::new(&op.condition, inputs.clone())?;
+        let fixed = inputs.split_off(op.body.types().len().min(inputs.len()));
+        Ok(Self { op: op.clone(), fixed, carry: Some(inputs), frame })
+    }
+
+    fn work(&mut self, budget: &mut Budget) -> Result<Option<Vec<Tensor>>> {
+        while let Some(results) = self.frame.work(budget)? {
+            let (body, mut arguments) = match self.carry.take() {
+                Some(carry) if !is_true(results.first())? => return Ok(Some(carry)),
+                Some(carry) => (&self.op.body, carry),
+                None => (&self.op.condition, self.carry.insert(results).clone()),
+            };
+            arguments.extend_from_slice(&self.fixed);
+            self.frame = Frame::new(body, arguments)?;
+        }
+        Ok(None)
+    }
+}
+
+struct Scanning {
+    op: Scan,
+    carry: Vec<Tensor>,
+    /// The type of the carry, to the last length.
+    carried: Vec<TensorType>,
+    sequences: Vec<Tensor>,
+    fixed: Vec<Tensor>,
+    /// Made when the first row shows their shapes.
+    stacks: Vec<Tensor>,
+    rows: usize,
+    rows_done: usize,
+    frame: Option<Frame>,
+}
+
+impl Scanning {
+    fn new(op: &Scan, mut carry: Vec<Tensor>) -> Result<Self> {
+        op.check_arity(carry.len())?;
+        let fixed = carry.split_off(op.carries + op.sequences);
+        let sequences = carry.split_off(op.carries);
+        let rows = sequences[0].rows();
+        ensure!(sequences.iter().all(|x| x.shape().first() == Some(&rows)), "its sequences differ in length");
+        let (op, carried, stacks) = (op.clone(), carry.iter().map(TensorType::of).collect(), Vec::new());
+        Ok(Self { op, carry, carried, sequences, fixed, stacks, rows, rows_done: 0, frame: None })
+    }
+
+    fn work(&mut self, budget: &mut Budget) -> Result<Option<Vec<Tensor>>> {
+        while self.rows_done < self.rows {
+            let row = if self.op.reverse { self.rows - 1 - self.rows_done } else { self.rows_done };
+            let mut frame = self.frame.take().map_or_else(|| self.begin(row), Ok)?;
+            let Some(results) = frame.work(budget)? else {
+                self.frame = Some(frame);
+                return Ok(None);
+            };
+            self.record(row, results)?;
+        }
+        if self.rows == 0 {
+            let empty = |ty: &TensorType| {
+                let row = ty.dims.iter().map(|dim| dim.known().unwrap_or(0));
+                Tensor::zeros(ty.dtype, &std::iter::once(0).chain(row).collect::<Vec<_>>())
+            };
+            self.stacks = self.op.body.types()[self.op.carries..].iter().map(empty).collect::<Result<_>>()?;
+        }
+        Ok(Some(self.carry.drain(..).chain(self.stacks.drain(..)).collect()))
+    }
+
+    fn begin(&mut self, row: usize) -> Result<Frame> {
+        let mut arguments = std::mem::take(&mut self.carry);
+        for sequence in &self.sequences {
+            arguments.push(sequence.slice_rows(row..row + 1).reshaped(sequence.row_shape())?);
+        }
+        arguments.extend_from_slice(&self.fixed);
+        Frame::new(&self.op.body, arguments)
+    }
+
+    fn record(&mut self, row: usize, mut results: Vec<Tensor>) -> Result<()> {
+        let pieces = results.split_off(self.op.carries);
+        check_types(&self.carried, &results)?;
+        if self.rows_done == 0 {
+            let stack =
+                |piece: &Tensor| Tensor::scratch(piece.dtype(), &[&[self.rows], piece.shape()].concat());
+            self.stacks = pieces.iter().map(stack).collect::<Result<_>>()?;
+        }
+        for (stack, piece) in self.stacks.iter_mut().zip(&pieces) {
+            let (first, now) = (stack.row_shape(), piece.shape());
+            ensure!(first == now, "a result had shape {first:?} at first, and then {now:?}");
+            let width = piece.bytes().len();
+            stack.bytes_mut()[row * width..][..width].copy_from_slice(piece.bytes());
+        }
+        (self.carry, self.rows_done) = (results, self.rows_done + 1);
+        Ok(())
+    }
+}

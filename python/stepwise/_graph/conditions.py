@@ -1,0 +1,48 @@
+"""Updates that apply only when a condition holds."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
+
+from stepwise._graph import dtypes
+from stepwise._graph.origin import graph_error
+from stepwise._graph.tensor import Tensor
+from stepwise._ops.base import Like, cast, pure, tensor
+
+current: ContextVar[Tensor | None] = ContextVar("condition", default=None)
+"""What must hold for an update that is made now to apply."""
+in_loop: ContextVar[bool] = ContextVar("in_loop", default=False)
+"""Whether the body of a loop is being traced."""
+
+
+@contextmanager
+def when(condition: Like) -> Iterator[None]:
+    """Updates made in the block apply only in steps where the boolean scalar holds. Blocks nest.
+
+    In other steps they change no bit, and their ids may be out of range. Their operands are still computed.
+
+        with sw.when(sw.isfinite(loss)):
+            update = optimizer.minimize(loss)
+    """
+    condition, outer = as_condition(condition, "when"), current.get()
+    token = current.set(condition if outer is None else outer & condition)
+    try:
+        yield
+    finally:
+        current.reset(token)
+
+
+def as_condition(value: Like, operation: str) -> Tensor:
+    """`value` as a boolean scalar."""
+    condition = tensor(value, operation)
+    if condition.dtype != dtypes.bool_ or condition.ndim:
+        raise graph_error(operation, f"a condition is a boolean scalar, not {condition!r}")
+    return condition
+
+
+def once_if(condition: Tensor, x: Tensor) -> Tensor:
+    """`x` under a new first axis, whose length is 1 if the condition holds and 0 if not."""
+    count = pure("expand_dims", cast(condition, dtypes.int64), axes=[0])
+    return pure("repeat", pure("expand_dims", x, axes=[0]), count)

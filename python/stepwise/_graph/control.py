@@ -1,0 +1,210 @@
+"""Branches and loops. Each is traced once, and becomes one operation that runs whole on one task.
+
+Their functions may use any tensor or variable from outside, and work inside `sw.replicate`, where each
+replica goes its own way. A function cannot reach a shard, so indexing a variable by ids that it computes
+reads the whole variable, and gives it a dense gradient: look a large table's rows up first.
+"""
+
+from __future__ import annotations
+
+import itertools
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from contextvars import ContextVar
+from typing import Any
+
+import numpy as np
+
+from stepwise._graph import conditions, dtypes, trees
+from stepwise._graph.conditions import as_condition, when
+from stepwise._graph.nodes import PARAMETER, Nodes, Scope, encode, host, watchers
+from stepwise._graph.origin import graph_error, user_line
+from stepwise._graph.tensor import Shape, Tensor, emit, emit_all
+from stepwise._graph.update import Update, group
+from stepwise._ops.base import Like, cast, constant, promoted, tensor
+from stepwise._ops.creation import arange
+
+Type = tuple[np.dtype, Shape]
+_names = itertools.count()
+
+
+def cond(pred: Like, true_fn: Callable[..., Any], false_fn: Callable[..., Any], *operands: Any) -> Any:
+    """`true_fn(*operands)` if the boolean scalar holds, or else `false_fn(*operands)`. Only that one runs.
+
+    Both must give the same structure of tensors, of the same types. Or they may give updates, which are made
+    as under `sw.when`. What an update or `sw.all_sum` needs is computed whichever branch is taken.
+    """
+    pred, starts = as_condition(pred, "cond"), {}
+    with _setting(watchers, (*watchers.get(), starts)):
+        with when(pred):
+            first = true_fn(*operands)
+        with when(~pred):
+            second = false_fn(*operands)
+    updates = trees.leaves((first, second))
+    if updates and all(isinstance(leaf, Update) for leaf in updates):
+        return group(updates)
+    others = _leaves_like(first, second, "cond", "its branches give")
+    pairs = [_agree(a, b) for a, b in zip(trees.leaves(first), others, strict=True)]
+    values = [pair for pair in pairs if not isinstance(pair, Update)]
+    results = [[pair[side] for pair in values] for side in (0, 1)]
+    outputs = iter(_emit("Cond", [pred], [], results, starts))
+    return trees.rebuild(first, [pair if isinstance(pair, Update) else next(outputs) for pair in pairs])
+
+
+def _agree(a: Any, b: Any) -> Update | list[Tensor]:
+    if isinstance(a, Update) and isinstance(b, Update):
+        return group(a, b)
+    return (
+        promoted("cond", a, b)
+        if dtypes.is_weak(a) or dtypes.is_weak(b)
+        else [tensor(x, "cond") for x in (a, b)]
+    )
+
+
+def while_loop(cond_fn: Callable[[Any], Like], body_fn: Callable[[Any], Any], init: Any) -> Any:
+    """Starting from `init`, replaces the carry by `body_fn(carry)` for as long as `cond_fn(carry)` holds.
+
+    The carry is any structure of tensors. Their types and ranks are fixed, but their lengths may change. What
+    does not depend on it is computed once, before the loop. There is no gradient: `sw.scan` has one.
+
+    A loop that never ends holds up only its workspace's later commits, until its step is cancelled.
+    """
+    carry = _Carry("while_loop", init)
+    with _setting(conditions.in_loop, True):
+        while not carry.settles(body_fn(carry.begin()), may_grow=True):
+            pass
+        holds = as_condition(cond_fn(trees.rebuild(init, carry.stand_ins.tensors)), "while_loop")
+    outputs = _emit("While", carry.first(), carry.stand_ins.declared, [[holds], carry.next])
+    return trees.rebuild(init, outputs)
+
+
+def scan(
+    f: Callable[[Any, Any], tuple[Any, Any]],
+    init: Any,
+    xs: Any = None,
+    length: int | Tensor | None = None,
+    reverse: bool = False,
+) -> tuple[Any, Any]:
+    """Runs `carry, y = f(carry, x)` for each row `x` of `xs`, and gives the last carry and the stacked `y`.
+
+    Each of these is any structure of tensors, or None, and no shape may change from row to row. Without `xs`,
+    `length` says how many times to run. With `reverse` it starts at the last row, and each `y` stays in the
+    row of its `x`. What depends on neither the carry nor `x` is computed once, before the loop.
+    """
+    sequences = [tensor(x, "scan") for x in trees.leaves(xs)] + ([] if length is None else [arange(length)])
+    if not sequences or not all(x.ndim for x in sequences):
+        raise graph_error("scan", "it needs a length, or sequences that each have a first axis")
+    carry, rows = _Carry("scan", init), _StandIns([(x.dtype, x.shape[1:]) for x in sequences], sequences)
+    with _setting(conditions.in_loop, True):
+        while True:
+            pair = f(carry.begin(), trees.rebuild(xs, rows.tensors))
+            if not isinstance(pair, tuple | list) or len(pair) != 2:
+                raise graph_error("scan", f"its function must give (carry, y), not {pair!r:.200}")
+            if carry.settles(pair[0], may_grow=False):
+                break
+    kind = {"Scan": {"carries": len(carry.next), "sequences": len(sequences), "reverse": bool(reverse)}}
+    results = carry.next + [tensor(y, "scan") for y in trees.leaves(pair[1])]
+    outputs = _emit(kind, carry.first() + sequences, carry.stand_ins.declared + rows.declared, [results])
+    return trees.rebuild(init, outputs), trees.rebuild(pair[1], outputs[len(carry.next) :])
+
+
+class _StandIns:
+    """The inputs that a loop's function is traced on."""
+
+    def __init__(self, types: Sequence[Type], beside: Sequence[Any]) -> None:
+        def native(dtype: np.dtype, shape: Shape) -> dict[str, Any]:
+            return {"dtype": dtype.name, "dims": ["Unknown" if n is None else {"Known": n} for n in shape]}
+
+        self.declared = [(f"{PARAMETER} {next(_names)}", native(*ty)) for ty in types]
+        self.tensors = [
+            emit(encode({"Input": {"name": name, "ty": ty}}), nodes=host(beside))
+            for name, ty in self.declared
+        ]
+
+
+class _Carry:
+    """A loop's carry, whose types are widened until its function keeps them.
+
+    So a Python number takes on the type of what it turns into, and a length that changes comes to vary.
+    """
+
+    def __init__(self, operation: str, init: Any) -> None:
+        self._operation, self._init = operation, init
+        self._leaves = [x if dtypes.is_weak(x) else tensor(x, operation) for x in trees.leaves(init)]
+        narrowest = {bool: dtypes.bool_, int: dtypes.int64, float: dtypes.float32}
+        self._types = [
+            (x.dtype, x.shape) if isinstance(x, Tensor) else (narrowest[type(x)], ()) for x in self._leaves
+        ]
+
+    def begin(self) -> Any:
+        """A new carry to trace the function on."""
+        self.stand_ins = _StandIns(self._types, self._leaves)
+        return trees.rebuild(self._init, self.stand_ins.tensors)
+
+    def settles(self, returned: Any, may_grow: bool) -> bool:
+        """Takes what the function gave. If that has other types, they are widened, to be traced again."""
+        operation, before = self._operation, self._types
+        given = _leaves_like(self._init, returned, operation, "the carry before and after has")
+        self.next = [
+            constant(x, dtypes.promote([dtype], [x]), operation)
+            if dtypes.is_weak(x)
+            else tensor(x, operation)
+            for x, (dtype, _) in zip(given, before, strict=True)
+        ]
+        self._types = []
+        for first, (dtype, shape), x in zip(self._leaves, before, self.next, strict=True):
+            if may_grow and len(shape) == x.ndim:
+                shape = tuple(n if n == now else None for n, now in zip(shape, x.shape, strict=True))
+            self._types.append(
+                (dtypes.promote([dtype, x.dtype], []) if dtypes.is_weak(first) else dtype, shape)
+            )
+        # Only a carry that began as a Python number can be wider than what the function gives.
+        self.next = [
+            cast(x, dtype) if dtypes.is_weak(first) else x
+            for first, (dtype, _), x in zip(self._leaves, self._types, self.next, strict=True)
+        ]
+        return self._types == before
+
+    def first(self) -> list[Tensor]:
+        """The carry before the first round."""
+        return [
+            x if isinstance(x, Tensor) else constant(x, dtype, self._operation)
+            for x, (dtype, _) in zip(self._leaves, self._types, strict=True)
+        ]
+
+
+def _leaves_like(like: Any, tree: Any, operation: str, who: str) -> list[Any]:
+    try:
+        return trees.leaves_like(like, tree)
+    except ValueError:
+        raise graph_error(operation, f"{who} different structures: {like!r:.200} and {tree!r:.200}") from None
+
+
+def _emit(
+    kind: Any,
+    leading: list[Tensor],
+    parameters: list[Any],
+    results: list[list[Tensor]],
+    starts: dict[Nodes, int] | None = None,
+) -> list[Tensor]:
+    """Lifts what was traced into bodies, and adds the operation. `starts` is where a branch began."""
+    nodes = host([*leading, *itertools.chain(*results)])
+    first = None if starts is None else 0 if nodes.graph is None else starts.get(nodes, len(nodes.native))
+    values = [[nodes.value(x) for x in body] for body in results]
+    op, captures, after = nodes.native.outline(encode(kind), encode(parameters), first, values, user_line())
+    captured = [Tensor(nodes, nodes.native.describe(node), output) for node, output in captures]
+    outer = nodes.scope
+    nodes.scope = (outer or Scope())._replace(after=tuple({*after, *(outer or Scope()).after}))
+    try:
+        return emit_all(op, leading + captured, nodes)
+    finally:
+        nodes.scope = outer
+
+
+@contextmanager
+def _setting(variable: ContextVar, value: Any) -> Iterator[None]:
+    token = variable.set(value)
+    try:
+        yield
+    finally:
+        variable.reset(token)

@@ -1,0 +1,221 @@
+"""Layers, written on the public API alone.
+
+A layer declares its variables as `<name>/<part>` when it is made, and is then a function of tensors. Calling
+it twice shares its weights. All of these are in `sw.nn` too.
+"""
+
+from __future__ import annotations
+
+import math
+import zlib
+from typing import Any, Literal
+
+import numpy as np
+
+import stepwise as sw
+
+__all__ = [
+    "Dropout", "Embedding", "EmbeddingBag", "Layer", "LayerNorm", "Linear", "MultiHeadAttention", "attention",
+    "dropout", "embedding_bag", "layer_norm",
+]  # fmt: skip
+
+Pooling = Literal["sum", "mean"]
+
+
+def embedding_bag(
+    table: sw.Tensor, ids: Any, lengths: Any = None, *, mode: Pooling = "sum", weights: Any = None
+) -> sw.Tensor:
+    """Pools the rows of `table` in each bag of ids. An empty bag gives zeroes.
+
+    The bags are the last axis of `ids`. Or, with `lengths`, they lie end to end in a vector of ids. `weights`
+    has the shape of `ids` and scales each row.
+    """
+    if mode not in ("sum", "mean"):
+        raise sw.GraphError(f"embedding_bag: the mode is 'sum' or 'mean', not {mode!r}", "embedding_bag")
+    rows = table[ids] if weights is None else table[ids] * sw.asarray(weights, table.dtype)[..., None]
+    if lengths is None:
+        return (
+            rows.sum(-2) if mode == "sum" else rows.sum(-2) / sw.asarray(sw.size(ids, -1), rows.dtype).clip(1)
+        )
+    count = sw.size(lengths, 0)
+    sums = sw.segment_sum(rows, sw.repeat(sw.arange(count), lengths), count)
+    return sums if mode == "sum" else sums / sw.asarray(lengths, rows.dtype).clip(1)[:, None]
+
+
+def layer_norm(x: sw.Tensor, scale: Any = None, bias: Any = None, epsilon: float = 1e-5) -> sw.Tensor:
+    """Gives the last axis a mean of 0 and a variance of 1, and then scales and shifts it."""
+    centred = x - x.mean(-1, keepdims=True)
+    y = centred * sw.rsqrt(sw.square(centred).mean(-1, keepdims=True) + epsilon)
+    y = y if scale is None else y * scale
+    return y if bias is None else y + bias
+
+
+def dropout(x: sw.Tensor, rate: float, *, seed: int, counter: Any) -> sw.Tensor:
+    """Zeroes each element with probability `rate`, and scales the rest to keep the mean.
+
+    The choice is a function of `seed` and `counter`, as in `sw.random`, so a step that is retried repeats it.
+    """
+    if not 0 <= rate < 1:
+        raise sw.GraphError(f"dropout: the rate must be at least 0 and under 1, not {rate!r}", "dropout")
+    if rate == 0:
+        return x
+    return sw.where(sw.random.bernoulli(sw.shape(x), rate, seed=seed, counter=counter), 0, x / (1 - rate))
+
+
+def attention(
+    query: sw.Tensor,
+    key: sw.Tensor,
+    value: sw.Tensor,
+    mask: Any = None,
+    *,
+    causal: bool = False,
+    scale: float | None = None,
+) -> sw.Tensor:
+    """Scaled dot-product attention over tensors of shape (..., positions, features).
+
+    `mask` broadcasts to (..., queries, keys), and is true where a query may look. With `causal`, none looks
+    past its own position. A query that may look nowhere gives zeroes.
+    """
+    scale = sw.rsqrt(sw.asarray(sw.size(query, -1), query.dtype)) if scale is None else scale
+    scores = (query * scale) @ key.mT
+    if causal:
+        earlier = sw.arange(sw.size(key, -2)) <= sw.arange(sw.size(query, -2))[:, None]
+        mask = earlier if mask is None else sw.logical_and(earlier, mask)
+    if mask is None:
+        return sw.nn.softmax(scores) @ value
+    # With minus infinity, a row that is all masked would be NaN.
+    shares = sw.nn.softmax(sw.where(mask, scores, np.finfo(scores.dtype).min))
+    return sw.where(mask, shares, 0) @ value
+
+
+class Layer:
+    """A function that owns the variables under its name."""
+
+    def __init__(self, graph: sw.Graph, name: str) -> None:
+        self.graph, self.name = graph, name
+
+    @property
+    def variables(self) -> list[sw.Variable]:
+        """Those that can be trained."""
+        named = self.graph.variables.items()
+        return [v for name, v in named if name.startswith(f"{self.name}/") and v.trainable]
+
+    def __repr__(self) -> str:
+        shapes = (f"{v.name.removeprefix(f'{self.name}/')}={v.shape}" for v in self.variables)
+        return f"{type(self).__name__}({', '.join([repr(self.name), *shapes])})"
+
+
+class Linear(Layer):
+    """`x @ weight + bias`, on the last axis."""
+
+    def __init__(
+        self,
+        graph: sw.Graph,
+        name: str,
+        inputs: int,
+        outputs: int,
+        *,
+        bias: bool = True,
+        init: Any = None,
+        dtype: Any = "float32",
+    ) -> None:
+        super().__init__(graph, name)
+        init = sw.init.glorot_uniform() if init is None else init
+        self.weight = graph.variable(f"{name}/weight", (inputs, outputs), dtype, init)
+        self.bias = graph.variable(f"{name}/bias", (outputs,), dtype) if bias else None
+
+    def __call__(self, x: sw.Tensor) -> sw.Tensor:
+        return x @ self.weight if self.bias is None else x @ self.weight + self.bias
+
+
+class Embedding(Layer):
+    """A row for each id. Only the rows that a step uses are read and updated."""
+
+    def __init__(
+        self,
+        graph: sw.Graph,
+        name: str,
+        rows: int,
+        width: int,
+        *,
+        shards: int = 1,
+        init: Any = None,
+        dtype: Any = "float32",
+    ) -> None:
+        super().__init__(graph, name)
+        init = sw.init.normal(std=1 / math.sqrt(max(width, 1))) if init is None else init
+        self.weight = graph.variable(f"{name}/weight", (rows, width), dtype, init, shards)
+
+    def __call__(self, ids: Any) -> sw.Tensor:
+        return self.weight[ids]
+
+
+class EmbeddingBag(Embedding):
+    """An `Embedding` whose rows are pooled by `embedding_bag`."""
+
+    def __init__(
+        self, graph: sw.Graph, name: str, rows: int, width: int, *, mode: Pooling = "sum", **table: Any
+    ) -> None:
+        super().__init__(graph, name, rows, width, **table)
+        self.mode = mode
+
+    def __call__(self, ids: Any, lengths: Any = None, weights: Any = None) -> sw.Tensor:
+        return embedding_bag(self.weight, ids, lengths, mode=self.mode, weights=weights)
+
+
+class LayerNorm(Layer):
+    """`layer_norm`, with a scale and a bias that are learned."""
+
+    def __init__(
+        self, graph: sw.Graph, name: str, width: int, *, epsilon: float = 1e-5, dtype: Any = "float32"
+    ) -> None:
+        super().__init__(graph, name)
+        self.epsilon = epsilon
+        self.scale = graph.variable(f"{name}/scale", (width,), dtype, init=1)
+        self.bias = graph.variable(f"{name}/bias", (width,), dtype)
+
+    def __call__(self, x: sw.Tensor) -> sw.Tensor:
+        return layer_norm(x, self.scale, self.bias, self.epsilon)
+
+
+class Dropout(Layer):
+    """`dropout`, seeded by its name, differently at each call. The training step must advance `counter`."""
+
+    def __init__(self, graph: sw.Graph, name: str, rate: float, counter: sw.Tensor) -> None:
+        super().__init__(graph, name)
+        self.rate, self.counter, self._calls = rate, counter, 0
+
+    def __call__(self, x: sw.Tensor, training: bool = True) -> sw.Tensor:
+        if not training:
+            return x
+        self._calls += 1
+        return dropout(
+            x, self.rate, seed=zlib.crc32(self.name.encode()) + (self._calls << 32), counter=self.counter
+        )
+
+
+class MultiHeadAttention(Layer):
+    """`attention` in several heads, between projections. Inputs are (..., positions, width)."""
+
+    def __init__(self, graph: sw.Graph, name: str, width: int, heads: int, *, dtype: Any = "float32") -> None:
+        if heads < 1 or width % heads:
+            raise sw.GraphError(f"{name}: a width of {width} does not divide into {heads} heads", name)
+        super().__init__(graph, name)
+        self.width, self.heads = width, heads
+        self.query, self.key, self.value, self.output = (
+            Linear(graph, f"{name}/{part}", width, width, dtype=dtype)
+            for part in ("query", "key", "value", "output")
+        )
+
+    def __call__(
+        self, x: sw.Tensor, memory: sw.Tensor | None = None, mask: Any = None, *, causal: bool = False
+    ) -> sw.Tensor:
+        """`x` attends to `memory`, or to itself. `mask` broadcasts to (..., heads, queries, keys)."""
+
+        def by_head(y: sw.Tensor) -> sw.Tensor:
+            return y.reshape(*sw.shape(y)[:-1], self.heads, self.width // self.heads).swapaxes(-2, -3)
+
+        memory = x if memory is None else memory
+        parts = map(by_head, (self.query(x), self.key(memory), self.value(memory)))
+        attended = attention(*parts, mask, causal=causal).swapaxes(-2, -3)
+        return self.output(attended.reshape(*sw.shape(attended)[:-2], self.width))

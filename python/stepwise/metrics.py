@@ -1,0 +1,58 @@
+"""Measures of a model's predictions, written on the public API alone."""
+
+from __future__ import annotations
+
+from typing import Any
+
+import stepwise as sw
+
+__all__ = ["StreamingAUC", "auc"]
+
+
+def auc(labels: Any, scores: Any) -> Any:
+    """The exact area under the ROC curve: the chance that a positive outscores a negative, with ties as half.
+
+    A label over 0.5 is positive. It is NaN without both kinds, or if a score is NaN. Tensors give a float64
+    scalar tensor, and arrays give a float.
+    """
+    positive, flat = sw.ravel(labels) > 0.5, sw.ravel(scores)
+    values, ranks = sw.unique(flat, return_inverse=True)
+    area = sw.where(sw.isnan(flat).any(), float("nan"), _area(_histogram(positive, ranks, sw.size(values))))
+    if isinstance(labels, sw.Tensor) or isinstance(scores, sw.Tensor):
+        return area
+    with sw.serial() as session:
+        return float(session.compile(area).run().value)
+
+
+class StreamingAUC:
+    """The AUC of many steps' probabilities, counted in `bins` equal bins. Those in one bin count as ties."""
+
+    def __init__(self, graph: sw.Graph, name: str, bins: int = 4096) -> None:
+        self.counts = graph.variable(name, (bins, 2), "int64", trainable=False)
+        """The negatives and the positives in each bin."""
+
+    def __repr__(self) -> str:
+        return f"StreamingAUC({self.counts.name!r}, bins={len(self.counts)})"
+
+    def update(self, labels: Any, probabilities: Any) -> sw.Update:
+        """Counts a batch."""
+        bins = len(self.counts)
+        ranks = (sw.ravel(probabilities) * bins).astype("int64").clip(0, bins - 1)
+        return self.counts.add(_histogram(sw.ravel(labels) > 0.5, ranks, bins))
+
+    def result(self) -> sw.Tensor:
+        """The AUC of what earlier steps counted."""
+        return _area(self.counts)
+
+    def reset(self) -> sw.Update:
+        """Forgets what was counted."""
+        return self.counts.assign(0)
+
+
+def _histogram(positive: sw.Tensor, ranks: sw.Tensor, bins: int | sw.Tensor) -> sw.Tensor:
+    return sw.segment_sum(sw.one_hot(positive.astype("int64"), 2, "int64"), ranks, bins)
+
+
+def _area(histogram: sw.Tensor) -> sw.Tensor:
+    negatives, positives = sw.astype(histogram, "float64").T
+    return (positives * (negatives.cumsum() - negatives / 2)).sum() / (positives.sum() * negatives.sum())
