@@ -1,0 +1,194 @@
+"""A loaded model: a function of tensors, whose weights are variables."""
+
+from __future__ import annotations
+
+import itertools
+import math
+import os
+from collections.abc import Collection, Mapping
+from typing import Any
+
+import numpy as np
+import onnx
+from google.protobuf.message import DecodeError
+from onnx import ModelProto, numpy_helper
+
+import stepwise as sw
+from stepwise._graph.origin import graph_error
+from stepwise.onnx._support import UnsupportedModel, survey, walk
+from stepwise.onnx._tracer import Tracer
+from stepwise.onnx._values import DTYPES, Value, as_tensor
+
+SHARD_BYTES = 32 << 20
+Source = str | os.PathLike[str] | bytes | ModelProto
+
+
+def load(
+    source: Source,
+    graph: sw.Graph | None = None,
+    *,
+    shards: int | Mapping[str, int] | None = None,
+    trainable: Collection[str] | None = None,
+    prefix: str = "",
+    dropout_counter: sw.Tensor | None = None,
+) -> Model:
+    """Turns an ONNX model into a function that can be differentiated and replicated.
+
+    Raises `UnsupportedModel`, with a list of everything that Stepwise lacks for it, before building anything.
+
+    Args:
+        source: A file, its bytes, or an `onnx.ModelProto`.
+        graph: Where its variables go. By default, the graph of the tensors that it is first called on.
+        shards: How many shards each embedding table gets, or a count for each weight by name. By default a
+            table gets one for every 32 MiB. A table is a weight whose rows a `Gather` picks. Only those rows
+            are read and updated, unless the model also uses it whole.
+        trainable: The weights that optimizers train. ONNX does not tell parameters from constants, so the
+            default is every float initializer but scalars, masks with infinities, and running statistics.
+        prefix: Goes before each variable's name, to keep two models apart in one workspace.
+        dropout_counter: An integer scalar that differs in each step. `Dropout` needs it in training mode.
+    """
+    return Model(_read(source), graph, shards, trainable, prefix, dropout_counter)
+
+
+def _read(source: Source) -> ModelProto:
+    try:
+        if not isinstance(source, ModelProto):
+            source = (
+                onnx.load_from_string(source) if isinstance(source, bytes) else onnx.load(os.fspath(source))
+            )
+    except (DecodeError, onnx.checker.ValidationError) as error:
+        raise graph_error("onnx.load", f"it cannot be read as an ONNX model: {error}") from None
+    if not source.graph.output:
+        raise graph_error("onnx.load", "it is not an ONNX model with any outputs")
+    return source
+
+
+class Model:
+    """A function from a model's inputs to its outputs. Make one with `sw.onnx.load`."""
+
+    def __init__(
+        self,
+        proto: ModelProto,
+        graph: sw.Graph | None,
+        shards: int | Mapping[str, int] | None,
+        trainable: Collection[str] | None,
+        prefix: str,
+        dropout_counter: sw.Tensor | None,
+    ) -> None:
+        self._proto, self._prefix, self._counter = proto, prefix, dropout_counter
+        self._arrays = initializers(proto)
+        self._inputs = [value for value in proto.graph.input if value.name not in self._arrays]
+        self.input_names = [value.name for value in self._inputs]
+        self.output_names = [value.name for value in proto.graph.output]
+        self.variables: dict[str, sw.Variable] = {}
+        """Its weights under their original names, once it has a graph."""
+        self.graph: sw.Graph | None = None
+        self._trainable = self._parameters() if trainable is None else set(trainable)
+        self._weights = [
+            name
+            for name, x in self._arrays.items()
+            if x.dtype.kind == "f" and (x.ndim or name in self._trainable)
+        ]
+        self._shards = dict(shards) if isinstance(shards, Mapping) else self._shard_tables(shards)
+        if missing := survey(proto) | self._rehearse():
+            raise UnsupportedModel(missing)
+        if unknown := sorted({*self._trainable, *self._shards} - {*self._weights}):
+            raise graph_error("onnx.load", f"the model has no weights {unknown}, only {self._weights}")
+        self._calls = itertools.count()
+        if graph is not None:
+            self._declare(graph)
+
+    def __repr__(self) -> str:
+        signature = f"({', '.join(self.input_names)}) -> ({', '.join(self.output_names)})"
+        return f"Model({signature}, {len(self._weights)} weights)"
+
+    def __call__(self, /, *inputs: Any, **named: Any) -> Any:
+        """Its output, or a tuple if it has several. Inputs go by position or by name. Calls share weights."""
+        given = dict(zip(self.input_names, inputs, strict=False)) | named
+        if len(inputs) + len(named) != len(self._inputs) or given.keys() != set(self.input_names):
+            raise graph_error("ONNX model", f"it takes the inputs {self.input_names}")
+        tensors = {value.name: _conformed(value, given[value.name]) for value in self._inputs}
+        if self.graph is None:
+            graphs = [x.graph for x in tensors.values() if x.graph is not None]
+            if self._weights and not graphs:
+                raise graph_error("ONNX model", "no input belongs to a graph: pass one to sw.onnx.load")
+            self._declare(graphs[0] if graphs else None)
+        tracer = Tracer(self._proto, self._counter)
+        # Each call drops other elements.
+        tracer.draws = itertools.count(next(self._calls) << 32)
+        outputs = tracer.trace(self._arrays | self.variables | tensors)
+        return as_tensor(outputs[0]) if len(outputs) == 1 else tuple(map(as_tensor, outputs))
+
+    def weights(self, session: sw.Session) -> dict[str, np.ndarray]:
+        """The weights as they are now, under their original names. Each is read by itself."""
+        return {
+            name: session.read(self.variables[name]) if self.variables else self._arrays[name]
+            for name in self._weights
+        }
+
+    def save_weights(self, session: sw.Session, path: str | os.PathLike[str]) -> None:
+        """Writes `weights` as a safetensors file, which PyTorch's `load_state_dict` can take."""
+        from safetensors.numpy import save_file
+
+        save_file(self.weights(session), os.fspath(path))
+
+    def _parameters(self) -> set[str]:
+        norms = [node for node in walk(self._proto.graph.node) if node.op_type == "BatchNormalization"]
+        statistics = {name for node in norms for name in node.input[3:]}
+        floats = {name: x for name, x in self._arrays.items() if x.dtype.kind == "f" and x.ndim}
+        return {name for name, x in floats.items() if np.isfinite(x).all()} - statistics
+
+    def _shard_tables(self, count: int | None) -> dict[str, int]:
+        gathers = [node for node in walk(self._proto.graph.node) if node.op_type == "Gather"]
+        picked = {
+            name for node in gathers if not any(axis.i for axis in node.attribute) for name in node.input[:1]
+        }
+        tables = {
+            name: self._arrays[name] for name in self._weights if name in picked and self._arrays[name].ndim
+        }
+        wanted = {
+            name: math.ceil(x.nbytes / SHARD_BYTES) if count is None else count for name, x in tables.items()
+        }
+        return {name: max(1, min(wanted[name], len(x))) for name, x in tables.items()}
+
+    def _rehearse(self) -> set[str]:
+        """What a trace in a scratch graph finds lacking. Inputs stand for the weights, to spare a copy."""
+        scratch, values, problems = sw.Graph(), {}, []
+        for name, x in self._arrays.items():
+            if x.dtype in DTYPES.values():
+                values[name] = scratch.input(name, x.shape, x.dtype) if name in self._weights else x
+        for value in self._inputs:
+            ty = value.type.tensor_type
+            if ty.elem_type in DTYPES and ty.HasField("shape"):
+                values[value.name] = scratch.input(value.name, _shape(value), DTYPES[ty.elem_type])
+        Tracer(self._proto, None if self._counter is None else 0, problems).trace(values)
+        return set(map(str, problems))
+
+    def _declare(self, graph: sw.Graph | None) -> None:
+        self.graph = graph
+        for name in self._weights:
+            x, shards = self._arrays[name], self._shards.get(name, 1)
+            self.variables[name] = graph.variable(
+                self._prefix + name, x.shape, x.dtype, x, shards, name in self._trainable
+            )
+
+
+def initializers(proto: ModelProto) -> dict[str, Value]:
+    """A model's initializers, as arrays."""
+    return {tensor.name: numpy_helper.to_array(tensor) for tensor in proto.graph.initializer}
+
+
+def _shape(value: onnx.ValueInfoProto) -> list[int | None]:
+    return [dim.dim_value if dim.HasField("dim_value") else None for dim in value.type.tensor_type.shape.dim]
+
+
+def _conformed(value: onnx.ValueInfoProto, given: Any) -> sw.Tensor:
+    """The first axis is not held to its declared length, since many exports fix a batch size needlessly."""
+    x, dtype, shape = sw.asarray(given), DTYPES.get(value.type.tensor_type.elem_type), _shape(value)
+    pairs = list(zip(shape, x.shape, strict=False))[1:]
+    fits = len(shape) == x.ndim and all(None in pair or pair[0] == pair[1] for pair in pairs)
+    if (value.type.tensor_type.HasField("shape") and not fits) or not np.can_cast(
+        x.dtype, dtype, "same_kind"
+    ):
+        raise graph_error("ONNX model", f"the input {value.name!r} is {dtype}{shape}, not {x!r}")
+    return x if dtype is None else x.astype(dtype)
