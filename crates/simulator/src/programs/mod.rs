@@ -48,6 +48,8 @@ pub struct Workspace {
     bad_feeds: f64,
     /// The share whose token is [`LETHAL`].
     lethal_feeds: f64,
+    /// Whether each run keeps to one program, so that some go on while others wait for a shard.
+    runs_specialize: bool,
     seed: u64,
 }
 
@@ -84,7 +86,8 @@ impl Workspace {
         };
         // A first value of this size is kept in the store and not in the log.
         let scratch_rows = if random.chance(0.05) { 4200 } else { rows };
-        let [cells, mirror, table] = [(); 3].map(|()| random.within(1..=rows.min(5)));
+        let most_shards = random.one_of([1, 3, rows.min(5), rows.min(5)]);
+        let [cells, mirror, table] = [(); 3].map(|()| random.within(1..=most_shards));
         let variables = vec![
             variable("cells", DType::I64, &[rows, WIDTH], cells, numbered(rows)),
             variable("mirror", DType::I64, &[rows, WIDTH], mirror, zero.clone()),
@@ -110,6 +113,7 @@ impl Workspace {
             rows,
             bad_feeds: random.one_of([0.0, 0.02, 0.1]),
             lethal_feeds: random.one_of([0.0, 0.0, 0.03]),
+            runs_specialize: random.chance(0.4),
             seed: random.bits(),
         }
     }
@@ -118,7 +122,8 @@ impl Workspace {
         let key = format!("{run}/{index}");
         let mix = |seed: u64, byte: u8| Random::new(seed ^ u64::from(byte)).bits();
         let mut random = Random::new(key.bytes().fold(self.seed, mix));
-        let position = random.within(0..=self.programs.len() - 1);
+        let chooser = if self.runs_specialize { run.bytes().fold(self.seed, mix) } else { random.bits() };
+        let position = chooser as usize % self.programs.len();
         let Program { least_ids, is_fussy, .. } = self.programs[position].0;
         let mut ids: Vec<_> =
             (0..least_ids + random.within(0..=3)).map(|_| random.within(0..=self.rows - 1) as i64).collect();
