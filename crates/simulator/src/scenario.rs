@@ -57,11 +57,12 @@ impl Scenario {
         let workspaces: Vec<_> = (0..random.one_of([1, 1, 1, 2]))
             .map(|index| Rc::new(Workspace::draw(format!("space-{index}"), random)))
             .collect();
+        let beat = random.chance(0.5).then_some(storm / 12);
         let clients = (0..random.within(workspaces.len()..=4)).map(|index| Script {
             workload: if index == 0 { WORKLOADS[0] } else { random.one_of(WORKLOADS) },
             workspace: workspaces[index % workspaces.len()].clone(),
             run: format!("run-{index}"),
-            habits: Habits::draw(storm, random),
+            habits: Habits::draw(storm, beat, random),
         });
         let clients = clients.collect();
         let share = random.one_of([0.1, 0.2, 0.4, 1.0]);

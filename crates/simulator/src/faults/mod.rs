@@ -32,6 +32,7 @@ pub const FAULTS: &[Fault] = &[
     network::CUT_WORKERS,
     network::ISOLATE,
     network::PARTITION,
+    network::STRAND,
     store::ABSENT,
     store::FULL,
     store::FORGETFUL,

@@ -3,6 +3,9 @@
 
 use std::time::Duration;
 
+use stepwise_protocol::shard::Shard;
+use stepwise_worker::Task;
+
 use super::{Blow, Fault, Harm, names, running_machines};
 use crate::random::Random;
 use crate::world::{Node, World};
@@ -50,6 +53,28 @@ pub const ISOLATE: Fault = Fault {
         let mut others = world.nodes(|_| true);
         let one = others.remove(random.within(0..=others.len() - 1));
         cut(&[one], &others, world, random)
+    },
+};
+
+/// The leader notices at once, and goes on to other epochs without it.
+pub const STRAND: Fault = Fault {
+    name: "strand a machine that has staged a write",
+    harm: Harm::Steps,
+    strike: |world, random| {
+        let mut machines = running_machines(world);
+        machines.retain(|&node| {
+            let has_past = |task: &Task| task.shards().values().any(Shard::has_past);
+            world.machine(node).is_some_and(|(machine, _)| machine.tasks().any(has_past))
+        });
+        let (machine, leader) = (random.pick(&machines)?, world.env.log.leader()?);
+        for socket in world.env.network.sockets() {
+            if world.env.network.route(socket) == (leader, machine) {
+                world.env.reset(socket, [Duration::ZERO, random.span(1, 4_000)]);
+            }
+        }
+        // The way to the leader stays open, so that the reset reaches it.
+        world.env.network.cut(leader, machine);
+        Blow::new(world.env.name(machine), move |world| world.env.mend(&[(leader, machine)]))
     },
 };
 

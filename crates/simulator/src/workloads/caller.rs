@@ -174,7 +174,11 @@ impl Caller {
 
     /// Pauses for about `mean`, or until the storm is over.
     pub async fn rest(&self, mean: Duration) {
-        let time = self.random().around(mean);
+        let mut time = self.random().around(mean);
+        if let Some(beat) = self.script.habits.beat {
+            let beats = (self.desk().now + time).as_nanos() / beat.as_nanos() + 1;
+            time = beat * beats as u32 - self.desk().now;
+        }
         self.sleep(time, |desk| desk.is_calm).await
     }
 

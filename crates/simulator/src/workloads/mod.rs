@@ -41,6 +41,8 @@ pub struct Habits {
     in_flight: usize,
     /// The mean pause between bursts of work.
     rest: Duration,
+    /// If there is one, pauses end only on its multiples, so that clients' bursts fall together.
+    beat: Option<Duration>,
     /// How likely each of these is to follow a step.
     saves: f64,
     reads: f64,
@@ -48,12 +50,13 @@ pub struct Habits {
 }
 
 impl Habits {
-    pub fn draw(storm: Duration, random: &mut Random) -> Self {
+    pub fn draw(storm: Duration, beat: Option<Duration>, random: &mut Random) -> Self {
         let in_flight = random.one_of([1, 2, 4, 12]);
         let steps = random.within(20..=80);
         Self {
             in_flight,
             rest: storm * in_flight as u32 / steps as u32,
+            beat,
             saves: random.one_of([0.0, 0.05, 0.3]),
             reads: random.one_of([0.0, 0.05, 0.2]),
             retries: random.one_of([0.0, 0.1]),

@@ -52,6 +52,11 @@ impl Network {
         self.ends[socket.other().0].node
     }
 
+    /// The socket's own node, and the one at its other end.
+    pub fn route(&self, socket: Socket) -> (Node, Node) {
+        (self.ends[socket.0].node, self.peer(socket))
+    }
+
     pub(super) fn joins(&self, one: Node, other: Node) -> bool {
         !self.cuts.contains(&(one, other)) && !self.cuts.contains(&(other, one))
     }
