@@ -1,4 +1,4 @@
-//! Writing large files past the page cache.
+//! Writing and reading large files past the page cache.
 //!
 //! A checkpoint is rarely read back, and filling the page cache with it takes CPU from training.
 
@@ -26,6 +26,19 @@ pub(crate) fn write(mut file: &File, head: &[u8], body: &[u8]) -> io::Result<()>
     }
     file.write_all(head)?;
     file.write_all(body)
+}
+
+/// Fills `contents` from the start of a file.
+pub(crate) fn read(file: &File, contents: &mut [u8]) -> io::Result<()> {
+    let is_suitable = contents.len() >= BOUNCE_BYTES && contents.as_ptr().align_offset(BLOCK_BYTES) == 0;
+    let mut done = 0;
+    if is_suitable && set_direct(file, true).is_ok() {
+        let blocks = contents.len() - contents.len() % BLOCK_BYTES;
+        // If this is refused, or fails, the plain read below does it all and has the last word.
+        done = file.read_exact_at(&mut contents[..blocks], 0).map_or(0, |()| blocks);
+        set_direct(file, false)?;
+    }
+    file.read_exact_at(&mut contents[done..], done as u64)
 }
 
 fn write_blocks(file: &File, bytes: &[u8], offset: usize) -> io::Result<()> {

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -84,7 +84,7 @@ impl Folder {
     }
 
     pub fn fetch(&self, name: &str, sizes: std::ops::RangeInclusive<u64>) -> io::Result<Fetched> {
-        let mut file = match File::open(self.root.join(name)) {
+        let file = match File::open(self.root.join(name)) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 return self.require_root().map(|()| Fetched::Missing);
             }
@@ -95,7 +95,7 @@ impl Folder {
             return Ok(Fetched::WrongSize(size));
         }
         let mut contents = buffer(size)?;
-        file.read_exact(contents.bytes_mut())?;
+        direct::read(&file, contents.bytes_mut())?;
         Ok(Fetched::Whole(contents))
     }
 

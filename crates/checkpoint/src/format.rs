@@ -40,7 +40,7 @@ struct Metadata {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Entry {
+pub(crate) struct Entry {
     dtype: String,
     shape: Vec<usize>,
     data_offsets: [usize; 2],
@@ -48,10 +48,12 @@ struct Entry {
 
 impl Entry {
     fn of(tensor: &Tensor, start: usize) -> Self {
-        let (_, name) =
-            DTYPE_NAMES.iter().find(|(dtype, _)| *dtype == tensor.dtype()).expect("all are named");
-        let data_offsets = [start, start + tensor.bytes().len()];
-        Self { dtype: name.to_string(), shape: tensor.shape().to_vec(), data_offsets }
+        Self::new(tensor.dtype(), tensor.shape(), start..start + tensor.bytes().len())
+    }
+
+    pub fn new(dtype: DType, shape: &[usize], bytes: Range<usize>) -> Self {
+        let (_, name) = DTYPE_NAMES.iter().find(|(named, _)| *named == dtype).expect("all are named");
+        Self { dtype: name.to_string(), shape: shape.to_vec(), data_offsets: [bytes.start, bytes.end] }
     }
 
     /// The entry's type, provided that its shape fills exactly the bytes `expected`.

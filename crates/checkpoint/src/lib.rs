@@ -7,9 +7,11 @@
 mod bucket;
 mod direct;
 mod error;
+mod export;
 mod folder;
 mod format;
 mod store;
 
 pub use error::{Result, StoreError};
+pub use export::Export;
 pub use store::{Created, Store};

@@ -9,7 +9,7 @@ mod tasks;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use commands::{credentials, inspect, masters, nodes, python, simulate, up};
+use commands::{credentials, export, inspect, masters, nodes, python, simulate, up};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -39,6 +39,8 @@ enum Command {
     Status(inspect::ShowStatus),
     /// List checkpoints
     Checkpoints(inspect::ShowCheckpoints),
+    /// Write a checkpoint as one plain safetensors file, with no cluster needed
+    Export(export::ExportCheckpoint),
     /// List, add, remove or replace a cluster's masters
     Masters(masters::Masters),
     /// Run one master of a real cluster
@@ -79,6 +81,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Down(down) => down.run(),
         Command::Status(status) => status.run(),
         Command::Checkpoints(checkpoints) => checkpoints.run(),
+        Command::Export(export) => export.run(),
         Command::Masters(masters) => masters.run(),
         Command::Master(master) => master.run(),
         Command::Agent(agent) => agent.run(),

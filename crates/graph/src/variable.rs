@@ -55,8 +55,15 @@ impl Variable {
 
     /// The error for declaring this when `existing` is what the name already stands for.
     pub fn redeclared(&self, existing: &Self) -> GraphError {
+        let hint = match self.ty() == existing.ty() {
+            true => format!(
+                "; `session.reshard({:?}, {})` changes that, and keeps its value",
+                self.name, self.shards
+            ),
+            false => String::new(),
+        };
         self.blame(format!(
-            "it is declared here as {} in {} shard(s), but already exists as {} in {} shard(s), from {}",
+            "it is declared here as {} in {} shard(s), but already exists as {} in {} shard(s), from {}{hint}",
             self.ty(),
             self.shards,
             existing.ty(),

@@ -60,6 +60,9 @@ pub enum Request {
     Save,
     /// Goes back to a checkpoint, by its id. Answered by [`Reply::Losses`], with the one that this caused.
     Restore(String),
+    /// Divides each named variable into that many shards, by loading the workspace again from its checkpoint.
+    /// Refused with [`Error::Checkpoint`] unless every step is in that checkpoint, so it never loses one.
+    Reshard(Vec<(String, u32)>),
     /// Accepts every loss up to this generation, for the session and its run.
     Acknowledge(Generation),
     /// Removes a variable, after the steps before it.
@@ -327,4 +330,8 @@ pub struct WorkspaceStatus {
     pub checkpoint: Option<Checkpoint>,
     /// Steps lost in all its rollbacks.
     pub lost_steps: u64,
+    /// The size of its variables.
+    pub bytes: u64,
+    /// How much of that tasks are still loading, from a checkpoint or an initializer.
+    pub loading_bytes: u64,
 }

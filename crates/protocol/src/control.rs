@@ -88,6 +88,8 @@ pub enum Report {
     Failed(StepKey, Failure),
     /// What one process did in a trace's steps.
     Timeline(WorkspaceId, TraceId, stepwise_trace::Timeline),
+    /// A long [`Chore::Load`] has come this many thousandths of the way.
+    Loading(ChoreId, u16),
     /// A chore's outcome.
     Chore(ChoreId, Result<ChoreOutput, ChoreError>),
 }

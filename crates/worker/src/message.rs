@@ -51,6 +51,8 @@ pub enum FromTask {
     Failed(StepKey, Failure),
     /// What the task did in a trace's steps.
     Timeline(WorkspaceId, TraceId, Timeline),
+    /// A long load has come this many thousandths of the way.
+    Loading(ChoreId, u16),
     /// A chore's outcome.
     Chore(ChoreId, Result<ChoreOutput, ChoreError>),
 }

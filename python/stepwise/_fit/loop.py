@@ -8,7 +8,7 @@ import time
 import warnings
 from collections import deque
 from collections.abc import Callable, Iterable
-from concurrent.futures import Future
+from concurrent.futures import Future, wait
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -20,6 +20,8 @@ from stepwise._session.cancellable import abandon
 from stepwise._session.records import Checkpoint, Result
 from stepwise._session.step import CompiledStep
 from stepwise.errors import Error, Loss, OutcomeUnknown, Overloaded, ResultExpired, StepsLost, Unavailable
+
+LONG_WAIT_SECONDS = 1.0
 
 
 @dataclass
@@ -185,6 +187,9 @@ class _Loop:
         return True
 
     def _take_oldest(self) -> None:
+        # A step that is long in coming may be waiting for its shards, at the start or after a rollback.
+        while not self.bar.disable and wait([self.window[0]], LONG_WAIT_SECONDS).not_done:
+            self.step.session._await_loads(True, until=self.window[0].done)
         try:
             result = self.window[0].result()
         except ResultExpired:

@@ -3,22 +3,28 @@
 from __future__ import annotations
 
 import itertools
+import operator
+import os
 import secrets
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import Future
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 
 from stepwise import _core
 from stepwise._graph.origin import graph_error
 from stepwise._graph.variable import Variable
+from stepwise._session import export
 from stepwise._session.records import Checkpoint, Commit, Explanation, Result, VariableInfo
+from stepwise._session.snapshot import Snapshot
 from stepwise._session.step import Committed, CompiledStep
 from stepwise.errors import InvalidRequest, Loss, StepsLost
 
 PLACERS = ("cost", "greedy", "round_robin")
+
+T = TypeVar("T")
 
 
 class NoSuchVariable(InvalidRequest):
@@ -54,24 +60,24 @@ class Session(ABC):
 
     def read(self, variable: Variable | str, rows: Any = None) -> np.ndarray:
         """A variable's value after the session's earlier steps: all of it, or `rows` (ids or a slice)."""
-        name = variable if isinstance(variable, str) else variable.name
+        name = _name(variable)
 
-        def select(variables: list[VariableInfo]) -> tuple[VariableInfo, range | np.ndarray]:
-            info = _find(variables, name)
+        def read(snapshot: Snapshot) -> np.ndarray:
+            info = _find(snapshot.variables, name)
             if not isinstance(variable, str) and (info.dtype, info.shape) != (variable.dtype, variable.shape):
                 raise graph_error(
                     f"read of '{name}'", f"the workspace has it as {info.dtype}{list(info.shape)}"
                 )
-            return info, _rows(info, rows)
+            return snapshot.read(info, _rows(info, rows))
 
         try:
-            return self._read(select)
+            return self._with_snapshot(read)
         except NoSuchVariable:
             if isinstance(variable, str):
                 raise
         # Compiling anything that uses a variable creates it. This fetches none of its rows.
         self.compile(variable[np.zeros(0, np.int64)] if variable.shape else variable)
-        return self._read(select)
+        return self._with_snapshot(read)
 
     def save(self) -> Checkpoint:
         """Saves the workspace as of the session's earlier steps, and returns once that is durable."""
@@ -81,11 +87,58 @@ class Session(ABC):
     def start_save(self) -> Future[Checkpoint]:
         """Like `save`, but returns at once. Later steps run while the checkpoint is written."""
 
-    def restore(self, checkpoint: Checkpoint | str) -> Loss:
-        """Takes the workspace back to a checkpoint. Other sessions get `StepsLost`; this one goes on."""
+    def restore(
+        self,
+        checkpoint: Checkpoint | str,
+        *,
+        shards: Mapping[str, int] | None = None,
+        progress: bool | None = None,
+    ) -> Loss:
+        """Takes the workspace back to a checkpoint. Other sessions get `StepsLost`; this one goes on.
+
+        It waits while the shards load, all at once, with a `progress` bar by default on a terminal. A shard
+        that cannot be loaded fails the next call that needs it. `shards` is as for `reshard`, by name.
+        """
+        counts = self._shard_counts(shards) if shards else None
         loss = self._restore(checkpoint if isinstance(checkpoint, str) else checkpoint.id)
         self.acknowledge(loss)
+        if counts:
+            self._reshard(counts)
+        self._await_loads(progress)
         return loss
+
+    def reshard(self, variable: Variable | str, shards: int, *, progress: bool | None = None) -> None:
+        """Divides a variable into this many shards, keeping its value. Graphs must then declare it so.
+
+        Its optimizer state goes with it: the variables named `NAME/...` that have the same rows and shards.
+        The workspace is saved and loaded again, so stop its other sessions' steps first.
+        """
+        self._reshard(self._shard_counts({_name(variable): shards}))
+        self._await_loads(progress)
+
+    def export(
+        self,
+        path: str | os.PathLike[str],
+        variables: Iterable[Variable | str] | Mapping[str, Variable | str] | None = None,
+        *,
+        progress: bool | None = None,
+    ) -> None:
+        """Writes variables as one plain safetensors file, all as of one step, and in bounded memory.
+
+        `variables` are by default all of them, optimizer state too; a dict renames them in the file.
+        The values pass through this process. `stepwise export` takes them from a checkpoint instead.
+        """
+        if isinstance(variables, str | Variable):
+            variables = [variables]
+        if variables is not None and not isinstance(variables, Mapping):
+            variables = {_name(variable): variable for variable in variables}
+
+        def write(snapshot: Snapshot) -> None:
+            wanted = {info.name: info.name for info in snapshot.variables} if variables is None else variables
+            chosen = {key: _find(snapshot.variables, _name(variable)) for key, variable in wanted.items()}
+            export.write(path, chosen, snapshot, progress)
+
+        self._with_snapshot(write)
 
     @abstractmethod
     def acknowledge(self, error: StepsLost | Loss) -> None:
@@ -109,7 +162,7 @@ class Session(ABC):
 
     def drop(self, variable: Variable | str) -> None:
         """Removes a variable from the workspace, after the session's earlier steps."""
-        self._drop(variable if isinstance(variable, str) else variable.name)
+        self._drop(_name(variable))
 
     @abstractmethod
     def drop_workspace(self) -> None:
@@ -146,6 +199,18 @@ class Session(ABC):
             raise TypeError(f"a key must be a str, not {type(key).__name__}")
         return key
 
+    def _shard_counts(self, wanted: Mapping[str, int]) -> dict[str, int]:
+        variables, counts = self.variables(), {}
+        for name, shards in wanted.items():
+            if not 0 < operator.index(shards) < 2**32:
+                raise graph_error(f"variable '{name}'", f"it cannot have {shards} shards")
+            info = _find(variables, name)
+            for other in variables:
+                is_alike = (other.shape[:1], len(other.homes)) == (info.shape[:1], len(info.homes))
+                if other is info or (is_alike and other.name.startswith(f"{name}/")):
+                    counts[other.name] = int(wanted.get(other.name, shards))
+        return counts
+
     @abstractmethod
     def _compile(self, step: _core.Step, placer: str) -> tuple[Any, Explanation]:
         """Gives a handle for the three methods below."""
@@ -162,7 +227,15 @@ class Session(ABC):
     ) -> Future[Result]: ...
 
     @abstractmethod
-    def _read(self, select: Selector) -> np.ndarray: ...
+    def _with_snapshot(self, use: Callable[[Snapshot], T]) -> T:
+        """Calls `use` on the workspace after the session's earlier steps; and again, if that is cut short."""
+
+    @abstractmethod
+    def _reshard(self, counts: dict[str, int]) -> None: ...
+
+    @abstractmethod
+    def _await_loads(self, progress: bool | None, until: Callable[[], bool] = bool) -> None:
+        """Waits while any shard is being loaded, or `until` that says to stop."""
 
     @abstractmethod
     def _restore(self, checkpoint_id: str) -> Loss: ...
@@ -171,8 +244,8 @@ class Session(ABC):
     def _drop(self, name: str) -> None: ...
 
 
-Selector = Callable[[list[VariableInfo]], tuple[VariableInfo, "range | np.ndarray"]]
-"""Given the variables as of the moment of a read, picks one and its rows. A scalar is row 0."""
+def _name(variable: Variable | str) -> str:
+    return variable if isinstance(variable, str) else variable.name
 
 
 def _find(variables: list[VariableInfo], name: str) -> VariableInfo:
@@ -183,11 +256,13 @@ def _find(variables: list[VariableInfo], name: str) -> VariableInfo:
 
 
 def _rows(info: VariableInfo, rows: Any) -> range | np.ndarray:
-    """All of the variable as a range, or else checked int64 ids."""
+    """Consecutive rows as a range, or else checked int64 ids."""
     if rows is None:
         return range(info.shape[0] if info.shape else 1)
     if not info.shape:
         raise InvalidRequest(f"read of '{info.name}': a scalar has no rows")
+    if isinstance(rows, slice) and (span := range(info.shape[0])[rows]).step == 1:
+        return span
     ids = np.arange(*rows.indices(info.shape[0])) if isinstance(rows, slice) else np.asarray(rows)
     if ids.size and ids.dtype.kind not in "iu":
         raise InvalidRequest(f"read of '{info.name}': rows must be integers, not {ids.dtype}")

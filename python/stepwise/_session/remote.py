@@ -4,25 +4,26 @@ from __future__ import annotations
 
 import contextlib
 import functools
-import math
+import time
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
 from typing import Any
 
 import numpy as np
 
 from stepwise import _core
-from stepwise._session.base import Selector, Session
+from stepwise._session.base import Session, T
 from stepwise._session.connection import Addresses, Call, Connection, Folder
+from stepwise._session.progress import bytes_bar
 from stepwise._session.records import Checkpoint, Commit, Explanation, Result, VariableInfo
+from stepwise._session.snapshot import Rows, Snapshot
 from stepwise._session.step import Committed
 from stepwise._session.trace import Trace
-from stepwise.errors import Loss, StepsLost
+from stepwise.errors import CheckpointError, Error, Loss, StepsLost
 
-# Reads pass through the leader, in chunks small enough not to hold up other clients' steps.
-CHUNK_BYTES = 4 << 20
-CHUNKS_IN_FLIGHT = 8
+CHUNKS_IN_FLIGHT = 16
+LOADING_POLL_SECONDS = 0.1
 
 
 def connect(
@@ -119,16 +120,40 @@ class RemoteSession(Session):
     def _drop(self, name: str) -> None:
         self._connection.call({"DropVariable": name})
 
-    def _read(self, select: Selector) -> np.ndarray:
+    def _reshard(self, counts: dict[str, int]) -> None:
+        request = {"Reshard": list(counts.items())}
+        try:
+            self._connection.call(request)
+        except CheckpointError:
+            self.save()
+            self._connection.call(request)
+
+    def _await_loads(self, progress: bool | None, until: Callable[[], bool] = bool) -> None:
+        pause, (total, left) = 0.005, self._loading()
+        if not left:
+            return
+        with bytes_bar("Loading", total, progress) as bar:
+            while left and not until():
+                bar.update(max(0, total - left - bar.n))
+                time.sleep(pause := min(1.5 * pause, LOADING_POLL_SECONDS))
+                total, left = self._loading()
+
+    def _loading(self) -> tuple[int, int]:
+        """The size of the variables, and how much is left to load. Trouble is for the next call to report."""
+        with contextlib.suppress(Error):
+            for workspace in self.status()["workspaces"]:
+                if workspace["name"] == self.workspace:
+                    return workspace["bytes"], workspace["loading_bytes"]
+        return 0, 0
+
+    def _with_snapshot(self, use: Callable[[Snapshot], T]) -> T:
         while True:
             pinned = self._connection.start("Pin")
             try:
-                snapshot, variables = pinned.result()
+                snapshot = _Pinned(self._connection, *pinned.result())
                 # A snapshot goes with its leader. Chunks of two must not mix, so the read starts again.
                 with contextlib.suppress(ConnectionResetError):
-                    return self._read_chunks(
-                        snapshot, *select([VariableInfo.from_wire(v) for v in variables])
-                    )
+                    return use(snapshot)
             finally:
                 pinned.add_done_callback(self._unpin)
 
@@ -136,20 +161,18 @@ class RemoteSession(Session):
         if Future.exception(pinned) is None:
             self._native.unpin(pinned.result()[0])
 
-    def _read_chunks(self, snapshot: int, info: VariableInfo, rows: range | np.ndarray) -> np.ndarray:
-        row_shape = info.shape[1:]
-        shape = info.shape if isinstance(rows, range) else (*rows.shape, *row_shape)
-        ids = rows if isinstance(rows, range) else rows.ravel()
-        values = np.empty((len(ids), *row_shape), info.dtype)
-        # An id takes eight bytes, which may be more than its row.
-        chunk_rows = max(1, CHUNK_BYTES // max(8, math.prod(row_shape) * info.dtype.itemsize))
-        starts = deque(range(0, len(ids), chunk_rows))
-        arriving: deque[tuple[int, Call]] = deque()
-        while starts or arriving:
-            if starts and len(arriving) < CHUNKS_IN_FLIGHT:
-                arriving.append((start := starts.popleft(), call := Call(self._connection)))
-                self._native.start_read(call, snapshot, info.name, ids[start : start + chunk_rows])
-            else:
-                start, call = arriving.popleft()
-                values[start : start + chunk_rows] = call.result()
-        return values.reshape(shape)
+
+class _Pinned(Snapshot):
+    def __init__(self, connection: Connection, number: int, variables: list[dict[str, Any]]) -> None:
+        self._connection, self._number = connection, number
+        self.variables = [VariableInfo.from_wire(fields) for fields in variables]
+
+    def _fetch(self, info: VariableInfo, chunks: Iterable[Rows]) -> Iterator[np.ndarray]:
+        arriving: deque[Call] = deque()
+        for rows in chunks:
+            arriving.append(call := Call(self._connection))
+            self._connection.native.start_read(call, self._number, info.name, rows)
+            if len(arriving) == CHUNKS_IN_FLIGHT:
+                yield arriving.popleft().result()
+        while arriving:
+            yield arriving.popleft().result()

@@ -15,9 +15,10 @@ from typing import NamedTuple
 import numpy as np
 
 from stepwise import _core
-from stepwise._session.base import NoSuchVariable, Selector, Session
+from stepwise._session.base import NoSuchVariable, Session, T
 from stepwise._session.cancellable import Background, abandon, wait_or_cancel
 from stepwise._session.records import Checkpoint, Commit, Explanation, Result, VariableInfo
+from stepwise._session.snapshot import Rows, Snapshot
 from stepwise._session.step import Committed, failed
 from stepwise.errors import (
     CheckpointError,
@@ -192,10 +193,19 @@ class SerialSession(Session):
         future.add_done_callback(self._background.remove)
         return future
 
-    def _read(self, select: Selector) -> np.ndarray:
+    def _with_snapshot(self, use: Callable[[Snapshot], T]) -> T:
         with self._turn() as interpreter:
-            info, rows = select(_variables(interpreter))
-            return interpreter.read(info.name, None if isinstance(rows, range) else rows)
+            return use(_Held(interpreter))
+
+    def _reshard(self, counts: dict[str, int]) -> None:
+        with self._turn() as interpreter:
+            changed = interpreter.copy()
+            for name, shards in counts.items():
+                changed.reshard(name, shards)
+            self._interpreter = changed
+
+    def _await_loads(self, progress: bool | None, until: Callable[[], bool] = bool) -> None:
+        pass
 
     def _restore(self, checkpoint_id: str) -> Loss:
         with self._turn():
@@ -208,13 +218,27 @@ class SerialSession(Session):
                 len(self._losses) + 1, checkpoint.step, list(undone.values()), list(undone), True, reason
             )
             self._losses.append(loss)
-            self._interpreter, self._keys = variables.copy(), dict(keys)
+            now, restored = {info.name: info for info in _variables(self._interpreter)}, variables.copy()
+            for info in _variables(restored):
+                if info.name in now and now[info.name].shape == info.shape:
+                    restored.reshard(info.name, len(now[info.name].homes))
+            self._interpreter, self._keys = restored, dict(keys)
             return loss
 
     def _drop(self, name: str) -> None:
         with self._turn() as interpreter:
             if not interpreter.drop_variable(name):
                 raise NoSuchVariable(f"the workspace has no variable {name!r}")
+
+
+class _Held(Snapshot):
+    def __init__(self, interpreter: _core.Interpreter) -> None:
+        self._interpreter, self.variables = interpreter, _variables(interpreter)
+
+    def _fetch(self, info: VariableInfo, chunks: Iterable[Rows]) -> Iterator[np.ndarray]:
+        for rows in chunks:
+            ids = np.arange(rows.start, rows.stop, dtype=np.int64) if isinstance(rows, range) else rows
+            yield np.atleast_1d(self._interpreter.read(info.name, ids if info.shape else None))
 
 
 def _variables(interpreter: _core.Interpreter) -> list[VariableInfo]:

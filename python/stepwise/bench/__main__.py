@@ -11,6 +11,7 @@ from typing import Any
 
 import stepwise as sw
 from stepwise.bench import BENCHMARKS, Options, run
+from stepwise.bench.harness import STUDIES
 
 
 def _number(kind: type, allowed: Callable[[Any], bool], wanted: str) -> Callable[[str], Any]:
@@ -31,13 +32,14 @@ SHARE = _number(float, lambda x: 0 <= x <= 1, "from 0 to 1")
 
 def parser() -> argparse.ArgumentParser:
     """Each flag sets the field of `Options` that has its name."""
+    benchmarks = BENCHMARKS | STUDIES
     parser = argparse.ArgumentParser(
         "stepwise bench",
         description="Runs a benchmark, by default at full size on a cluster that it starts on this box.",
-        epilog="benchmarks:\n" + "\n".join(f"  {name:10}{job.__doc__}" for name, job in BENCHMARKS.items()),
+        epilog="benchmarks:\n" + "\n".join(f"  {name:13}{job.__doc__}" for name, job in benchmarks.items()),
         formatter_class=argparse.RawDescriptionHelpFormatter,
     )
-    parser.add_argument("name", choices=BENCHMARKS)
+    parser.add_argument("name", choices=benchmarks)
     either = argparse.BooleanOptionalAction
 
     add = parser.add_argument_group("the cluster").add_argument

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from typing import Any
 
 from stepwise.bench import figures, verify
+from stepwise.bench.checkpoints import checkpoints
 from stepwise.bench.job import Client, Tasks
 from stepwise.bench.larkspur import gangs, heavy, larkspur
 from stepwise.bench.null import null
@@ -22,11 +23,15 @@ BENCHMARKS: dict[str, Callable[[Options, Tasks], list[Client]]] = {
     "gangs": gangs,
     "null": null,
 }
+STUDIES: dict[str, Callable[[Options], dict[str, Any]]] = {"checkpoints": checkpoints}
+"""Benchmarks that are not one training run, and have figures of their own."""
 DIFFERENCES_SHOWN = 5
 
 
 def run(options: Options) -> dict[str, Any]:
     """Runs a benchmark. Among its figures, `verified` is None unless the options asked for that."""
+    if options.name in STUDIES:
+        return STUDIES[options.name](options)
     with open_site(options) as site:
         return measure(site, options)
 

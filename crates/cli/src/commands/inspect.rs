@@ -97,7 +97,7 @@ impl ShowStatus {
         let masters = Table::new(["master", "role"], status.masters.iter().map(|it| [it.clone(), role(it)]));
         let heading = ["machine", "state", "address", "parameter", "compute", "shards", "sent", "received"];
         let machines = Table::new(heading, status.machines.iter().map(machine_row));
-        let heading = ["workspace", "owner", "step", "pending", "saved at", "lost steps", "epoch"];
+        let heading = ["workspace", "owner", "size", "step", "pending", "saved at", "lost steps", "epoch"];
         show(format!(
             "{masters}\n{machines}\n{}",
             Table::new(heading, status.workspaces.iter().map(workspace_row))
@@ -130,10 +130,15 @@ fn machine_row(machine: &MachineStatus) -> [String; 8] {
     ]
 }
 
-fn workspace_row(workspace: &WorkspaceStatus) -> [String; 7] {
+fn workspace_row(workspace: &WorkspaceStatus) -> [String; 8] {
+    let size = match (workspace.bytes, workspace.loading_bytes) {
+        (all, 0) => ByteSize(all).to_string(),
+        (all, left) => format!("{} ({}% loaded)", ByteSize(all), all.saturating_sub(left) * 100 / all.max(1)),
+    };
     [
         workspace.name.clone(),
         workspace.owner.clone(),
+        size,
         workspace.step.to_string(),
         workspace.pending.to_string(),
         workspace.checkpoint.as_ref().map_or("never".into(), |checkpoint| checkpoint.step.to_string()),

@@ -1,6 +1,7 @@
 //! Each command's flags, and what it does.
 
 pub mod credentials;
+pub mod export;
 pub mod inspect;
 pub mod masters;
 pub mod nodes;

@@ -119,6 +119,15 @@ impl Interpreter {
         self.variables.values().map(|(variable, _)| variable)
     }
 
+    /// Changes how many shards a variable is declared with, if it exists. Here that is all it changes.
+    pub fn reshard(&mut self, name: &str, shards: u32) -> Result<(), GraphError> {
+        if let Some((variable, _)) = self.variables.get_mut(name) {
+            Variable { shards, ..variable.clone() }.check()?;
+            variable.shards = shards;
+        }
+        Ok(())
+    }
+
     /// Forgets a variable, and says whether it existed.
     pub fn drop_variable(&mut self, name: &str) -> bool {
         self.variables.remove(name).is_some()

@@ -59,6 +59,11 @@ impl Coordinator {
             Report::Timeline(id, trace, timeline) => {
                 self.visit(id, |workspace, cx| workspace.timeline_arrived(cx, trace, machine, timeline));
             }
+            Report::Loading(chore, thousandths) => {
+                if let Some(&id) = self.cx.chores.get(&chore) {
+                    self.visit(id, |workspace, _| workspace.load_progressed(chore, thousandths));
+                }
+            }
             Report::Chore(chore, outcome) => {
                 if let Some(id) = self.cx.chores.remove(&chore) {
                     self.visit(id, |workspace, cx| workspace.chore_ended(cx, chore, outcome));

@@ -60,6 +60,8 @@ impl Coordinator {
                 pending: self.workspaces[id].pending_steps() as u32,
                 checkpoint: book.base().map(|base| base.summary()),
                 lost_steps: lost.sum(),
+                bytes: book.catalog.values().map(|entry| entry.declaration.bytes()).sum(),
+                loading_bytes: self.workspaces[id].loading_bytes(&self.cx),
             }
         });
         statuses.collect()

@@ -1,6 +1,7 @@
 //! Variables, as they are now and as checkpoints hold them.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -50,7 +51,7 @@ pub(crate) struct SavedVariable {
     pub homes: Homes,
     /// Its version when it was saved.
     pub version: Version,
-    /// One for each shard, or none if it still had its first value.
+    /// One for each shard that it had when they were written, or none if it still had its first value.
     pub chains: Vec<Chain>,
 }
 
@@ -67,14 +68,21 @@ impl Declaration {
         (self.variable.row_shape().iter().product::<usize>() * self.variable.dtype.size()) as u64
     }
 
+    pub fn bytes(&self) -> u64 {
+        self.variable.sharding().rows as u64 * self.row_bytes()
+    }
+
     pub fn shard_bytes(&self, shard: u32) -> u64 {
         self.variable.sharding().range(shard).len() as u64 * self.row_bytes()
     }
 
-    /// Where a shard's values are, given how the variable was last saved. Parts are chosen by their rows, so
-    /// it does not matter how many shards wrote them.
+    /// Where a shard's values are, given how the variable was last saved.
     pub fn source(&self, saved: Option<&SavedVariable>, shard: u32) -> Source {
-        let rows = self.variable.sharding().range(shard);
+        self.source_of_rows(saved, self.variable.sharding().range(shard))
+    }
+
+    /// Parts are chosen by their rows, so it does not matter how many shards wrote them.
+    pub fn source_of_rows(&self, saved: Option<&SavedVariable>, rows: Range<usize>) -> Source {
         let concerns = |part: &&Part| part.span.start < rows.end && rows.start < part.span.end;
         match (saved.filter(|saved| !saved.chains.is_empty()), &self.first_value) {
             (Some(saved), _) => Source::Parts(saved.parts().filter(concerns).cloned().collect()),

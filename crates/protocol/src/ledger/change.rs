@@ -54,6 +54,8 @@ pub(crate) enum Edit {
     CreateVariable(Arc<Declaration>, Homes),
     MoveVariable(VariableId, Homes),
     DropVariable(VariableId),
+    /// The variable now has one shard for each of these homes. A rollback follows, which loads them.
+    Reshard(VariableId, Homes),
     Share(Vec<String>),
     BeginRun(String),
     Acknowledge(String, Generation),

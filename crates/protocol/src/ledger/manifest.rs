@@ -138,10 +138,6 @@ impl Manifest {
                 .catalog
                 .iter()
                 .all(|(id, entry)| *id < book.next_variable && fits(&entry.declaration, &entry.homes))
-            && saved.all(|(id, saved)| {
-                *id < book.next_variable
-                    && fits(&saved.declaration, &saved.homes)
-                    && [0, saved.homes.len()].contains(&saved.chains.len())
-            })
+            && saved.all(|(id, saved)| *id < book.next_variable && fits(&saved.declaration, &saved.homes))
     }
 }

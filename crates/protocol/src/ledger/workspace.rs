@@ -178,6 +178,11 @@ impl WorkspaceState {
                 book.catalog.entry(*id).and_modify(|entry| entry.homes.clone_from(homes));
             }
             Edit::DropVariable(id) => drop(book.catalog.remove(id)),
+            Edit::Reshard(id, homes) => {
+                let entry = book.catalog.get_mut(id).expect("only a variable that exists is resharded");
+                Arc::make_mut(&mut entry.declaration).variable.shards = homes.len() as u32;
+                entry.homes.clone_from(homes);
+            }
             Edit::Share(users) => book.shared.clone_from(users),
             Edit::BeginRun(name) => {
                 let run = Run {

@@ -99,6 +99,31 @@ impl Shard {
         Some(read())
     }
 
+    /// As [`Self::read_rows`], for consecutive rows.
+    pub fn read_range(&self, version: Version, rows: Range<usize>) -> Option<Result<Tensor>> {
+        let (newer, snapshot) = self.past(version)?;
+        let read = || {
+            let held = self.rows();
+            if rows.start < held.start || rows.end < rows.start || held.end < rows.end {
+                return Err(TensorError::Invalid(format!("the shard lacks rows {rows:?}")));
+            }
+            let (own, width) = (rows.start - held.start..rows.end - held.start, self.value.row_bytes());
+            let mut out =
+                Tensor::scratch(self.value.dtype(), &[&[own.len()], self.value.row_shape()].concat())?;
+            out.bytes_mut().copy_from_slice(&self.value.bytes()[own.start * width..own.end * width]);
+            if version != self.head {
+                past::rewind_rows(
+                    self.overwritten_since(newer),
+                    snapshot,
+                    &Vec::from_iter(own),
+                    out.bytes_mut(),
+                );
+            }
+            Ok(out)
+        };
+        Some(read())
+    }
+
     /// Applies all of a step's updates to the newest version, making `version`. On error nothing changes.
     pub fn stage(&mut self, version: Version, updates: &[UpdateKind], inputs: &mut [Tensor]) -> Result<()> {
         let mut write = Write { before: self.head, after: version, overwritten: Vec::new() };

@@ -90,6 +90,10 @@ impl PyInterpreter {
         plain(py, &self.0.variables().map(describe).collect::<Vec<_>>())
     }
 
+    fn reshard(&mut self, name: &str, shards: u32) -> PyResult<()> {
+        self.0.reshard(name, shards).map_err(graph_error)
+    }
+
     fn drop_variable(&mut self, name: &str) -> bool {
         self.0.drop_variable(name)
     }

@@ -6,7 +6,7 @@ use std::task::Poll;
 use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder, ChoreOutput};
 use stepwise_protocol::shard::Shard;
 use stepwise_protocol::{ChoreId, Part, Piece, Rows, ShardId, Version, WorkspaceId};
-use stepwise_tensor::{Tensor, TensorError};
+use stepwise_tensor::TensorError;
 
 use super::TaskOutput;
 use super::load::Load;
@@ -59,15 +59,11 @@ fn answer(chores: &[ChoreId], outcome: &Result<ChoreOutput, ChoreError>, outputs
 
 fn read(shard: Option<&Shard>, version: Version, rows: Rows) -> Result<ChoreOutput, ChoreError> {
     let shard = shard.ok_or(ChoreError::Gone)?;
-    let ids = match rows {
-        Rows::Listed(ids) => ids,
-        Rows::Range(range) if range.len() <= shard.rows().len() => {
-            Tensor::from_slice(&[range.len()], &Vec::from_iter(range.map(|row| row as i64)))
-                .map_err(invalid)?
-        }
-        Rows::Range(range) => return Err(ChoreError::Invalid(format!("the shard lacks rows {range:?}"))),
+    let rows = match rows {
+        Rows::Listed(ids) => shard.read_rows(version, &ids),
+        Rows::Range(range) => shard.read_range(version, range),
     };
-    shard.read_rows(version, &ids).ok_or(ChoreError::Gone)?.map(ChoreOutput::Rows).map_err(invalid)
+    rows.ok_or(ChoreError::Gone)?.map(ChoreOutput::Rows).map_err(invalid)
 }
 
 impl Chores {
@@ -177,7 +173,7 @@ impl Chores {
         outputs: &mut Vec<TaskOutput>,
     ) -> Option<(WorkspaceId, ShardId, Version)> {
         let position = self.first_ready()?;
-        let Job { number, shard, version, work, .. } = &mut self.jobs[position];
+        let Job { number, chores, shard, version, work } = &mut self.jobs[position];
         let progress = match work {
             Work::Save(save) => save.advance(*number, shards.get(shard), *version, outputs),
             Work::Load(load) => load.advance(*number, outputs).map_ok(|(first_row, value)| {
@@ -187,7 +183,14 @@ impl Chores {
                 ChoreOutput::Loaded
             }),
         };
-        let Poll::Ready(outcome) = progress else { return None };
+        let Poll::Ready(outcome) = progress else {
+            if let Work::Load(load) = work
+                && let Some(done) = load.take_news()
+            {
+                outputs.extend(chores.iter().map(|&chore| TaskOutput::Agent(FromTask::Loading(chore, done))));
+            }
+            return None;
+        };
         let job = self.jobs.remove(position)?;
         answer(&job.chores, &outcome, outputs);
         (outcome == Ok(ChoreOutput::Loaded)).then_some((job.shard.0, job.shard.1, job.version))

@@ -12,7 +12,9 @@ use super::TaskOutput;
 use super::chores::{PartId, SLICE_BYTES, invalid};
 
 /// Parts asked for and not yet laid down, at most.
-const READ_AHEAD: usize = 3;
+const READ_AHEAD: usize = 4;
+/// The leader hears of a load's progress each time that this much more has been laid down.
+const NEWS_BYTES: usize = 64 << 20;
 
 pub(super) struct Load {
     source: Source,
@@ -25,6 +27,8 @@ pub(super) struct Load {
     asked: usize,
     laid: usize,
     arrived: BTreeMap<usize, Result<Piece, ChoreError>>,
+    /// Laid down since the leader last heard.
+    untold_bytes: usize,
 }
 
 impl Load {
@@ -41,7 +45,7 @@ impl Load {
             parts.retain(|part| part.span.start < rows.end && rows.start < part.span.end);
         }
         let (covered, arrived) = Default::default();
-        Ok(Self { source, whole_shape, rows, value, covered, asked: 0, laid: 0, arrived })
+        Ok(Self { source, whole_shape, rows, value, covered, asked: 0, laid: 0, arrived, untold_bytes: 0 })
     }
 
     pub(super) fn arrived(&mut self, position: usize, outcome: Result<Piece, ChoreError>) {
@@ -50,6 +54,19 @@ impl Load {
 
     pub(super) fn is_ready(&self) -> bool {
         self.asked == self.laid || self.arrived.contains_key(&self.laid)
+    }
+
+    /// How many thousandths are done, if that is worth telling.
+    pub(super) fn take_news(&mut self) -> Option<u16> {
+        self.untold_bytes = self.untold_bytes.checked_sub(NEWS_BYTES)?;
+        let bytes = |parts: &[Part]| parts.iter().map(|part| part.bytes as f64).sum::<f64>();
+        let share = match &self.source {
+            Source::Parts(parts) => bytes(&parts[..self.laid]) / bytes(parts),
+            Source::Initializer(_) => {
+                (self.covered.last()?.end - self.rows.start) as f64 / self.rows.len() as f64
+            }
+        };
+        Some((share * 1000.0) as u16)
     }
 
     /// Does one slice. In the end it gives the shard's first row and its value.
@@ -104,6 +121,7 @@ impl Load {
                 values.shape()
             ));
         }
+        self.untold_bytes += values.bytes().len();
         let (own, width) = (self.rows.clone(), values.row_bytes());
         let (to, from) = (self.value.bytes_mut(), values.bytes());
         match rows {

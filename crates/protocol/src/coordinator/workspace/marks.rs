@@ -49,6 +49,7 @@ impl Workspace {
             Request::Pin => self.pin(cx, session, caller)?,
             Request::Save => return self.save(cx, session, caller).map(|()| None),
             Request::Restore(checkpoint) => return self.restore(cx, session, caller, &checkpoint),
+            Request::Reshard(counts) => return self.reshard(cx, session, caller, &counts).map(|()| None),
             Request::DropVariable(name) => return self.drop_variable(cx, session, caller, &name),
             Request::Share(users) => return self.share(cx, session, caller, users),
             Request::EndRun => {

@@ -16,6 +16,7 @@ mod planning;
 mod plans;
 mod publisher;
 mod reads;
+mod reshard;
 mod rollback;
 mod saves;
 mod sequencer;

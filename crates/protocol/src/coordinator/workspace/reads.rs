@@ -226,6 +226,11 @@ fn count(rows: &Rows, variable: &Variable) -> Result<usize, Error> {
 /// Puts the shards' answers in the order asked.
 fn assemble(rows: &Rows, variable: &Variable, legs: Vec<Leg>) -> Result<Tensor, Error> {
     let shape = [&[count(rows, variable)?], variable.row_shape()].concat();
+    if let [Leg { output: Some(ChoreOutput::Rows(answer)), .. }] = &legs[..]
+        && answer.shape() == shape
+    {
+        return Ok(answer.clone());
+    }
     let mut out =
         Tensor::scratch(variable.dtype, &shape).map_err(|error| Error::Overloaded(error.to_string()))?;
     let mut answers: BTreeMap<u32, &[u8]> = BTreeMap::new();

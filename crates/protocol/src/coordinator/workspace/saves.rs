@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use super::Workspace;
 use super::errands::{Cut, ErrandId, Leg};
-use crate::ShardId;
 use crate::client::{Error, Reply, SessionId};
 use crate::control::{Chore, ChoreOutput};
 use crate::coordinator::context::Context;
@@ -15,6 +14,7 @@ use crate::ledger::catalog::{Chain, SavedState, SavedVariable, bytes_of};
 use crate::ledger::change::Edit;
 use crate::ledger::manifest::{Serial, parts_of};
 use crate::ledger::workspace::Book;
+use crate::{ShardId, VariableId};
 
 /// Each waiting save holds a pin, which costs the shards memory.
 const SAVES_WAITING: usize = 64;
@@ -84,9 +84,15 @@ impl Workspace {
     }
 }
 
-/// The chain that the base checkpoint has for a shard.
+/// The chains that the base checkpoint has for a variable.
+fn chains(book: &Book, variable: VariableId) -> &[Chain] {
+    book.base().and_then(|base| base.variables.get(&variable)).map_or(&[], |saved| &saved.chains)
+}
+
+/// A shard's own chain. It has none if the variable has been resharded since they were written.
 fn parent(book: &Book, shard: ShardId) -> Option<&Chain> {
-    book.base()?.variables.get(&shard.variable)?.chains.get(shard.index as usize)
+    let chains = chains(book, shard.variable);
+    chains.get(shard.index as usize).filter(|_| chains.len() == book.catalog[&shard.variable].homes.len())
 }
 
 /// A shard that has not changed writes nothing, but must be loaded: that shows its old parts to be sound.
@@ -112,14 +118,16 @@ fn checkpoint(book: &Book, serial: Serial, cut: &Cut, legs: Vec<Leg>) -> Result<
         if let Some(ChoreOutput::Saved { parts, .. }) = &output {
             bytes += bytes_of(parts);
         }
-        let chain = match (chore, output, parent(book, shard)) {
-            (None, _, parent) => parent.cloned(),
-            (_, Some(ChoreOutput::Saved { parts, complete: true }), _) => Some(Chain::full(parts)),
+        let added = match (chore, output, parent(book, shard)) {
+            // A variable that has not changed keeps all its chains, however many shards wrote them.
+            (None, ..) if shard.index == 0 => chains(book, shard.variable).to_vec(),
+            (None, ..) => Vec::new(),
+            (_, Some(ChoreOutput::Saved { parts, complete: true }), _) => vec![Chain::full(parts)],
             (
                 Some(Chore::Save { since: Some(_), .. }),
                 Some(ChoreOutput::Saved { parts, .. }),
                 Some(parent),
-            ) => Some(parent.extended(parts)),
+            ) => vec![parent.extended(parts)],
             _ => return Err(Error::Checkpoint("a shard saved less than it was asked to".into())),
         };
         let entry = &book.catalog[&shard.variable];
@@ -129,7 +137,7 @@ fn checkpoint(book: &Book, serial: Serial, cut: &Cut, legs: Vec<Leg>) -> Result<
             version,
             chains: Vec::new(),
         });
-        saved.chains.extend(chain);
+        saved.chains.extend(added);
     }
     Ok(SavedState { serial, step: cut.head, bytes, variables })
 }

@@ -36,7 +36,8 @@ enum State {
     Unknown,
     /// It is not there, and no step has written its variable since that was loaded.
     Missing,
-    Loading,
+    /// This many thousandths are in.
+    Loading(u16),
     /// The load failed, at this time.
     Failed(ChoreError, Duration),
     Held,
@@ -180,6 +181,29 @@ impl Workspace {
         })
     }
 
+    pub fn load_progressed(&mut self, chore: ChoreId, thousandths: u16) {
+        if let Some((_, shard)) = self.shards.loads.get(&chore)
+            && let Some(State::Loading(done)) = self.shards.states.get_mut(shard)
+        {
+            *done = thousandths.min(999);
+        }
+    }
+
+    /// What is left of the loads that can go ahead. One that has failed, or whose task is away, is not counted.
+    pub fn loading_bytes(&self, cx: &Context) -> u64 {
+        let left = |(shard, state): (&ShardId, &State)| {
+            let entry = cx.book(self.id).catalog.get(&shard.variable).filter(|entry| entry.is_pristine())?;
+            let done = match state {
+                _ if cx.outage(entry.homes[shard.index as usize]).is_some() => return None,
+                State::Unknown | State::Missing => 0,
+                State::Loading(done) => u64::from(*done),
+                _ => return None,
+            };
+            Some(entry.declaration.shard_bytes(shard.index).saturating_mul(1000 - done).div_ceil(1000))
+        };
+        self.shards.states.iter().filter_map(left).sum()
+    }
+
     pub(super) fn load_shards(&mut self, cx: &mut Context) {
         if !std::mem::take(&mut self.shards.any_missing) {
             return;
@@ -257,6 +281,6 @@ impl Workspace {
         };
         let chore = self.give_chore(cx, home, (shard, entry.version), |_| load);
         self.shards.loads.insert(chore, (home, shard));
-        self.shards.states.insert(shard, State::Loading);
+        self.shards.states.insert(shard, State::Loading(0));
     }
 }

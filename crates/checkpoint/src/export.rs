@@ -1,0 +1,190 @@
+//! A checkpoint as one plain safetensors file, made from the store alone and a few parts at a time.
+
+use std::cmp::Reverse;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use futures_util::{StreamExt, stream};
+use serde_json::json;
+use stepwise_graph::Variable;
+use stepwise_protocol::client::Checkpoint;
+use stepwise_protocol::control::Source;
+use stepwise_protocol::ledger::saved::{self, Contents};
+use stepwise_protocol::{Piece, Rows};
+
+use crate::direct::BLOCK_BYTES;
+use crate::format::Entry;
+use crate::{Result, Store, StoreError};
+
+const PARTS_IN_FLIGHT: usize = 4;
+const INITIALIZED_BYTES: usize = 4 << 20;
+/// An increment's rows that lie within this much of the file are put in by one read and one write.
+const WINDOW_BYTES: usize = 64 << 10;
+
+/// A checkpoint that has been found, and the variables of it that are wanted.
+pub struct Export {
+    store: Store,
+    contents: Contents,
+}
+
+/// Where one variable goes in the file.
+struct Target<'a> {
+    file: &'a File,
+    variable: &'a Variable,
+    start: usize,
+}
+
+fn row_bytes(variable: &Variable) -> usize {
+    variable.row_shape().iter().product::<usize>() * variable.dtype.size()
+}
+
+fn bytes(variable: &Variable) -> usize {
+    variable.sharding().rows * row_bytes(variable)
+}
+
+impl Export {
+    /// Finds a workspace's checkpoint: the one with this id, or else the one last saved or restored.
+    pub async fn find(store: Store, workspace: &str, id: Option<&str>) -> Result<Self> {
+        let refuse = |why: &str| {
+            StoreError::Invalid(format!("cannot export '{workspace}' from {}: {why}", store.location()))
+        };
+        let mut gone = None;
+        // A running cluster may replace the manifest between the listing and the reading.
+        let manifest = loop {
+            let names = store.list(&saved::manifests_prefix(workspace)).await?;
+            let newest = saved::newest_manifest(&names).filter(|&name| Some(name) != gone.as_ref());
+            let name = newest.ok_or_else(|| refuse("there is no such workspace"))?;
+            match store.get(name).await? {
+                Some(manifest) => break manifest,
+                None => gone = Some(name.clone()),
+            }
+        };
+        let mut contents = saved::contents(&manifest, id).map_err(|why| refuse(&why))?;
+        // The format allows no gaps, so this is how every tensor comes to be aligned.
+        contents.variables.sort_by_key(|(variable, _)| Reverse(variable.dtype.size()));
+        Ok(Self { store, contents })
+    }
+
+    /// Leaves out all but the named variables.
+    pub fn keep_only(&mut self, names: &[String]) -> Result<()> {
+        let variables = &mut self.contents.variables;
+        if let Some(name) = names.iter().find(|&name| variables.iter().all(|(held, _)| held.name != *name)) {
+            return Err(StoreError::Invalid(format!("the checkpoint has no variable '{name}'")));
+        }
+        variables.retain(|(variable, _)| names.contains(&variable.name));
+        Ok(())
+    }
+
+    /// Which checkpoint it is.
+    pub fn checkpoint(&self) -> &Checkpoint {
+        &self.contents.checkpoint
+    }
+
+    /// The size of the variables.
+    pub fn bytes(&self) -> u64 {
+        self.contents.variables.iter().map(|(variable, _)| bytes(variable) as u64).sum()
+    }
+
+    /// Writes the file, which appears only once it is whole and durable. `progress` is told the size of each
+    /// stretch of rows as it is first written. It blocks its thread while it writes.
+    pub async fn write(&self, path: &Path, progress: impl Fn(u64)) -> Result<()> {
+        let draft = PathBuf::from(format!("{}.{}.unfinished", path.display(), std::process::id()));
+        let write = async {
+            let file = File::options().read(true).write(true).create_new(true).open(&draft)?;
+            self.fill(&file, &progress).await?;
+            file.sync_all()?;
+            fs::rename(&draft, path)
+        };
+        write.await.map_err(|error| {
+            let _ = fs::remove_file(&draft);
+            error.downcast().unwrap_or_else(|error| StoreError::Unavailable {
+                place: path.display().to_string(),
+                reason: error.to_string(),
+            })
+        })
+    }
+
+    async fn fill(&self, file: &File, progress: &impl Fn(u64)) -> io::Result<()> {
+        let header = self.header()?;
+        file.write_all_at(&header, 0)?;
+        let mut start = header.len();
+        for (variable, source) in &self.contents.variables {
+            let (target, rows) = (Target { file, variable, start }, variable.sharding().rows);
+            match source {
+                Source::Parts(parts) => {
+                    let mut pieces =
+                        stream::iter(parts).map(|part| self.store.read_part(part)).buffered(PARTS_IN_FLIGHT);
+                    while let Some(piece) = pieces.next().await {
+                        progress(target.lay(&piece.map_err(io::Error::other)?)?);
+                    }
+                }
+                Source::Initializer(init) => {
+                    let count = INITIALIZED_BYTES.div_ceil(row_bytes(variable).max(1));
+                    for rows in (0..rows).step_by(count).map(|first| first..rows.min(first + count)) {
+                        let values = init
+                            .rows(variable.dtype, &variable.shape, rows.clone())
+                            .map_err(io::Error::other)?;
+                        progress(target.lay(&Piece { rows: Rows::Range(rows), values })?);
+                    }
+                }
+            }
+            start += bytes(variable);
+        }
+        Ok(())
+    }
+
+    fn header(&self) -> io::Result<Vec<u8>> {
+        let Checkpoint { id, step, .. } = self.checkpoint();
+        let mut header = json!({"__metadata__": {"checkpoint": id, "step": step.to_string()}});
+        let mut start = 0;
+        for (variable, _) in &self.contents.variables {
+            if header.get(&variable.name).is_some() {
+                return Err(io::Error::other(format!("safetensors reserves the name '{}'", variable.name)));
+            }
+            let span = start..start + bytes(variable);
+            start = span.end;
+            header[&variable.name] = json!(Entry::new(variable.dtype, &variable.shape, span));
+        }
+        let mut text = header.to_string().into_bytes();
+        text.resize((size_of::<u64>() + text.len()).next_multiple_of(BLOCK_BYTES) - size_of::<u64>(), b' ');
+        Ok([&(text.len() as u64).to_le_bytes()[..], &text].concat())
+    }
+}
+
+impl Target<'_> {
+    /// Gives the bytes written, unless they only replace others.
+    fn lay(&self, Piece { rows, values }: &Piece) -> io::Result<u64> {
+        let width = row_bytes(self.variable);
+        let offset = |row: usize| (self.start + row * width) as u64;
+        let end = match rows {
+            Rows::Range(range) => range.end,
+            Rows::Listed(ids) => ids.values::<i64>().last().map_or(0, |&last| last as usize + 1),
+        };
+        if (values.dtype(), values.row_shape()) != (self.variable.dtype, self.variable.row_shape())
+            || end > self.variable.sharding().rows
+        {
+            return Err(io::Error::other(format!("a part of '{}' does not fit it", self.variable.name)));
+        }
+        let ids = match rows {
+            Rows::Listed(ids) => ids.values::<i64>(),
+            Rows::Range(range) => {
+                self.file.write_all_at(values.bytes(), offset(range.start))?;
+                return Ok(values.bytes().len() as u64);
+            }
+        };
+        let (mut changed, mut window) = (values.bytes().chunks_exact(width.max(1)), Vec::new());
+        let window_of = |id: i64| id as usize * width / WINDOW_BYTES;
+        for near in ids.chunk_by(|&one, &other| window_of(one) == window_of(other)) {
+            let (first, last) = (near[0] as usize, near[near.len() - 1] as usize);
+            window.resize((last + 1 - first) * width, 0);
+            self.file.read_exact_at(&mut window, offset(first))?;
+            for (&id, row) in near.iter().zip(&mut changed) {
+                window[(id as usize - first) * width..][..width].copy_from_slice(row);
+            }
+            self.file.write_all_at(&window, offset(first))?;
+        }
+        Ok(0)
+    }
+}

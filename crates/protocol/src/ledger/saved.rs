@@ -1,0 +1,48 @@
+//! What a store holds, for tools that read it with no cluster.
+
+use stepwise_graph::Variable;
+
+use super::manifest::{self, MANIFESTS, Manifest, Serial, TOMBSTONE};
+use crate::client::Checkpoint;
+use crate::control::Source;
+
+/// A checkpoint, and where the values of each of its variables are.
+#[derive(Clone, Debug)]
+pub struct Contents {
+    /// Which checkpoint.
+    pub checkpoint: Checkpoint,
+    /// In the order that they were created.
+    pub variables: Vec<(Variable, Source)>,
+}
+
+/// How the names of a workspace's manifests start.
+pub fn manifests_prefix(workspace: &str) -> String {
+    format!("{MANIFESTS}{}", manifest::folder_stem(workspace))
+}
+
+/// The one that describes the workspace, among the names that start with its [`manifests_prefix`].
+pub fn newest_manifest(names: &[String]) -> Option<&String> {
+    let newest = names.iter().filter_map(|name| {
+        let (folder, file) = name.rsplit_once('/')?;
+        let is_dropped = names.contains(&format!("{folder}/{TOMBSTONE}"));
+        Serial::under("", file).filter(|_| !is_dropped).map(|serial| (serial, name))
+    });
+    newest.max().map(|(_, name)| name)
+}
+
+/// The checkpoint with this id in a manifest, or else the one last saved or restored.
+pub fn contents(manifest: &[u8], id: Option<&str>) -> Result<Contents, String> {
+    let book = Manifest::decode(manifest).map_err(|flaw| format!("its manifest is damaged: {flaw}"))?.book;
+    let state = match id {
+        None => book.base().ok_or("it has never been saved")?,
+        Some(id) => book.checkpoints.iter().find(|state| state.summary().id == id).ok_or_else(|| {
+            let kept: Vec<_> = book.checkpoints.iter().map(|state| state.summary().id).collect();
+            format!("it has no checkpoint '{id}', only {kept:?}")
+        })?,
+    };
+    let variables = state.variables.values().map(|saved| {
+        let variable = &saved.declaration.variable;
+        (variable.clone(), saved.declaration.source_of_rows(Some(saved), 0..variable.sharding().rows))
+    });
+    Ok(Contents { checkpoint: state.summary(), variables: variables.collect() })
+}

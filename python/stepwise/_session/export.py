@@ -1,0 +1,51 @@
+"""Variables as a plain safetensors file: a header's length, the header in JSON, and each tensor's bytes."""
+
+from __future__ import annotations
+
+import json
+import math
+import os
+import secrets
+from collections.abc import Mapping
+from pathlib import Path
+
+from stepwise._session.progress import bytes_bar
+from stepwise._session.records import VariableInfo
+from stepwise._session.snapshot import Snapshot
+from stepwise.errors import InvalidRequest
+
+DTYPES = {"bool": "BOOL", "int32": "I32", "int64": "I64", "float32": "F32", "float64": "F64"}
+
+
+def write(
+    path: str | os.PathLike[str], named: Mapping[str, VariableInfo], snapshot: Snapshot, progress: bool | None
+) -> None:
+    """The file appears only once it is whole and durable."""
+    if "__metadata__" in named:
+        raise InvalidRequest("safetensors reserves the name '__metadata__'")
+    # The format allows no gaps, so this is how every tensor comes to be aligned.
+    ordered = dict(sorted(named.items(), key=lambda item: -item[1].dtype.itemsize))
+    header, total = _header(ordered)
+    draft = Path(f"{os.fspath(path)}.{secrets.token_hex(4)}.unfinished")
+    try:
+        with draft.open("xb") as file, bytes_bar("Exporting", total, progress) as bar:
+            file.write(header)
+            for info in ordered.values():
+                for chunk in snapshot.chunks(info, range(info.shape[0] if info.shape else 1)):
+                    chunk.tofile(file)
+                    bar.update(chunk.nbytes)
+            file.flush()
+            os.fsync(file.fileno())
+        draft.replace(path)
+    finally:
+        draft.unlink(missing_ok=True)
+
+
+def _header(named: Mapping[str, VariableInfo]) -> tuple[bytes, int]:
+    entries, end = {}, 0
+    for name, info in named.items():
+        start, end = end, end + math.prod(info.shape) * info.dtype.itemsize
+        entries[name] = {"dtype": DTYPES[info.dtype.name], "shape": info.shape, "data_offsets": [start, end]}
+    text = json.dumps(entries).encode()
+    text += b" " * (-len(text) % 8)
+    return len(text).to_bytes(8, "little") + text, end

@@ -1,0 +1,173 @@
+"""What checkpoints need at scale: compaction, progress, other numbers of shards, and export."""
+
+import math
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pytest
+from probes import bits, eventually, state
+from safetensors.numpy import load_file
+from trainer import Trainer, state_after
+
+import stepwise as sw
+from stepwise._local import executable
+from stepwise.bench import Options, run
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with sw.local(3, 3, machines=3) as cluster:
+        yield cluster
+
+
+@pytest.fixture(params=["serial", "cluster"])
+def session(request, cluster):
+    with sw.serial() if request.param == "serial" else cluster.session(request.node.originalname) as opened:
+        yield opened
+
+
+def shards(session: sw.Session) -> dict[str, int]:
+    return {info.name: len(info.homes) for info in session.variables() if info.name.startswith("table")}
+
+
+def exported(path: Path) -> dict:
+    return {name: bits(value) for name, value in load_file(path).items()}
+
+
+def stored_bytes(store: Path) -> float:
+    try:
+        return sum(file.stat().st_size for file in store.rglob("*.safetensors"))
+    except FileNotFoundError:
+        return math.inf
+
+
+def export(*arguments: object) -> subprocess.CompletedProcess:
+    return subprocess.run([executable(), "export", *map(str, arguments)], capture_output=True, text=True)
+
+
+def test_chains_are_compacted_and_the_store_stays_bounded(tmp_path):
+    with sw.local(3, 3, store=tmp_path) as cluster, cluster.session() as session:
+        trainer, written = Trainer(session), []
+        for batch in range(60):
+            trainer.run(batch, batch + 1)
+            written.append(session.save().bytes)
+        full = [index for index, size in enumerate(written) if size > written[0] / 2]
+        assert full == [0, 17, 34, 51]
+        assert max(written[1:17]) < written[0] / 20
+        # The last checkpoints share one chain, and the three before it are swept away in the background.
+        eventually(lambda: stored_bytes(tmp_path) <= sum(written[51:]))
+
+
+def test_training_goes_on_through_any_numbers_of_shards(session):
+    Trainer(session).run(0, 10)
+    first = session.save()
+    batch = 10
+    for count in (7, 1, 2, 3):
+        session.reshard("table", count)
+        assert shards(session) == {"table": count, "table/adagrad": count}
+        # One save of nothing new, one that cannot build on the old chains, and one that builds on the new.
+        for steps in (0, 5, 5):
+            Trainer(session, shards=count).run(batch, batch := batch + steps)
+            if count == 7:
+                assert first in session.checkpoints()
+            session.restore(session.save())
+            assert state(session) == state_after(batch)
+        Trainer(session, shards=count).run(batch, batch := batch + 1)
+    assert [key for _, key in session.history()] == [str(key) for key in range(batch)]
+
+
+def test_a_checkpoint_restores_onto_other_shards(session):
+    trainer = Trainer(session)
+    for stop in (5, 10, 15):
+        trainer.run(stop - 5, stop)
+        checkpoint = session.save()
+    trainer.run(15, 20)
+    loss = session.restore(checkpoint, shards={"table": 5, "seen": 1})
+    assert loss.keys == [str(key) for key in range(15, 20)]
+    assert shards(session) == {"table": 5, "table/adagrad": 5}
+    assert state(session) == state_after(15)
+
+
+def test_resharding_survives_the_loss_of_the_log_and_fits_a_smaller_cluster(tmp_path):
+    with sw.local(3, 3, store=tmp_path) as cluster, cluster.session() as session:
+        Trainer(session).run(0, 10)
+        session.reshard("table", 2)
+        # A checkpoint in which the table has two shards, and the chains of three.
+        session.compile(updates=sw.Graph().variable("other", (), "int64").add(1)).run()
+        session.save()
+    with sw.local(1, 1, store=tmp_path) as cluster, cluster.session(run="next") as session:
+        session.drop("other")
+        Trainer(session, shards=2).run(10, 20)
+        assert state(session) == state_after(20)
+
+
+def test_other_shards_are_refused_with_the_way_to_get_them(session):
+    Trainer(session).run(0, 1)
+    with pytest.raises(sw.GraphError, match=r'session.reshard\("table", 4\)'):
+        Trainer(session, shards=4)
+    for count in (0, 20_001):
+        with pytest.raises(sw.GraphError, match="shards"):
+            session.reshard("table", count)
+    with pytest.raises(sw.InvalidRequest, match="no variable"):
+        session.reshard("chair", 2)
+    assert state(session) == state_after(1)
+
+
+def test_a_restore_shows_its_progress(cluster, capsys):
+    with cluster.session("progress") as session:
+        table = sw.Graph().variable("table", (3 << 20, 32), init=sw.init.uniform(0, 1))
+        session.compile(updates=table.scatter_add([0], np.ones((1, 32)))).run()
+        session._restore(session.save().id)
+        seen = []
+        while left := session._loading()[1]:
+            seen.append(left)
+        assert seen == sorted(seen, reverse=True) and seen[0] <= 384 << 20
+        assert len(set(seen)) > 1
+        session.acknowledge(session.losses()[-1])
+        session.restore(session.save(), progress=True)
+        assert session._loading() == (384 << 20, 0)
+        assert "Loading" in capsys.readouterr().err
+        session.drop_workspace()
+
+
+def test_a_session_exports_plain_safetensors(session, tmp_path):
+    Trainer(session).run(0, 10)
+    session.export(tmp_path / "all")
+    assert exported(tmp_path / "all") == state_after(10)
+    session.export(tmp_path / "some", {"embedding.weight": "table"})
+    assert exported(tmp_path / "some") == {"embedding.weight": state_after(10)["table"]}
+    with pytest.raises(sw.InvalidRequest, match="chair"):
+        session.export(tmp_path / "none", ["chair"])
+    assert sorted(file.name for file in tmp_path.iterdir()) == ["all", "some"]
+
+
+def test_the_store_alone_is_enough_to_export(tmp_path):
+    store, file, large = tmp_path / "store", tmp_path / "model.safetensors", np.arange(50_000)
+    with sw.local(3, 3, store=store) as cluster, cluster.session("night") as session:
+        trainer, checkpoints, g = Trainer(session), [], sw.Graph()
+        for stop in (5, 10, 15):
+            trainer.run(stop - 5, stop)
+            checkpoints.append(session.save())
+        unwritten = {
+            "given": bits(session.read(g.variable("given", large.shape, "int64", init=large, shards=2))),
+            "drawn": bits(session.read(g.variable("drawn", (9, 3), init=sw.init.normal(seed=4)))),
+        }
+        session.save()
+    assert export("night", file, "--store", store).returncode == 0
+    assert exported(file) == state_after(15) | unwritten
+    export("night", file, "--store", store, "--checkpoint", checkpoints[1].id, "--variables", "table,counter")
+    assert exported(file) == {name: state_after(10)[name] for name in ("table", "counter")}
+
+    file.unlink()
+    assert "no such workspace" in export("day", file, "--store", store).stderr
+    part = max(store.rglob("*.safetensors"), key=lambda path: path.stat().st_size)
+    part.write_bytes(part.read_bytes()[:-1] + b"?")
+    failed = export("night", file, "--store", store)
+    assert failed.returncode == 1 and part.name in failed.stderr
+    assert list(tmp_path.iterdir()) == [store]
+
+
+def test_the_benchmark_runs():
+    figures = run(Options("checkpoints", compute_tasks=2, masters=1, shard_mb=60, seconds=1))
+    assert figures["verified"] and 1 < figures["increment_ratio"] < 2
