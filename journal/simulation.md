@@ -1,0 +1,95 @@
+# The simulator, what it found, and whether it has teeth
+
+## The problem
+
+The design's exhaustive model of the protocol has no rows, clients, clocks or liveness. The coordinator's
+own tests are scripts, which meet only the interleavings that their author thought of.
+
+## What it is
+
+`stepwise simulate` runs the production coordinator, ledger, planner, agents, tasks and client sessions on one
+thread. Sockets, processes, the store and Raft are imitated. `--trace SEED` prints everything in one seed.
+
+- **Swarm seeds.** Each draws its own cluster, graphs, placers, clients, speeds and a subset of the faults.
+- **Faults wait for a cue**, such as a launch, a load or an election. Clients work in bursts, to keep a seed
+  cheap, so a fault at a random time would mostly strike an idle cluster (reasoning, not measured).
+- **The checks see only what clients saw.** From the loss reports and the final history they rebuild the tree of
+  all steps that ever committed, replay it on the serial interpreter, and compare every fetch, read, save and
+  error. It has to be a tree, since a restore can go to a checkpoint that an earlier restore undid. We first
+  planned a list for each generation, which would have been wrong for that reason.
+- We considered making each step fetch a hash of its predecessor, which orders steps with no report at all.
+  But then every step writes one variable, and none can go on while a shard is away.
+
+## Bugs that it found
+
+The first 10,000 seeds had 575 violations, mostly the first bug here and a client of the simulator's own that
+overslept. Seed numbers are of the day: any change to the code or the scenario changes what a seed means.
+
+| Seed | Check | Bug | Fix |
+|---|---|---|---|
+| 126 | order | Seeing a step fail *by its own fault* counted as having seen a later `Overloaded`, so new steps overtook the retries. | Only the failure that broke the streak, or a later one, mends it. |
+| 1480 | bounded | The client's 25 s and the leader's 12 s each began again with every leader. A save waited 51 s. | One clock for each call, renewed only when a leader vouches for 10 calm seconds. |
+| 4862, 8796 | bounded | That fix took a hanging manifest, and a request stalled in the network, for honest work. | Both count as trouble. |
+| 1155 | progress | An agent went on reporting a restarted peer as unreachable for ten minutes, so no plan crossed the "cut", so it never learned the new address. | Only peers in current plans are reported. |
+| 7184 | order | A step that met a damaged part failed alone, and later steps went ahead. | It breaks the streak. |
+| 748 | losses | The log was lost before any manifest named a run. Its restarted client was taken for a new run, and not told of the loss. | A named run's first step waits for a manifest. |
+| 17087 | progress | The same for a new workspace: its session was refused for ever. | It opens only after a manifest. |
+| 23796 | not applied | A step committed and was saved, the log was lost, and the resent call was told `StepsLost` though the step stood. | `OutcomeUnknown`. Our first fix gave the outcome, and seed 27868 showed that this can hide a loss. |
+| 12350 | not applied | A resent step that a restore had undone was answered with an older use of its key, from the restored branch. | It is told of the loss. |
+| 1932 | saved | If a machine with only compute tasks joined first, shards went there for good, and a compute task's death rolled the workspace back. | New shards wait for parameter tasks. |
+| 47250 | progress | The same after a partition. One lethal step then caused over 300 rollbacks. | Shards wait for a parameter task. |
+| 9897 | bounded | Failed saves left their chores queued on tasks without bound. The next save waited 58 s behind them. | A new save abandons the older ones. |
+| 67949 | bounded | A task saved its shards one at a time however small, so each save took 5 s on a slow store. | Small shards go together. |
+| 4088 | leftovers | An agent's join did not name a workspace entered since its last heartbeat, so its stale shards stayed. | The join is updated on entry. |
+| 29565 | leftovers | A frozen task kept a shard that had moved with no rollback. | A move ends the epoch. |
+| 989 | leftovers | A machine that missed the last watermark kept old versions until the next step. | It is sent again on entry. |
+
+None gave wrong bits.
+
+## Teeth
+
+`scripts/remove-rules` removes one rule at a time from a scratch copy of the source, and runs the simulator.
+
+The design's six bold rules, on seeds 0 to 3,999:
+
+| Rule removed | Seeds that fail | First | How |
+|---|---|---|---|
+| A transfer is matched by epoch | 437 | 11 | A step commits that fails its check when run in order. |
+| A read names its version | 2,398 | 2 | A fetch differs from the serial interpreter's. |
+| Commit only when every shard has staged | 542 | 11 | A step waits 156 s. In seed 13 one commits that should have failed. |
+| A sleeping shard learns where each epoch ended | 2 | 3084 | A step hangs for 120 s. |
+| A rollback voids the saves under way | 50 | 13 | Step 47 is acknowledged as saved, and a rollback goes to step 45. |
+| A committed request is not run again | 2,433 | 0 | One key is applied as steps 3 and 5. |
+
+The fourth is the weak tooth. It needs a machine cut off with a write staged, and another run that commits
+without it meanwhile. At first none of 2,000 seeds caught it. Runs that keep to one program made that 1 in 6,000;
+a fault aimed at such machines made no difference; bursts that fall together made it 2 in 4,000. It shows as a
+hang and not as wrong bits, since the next write still names its version, and waits for it.
+
+Lesser rules. Those marked * were measured before those three additions.
+
+| Rule removed | Seeds that fail | First | Check |
+|---|---|---|---|
+| A report is matched by epoch | 1 of 4,000 | 3679 | serial |
+| A pinned version outlives the watermark | 162 of 2,000 | 16 | progress |
+| Results wait for the log * | 174 of 2,000 | 1 | saved |
+| A save waits for its manifest * | 38 of 2,000 | 15 | saved |
+| Step numbers are reserved in the store * | 183 of 2,000 | 7 | progress |
+| A new cluster fences the workers' old state * | 197 of 2,000 | 7 | progress |
+| A failed step takes its streak with it * | 74 of 2,000 | 24 | order |
+
+## The long run
+
+Seeds 0 to 99,999: 1,094 simulated hours, 6,488,030 steps, 546,540 faults, 101,216 rollbacks, a longest wait of
+25.0 s, and **no violation**. It took 242 s on ten threads of a busy machine.
+
+## What it does not cover
+
+- Raft itself, masters that all return on old disks, and changes of membership.
+- The real sockets, shared memory, TLS and the parts' format. `world/machine` imitates the agent's loop and its
+  mesh by hand, and has to be changed along with them.
+- Damaged manifests, lasting damage to parts, memory limits, dropped workspaces, ended runs, access control,
+  cancellation and frozen clients.
+- Steps after a gap in an era whose log was lost cannot be replayed, and reads in such an era are not judged.
+- The check of the 30 s bound assumes that no honest work takes 10 s. The design allows longer, so a slow enough
+  store could make it report a wait that is within the promise.
