@@ -20,7 +20,7 @@ def chaos(flags: str) -> dict:
 
 
 def test_the_promises_hold_under_faults():
-    report = chaos("--seed 1 --faults 20 --longest-fault 6 --workspaces 2 --clients 2")
+    report = chaos("--seed 1 --faults 20 --longest-fault 6 --shard-grace 10 --workspaces 2 --clients 2")
     assert report["violations"] == 0 and report["faults"] >= 20 and report["steps"] > 0
     assert report["longest_wait_seconds"] < 30
 

@@ -50,7 +50,7 @@ def parser() -> argparse.ArgumentParser:
         ("--compute-tasks", int, 6, "also the replicas of the widest workspace"),
         ("--machines", int, 5, "how many machines to pose as"),
         ("--masters", int, 3, "3 or 5"),
-        ("--shard-grace", float, 10, "the seconds before an unreachable shard causes a rollback"),
+        ("--shard-grace", float, 20, "the seconds before an unreachable shard causes a rollback"),
         ("--workspaces", int, 3, "each is narrower than the one before"),
         ("--width", int, 4, "the floats in a row; thousands make transfers and checkpoints large"),
         ("--clients", int, 3, "processes for each workspace"),
