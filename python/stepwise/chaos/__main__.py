@@ -10,6 +10,7 @@ import shutil
 import signal
 import sys
 import tempfile
+import textwrap
 import time
 from pathlib import Path
 from typing import Any
@@ -31,7 +32,7 @@ EXAMPLES = """examples:
   stepwise chaos --check night
 
 faults:
-  """ + " ".join(FAULTS)
+""" + textwrap.fill(" ".join(FAULTS), 100, initial_indent="  ", subsequent_indent="  ")
 
 
 def parser() -> argparse.ArgumentParser:
