@@ -50,6 +50,10 @@ class Backlog:
                 self.undo(call.losses)
         self.rewind()
 
+    @property
+    def is_new(self) -> bool:
+        return self._issued == 0
+
     def rewind(self) -> None:
         """Starts again from the oldest open request."""
         self._due = sorted(self._open)
@@ -115,6 +119,11 @@ class Client:
             self._session = self._call(
                 "open", lambda: sw.connect(self._addresses, self._workspace.name, self._name)
             )
+        if self._backlog.is_new:
+            # A run is not told of losses from before it began, so its records must say which those were.
+            losses = self._call("losses", self._session.losses)
+            if losses and losses[-1].generation > self._backlog.generation:
+                raise sw.StepsLost("lost before the run's first step", losses)
         if self._workload is None:
             shape = records.read_shape(self._workspace)
             self._workload = Workload(_RecordingCompiler(self._session, self._call), shape)
