@@ -20,6 +20,7 @@ from stepwise._ops.indexing import *
 from stepwise._ops.layout import *
 from stepwise._ops.reductions import *
 from stepwise._session.base import Session
+from stepwise._session.maintenance import drain
 from stepwise._session.records import Checkpoint, Commit, Result, VariableInfo
 from stepwise._session.remote import connect
 from stepwise._session.serial import serial

@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import Any, Literal
 
 from stepwise._session.connection import Connection, Folder
+from stepwise._session.maintenance import drain
 from stepwise._session.remote import RemoteSession, connect
 from stepwise.errors import LaunchError, Unavailable
 
@@ -185,6 +186,12 @@ class LocalCluster:
         """Starts one more machine, and returns its agent once its tasks are up."""
         counts = {"parameter_tasks": parameter_tasks, "compute_tasks": compute_tasks}
         return self._wait_for(self._order({"add_machine": {**counts, "spare": spare}}))
+
+    def drain(self, machine: Node | str, *, undo: bool = False, wait: float = 3600) -> bool:
+        """Takes every shard and all work off a machine. See `sw.drain`."""
+        name = machine if isinstance(machine, str) else machine.machine
+        credentials = self.credentials and self.data / "credentials" / "node"
+        return drain(self.address, name, undo=undo, wait=wait, credentials=credentials)
 
     def close(self) -> None:
         """Ends its sessions and every one of its processes. What was not saved is lost."""

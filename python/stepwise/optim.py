@@ -139,6 +139,7 @@ class Optimizer:
                 init,
                 variable.shards if shape else 1,
                 trainable=False,
+                copies=variable.copies,
             )
 
     def rate(self, variable: sw.Variable) -> float | sw.Tensor:

@@ -13,8 +13,8 @@ import stepwise as sw
 class Trainer:
     """Runs batch n under the key `str(n)`."""
 
-    def __init__(self, session: sw.Session, rows: int = 20_000, shards: int = 3) -> None:
-        g = sw.Graph()
+    def __init__(self, session: sw.Session, rows: int = 20_000, shards: int = 3, copies: int = 1) -> None:
+        g = sw.Graph(copies=copies)
         table = g.variable("table", (rows, 16), init=sw.init.uniform(-1, 1), shards=shards)
         weights = g.variable("dense/weights", (16,), "float64", init=np.linspace(-1, 1, 16))
         seen = g.variable("seen", (rows,), bool, init=False, shards=2)

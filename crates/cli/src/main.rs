@@ -9,7 +9,7 @@ mod tasks;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use commands::{credentials, export, inspect, masters, nodes, python, simulate, up};
+use commands::{credentials, export, inspect, maintain, masters, nodes, python, simulate, up};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -41,6 +41,10 @@ enum Command {
     Checkpoints(inspect::ShowCheckpoints),
     /// Write a checkpoint as one plain safetensors file, with no cluster needed
     Export(export::ExportCheckpoint),
+    /// Take all shards and work off a machine, while training goes on
+    Drain(maintain::Drain),
+    /// Move a shard to another task, while training goes on
+    Move(maintain::Move),
     /// List, add, remove or replace a cluster's masters
     Masters(masters::Masters),
     /// Run one master of a real cluster
@@ -82,6 +86,8 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Status(status) => status.run(),
         Command::Checkpoints(checkpoints) => checkpoints.run(),
         Command::Export(export) => export.run(),
+        Command::Drain(drain) => drain.run(),
+        Command::Move(request) => request.run(),
         Command::Masters(masters) => masters.run(),
         Command::Master(master) => master.run(),
         Command::Agent(agent) => agent.run(),

@@ -22,6 +22,8 @@ pub struct Variable {
     pub shape: Vec<usize>,
     /// How many ranges of rows it is kept as. A scalar has one.
     pub shards: u32,
+    /// On how many machines each shard is kept: 1 or 2.
+    pub copies: u32,
     /// Its first value.
     pub init: Initializer,
     /// Where its shards may live. `near` names a read of another variable.
@@ -94,6 +96,9 @@ impl Variable {
                 self.ty(),
                 self.shards
             )));
+        }
+        if !(1..=2).contains(&self.copies) {
+            return Err(self.blame(format!("it can have 1 or 2 copies, not {}", self.copies)));
         }
         self.init.check(self.dtype, &self.shape).map_err(|error| self.blame(error))
     }

@@ -32,6 +32,7 @@ impl Builder {
 
     fn table(&mut self, name: &str) -> (VariableRef, Value) {
         let variable = Variable {
+            copies: 1,
             name: name.into(),
             dtype: DType::F32,
             shape: vec![6, 2],

@@ -5,7 +5,7 @@
 //! 1. `flow` simplifies the step and gives each node a layout. Replicas and shards stay symbolic.
 //! 2. `place` finds tasks for variables, then for replicas, then for single operations.
 //! 3. `lower` expands the nodes into a `net` of placed instructions, with their exchanges and trees of sums.
-//! 4. `partition` inserts transfers, bundles them into messages, and cuts the net into programs.
+//! 4. `partition` inserts transfers, repeats writes on standbys, bundles messages, and cuts the net into programs.
 //! 5. `predict` and `explain` say what the result should cost.
 //!
 //! No choice made here changes a bit of any result.
@@ -27,8 +27,8 @@ mod request;
 
 pub use cluster::{Cluster, MachineId, Place, Task, TaskId, TaskSpec};
 pub use costs::Costs;
-pub use place::place_shards;
-pub use plan::{Homes, MachinePlan, Placer, Plan};
+pub use place::{Vacancy, place_copies, place_shards, standby_beside};
+pub use plan::{Homes, MachinePlan, Placer, Plan, Standbys};
 pub use program::{Action, EdgeId, Instruction, Program, Routing, ShardRef, Slot};
 pub use request::Request;
 use stepwise_graph::GraphError;
@@ -41,12 +41,16 @@ pub fn plan(request: &Request) -> Result<(Plan, Vec<Homes>), GraphError> {
     let links = links::Links::new(request.cluster);
     let cluster = links.island(request.cluster, request.homes);
     let flow = flow::Flow::new(request.step, costs);
+    let finalists = place::place(&flow, &cluster, request.homes, request.placer)?;
+    let (variables, known) = (request.step.graph.variables(), (request.homes, request.standbys));
+    let standbys = place::place_standbys(variables, known, &finalists[0].homes, &cluster)?;
     let work_out = |placement| {
         let net = partition::insert_transfers(lower::lower(&flow, &placement), &links, costs);
+        let net = partition::mirror_writes(net, &standbys, &links, costs);
         let messages = partition::bundle(&net);
         (predict::predict(&net, &messages, &cluster, costs), placement, net, messages)
     };
-    let finalists = place::place(&flow, &cluster, request.homes, request.placer)?.into_iter().map(work_out);
+    let finalists = finalists.into_iter().map(work_out);
     let (prediction, placement, net, messages) =
         finalists.min_by(|a, b| a.0.seconds.total_cmp(&b.0.seconds)).expect("there is a placement");
     let operations = net.work.iter().filter(|work| work.is_operation()).count() as u64;
@@ -63,6 +67,7 @@ pub fn plan(request: &Request) -> Result<(Plan, Vec<Homes>), GraphError> {
     let plan = Plan {
         root: placement.root,
         machines,
+        standbys,
         operations,
         predicted_seconds: prediction.seconds,
         explanation,

@@ -53,12 +53,24 @@ pub(crate) struct Work {
     pub seconds: f64,
     /// As for [`Wire::chained`].
     pub chained: bool,
+    /// For a move toward a standby, which of its hops this is.
+    pub mirror_hop: Option<u32>,
 }
 
 impl Work {
     pub fn new(action: Action, place: Place, inputs: impl IntoIterator<Item = WireId>, node: NodeId) -> Self {
         let (inputs, after) = (inputs.into_iter().collect(), Wires::new());
-        Self { action: Some(action), place, inputs, after, outputs: 0..0, node, seconds: 0.0, chained: false }
+        Self {
+            action: Some(action),
+            place,
+            inputs,
+            after,
+            outputs: 0..0,
+            node,
+            seconds: 0.0,
+            chained: false,
+            mirror_hop: None,
+        }
     }
 
     /// Whether it does the graph's own work, and is not there only to bring tensors together.

@@ -7,6 +7,9 @@ use crate::{MachineId, Program, TaskId};
 /// The task that holds each of a variable's shards.
 pub type Homes = Vec<TaskId>;
 
+/// For each of a variable's shards, the tasks that keep further copies of it.
+pub type Standbys = Vec<Vec<TaskId>>;
+
 /// How operations are assigned to tasks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -29,6 +32,8 @@ pub struct Plan {
     pub root: MachineId,
     /// Each machine's part.
     pub machines: BTreeMap<MachineId, MachinePlan>,
+    /// For each of the step's variables, the standbys that repeat its writes.
+    pub standbys: Vec<Standbys>,
     /// Operations as placed, without transfers.
     pub operations: u64,
     /// The predicted time per step in the steady state.

@@ -2,7 +2,7 @@
 
 use stepwise_graph::Step;
 
-use crate::{Cluster, Costs, Homes, Placer};
+use crate::{Cluster, Costs, Homes, Placer, Standbys};
 
 /// A step to plan, and everything that its plan depends on.
 #[derive(Clone, Copy, Debug)]
@@ -14,6 +14,8 @@ pub struct Request<'a> {
     /// For each of the step's variables, where it already lives. Those tasks must be in the cluster, and count
     /// the shards in their `used_bytes`.
     pub homes: &'a [Option<Homes>],
+    /// The standbys of the variables that have homes. It may be empty if none has any.
+    pub standbys: &'a [Standbys],
     /// How to assign operations to tasks.
     pub placer: Placer,
     /// What things cost.

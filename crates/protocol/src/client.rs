@@ -83,11 +83,25 @@ pub enum Request {
     Variables,
     /// Traces the workspace's next few steps, whoever submits them. Answered by [`Reply::Traced`].
     Trace(u32),
+    /// Gives shards a new home while steps go on. Answered once they are there.
+    Move(Move),
     /// Needs no session. Answered by [`Reply::Status`].
     Status,
     /// Takes back the step that this call submitted, which then gets [`Error::Cancelled`] unless it has had
     /// its outcome already. Answered by [`Reply::Done`] either way.
     Cancel(CallId),
+    /// Starts or stops taking all shards and work off the machine of this name. Needs no session, but a node's
+    /// credentials. Answered at once: [`MachineStatus::in_use`] says when it is done.
+    Drain(String, bool),
+}
+
+/// Shards to move.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Move {
+    /// Each as its variable's name and its number.
+    pub shards: Vec<(String, u32)>,
+    /// The name of a task or a machine. With none, they go to the emptiest on a machine that has no copy.
+    pub to: Option<String>,
 }
 
 /// Who is calling.
@@ -260,6 +274,8 @@ pub struct VariableInfo {
     pub shape: Vec<usize>,
     /// The name of the task that holds each shard.
     pub homes: Vec<String>,
+    /// For each shard, the names of the tasks that have further copies.
+    pub standbys: Vec<Vec<String>>,
 }
 
 /// A cluster as its leader sees it.
@@ -286,6 +302,10 @@ pub struct MachineStatus {
     pub up: bool,
     /// Whether it is still held in reserve.
     pub spare: bool,
+    /// Whether shards and work are being kept off it.
+    pub draining: bool,
+    /// Whether it holds any shard or any part of a plan.
+    pub in_use: bool,
     /// Its agent's process.
     pub pid: u32,
     /// Bytes written to other machines, as of its last heartbeat.
@@ -334,4 +354,6 @@ pub struct WorkspaceStatus {
     pub bytes: u64,
     /// How much of that tasks are still loading, from a checkpoint or an initializer.
     pub loading_bytes: u64,
+    /// Shards that have fewer copies than they should, until those are rebuilt.
+    pub missing_copies: u32,
 }

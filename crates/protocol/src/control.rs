@@ -8,13 +8,13 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use stepwise_graph::Initializer;
-use stepwise_planner::{MachineId, MachinePlan, TaskSpec};
+use stepwise_planner::{MachineId, MachinePlan, TaskId, TaskSpec};
 use stepwise_tensor::{DType, Tensor};
 
 use crate::step::{Failure, Launch, Watermark};
 use crate::{
-    ChoreId, ClusterId, Epoch, Incarnation, Part, PlanId, Rows, ShardId, StepKey, Term, TraceId, VariableId,
-    Version, WorkspaceId,
+    ChoreId, ClusterId, Epoch, Incarnation, Part, PlanId, Rows, ShardId, StepKey, StreamId, Term, TraceId,
+    VariableId, Version, WorkspaceId,
 };
 
 /// From the leader to an agent.
@@ -164,7 +164,7 @@ pub struct NewEpoch {
     /// The epoch. An older one than the machine is in is ignored. The same one aborts nothing, and only
     /// asks again what is held.
     pub epoch: Epoch,
-    /// Every shard of the workspace that belongs on this machine: its task, and its last committed version.
+    /// Every shard of the workspace that has a copy on this machine: its task, and its last committed version.
     /// Later versions are undone. A shard that is not listed, or that lacks its version, is thrown away.
     pub shards: Vec<(u16, ShardId, Version)>,
 }
@@ -222,6 +222,27 @@ pub enum Chore {
     },
     /// Reads some of the shard's rows. A scalar comes back with shape `[1]`.
     Read(Rows),
+    /// Fetches from another task the rows that it has not sent yet, or has changed since it did.
+    Copy(Pass),
+    /// Forgets a stream, at either end. It is not answered.
+    CloseStream(StreamId),
+}
+
+/// One sweep over a shard, toward a new copy of it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Pass {
+    /// The same for every pass toward one copy.
+    pub stream: StreamId,
+    /// The task that holds the shard.
+    pub from: TaskId,
+    /// The variable's type.
+    pub dtype: DType,
+    /// The shard's own shape.
+    pub shape: Vec<usize>,
+    /// The id of its first row.
+    pub first_row: usize,
+    /// Whether the copy is to become a shard now. The pass then fails unless it ends at the chore's version.
+    pub is_last: bool,
 }
 
 /// Where a shard's values come from.
@@ -238,6 +259,8 @@ pub enum Source {
 pub enum ChoreOutput {
     /// The shard is in place.
     Loaded,
+    /// The pass is over.
+    Copied,
     /// The parts are durable.
     Saved {
         /// The parts.

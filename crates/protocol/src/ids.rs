@@ -47,6 +47,11 @@ id! {
     TraceId(u64)
 }
 
+id! {
+    /// The making of one new copy of a shard. Never reused.
+    StreamId(u64)
+}
+
 /// One value of a variable: the step that wrote it, or the point at which it was loaded.
 ///
 /// A step number is used again after an abort, but never in the same epoch. So a version names one value

@@ -104,7 +104,7 @@ impl PyGraph {
         &mut self,
         name: String,
         ty: (String, Vec<usize>),
-        shards: u32,
+        kept_as: (u32, u32),
         init: &Bound<'_, PyAny>,
         scope: Option<PyScope>,
         origin: &str,
@@ -115,7 +115,8 @@ impl PyGraph {
         };
         let (dtype, shape) = (parse(&format!("{:?}", ty.0), origin)?, ty.1);
         let Context { constraint, origin, .. } = context(scope, origin)?;
-        let variable = Variable { name, dtype, shape, shards, init, constraint, origin };
+        let (shards, copies) = kept_as;
+        let variable = Variable { name, dtype, shape, shards, copies, init, constraint, origin };
         Ok(self.graph.declare(variable).map_err(graph_error)?.0)
     }
 

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use stepwise_client::session::Outcome;
-use stepwise_protocol::client::{Checkpoint, Error, Reply};
+use stepwise_protocol::client::{Checkpoint, Error, Move, Reply};
 use stepwise_protocol::{Generation, StepId};
 
 use crate::programs::Work;
@@ -40,6 +40,8 @@ pub enum Ask {
     },
     Save,
     DropScratch,
+    Move(Move),
+    Drain(String, bool),
     Restore(Checkpoint),
     Acknowledge(Generation),
     History(StepId),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::checks::{self, Violation};
 use crate::faults::Nemesis;
 use crate::random::Random;
-use crate::scenario::Scenario;
+use crate::scenario::{Copies, Scenario};
 use crate::workloads::Script;
 use crate::world::{Role, World};
 
@@ -37,7 +37,7 @@ pub struct Outcome {
 
 pub fn run(seed: u64, traced: bool) -> Outcome {
     let mut random = Random::new(seed);
-    let scenario = Scenario::draw(&mut random);
+    let scenario = Scenario::draw(seed, &mut random);
     let mut world = World::new(&scenario, random.fork(), traced);
     let mut nemesis = Nemesis::new(&scenario, random.fork());
     let verdict = catch_unwind(AssertUnwindSafe(|| play(&scenario, &mut world, &mut nemesis)));
@@ -72,7 +72,11 @@ fn play(scenario: &Scenario, world: &mut World, nemesis: &mut Nemesis) -> Result
         checks::check(workspace, &world.history.borrow(), &nemesis.struck)?;
     }
     let deadline = world.env.now() + TIDYING;
-    while let Err(violation) = checks::leftovers::check(world) {
+    let is_tidy = |world: &World| match scenario.copies {
+        Copies::Single => checks::leftovers::check(world),
+        _ => checks::leftovers::check(world).and_then(|()| checks::copies::check(world)),
+    };
+    while let Err(violation) = is_tidy(world) {
         if world.env.now() >= deadline {
             return Err(violation);
         }

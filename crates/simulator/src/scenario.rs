@@ -8,13 +8,30 @@ use stepwise_graph::TaskKind;
 use stepwise_planner::TaskSpec;
 use stepwise_protocol::coordinator::Settings;
 
-use crate::faults::{FAULTS, Fault};
+use crate::faults::{FAULTS, Fault, SURVIVABLE};
 use crate::programs::Workspace;
 use crate::random::Random;
-use crate::workloads::{Habits, Script, WORKLOADS};
+use crate::workloads::{Habits, SHUFFLE, Script, WORKLOADS};
+
+/// From here on, seeds have second copies, moves and drains.
+pub const FIRST_SEED_WITH_COPIES: u64 = 1_000_000_000;
+/// With copies, this many machines are never drained or destroyed, so that there is somewhere to put them.
+pub const STEADFAST_MACHINES: usize = 2;
+
+/// What is asked of copies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Copies {
+    /// Each shard has one, and stays where it is.
+    Single,
+    /// Some have two, and anything may happen to them at any time.
+    Some,
+    /// All have two. Machines fail one at a time, though masters and clients do at any, and no step may be lost.
+    Enough,
+}
 
 #[derive(Debug)]
 pub struct Scenario {
+    pub copies: Copies,
     pub masters: usize,
     pub machines: Vec<MachineSpec>,
     pub workspaces: Vec<Rc<Workspace>>,
@@ -52,10 +69,32 @@ pub struct Pace {
 }
 
 impl Scenario {
-    pub fn draw(random: &mut Random) -> Self {
+    pub fn draw(seed: u64, random: &mut Random) -> Self {
+        if seed < FIRST_SEED_WITH_COPIES {
+            return Self::draw_plain(0.0, random);
+        }
+        let copies = random.one_of([Copies::Some, Copies::Enough]);
+        let copied = if copies == Copies::Enough { 1.0 } else { random.one_of([0.0, 0.5, 1.0, 1.0]) };
+        let mut scenario = Self { copies, ..Self::draw_plain(copied, random) };
+        let least = random.within(STEADFAST_MACHINES..=4);
+        scenario
+            .machines
+            .extend((scenario.machines.len()..least).map(|index| MachineSpec::draw(index, random)));
+        for index in 0..random.one_of([0, 1, 1, 2]) {
+            let (run, habits) = (format!("mover-{index}"), Habits::draw(scenario.storm, random));
+            let workspace = random.pick(&scenario.workspaces).expect("there is one");
+            scenario.clients.push(Script { workload: SHUFFLE, workspace, run, habits });
+        }
+        if copies == Copies::Enough {
+            scenario.faults = SURVIVABLE.iter().copied().filter(|_| random.chance(0.5)).collect();
+        }
+        scenario
+    }
+
+    fn draw_plain(copied: f64, random: &mut Random) -> Self {
         let storm = random.span(4_000, 100_000);
         let workspaces: Vec<_> = (0..random.one_of([1, 1, 1, 2]))
-            .map(|index| Rc::new(Workspace::draw(format!("space-{index}"), random)))
+            .map(|index| Rc::new(Workspace::draw(format!("space-{index}"), copied, random)))
             .collect();
         let beat = random.chance(0.5).then_some(storm / 12);
         let clients = (0..random.within(workspaces.len()..=4)).map(|index| Script {
@@ -67,6 +106,7 @@ impl Scenario {
         let clients = clients.collect();
         let share = random.one_of([0.1, 0.2, 0.4, 1.0]);
         Self {
+            copies: Copies::Single,
             masters: random.one_of([1, 3, 3, 5]),
             machines: (0..random.within(1..=6)).map(|index| MachineSpec::draw(index, random)).collect(),
             workspaces,

@@ -1,7 +1,6 @@
 //! Many seeds at once, and one seed again.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -41,7 +40,11 @@ impl Summary {
 }
 
 /// Runs the seeds on this many threads, and shows `progress` the summary so far after each.
-pub fn sweep(seeds: Range<u64>, threads: usize, progress: impl Fn(&Summary) + Sync) -> Summary {
+pub fn sweep(
+    seeds: impl Iterator<Item = u64> + Send,
+    threads: usize,
+    progress: impl Fn(&Summary) + Sync,
+) -> Summary {
     let (seeds, summary) = (Mutex::new(seeds), Mutex::new(Summary::default()));
     let next = || seeds.lock().expect("nothing panics with it").next();
     let work = || {

@@ -10,7 +10,7 @@ use stepwise_protocol::{Incarnation, PlanId, StepKey, TraceId, WorkspaceId};
 use stepwise_tensor::Tensor;
 
 use crate::executor::{Clock, Event, Executor, Shards, starts_by_itself};
-use crate::{FromTask, PeerMessage, ToTask};
+use crate::{FromTask, PeerMessage, StreamMessage, ToTask};
 
 /// What an agent wants done. Messages to one place must arrive in this order.
 #[derive(Debug, PartialEq)]
@@ -173,6 +173,13 @@ impl Agent {
             PeerMessage::Launch(launch) => self.launch(launch, Vec::new()),
             PeerMessage::Transfer(transfer) => self.executor.deliver(transfer),
             PeerMessage::Staged(key) => self.staged(key, Place::Agent(peer)),
+            PeerMessage::Stream((from, to), message) => {
+                self.pass_on(
+                    TaskId { machine: peer, index: from },
+                    TaskId { machine: self.id(), index: to },
+                    message,
+                );
+            }
         }
     }
 
@@ -185,6 +192,9 @@ impl Agent {
             FromTask::Transfer(transfer) => return self.executor.deliver(transfer),
             FromTask::Staged(key) => {
                 return self.staged(key, Place::Task(TaskId { machine: self.id(), index }));
+            }
+            FromTask::Stream(to, message) => {
+                return self.pass_on(TaskId { machine: self.id(), index }, to, message);
             }
             FromTask::Failed(key, failure) => Report::Failed(key, failure),
             FromTask::Timeline(workspace, trace, timeline) => Report::Timeline(workspace, trace, timeline),
@@ -225,6 +235,15 @@ impl Agent {
             Place::Agent(peer) => AgentOutput::Peer(peer, PeerMessage::Transfer(transfer)),
             Place::Task(task) => AgentOutput::Task(task.index, ToTask::Transfer(transfer)),
         });
+    }
+
+    fn pass_on(&mut self, from: TaskId, to: TaskId, message: StreamMessage) {
+        if to.machine != self.id() {
+            self.outputs
+                .push(AgentOutput::Peer(to.machine, PeerMessage::Stream((from.index, to.index), message)));
+        } else if self.task_indices().contains(&to.index) {
+            self.outputs.push(AgentOutput::Task(to.index, ToTask::Stream(from, message)));
+        }
     }
 
     fn enter(&mut self, NewEpoch { workspace, epoch, shards }: NewEpoch) {

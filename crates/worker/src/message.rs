@@ -2,11 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 use stepwise_fabric::Cargo;
-use stepwise_planner::{Place, Program};
+use stepwise_planner::{Place, Program, TaskId};
 use stepwise_protocol::control::{ChoreError, ChoreOrder, ChoreOutput};
 use stepwise_protocol::step::{Failure, Launch, Transfer, Watermark};
 use stepwise_protocol::{
-    ChoreId, Epoch, PlanId, ShardId, StepKey, TraceId, VariableId, Version, WorkspaceId,
+    ChoreId, Epoch, PlanId, ShardId, StepKey, StreamId, TraceId, VariableId, Version, WorkspaceId,
 };
 use stepwise_tensor::Tensor;
 use stepwise_trace::Timeline;
@@ -34,6 +34,8 @@ pub enum ToTask {
     SendTrace(WorkspaceId, TraceId, Place),
     /// Work on a shard.
     Chore(Box<ChoreOrder>),
+    /// From the task at the other end of a stream.
+    Stream(TaskId, StreamMessage),
 }
 
 /// From a task to its agent.
@@ -55,6 +57,8 @@ pub enum FromTask {
     Loading(ChoreId, u16),
     /// A chore's outcome.
     Chore(ChoreId, Result<ChoreOutput, ChoreError>),
+    /// For the task at the other end of a stream.
+    Stream(TaskId, StreamMessage),
 }
 
 /// From one agent to another.
@@ -66,13 +70,48 @@ pub enum PeerMessage {
     Transfer(Transfer),
     /// Up the tree: the sender and all below it have run their parts.
     Staged(StepKey),
+    /// From one of the sender's tasks to one of the receiver's, by their indices.
+    Stream((u16, u16), StreamMessage),
+}
+
+/// Between a task that holds a shard and one that is making a copy of it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum StreamMessage {
+    /// Asks for the next unsent rows.
+    Ask {
+        /// The stream.
+        stream: StreamId,
+        /// The shard.
+        shard: (WorkspaceId, ShardId),
+        /// How far this pass has come.
+        start: usize,
+        /// Whether this is the stream's first message.
+        opens: bool,
+    },
+    /// The parts of a [`stepwise_protocol::shard::Consignment`].
+    Piece {
+        /// The stream.
+        stream: StreamId,
+        /// The rows' positions, and their values.
+        tensors: Vec<Tensor>,
+        /// Where the pass goes on.
+        next: Option<usize>,
+        /// The version that the receiver now has, if it has one.
+        exact: Option<Version>,
+    },
+    /// The task no longer has the shard, or the stream.
+    Refusal(StreamId),
 }
 
 macro_rules! carry_transfers {
     ($($message:ty),*) => {$(
         impl Cargo for $message {
             fn tensors(&mut self) -> Option<&mut Vec<Tensor>> {
-                if let Self::Transfer(transfer) = self { Some(&mut transfer.tensors) } else { None }
+                match self {
+                    Self::Transfer(Transfer { tensors, .. })
+                    | Self::Stream(_, StreamMessage::Piece { tensors, .. }) => Some(tensors),
+                    _ => None,
+                }
             }
         }
     )*};

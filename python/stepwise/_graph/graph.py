@@ -17,9 +17,13 @@ from stepwise.init import Initializer
 
 
 class Graph:
-    """Operations on tensors. Building one computes nothing: a session compiles part of it into a step."""
+    """Operations on tensors. Building one computes nothing: a session compiles part of it into a step.
 
-    def __init__(self) -> None:
+    `copies` is the default for its variables.
+    """
+
+    def __init__(self, *, copies: int = 1) -> None:
+        self.copies = as_int(copies, "Graph", "copies", range(1, 3))
         self._nodes = Nodes(self)
         self.inputs: dict[str, Tensor] = {}
         """The inputs, by name."""
@@ -55,18 +59,23 @@ class Graph:
         init: Initializer | Any = 0,
         shards: int = 1,
         trainable: bool = True,
+        copies: int | None = None,
     ) -> Variable:
         """A named tensor that lives in the workspace, divided by row into `shards` ranges.
 
         The first step to use the name creates it from `init`: a number, an array, or one of `sw.init`. Other
         graphs share it by declaring the same name, shape, type and shards, and their `init` is then unused.
         `trainable` says whether an optimizer takes it on when it is not told which variables to train.
+
+        With `copies=2` each shard is kept on two machines, so that losing either loses no step. A variable
+        has the most copies that any graph has asked for.
         """
         operation = f"variable {name!r}"
         if not isinstance(name, str):
             raise graph_error(operation, "a name is a string")
         shape, dtype = as_lengths(shape, operation), dtypes.as_dtype(dtype, operation)
         shards = as_int(shards, operation, "shards", range(1, 2**32))
+        copies = self.copies if copies is None else as_int(copies, operation, "copies", range(1, 3))
         if (existing := self.variables.get(name)) is not None:
             if (existing.shape, existing.dtype, existing.shards) != (shape, dtype, shards):
                 wanted = f"{dtype}, shape={shape}, shards={shards}"
@@ -80,11 +89,11 @@ class Graph:
             raise graph_error(operation, f"bad initial value: {error}") from None
         origin = user_line()
         index = self._nodes.native.declare(
-            name, (dtype.name, shape), shards, first, self._nodes.scope, origin
+            name, (dtype.name, shape), (shards, copies), first, self._nodes.scope, origin
         )
         # The read is shared by every use of the variable, so no enclosing block applies to it.
         read = self._nodes.native.add(encode({"Read": index}), [], None, origin)
-        self.variables[name] = Variable(self._nodes, read, index, name, shards, trainable, origin)
+        self.variables[name] = Variable(self._nodes, read, index, name, shards, copies, trainable, origin)
         return self.variables[name]
 
     @contextmanager

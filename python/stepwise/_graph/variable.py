@@ -25,13 +25,21 @@ class Variable(Tensor):
     An update that is made under `sw.when` applies only if its condition holds.
     """
 
-    __slots__ = ("_index", "name", "origin", "shards", "trainable")
+    __slots__ = ("_index", "copies", "name", "origin", "shards", "trainable")
 
     def __init__(
-        self, nodes: Nodes, read: Described, index: int, name: str, shards: int, trainable: bool, origin: str
+        self,
+        nodes: Nodes,
+        read: Described,
+        index: int,
+        name: str,
+        shards: int,
+        copies: int,
+        trainable: bool,
+        origin: str,
     ) -> None:
         super().__init__(nodes, read)
-        self._index, self.name, self.shards = index, name, shards
+        self._index, self.name, self.shards, self.copies = index, name, shards, copies
         self.trainable, self.origin = trainable, origin
 
     def __repr__(self) -> str:

@@ -91,10 +91,13 @@ class VariableInfo:
     shape: tuple[int, ...]
     homes: tuple[str, ...]
     """The name of the task that holds each shard."""
+    standbys: tuple[tuple[str, ...], ...] = ()
+    """For each shard, the names of the tasks that have further copies of it."""
 
     @classmethod
     def from_wire(cls, fields: dict[str, Any]) -> VariableInfo:
-        return cls(fields["name"], np.dtype(fields["dtype"]), tuple(fields["shape"]), tuple(fields["homes"]))
+        held = tuple(fields["homes"]), tuple(map(tuple, fields["standbys"]))
+        return cls(fields["name"], np.dtype(fields["dtype"]), tuple(fields["shape"]), *held)
 
 
 @dataclass(frozen=True)

@@ -13,6 +13,7 @@ from typing import Any
 import numpy as np
 
 from stepwise import _core
+from stepwise._graph.variable import Variable
 from stepwise._session.base import Session, T
 from stepwise._session.connection import Addresses, Call, Connection, Folder
 from stepwise._session.progress import bytes_bar
@@ -20,7 +21,7 @@ from stepwise._session.records import Checkpoint, Commit, Explanation, Result, V
 from stepwise._session.snapshot import Rows, Snapshot
 from stepwise._session.step import Committed
 from stepwise._session.trace import Trace
-from stepwise.errors import CheckpointError, Error, Loss, StepsLost
+from stepwise.errors import CheckpointError, Error, InvalidRequest, Loss, StepsLost
 
 CHUNKS_IN_FLIGHT = 16
 LOADING_POLL_SECONDS = 0.1
@@ -60,6 +61,23 @@ class RemoteSession(Session):
     def trace(self, steps: int = 3) -> Future[Trace]:
         """Traces the workspace's next steps on every process, whoever submits them, waiting up to 10 s."""
         return self._connection.start({"Trace": steps}, lambda texts: Trace(*texts))
+
+    def move(self, variable: Variable | str, shard: int = 0, to: str | None = None) -> str:
+        """Gives a shard a new home while steps go on, and returns that task's name once it is there.
+
+        `to` is a task or a machine; by default, the emptiest task on a machine that has no copy.
+        Variables named `<variable>/...`, as an optimizer's state is, go too if they share the shard's home.
+        """
+        name = variable if isinstance(variable, str) else variable.name
+
+        def homes() -> dict[str, str]:
+            return {info.name: info.homes[shard] for info in self.variables() if 0 <= shard < len(info.homes)}
+
+        if name not in (before := homes()):
+            raise InvalidRequest(f"the workspace has no shard {shard} of {name!r}")
+        state = [it for it, home in before.items() if it.startswith(f"{name}/") and home == before[name]]
+        self._connection.call({"Move": {"shards": [(it, int(shard)) for it in (name, *state)], "to": to}})
+        return homes()[name]
 
     def start_save(self) -> Future[Checkpoint]:
         return self._connection.start("Save", lambda fields: Checkpoint(**fields))

@@ -47,7 +47,7 @@ def parser() -> argparse.ArgumentParser:
     add("--compute-tasks", type=COUNT, metavar="C", help="default 400, or all those of --connect")
     add("--machines", type=COUNT, metavar="M", help="default: one for every 8 tasks")
     add("--masters", type=COUNT, metavar="N", help="default %(default)s")
-    add("--spares", type=WHOLE, metavar="N", help="machines held in reserve")
+    add("--spares", type=WHOLE, metavar="N", help="machines held in reserve; default 0, or 2 with --faults")
     add("--tls", action=either, help="on by default")
     add("--data", metavar="FOLDER", help="for the nodes' data; by default a temporary one")
     add("--store", metavar="URL", help="a folder or s3://bucket/prefix for checkpoints")
@@ -60,6 +60,7 @@ def parser() -> argparse.ArgumentParser:
 
     add = parser.add_argument_group("the job").add_argument
     add("--shard-mb", type=POSITIVE, metavar="MB", help="the size of each shard of the table; default 50")
+    add("--copies", type=int, choices=[1, 2], help="of each shard; default 1, or 2 with --faults")
     add("--input", choices=["generated", "feed"], help="made in the towers (default), or fed by the client")
     add("--hot", choices=["key", "shard"], help="move most ids onto one row, or into one shard")
     add("--hot-share", type=SHARE, metavar="SHARE", help="of ids that --hot moves; default %(default)s")
@@ -78,13 +79,20 @@ def parser() -> argparse.ArgumentParser:
         metavar="S",
         help="seconds between checkpoints; default 30, and 0 for none",
     )
+    add(
+        "--faults",
+        action="store_true",
+        help="the bad night, of 300 s unless told: a compute machine goes at 20%%, a parameter machine at "
+        "40%% and the leader at 60%%, and one is slow from 75%% to 90%%; with --connect, that is up to you",
+    )
     add("--final-save", action="store_true", help="save once more, after the timed run")
     add("--verify", action="store_true", help="replay serially, and compare every fetch and variable")
+    add("--hash", action="store_true", help="give a hash of the final variables, as --faults and --verify do")
     add("--trace", metavar="FILE", help="trace a few steps of the run, and show their critical path")
     add("--explain", action="store_true", help="show the plan")
     add("--progress", action=either, help="by default shown on a terminal")
     add("--json", action="store_true", help="print the figures as one object, on the last line")
-    parser.set_defaults(**dataclasses.asdict(Options()))
+    parser.set_defaults(**{field.name: field.default for field in dataclasses.fields(Options)})
     return parser
 
 

@@ -7,6 +7,7 @@ from typing import Any
 
 import numpy as np
 
+from stepwise.bench.night import pauses
 from stepwise.bench.training import Record
 
 LOSS_WINDOW = 100
@@ -32,6 +33,15 @@ def speed(record: Record, opened: float) -> dict[str, Any]:
         "lost_steps": sum(report.lost_steps for report in record.reports),
         "checkpoints": sum(report.saves for report in record.reports),
         "step_ms": round(1000 * seconds / max(steps, 1), 3),
+    }
+
+
+def night(record: Record, seconds: float) -> dict[str, Any]:
+    """Each fault's longest pause, and how many results came in each second."""
+    times = np.array([seen.time for seen in record.seen])
+    return {
+        "pauses_s": pauses(times, record.began, seconds),
+        "commits_per_second": np.bincount((times - record.began).astype(int)).tolist(),
     }
 
 

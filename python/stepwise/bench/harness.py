@@ -56,8 +56,11 @@ def measure(site: Site, options: Options) -> dict[str, Any]:
         "masters": len(site.session.status()["masters"]),
         "clients": len(clients),
         **{key: getattr(options, key) for key in ("in_flight", "placer", "input", "shard_mb", "hot", "seed")},
+        "copies": options.copies,
         "verified": None,
     }
+    if options.faults:
+        found |= figures.night(record, options.time_limit)
     if options.explain:
         print(record.steps[0].explain(), file=sys.stderr)
     if options.trace and record.trace:
@@ -68,6 +71,8 @@ def measure(site: Site, options: Options) -> dict[str, Any]:
         site.session.acknowledge(loss)
     if options.final_save:
         found["saved_step"] = site.session.save().step
+    if options.hash or options.faults or options.verify:
+        found["final_hash"] = verify.final_hash(site.session)
     if options.verify:
         differences = verify.differences(site.session, clients, record, options.progress)
         found["differences"] = list(itertools.islice(differences, DIFFERENCES_SHOWN))

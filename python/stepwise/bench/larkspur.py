@@ -43,7 +43,7 @@ class Ranker:
     """The model, in a graph of its own."""
 
     def __init__(self, options: Options, shards: int, hidden: Sequence[int] = (64, 32), bag: int = 1) -> None:
-        self.options, self.graph = options, sw.Graph()
+        self.options, self.graph = options, sw.Graph(copies=options.copies)
         shard_rows = max(FEATURES, round(options.shard_mb * 1e6 / (WIDTH * 4)))
         self.clicks = Clicks(shards, shard_rows, bag, options.hot, options.hot_share)
         seeds = itertools.count((options.seed << 8) + 128)

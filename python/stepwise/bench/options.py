@@ -18,7 +18,7 @@ class Options:
     compute_tasks: int | None = None
     machines: int | None = None
     masters: int = 3
-    spares: int = 0
+    spares: int | None = None
     tls: bool = True
     data: str | None = None
     store: str | None = None
@@ -26,6 +26,7 @@ class Options:
     credentials: str | None = None
 
     shard_mb: float = 50.0
+    copies: int | None = None
     input: str = "generated"
     hot: str | None = None
     hot_share: float = 0.9
@@ -36,11 +37,18 @@ class Options:
     steps: int | None = None
     in_flight: int = 16
     save_every: float = 30.0
+    faults: bool = False
     final_save: bool = False
     verify: bool = False
+    hash: bool = False
     explain: bool = False
     trace: str | None = None
     progress: bool | None = None
+
+    def __post_init__(self) -> None:
+        for name, calm, at_night in (("copies", 1, 2), ("spares", 0, 2)):
+            if getattr(self, name) is None:
+                object.__setattr__(self, name, at_night if self.faults else calm)
 
     @property
     def local_size(self) -> tuple[int, int, int]:
@@ -51,4 +59,6 @@ class Options:
     @property
     def time_limit(self) -> float | None:
         """How long to train. The default leaves room for two whole checkpoints."""
+        if self.faults:
+            return self.seconds or 300.0
         return 65.0 if self.seconds is None and self.steps is None else self.seconds

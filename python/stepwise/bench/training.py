@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 import stepwise as sw
 from stepwise.bench.job import Client, Feeds
+from stepwise.bench.night import bad_night
 from stepwise.bench.prefetch import Prefetcher
 from stepwise.bench.site import Site
 
@@ -56,6 +57,7 @@ def train(site: Site, clients: Sequence[Client]) -> Record:
         threads = stack.enter_context(ThreadPoolExecutor(len(clients)))
         driver = _Driver(site, clients, feeders, Record(steps, time.monotonic()))
         stack.callback(driver.stopped.set)
+        stack.enter_context(bad_night(site, driver.record.began, driver.record.seen.__len__))
         # One client stays on this thread, where Ctrl-C reaches it at once.
         if len(clients) == 1:
             driver.record.reports = [driver.fit(0)]

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import hashlib
 import math
 from collections.abc import Iterator, Sequence
 
@@ -39,6 +40,20 @@ def differences(
         yield from _variable_differences(session, serial)
 
 
+def final_hash(session: sw.Session) -> str:
+    """Stands for every bit of every variable, so that two runs of as many steps can be compared."""
+    digest = hashlib.sha256()
+    for variable in sorted(session.variables(), key=lambda variable: variable.name):
+        for rows in _chunks(variable.dtype, variable.shape):
+            digest.update(session.read(variable.name, rows).tobytes())
+    return digest.hexdigest()[:32]
+
+
+def _chunks(dtype: np.dtype, shape: Sequence[int]) -> list[slice | None]:
+    length = max(1, CHUNK_BYTES // max(1, math.prod(shape[1:]) * dtype.itemsize))
+    return [slice(start, start + length) for start in range(0, shape[0], length)] if shape else [None]
+
+
 def _order_differences(history: Sequence[tuple[int, str]], record: Record) -> Iterator[str]:
     order = [parse_key(key) for _, key in history]
     for client, report in enumerate(record.reports):
@@ -52,10 +67,7 @@ def _variable_differences(session: sw.Session, serial: sw.Session) -> Iterator[s
         yield f"the cluster has the variables {held}, and the serial run {expected}"
         return
     for name, (dtype, shape) in expected.items():
-        length = max(1, CHUNK_BYTES // max(1, math.prod(shape[1:]) * dtype.itemsize))
-        for rows in (
-            [slice(start, start + length) for start in range(0, shape[0], length)] if shape else [None]
-        ):
+        for rows in _chunks(dtype, shape):
             if not _identical(session.read(name, rows), serial.read(name, rows)):
                 yield f"variable {name!r} differs" + (f" in rows {rows.start} to {rows.stop}" if rows else "")
 

@@ -55,7 +55,11 @@ impl Target {
     }
 
     fn config(&self) -> anyhow::Result<Config> {
-        let (masters, security) = self.find(Folder::user_credentials)?;
+        self.config_as(Folder::user_credentials)
+    }
+
+    pub fn config_as(&self, local: fn(&Folder) -> PathBuf) -> anyhow::Result<Config> {
+        let (masters, security) = self.find(local)?;
         Ok(Config {
             masters,
             security,
@@ -65,7 +69,7 @@ impl Target {
     }
 }
 
-fn status(config: Config) -> anyhow::Result<Status> {
+pub(super) fn status(config: Config) -> anyhow::Result<Status> {
     match Client::start(config)?.call(Request::Status).wait()? {
         Reply::Status(status) => Ok(status),
         other => bail!("the leader answered with {other:?}"),
@@ -97,7 +101,7 @@ impl ShowStatus {
         let masters = Table::new(["master", "role"], status.masters.iter().map(|it| [it.clone(), role(it)]));
         let heading = ["machine", "state", "address", "parameter", "compute", "shards", "sent", "received"];
         let machines = Table::new(heading, status.machines.iter().map(machine_row));
-        let heading = ["workspace", "owner", "size", "step", "pending", "saved at", "lost steps", "epoch"];
+let heading = ["workspace", "owner", "size", "step", "pending", "saved at", "lost steps", "missing copies", "epoch"];
         show(format!(
             "{masters}\n{machines}\n{}",
             Table::new(heading, status.workspaces.iter().map(workspace_row))
@@ -115,6 +119,8 @@ fn machine_row(machine: &MachineStatus) -> [String; 8] {
     };
     let state = match (machine.up, machine.spare) {
         (false, _) => "DOWN",
+        _ if machine.draining && machine.in_use => "draining",
+        _ if machine.draining => "drained",
         (true, true) => "spare",
         (true, false) => "up",
     };
@@ -130,7 +136,7 @@ fn machine_row(machine: &MachineStatus) -> [String; 8] {
     ]
 }
 
-fn workspace_row(workspace: &WorkspaceStatus) -> [String; 8] {
+fn workspace_row(workspace: &WorkspaceStatus) -> [String; 9] {
     let size = match (workspace.bytes, workspace.loading_bytes) {
         (all, 0) => ByteSize(all).to_string(),
         (all, left) => format!("{} ({}% loaded)", ByteSize(all), all.saturating_sub(left) * 100 / all.max(1)),
@@ -143,6 +149,7 @@ fn workspace_row(workspace: &WorkspaceStatus) -> [String; 8] {
         workspace.pending.to_string(),
         workspace.checkpoint.as_ref().map_or("never".into(), |checkpoint| checkpoint.step.to_string()),
         workspace.lost_steps.to_string(),
+        workspace.missing_copies.to_string(),
         workspace.epoch.to_string(),
     ]
 }
@@ -182,12 +189,16 @@ impl ShowCheckpoints {
     }
 }
 
-fn checkpoints(config: Config, workspace: &str) -> anyhow::Result<Vec<Checkpoint>> {
+/// A session in a run of its own.
+pub(super) fn open(config: Config, workspace: &str) -> anyhow::Result<Client> {
     let session = stepwise_client::random();
     let identity =
         Identity { workspace: workspace.into(), run: format!("{session:x}"), session: SessionId(session) };
-    let client = Client::start(Config { identity: Some(identity), ..config })?;
-    match client.call(Request::Checkpoints).wait()? {
+    Ok(Client::start(Config { identity: Some(identity), ..config })?)
+}
+
+fn checkpoints(config: Config, workspace: &str) -> anyhow::Result<Vec<Checkpoint>> {
+    match open(config, workspace)?.call(Request::Checkpoints).wait()? {
         Reply::Checkpoints(checkpoints) => Ok(checkpoints),
         other => bail!("the leader answered with {other:?}"),
     }

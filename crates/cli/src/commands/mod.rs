@@ -3,6 +3,7 @@
 pub mod credentials;
 pub mod export;
 pub mod inspect;
+pub mod maintain;
 pub mod masters;
 pub mod nodes;
 pub mod python;

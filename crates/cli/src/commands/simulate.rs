@@ -8,7 +8,7 @@ use std::time::Instant;
 use anyhow::{Result, ensure};
 use clap::Args;
 use serde_json::json;
-use stepwise_simulator::{Summary, replay, sweep};
+use stepwise_simulator::{FIRST_SEED_WITH_COPIES, Summary, replay, sweep};
 
 /// How many of the seeds that break each promise are described.
 const SHOWN: usize = 5;
@@ -21,6 +21,9 @@ pub struct Simulate {
     /// The first of them
     #[arg(long, default_value_t = 0)]
     first_seed: u64,
+    /// Only seeds with single copies, or only those with second copies, moves and drains [default: half of each]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..=2))]
+    copies: Option<u64>,
     /// Run only this seed, and print everything that happens in it
     #[arg(long, value_name = "SEED", conflicts_with_all = ["seeds", "first_seed"])]
     trace: Option<u64>,
@@ -63,7 +66,11 @@ impl Simulate {
         let threads =
             self.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from);
         let is_watched = std::io::stderr().is_terminal();
-        sweep(self.first_seed..self.first_seed.saturating_add(self.seeds), threads, |so_far| {
+        let seed = |count: u64| {
+            let (nth, family) = self.copies.map_or((count / 2, count % 2), |copies| (count, copies - 1));
+            self.first_seed.saturating_add(nth).saturating_add(family * FIRST_SEED_WITH_COPIES)
+        };
+        sweep((0..self.seeds).map(seed), threads, |so_far| {
             if is_watched && so_far.seeds.is_multiple_of(100) {
                 eprint!("{} of {} seeds, {} violations\r", so_far.seeds, self.seeds, so_far.violations.len());
             }

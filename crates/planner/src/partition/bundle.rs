@@ -25,12 +25,14 @@ pub(crate) struct Message {
 pub(crate) fn bundle(net: &Net) -> Vec<Message> {
     let rounds = delay_arrivals(net, &earliest_rounds(net));
     let mut messages: Vec<Message> = Vec::new();
-    let mut open: FxHashMap<(Place, Place, bool, u32), usize> = FxHashMap::default();
+    let mut open: FxHashMap<_, usize> = FxHashMap::default();
     for (work, round) in net.work.iter().zip(rounds).filter(|(work, _)| work.action.is_none()) {
         let wire = net.wire(work.inputs[0]);
-        let (from, to, chained) = (wire.place, work.place, wire.chained);
+        let (from, to, chained) = (wire.place, work.place, wire.chained && work.mirror_hop.is_none());
         let mut index = messages.len();
-        if wire.bundled {
+        if wire.bundled || work.mirror_hop.is_some() {
+            // Only the commit waits for a standby, so all that one machine has for it goes together.
+            let round = work.mirror_hop.map_or((false, round), |hop| (true, hop));
             index = *open.entry((from, to, chained, round)).or_insert(index);
         }
         if index == messages.len() {

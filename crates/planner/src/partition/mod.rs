@@ -2,12 +2,14 @@
 
 mod bundle;
 mod launch;
+mod mirror;
 mod programs;
 mod transfers;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) use bundle::{Message, bundle};
+pub(crate) use mirror::mirror_writes;
 pub(crate) use transfers::insert_transfers;
 
 use crate::links::Links;

@@ -2,6 +2,7 @@
 
 mod affinity;
 mod constraints;
+mod copies;
 mod dice;
 mod replicas;
 mod room;
@@ -12,6 +13,8 @@ mod variables;
 use std::rc::Rc;
 
 use constraints::Constraints;
+pub(crate) use copies::place_standbys;
+pub use copies::{Vacancy, place_copies, standby_beside};
 use dice::Dice;
 use room::Room;
 pub use shards::place_shards;

@@ -41,7 +41,8 @@ fn plan_with(
     costs: &Costs,
 ) -> Result<(Plan, Vec<Homes>), GraphError> {
     let homes = vec![None; step.graph.variables().len()];
-    let (plan, homes) = stepwise_planner::plan(&Request { step, cluster, homes: &homes, placer, costs })?;
+    let (plan, homes) =
+        stepwise_planner::plan(&Request { step, cluster, homes: &homes, standbys: &[], placer, costs })?;
     validate::validate(&plan, step, cluster, &homes);
     Ok((plan, homes))
 }

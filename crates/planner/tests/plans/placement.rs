@@ -110,8 +110,14 @@ fn clients_land_on_different_tasks_and_leave_spares_alone() {
     cluster.tasks[8..16].iter_mut().for_each(|task| task.spare = true);
     let (mut homes, mut used) = (vec![None; step.graph.variables().len()], BTreeSet::new());
     for _ in 0..16 {
-        let request =
-            Request { step: &step, cluster: &cluster, homes: &homes, placer: Placer::Cost, costs: &costs };
+        let request = Request {
+            step: &step,
+            cluster: &cluster,
+            homes: &homes,
+            standbys: &[],
+            placer: Placer::Cost,
+            costs: &costs,
+        };
         let (plan, placed) = stepwise_planner::plan(&request).unwrap();
         assert!(
             homes
@@ -194,7 +200,14 @@ fn report_planning_times() {
         for placer in [Placer::Cost, Placer::Greedy, Placer::RoundRobin] {
             let (homes, costs) = (vec![None; step.graph.variables().len()], Costs::default());
             let started = std::time::Instant::now();
-            let request = Request { step: &step, cluster: &cluster, homes: &homes, placer, costs: &costs };
+            let request = Request {
+                step: &step,
+                cluster: &cluster,
+                homes: &homes,
+                standbys: &[],
+                placer,
+                costs: &costs,
+            };
             let (plan, _) = stepwise_planner::plan(&request).unwrap();
             let (elapsed, predicted_ms) = (started.elapsed(), plan.predicted_seconds * 1e3);
             let peers = plan.machines.values().map(|machine| machine.peers.len()).max().unwrap();

@@ -53,8 +53,16 @@ impl Sketch {
         init: Initializer,
     ) -> VariableRef {
         let (constraint, origin) = (self.context.constraint.clone(), Origin("sketch:variables".into()));
-        let variable =
-            Variable { name: name.into(), dtype, shape: shape.to_vec(), shards, init, constraint, origin };
+        let variable = Variable {
+            name: name.into(),
+            dtype,
+            shape: shape.to_vec(),
+            shards,
+            copies: 1,
+            init,
+            constraint,
+            origin,
+        };
         self.graph.declare(variable).unwrap()
     }
 

@@ -8,6 +8,7 @@ use super::Coordinator;
 use super::io::{ConnectionId, Effect};
 use super::members::{Machine, shard_bytes};
 use super::workspace::Fault;
+use crate::client::{Error, Reply};
 use crate::control::{Command, Health, Join, NewEpoch, Report, Welcome};
 use crate::ledger::change::Change;
 use crate::ledger::{MachineEntry, Presence};
@@ -159,7 +160,13 @@ impl Coordinator {
             }
             self.set_presence(id, Presence::Retired);
         }
-        let entry = MachineEntry { name: join.name.clone(), tasks: join.tasks.clone(), spare, presence };
+        let entry = MachineEntry {
+            name: join.name.clone(),
+            tasks: join.tasks.clone(),
+            spare,
+            draining: false,
+            presence,
+        };
         self.cx.record(Change::AddMachine(entry));
         self.cx.members.machines.push(Machine::default());
         MachineId(self.cx.members.machines.len() as u32 - 1)
@@ -168,8 +175,7 @@ impl Coordinator {
     /// Has a machine that just joined check its shards, and clear those that are no longer its own.
     fn reenter(&mut self, machine: MachineId, entered: &[WorkspaceId]) {
         for (id, workspace) in &mut self.workspaces {
-            let mut homes = self.cx.book(*id).catalog.values().flat_map(|entry| &entry.homes);
-            if entered.contains(id) || homes.any(|home| home.machine == machine) {
+            if entered.contains(id) || self.cx.book(*id).machines().contains(&machine) {
                 workspace.enter(&mut self.cx, machine);
             }
         }
@@ -245,6 +251,18 @@ impl Coordinator {
                 self.cx.command(id, Command::Restart(index, incarnation));
             }
         }
+    }
+
+    /// Each workspace moves its own shards and plans off a machine that is draining.
+    pub(super) fn drain(&mut self, name: &str, draining: bool) -> Result<Reply, Error> {
+        let Some((id, _)) = self.cx.machines().find(|(_, entry)| entry.name == name) else {
+            return Err(Error::Invalid(format!("there is no machine '{name}'")));
+        };
+        if self.cx.is_draining(id) != draining {
+            self.cx.record(Change::Drain(id, draining));
+            self.note_growth();
+        }
+        Ok(Reply::Done)
     }
 
     fn set_presence(&mut self, id: MachineId, presence: Presence) {

@@ -47,6 +47,15 @@ impl Coordinator {
                 let user = client.user.clone();
                 self.cx.out.reply(caller, Ok(Reply::Status(self.status(user.as_deref()))));
             }
+            (Request::Drain(..), _) if client.user.is_some() => {
+                self.cx
+                    .out
+                    .refuse(caller, Error::Denied("draining a machine takes a node's credentials".into()));
+            }
+            (Request::Drain(name, draining), _) => {
+                let outcome = self.drain(&name, draining);
+                self.cx.out.reply(caller, outcome);
+            }
             (Request::Open(open), Binding::None) => {
                 client.binding = Binding::Opening(caller, open, self.cx.now);
                 self.opening.insert(caller.connection);

@@ -12,7 +12,7 @@ use super::settings::{Leadership, Settings};
 use crate::control::Command;
 use crate::ledger::change::{Change, Edit};
 use crate::ledger::workspace::{Book, WorkspaceState};
-use crate::{ChoreId, Ledger, PlanId, WorkspaceId};
+use crate::{ChoreId, Ledger, PlanId, StreamId, WorkspaceId};
 
 #[derive(Debug)]
 pub(super) struct Context {
@@ -34,6 +34,8 @@ pub(super) struct Context {
     pub store_calls: BTreeMap<StoreCallId, Option<WorkspaceId>>,
     /// How many installed plans use each task.
     pub plans_on: BTreeMap<TaskId, u32>,
+    /// The memory that each copy in the making takes, and where.
+    pub incoming: BTreeMap<StreamId, (TaskId, u64)>,
     /// The workspace that is running a step alone, to see whether it kills its task.
     pub trial: Option<WorkspaceId>,
     last_id: u64,
@@ -54,6 +56,7 @@ impl Context {
             installs: BTreeMap::new(),
             store_calls: BTreeMap::new(),
             plans_on: BTreeMap::new(),
+            incoming: BTreeMap::new(),
             trial: None,
             last_id: 0,
         }

@@ -5,7 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use stepwise_graph::{GraphError, Origin, Step};
-use stepwise_planner::{Cluster, Costs, Homes, MachineId, Placer, Plan, Request};
+use stepwise_planner::{Cluster, Costs, Homes, MachineId, Placer, Plan, Request, Standbys};
 
 use crate::WorkspaceId;
 
@@ -16,6 +16,7 @@ pub struct PlanJob {
     pub(super) step: Arc<Step>,
     pub(super) placer: Placer,
     pub(super) homes: Vec<Option<Homes>>,
+    pub(super) standbys: Vec<Standbys>,
     pub(super) cluster: Cluster,
     /// The cluster as it would be if every fault healed.
     pub(super) whole: Cluster,
@@ -62,7 +63,7 @@ impl PlanJob {
             return Err(refusal("no machine with any tasks is up"));
         }
         let (step, homes, costs) = (&*self.step, &self.homes, &Costs::default());
-        let request = Request { step, cluster, homes, placer: self.placer, costs };
+        let request = Request { step, cluster, homes, standbys: &self.standbys, placer: self.placer, costs };
         // One user's graph must not take the leader down, even by finding a bug.
         let planned = catch_unwind(AssertUnwindSafe(|| stepwise_planner::plan(&request)));
         let (plan, homes) =
@@ -78,7 +79,8 @@ impl PlanJob {
 
     /// Leaves out one end of each cut where it can: the end with the most cuts that holds none of the shards.
     fn without_cut_machines(&self) -> Cluster {
-        let needed: BTreeSet<_> = self.homes.iter().flatten().flatten().map(|home| home.machine).collect();
+        let holders = self.homes.iter().flatten().chain(self.standbys.iter().flatten()).flatten();
+        let needed: BTreeSet<_> = holders.map(|task| task.machine).collect();
         let mut cluster = self.cluster.clone();
         loop {
             let ends = || cluster.cuts.iter().flat_map(|&(one, other)| [one, other]);

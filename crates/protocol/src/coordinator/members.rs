@@ -92,6 +92,10 @@ impl Context {
         Err(Wait::Trouble(since, format!("shard {shard} of '{variable}' {why}")))
     }
 
+    pub fn is_draining(&self, machine: MachineId) -> bool {
+        self.ledger.machines.get(machine.index()).is_some_and(|entry| entry.draining)
+    }
+
     pub fn task_name(&self, task: TaskId) -> &str {
         let machine = self.ledger.machines.get(task.machine.index());
         machine.and_then(|machine| machine.tasks.get(usize::from(task.index))).map_or("", |spec| &spec.name)
@@ -105,14 +109,17 @@ impl Context {
     /// The tasks that can be used now.
     pub fn cluster(&self) -> Cluster {
         let mut cluster = self.whole_cluster();
-        cluster.tasks.retain(|task| self.outage(task.id).is_none());
+        let used = shard_bytes(&self.ledger);
+        let is_drained = |task: TaskId| self.is_draining(task.machine) && !used.contains_key(&task);
+        cluster.tasks.retain(|task| self.outage(task.id).is_none() && !is_drained(task.id));
         cluster.cuts = self.members.cuts.keys().copied().collect();
         cluster
     }
 
     /// The cluster as it would be if every fault healed.
     pub fn whole_cluster(&self) -> Cluster {
-        let (used, reserve) = (shard_bytes(&self.ledger), self.reserve());
+        let (mut used, reserve) = (shard_bytes(&self.ledger), self.reserve());
+        self.incoming.values().for_each(|&(task, bytes)| *used.entry(task).or_default() += bytes);
         let mut tasks = Vec::new();
         for (machine, entry) in self.machines() {
             for (index, spec) in (0..).zip(&entry.tasks) {
@@ -122,7 +129,7 @@ impl Context {
                     spec: spec.clone(),
                     used_bytes: used.get(&id).copied().unwrap_or(0),
                     load: 0.0,
-                    spare: reserve.contains(&machine) && !used.contains_key(&id),
+                    spare: entry.draining || (reserve.contains(&machine) && !used.contains_key(&id)),
                 });
             }
         }
@@ -140,9 +147,9 @@ impl Context {
         cluster
     }
 
-    /// The spares still held back. Each ordinary machine that is away calls up the one most like it.
+    /// The spares still held back. Each ordinary machine that is away or draining calls up the one most like it.
     pub fn reserve(&self) -> Vec<MachineId> {
-        let is_up = |id| self.members.connection(id).is_some();
+        let is_up = |id| self.members.connection(id).is_some() && !self.is_draining(id);
         let mut spares: Vec<_> = self.machines().filter(|(id, entry)| entry.spare && is_up(*id)).collect();
         for (_, lost) in self.machines().filter(|(id, entry)| !entry.spare && !is_up(*id)) {
             let likeness = |spare: &MachineEntry| {
@@ -167,7 +174,7 @@ impl Context {
 pub(super) fn shard_bytes(ledger: &Ledger) -> BTreeMap<TaskId, u64> {
     let mut used = BTreeMap::new();
     for entry in ledger.workspaces.values().flat_map(|state| state.book.catalog.values()) {
-        for (shard, home) in entry.shards() {
+        for (shard, home) in entry.holdings() {
             *used.entry(home).or_default() += entry.declaration.shard_bytes(shard);
         }
     }

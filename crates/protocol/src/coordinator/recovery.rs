@@ -170,7 +170,10 @@ impl Coordinator {
         if book.head > book.archived() {
             book.head = book.saved_step();
         }
-        book.catalog.values_mut().for_each(|entry| disown(&mut entry.homes));
+        for entry in book.catalog.values_mut() {
+            disown(&mut entry.homes);
+            entry.standbys.iter_mut().for_each(Vec::clear);
+        }
         for state in &mut book.checkpoints {
             Arc::make_mut(state).variables.values_mut().for_each(|saved| disown(&mut saved.homes));
         }

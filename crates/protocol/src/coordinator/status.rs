@@ -19,6 +19,8 @@ impl Coordinator {
     fn machine_statuses(&self) -> Vec<MachineStatus> {
         let cx = &self.cx;
         let (used, reserve) = (shard_bytes(&cx.ledger), cx.reserve());
+        let is_in_use =
+            |task| used.contains_key(&task) || cx.plans_on.get(&task).is_some_and(|&plans| plans > 0);
         let statuses = cx.machines().map(|(id, entry)| {
             let machine = &cx.members.machines[id.index()];
             let tasks = (0..).zip(&entry.tasks).map(|(index, spec)| {
@@ -38,6 +40,8 @@ impl Coordinator {
                 address: machine.address.clone(),
                 up: machine.connection.is_some(),
                 spare: reserve.contains(&id),
+                draining: entry.draining,
+                in_use: (0..entry.tasks.len() as u16).any(|index| is_in_use(TaskId { machine: id, index })),
                 pid: machine.health.pid,
                 sent_bytes: machine.health.sent_bytes,
                 received_bytes: machine.health.received_bytes,
@@ -62,6 +66,7 @@ impl Coordinator {
                 lost_steps: lost.sum(),
                 bytes: book.catalog.values().map(|entry| entry.declaration.bytes()).sum(),
                 loading_bytes: self.workspaces[id].loading_bytes(&self.cx),
+                missing_copies: book.catalog.values().map(|entry| entry.missing_copies()).sum(),
             }
         });
         statuses.collect()

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use stepwise_graph::Variable;
-use stepwise_planner::{Homes, TaskId};
+use stepwise_planner::{Homes, Standbys, TaskId};
 
 use super::manifest::Serial;
 use crate::client::Checkpoint;
@@ -26,6 +26,10 @@ pub(crate) struct Declaration {
 pub(crate) struct Entry {
     pub declaration: Arc<Declaration>,
     pub homes: Homes,
+    /// The other live copies. Every committed write is in each of them.
+    pub standbys: Standbys,
+    /// How many copies each shard should have: the most that any step has declared.
+    pub copies: u32,
     /// Its last committed value.
     pub version: Version,
     /// The version that it was created or restored at.
@@ -94,7 +98,8 @@ impl Declaration {
 
 impl Entry {
     pub fn new(declaration: Arc<Declaration>, homes: Homes, version: Version) -> Self {
-        Self { declaration, homes, version, loaded: version, saved: version }
+        let (standbys, copies) = (vec![Vec::new(); homes.len()], declaration.variable.copies);
+        Self { declaration, homes, standbys, copies, version, loaded: version, saved: version }
     }
 
     pub fn name(&self) -> &str {
@@ -109,6 +114,29 @@ impl Entry {
     /// Each shard's index and home.
     pub fn shards(&self) -> impl Iterator<Item = (u32, TaskId)> {
         (0..).zip(self.homes.iter().copied())
+    }
+
+    /// A shard's home, and then its standbys.
+    pub fn holders(&self, shard: u32) -> impl Iterator<Item = TaskId> {
+        std::iter::once(self.homes[shard as usize]).chain(self.standbys[shard as usize].iter().copied())
+    }
+
+    /// Every live copy: its shard's index, and its task.
+    pub fn holdings(&self) -> impl Iterator<Item = (u32, TaskId)> {
+        self.shards().flat_map(|(shard, _)| self.holders(shard).map(move |task| (shard, task)))
+    }
+
+    pub fn missing_copies(&self) -> u32 {
+        self.standbys.iter().map(|standbys| self.copies.saturating_sub(1 + standbys.len() as u32)).sum()
+    }
+
+    /// Gives shards new homes, when all their copies are gone.
+    pub fn rehome(&mut self, homes: &Homes) {
+        for ((home, standbys), new) in self.homes.iter_mut().zip(&mut self.standbys).zip(homes) {
+            if std::mem::replace(home, *new) != *new {
+                standbys.clear();
+            }
+        }
     }
 }
 

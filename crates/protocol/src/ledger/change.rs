@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use stepwise_graph::GraphError;
-use stepwise_planner::{Homes, MachineId};
+use stepwise_planner::{Homes, MachineId, TaskId};
 use stepwise_tensor::Tensor;
 
 use super::catalog::{Declaration, SavedState};
@@ -13,7 +13,7 @@ use super::manifest::Serial;
 use super::workspace::Book;
 use super::{MachineEntry, Presence};
 use crate::client::{CallId, SessionId};
-use crate::{ClusterId, Generation, StepId, VariableId, WorkspaceId};
+use crate::{ClusterId, Generation, ShardId, StepId, VariableId, WorkspaceId};
 
 /// One decision about the cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -30,6 +30,7 @@ pub(crate) enum Change {
         spare: bool,
         presence: Presence,
     },
+    Drain(MachineId, bool),
     /// Some history for the next workspace to be added.
     Incoming(Arc<Stretch>),
     AddWorkspace(Box<Book>),
@@ -53,6 +54,10 @@ pub(crate) enum Edit {
     Commit(Commit),
     CreateVariable(Arc<Declaration>, Homes),
     MoveVariable(VariableId, Homes),
+    /// A shard's live copies, its home first. Any other is dead from now on.
+    Holders(ShardId, Vec<TaskId>),
+    /// How many copies a variable's shards should have.
+    Copies(VariableId, u32),
     DropVariable(VariableId),
     /// The variable now has one shard for each of these homes. A rollback follows, which loads them.
     Reshard(VariableId, Homes),

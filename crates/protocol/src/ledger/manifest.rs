@@ -133,6 +133,10 @@ impl Manifest {
             && book.archives.is_sorted()
             && book.base.is_some() == book.base().is_some()
             && book.checkpoints.iter().all(|state| state.step <= book.archived())
+            && book
+                .catalog
+                .values()
+                .all(|entry| entry.standbys.len() == entry.homes.len() && entry.copies > 0)
             && names.len() == book.catalog.len()
             && book
                 .catalog

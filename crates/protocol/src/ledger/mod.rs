@@ -19,7 +19,7 @@ use stepwise_planner::TaskSpec;
 use self::change::Change;
 use self::history::History;
 use self::workspace::WorkspaceState;
-use crate::{ClusterId, WorkspaceId};
+use crate::{ClusterId, ShardId, WorkspaceId};
 
 /// The state that the masters' log builds. A snapshot is its serde form; a clone is cheap.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -47,6 +47,7 @@ pub(crate) struct MachineEntry {
     pub name: String,
     pub tasks: Vec<TaskSpec>,
     pub spare: bool,
+    pub draining: bool,
     pub presence: Presence,
 }
 
@@ -87,7 +88,44 @@ impl Record {
     }
 }
 
+/// Where a shard's live copies are.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ShardCopies<'a> {
+    /// The shard.
+    pub shard: (WorkspaceId, ShardId),
+    /// How many it should have.
+    pub wanted: u32,
+    /// The machine's name and the task's index, for its home and then for each standby.
+    pub holders: Vec<(&'a str, u16)>,
+    /// Whether any of those machines is being drained.
+    pub is_draining: bool,
+    /// Whether no step has written it since it was loaded.
+    pub is_pristine: bool,
+}
+
 impl Ledger {
+    /// Every shard of every workspace.
+    pub fn copies(&self) -> impl Iterator<Item = ShardCopies<'_>> {
+        let catalogs = self.workspaces.iter().map(|(&id, state)| (id, &state.book.catalog));
+        let entries = catalogs.flat_map(|(id, catalog)| catalog.iter().map(move |entry| (id, entry)));
+        entries.flat_map(move |(workspace, (&variable, entry))| {
+            entry.shards().map(move |(index, _)| {
+                let machines = || {
+                    entry
+                        .holders(index)
+                        .filter_map(|task| Some((self.machines.get(task.machine.index())?, task.index)))
+                };
+                ShardCopies {
+                    shard: (workspace, ShardId { variable, index }),
+                    wanted: entry.copies,
+                    holders: machines().map(|(machine, task)| (machine.name.as_str(), task)).collect(),
+                    is_draining: machines().any(|(machine, _)| machine.draining),
+                    is_pristine: entry.is_pristine(),
+                }
+            })
+        })
+    }
+
     /// Applies the log's next record. One that was not written against this very state changes nothing.
     pub fn apply(&mut self, record: &Record) -> Applied {
         let accepted = record.follows == self.tip;
@@ -111,6 +149,7 @@ impl Ledger {
                 let machine = &mut self.machines[id.index()];
                 (machine.spare, machine.presence) = (*spare, *presence);
             }
+            Change::Drain(id, draining) => self.machines[id.index()].draining = *draining,
             Change::Incoming(stretch) => self.incoming.insert(stretch.clone()),
             Change::AddWorkspace(book) => {
                 self.damaged.remove(&book.folder);

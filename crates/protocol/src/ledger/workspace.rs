@@ -1,9 +1,10 @@
 //! One workspace in the ledger.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use stepwise_planner::MachineId;
 use stepwise_tensor::Tensor;
 
 use super::catalog::{Entry, SavedState};
@@ -101,6 +102,11 @@ impl Book {
         self.catalog.iter().find(|(_, entry)| entry.name() == name).map(|(&id, entry)| (id, entry))
     }
 
+    /// The machines that hold a copy of any shard.
+    pub fn machines(&self) -> BTreeSet<MachineId> {
+        self.catalog.values().flat_map(Entry::holdings).map(|(_, task)| task.machine).collect()
+    }
+
     pub fn checkpoint(&self, serial: Option<Serial>) -> Option<&Arc<SavedState>> {
         self.checkpoints.iter().find(|state| Some(state.serial) == serial)
     }
@@ -175,7 +181,16 @@ impl WorkspaceState {
                 book.next_variable = book.next_variable.next();
             }
             Edit::MoveVariable(id, homes) => {
-                book.catalog.entry(*id).and_modify(|entry| entry.homes.clone_from(homes));
+                book.catalog.entry(*id).and_modify(|entry| entry.rehome(homes));
+            }
+            Edit::Holders(shard, holders) => {
+                let entry =
+                    book.catalog.get_mut(&shard.variable).expect("only a shard that exists has holders");
+                entry.homes[shard.index as usize] = holders[0];
+                entry.standbys[shard.index as usize] = holders[1..].to_vec();
+            }
+            Edit::Copies(id, copies) => {
+                book.catalog.entry(*id).and_modify(|entry| entry.copies = *copies);
             }
             Edit::DropVariable(id) => drop(book.catalog.remove(id)),
             Edit::Reshard(id, homes) => {

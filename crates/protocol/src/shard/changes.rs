@@ -1,6 +1,7 @@
 //! Which rows have changed since each save, so that the next can hold only those.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use crate::Version;
 
@@ -22,6 +23,34 @@ impl Bitmap {
 
     pub(super) fn set_all(&mut self) {
         self.all = true;
+    }
+
+    pub(super) fn is_clear(&self) -> bool {
+        !self.all && self.words.iter().all(|&word| word == 0)
+    }
+
+    /// Clears and gives up to `most` of the set rows from the start of `within`, which runs to the last row. If it
+    /// stopped short of the end, also says where to go on.
+    pub(super) fn take(&mut self, within: Range<usize>, most: usize) -> (Vec<usize>, Option<usize>) {
+        if std::mem::take(&mut self.all) {
+            self.words.fill(u64::MAX);
+            if let Some(last) = self.words.last_mut() {
+                *last >>= within.end.next_multiple_of(64) - within.end;
+            }
+        }
+        let mut rows = Vec::new();
+        for (index, word) in self.words.iter_mut().enumerate().skip(within.start / 64) {
+            let ahead = u64::MAX << within.start.saturating_sub(index * 64);
+            while *word & ahead != 0 {
+                let row = index * 64 + (*word & ahead).trailing_zeros() as usize;
+                if rows.len() == most {
+                    return (rows, Some(row));
+                }
+                *word &= !(1 << (row % 64));
+                rows.push(row);
+            }
+        }
+        (rows, None)
     }
 
     fn include(&mut self, other: &Self) {

@@ -7,6 +7,7 @@ mod changes;
 mod past;
 #[cfg(test)]
 mod tests;
+mod unsent;
 mod update;
 
 use std::collections::VecDeque;
@@ -17,6 +18,8 @@ use stepwise_tensor::{Result, Tensor, TensorError};
 
 use self::changes::Changes;
 use self::past::{Overwritten, Snapshot};
+pub use self::unsent::Consignment;
+use self::unsent::Unsent;
 use crate::Version;
 use crate::step::Watermark;
 
@@ -31,6 +34,8 @@ pub struct Shard {
     /// Pinned versions that the watermark has passed.
     snapshots: Vec<Snapshot>,
     changes: Changes,
+    /// While a new copy is being made from this one.
+    unsent: Option<Unsent>,
 }
 
 struct Write {
@@ -44,7 +49,15 @@ impl Shard {
     /// A shard that holds only `version`.
     pub fn new(first_row: usize, value: Tensor, version: Version) -> Self {
         let changes = Changes::new(value.rows(), version);
-        Self { first_row, value, head: version, writes: VecDeque::new(), snapshots: Vec::new(), changes }
+        Self {
+            first_row,
+            value,
+            head: version,
+            writes: VecDeque::new(),
+            snapshots: Vec::new(),
+            changes,
+            unsent: None,
+        }
     }
 
     /// Its rows' ids.
@@ -202,7 +215,10 @@ impl Shard {
     }
 
     fn undo(&mut self, write: &Write) {
-        write.overwritten.iter().rev().for_each(|overwritten| overwritten.put_back(&mut self.value));
+        for overwritten in write.overwritten.iter().rev() {
+            overwritten.put_back(&mut self.value);
+            self.unsent.iter_mut().for_each(|unsent| overwritten.mark(&mut unsent.rows));
+        }
     }
 
     fn local_rows(&self, ids: &Tensor) -> Result<Vec<usize>> {

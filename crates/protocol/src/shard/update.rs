@@ -21,6 +21,7 @@ impl Shard {
             UpdateKind::ScatterAdd => self.scatter(next()?, next()?, true)?,
         };
         overwritten.mark(self.changes.open());
+        self.unsent.iter_mut().for_each(|unsent| overwritten.mark(&mut unsent.rows));
         Ok(overwritten)
     }
 

@@ -13,6 +13,11 @@ pub fn check(evidence: &Evidence) -> Verdict {
             (Some(Error::StepFailed(_) | Error::ResultExpired(_)), Ask::Submit(_)) => true,
             (Some(Error::KeyConflict(_)), Ask::Misuse(_)) => true,
             (Some(Error::Invalid(why)), Ask::DropScratch) => why.contains("there is no variable"),
+            (Some(Error::Invalid(why)), Ask::Move(_) | Ask::Drain(..)) => why.contains("there is no"),
+            // There may be nowhere to go, or another client may have drained the place or chosen another.
+            (Some(Error::Placement(_) | Error::Unavailable(_)), Ask::Move(_)) => true,
+            // Only one machine may ever have joined.
+            (Some(Error::Placement(why)), _) => is_stormy && why.message.contains("2 copies"),
             // It may follow a step that was turned away, or be told so when another attempt still waits.
             (Some(Error::Unavailable(_) | Error::OutcomeUnknown(_)), Ask::Submit(_) | Ask::Misuse(_)) => {
                 is_stormy

@@ -3,20 +3,27 @@
 
 use std::collections::BTreeSet;
 
+use stepwise_protocol::ledger::ShardCopies;
+
 use super::{Verdict, require};
 use crate::world::World;
 
 pub fn check(world: &World) -> Verdict {
     let mut held = BTreeSet::new();
+    let doubled: Vec<_> = world.env.log.ledger().copies().filter(|copies| copies.wanted > 1).collect();
     for machine in world.machines() {
         let join = machine.introduction();
         require!(machine.agent.is_idle(), "leftovers", "{} still holds a plan or a step", join.name);
-        for (task, spec) in machine.tasks().zip(&join.tasks) {
+        for (index, (task, spec)) in (0..).zip(machine.tasks().zip(&join.tasks)) {
             let name = &spec.name;
             require!(task.is_idle(), "leftovers", "{name} still holds a step or a chore");
             for (id, shard) in task.shards() {
                 require!(!shard.has_past(), "leftovers", "{name} still holds old versions of {id:?}");
-                require!(held.insert(id), "leftovers", "{name} and another task both hold {id:?}");
+                let is_standby = |copies: &ShardCopies| {
+                    copies.shard == *id && copies.holders.get(1) == Some(&(join.name.as_str(), index))
+                };
+                let is_wanted = doubled.iter().any(is_standby) || held.insert(id);
+                require!(is_wanted, "leftovers", "{name} and another task both hold {id:?}");
             }
         }
     }

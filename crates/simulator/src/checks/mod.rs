@@ -1,7 +1,8 @@
-//! The verdict. All but `leftovers` judge only by what clients asked and were told.
+//! The verdict. All but `leftovers` and `copies` judge only by what clients asked and were told.
 
 mod atomic;
 pub mod bounded;
+pub mod copies;
 mod errors;
 mod evidence;
 pub mod leftovers;

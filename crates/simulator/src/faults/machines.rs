@@ -34,8 +34,8 @@ pub const LEAVE: Fault = Fault {
     name: "destroy a machine",
     harm: Harm::Steps,
     strike: |world, random| {
-        let first = world.nodes(|role| matches!(role, Role::Machine(_)))[0];
-        let machine = random.pick(&running_machines(world)).filter(|&machine| machine != first)?;
+        let first = &world.nodes(|role| matches!(role, Role::Machine(_)))[..world.steadfast];
+        let machine = random.pick(&running_machines(world)).filter(|machine| !first.contains(machine))?;
         Blow::passing(Blow::crash(vec![machine], world, random)?.target)
     },
 };

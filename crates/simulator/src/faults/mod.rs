@@ -11,8 +11,9 @@ use std::time::Duration;
 
 pub use self::tasks::POISON;
 use crate::Violation;
+use crate::checks::copies::could_lose_a_machine;
 use crate::random::Random;
-use crate::scenario::Scenario;
+use crate::scenario::{Copies, Scenario};
 use crate::world::{Cue, Node, Role, World};
 
 pub const FAULTS: &[Fault] = &[
@@ -43,6 +44,26 @@ pub const FAULTS: &[Fault] = &[
     tasks::FREEZE,
     tasks::POISON,
 ];
+
+/// Those that harm one machine at most.
+pub const SURVIVABLE: &[Fault] = &[
+    clients::CRASH,
+    machines::CRASH,
+    machines::FREEZE,
+    machines::JOIN,
+    machines::LEAVE,
+    masters::CRASH,
+    masters::FREEZE,
+    masters::LOSE_QUORUM,
+    network::CUT,
+    network::CUT_WORKERS,
+    network::ISOLATE,
+    tasks::CRASH_PARAMETER,
+    tasks::FREEZE,
+];
+
+/// How long after a machine's fault has healed the leader may still act on it.
+const AFTERMATH: Duration = Duration::from_secs(5);
 
 const CUES: [Cue; 12] = [
     Cue::Launch,
@@ -129,6 +150,9 @@ fn running_machines(world: &World) -> Vec<Node> {
 pub struct Nemesis {
     pub struck: Vec<Fault>,
     faults: Vec<Fault>,
+    copies: Copies,
+    /// When the last fault that may have harmed a machine will be over.
+    harmed_until: Duration,
     storm: Duration,
     longest_gap_ms: u64,
     longest_fault_ms: u64,
@@ -139,9 +163,19 @@ pub struct Nemesis {
 
 impl Nemesis {
     pub fn new(scenario: &Scenario, random: Random) -> Self {
-        let &Scenario { storm, longest_gap_ms, longest_fault_ms, .. } = scenario;
+        let &Scenario { copies, storm, longest_gap_ms, longest_fault_ms, .. } = scenario;
         let (faults, struck, repairs) = (scenario.faults.clone(), Vec::new(), Vec::new());
-        Self { struck, faults, storm, longest_gap_ms, longest_fault_ms, random, repairs }
+        Self {
+            struck,
+            faults,
+            copies,
+            harmed_until: Duration::ZERO,
+            storm,
+            longest_gap_ms,
+            longest_fault_ms,
+            random,
+            repairs,
+        }
     }
 
     /// Runs the world through the storm, and leaves every fault healed.
@@ -154,7 +188,13 @@ impl Nemesis {
                 let gap = self.random.span(self.longest_gap_ms / 16, self.longest_gap_ms);
                 self.wait(world, gap, None)?;
             }
-            let (cue, patience) = (self.random.one_of(CUES), self.random.span(250, 8_000));
+            let is_for_copies = self.copies != Copies::Single && self.random.chance(0.5);
+            let cue = if is_for_copies {
+                self.random.one_of([Cue::Copy, Cue::Seal])
+            } else {
+                self.random.one_of(CUES)
+            };
+            let patience = self.random.span(250, 8_000);
             if self.wait(world, patience, Some(cue))? && self.random.chance(0.7) {
                 let pace = world.env.pace;
                 let scale = self.random.one_of([pace.process, pace.network, pace.log, pace.store]);
@@ -170,11 +210,21 @@ impl Nemesis {
     }
 
     fn strike(&mut self, world: &mut World) {
-        let Some(fault) = self.random.pick(&self.faults) else { return };
+        let Some(mut fault) = self.random.pick(&self.faults) else { return };
+        let must_be_survived = self.copies == Copies::Enough && fault.harm > Harm::Time;
+        if must_be_survived {
+            if world.env.now() < self.harmed_until || !could_lose_a_machine(world) {
+                return;
+            }
+            fault.harm = Harm::Time;
+        }
         let Some(blow) = (fault.strike)(world, &mut self.random) else { return };
         world.env.trace(format_args!("FAULT {}: {}", fault.name, blow.target));
         self.struck.push(fault);
         let until = world.env.now() + self.random.span(self.longest_fault_ms / 128, self.longest_fault_ms);
+        if must_be_survived {
+            self.harmed_until = until + AFTERMATH;
+        }
         self.repairs.insert(self.repairs.partition_point(|(at, ..)| *at > until), (until, fault, blow));
     }
 

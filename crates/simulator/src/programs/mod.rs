@@ -66,9 +66,11 @@ pub struct Work {
 }
 
 impl Workspace {
-    pub fn draw(name: String, random: &mut Random) -> Self {
+    /// Each variable has a second copy with the probability `copied`.
+    pub fn draw(name: String, copied: f64, random: &mut Random) -> Self {
         let rows = random.one_of([3, 8, 64]);
         let variable = |name: &str, dtype, shape: &[usize], shards: usize, init| Variable {
+            copies: 1,
             name: name.into(),
             dtype,
             shape: shape.into(),
@@ -88,7 +90,7 @@ impl Workspace {
         let scratch_rows = if random.chance(0.05) { 4200 } else { rows };
         let most_shards = random.one_of([1, 3, rows.min(5), rows.min(5)]);
         let [cells, mirror, table] = [(); 3].map(|()| random.within(1..=most_shards));
-        let variables = vec![
+        let mut variables = vec![
             variable("cells", DType::I64, &[rows, WIDTH], cells, numbered(rows)),
             variable("mirror", DType::I64, &[rows, WIDTH], mirror, zero.clone()),
             variable(SCRATCH, DType::I64, &[scratch_rows, WIDTH], mirror, numbered(scratch_rows)),
@@ -97,6 +99,9 @@ impl Workspace {
             variable("squares", DType::F32, &[rows, WIDTH], table, small),
             variable("weights", DType::F32, &[WIDTH], 1, uniform(2)),
         ];
+        for variable in variables.iter_mut().filter(|_| copied > 0.0 && random.chance(copied)) {
+            variable.copies = 2;
+        }
         let program = |first: bool, random: &mut Random| {
             // The first always writes.
             let build = PROGRAMS[random.within(0..=PROGRAMS.len() - 1 - usize::from(first))];
@@ -145,8 +150,11 @@ pub fn vector(values: &[i64]) -> Tensor {
 impl std::fmt::Debug for Workspace {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let programs: Vec<_> = self.programs.iter().map(|(program, placer)| (program.name, placer)).collect();
-        let shards: Vec<_> =
-            self.variables.iter().map(|variable| (&variable.name, variable.shards)).collect();
+        let shards: Vec<_> = self
+            .variables
+            .iter()
+            .map(|variable| (&variable.name, variable.shards, variable.copies))
+            .collect();
         f.write_str(&format!("{}: {} rows, shards {shards:?}, programs {programs:?}", self.name, self.rows))
     }
 }

@@ -81,6 +81,8 @@ impl Desk {
                 _ => unreachable!("only a snapshot is read"),
             },
             Ask::DropScratch => Request::DropVariable(SCRATCH.into()),
+            Ask::Move(request) => Request::Move(request.clone()),
+            Ask::Drain(machine, draining) => Request::Drain(machine.clone(), *draining),
             Ask::Save => Request::Save,
             Ask::Restore(checkpoint) => Request::Restore(checkpoint.id.clone()),
             Ask::Acknowledge(generation) => Request::Acknowledge(*generation),

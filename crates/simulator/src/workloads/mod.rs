@@ -4,6 +4,7 @@ mod audit;
 mod caller;
 mod fit;
 mod rewind;
+mod shuffle;
 mod tidy;
 mod watch;
 
@@ -12,6 +13,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 pub use self::caller::Caller;
+pub use self::shuffle::SHUFFLE;
 use crate::programs::Workspace;
 use crate::random::Random;
 

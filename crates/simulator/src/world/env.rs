@@ -40,6 +40,10 @@ pub enum Cue {
     Save,
     Read,
     StoreCall,
+    /// A pass toward a new copy begins.
+    Copy,
+    /// The last does.
+    Seal,
 }
 
 #[expect(clippy::large_enum_variant, reason = "most events are signals, and each stays in its slot")]

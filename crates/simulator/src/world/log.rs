@@ -45,6 +45,10 @@ impl Log {
         (0..self.masters).map(Node).collect()
     }
 
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
     pub fn leader(&self) -> Option<Node> {
         self.leader.map(|leader| leader.node)
     }

@@ -25,7 +25,7 @@ pub use self::store::Trouble;
 use crate::Violation;
 use crate::history::Call;
 use crate::random::Random;
-use crate::scenario::{MachineSpec, Scenario};
+use crate::scenario::{Copies, MachineSpec, STEADFAST_MACHINES, Scenario};
 use crate::workloads::Script;
 
 /// Far more than any healthy seed has.
@@ -54,6 +54,8 @@ struct Member {
 pub struct World {
     pub env: Env,
     pub history: Rc<RefCell<Vec<Call>>>,
+    /// How many of the first machines never leave for good.
+    pub steadfast: usize,
     members: Vec<Member>,
     settings: Settings,
     events: u64,
@@ -63,7 +65,9 @@ impl World {
     pub fn new(scenario: &Scenario, random: Random, traced: bool) -> Self {
         let env = Env::new(scenario.pace, scenario.masters, random, traced);
         let settings = scenario.settings.clone();
-        let mut world = Self { env, history: Rc::default(), members: Vec::new(), settings, events: 0 };
+        let steadfast = if scenario.copies == Copies::Single { 1 } else { STEADFAST_MACHINES };
+        let mut world =
+            Self { env, history: Rc::default(), steadfast, members: Vec::new(), settings, events: 0 };
         let masters = (0..scenario.masters).map(|_| Role::Master);
         let machines = scenario.machines.iter().cloned().map(Role::Machine);
         for role in masters.chain(machines).chain(scenario.clients.iter().cloned().map(Role::Client)) {

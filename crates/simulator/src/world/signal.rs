@@ -3,7 +3,7 @@
 use stepwise_client::session::Outcome;
 use stepwise_planner::MachineId;
 use stepwise_protocol::client::{CallId, Request};
-use stepwise_protocol::control::{Chore, ChoreError, Command, Report};
+use stepwise_protocol::control::{Chore, ChoreError, Command, Pass, Report};
 use stepwise_protocol::coordinator::Input;
 use stepwise_protocol::{ClusterId, Incarnation, Ledger, Part, Piece};
 use stepwise_worker::{PartId, PeerMessage};
@@ -79,7 +79,9 @@ impl Signal {
                 Command::Chore(order) => Some(match order.chore {
                     Chore::Load { .. } => Cue::Load,
                     Chore::Save { .. } => Cue::Save,
-                    _ => Cue::Read,
+                    Chore::Copy(Pass { is_last: false, .. }) => Cue::Copy,
+                    Chore::Copy(_) | Chore::CloseStream(_) => Cue::Seal,
+                    Chore::Read(_) => Cue::Read,
                 }),
                 _ => None,
             },

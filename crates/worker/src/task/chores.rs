@@ -73,6 +73,7 @@ impl Chores {
         let same_load =
             |job: &&mut Job| matches!(job.work, Work::Load(_)) && (job.shard, job.version) == (key, version);
         let work = match chore {
+            Chore::Copy(_) | Chore::CloseStream(_) => unreachable!("streams need no queue"),
             Chore::Read(rows) => return answer(&[id], &read(shards.get(&key), version, rows), outputs),
             Chore::Load { .. } if shards.get(&key).is_some_and(|held| held.head() >= version) => {
                 return answer(&[id], &Ok(ChoreOutput::Loaded), outputs);

@@ -3,13 +3,15 @@
 mod chores;
 mod load;
 mod save;
+mod stream;
 
-use stepwise_protocol::control::ChoreError;
+use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder};
 use stepwise_protocol::step::Watermark;
 use stepwise_protocol::{Epoch, Part, Piece, ShardId, Version, WorkspaceId};
 
 use self::chores::Chores;
 pub use self::chores::PartId;
+use self::stream::Streams;
 use crate::executor::{Clock, Event, Executor, Shards};
 use crate::{FromTask, ToTask};
 
@@ -32,6 +34,7 @@ pub struct Task {
     executor: Executor,
     shards: Shards,
     chores: Chores,
+    streams: Streams,
     outputs: Vec<TaskOutput>,
 }
 
@@ -55,7 +58,7 @@ impl Task {
 
     /// Whether it holds nothing of any step or chore.
     pub fn is_idle(&self) -> bool {
-        self.executor.is_empty() && self.chores.is_empty()
+        self.executor.is_empty() && self.chores.is_empty() && self.streams.is_empty()
     }
 
     /// Hears from its agent.
@@ -65,6 +68,8 @@ impl Task {
             ToTask::Reset => {
                 self.executor.reset();
                 self.chores.clear();
+                self.streams.clear();
+                self.shards.values_mut().for_each(|shard| shard.close_stream(None));
                 self.outputs.push(TaskOutput::Agent(FromTask::Reset));
             }
             ToTask::Enter(workspace, epoch, shards) => self.enter(workspace, epoch, &shards),
@@ -85,7 +90,11 @@ impl Task {
                 let timeline = self.executor.take_timeline(trace, place);
                 self.outputs.push(TaskOutput::Agent(FromTask::Timeline(workspace, trace, timeline)));
             }
-            ToTask::Chore(order) => self.chores.begin(*order, &mut self.shards, &mut self.outputs),
+            ToTask::Chore(order) => self.begin_chore(*order),
+            ToTask::Stream(from, message) => {
+                self.outputs
+                    .extend(self.streams.hear(from, message, &mut self.shards).map(TaskOutput::Agent));
+            }
         }
     }
 
@@ -126,6 +135,20 @@ impl Task {
     pub fn advance_chores(&mut self) {
         if let Some((workspace, shard, version)) = self.chores.advance(&mut self.shards, &mut self.outputs) {
             self.executor.version_arrived(workspace, shard, version);
+        }
+    }
+
+    fn begin_chore(&mut self, order: ChoreOrder) {
+        let shard = (order.workspace, order.shard);
+        match order.chore {
+            Chore::Copy(pass) => {
+                self.outputs.push(self.streams.begin_pass(shard, (pass, order.id, order.version)))
+            }
+            Chore::CloseStream(stream) => {
+                self.streams.abandon(stream);
+                self.shards.get_mut(&shard).into_iter().for_each(|shard| shard.close_stream(Some(stream)));
+            }
+            _ => self.chores.begin(order, &mut self.shards, &mut self.outputs),
         }
     }
 

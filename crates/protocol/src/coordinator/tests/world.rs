@@ -71,8 +71,16 @@ pub fn adding(name: &str, init: Tensor, rows: usize) -> Step {
     let mut graph = Graph::default();
     let (constraint, origin) = Default::default();
     let (dtype, init) = (DType::I64, Initializer::Value(init));
-    let variable =
-        Variable { name: name.into(), dtype, shape: vec![rows], shards: 2, init, constraint, origin };
+    let variable = Variable {
+        name: name.into(),
+        dtype,
+        shape: vec![rows],
+        shards: 2,
+        copies: 1,
+        init,
+        constraint,
+        origin,
+    };
     let variable = graph.declare(variable).unwrap();
     let input = Op::Input { name: "x".into(), ty: TensorType::fixed(dtype, &[]) };
     let x = graph.add(input, &[], Default::default()).unwrap().into();
@@ -441,6 +449,7 @@ impl World {
                 Ok(ChoreOutput::Saved { parts: vec![part], complete })
             }
             // Each row holds a hundred times the step that wrote it, plus its id.
+            Chore::Copy(_) | Chore::CloseStream(_) => unreachable!("the simulator tests copies"),
             Chore::Read(rows) => {
                 let ids = match rows {
                     Rows::Range(rows) => rows.map(|row| row as i64).collect(),

@@ -89,6 +89,10 @@ impl Workspace {
         self.plans.suffer(fault);
         self.shards.interrupt(cx, fault);
         self.errands.interrupt(cx, fault);
+        self.streams.interrupt(fault);
+        if matches!(fault, Fault::Cut(..)) {
+            self.copies.cut_at = cx.now;
+        }
     }
 
     pub(super) fn end_broken_epoch(&mut self, cx: &mut Context) {

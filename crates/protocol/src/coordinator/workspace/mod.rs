@@ -3,15 +3,18 @@
 //! A step arrives in `admission`, waits in its session's queue (`sessions`), and is launched and committed by
 //! the `sequencer` once `plans` and `shards` say that the workers are ready for it. `epochs` and `rollback`
 //! deal with faults. `reads` and `saves` run as `errands` beside the steps, and `publisher` writes manifests.
+//! `copies` decides which tasks hold each shard, `streams` makes new copies, and `moves` answers requests for them.
 
 mod admission;
 mod cancel;
 mod compiled;
+mod copies;
 mod epochs;
 mod errands;
 mod initializers;
 mod keys;
 mod marks;
+mod moves;
 mod planning;
 mod plans;
 mod publisher;
@@ -22,15 +25,18 @@ mod saves;
 mod sequencer;
 mod sessions;
 mod shards;
+mod streams;
 mod traces;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use self::copies::Copies;
 pub(super) use self::epochs::Fault;
 use self::errands::Errands;
 use self::initializers::Uploads;
 use self::keys::Keys;
+use self::moves::Moves;
 use self::plans::Plans;
 use self::publisher::Publisher;
 use self::reads::Reads;
@@ -38,6 +44,7 @@ use self::saves::Save;
 use self::sequencer::Order;
 use self::sessions::Session;
 use self::shards::Shards;
+use self::streams::Streams;
 use self::traces::Tracing;
 use super::context::Context;
 use super::io::{StoreCallId, StoreOutput};
@@ -59,6 +66,9 @@ pub(super) struct Workspace {
     plans: Plans,
     uploads: Uploads,
     shards: Shards,
+    copies: Copies,
+    streams: Streams,
+    moves: Moves,
     errands: Errands,
     reads: Reads,
     /// Only the first is being written.
@@ -83,6 +93,9 @@ impl Workspace {
             plans: Plans::default(),
             uploads: Uploads::default(),
             shards: Shards::new(&state.book),
+            copies: Copies::default(),
+            streams: Streams::default(),
+            moves: Moves::default(),
             errands: Errands::default(),
             reads: Reads::default(),
             saves: VecDeque::new(),
@@ -96,13 +109,17 @@ impl Workspace {
     /// Does all that can be done now. If the workspace is to be dropped, gives the request that said so.
     pub fn advance(&mut self, cx: &mut Context) -> Option<Caller> {
         self.end_broken_epoch(cx);
+        self.drop_failed_streams(cx);
+        self.review_copies(cx);
         self.load_shards(cx);
         self.advance_compiles(cx);
         self.commit(cx);
+        self.advance_streams(cx);
         while self.dropped_by.is_none() && self.take_turns(cx) {
             self.commit(cx);
         }
         if self.dropped_by.is_none() {
+            self.answer_moves(cx);
             self.advance_reads(cx);
             self.advance_saves(cx);
             self.publish(cx);
@@ -116,6 +133,7 @@ impl Workspace {
         self.watch_homes(cx);
         self.expire_snapshots(cx);
         self.tidy_plans(cx);
+        self.leave_draining_machines(cx);
         self.spread_watermark(cx);
     }
 
@@ -136,7 +154,8 @@ impl Workspace {
         outcome: Result<ChoreOutput, ChoreError>,
     ) {
         match self.shards.loads.remove(&chore) {
-            Some((_, shard)) => self.shards.load_ended(shard, outcome.err(), cx.now),
+            Some(copy) => self.shards.load_ended(copy, outcome.err(), cx.now),
+            None if self.streams.awaits(chore) => self.streams.pass_ended(chore, outcome.err()),
             None => self.errands.chore_ended(chore, outcome, cx.now),
         }
     }
@@ -153,10 +172,11 @@ impl Workspace {
     pub fn dissolve(mut self, cx: &mut Context) {
         let error = Error::Invalid("the workspace has been dropped".into());
         self.abort(cx);
+        self.close_streams(cx);
         let mut callers = self.plans.abandon_compiles();
         callers.extend(self.sessions.values().flat_map(|session| &session.queue).map(|item| item.caller));
         callers.extend(self.saves.iter().map(|save| save.caller));
-        callers.extend(self.reads.callers().chain(self.publisher.callers()));
+        callers.extend(self.reads.callers().chain(self.publisher.callers()).chain(self.moves.callers()));
         callers.extend(self.tracing.iter().map(|tracing| tracing.caller));
         let machines = self.shards.machines();
         cx.record(Change::DropWorkspace(self.id));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stepwise_graph::{Step, TaskKind};
-use stepwise_planner::{Homes, Placer, Plan, TaskId};
+use stepwise_planner::{Homes, Placer, Plan, Standbys, TaskId};
 
 use super::Workspace;
 use super::compiled::{Compiled, Fingerprint};
@@ -28,7 +28,7 @@ const REFUSAL_STANDS: Duration = Duration::from_secs(1);
 const SETTLING: Duration = Duration::from_secs(1);
 
 /// Each of a step's variables that exists.
-type Bindings = Vec<Option<(VariableId, Homes)>>;
+type Bindings = Vec<Option<(VariableId, Homes, Standbys)>>;
 
 #[derive(Debug)]
 pub(super) struct Compiling {
@@ -156,17 +156,21 @@ impl Workspace {
                 return entry.refusal = Some(Refusal { why, at: cx.now, growth });
             }
         };
-        let new_homes: Vec<_> = bindings
-            .iter()
-            .zip(&homes)
-            .filter(|(bound, _)| bound.is_none())
-            .map(|(_, homes)| homes)
-            .collect();
-        if !fit(cx, &used, declarations.iter().zip(new_homes.iter().copied())) {
+        let held = bindings.iter().zip(homes.iter().zip(&plan.standbys)).filter(|(bound, _)| bound.is_none());
+        let new: Vec<_> =
+            declarations.into_iter().zip(held).map(|(declaration, (_, held))| (declaration, held)).collect();
+        if !fit(cx, &used, &new) {
             return;
         }
-        for (declaration, homes) in declarations.into_iter().zip(new_homes) {
-            self.create_variable(cx, declaration, homes.clone());
+        for (declaration, (homes, standbys)) in new {
+            self.create_variable(cx, declaration, homes, standbys);
+        }
+        for (variable, bound) in compiled.step.graph.variables().iter().zip(&bindings) {
+            if let Some((id, ..)) = *bound
+                && cx.book(self.id).catalog[&id].copies < variable.copies
+            {
+                cx.edit(self.id, Edit::Copies(id, variable.copies));
+            }
         }
         let book = cx.book(self.id);
         let id_of = |name| book.variable(name).expect("it was bound or created").0;
@@ -190,7 +194,7 @@ impl Workspace {
         if let Some(refusal) = &self.plans.entry(fingerprint).refusal {
             refusal.check(cx)?;
         }
-        if !cx.members.assembled || self.plans.planning.is_some() {
+        if !cx.members.assembled || self.plans.planning.is_some() || !self.copies.are_settled() {
             return Err(Wait::Busy);
         }
         if bindings.contains(&None) {
@@ -207,7 +211,11 @@ impl Workspace {
             workspace: self.id,
             step: compiled.step.clone(),
             placer: compiled.placer,
-            homes: bindings.iter().map(|bound| bound.as_ref().map(|(_, homes)| homes.clone())).collect(),
+            homes: bindings.iter().map(|bound| bound.as_ref().map(|it| it.1.clone())).collect(),
+            standbys: bindings
+                .iter()
+                .map(|bound| bound.as_ref().map_or_else(Vec::new, |it| it.2.clone()))
+                .collect(),
             cluster: cx.loaded(cx.cluster(), is_own),
             whole: cx.loaded(cx.whole_cluster(), is_own),
         };
@@ -228,15 +236,30 @@ impl Workspace {
             if !variable.same_declaration(existing) {
                 return Err(Wait::Hopeless(Error::Graph(variable.redeclared(existing))));
             }
-            Wait::gravest(entry.shards().map(|(shard, home)| cx.reach(entry.name(), shard, home)))
+            Wait::gravest(entry.holdings().map(|(shard, task)| cx.reach(entry.name(), shard, task)))
         }))?;
-        Ok(found.into_iter().map(|found| found.map(|(id, entry)| (*id, entry.homes.clone()))).collect())
+        Ok(found
+            .into_iter()
+            .map(|found| found.map(|(id, entry)| (*id, entry.homes.clone(), entry.standbys.clone())))
+            .collect())
     }
 
-    fn create_variable(&mut self, cx: &mut Context, declaration: Declaration, homes: Homes) {
+    fn create_variable(
+        &mut self,
+        cx: &mut Context,
+        declaration: Declaration,
+        homes: &Homes,
+        standbys: &Standbys,
+    ) {
         let variable = cx.book(self.id).next_variable;
-        (0..homes.len() as u32).for_each(|index| self.shards.want(ShardId { variable, index }));
-        cx.edit(self.id, Edit::CreateVariable(Arc::new(declaration), homes));
+        cx.edit(self.id, Edit::CreateVariable(Arc::new(declaration), homes.clone()));
+        for (index, (&home, standbys)) in (0..).zip(homes.iter().zip(standbys)) {
+            let (shard, holders) = (ShardId { variable, index }, [&[home], &standbys[..]].concat());
+            holders.iter().for_each(|&task| self.shards.want(shard, task));
+            if !standbys.is_empty() {
+                cx.edit(self.id, Edit::Holders(shard, holders));
+            }
+        }
         self.publisher.note_change();
     }
 }
@@ -279,16 +302,14 @@ fn await_parameter_tasks(cx: &Context) -> Result<(), Wait> {
 }
 
 /// Whether new variables' homes are still up, and still have room if other workspaces have taken any of it.
-fn fit<'a>(
-    cx: &Context,
-    used: &BTreeMap<TaskId, u64>,
-    new: impl Iterator<Item = (&'a Declaration, &'a Homes)>,
-) -> bool {
+fn fit(cx: &Context, used: &BTreeMap<TaskId, u64>, new: &[(Declaration, (&Homes, &Standbys))]) -> bool {
     let mut needed = BTreeMap::<TaskId, u64>::new();
-    for (declaration, homes) in new {
-        (0..)
-            .zip(homes)
-            .for_each(|(shard, home)| *needed.entry(*home).or_default() += declaration.shard_bytes(shard));
+    for (declaration, (homes, standbys)) in new {
+        for (shard, (home, standbys)) in (0..).zip(homes.iter().zip(*standbys)) {
+            for task in standbys.iter().chain([home]) {
+                *needed.entry(*task).or_default() += declaration.shard_bytes(shard);
+            }
+        }
     }
     needed.keys().all(|&home| cx.outage(home).is_none())
         && cx.whole_cluster().tasks.iter().all(|task| {

@@ -98,8 +98,10 @@ impl Layout {
     }
 
     fn matches(&self, book: &Book) -> bool {
-        let mut variables = self.variables.iter().zip(&self.homes);
-        variables.all(|(id, homes)| book.catalog.get(id).is_some_and(|entry| entry.homes == *homes))
+        let mut variables = self.variables.iter().zip(self.homes.iter().zip(&self.plan.standbys));
+        variables.all(|(id, held)| {
+            book.catalog.get(id).is_some_and(|entry| (&entry.homes, &entry.standbys) == held)
+        })
     }
 
     /// Whether everything that it uses is up and connected.
@@ -233,6 +235,16 @@ impl Workspace {
         if let Some(installation) = installations.find(|installation| installation.route.plan == plan) {
             installation.unanswered.remove(&machine);
         }
+    }
+
+    /// Plans again the steps that use a draining machine, even those that no one is running just now.
+    pub(super) fn leave_draining_machines(&mut self, cx: &mut Context) {
+        let lingers = |entry: &PlanEntry| {
+            entry.route().is_some_and(|route| route.machines.iter().any(|&machine| cx.is_draining(machine)))
+        };
+        let lingering: Vec<_> =
+            self.plans.entries.iter().filter(|(_, entry)| lingers(entry)).map(|(&id, _)| id).collect();
+        lingering.into_iter().for_each(|fingerprint| self.improve(cx, fingerprint));
     }
 
     pub(super) fn tidy_plans(&mut self, cx: &mut Context) {

@@ -71,8 +71,9 @@ impl Workspace {
     pub(super) fn variables(&self, cx: &Context) -> Vec<VariableInfo> {
         let describe = |entry: &Entry| {
             let Variable { name, dtype, shape, .. } = &entry.declaration.variable;
-            let homes = entry.homes.iter().map(|&home| cx.task_name(home).to_owned()).collect();
-            VariableInfo { name: name.clone(), dtype: *dtype, shape: shape.clone(), homes }
+            let names = |tasks: &Vec<_>| tasks.iter().map(|&task| cx.task_name(task).to_owned()).collect();
+            let (homes, standbys) = (names(&entry.homes), entry.standbys.iter().map(names).collect());
+            VariableInfo { name: name.clone(), dtype: *dtype, shape: shape.clone(), homes, standbys }
         };
         cx.book(self.id).catalog.values().map(describe).collect()
     }

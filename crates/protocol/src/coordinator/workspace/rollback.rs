@@ -23,7 +23,7 @@ const QUIET: Duration = Duration::from_secs(2);
 const PAINLESS_GRACE: Duration = Duration::from_secs(6);
 
 impl Workspace {
-    /// Rolls back because the only copy of a shard is gone.
+    /// Rolls back because the last copy of a shard is gone.
     pub(super) fn lose_shard(&mut self, cx: &mut Context, reason: String) {
         // A step that killed the task is charged with it first.
         self.end_broken_epoch(cx);
@@ -78,6 +78,7 @@ impl Workspace {
         self.publisher.note_urgent_change(cx.now);
         // Rule: a rollback voids the checkpoints under way.
         self.errands.clear(cx);
+        self.close_streams(cx);
         self.void_saves(cx, is_loss);
         self.void_reads(cx, is_loss);
         if is_loss {
@@ -97,8 +98,8 @@ impl Workspace {
         let (mut moves, mut lost, mut cluster) = (Vec::new(), None, None);
         for (&id, entry) in &book.catalog {
             let is_painless = is_all_saved || entry.is_pristine();
-            let stays = |home: &TaskId| !is_given_up(cx, *home, is_painless);
-            let kept: Vec<_> = entry.homes.iter().map(|home| Some(*home).filter(stays)).collect();
+            let stays = |shard| entry.holders(shard).any(|task| !is_given_up(cx, task, is_painless));
+            let kept: Vec<_> = entry.shards().map(|(shard, home)| stays(shard).then_some(home)).collect();
             let Some(shard) = kept.iter().position(Option::is_none) else { continue };
             let cluster = cluster.get_or_insert_with(|| cx.cluster());
             let beside = moves.iter().find(|(other, _)| book.catalog[other].homes == entry.homes);
@@ -122,7 +123,9 @@ impl Workspace {
     fn move_variable(&mut self, cx: &mut Context, variable: VariableId, homes: Homes) {
         let Some(entry) = cx.book(self.id).catalog.get(&variable) else { return };
         for (index, _) in entry.shards().filter(|&(index, home)| homes[index as usize] != home) {
-            self.shards.want(ShardId { variable, index });
+            let shard = ShardId { variable, index };
+            entry.holders(index).for_each(|task| self.shards.forget(shard, task));
+            self.shards.want(shard, homes[index as usize]);
         }
         cx.edit(self.id, Edit::MoveVariable(variable, homes));
         self.plans.check_variables(cx.book(self.id));

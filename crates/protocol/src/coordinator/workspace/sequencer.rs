@@ -110,7 +110,7 @@ impl Workspace {
 
     /// Settles the front of the order for as long as its outcome is known.
     ///
-    /// Rule: a step commits only when every shard has staged it, its fetches are in hand, and the steps
+    /// Rule: a step commits only when every live copy of every shard has staged it, its fetches are in hand, and the steps
     /// before it have committed. The root's report of `Staged` speaks for every machine of the plan.
     pub(super) fn commit(&mut self, cx: &mut Context) {
         while self.dropped_by.is_none() && self.order.slots.front().is_some_and(|slot| self.is_due(slot)) {
@@ -186,9 +186,14 @@ impl Workspace {
         }
     }
 
+    /// The steps as of which a save or a read needs the shards.
+    pub(super) fn pins(&self) -> impl Iterator<Item = StepId> {
+        self.reads.pins().chain(self.saves.iter().map(|save| save.cut.at))
+    }
+
     /// A pin is taken when its step is the last to have committed, so no watermark passes it before.
     fn watermark(&self) -> Watermark {
-        let mut pins: Vec<_> = self.reads.pins().chain(self.saves.iter().map(|save| save.cut.at)).collect();
+        let mut pins: Vec<_> = self.pins().collect();
         pins.sort_unstable();
         pins.dedup();
         Watermark { committed: self.order.durable, pins }
@@ -301,6 +306,7 @@ impl Workspace {
         };
         let (running, window) = (self.order.running, cx.settings.in_flight);
         cx.trial != Some(self.id)
+            && !self.streams.hold_steps()
             && (running < window || (running < 2 * window && is_crowded()))
             && self.next_step(cx).0 - self.order.durable.0 <= WINDOWS_AHEAD_OF_LOG * window as u64
     }

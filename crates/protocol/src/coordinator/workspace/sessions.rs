@@ -143,6 +143,9 @@ impl Workspace {
             Request::Compile(compiled, step, placer) => self.compile(cx, id, caller, compiled, *step, placer),
             Request::Read(snapshot, name, rows) => self.read(cx, id, caller, snapshot, &name, rows),
             Request::Trace(steps) => self.check_access(cx, id).and_then(|()| self.trace(cx, caller, steps)),
+            Request::Move(request) => {
+                self.check_access(cx, id).and_then(|()| self.begin_move(cx, caller, &request))
+            }
             Request::Acknowledge(generation) => return self.acknowledge(cx, id, caller, generation),
             Request::Release(compiled) => {
                 self.sessions.entry(id).and_modify(|session| drop(session.compiled.remove(&compiled)));

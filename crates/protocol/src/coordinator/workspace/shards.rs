@@ -16,20 +16,23 @@ use crate::{ChoreId, Epoch, ShardId, VariableId, Version};
 /// How long a failed load stands as the answer before it is tried again.
 const RELOAD_AFTER: Duration = Duration::from_secs(1);
 
+/// One copy of a shard.
+type Holding = (ShardId, TaskId);
+
 #[derive(Debug, Default)]
 pub(super) struct Shards {
     /// The machines that have been told of this epoch, and whether each has answered.
     entered: BTreeMap<MachineId, bool>,
-    /// Each shard of the catalog.
-    states: BTreeMap<ShardId, State>,
+    /// Each live copy in the catalog.
+    states: BTreeMap<Holding, State>,
     /// Whether any might be `Missing`.
     any_missing: bool,
-    pub loads: BTreeMap<ChoreId, (TaskId, ShardId)>,
+    pub loads: BTreeMap<ChoreId, Holding>,
     /// When the homes were last checked for tasks that are not coming back.
     pub watched_at: Duration,
 }
 
-/// What the leader knows of a shard at its home.
+/// What the leader knows of one copy.
 #[derive(Clone, Debug, PartialEq)]
 enum State {
     /// Its task has not said yet, in this epoch.
@@ -67,11 +70,31 @@ impl Shards {
         self.entered.remove(&machine).is_some()
     }
 
-    /// Notes that a pristine variable's shard has a new home.
-    pub fn want(&mut self, shard: ShardId) {
-        self.loads.retain(|_, (_, loading)| *loading != shard);
-        self.states.insert(shard, State::Missing);
+    /// Notes that a task is to load a pristine variable's shard.
+    pub fn want(&mut self, shard: ShardId, task: TaskId) {
+        self.forget(shard, task);
+        self.states.insert((shard, task), State::Missing);
         self.any_missing = true;
+    }
+
+    /// Forgets a copy that is no longer live.
+    pub fn forget(&mut self, shard: ShardId, task: TaskId) {
+        self.loads.retain(|_, loading| *loading != (shard, task));
+        self.states.remove(&(shard, task));
+    }
+
+    /// Whether a task has vouched for its copy in this epoch.
+    pub fn is_held(&self, shard: ShardId, task: TaskId) -> bool {
+        self.states.get(&(shard, task)) == Some(&State::Held)
+    }
+
+    pub fn has_failed(&self, shard: ShardId, task: TaskId) -> bool {
+        matches!(self.states.get(&(shard, task)), Some(State::Failed(..)))
+    }
+
+    /// Whether every task that can be reached has answered this epoch's roll call.
+    pub fn has_heard_all(&self, cx: &Context) -> bool {
+        self.states.iter().all(|((_, task), state)| *state != State::Unknown || cx.outage(*task).is_some())
     }
 
     /// Forgets all that was known of the shards, whose versions have changed.
@@ -81,26 +104,29 @@ impl Shards {
     }
 
     pub fn interrupt(&mut self, cx: &mut Context, fault: Fault) {
-        let stopped: Vec<_> = self.loads.extract_if(.., |_, (task, _)| fault.stops(*task)).collect();
-        for (chore, (_, shard)) in stopped {
+        let stopped: Vec<_> = self.loads.extract_if(.., |_, (_, task)| fault.stops(*task)).collect();
+        for (chore, (shard, task)) in stopped {
             cx.chores.remove(&chore);
-            self.want(shard);
+            self.want(shard, task);
         }
     }
 
-    pub fn load_ended(&mut self, shard: ShardId, error: Option<ChoreError>, now: Duration) {
-        if let Some(state) = self.states.get_mut(&shard) {
+    pub fn load_ended(&mut self, copy: Holding, error: Option<ChoreError>, now: Duration) {
+        if let Some(state) = self.states.get_mut(&copy) {
             *state = error.map_or(State::Held, |error| State::Failed(error, now));
         }
     }
 
     /// Starts an epoch: every shard that was held must be vouched for again.
     fn follow(&mut self, book: &Book) {
-        self.states
-            .retain(|shard, state| *state != State::Held && book.catalog.contains_key(&shard.variable));
+        self.states.retain(|(shard, task), state| {
+            let entry = book.catalog.get(&shard.variable);
+            *state != State::Held
+                && entry.is_some_and(|entry| entry.holders(shard.index).any(|it| it == *task))
+        });
         for (&variable, entry) in &book.catalog {
-            for (index, _) in entry.shards() {
-                self.states.entry(ShardId { variable, index }).or_insert(State::Unknown);
+            for (index, task) in entry.holdings() {
+                self.states.entry((ShardId { variable, index }, task)).or_insert(State::Unknown);
             }
         }
     }
@@ -120,7 +146,7 @@ impl Workspace {
         let state = cx.state(self.id);
         let mut shards = Vec::new();
         for (&variable, entry) in &state.book.catalog {
-            let here = entry.shards().filter(|(_, home)| home.machine == machine);
+            let here = entry.holdings().filter(|(_, home)| home.machine == machine);
             shards.extend(here.map(|(index, home)| (home.index, ShardId { variable, index }, entry.version)));
         }
         cx.command(machine, Command::Enter(NewEpoch { workspace: self.id, epoch: state.epoch, shards }));
@@ -131,7 +157,7 @@ impl Workspace {
         let book = cx.book(self.id);
         self.shards.follow(book);
         let mut machines: Vec<_> = std::mem::take(&mut self.shards.entered).into_keys().collect();
-        machines.extend(book.catalog.values().flat_map(|entry| &entry.homes).map(|home| home.machine));
+        machines.extend(book.machines());
         machines.into_iter().for_each(|machine| self.enter(cx, machine));
     }
 
@@ -147,15 +173,18 @@ impl Workspace {
         if epoch != state.epoch {
             return;
         }
-        let mut lost = None;
+        let (mut lost, mut failovers) = (None, Vec::new());
         for (&variable, entry) in &state.book.catalog {
-            for (index, _) in entry.shards().filter(|&(_, home)| home == task) {
+            for (index, _) in entry.holdings().filter(|&(_, holder)| holder == task) {
                 let shard = ShardId { variable, index };
-                if self.shards.states[&shard] != State::Unknown {
+                if self.shards.states[&(shard, task)] != State::Unknown {
                 } else if !missing.contains(&shard) {
-                    self.shards.states.insert(shard, State::Held);
+                    self.shards.states.insert((shard, task), State::Held);
                 } else if entry.is_pristine() {
-                    self.shards.want(shard);
+                    self.shards.want(shard, task);
+                } else if entry.holders(index).count() > 1 {
+                    // If the others turn out to have lost theirs too, the last to say so causes the rollback.
+                    failovers.push((shard, entry.holders(index).filter(|&holder| holder != task).collect()));
                 } else {
                     lost = Some(format!(
                         "{} no longer has shard {index} of '{}'",
@@ -164,6 +193,11 @@ impl Workspace {
                     ));
                 }
             }
+        }
+        if !failovers.is_empty() {
+            // No step that uses these shards is running, since they were never vouched for in this epoch.
+            failovers.into_iter().for_each(|(shard, holders)| self.set_holders(cx, shard, holders));
+            self.follow_holders(cx);
         }
         if let Some(reason) = lost {
             self.lose_shard(cx, reason);
@@ -174,10 +208,8 @@ impl Workspace {
     pub fn is_calling_roll(&self, cx: &Context) -> bool {
         let catalog = &cx.book(self.id).catalog;
         let mut unknown = self.shards.states.iter().filter(|(_, state)| **state == State::Unknown);
-        unknown.any(|(shard, _)| {
-            let entry = &catalog[&shard.variable];
-            !entry.is_pristine()
-                && (!cx.members.assembled || cx.outage(entry.homes[shard.index as usize]).is_none())
+        unknown.any(|((shard, task), _)| {
+            !catalog[&shard.variable].is_pristine() && (!cx.members.assembled || cx.outage(*task).is_none())
         })
     }
 
@@ -209,15 +241,27 @@ impl Workspace {
             return;
         }
         let missing = self.shards.states.iter().filter(|(_, state)| **state == State::Missing);
-        for shard in missing.map(|(&shard, _)| shard).collect::<Vec<_>>() {
-            self.load(cx, shard);
+        for copy in missing.map(|(&copy, _)| copy).collect::<Vec<_>>() {
+            self.load(cx, copy);
         }
     }
 
-    /// Checks that every shard of a variable is held.
+    /// Checks that every copy of every shard of a variable is held.
     pub(super) fn check_variable(&mut self, cx: &mut Context, variable: VariableId) -> Result<(), Wait> {
         let shards = cx.book(self.id).catalog[&variable].homes.len() as u32;
-        Wait::gravest((0..shards).map(|index| self.check_shard(cx, ShardId { variable, index }).map(drop)))
+        let shards = (0..shards).map(|index| ShardId { variable, index });
+        Wait::gravest(
+            shards.flat_map(|shard| [self.check_shard(cx, shard).map(drop), self.check_standbys(cx, shard)]),
+        )
+    }
+
+    /// A standby that is not held soon will be, or will be declared dead.
+    pub(super) fn check_standbys(&self, cx: &Context, shard: ShardId) -> Result<(), Wait> {
+        let entry = &cx.book(self.id).catalog[&shard.variable];
+        Wait::gravest(entry.holders(shard.index).skip(1).map(|task| {
+            cx.reach(entry.name(), shard.index, task)?;
+            if self.shards.is_held(shard, task) { Ok(()) } else { Err(Wait::Busy) }
+        }))
     }
 
     /// The task that holds a shard, if one does.
@@ -227,7 +271,7 @@ impl Workspace {
         };
         let home = entry.homes[shard.index as usize];
         cx.reach(entry.name(), shard.index, home)?;
-        match &self.shards.states[&shard] {
+        match &self.shards.states[&(shard, home)] {
             State::Held => Ok(home),
             State::Failed(error, at) if cx.now - *at < RELOAD_AFTER => {
                 let why = format!("shard {} of '{}' cannot be loaded: {error}", shard.index, entry.name());
@@ -240,7 +284,7 @@ impl Workspace {
                 })
             }
             State::Failed(..) => {
-                self.load(cx, shard);
+                self.load(cx, (shard, home));
                 Err(Wait::Busy)
             }
             _ => Err(Wait::Busy),
@@ -262,12 +306,11 @@ impl Workspace {
         id
     }
 
-    fn load(&mut self, cx: &mut Context, shard: ShardId) {
+    fn load(&mut self, cx: &mut Context, (shard, task): Holding) {
         let book = cx.book(self.id);
         let entry = &book.catalog[&shard.variable];
         assert!(entry.is_pristine(), "loading a variable that has been written would undo steps in silence");
-        let home = entry.homes[shard.index as usize];
-        if cx.outage(home).is_some() {
+        if cx.outage(task).is_some() {
             self.shards.any_missing = true;
             return;
         }
@@ -279,8 +322,8 @@ impl Workspace {
             rows: variable.sharding().range(shard.index),
             source: entry.declaration.source(saved, shard.index),
         };
-        let chore = self.give_chore(cx, home, (shard, entry.version), |_| load);
-        self.shards.loads.insert(chore, (home, shard));
-        self.shards.states.insert(shard, State::Loading(0));
+        let chore = self.give_chore(cx, task, (shard, entry.version), |_| load);
+        self.shards.loads.insert(chore, (shard, task));
+        self.shards.states.insert((shard, task), State::Loading(0));
     }
 }

@@ -1,0 +1,135 @@
+//! Both ends of the stream that makes a new copy of a shard.
+//!
+//! The receiver asks for one piece at a time, so a stream never queues more than that ahead of a step's transfers.
+
+use std::collections::BTreeMap;
+
+use stepwise_planner::TaskId;
+use stepwise_protocol::control::{ChoreError, ChoreOutput, Pass};
+use stepwise_protocol::shard::{Consignment, Shard};
+use stepwise_protocol::{ChoreId, ShardId, StreamId, Version, WorkspaceId};
+use stepwise_tensor::{Tensor, TensorError};
+
+use super::TaskOutput;
+use super::chores::{SLICE_BYTES, invalid};
+use crate::executor::Shards;
+use crate::{FromTask, StreamMessage};
+
+/// A piece is this share of its shard, within limits, so that a large shard is not held up by round trips.
+const PIECES_A_SHARD: usize = 2048;
+const MOST_PIECE_BYTES: usize = 2 << 20;
+
+/// The copies that a task is receiving. None is a shard yet, so none can answer a read.
+#[derive(Default)]
+pub(super) struct Streams {
+    incoming: BTreeMap<StreamId, Incoming>,
+}
+
+struct Incoming {
+    shard: (WorkspaceId, ShardId),
+    value: Tensor,
+    /// The pass under way, its chore, and the version that it must end at if it is the last.
+    pass: (Pass, ChoreId, Version),
+}
+
+impl Streams {
+    pub(super) fn is_empty(&self) -> bool {
+        self.incoming.is_empty()
+    }
+
+    pub(super) fn clear(&mut self) {
+        self.incoming.clear();
+    }
+
+    pub(super) fn abandon(&mut self, stream: StreamId) {
+        self.incoming.remove(&stream);
+    }
+
+    pub(super) fn begin_pass(
+        &mut self,
+        shard: (WorkspaceId, ShardId),
+        (pass, chore, version): (Pass, ChoreId, Version),
+    ) -> TaskOutput {
+        let (stream, opens) = (pass.stream, !self.incoming.contains_key(&pass.stream));
+        let value = match self.incoming.remove(&stream) {
+            Some(incoming) => Ok(incoming.value),
+            None => Tensor::private(pass.dtype, &pass.shape),
+        };
+        TaskOutput::Agent(match value {
+            Ok(value) => {
+                let incoming = Incoming { shard, value, pass: (pass, chore, version) };
+                self.incoming.entry(stream).or_insert(incoming).ask(0, opens)
+            }
+            Err(error) => FromTask::Chore(chore, Err(invalid(error))),
+        })
+    }
+
+    /// Hears from the other end of a stream, and gives what there is to say.
+    pub(super) fn hear(
+        &mut self,
+        from: TaskId,
+        message: StreamMessage,
+        shards: &mut Shards,
+    ) -> Option<FromTask> {
+        match message {
+            StreamMessage::Ask { stream, shard, start, opens } => {
+                let piece = shards.get_mut(&shard).and_then(|shard| next_piece(shard, stream, start, opens));
+                Some(FromTask::Stream(from, piece.unwrap_or(StreamMessage::Refusal(stream))))
+            }
+            StreamMessage::Refusal(stream) => {
+                Some(FromTask::Chore(self.incoming.remove(&stream)?.pass.1, Err(ChoreError::Gone)))
+            }
+            StreamMessage::Piece { stream, tensors, next, exact } => {
+                let incoming = self.incoming.get_mut(&stream)?;
+                let (is_last, chore, version) = (incoming.pass.0.is_last, incoming.pass.1, incoming.pass.2);
+                let outcome = match (incoming.lay(&tensors), next) {
+                    (Ok(()), Some(next)) => return Some(incoming.ask(next, false)),
+                    (Ok(()), None) if !is_last => {
+                        return Some(FromTask::Chore(chore, Ok(ChoreOutput::Copied)));
+                    }
+                    // Rule: a stale copy never answers. It becomes a shard only as the version that it equals.
+                    (Ok(()), None) if exact == Some(version) => Ok(ChoreOutput::Copied),
+                    (Ok(()), None) => Err(ChoreError::Gone),
+                    (Err(error), _) => Err(invalid(error)),
+                };
+                let Incoming { shard, value, pass: (pass, ..) } = self.incoming.remove(&stream)?;
+                if outcome.is_ok() {
+                    shards.insert(shard, Shard::new(pass.first_row, value, version));
+                }
+                Some(FromTask::Chore(chore, outcome))
+            }
+        }
+    }
+}
+
+impl Incoming {
+    fn ask(&self, start: usize, opens: bool) -> FromTask {
+        let Pass { stream, from, .. } = self.pass.0;
+        FromTask::Stream(from, StreamMessage::Ask { stream, shard: self.shard, start, opens })
+    }
+
+    fn lay(&mut self, tensors: &[Tensor]) -> Result<(), TensorError> {
+        let (size, width) = (self.value.rows(), self.value.row_bytes());
+        let (rows, values) = match tensors {
+            [rows, values] if values.bytes().len() == rows.len() * width => (rows, values),
+            _ => return Err(TensorError::Mismatch("a piece is not of this shard".into())),
+        };
+        let (to, mut from) = (self.value.bytes_mut(), values.bytes());
+        rows.for_each_id(|index| {
+            let row = usize::try_from(index).ok().filter(|&row| row < size);
+            let row = row.ok_or(TensorError::OutOfRange { index, size })?;
+            to[row * width..][..width]
+                .copy_from_slice(from.split_off(..width).expect("there is a row for each"));
+            Ok(())
+        })
+    }
+}
+
+fn next_piece(shard: &mut Shard, stream: StreamId, start: usize, opens: bool) -> Option<StreamMessage> {
+    if opens {
+        shard.open_stream(stream);
+    }
+    let bytes = (shard.value().bytes().len() / PIECES_A_SHARD).clamp(SLICE_BYTES, MOST_PIECE_BYTES);
+    let Consignment { rows, values, next, exact } = shard.take_unsent(stream, start, bytes)?.ok()?;
+    Some(StreamMessage::Piece { stream, tensors: vec![rows, values], next, exact })
+}

@@ -1,0 +1,174 @@
+"""Second copies, moves and drains: all of them may cost time, and none a step."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from probes import eventually, state
+from trainer import Trainer, state_after
+
+import stepwise as sw
+from stepwise._local import executable
+
+
+def machine_of(cluster, task):
+    return next(node.machine for node in cluster.nodes() if node.name == task)
+
+
+def signal_machine(cluster, machine, number):
+    nodes = [node for node in cluster.nodes() if node.machine == machine]
+    for node in nodes:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(node.pid, number)
+    return nodes
+
+
+def variable(session, name):
+    return next(info for info in session.variables() if info.name == name)
+
+
+def holders(session, name="table", shard=1):
+    info = variable(session, name)
+    return [info.homes[shard], *info.standbys[shard]]
+
+
+def is_protected(cluster, session):
+    """Whether every shard is on two machines that are up, and no more."""
+    up = {task["name"]: m["name"] for m in cluster.status()["machines"] for task in m["tasks"] if task["up"]}
+    return all(
+        len(standbys) == 1 and len({up.get(home), up.get(standbys[0])} - {None}) == 2
+        for info in session.variables()
+        for home, standbys in zip(info.homes, info.standbys, strict=True)
+    )
+
+
+@contextlib.contextmanager
+def training(session, **model):
+    """Keeps steps in flight all through the block, and then holds them to the serial run."""
+    trainer, stop, steps = Trainer(session, **model), threading.Event(), []
+    steps += trainer.run(0, 16)
+
+    def train():
+        while not stop.wait(0.01):
+            steps.extend(trainer.run(len(steps), len(steps) + 16))
+
+    with ThreadPoolExecutor(1) as thread:
+        trained = thread.submit(train)
+        try:
+            yield
+        finally:
+            stop.set()
+        trained.result()
+    steps += trainer.run(len(steps), len(steps) + 16)
+    assert [result.step for result in steps] == list(range(1, len(steps) + 1))
+    assert session.losses() == []
+    assert state(session) == state_after(len(steps))
+
+
+@pytest.mark.parametrize("harm", [signal.SIGKILL, signal.SIGSTOP])
+def test_both_of_a_shards_first_machines_can_go_one_after_the_other(harm):
+    with sw.local(4, 1, machines=5, spares=1) as cluster, cluster.session() as session:
+        struck = []
+        try:
+            with training(session, copies=2):
+                assert is_protected(cluster, session)
+                for task in holders(session):
+                    struck += signal_machine(cluster, machine_of(cluster, task), harm)
+                    eventually(
+                        lambda task=task: task not in holders(session) and is_protected(cluster, session)
+                    )
+        finally:
+            for node in struck if harm == signal.SIGSTOP else ():
+                os.kill(node.pid, signal.SIGCONT)
+
+
+def test_a_stale_copy_that_wakes_does_not_stand_in_for_the_live_ones():
+    with sw.local(3, 1, machines=4) as cluster, cluster.session() as session:
+        trainer = Trainer(session, copies=2)
+        trainer.run(0, 10)
+        checkpoint = session.save()
+        trainer.run(10, 15)
+        asleep = signal_machine(cluster, machine_of(cluster, holders(session)[0]), signal.SIGSTOP)
+        try:
+            trainer.run(15, 20)
+            eventually(lambda: is_protected(cluster, session))
+            machines = [machine_of(cluster, task) for task in holders(session)]
+            agents = [node for node in cluster.nodes("agent") if node.name in machines]
+            for agent in agents:
+                os.kill(agent.pid, signal.SIGKILL)
+        finally:
+            for node in asleep:
+                os.kill(node.pid, signal.SIGCONT)
+        for machine in machines:
+            cluster.restart(machine, wait=True)
+        with pytest.raises(sw.StepsLost) as lost:
+            trainer.run(20, 21)
+        assert (lost.value.restored_step, lost.value.keys) == (checkpoint.step, list(map(str, range(10, 20))))
+        session.acknowledge(lost.value)
+        trainer.run(10, 30)
+        assert state(session) == state_after(30)
+
+
+def test_a_variable_gains_a_copy_when_a_later_graph_asks_for_one():
+    with sw.local(3, 1, machines=4) as cluster, cluster.session() as session, training(session):
+        Trainer(session, copies=2)
+        eventually(lambda: is_protected(cluster, session))
+        signal_machine(cluster, machine_of(cluster, holders(session)[0]), signal.SIGKILL)
+
+
+def test_two_copies_need_two_machines():
+    with sw.local(2, 1) as cluster, cluster.session() as session:
+        with pytest.raises(sw.PlacementError, match="never share a machine"):
+            Trainer(session, copies=2)
+    with pytest.raises(sw.GraphError, match="copies"):
+        sw.Graph().variable("x", (), copies=3)
+
+
+@pytest.mark.parametrize("copies", [1, 2])
+def test_a_shard_moves_with_its_optimizers_state_during_training_and_saves(copies):
+    with (
+        sw.local(6, 1, machines=4) as cluster,
+        cluster.session() as session,
+        training(session, copies=copies),
+    ):
+        for number in range(6):
+            saving = session.start_save()
+            assert session.move("table", 1, to=f"parameter-{number}") == f"parameter-{number}"
+            saving.result()
+            assert holders(session, "table/adagrad")[0] == f"parameter-{number}"
+            assert (
+                len({machine_of(cluster, task) for task in holders(session)})
+                == len(holders(session))
+                == copies
+            )
+        command = [executable(), "move", "default", "table", "1", f"--connect={cluster.address}", "--json"]
+        moved = json.loads(subprocess.check_output(command))
+        assert moved["from"] == "parameter-5" != moved["to"] == holders(session)[0]
+        for shard, to in ((3, None), (0, "nowhere")):
+            with pytest.raises(sw.InvalidRequest):
+                session.move("table", shard, to=to)
+
+
+@pytest.mark.parametrize("copies", [1, 2])
+def test_a_drained_machine_can_be_stopped_and_an_undrained_one_is_used_again(copies):
+    with sw.local(3, 2, machines=5, tls=True) as cluster, cluster.session() as session:
+        with training(session, copies=copies):
+            task = holders(session)[0]
+            machines = [machine_of(cluster, task), machine_of(cluster, "compute-0")]
+            with pytest.raises(sw.Denied):
+                sw.drain(cluster.address, machines[0], credentials=cluster.credentials)
+            assert cluster.drain(machines[0])
+            subprocess.run([executable(), "drain", machines[1], f"--data={cluster.data}"], check=True)
+            assert copies == 1 or is_protected(cluster, session)
+            for machine in machines:
+                signal_machine(cluster, machine, signal.SIGKILL)
+            cluster.restart(machines[0], wait=True)
+            with pytest.raises(sw.Unavailable, match="drained"):
+                session.move("table", 1, to=task)
+            cluster.drain(machines[0], undo=True)
+            assert session.move("table", 1, to=machines[0]) == task
