@@ -38,3 +38,10 @@ def test_a_link_cut_one_way_fails_the_steps_that_cross_it(tmp_path):
     if done.returncode == CANNOT_CUT:
         pytest.skip("network namespaces are not allowed here")
     assert done.returncode == 0
+
+
+def test_second_copies_lose_no_step_through_failovers_rebuilds_and_moves():
+    report = chaos(
+        "--survivable --seed 3 --faults 12 --longest-fault 5 --width 20000 --workspaces 1 --clients 2"
+    )
+    assert report["violations"] == 0 and report["faults"] >= 12 and report["steps"] > 0

@@ -122,9 +122,8 @@ def test_a_variable_gains_a_copy_when_a_later_graph_asks_for_one():
 
 
 def test_two_copies_need_two_machines():
-    with sw.local(2, 1) as cluster, cluster.session() as session:
-        with pytest.raises(sw.PlacementError, match="never share a machine"):
-            Trainer(session, copies=2)
+    with sw.local(2, 1) as cluster, pytest.raises(sw.PlacementError, match="never share a machine"):
+        Trainer(cluster.session(), copies=2)
     with pytest.raises(sw.GraphError, match="copies"):
         sw.Graph().variable("x", (), copies=3)
 
@@ -156,19 +155,19 @@ def test_a_shard_moves_with_its_optimizers_state_during_training_and_saves(copie
 
 @pytest.mark.parametrize("copies", [1, 2])
 def test_a_drained_machine_can_be_stopped_and_an_undrained_one_is_used_again(copies):
-    with sw.local(3, 2, machines=5, tls=True) as cluster, cluster.session() as session:
-        with training(session, copies=copies):
-            task = holders(session)[0]
-            machines = [machine_of(cluster, task), machine_of(cluster, "compute-0")]
-            with pytest.raises(sw.Denied):
-                sw.drain(cluster.address, machines[0], credentials=cluster.credentials)
-            assert cluster.drain(machines[0])
-            subprocess.run([executable(), "drain", machines[1], f"--data={cluster.data}"], check=True)
-            assert copies == 1 or is_protected(cluster, session)
-            for machine in machines:
-                signal_machine(cluster, machine, signal.SIGKILL)
-            cluster.restart(machines[0], wait=True)
-            with pytest.raises(sw.Unavailable, match="drained"):
-                session.move("table", 1, to=task)
-            cluster.drain(machines[0], undo=True)
-            assert session.move("table", 1, to=machines[0]) == task
+    cluster = sw.local(3, 2, machines=5, tls=True)
+    with cluster, cluster.session() as session, training(session, copies=copies):
+        task = holders(session)[0]
+        machines = [machine_of(cluster, task), machine_of(cluster, "compute-0")]
+        with pytest.raises(sw.Denied):
+            sw.drain(cluster.address, machines[0], credentials=cluster.credentials)
+        assert cluster.drain(machines[0])
+        subprocess.run([executable(), "drain", machines[1], f"--data={cluster.data}"], check=True)
+        assert copies == 1 or is_protected(cluster, session)
+        for machine in machines:
+            signal_machine(cluster, machine, signal.SIGKILL)
+        cluster.restart(machines[0], wait=True)
+        with pytest.raises(sw.Unavailable, match="drained"):
+            session.move("table", 1, to=task)
+        cluster.drain(machines[0], undo=True)
+        assert session.move("table", 1, to=machines[0]) == task

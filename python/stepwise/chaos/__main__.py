@@ -19,7 +19,7 @@ import stepwise as sw
 from stepwise.chaos import records
 from stepwise.chaos.check import check
 from stepwise.chaos.cluster import Cluster, layout
-from stepwise.chaos.faults import FAULTS
+from stepwise.chaos.faults import FAULTS, MOVES, ON_NO_MACHINE, ON_ONE_MACHINE
 from stepwise.chaos.load import Load
 from stepwise.chaos.network import enter_private_network, open_network
 from stepwise.chaos.storms import Storms
@@ -28,6 +28,7 @@ from stepwise.chaos.workload import Shape
 EXAMPLES = """examples:
   stepwise chaos --seed 7 --seconds 120
   stepwise chaos --faults 100 --only kill_leader,cut_between_workers
+  stepwise chaos --survivable --width 50000   # failovers, rebuilds and moves, with no step lost
   stepwise chaos --connect a:7400,b:7400,c:7400 --record night --seconds 600   # the faults are up to you
   stepwise chaos --check night
 
@@ -58,6 +59,9 @@ def parser() -> argparse.ArgumentParser:
     ):
         suffix = "" if default is None else f" [default: {default}]"
         parser.add_argument(flag, type=kind, default=default, metavar="N", help=text + suffix)
+    add = parser.add_argument
+    add("--copies", type=int, choices=[1, 2], help="of each shard; with either, shards are also moved about")
+    add("--survivable", action="store_true", help="2 copies, one machine harmed at a time, and no step lost")
     parser.add_argument("--only", type=lambda text: text.split(","), metavar="FAULTS", help="use just these")
     parser.add_argument("--connect", metavar="ADDRESSES", help="load a running cluster, and inject no faults")
     parser.add_argument("--record", type=Path, metavar="FOLDER", help="keep the records and logs here")
@@ -77,6 +81,13 @@ def parse() -> argparse.Namespace:
         command.error(f"there is no fault named {', '.join(sorted(unknown))}")
     if options.record and options.record.exists() and any(options.record.iterdir()):
         command.error(f"{options.record} is not empty")
+    if options.survivable:
+        options.copies, options.only = 2, options.only or [*ON_ONE_MACHINE, *ON_NO_MACHINE]
+        if beyond := set(options.only) - {*ON_ONE_MACHINE, *ON_NO_MACHINE}:
+            command.error(f"copies cannot be sure to survive {', '.join(sorted(beyond))}")
+    if options.copies == 2 and options.machines < 2:
+        command.error("two copies need two machines")
+    options.only = options.only or [kind for kind in FAULTS if options.copies or kind not in MOVES]
     if options.seconds is None:
         options.seconds = 0 if options.faults else 60
     return options
@@ -85,7 +96,12 @@ def parse() -> argparse.Namespace:
 def shapes(options: argparse.Namespace) -> list[Shape]:
     """The first workspace uses every task. Narrower ones go on while a shard that they lack is away."""
     return [
-        Shape(-(-options.parameter_tasks // 2**index), -(-options.compute_tasks // 3**index), options.width)
+        Shape(
+            -(-options.parameter_tasks // 2**index),
+            -(-options.compute_tasks // 3**index),
+            options.width,
+            options.copies or 1,
+        )
         for index in range(options.workspaces)
     ]
 
@@ -104,7 +120,7 @@ def load_running_cluster(options: argparse.Namespace, folder: Path) -> None:
 
 def storm_own_cluster(options: argparse.Namespace, folder: Path) -> None:
     network = open_network()
-    kinds = [kind for kind in options.only or FAULTS if network.can_cut or not FAULTS[kind].cuts]
+    kinds = [kind for kind in options.only if network.can_cut or not FAULTS[kind].cuts]
     if not network.can_cut:
         say("no links will be cut: that takes unshare, nsenter, ip and the right to make a network namespace")
     if not kinds:
@@ -123,7 +139,9 @@ def storm_own_cluster(options: argparse.Namespace, folder: Path) -> None:
         load = Load(cluster.address, folder, shapes(options), options.clients, options.seed, wrap)
         stack.callback(load.close)
         recorder = records.Recorder(folder / records.FAULTS)
-        storms = Storms(cluster, load, recorder, options.seed, kinds, options.longest_fault, say)
+        storms = Storms(
+            cluster, load, recorder, options.seed, kinds, options.longest_fault, say, options.survivable
+        )
         storms.run(options.seconds, options.faults)
         load.finish()
         for node, line in cluster.panics():

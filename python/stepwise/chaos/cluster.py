@@ -109,6 +109,7 @@ class Cluster:
             [executable(), "credentials", secrets, f"--user={USER}"], check=True, capture_output=True
         )
         self.credentials = secrets / "users" / USER
+        self.node_credentials = secrets / "node"
         self.client_host = network.add_host()
         hosts = [network.add_host() for _ in range(masters)]
         self.address = ",".join(f"{host}:{PORT}" for host in hosts)
@@ -145,6 +146,18 @@ class Cluster:
             return None
         finally:
             connection.close(wait=False)
+
+    def is_whole(self) -> bool:
+        """Whether every machine is up and every shard has all its copies, on none but those."""
+        status, names = self.status(0.3), {node.name for node in self.machines}
+        return (
+            status is not None
+            and all(
+                all(task["up"] for task in it["tasks"]) if it["name"] in names else not it["in_use"]
+                for it in status["machines"]
+            )
+            and not any(workspace["missing_copies"] for workspace in status["workspaces"])
+        )
 
     def leader(self) -> Node | None:
         status = self.status(0.3)
@@ -187,7 +200,7 @@ class Cluster:
         return node
 
     def _start(self, name: str, host: str, arguments: list[str]) -> Node:
-        credentials = self._folder / "credentials" / "node"
+        credentials = self.node_credentials
         common = [f"--listen={host}:{PORT}", f"--credentials={credentials}", f"--die-with={os.getpid()}"]
         command = self.network.wrap(host, [str(executable()), *arguments, *common])
         node = Node(name, host, command, self._folder / "logs" / f"{name}.log")

@@ -15,7 +15,9 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from stepwise._session.connection import Connection
 from stepwise.chaos.cluster import Cluster, Node
+from stepwise.errors import Unavailable
 
 Course = Iterator[float]
 
@@ -291,3 +293,42 @@ def partition(strike: Strike) -> Course:
     strike.may_lose_steps = True
     side = strike.aim(strike.dice.sample(nodes, strike.dice.randint(1, len(nodes) // 2)))
     return _isolate(strike, side, one_way=strike.dice.random() < 0.3)
+
+
+@fault(6)
+def move_shard(strike: Strike) -> Course:
+    """Other faults strike while it is on its way. Whether it arrives does not matter."""
+    status, to = strike.cluster.status(0.3), strike.dice.choice(strike.cluster.machines).name
+    if not status or not status["workspaces"]:
+        yield 0
+        return
+    workspace = strike.dice.choice(status["workspaces"])["name"]
+    names = strike.dice.sample(["table", "table/adagrad", "weights", "stamps", "accounts"], 3)
+    strike.targets += [*names, to]
+    connection = Connection(strike.cluster.address, (workspace, "unnamed-mover"), strike.cluster.credentials)
+    connection.start({"Move": {"shards": [(name, 0) for name in names], "to": to}})
+    yield strike.seconds()
+    connection.close(wait=False)
+
+
+@fault(4)
+def drain_machine(strike: Strike) -> Course:
+    name = strike.dice.choice(strike.cluster.machines).name
+    strike.targets.append(name)
+    connection = Connection(strike.cluster.address, None, strike.cluster.node_credentials)
+    connection.start({"Drain": [name, True]})
+    yield strike.seconds()
+    while True:
+        undone = connection.start({"Drain": [name, False]})
+        while not undone.done():
+            yield 0.1
+        if not isinstance(undone.exception(), Unavailable):
+            return connection.close(wait=False)
+
+
+MOVES = ("move_shard", "drain_machine")
+ON_ONE_MACHINE = (
+    *("kill_task", "freeze_task", "kill_agent", "kill_machine", "freeze_machine", "slow_machine"),
+    *("replace_machine", "cut_machine", "cut_machine_from_leader"),
+)
+ON_NO_MACHINE = (*MOVES, "kill_master", "kill_leader", "freeze_leader", "cut_clients")

@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable, Sequence
 
 from stepwise.chaos.cluster import Cluster
-from stepwise.chaos.faults import FAULTS, Course, Strike
+from stepwise.chaos.faults import FAULTS, MOVES, ON_NO_MACHINE, ON_ONE_MACHINE, Course, Strike
 from stepwise.chaos.load import Load
 from stepwise.chaos.records import Recorder
 
@@ -21,7 +21,10 @@ RECOVERY_SECONDS = 60
 
 
 class Storms:
-    """A seed fixes the faults and their order. What they hit depends on real timing too."""
+    """A seed fixes the faults and their order. What they hit depends on real timing too.
+
+    If they are `survivable`, each storm harms one machine at most, and no fault excuses a rollback.
+    """
 
     def __init__(
         self,
@@ -32,7 +35,10 @@ class Storms:
         kinds: Sequence[str],
         longest_seconds: float,
         say: Callable[[str], None],
+        survivable: bool = False,
     ) -> None:
+        self._survivable, self._has_harmed = survivable, False
+        self._shards_roam = any(kind in MOVES for kind in kinds)
         self._cluster, self._load, self._recorder, self._say = cluster, load, recorder, say
         self._dice, self._kinds, self._longest_seconds = random.Random(seed), kinds, longest_seconds
         self._due: list[tuple[float, int, Course]] = []
@@ -45,6 +51,7 @@ class Storms:
             for master in self._cluster.masters:
                 master.copy_disk()
             self._pass(CALM_SECONDS)
+            self._has_harmed = False
             for _ in range(self._dice.choice(STORM_SIZES) if self._kinds else 0):
                 self._strike()
                 struck += 1
@@ -53,10 +60,21 @@ class Storms:
                 self._pass(0.05)
 
     def _strike(self) -> None:
-        kind = self._dice.choices(self._kinds, [FAULTS[kind].weight for kind in self._kinds])[0]
+        kinds = self._kinds
+        if self._survivable and (self._has_harmed or not self._cluster.is_whole()):
+            kinds = [kind for kind in kinds if kind in ON_NO_MACHINE] or MOVES
+        kind = self._dice.choices(kinds, [FAULTS[kind].weight for kind in kinds])[0]
+        self._has_harmed |= kind in ON_ONE_MACHINE
         strike = Strike(self._cluster, random.Random(self._dice.random()), self._longest_seconds)
         at, course = time.monotonic(), FAULTS[kind].course(strike)
         seconds = self._advance(course)
+        if self._survivable:
+            strike.may_lose_steps = False
+        elif self._shards_roam:
+            # Any machine may hold shards by now.
+            strike.may_lose_steps |= (
+                any(name.startswith("machine") for name in strike.targets) and kind not in MOVES
+            )
         facts = {name: getattr(strike, name) for name in ("targets", "may_lose_steps", "spoiled_disks")}
         self._recorder.write("fault", at=at, kind=kind, seconds=seconds, **facts)
         self._say(f"{kind} {' '.join(strike.targets[:6])} for {seconds:.1f} s")
@@ -68,14 +86,14 @@ class Storms:
 
     def _calm(self) -> bool:
         start = time.monotonic()
-        while (
-            not (recovered := self._load.has_progressed(start))
-            and time.monotonic() < start + RECOVERY_SECONDS
-        ):
+        while not (recovered := self._has_recovered(start)) and time.monotonic() < start + RECOVERY_SECONDS:
             self._pass(0.1)
         self._recorder.write("calm", since=start)
         self._say(f"calm: {'going again' if recovered else 'STUCK'} after {time.monotonic() - start:.1f} s")
         return recovered
+
+    def _has_recovered(self, since: float) -> bool:
+        return self._load.has_progressed(since) and (not self._survivable or self._cluster.is_whole())
 
     def _pass(self, seconds: float) -> None:
         end = time.monotonic() + seconds

@@ -28,6 +28,7 @@ class Shape:
     replicas: int
     width: int = 4
     """The floats in a row of the table. Wide rows fill links and shared memory."""
+    copies: int = 1
 
     @property
     def rows(self) -> int:
@@ -65,7 +66,7 @@ class Workload:
 
     def __init__(self, session: sw.Session, shape: Shape) -> None:
         self._shape = shape
-        self.graph = g = sw.Graph()
+        self.graph = g = sw.Graph(copies=shape.copies)
         rows, shards, width = shape.rows, shape.shards, shape.width
         table = g.variable(
             "table", (rows, width), "float32", init=sw.init.uniform(-1, 1, seed=1), shards=shards
