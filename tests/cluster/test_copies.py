@@ -140,11 +140,8 @@ def test_a_shard_moves_with_its_optimizers_state_during_training_and_saves(copie
             assert session.move("table", 1, to=f"parameter-{number}") == f"parameter-{number}"
             saving.result()
             assert holders(session, "table/adagrad")[0] == f"parameter-{number}"
-            assert (
-                len({machine_of(cluster, task) for task in holders(session)})
-                == len(holders(session))
-                == copies
-            )
+            eventually(lambda: len(holders(session)) == copies)
+            assert len({machine_of(cluster, task) for task in holders(session)}) == copies
         command = [executable(), "move", "default", "table", "1", f"--connect={cluster.address}", "--json"]
         moved = json.loads(subprocess.check_output(command))
         assert moved["from"] == "parameter-5" != moved["to"] == holders(session)[0]

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use stepwise_graph::TaskKind;
 use stepwise_planner::{Cluster, MachineId, TaskId, Vacancy, place_copies, standby_beside};
 
 use super::Workspace;
@@ -114,21 +115,25 @@ impl Workspace {
 
     /// The holders as they should be once a new copy is in place: with the right one at home, and none to spare.
     fn tidied(&self, cx: &Context, shard: ShardId, entry: &Entry, holders: &[TaskId]) -> Option<Vec<TaskId>> {
-        let serves_pins = self.pins().all(|pin| pin >= self.streams.sealed_at);
-        if self.streams.has(shard)
-            || !serves_pins
-            || !holders.iter().all(|&task| self.is_sound(cx, shard, task))
-        {
+        if self.streams.has(shard) || !holders.iter().all(|&task| self.is_sound(cx, shard, task)) {
             return None;
         }
         let home = match self.moves.destinations.get(&shard) {
             Some(destination) => *holders.iter().find(|&task| task == destination)?,
-            None => *holders.iter().find(|task| !cx.is_draining(task.machine))?,
+            None if !cx.is_draining(holders[0].machine) => holders[0],
+            None => {
+                let lasting = holders.iter().filter(|task| !cx.is_draining(task.machine));
+                *lasting.min_by_key(|&&task| !cx.is_for_shards(task))?
+            }
         };
         // The old home is the first to go, after those that are being drained.
         let mut others: Vec<_> = holders.iter().copied().filter(|&task| task != home).collect();
         others.sort_by_key(|&task| (cx.is_draining(task.machine), task == holders[0]));
         let mut kept = vec![home];
+        if self.pins().any(|pin| pin < self.streams.sealed_at) {
+            // A save or a read may need a version that only the older copies have.
+            return Some([kept, others].concat());
+        }
         for task in others {
             if kept.len() < entry.copies as usize && kept.iter().all(|other| other.machine != task.machine) {
                 kept.push(task);
@@ -164,7 +169,7 @@ impl Workspace {
             for ((shard, vacancy), task) in short.into_iter().zip(&vacancies).zip(tasks) {
                 let Some(task) = task else { continue };
                 let relieves = self.copies.displaced.contains(&shard) && !homes.contains(&task);
-                if relieves || cx.is_draining(vacancy.holders[0].machine) {
+                if cx.is_for_shards(task) && (relieves || cx.is_draining(vacancy.holders[0].machine)) {
                     self.moves.destinations.entry(shard).or_insert(task);
                 }
                 streams.push((shard, task));
@@ -184,6 +189,11 @@ impl Context {
         let mut cluster = self.cluster();
         cluster.tasks.retain(|task| self.can_host(task.id));
         cluster
+    }
+
+    /// A compute task should hold nothing that matters, so it becomes a home only for want of any other.
+    pub(super) fn is_for_shards(&self, task: TaskId) -> bool {
+        self.ledger.machines[task.machine.index()].tasks[usize::from(task.index)].kind == TaskKind::Parameter
     }
 
     pub(super) fn can_host(&self, task: TaskId) -> bool {

@@ -152,7 +152,8 @@ impl Workspace {
         index: usize,
     ) -> Result<(), Wait> {
         let leg = &errand.legs[index];
-        let home = self.check_shard(cx, leg.shard).inspect_err(|_| errand.unsent.push(index))?;
+        let home =
+            self.find_version(cx, leg.shard, leg.version).inspect_err(|_| errand.unsent.push(index))?;
         if let Some(mut chore) = leg.chore.clone() {
             let chore = self.give_chore(cx, home, (leg.shard, leg.version), |id| {
                 // An earlier try that was given up may still be writing, so each has names of its own.

@@ -53,12 +53,16 @@ impl Workspace {
         let tasks = match &request.to {
             Some(name) => vec![named_task(cx, book, &shards, name)?; shards.len()],
             None => {
-                place_copies(&Vec::from_iter(shards.iter().map(|&shard| vacancy(book, shard))), &cx.hosts())
+                let mut hosts = cx.hosts();
+                hosts.tasks.retain(|task| task.spec.kind == TaskKind::Parameter);
+                place_copies(&Vec::from_iter(shards.iter().map(|&shard| vacancy(book, shard))), &hosts)
             }
         };
         let no_room = |shard: ShardId| {
             let variable = &book.catalog[&shard.variable].declaration.variable;
-            Error::Placement(variable.blame(format!("there is no room to move its shard {} to", shard.index)))
+            Error::Placement(
+                variable.blame(format!("no parameter task there has room for its shard {}", shard.index)),
+            )
         };
         let pair =
             |(shard, task): (ShardId, Option<TaskId>)| Ok((shard, task.ok_or_else(|| no_room(shard))?));
@@ -95,7 +99,11 @@ impl Workspace {
     }
 
     fn check_move(&mut self, cx: &mut Context, shard: ShardId, to: TaskId) -> Result<(), Wait> {
-        if self.check_shard(cx, shard)? == to {
+        if !cx.book(self.id).catalog.contains_key(&shard.variable) {
+            Err(Wait::Hopeless(Error::Invalid(
+                "there is no variable to move any more: it was dropped".into(),
+            )))
+        } else if self.check_shard(cx, shard)? == to {
             Ok(())
         } else if self.moves.destinations.get(&shard) == Some(&to) {
             self.check_standbys(cx, shard).and(Err(Wait::Busy))
@@ -106,7 +114,7 @@ impl Workspace {
     }
 }
 
-/// The task of this name, or the best on the machine of this name. None if there is no room for the shards.
+/// The task of this name, or the best parameter task on the machine of this name. None if there is no room for the shards.
 fn named_task(cx: &Context, book: &Book, shards: &[ShardId], name: &str) -> Result<Option<TaskId>, Error> {
     let mut tasks = cx.whole_cluster().tasks;
     tasks.retain(|task| task.spec.name == name || cx.ledger.machines[task.id.machine.index()].name == name);
@@ -122,9 +130,8 @@ fn named_task(cx: &Context, book: &Book, shards: &[ShardId], name: &str) -> Resu
         let lacking = entries.filter(|(entry, index)| entry.holders(*index).all(|holder| holder != task));
         lacking.map(|(entry, index)| entry.declaration.shard_bytes(index)).sum()
     };
+    tasks.retain(|task| task.spec.name == name || task.spec.kind == TaskKind::Parameter);
     tasks.retain(|task| task.used_bytes.saturating_add(needed(task.id)) <= task.spec.memory_bytes);
-    let best = tasks
-        .iter()
-        .min_by_key(|task| (needed(task.id), task.spec.kind != TaskKind::Parameter, task.used_bytes));
+    let best = tasks.iter().min_by_key(|task| (needed(task.id), task.used_bytes));
     Ok(best.map(|task| task.id))
 }

@@ -25,6 +25,8 @@ pub(super) struct Shards {
     entered: BTreeMap<MachineId, bool>,
     /// Each live copy in the catalog.
     states: BTreeMap<Holding, State>,
+    /// The first version of each copy that was made from another in this term.
+    pub made_at: BTreeMap<Holding, Version>,
     /// Whether any might be `Missing`.
     any_missing: bool,
     pub loads: BTreeMap<ChoreId, Holding>,
@@ -81,6 +83,7 @@ impl Shards {
     pub fn forget(&mut self, shard: ShardId, task: TaskId) {
         self.loads.retain(|_, loading| *loading != (shard, task));
         self.states.remove(&(shard, task));
+        self.made_at.remove(&(shard, task));
     }
 
     /// Whether a task has vouched for its copy in this epoch.
@@ -119,6 +122,7 @@ impl Shards {
 
     /// Starts an epoch: every shard that was held must be vouched for again.
     fn follow(&mut self, book: &Book) {
+        self.made_at.retain(|(shard, _), _| book.catalog.contains_key(&shard.variable));
         self.states.retain(|(shard, task), state| {
             let entry = book.catalog.get(&shard.variable);
             *state != State::Held
@@ -288,6 +292,22 @@ impl Workspace {
                 Err(Wait::Busy)
             }
             _ => Err(Wait::Busy),
+        }
+    }
+
+    /// The task to ask for a pinned version: the home, unless its copy is younger than that.
+    pub(super) fn find_version(
+        &mut self,
+        cx: &mut Context,
+        shard: ShardId,
+        version: Version,
+    ) -> Result<TaskId, Wait> {
+        let home = self.check_shard(cx, shard)?;
+        let is_old_enough = |&task: &TaskId| self.shards.made_at.get(&(shard, task)) <= Some(&version);
+        let task = cx.book(self.id).catalog[&shard.variable].holders(shard.index).find(is_old_enough);
+        match task {
+            Some(task) if task != home => self.check_standbys(cx, shard).map(|()| task),
+            _ => Ok(home),
         }
     }
 

@@ -211,6 +211,7 @@ impl Workspace {
             let holders =
                 cx.book(self.id).catalog[&shard.variable].holders(shard.index).chain([to]).collect();
             self.set_holders(cx, shard, holders);
+            self.shards.made_at.insert((shard, to), cx.book(self.id).catalog[&shard.variable].version);
         }
         self.follow_holders(cx);
         self.end_epoch(cx);
