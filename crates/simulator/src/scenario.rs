@@ -81,7 +81,7 @@ impl Scenario {
             .machines
             .extend((scenario.machines.len()..least).map(|index| MachineSpec::draw(index, random)));
         for index in 0..random.one_of([0, 1, 1, 2]) {
-            let (run, habits) = (format!("mover-{index}"), Habits::draw(scenario.storm, random));
+            let (run, habits) = (format!("mover-{index}"), Habits::draw(scenario.storm, None, random));
             let workspace = random.pick(&scenario.workspaces).expect("there is one");
             scenario.clients.push(Script { workload: SHUFFLE, workspace, run, habits });
         }

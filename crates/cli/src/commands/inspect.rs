@@ -101,7 +101,17 @@ impl ShowStatus {
         let masters = Table::new(["master", "role"], status.masters.iter().map(|it| [it.clone(), role(it)]));
         let heading = ["machine", "state", "address", "parameter", "compute", "shards", "sent", "received"];
         let machines = Table::new(heading, status.machines.iter().map(machine_row));
-let heading = ["workspace", "owner", "size", "step", "pending", "saved at", "lost steps", "missing copies", "epoch"];
+        let heading = [
+            "workspace",
+            "owner",
+            "size",
+            "step",
+            "pending",
+            "saved at",
+            "lost steps",
+            "missing copies",
+            "epoch",
+        ];
         show(format!(
             "{masters}\n{machines}\n{}",
             Table::new(heading, status.workspaces.iter().map(workspace_row))

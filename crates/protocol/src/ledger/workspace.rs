@@ -197,6 +197,7 @@ impl WorkspaceState {
                 let entry = book.catalog.get_mut(id).expect("only a variable that exists is resharded");
                 Arc::make_mut(&mut entry.declaration).variable.shards = homes.len() as u32;
                 entry.homes.clone_from(homes);
+                entry.standbys = vec![Vec::new(); homes.len()];
             }
             Edit::Share(users) => book.shared.clone_from(users),
             Edit::BeginRun(name) => {

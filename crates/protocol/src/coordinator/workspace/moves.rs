@@ -76,7 +76,8 @@ impl Workspace {
     pub(super) fn forget_hopeless_destinations(&mut self, cx: &Context) {
         let catalog = &cx.book(self.id).catalog;
         self.moves.destinations.retain(|shard, task| {
-            let home = catalog.get(&shard.variable).map(|entry| entry.homes[shard.index as usize]);
+            let home =
+                catalog.get(&shard.variable).and_then(|entry| entry.homes.get(shard.index as usize).copied());
             home.is_some_and(|home| home != *task && !cx.members.is_cut(home.machine, task.machine))
                 && cx.can_host(*task)
         });
@@ -99,9 +100,14 @@ impl Workspace {
     }
 
     fn check_move(&mut self, cx: &mut Context, shard: ShardId, to: TaskId) -> Result<(), Wait> {
-        if !cx.book(self.id).catalog.contains_key(&shard.variable) {
+        if cx
+            .book(self.id)
+            .catalog
+            .get(&shard.variable)
+            .is_none_or(|entry| entry.homes.len() <= shard.index as usize)
+        {
             Err(Wait::Hopeless(Error::Invalid(
-                "there is no variable to move any more: it was dropped".into(),
+                "there is no variable to move any more: it was dropped or resharded".into(),
             )))
         } else if self.check_shard(cx, shard)? == to {
             Ok(())

@@ -34,6 +34,7 @@ impl Workspace {
             }
             let base = book.base;
             moves.into_iter().for_each(|(id, homes)| cx.edit(self.id, Edit::Reshard(id, homes)));
+            self.name_standbys(cx);
             self.roll_back(cx, base, None);
         }
         self.publisher.reply_when_published(cx, self.id, caller, Reply::Done);

@@ -103,6 +103,7 @@ impl Shards {
     /// Forgets all that was known of the shards, whose versions have changed.
     pub fn start_over(&mut self) {
         self.states.clear();
+        self.made_at.clear();
         self.loads.clear();
     }
 
@@ -218,8 +219,8 @@ impl Workspace {
     }
 
     pub fn load_progressed(&mut self, chore: ChoreId, thousandths: u16) {
-        if let Some((_, shard)) = self.shards.loads.get(&chore)
-            && let Some(State::Loading(done)) = self.shards.states.get_mut(shard)
+        if let Some(copy) = self.shards.loads.get(&chore)
+            && let Some(State::Loading(done)) = self.shards.states.get_mut(copy)
         {
             *done = thousandths.min(999);
         }
@@ -227,10 +228,10 @@ impl Workspace {
 
     /// What is left of the loads that can go ahead. One that has failed, or whose task is away, is not counted.
     pub fn loading_bytes(&self, cx: &Context) -> u64 {
-        let left = |(shard, state): (&ShardId, &State)| {
+        let left = |(&(shard, task), state): (&Holding, &State)| {
             let entry = cx.book(self.id).catalog.get(&shard.variable).filter(|entry| entry.is_pristine())?;
             let done = match state {
-                _ if cx.outage(entry.homes[shard.index as usize]).is_some() => return None,
+                _ if task != entry.homes[shard.index as usize] || cx.outage(task).is_some() => return None,
                 State::Unknown | State::Missing => 0,
                 State::Loading(done) => u64::from(*done),
                 _ => return None,
