@@ -13,6 +13,12 @@ elements are run on numbers that stand for the elements, so they need no second 
 No kernel was added. Operations that the standard defines by others, such as `Attention` and the losses, are
 traced from that definition.
 
+## Which initializers are trained
+We first took every float initializer with an axis. PyTorch's default export showed that to be wrong: its optimizer
+turns attention's scale into an initializer of shape [1], named just like the weights that it transposes, and we
+would have trained it. The exporter leaves notes on what is a parameter and what was folded from one, and those
+now decide. The rule of thumb is left for models without them.
+
 ## What the node tests found
 The first run passed 1,253 of 2,228 cases and failed 68. Most were one mistake: a definition that depends on its
 attributes was given references to attributes instead of their values. The rest:

@@ -51,6 +51,15 @@ def test_outputs_and_gradients_are_pytorchs(name, varying):
         np.testing.assert_allclose(actual[key], value, rtol=1e-4, atol=2e-5, err_msg=key)
 
 
+def test_what_the_exporter_folded_is_trained_only_if_it_came_from_a_parameter():
+    expected, g = np.load(FIXTURES / "transformer_optimized.npz"), sw.Graph()
+    model = sw.onnx.load(FIXTURES / "transformer_optimized.onnx", g)
+    np.testing.assert_allclose(run(model(expected["ids"]), {}), expected["output"], rtol=1e-4, atol=2e-5)
+    sizes = [expected[name].size for name in expected if name not in ("ids", "output", "direction")]
+    assert sorted(v.size for v in g.variables.values() if v.trainable) == sorted(sizes)
+    assert len(g.variables) > len(sizes)
+
+
 def test_the_dlrm_example_matches_pytorch_on_a_cluster_and_exports_its_weights(tmp_path):
     subprocess.run([sys.executable, DLRM / "train.py", tmp_path / "w.safetensors"], check=True)
     trained = load_file(tmp_path / "w.safetensors")

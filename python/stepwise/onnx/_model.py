@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import itertools
-import math
 import os
 from collections.abc import Collection, Mapping
 from typing import Any
@@ -15,11 +14,11 @@ from onnx import ModelProto, numpy_helper
 
 import stepwise as sw
 from stepwise._graph.origin import graph_error
-from stepwise.onnx._support import UnsupportedModel, survey, walk
+from stepwise.onnx._support import UnsupportedModel, survey
 from stepwise.onnx._tracer import Tracer
 from stepwise.onnx._values import DTYPES, Value, as_tensor
+from stepwise.onnx._weights import parameters, shard_tables
 
-SHARD_BYTES = 32 << 20
 Source = str | os.PathLike[str] | bytes | ModelProto
 
 
@@ -42,8 +41,8 @@ def load(
         shards: How many shards each embedding table gets, or a count for each weight by name. By default a
             table gets one for every 32 MiB. A table is a weight whose rows a `Gather` picks. Only those rows
             are read and updated, unless the model also uses it whole.
-        trainable: The weights that optimizers train. ONNX does not tell parameters from constants, so the
-            default is every float initializer but scalars, masks with infinities, and running statistics.
+        trainable: The weights that optimizers train. By default, those that PyTorch's exporter marked as
+            parameters; or, with no marks, all floats but scalars, infinite masks and running statistics.
         prefix: Goes before each variable's name, to keep two models apart in one workspace.
         dropout_counter: An integer scalar that differs in each step. `Dropout` needs it in training mode.
     """
@@ -83,13 +82,15 @@ class Model:
         self.variables: dict[str, sw.Variable] = {}
         """Its weights under their original names, once it has a graph."""
         self.graph: sw.Graph | None = None
-        self._trainable = self._parameters() if trainable is None else set(trainable)
+        self._trainable = parameters(proto, self._arrays) if trainable is None else set(trainable)
         self._weights = [
             name
             for name, x in self._arrays.items()
             if x.dtype.kind == "f" and (x.ndim or name in self._trainable)
         ]
-        self._shards = dict(shards) if isinstance(shards, Mapping) else self._shard_tables(shards)
+        self._shards = (
+            dict(shards) if isinstance(shards, Mapping) else shard_tables(proto, self._arrays, shards)
+        )
         if missing := survey(proto) | self._rehearse():
             raise UnsupportedModel(missing)
         if unknown := sorted({*self._trainable, *self._shards} - {*self._weights}):
@@ -131,25 +132,6 @@ class Model:
         from safetensors.numpy import save_file
 
         save_file(self.weights(session), os.fspath(path))
-
-    def _parameters(self) -> set[str]:
-        norms = [node for node in walk(self._proto.graph.node) if node.op_type == "BatchNormalization"]
-        statistics = {name for node in norms for name in node.input[3:]}
-        floats = {name: x for name, x in self._arrays.items() if x.dtype.kind == "f" and x.ndim}
-        return {name for name, x in floats.items() if np.isfinite(x).all()} - statistics
-
-    def _shard_tables(self, count: int | None) -> dict[str, int]:
-        gathers = [node for node in walk(self._proto.graph.node) if node.op_type == "Gather"]
-        picked = {
-            name for node in gathers if not any(axis.i for axis in node.attribute) for name in node.input[:1]
-        }
-        tables = {
-            name: self._arrays[name] for name in self._weights if name in picked and self._arrays[name].ndim
-        }
-        wanted = {
-            name: math.ceil(x.nbytes / SHARD_BYTES) if count is None else count for name, x in tables.items()
-        }
-        return {name: max(1, min(wanted[name], len(x))) for name, x in tables.items()}
 
     def _rehearse(self) -> set[str]:
         """What a trace in a scratch graph finds lacking. Inputs stand for the weights, to spare a copy."""

@@ -1,0 +1,50 @@
+"""Which of a model's initializers are parameters, and which are embedding tables. ONNX does not say."""
+
+from __future__ import annotations
+
+import math
+import re
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+from onnx import ModelProto
+
+from stepwise.onnx._support import walk
+
+SHARD_BYTES = 32 << 20
+_SIGNATURE = "pkg.torch.export.ExportedProgram.graph_signature"
+_FOLDED_FROM = "pkg.onnxscript.optimizer.folded_from"
+
+
+def parameters(proto: ModelProto, arrays: Mapping[str, np.ndarray]) -> set[str]:
+    """The initializers that should be trained."""
+    floats = {name: x for name, x in arrays.items() if x.dtype.kind == "f"}
+    if marked := set(re.findall(r"PARAMETER target='([^']*)'", _note(proto.graph, _SIGNATURE))):
+        # The exporter gives a transposed weight and attention's fixed scale the same kind of name.
+        sources = {
+            value.name: re.findall(r"'([^']*)'", _note(value, _FOLDED_FROM))
+            for value in proto.graph.value_info
+        }
+        if found := {name for name in floats if marked & {name, *sources.get(name, ())}}:
+            return found
+    norms = [node for node in walk(proto.graph.node) if node.op_type == "BatchNormalization"]
+    statistics = {name for node in norms for name in node.input[3:]}
+    return {name for name, x in floats.items() if x.ndim and np.isfinite(x).all()} - statistics
+
+
+def _note(part: Any, key: str) -> str:
+    return next((note.value for note in part.metadata_props if note.key == key), "")
+
+
+def shard_tables(proto: ModelProto, arrays: Mapping[str, np.ndarray], count: int | None) -> dict[str, int]:
+    """The shards of each float initializer whose rows a `Gather` picks."""
+    gathers = [node for node in walk(proto.graph.node) if node.op_type == "Gather"]
+    picked = {
+        name for node in gathers if not any(axis.i for axis in node.attribute) for name in node.input[:1]
+    }
+    tables = {name: x for name, x in arrays.items() if name in picked and x.dtype.kind == "f" and x.ndim}
+    return {
+        name: max(1, min(math.ceil(x.nbytes / SHARD_BYTES) if count is None else count, len(x)))
+        for name, x in tables.items()
+    }
