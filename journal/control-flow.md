@@ -32,6 +32,11 @@ that is not first in line: earlier steps that were sent again would be refused.
 
 A closed connection cancels only if one of its running steps has a loop. Others end by themselves.
 
+The simulator's training loop cancels steps too. In its first 30,000 seeds one broke the check of order: a client
+cancelled request 17, crashed with 18 in flight, and on restarting submitted 17 again. The cluster did as it was
+told, so the workload now remembers across a crash what it has given up. `sw.fit` cannot leave such a gap, since
+on Ctrl-C it cancels all its steps, newest first.
+
 ## Conditional updates
 The obvious `assign(where(c, x, v))` is wrong: `v` is the value from before the step, so with a false condition it
 undoes an earlier update, as in `count.add(1)` and then a conditional reset. Assignments and scatters instead

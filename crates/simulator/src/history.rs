@@ -31,6 +31,8 @@ pub enum Ask {
     Submit(Rc<Work>),
     /// Different work, under a key that the session knows to be used.
     Misuse(Rc<Work>),
+    /// Takes back the request with this key, which the call at this position in the history submitted.
+    Cancel(usize, String),
     Pin,
     /// Some rows of a variable, from the snapshot that the call at this position in the history pinned.
     Read {
@@ -52,6 +54,10 @@ pub enum Ask {
 impl Call {
     pub fn work(&self) -> Option<&Rc<Work>> {
         if let Ask::Submit(work) = &self.ask { Some(work) } else { None }
+    }
+
+    pub fn cancels(&self, key: &str) -> bool {
+        matches!(&self.ask, Ask::Cancel(_, cancelled) if cancelled == key)
     }
 
     pub fn reply(&self) -> Option<&Reply> {

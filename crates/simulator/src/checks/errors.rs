@@ -11,6 +11,7 @@ pub fn check(evidence: &Evidence) -> Verdict {
         let is_allowed = match (call.error(), &call.ask) {
             (None | Some(Error::StepsLost(_) | Error::Overloaded(_)), _) => true,
             (Some(Error::StepFailed(_) | Error::ResultExpired(_)), Ask::Submit(_)) => true,
+            (Some(Error::Cancelled), Ask::Submit(work)) => evidence.was_cancelled(&work.key),
             (Some(Error::KeyConflict(_)), Ask::Misuse(_)) => true,
             (Some(Error::Invalid(why)), Ask::DropScratch) => why.contains("there is no variable"),
             (Some(Error::Invalid(why)), Ask::Move(_) | Ask::Drain(..)) => why.contains("there is no"),

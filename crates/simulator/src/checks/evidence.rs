@@ -60,6 +60,11 @@ impl<'a> Evidence<'a> {
         Ok(evidence)
     }
 
+    /// Whether anyone asked for the request with this key to be cancelled.
+    pub fn was_cancelled(&self, key: &str) -> bool {
+        self.calls.iter().any(|call| call.cancels(key))
+    }
+
     /// How many of the losses the call's session had acknowledged.
     pub fn era(&self, call: &Call) -> usize {
         era_of(call, self.losses)

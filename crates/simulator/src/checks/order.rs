@@ -33,7 +33,9 @@ pub fn check(evidence: &Evidence) -> Verdict {
                 "{work:?} committed as step {step}, behind a later one"
             );
             let skipped = (expected..work.index).map(|index| evidence.workspace.work(run, index));
-            let skipped = skipped.filter(|work| work.is_sound).find(|work| !has_failed(evidence, &work.key));
+            let skipped = skipped
+                .filter(|work| work.is_sound)
+                .find(|work| !has_failed(evidence, &work.key) && !evidence.was_cancelled(&work.key));
             require!(skipped.is_none(), "order", "{work:?} committed as step {step}, overtaking {skipped:?}");
         }
         Ok(())

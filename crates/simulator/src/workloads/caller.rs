@@ -71,6 +71,10 @@ impl Desk {
     fn request(&self, ask: &Ask) -> Request {
         match ask {
             Ask::Open => Request::Ping,
+            // One that has ended is cancelled in vain, and so is a call that was never a step.
+            Ask::Cancel(step, _) => Request::Cancel(
+                self.pending.iter().find(|(_, ticket)| *ticket == step).map_or(CallId(0), |(&id, _)| id),
+            ),
             Ask::Pin => Request::Pin,
             Ask::Read { pin, variable, rows } => match self.history.borrow()[*pin].reply() {
                 Some(&Reply::Pinned(snapshot, _)) => {

@@ -1,5 +1,5 @@
 //! The nightly loop: runs its requests in order with several in flight, saves and reads between them, retries
-//! what fails, replays what is lost, and resumes after its own crash.
+//! what fails, replays what is lost, cancels some, and resumes after its own crash.
 
 use std::collections::VecDeque;
 use std::rc::Rc;
@@ -59,7 +59,8 @@ impl Loop {
         let (caller, mut random) = (self.caller.clone(), self.caller.random());
         let habits = caller.script.habits;
         let first = self.resume().await?;
-        for index in first..first + steps {
+        let wanted: Vec<_> = (first..).filter(|index| !self.has_given_up(*index)).take(steps).collect();
+        for index in wanted {
             while self.window.len() >= habits.in_flight {
                 self.settle().await?;
             }
@@ -71,6 +72,9 @@ impl Loop {
             }
             if random.chance(habits.reads) {
                 self.start(Ask::Pin, Waiting::Pin);
+            }
+            if random.chance(habits.cancels) {
+                self.cancel(random.within(0..=self.window.len() - 1));
             }
             if random.chance(habits.retries) {
                 self.repeat(random.chance(0.3));
@@ -90,6 +94,20 @@ impl Loop {
         let (history, prefix) = (self.caller.history().await?, format!("{}/", self.caller.script.run));
         let indices = history.iter().filter_map(|(_, key)| key.strip_prefix(&prefix)?.parse::<usize>().ok());
         Ok(*self.done.insert(indices.max().map_or(0, |last| last + 1)))
+    }
+
+    /// Whether the run has tried to cancel this request, even before a crash. Later ones may have committed
+    /// without it, so to make it again would be to ask for it out of order.
+    fn has_given_up(&self, index: usize) -> bool {
+        let key = self.caller.script.workspace.work(&self.caller.script.run, index).key;
+        self.caller.desk().history.borrow().iter().any(|call| call.cancels(&key))
+    }
+
+    /// Cancels the call at this place in the window, if it is a step.
+    fn cancel(&mut self, place: usize) {
+        let (ticket, Waiting::Step(index)) = self.window[place] else { return };
+        let key = self.caller.script.workspace.work(&self.caller.script.run, index).key;
+        self.start(Ask::Cancel(ticket, key), Waiting::Other);
     }
 
     /// Uses a key again, for the same work or for other work.
@@ -113,7 +131,9 @@ impl Loop {
             (Waiting::Step(index), Ok(_) | Err(Error::ResultExpired(_))) => {
                 (self.done, self.committed) = (Some(index + 1), Some(index))
             }
-            (Waiting::Step(index), Err(Error::StepFailed(_))) => self.done = Some(index + 1),
+            (Waiting::Step(index), Err(Error::StepFailed(_) | Error::Cancelled)) => {
+                self.done = Some(index + 1)
+            }
             (Waiting::Pin, _) => self.caller.read(ticket, false).await?,
             (_, Ok(_) | Err(Error::KeyConflict(_) | Error::ResultExpired(_))) => {}
             // A save that fails does not stop the training.

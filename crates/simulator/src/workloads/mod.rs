@@ -49,6 +49,7 @@ pub struct Habits {
     saves: f64,
     reads: f64,
     retries: f64,
+    cancels: f64,
 }
 
 impl Habits {
@@ -62,6 +63,7 @@ impl Habits {
             saves: random.one_of([0.0, 0.05, 0.3]),
             reads: random.one_of([0.0, 0.05, 0.2]),
             retries: random.one_of([0.0, 0.1]),
+            cancels: random.one_of([0.0, 0.0, 0.1]),
         }
     }
 }
