@@ -1,0 +1,138 @@
+"""A short record under faults keeps the promises, and the checker sees through doctored ones."""
+
+import copy
+
+import pytest
+
+from .checker import Checker, check
+from .record import load, record_locally
+from .workload import Size
+
+
+@pytest.fixture(scope="module")
+def recorded(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("record")
+    record_locally(folder, Size(shards=3, replicas=4, clients=4), seed=1, seconds=25, machines=3)
+    return load(folder)
+
+
+def test_the_promises_hold_under_faults(recorded):
+    violations, summary = check(*recorded)
+    assert violations == {}
+    assert summary["standing"] and summary["rollbacks"]
+
+
+class Forger:
+    """A copy of a record, and ways to spoil it. Each returns the rule that must then be broken."""
+
+    def __init__(self, size, calls):
+        self.calls = copy.deepcopy(calls)
+        self.truth = truth = Checker(size, [dict(call) for call in calls])
+        truth.run()
+        once = [
+            (call, seen["state"])
+            for call, seen in zip(self.calls, truth.calls, strict=True)
+            if call["op"] == "step" and "log" in call and len(truth.attempts[call["ticket"]]) == 1
+        ]
+        once.sort(key=lambda pair: pair[1].depth)
+        self.standing = [call for call, state in once if truth.stands(state)]
+        self.lost = [call for call, state in once if not truth.stands(state)]
+        self.step = self.standing[len(self.standing) // 2]
+
+    def add(self, like, **changes):
+        self.calls.append({**like, "client": "forged", "run": "forged", **changes})
+
+    def closing(self, field):
+        return [call for call in self.calls if call["client"] == "closing" and field in call][-1]
+
+    def wrong_integer(self):
+        self.step["mix"] += 1
+        return "serial"
+
+    def wrong_float(self):
+        self.step["loss"] = "0"
+        return "serial"
+
+    def torn_table(self):
+        self.closing("digest")["digest"] = "0"
+        return "atomic"
+
+    def torn_log(self):
+        self.add(self.step, op="read", log=[*self.step["log"][:-1], -1])
+        return "atomic"
+
+    def key_applied_twice(self):
+        self.step["key"] = self.standing[0]["key"]
+        return "once"
+
+    def applied_though_refused(self):
+        del self.step["log"]
+        self.step["outcome"] = "Unavailable"
+        return "not applied"
+
+    def overtaken(self):
+        unsent = {**self.step, "ticket": -1, "key": "overtaken", "outcome": "Unavailable"}
+        del unsent["log"]
+        self.calls.insert(self.calls.index(self.step), unsent)
+        return "session order"
+
+    def stale_read(self):
+        self.add(self.standing[-1], op="read", log=self.standing[0]["log"], start=1e12, end=1e12 + 1)
+        return "real time"
+
+    def number_reused(self):
+        self.lost[0]["step"] = self.step["step"]
+        return "numbers"
+
+    def checkpoint_lost(self):
+        save = {"op": "save", "outcome": "ok", "step": self.lost[0]["step"], "start": 1e12, "end": 1e12 + 1}
+        self.add(save)
+        return "saved"
+
+    def loss_not_told(self):
+        for call in self.calls:
+            if call.get("outcome") == "StepsLost":
+                call.update(outcome="Unavailable", losses=[])
+        return "told"
+
+    def loss_forgotten(self):
+        self.closing("all")["all"] = []
+        return "losses"
+
+    def standing_step_called_lost(self):
+        self.closing("all")["all"][-1].update(steps=[self.step["step"]], keys=[self.step["key"]])
+        return "losses"
+
+    def history_out_of_order(self):
+        self.closing("history")["history"].reverse()
+        return "history"
+
+    def late(self):
+        self.step["start"] = self.step["end"] - 30.1
+        return "bounded"
+
+    def hung(self):
+        self.add({"op": "save", "start": 0})
+        return "bounded"
+
+    def innocent_blamed(self):
+        self.step["outcome"] = "StepFailed"
+        return "errors"
+
+    def stranger_let_in(self):
+        next(call for call in self.calls if call["op"] == "intrude")["outcome"] = "ok"
+        return "access"
+
+    def never_recovered(self):
+        self.calls = [call for call in self.calls if call["client"] != "closing"]
+        return "progress"
+
+
+FORGERIES = [name for name in vars(Forger) if name[0] != "_" and name not in ("add", "closing")]
+
+
+@pytest.mark.parametrize("forgery", FORGERIES)
+def test_a_doctored_record_is_caught(recorded, forgery):
+    forger = Forger(*recorded)
+    rule = getattr(forger, forgery)()
+    assert rule in check(recorded[0], forger.calls)[0]
