@@ -27,6 +27,7 @@ def parse() -> argparse.Namespace:
         command.add_argument("--compute-tasks", type=int, default=6, help="the replicas in each step")
     run.add_argument("--machines", type=int, default=4)
     run.add_argument("--shard-grace", type=float, default=6, help="a long one brings out Unavailable")
+    run.add_argument("--hold", type=float, default=0, help="the least seconds that each fault lasts")
     run.add_argument("--faults", nargs="+", choices=list(WEIGHTS), help="only these kinds")
     remote.add_argument("--connect", required=True, metavar="ADDRESSES")
     remote.add_argument("--credentials", metavar="DIR", help="a user's folder")
@@ -44,7 +45,14 @@ def main() -> int:
         return 0
     if args.command == "run":
         record_locally(
-            args.folder, size, args.seed, args.seconds, args.machines, args.faults, args.shard_grace
+            args.folder,
+            size,
+            args.seed,
+            args.seconds,
+            args.machines,
+            args.faults,
+            args.shard_grace,
+            args.hold,
         )
     violations, summary = check(*load(args.folder))
     for rule, found in violations.items():

@@ -25,6 +25,12 @@ def check(size: Size, calls: list[dict]) -> tuple[dict[str, list[str]], dict]:
     return checker.run(), checker.summary()
 
 
+def timeline(calls: list[dict]) -> list[tuple[bool, dict]]:
+    """Each call twice, in order of time: as it starts (False) and as it ends (True)."""
+    events = [(call[edge], edge == "end", call) for call in calls for edge in ("start", "end")]
+    return [event[1:] for event in sorted(events, key=lambda event: event[:2])]
+
+
 class Checker:
     def __init__(self, size: Size, calls: list[dict]) -> None:
         self.size, self.calls = size, calls
@@ -102,15 +108,25 @@ class Checker:
                 call["generation"] = first["generation"]
                 call["told"], earlier["told"] = earlier["told"] + call["told"], []
 
+    def mark_eras(self, calls: list[dict]) -> None:
+        """The generation that each call must have run in, even if its client was never told of it."""
+        newest = 0
+        for ended, call in timeline(calls):
+            if ended:
+                newest = max(newest, call["generation"])
+            else:
+                call["era"] = max(newest, call["generation"])
+
     def serial(self) -> None:
         witnesses = [call for call in self.calls if "log" in call]
         depths = {call["step"]: call["log"][0] for call in self.of("step", "ok")} | {0: 0}
         for call in self.of("history", "ok")[-1:]:
             depths |= {number: depth for depth, (number, _) in enumerate(call["history"], 1)}
+        self.mark_eras(witnesses)
         rollbacks = sorted(self.losses, reverse=True)
         # Shallowest first, since tracing a call's past stops at the first state that is already placed.
-        for call in sorted(witnesses, key=lambda call: (call["generation"], call["log"][0])):
-            while rollbacks and rollbacks[-1] <= call["generation"]:
+        for call in sorted(witnesses, key=lambda call: (call["era"], call["log"][0])):
+            while rollbacks and rollbacks[-1] <= call["era"]:
                 self.tree.roll_back(depths.get(self.losses[rollbacks.pop()]["restored_step"], math.inf))
             self.tree.add(call)
         self.tree.replay(Oracle(self.size), self.keys, self.flag)
@@ -227,10 +243,9 @@ class Checker:
     def real_time(self) -> None:
         """A call sees all that was answered before it began: all of its generation, and all that stands."""
         placed = [call for call in self.calls if "state" in call]
-        events = [(call[edge], edge == "end", call) for call in placed for edge in ("start", "end")]
         deepest: dict[int | str, dict] = {}
         newest = 0
-        for _, ended, call in sorted(events, key=lambda event: event[:2]):
+        for ended, call in timeline(placed):
             state, generation = call["state"], call["generation"]
             if ended:
                 newest = max(newest, generation)

@@ -62,7 +62,7 @@ class Faults:
         self.dead: dict[str, sw.Node] = {}
         self.copy_disks()
 
-    def run(self, seconds: float) -> None:
+    def run(self, seconds: float, least_hold: float = 0) -> None:
         deadline = time.monotonic() + seconds
         while time.monotonic() < deadline:
             # Often too short to recover in, so that faults also land on recoveries.
@@ -77,7 +77,7 @@ class Faults:
                 time.sleep(self.rng.choice([0, 0.05, 0.5]))
             # The longest outlasts the 30 s in which every call must be answered.
             hold = self.rng.choices([0, 1, 4, 10, 36], [5, 5, 4, 2, 1])[0]
-            time.sleep(max(0, min(hold, deadline - time.monotonic())))
+            time.sleep(max(0, min(max(hold, least_hold), deadline - time.monotonic())))
             self.heal()
         shutil.rmtree(self.copies)
 

@@ -67,6 +67,7 @@ def record_locally(
     machines: int,
     kinds: list[str] | None = None,
     grace: float = 6,
+    hold: float = 0,
 ) -> None:
     data = folder / "cluster"
     with sw.local(
@@ -76,7 +77,9 @@ def record_locally(
         command = [Path(sys.executable).with_name("stepwise"), "credentials", secrets]
         subprocess.run([*command, "--user", "ada", "--user", "eve"], check=True, capture_output=True)
         job = new_job(folder, cluster.address, str(secrets / "users/ada"), size, seed)
-        record(job, lambda: Faults(cluster, folder, seed, kinds).run(seconds), str(secrets / "users/eve"))
+        record(
+            job, lambda: Faults(cluster, folder, seed, kinds).run(seconds, hold), str(secrets / "users/eve")
+        )
 
 
 def load(folder: Path) -> tuple[Size, list[dict]]:

@@ -1,6 +1,6 @@
 """A short record under faults keeps the promises, and the checker sees through doctored ones."""
 
-import copy
+import json
 
 import pytest
 
@@ -16,6 +16,14 @@ def recorded(tmp_path_factory):
     return load(folder)
 
 
+@pytest.fixture(scope="module")
+def truth(recorded):
+    size, calls = recorded
+    checker = Checker(size, [dict(call) for call in calls])
+    checker.run()
+    return checker
+
+
 def test_the_promises_hold_under_faults(recorded):
     violations, summary = check(*recorded)
     assert violations == {}
@@ -25,10 +33,8 @@ def test_the_promises_hold_under_faults(recorded):
 class Forger:
     """A copy of a record, and ways to spoil it. Each returns the rule that must then be broken."""
 
-    def __init__(self, size, calls):
-        self.calls = copy.deepcopy(calls)
-        self.truth = truth = Checker(size, [dict(call) for call in calls])
-        truth.run()
+    def __init__(self, calls, truth):
+        self.calls = json.loads(json.dumps(calls))
         once = [
             (call, seen["state"])
             for call, seen in zip(self.calls, truth.calls, strict=True)
@@ -91,7 +97,7 @@ class Forger:
 
     def loss_not_told(self):
         for call in self.calls:
-            if call.get("outcome") == "StepsLost":
+            if call.get("outcome") == "StepsLost" and call["client"] == self.lost[0]["client"]:
                 call.update(outcome="Unavailable", losses=[])
         return "told"
 
@@ -132,7 +138,7 @@ FORGERIES = [name for name in vars(Forger) if name[0] != "_" and name not in ("a
 
 
 @pytest.mark.parametrize("forgery", FORGERIES)
-def test_a_doctored_record_is_caught(recorded, forgery):
-    forger = Forger(*recorded)
+def test_a_doctored_record_is_caught(recorded, truth, forgery):
+    forger = Forger(recorded[1], truth)
     rule = getattr(forger, forgery)()
     assert rule in check(recorded[0], forger.calls)[0]
