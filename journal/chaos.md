@@ -57,7 +57,7 @@ client giving up by itself.
   first seconds, and two clients opened their runs only after the recovery. A run is rightly not told of losses from
   before it began, but these recorded "no loss acknowledged", so the checker put the rollback after their steps. With that
   one field corrected by hand, the same records gave no violation. A client now asks for the losses, and records them,
-  before its run's first step. No rule changed.
+  before its run's first step. No rule changed. The second run did not meet that race, so a test makes it happen.
 
 It found no wrong result in the engine. `tests/chaos/test_checker.py` doctors true records in 17 ways, to show that it could.
 

@@ -66,11 +66,13 @@ def recorded(tmp_path_factory) -> Path:
         load = Load(cluster.address, folder, [Shape(2, 2)], clients_each=2, seed=0)
         (workspace,) = records.workspaces(folder)
 
-        def wait_for(what: str, count: int) -> None:
+        def wait_for(what: str, count: int, client: str = "*") -> None:
             since = time.monotonic()
             while True:
                 load.tend()
-                calls = [call for life in records.lives(workspace) for call in records.read_calls(life)]
+                calls = [
+                    call for life in records.lives(workspace, client) for call in records.read_calls(life)
+                ]
                 if (
                     sum(call.what == what and call.succeeded and call.start > since for call in calls)
                     >= count
@@ -84,6 +86,9 @@ def recorded(tmp_path_factory) -> Path:
                 wait_for("step", 100)
                 cluster.restart(cluster.nodes("parameter")[0].machine, wait=True)
                 wait_for("step", 100)
+        # Its run begins after the loss, so the cluster never tells it of that.
+        load.start_client(workspace, "latecomer")
+        wait_for("step", 10, "latecomer")
         wait_for("read", 5)
         wait_for("save", 1)
         load.finish()

@@ -45,13 +45,13 @@ class Load:
             workspace.mkdir(parents=True)
             records.write_shape(workspace, shape)
             for number in range(clients_each):
-                self._start(workspace, f"client-{seed}-{index}-{number}")
+                self.start_client(workspace, f"client-{seed}-{index}-{number}")
 
     def tend(self) -> None:
         """Starts the next life of each client that has crashed on purpose."""
         for (workspace, name), process in list(self._processes.items()):
             if process.poll() == -signal.SIGKILL:
-                self._start(workspace, name)
+                self.start_client(workspace, name)
             elif process.returncode is not None:
                 del self._processes[workspace, name]
 
@@ -79,7 +79,7 @@ class Load:
             process.kill()
             process.wait()
 
-    def _start(self, workspace: Path, name: str) -> None:
+    def start_client(self, workspace: Path, name: str) -> None:
         arguments = [self._addresses, str(workspace), name, str(self._seed)]
         command = self._wrap([sys.executable, "-m", "stepwise.chaos.client", *arguments])
         environment = {**os.environ, "OPENBLAS_NUM_THREADS": "1"}
