@@ -11,6 +11,10 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 use commands::{credentials, export, inspect, maintain, masters, nodes, python, simulate, up};
 
+/// A step makes some 100,000 small allocations across a cluster, most of them with cold caches.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const EXAMPLES: &str = "\
 Examples:
   stepwise demo

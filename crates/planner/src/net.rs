@@ -75,10 +75,10 @@ impl Work {
 
     /// Whether it does the graph's own work, and is not there only to bring tensors together.
     pub fn is_operation(&self) -> bool {
-        use Action::{Combine, Compute, Read, ReadRows, TreeSum, Write};
+        use Action::{Combine, Compute, Read, ReadRows, SumOf, TreeSum, Write};
         matches!(
             self.action,
-            Some(Compute(_) | Read(_) | ReadRows(_) | Write(..) | TreeSum { .. } | Combine { .. })
+            Some(Compute(_) | Read(_) | ReadRows(_) | Write(..) | TreeSum { .. } | SumOf { .. } | Combine { .. })
         )
     }
 

@@ -110,6 +110,13 @@ pub enum Action {
         /// As for [`Action::Combine`].
         leaves: Vec<u32>,
     },
+    /// `(the inputs of each of k replicas in turn) -> (sum)`: a [`Action::TreeSum`] that makes its own terms.
+    SumOf {
+        /// Makes one replica's term from its inputs.
+        term: Pure,
+        /// The replicas, ascending.
+        leaves: Vec<u32>,
+    },
     /// `(x) -> (ranges of its rows)`: divides `x` as `numpy.array_split` would into `of` parts, and gives one
     /// output for each run of parts between two neighbouring `bounds`.
     Divide {
@@ -143,6 +150,7 @@ impl Action {
             Self::Deal(_) => "deal rows",
             Self::Collect => "collect rows",
             Self::TreeSum { .. } => "sum replicas",
+            Self::SumOf { .. } => "make and sum terms",
             Self::Divide { .. } | Self::DivideBy => "divide",
             Self::Concat => "join",
         }

@@ -16,5 +16,6 @@ mod wire;
 pub use buffer::{Memory, Pool, limit_tensor_bytes, use_pool};
 pub use dtype::{DType, Element};
 pub use error::{Result, TensorError};
-pub use rows::prefetch;
+pub use kernels::vectorized;
+pub use rows::{copy_row, prefetch};
 pub use tensor::{MAX_RANK, Shape, Tensor};

@@ -25,3 +25,24 @@ pub fn prefetch(row: &[u8]) {
         unsafe { _mm_prefetch::<_MM_HINT_T0>(line.as_ptr().cast()) };
     }
 }
+
+/// Copies a row. The usual widths of embeddings take a few vector moves and no call.
+#[inline(always)]
+pub fn copy_row<T: bytemuck::Pod>(to: &mut [T], from: &[T]) {
+    let (to, from): (&mut [u8], &[u8]) = (bytemuck::cast_slice_mut(to), bytemuck::cast_slice(from));
+    match to.len() {
+        64 => halves::<32>(to, from),
+        128 => halves::<64>(to, from),
+        256 => halves::<128>(to, from),
+        _ => to.copy_from_slice(from),
+    }
+}
+
+/// In two parts, or the compiler would fold the cases above back into one call.
+#[inline(always)]
+fn halves<const HALF: usize>(to: &mut [u8], from: &[u8]) {
+    for start in [0, HALF] {
+        let half: [u8; HALF] = from[start..][..HALF].try_into().expect("just that long");
+        to[start..][..HALF].copy_from_slice(&half);
+    }
+}

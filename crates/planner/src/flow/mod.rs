@@ -3,6 +3,7 @@
 
 mod chain;
 mod layout;
+mod ship;
 mod simplify;
 mod sink;
 mod sizes;

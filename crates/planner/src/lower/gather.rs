@@ -50,7 +50,9 @@ impl Lowering<'_> {
     }
 
     pub(super) fn replica_sum(&mut self) -> WireId {
-        let partials = self.merge_locally(Merge::Sum);
+        let term = self.input(0).node;
+        let partials =
+            if self.flow.runs_in_its_sum(term) { self.make_and_sum(term) } else { self.merge_locally(Merge::Sum) };
         let (fan, together_bytes) = self.fan(&partials);
         let size = self.size(self.input(0));
         if !fan.divides(size.bytes, size.rows, together_bytes) {
@@ -84,6 +86,26 @@ impl Lowering<'_> {
             wires.iter().zip(0..).map(|(&wire, first_replica)| Partial { first_replica, wire }).collect();
         let subtrees = local_subtrees(&machines).into_iter();
         subtrees.map(|subtree| self.merge_at_member(merge, &replicas[subtree], 0)).collect()
+    }
+
+    /// Makes each replica's term from its factors, where the terms of its subtree are summed.
+    fn make_and_sum(&mut self, term: NodeId) -> Vec<Partial> {
+        let (flow, size, spread) = (self.flow, self.size(self.input(0)), self.spread());
+        let Op::Pure(pure) = &flow.node(term).op else { unreachable!("only pure operations run in a sum") };
+        let factors: Vec<_> = flow.node(term).inputs.iter().map(|&factor| self.in_replicas(factor)).collect();
+        let machines: Vec<_> = spread.iter().map(|task| task.machine).collect();
+        let sum = |subtree: std::ops::Range<usize>| {
+            let inputs = subtree.clone().flat_map(|replica| factors.iter().map(move |wires| wires[replica]));
+            let leaves: Vec<u32> = subtree.clone().map(|replica| replica as u32).collect();
+            let (first_replica, seconds) = (leaves[0], flow.seconds(term) * leaves.len() as f64);
+            let (action, place) = match subtree.len() {
+                1 => (Action::Compute(pure.clone()), self.net.wire(factors[0][subtree.start]).place),
+                _ => (Action::SumOf { term: pure.clone(), leaves }, Place::Agent(machines[subtree.start])),
+            };
+            let work = Work { seconds, ..Work::new(action, place, inputs, term) };
+            Partial { first_replica, wire: self.push(work, [size], true)[0] }
+        };
+        local_subtrees(&machines).into_iter().map(sum).collect()
     }
 
     /// Merges up one tree. Each stripe's tree has other machines as its inner nodes.

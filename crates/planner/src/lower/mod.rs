@@ -75,6 +75,7 @@ impl Lowering<'_> {
         self.gate = node.after.iter().map(|&after| self.token(after)).collect();
         let single = |wire| vec![Wires::from_slice(&[wire])];
         self.pieces[id.index()] = match &node.op {
+            Op::Pure(_) if self.flow.runs_in_its_sum(id) => Vec::new(),
             Op::Pure(pure) => self.pure(pure),
             Op::Input { .. } => single(self.feed()),
             Op::Read(variable) => single(self.read(*variable)),

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
-use stepwise_tensor::{Tensor, prefetch};
+use stepwise_tensor::{Tensor, prefetch, vectorized};
 
 use super::changes::Bitmap;
 use crate::step::Watermark;
@@ -102,14 +102,16 @@ impl Snapshot {
 /// Copies `rows` of `value` into `out`.
 pub(super) fn gather(value: &Tensor, rows: &[usize], out: &mut [u8]) {
     /// Enough misses in flight to hide the memory's latency.
-    const AHEAD: usize = 12;
+    const AHEAD: usize = 16;
     let (held, width) = (value.bytes(), value.row_bytes());
-    for (position, &row) in rows.iter().enumerate() {
-        if let Some(&coming) = rows.get(position + AHEAD) {
-            prefetch(&held[coming * width..][..width]);
+    vectorized(#[inline(always)] || {
+        for (position, &row) in rows.iter().enumerate() {
+            if let Some(&coming) = rows.get(position + AHEAD) {
+                prefetch(&held[coming * width..][..width]);
+            }
+            copy_row(out, position, held, row, width);
         }
-        copy_row(out, position, held, row, width);
-    }
+    });
 }
 
 /// Turns `out`, which holds `rows` of the newest version, into the same rows of an older one.
@@ -151,7 +153,7 @@ pub(super) fn rewind_rows<'a>(
     }
 }
 
-#[inline]
+#[inline(always)]
 fn copy_row(to: &mut [u8], to_row: usize, from: &[u8], from_row: usize, width: usize) {
-    to[to_row * width..][..width].copy_from_slice(&from[from_row * width..][..width]);
+    stepwise_tensor::copy_row(&mut to[to_row * width..][..width], &from[from_row * width..][..width]);
 }

@@ -1,7 +1,8 @@
 //! Applying one update in place.
 
 use stepwise_graph::UpdateKind;
-use stepwise_tensor::{DType, Result, Tensor, TensorError, sum};
+use stepwise_tensor::sum::{self, Addend};
+use stepwise_tensor::{DType, Result, Tensor, TensorError, copy_row, vectorized, with_addend};
 
 use super::Shard;
 use super::past::{self, Overwritten};
@@ -50,12 +51,19 @@ impl Shard {
         let rows = self.local_rows(ids)?;
         let mut old = vec![0; rows.len() * width];
         past::gather(&self.value, &rows, &mut old);
-        let (held, given) = (self.value.bytes_mut(), x.bytes());
-        for (position, &row) in rows.iter().enumerate() {
-            let (to, from) = (&mut held[row * width..][..width], &given[position * width..][..width]);
-            if add { sum::add_bytes(dtype, to, from) } else { to.copy_from_slice(from) }
-        }
+        let held = &mut self.value;
+        with_addend!(dtype, T => vectorized(#[inline(always)] || write_rows::<T>(held, &rows, x, add)));
         Ok(Overwritten::Rows { rows, bytes: old })
+    }
+}
+
+#[inline(always)]
+fn write_rows<T: Addend>(held: &mut Tensor, rows: &[usize], given: &Tensor, add: bool) {
+    let width = held.row_shape().iter().product::<usize>().max(1);
+    let held = held.values_mut::<T>();
+    for (&row, from) in rows.iter().zip(given.values().chunks_exact(width)) {
+        let to = &mut held[row * width..][..width];
+        if add { sum::add_row(to, from) } else { copy_row(to, from) }
     }
 }
 

@@ -55,7 +55,7 @@ impl Isa {
 /// the closure, and anything large that it calls, `#[inline(always)]`. A large function that is passed by name
 /// is not inlined, however it is marked: wrap it in a closure.
 #[inline(always)]
-pub(super) fn vectorized<R>(work: impl FnOnce() -> R) -> R {
+pub fn vectorized<R>(work: impl FnOnce() -> R) -> R {
     match Isa::current() {
         // SAFETY: `current` names only sets that the processor has.
         #[cfg(target_arch = "x86_64")]

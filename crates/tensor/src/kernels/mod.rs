@@ -35,7 +35,7 @@ pub use checks::{
 };
 pub use elementwise::{cast, select};
 pub use index::{arange, gather, one_hot, repeat, scatter, segment_sum, take_along_axis};
-pub use isa::Isa;
+pub use isa::{Isa, vectorized};
 pub use layout::{Stride, broadcast_to, concat, pad, slice, transpose, unslice};
 pub use matmul::{check_factors, matmul};
 pub use nn::{log_softmax, sigmoid_cross_entropy, softmax};

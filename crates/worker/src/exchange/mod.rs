@@ -8,7 +8,7 @@ pub(crate) use route::{combine, route, stitch};
 pub(crate) use rows::{collect, concat, deal, divide, divide_by};
 use stepwise_planner::Routing;
 use stepwise_tensor::{Result, Tensor, TensorError};
-pub(crate) use tree::tree_sum;
+pub(crate) use tree::{sum_of, tree_sum};
 
 fn mismatch(message: impl Into<String>) -> TensorError {
     TensorError::Mismatch(message.into())
@@ -46,9 +46,7 @@ fn cut(whole: &Tensor, lengths: impl IntoIterator<Item = usize>) -> impl Iterato
 
 /// Where each run starts when runs of these lengths lie end to end, and then where the last one ends.
 fn offsets(lengths: impl IntoIterator<Item = u32>) -> Vec<u32> {
-    let ends = lengths.into_iter().scan(0, |end, length| {
-        *end += length;
-        Some(*end)
-    });
-    std::iter::once(0).chain(ends).collect()
+    let mut offsets: Vec<u32> = lengths.into_iter().chain([0]).collect();
+    offsets.iter_mut().fold(0, |start, slot| start + std::mem::replace(slot, start));
+    offsets
 }

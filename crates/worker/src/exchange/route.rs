@@ -5,7 +5,7 @@
 
 use stepwise_planner::Routing;
 use stepwise_tensor::sum::Addend;
-use stepwise_tensor::{DType, Result, Shape, Tensor, prefetch, with_addend};
+use stepwise_tensor::{DType, Result, Shape, Tensor, copy_row, prefetch, vectorized, with_addend};
 
 use super::tree::Tree;
 use super::{alike_rows, cut, mismatch, offsets, target_of};
@@ -51,6 +51,7 @@ impl<'a> Map<'a> {
         std::iter::from_fn(next).collect()
     }
 
+    #[inline(always)]
     fn mentions_of(&self, distinct: usize) -> &'a [[u32; 2]] {
         &self.mentions[self.starts[distinct] as usize..self.starts[distinct + 1] as usize]
     }
@@ -149,15 +150,30 @@ pub(crate) fn stitch(map: &Tensor, targets: &[Tensor]) -> Result<Vec<Tensor>> {
     let lengths = || shapes.iter().map(|shape| shape.iter().product::<usize>());
     let bases = offsets(lengths().map(|length| length as u32));
     let mut all = Tensor::scratch(first.dtype(), &[&[map.mentions.len()], first.row_shape()].concat())?;
-    let (out, width) = (all.bytes_mut(), first.row_bytes());
-    let rows = targets.iter().flat_map(|target| target.bytes().chunks_exact(width.max(1)));
-    for (distinct, row) in rows.enumerate() {
-        for &[source, position] in map.mentions_of(distinct) {
-            out[(bases[source as usize] + position) as usize * width..][..width].copy_from_slice(row);
-        }
-    }
+    let out = all.bytes_mut();
+    vectorized(#[inline(always)] || spread_rows(&map, &bases, targets, out));
     let shaped = |(rows, ids): (Tensor, &Shape)| rows.reshaped(&[ids, first.row_shape()].concat());
     cut(&all, lengths()).zip(&shapes).map(shaped).collect()
+}
+
+#[inline(always)]
+fn spread_rows(map: &Map, bases: &[u32], targets: &[Tensor], out: &mut [u8]) {
+    /// The rows go to scattered places that other cores read last, so each is a miss.
+    const AHEAD: usize = 8;
+    let width = targets[0].row_bytes();
+    let start = |[source, position]: [u32; 2]| (bases[source as usize] + position) as usize * width;
+    let (mut ends, mut at) = (map.starts[1..].iter(), 0);
+    for target in targets {
+        for (row, &end) in target.bytes().chunks_exact(width.max(1)).zip(&mut ends) {
+            while at < end as usize {
+                if let Some(&later) = map.mentions.get(at + AHEAD) {
+                    prefetch(&out[start(later)..][..width]);
+                }
+                copy_row(&mut out[start(map.mentions[at])..][..width], row);
+                at += 1;
+            }
+        }
+    }
 }
 
 /// From each source's values to each target's sums.
@@ -174,25 +190,29 @@ pub(crate) fn combine(leaves: &[u32], map: &Tensor, sources: &[Tensor]) -> Resul
         }
     }
     let mut sums = Tensor::scratch(dtype, &[&[map.starts.len() - 1], row].concat())?;
-    with_addend!(dtype, T => sum_mentions::<T>(&map, leaves, sources, &mut sums));
+    with_addend!(dtype, T => vectorized(#[inline(always)] || sum_mentions::<T>(&map, leaves, sources, &mut sums)));
     Ok(cut(&sums, map.counts.iter().map(|&count| count as usize)).collect())
 }
 
+#[inline(always)]
 fn sum_mentions<T: Addend>(map: &Map, leaves: &[u32], sources: &[Tensor], sums: &mut Tensor) {
     /// The rows were written by other cores, so each is a miss.
-    const AHEAD: usize = 8;
+    const AHEAD: usize = 16;
     let width = sums.row_shape().iter().product();
     let sources: Vec<&[T]> = sources.iter().map(Tensor::values).collect();
     let row = |[source, position]: [u32; 2]| &sources[source as usize][position as usize * width..][..width];
-    let mut coming = map.mentions.iter().skip(AHEAD);
-    let mut tree = Tree::default();
+    let (mut coming, mut tree) = (map.mentions.get(AHEAD..).unwrap_or_default().iter(), Tree::default());
     for (distinct, sum) in sums.values_mut::<T>().chunks_exact_mut(width.max(1)).enumerate() {
-        let terms = map.mentions_of(distinct).iter().map(|&mention| {
-            if let Some(&later) = coming.next() {
-                prefetch(bytemuck::cast_slice(row(later)));
-            }
-            (leaves[mention[0] as usize], row(mention))
-        });
-        tree.sum(sum, terms);
+        let mentions = map.mentions_of(distinct);
+        for &later in coming.by_ref().take(mentions.len().min(AHEAD)) {
+            prefetch(bytemuck::cast_slice(row(later)));
+        }
+        if let Some(skipped) = mentions.len().checked_sub(AHEAD + 1) {
+            coming.nth(skipped);
+        }
+        match *mentions {
+            [only] => copy_row(sum, row(only)),
+            _ => tree.sum(sum, mentions.iter().map(|&mention| (leaves[mention[0] as usize], row(mention)))),
+        }
     }
 }

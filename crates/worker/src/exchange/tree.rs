@@ -1,7 +1,8 @@
 //! Sums in the one order that the graph allows: along the binary tree over replica indices.
 
+use stepwise_graph::Pure;
 use stepwise_tensor::sum::{self, Addend};
-use stepwise_tensor::{Result, Tensor, with_addend};
+use stepwise_tensor::{Result, Tensor, copy_row, vectorized, with_addend};
 
 use super::mismatch;
 
@@ -16,11 +17,11 @@ pub(super) struct Tree<T> {
 
 impl<T: Addend> Tree<T> {
     /// Sums `(leaf, term)` pairs, given in order of leaf, into `out`. Terms of one leaf add in sequence.
-    #[inline]
+    #[inline(always)]
     pub(super) fn sum<'a>(&mut self, out: &mut [T], terms: impl Iterator<Item = (u32, &'a [T])>) {
         let mut terms = terms.peekable();
         let Some((mut previous, first)) = terms.next() else { return };
-        out.copy_from_slice(first);
+        copy_row(out, first);
         while let Some((leaf, term)) = terms.next() {
             let height = joining_height(previous, leaf);
             while self.heights.last().is_some_and(|&last| last < height) {
@@ -31,7 +32,7 @@ impl<T: Addend> Tree<T> {
                 self.heights.push(height);
                 self.partials.extend_from_slice(term);
             } else {
-                sum::add(last_or(&mut self.partials, out), term);
+                sum::add_row(last_or(&mut self.partials, out), term);
             }
             previous = leaf;
         }
@@ -40,10 +41,11 @@ impl<T: Addend> Tree<T> {
         }
     }
 
+    #[inline(always)]
     fn join_last(&mut self, out: &mut [T]) {
         let start = self.partials.len() - out.len();
         let (earlier, last) = self.partials.split_at_mut(start);
-        sum::add(last_or(earlier, out), last);
+        sum::add_row(last_or(earlier, out), last);
         self.partials.truncate(start);
         self.heights.pop();
     }
@@ -53,27 +55,57 @@ fn joining_height(left: u32, right: u32) -> u32 {
     u32::BITS - (left ^ right).leading_zeros()
 }
 
+#[inline(always)]
 fn last_or<'a, T>(partials: &'a mut [T], first: &'a mut [T]) -> &'a mut [T] {
-    partials.rchunks_exact_mut(first.len()).next().unwrap_or(first)
+    match partials.len().checked_sub(first.len()) {
+        Some(start) => &mut partials[start..],
+        None => first,
+    }
 }
 
 /// The sum of whole tensors, each standing for the subtree that starts at its leaf.
 pub(crate) fn tree_sum(leaves: &[u32], terms: &[Tensor]) -> Result<Tensor> {
     let first = terms.first().filter(|_| leaves.len() == terms.len());
     let first = first.ok_or_else(|| mismatch("a sum lacks some of its terms"))?;
-    if let Some(odd) =
-        terms.iter().find(|term| (term.dtype(), term.shape()) != (first.dtype(), first.shape()))
-    {
-        return Err(mismatch(format!("replicas have shapes {:?} and {:?}", first.shape(), odd.shape())));
-    }
+    terms.iter().try_for_each(|term| check_alike(first, term))?;
     if terms.len() == 1 {
         return Ok(first.clone());
     }
     let mut total = Tensor::scratch(first.dtype(), first.shape())?;
-    with_addend!(first.dtype(), T => sum_in_blocks::<T>(leaves, terms, total.values_mut()));
+    with_addend!(first.dtype(), T => vectorized(#[inline(always)] || sum_in_blocks::<T>(leaves, terms, total.values_mut())));
     Ok(total)
 }
 
+/// Like [`tree_sum`], but makes each term from its share of `inputs` just before adding it. Only the partial sums
+/// along the tree's right edge are alive at once, so they stay in the cache.
+pub(crate) fn sum_of(term: &Pure, leaves: &[u32], inputs: &mut [Tensor]) -> Result<Tensor> {
+    let arity = inputs.len().checked_div(leaves.len()).filter(|&arity| arity > 0);
+    let arity = arity.ok_or_else(|| mismatch("a sum lacks some of its terms"))?;
+    // Each with the height at which it joins the one before.
+    let mut partials: Vec<(u32, Tensor)> = Vec::new();
+    for (at, (&leaf, inputs)) in leaves.iter().zip(inputs.chunks_mut(arity)).enumerate() {
+        let mut height = at.checked_sub(1).map_or(u32::MAX, |before| joining_height(leaves[before], leaf));
+        let next = leaves.get(at + 1).map_or(u32::MAX, |&next| joining_height(leaf, next));
+        let mut sum = term.eval(inputs)?.swap_remove(0);
+        while height < next {
+            let (joins_at, mut left) = partials.pop().expect("the first never joins to its left");
+            check_alike(&left, &sum)?;
+            sum::add_bytes(sum.dtype(), left.bytes_mut(), sum.bytes());
+            (height, sum) = (joins_at, left);
+        }
+        partials.push((height, sum));
+    }
+    Ok(partials.swap_remove(0).1)
+}
+
+fn check_alike(one: &Tensor, other: &Tensor) -> Result<()> {
+    if (one.dtype(), one.shape()) == (other.dtype(), other.shape()) {
+        return Ok(());
+    }
+    Err(mismatch(format!("replicas have shapes {:?} and {:?}", one.shape(), other.shape())))
+}
+
+#[inline(always)]
 fn sum_in_blocks<T: Addend>(leaves: &[u32], terms: &[Tensor], total: &mut [T]) {
     /// Small enough that the partial sums stay in the first-level cache.
     const BLOCK: usize = 1024;

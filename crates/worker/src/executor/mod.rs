@@ -56,6 +56,8 @@ struct Standing {
 /// What was sent goes out before an instruction with this many bytes of input starts.
 const LONG_INSTRUCTION_BYTES: usize = 32 << 10;
 
+const MOST_STEPS_TOGETHER: usize = 8;
+
 /// The steps in flight in one process.
 #[derive(Default)]
 pub struct Executor {
@@ -199,16 +201,28 @@ impl Executor {
         self.runs.is_empty() && self.early.is_empty()
     }
 
-    /// Runs the oldest step that can run, until it must wait or has sent something that should not. While
-    /// there are loops, every other turn is a slice of one.
+    /// Runs the oldest step that can run, until it must wait or has sent something that should not. Steps
+    /// that are running ahead are taken together, so that what they send shares its writes and wake-ups.
+    /// While there are loops, every other turn is a slice of one.
     pub fn advance(&mut self, shards: &mut Shards, events: &mut Vec<Event>) {
         self.looped_last = !self.loops.is_empty() && (self.ready.is_empty() || !self.looped_last);
         if self.looped_last {
             return self.advance_loop(events);
         }
-        let Some(ticket) = self.ready.pop_first() else { return };
+        let oldest = self.runs.first_key_value().map(|(&ticket, _)| ticket);
+        let events_before = events.len();
+        for _ in 0..MOST_STEPS_TOGETHER {
+            let Some(ticket) = self.ready.pop_first() else { return };
+            self.advance_run(ticket, shards, events, events_before);
+            if Some(ticket) == oldest || self.ready.contains(&ticket) {
+                return;
+            }
+        }
+    }
+
+    fn advance_run(&mut self, ticket: Ticket, shards: &mut Shards, events: &mut Vec<Event>, events_before: usize) {
         let (table, run) = self.runs.get_mut(&ticket).expect("a ready ticket has a run");
-        let (events_before, mut inputs, mut written) = (events.len(), Vec::new(), Vec::new());
+        let (mut inputs, mut written) = (Vec::new(), Vec::new());
         let mut failure = None;
         while let Some(index) = run.next_ready() {
             let instruction = &table.instructions[index as usize];

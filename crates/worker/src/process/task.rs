@@ -30,6 +30,10 @@ pub fn run_task() -> Result<(), WorkerError> {
     // The end of the input would be noticed only between kernels.
     rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))
         .map_err(io::Error::from)?;
+    if std::env::var("SW_BATCH").is_ok() { #[allow(unsafe_code)] unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &libc::sched_param{sched_priority:0}); } }
+    if let Ok(v) = std::env::var("SW_NICE") { let _ = rustix::process::nice(v.parse().unwrap()); }
+    let _ = rustix::thread::disable_transparent_huge_pages(false);
+    let _ = rustix::thread::set_name(c"stepwise-task");
     let mut input = File::from(io::stdin().as_fd().try_clone_to_owned()?);
     let output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
     let setup = read_setup(&mut input)?;

@@ -118,6 +118,7 @@ impl Workspace {
         while self.dropped_by.is_none() && self.take_turns(cx) {
             self.commit(cx);
         }
+        self.order.filling = false;
         if self.dropped_by.is_none() {
             self.answer_moves(cx);
             self.advance_reads(cx);

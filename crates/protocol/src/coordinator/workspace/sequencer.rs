@@ -31,6 +31,9 @@ pub(super) struct Order {
     pub slots: VecDeque<Slot>,
     /// How many of the slots are steps.
     pub running: usize,
+    /// Whether a step has just been launched. A full window is refilled a quarter at a time, so that the work
+    /// which those steps can do ahead shares its frames and wake-ups.
+    pub filling: bool,
     /// The version left by the last running step that writes each variable.
     pub tentative: BTreeMap<VariableId, Version>,
     /// Whether something has happened that ends the epoch.
@@ -250,6 +253,7 @@ impl Workspace {
         let flight = self.launch(cx, item.step().expect("it was a step"), route);
         self.order.slots.push_back(Slot { item, flight: Some(flight) });
         self.order.running += 1;
+        self.order.filling = true;
         Turn::Taken
     }
 
@@ -305,9 +309,10 @@ impl Workspace {
             sessions.next().is_some_and(|first| sessions.any(|other| other != first))
         };
         let (running, window) = (self.order.running, cx.settings.in_flight);
+        let slack = if self.order.filling { 1 } else { window.div_ceil(4) };
         cx.trial != Some(self.id)
             && !self.streams.hold_steps()
-            && (running < window || (running < 2 * window && is_crowded()))
+            && (running + slack <= window || (running + slack <= 2 * window && is_crowded()))
             && self.next_step(cx).0 - self.order.durable.0 <= WINDOWS_AHEAD_OF_LOG * window as u64
     }
 

@@ -1,0 +1,31 @@
+//! Ships activations where they are smaller than gradients.
+//!
+//! A weight's gradient is as large as the weight in every replica, but is made from two thin factors. If it is
+//! wanted only for a sum over replicas, the agent that does the summing can make each term itself, in its own
+//! cache, for less than it would cost to read the term from another core's.
+
+use stepwise_graph::{NodeId, Op, Value};
+
+use super::{Flow, Layout};
+
+/// A smaller term is cheap to read wherever it is.
+const LEAST_TERM_BYTES: u64 = 32 << 10;
+
+impl Flow<'_> {
+    /// Whether a node runs as part of the sum over replicas that reads it.
+    pub fn runs_in_its_sum(&self, id: NodeId) -> bool {
+        let node = self.node(id);
+        let ([reader], Op::Pure(pure), [_]) = (self.readers(id), &node.op, &node.outputs[..]) else { return false };
+        let term = self.bytes(Value { node: id, output: 0 });
+        let factors: u64 = node.inputs.iter().map(|&input| self.bytes(input)).sum();
+        self.node(*reader).op == Op::ReplicaSum && std::env::var("SW_NOSHIP").is_err()
+            && self.node(*reader).after.is_empty()
+            && node.after.is_empty()
+            && !self.landmarks[id.index()]
+            && matches!(pure, stepwise_graph::Pure::Matmul(_))
+            && node.inputs.iter().all(|input| self.layout(input.node) == Layout::Replicated)
+            && term >= LEAST_TERM_BYTES.max(2 * factors)
+            // Making it saves a pass to write it and a pass to read it.
+            && self.seconds(id) <= 2.0 * self.costs.touch(term)
+    }
+}
