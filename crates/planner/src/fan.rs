@@ -28,9 +28,7 @@ impl Fan {
         let shapes =
             [1, 2, 4, 8, 16].into_iter().flat_map(|stripes| [8, 4, 2].map(|radix| Self { radix, stripes }));
         let best = shapes.min_by(|a, b| a.seconds(bytes, costs).total_cmp(&b.seconds(bytes, costs)));
-        let mut best = best.expect("there are shapes");
-        if let Ok(v) = std::env::var("SW_STRIPES") { best.stripes = v.parse().unwrap(); }
-        if let Ok(v) = std::env::var("SW_RADIX") { best.radix = v.parse().unwrap(); }
+        let best = best.expect("there are shapes");
         Self { stripes: if machines < 3 { 1 } else { best.stripes.min(machines) }, ..best }
     }
 
@@ -40,6 +38,10 @@ impl Fan {
         };
         let dealing = if self.stripes > 1 { level(self.stripes) } else { 0.0 };
         let penalty = Self::STRIPE_PENALTY * self.stripes as f64 * costs.frame_seconds;
+        // When machines share their cores, every machine's frames and joining of stripes holds up all the rest.
+        let joining = if self.stripes > 1 { costs.touch(bytes) } else { 0.0 };
+        let work = Self::NOMINAL_MACHINES * (4.0 * self.stripes as f64 * costs.frame_seconds + 2.0 * joining);
+        let penalty = penalty + costs.shared_cores.map_or(0.0, |cores| work / f64::from(cores));
         dealing + Self::NOMINAL_MACHINES.log(self.radix as f64) * level(self.radix) + penalty
     }
 

@@ -78,7 +78,15 @@ impl Work {
         use Action::{Combine, Compute, Read, ReadRows, SumOf, TreeSum, Write};
         matches!(
             self.action,
-            Some(Compute(_) | Read(_) | ReadRows(_) | Write(..) | TreeSum { .. } | SumOf { .. } | Combine { .. })
+            Some(
+                Compute(_)
+                    | Read(_)
+                    | ReadRows(_)
+                    | Write(..)
+                    | TreeSum { .. }
+                    | SumOf { .. }
+                    | Combine { .. }
+            )
         )
     }
 

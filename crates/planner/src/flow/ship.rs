@@ -4,7 +4,7 @@
 //! wanted only for a sum over replicas, the agent that does the summing can make each term itself, in its own
 //! cache, for less than it would cost to read the term from another core's.
 
-use stepwise_graph::{NodeId, Op, Value};
+use stepwise_graph::{NodeId, Op, Pure, Value};
 
 use super::{Flow, Layout};
 
@@ -15,14 +15,16 @@ impl Flow<'_> {
     /// Whether a node runs as part of the sum over replicas that reads it.
     pub fn runs_in_its_sum(&self, id: NodeId) -> bool {
         let node = self.node(id);
-        let ([reader], Op::Pure(pure), [_]) = (self.readers(id), &node.op, &node.outputs[..]) else { return false };
+        let ([reader], Op::Pure(pure), [_]) = (self.readers(id), &node.op, &node.outputs[..]) else {
+            return false;
+        };
         let term = self.bytes(Value { node: id, output: 0 });
         let factors: u64 = node.inputs.iter().map(|&input| self.bytes(input)).sum();
-        self.node(*reader).op == Op::ReplicaSum && std::env::var("SW_NOSHIP").is_err()
+        self.node(*reader).op == Op::ReplicaSum
             && self.node(*reader).after.is_empty()
             && node.after.is_empty()
             && !self.landmarks[id.index()]
-            && matches!(pure, stepwise_graph::Pure::Matmul(_))
+            && matches!(pure, Pure::Matmul(_))
             && node.inputs.iter().all(|input| self.layout(input.node) == Layout::Replicated)
             && term >= LEAST_TERM_BYTES.max(2 * factors)
             // Making it saves a pass to write it and a pass to read it.

@@ -51,8 +51,11 @@ impl Lowering<'_> {
 
     pub(super) fn replica_sum(&mut self) -> WireId {
         let term = self.input(0).node;
-        let partials =
-            if self.flow.runs_in_its_sum(term) { self.make_and_sum(term) } else { self.merge_locally(Merge::Sum) };
+        let partials = if self.flow.runs_in_its_sum(term) {
+            self.make_and_sum(term)
+        } else {
+            self.merge_locally(Merge::Sum)
+        };
         let (fan, together_bytes) = self.fan(&partials);
         let size = self.size(self.input(0));
         if !fan.divides(size.bytes, size.rows, together_bytes) {

@@ -104,14 +104,17 @@ pub(super) fn gather(value: &Tensor, rows: &[usize], out: &mut [u8]) {
     /// Enough misses in flight to hide the memory's latency.
     const AHEAD: usize = 16;
     let (held, width) = (value.bytes(), value.row_bytes());
-    vectorized(#[inline(always)] || {
-        for (position, &row) in rows.iter().enumerate() {
-            if let Some(&coming) = rows.get(position + AHEAD) {
-                prefetch(&held[coming * width..][..width]);
+    vectorized(
+        #[inline(always)]
+        || {
+            for (position, &row) in rows.iter().enumerate() {
+                if let Some(&coming) = rows.get(position + AHEAD) {
+                    prefetch(&held[coming * width..][..width]);
+                }
+                copy_row(out, position, held, row, width);
             }
-            copy_row(out, position, held, row, width);
-        }
-    });
+        },
+    );
 }
 
 /// Turns `out`, which holds `rows` of the newest version, into the same rows of an older one.

@@ -151,7 +151,10 @@ pub(crate) fn stitch(map: &Tensor, targets: &[Tensor]) -> Result<Vec<Tensor>> {
     let bases = offsets(lengths().map(|length| length as u32));
     let mut all = Tensor::scratch(first.dtype(), &[&[map.mentions.len()], first.row_shape()].concat())?;
     let out = all.bytes_mut();
-    vectorized(#[inline(always)] || spread_rows(&map, &bases, targets, out));
+    vectorized(
+        #[inline(always)]
+        || spread_rows(&map, &bases, targets, out),
+    );
     let shaped = |(rows, ids): (Tensor, &Shape)| rows.reshaped(&[ids, first.row_shape()].concat());
     cut(&all, lengths()).zip(&shapes).map(shaped).collect()
 }

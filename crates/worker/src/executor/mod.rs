@@ -220,7 +220,13 @@ impl Executor {
         }
     }
 
-    fn advance_run(&mut self, ticket: Ticket, shards: &mut Shards, events: &mut Vec<Event>, events_before: usize) {
+    fn advance_run(
+        &mut self,
+        ticket: Ticket,
+        shards: &mut Shards,
+        events: &mut Vec<Event>,
+        events_before: usize,
+    ) {
         let (table, run) = self.runs.get_mut(&ticket).expect("a ready ticket has a run");
         let (mut inputs, mut written) = (Vec::new(), Vec::new());
         let mut failure = None;

@@ -22,12 +22,7 @@ const HEARTBEAT_TICKS: u64 = 5;
 
 /// Runs a machine until the leader says to stop. Tasks die with the calling thread.
 pub fn run_agent(config: AgentConfig) -> Result<(), WorkerError> {
-    if let Ok(v) = std::env::var("SW_PIN") { let i: usize = config.name.rsplit('-').next().unwrap().parse().unwrap(); if i >= 10 {
-        let mut set = rustix::thread::CpuSet::new(); let w: usize = v.parse().unwrap();
-        for j in 0..w { set.set(((i - 10) * w + j) % 32); }
-        rustix::thread::sched_setaffinity(None, &set).unwrap(); } }
     let mut process = AgentProcess::start(config)?;
-    if std::env::var("SW_ABATCH").is_ok() { #[allow(unsafe_code)] unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &libc::sched_param{sched_priority:0}); } }
     let mut events = Events::with_capacity(256);
     loop {
         if process.turn(&mut events)?.is_break() {

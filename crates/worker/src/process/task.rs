@@ -30,9 +30,8 @@ pub fn run_task() -> Result<(), WorkerError> {
     // The end of the input would be noticed only between kernels.
     rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))
         .map_err(io::Error::from)?;
-    if std::env::var("SW_BATCH").is_ok() { #[allow(unsafe_code)] unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &libc::sched_param{sched_priority:0}); } }
-    if let Ok(v) = std::env::var("SW_NICE") { let _ = rustix::process::nice(v.parse().unwrap()); }
-    let _ = rustix::thread::disable_transparent_huge_pages(false);
+    never_preempt();
+    // Otherwise every task is listed as `exe`.
     let _ = rustix::thread::set_name(c"stepwise-task");
     let mut input = File::from(io::stdin().as_fd().try_clone_to_owned()?);
     let output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
@@ -50,6 +49,13 @@ pub fn run_task() -> Result<(), WorkerError> {
         io::ErrorKind::UnexpectedEof | io::ErrorKind::BrokenPipe => Ok(()),
         _ => Err(error.into()),
     }
+}
+
+/// An agent wakes its tasks one after another, and the first must not take its core before it reaches the last.
+#[allow(unsafe_code)]
+fn never_preempt() {
+    // SAFETY: the call only reads its parameter. If the system refuses, steps are merely a little slower.
+    unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &libc::sched_param { sched_priority: 0 }) };
 }
 
 /// A byte at a time, so as to take nothing that belongs to the channel.
