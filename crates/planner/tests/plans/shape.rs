@@ -35,8 +35,9 @@ fn a_tower_wakes_twice_and_sends_twice() {
     for program in towers(&plan, &cluster) {
         let (mut receives, sends) = messages(program);
         receives.sort_unstable();
-        // The counter, then the rows with six weights. The ids, then seven gradients with the losses.
-        assert_eq!((receives, sends), (vec![1, 7], vec![1, 8]));
+        // The counter, then the rows with six weights. The ids, then the losses with seven gradients, of
+        // which the largest goes as its two factors.
+        assert_eq!((receives, sends), (vec![1, 7], vec![1, 9]));
     }
     let sharded: Vec<_> = homes.iter().filter(|homes| homes.len() > 1).collect();
     assert_eq!(sharded, [&Vec::from_iter(cluster.tasks[..80].iter().map(|task| task.id)); 2]);
