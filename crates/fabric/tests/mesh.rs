@@ -117,3 +117,15 @@ fn a_user_cannot_pose_as_an_agent() {
     let user = Security::load(&credentials::add_user(folder.path(), "mallory").unwrap()).unwrap();
     never_talk(pair([7, 7], [user, node]));
 }
+
+#[test]
+fn a_link_that_no_plan_needs_is_closed_with_no_alarm() {
+    let mut nodes = exchange(Security::from_folder(None).unwrap());
+    nodes.iter_mut().for_each(|node| node.mesh.want(&[].into()));
+    for tick in 0..700 {
+        assert!(tick > 500 || nodes.iter().all(|node| node.mesh.links() == 1), "the next plan may want it");
+        nodes.iter_mut().for_each(|node| node.mesh.tick());
+        nodes.iter_mut().for_each(Node::turn);
+    }
+    assert!(nodes.iter().all(|node| node.mesh.links() == 0 && node.heard.is_empty()));
+}

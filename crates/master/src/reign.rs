@@ -6,8 +6,10 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use rustix::time::{ClockId, clock_gettime};
 use stepwise_consensus::{Event, Leadership};
 use stepwise_protocol::Term;
+use stepwise_protocol::client::Reply;
 use stepwise_protocol::coordinator::{self, ConnectionId, Coordinator, Effect, Input, PlanJob, TICK};
 use stepwise_protocol::ledger::Applied;
 use stepwise_transport::{Connection, Peer, Service};
@@ -31,6 +33,8 @@ struct Reign {
     leadership: Leadership<Replicated>,
     coordinator: Coordinator,
     began: Instant,
+    /// The processor time that had been taken by then.
+    cpu_before: f64,
     links: HashMap<ConnectionId, Outbox>,
     last_link: ConnectionId,
     inputs: mpsc::Sender<Input>,
@@ -60,6 +64,7 @@ impl Reign {
             master,
             leadership,
             began: Instant::now(),
+            cpu_before: cpu_seconds(),
             links: HashMap::new(),
             last_link: ConnectionId(0),
             inputs,
@@ -137,7 +142,11 @@ impl Reign {
     /// A message for a link that has ended is dropped: the coordinator is about to hear of the end.
     fn perform(&mut self, effect: Effect) -> ControlFlow<End> {
         match effect {
-            Effect::Reply(id, call, outcome) => {
+            Effect::Reply(id, call, mut outcome) => {
+                if let Ok(Reply::Status(status)) = &mut outcome {
+                    status.load.seconds = self.began.elapsed().as_secs_f64();
+                    status.load.cpu_seconds = cpu_seconds() - self.cpu_before;
+                }
                 if let Some(Outbox::Client(outbox)) = self.links.get(&id) {
                     let _ = outbox.send((call, outcome));
                 }
@@ -164,6 +173,11 @@ impl Reign {
         let inputs = self.inputs.clone();
         self.tasks.spawn(async move { drop(inputs.send(job.await).await) });
     }
+}
+
+fn cpu_seconds() -> f64 {
+    let time = clock_gettime(ClockId::ProcessCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
 }
 
 async fn plan(job: Box<PlanJob>, planners: Arc<Semaphore>) -> Input {

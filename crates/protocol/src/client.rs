@@ -285,10 +285,25 @@ pub struct Status {
     pub leader: String,
     /// Every master's address.
     pub masters: Vec<String>,
+    /// What the leader has done in its term.
+    pub load: LeaderLoad,
     /// Every machine that has joined.
     pub machines: Vec<MachineStatus>,
     /// The workspaces that the caller may open.
     pub workspaces: Vec<WorkspaceStatus>,
+}
+
+/// A leader's work since it began to lead.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LeaderLoad {
+    /// Its term.
+    pub term: crate::Term,
+    /// How long it has led.
+    pub seconds: f64,
+    /// The processor time that its process has taken, planning and the log included.
+    pub cpu_seconds: f64,
+    /// The plans that it has installed.
+    pub plans: u64,
 }
 
 /// One machine.

@@ -29,6 +29,8 @@ pub enum Command {
     Refuse(String),
     /// Answers each heartbeat, so that an agent notices a silent leader and looks for another.
     Pong,
+    /// Says how often to be heard from, and how long to wait. It follows a welcome, and the cluster's growth.
+    Relax(crate::Slack),
     /// Drops a workspace's uncommitted work. Answered by [`Report::Entered`], and by a [`Report::Holding`]
     /// from each task that is named.
     Enter(NewEpoch),

@@ -9,9 +9,11 @@ mod ids;
 pub mod ledger;
 mod part;
 pub mod shard;
+mod slack;
 pub mod step;
 
 pub use coordinator::Coordinator;
 pub use ids::*;
 pub use ledger::{Ledger, Record};
 pub use part::{Part, Piece, Rows};
+pub use slack::Slack;

@@ -163,6 +163,7 @@ impl Agent {
             | Command::Redirect(_)
             | Command::Refuse(_)
             | Command::Pong
+            | Command::Relax(_)
             | Command::Shutdown => {}
         }
     }

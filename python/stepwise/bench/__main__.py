@@ -10,7 +10,7 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 import stepwise as sw
-from stepwise.bench import BENCHMARKS, Options, run
+from stepwise.bench import BENCHMARKS, Options, run, verify_record
 from stepwise.bench.harness import STUDIES
 
 
@@ -57,6 +57,12 @@ def parser() -> argparse.ArgumentParser:
         help="use a running cluster, in a workspace that is dropped at the end",
     )
     add("--credentials", metavar="FOLDER", help="a user's, for --connect")
+    add(
+        "--wait",
+        type=PERIOD,
+        metavar="S",
+        help="how long --connect may wait for a leader, and for P and C tasks",
+    )
 
     add = parser.add_argument_group("the job").add_argument
     add("--shard-mb", type=POSITIVE, metavar="MB", help="the size of each shard of the table; default 50")
@@ -88,6 +94,14 @@ def parser() -> argparse.ArgumentParser:
     add("--final-save", action="store_true", help="save once more, after the timed run")
     add("--verify", action="store_true", help="replay serially, and compare every fetch and variable")
     add("--hash", action="store_true", help="give a hash of the final variables, as --faults and --verify do")
+    add("--record", metavar="FILE", help="write the order, and hashes of the fetches and variables")
+    add(
+        "--record-mb",
+        type=POSITIVE,
+        metavar="MB",
+        help="of a larger variable, hash evenly spaced rows; default 256",
+    )
+    add("--verify-record", metavar="FILE", help="run nothing, but check such a file against a serial replay")
     add("--trace", metavar="FILE", help="trace a few steps of the run, and show their critical path")
     add("--explain", action="store_true", help="show the plan")
     add("--progress", action=either, help="by default shown on a terminal")
@@ -99,10 +113,10 @@ def parser() -> argparse.ArgumentParser:
 def main(arguments: Sequence[str] | None = None) -> int:
     """Returns 0 unless the run fails or differs from the serial one."""
     settings = vars(parser().parse_args(arguments))
-    as_json = settings.pop("json")
+    as_json, recorded = settings.pop("json"), settings.pop("verify_record")
     try:
-        found = run(Options(**settings))
-    except sw.Error as error:
+        found = verify_record(recorded, settings["progress"]) if recorded else run(Options(**settings))
+    except (sw.Error, OSError) as error:
         print(f"stepwise bench: {type(error).__name__}: {error}", file=sys.stderr)
         if as_json:
             print(json.dumps({"error": type(error).__name__, "message": str(error)}))

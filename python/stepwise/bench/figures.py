@@ -11,6 +11,7 @@ from stepwise.bench.night import pauses
 from stepwise.bench.training import Record
 
 LOSS_WINDOW = 100
+TIMELINE_SECONDS = 5
 
 
 def speed(record: Record, opened: float) -> dict[str, Any]:
@@ -33,6 +34,19 @@ def speed(record: Record, opened: float) -> dict[str, Any]:
         "lost_steps": sum(report.lost_steps for report in record.reports),
         "checkpoints": sum(report.saves for report in record.reports),
         "step_ms": round(1000 * seconds / max(steps, 1), 3),
+        "steps_each_5_s": np.bincount(((times - record.began) // TIMELINE_SECONDS).astype(int)).tolist(),
+    }
+
+
+def leader(before: Mapping[str, Any], after: Mapping[str, Any]) -> dict[str, Any]:
+    """The leader's load from planning to the last step. If another took over, it is that one's since then."""
+    same_term = before["term"] == after["term"]
+    gained = {key: after[key] - before[key] * same_term for key in ("cpu_seconds", "seconds", "plans")}
+    return {
+        "leader_cores": round(gained["cpu_seconds"] / gained["seconds"], 3),
+        "leader_changed": not same_term,
+        "plans_installed": gained["plans"],
+        "epochs_ended": after["epoch"] - before["epoch"],
     }
 
 

@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-from stepwise.bench import figures, verify
+from stepwise.bench import figures, recording, verify
 from stepwise.bench.checkpoints import checkpoints
 from stepwise.bench.job import Client, Tasks
 from stepwise.bench.larkspur import gangs, heavy, larkspur
@@ -36,17 +36,34 @@ def run(options: Options) -> dict[str, Any]:
         return measure(site, options)
 
 
+def verify_record(path: str, progress: bool | None = None) -> dict[str, Any]:
+    """Checks a run that was recorded. It needs no cluster, but memory for all the variables."""
+    recorded = recording.Recording(path)
+    differences = recorded.differences(BENCHMARKS[recorded.options.name], progress)
+    shown = list(itertools.islice(differences, DIFFERENCES_SHOWN))
+    return {
+        "benchmark": recorded.options.name,
+        "steps": len(recorded.steps),
+        "share_of_rows_hashed": round(recorded.share_hashed(), 4),
+        "differences": shown,
+        "verified": not shown,
+    }
+
+
 def measure(site: Site, options: Options) -> dict[str, Any]:
     """`run`, on a cluster that is ready."""
     tasks, machines, traffic_before = site.tasks(), site.machines(), site.traffic()
-    opened = time.monotonic()
+    opened, load_before = time.monotonic(), site.leader_load()
     clients = BENCHMARKS[options.name](options, tasks)
     record = train(site, clients)
+    load = figures.leader(load_before, site.leader_load())
     memory_bytes = site.memory_bytes()
     site.settle()
     found = {
         "benchmark": options.name,
         **figures.speed(record, opened),
+        "seconds_to_ready": round(opened - site.began, 3),
+        **load,
         **figures.plan(record),
         **figures.learning(record),
         **figures.traffic(record, traffic_before, site.traffic()),
@@ -71,8 +88,10 @@ def measure(site: Site, options: Options) -> dict[str, Any]:
         site.session.acknowledge(loss)
     if options.final_save:
         found["saved_step"] = site.session.save().step
-    if options.hash or options.faults or options.verify:
+    if options.hash or options.verify or (options.faults and not options.record):
         found["final_hash"] = verify.final_hash(site.session)
+    if options.record:
+        recording.write(options.record, site.session, options, tasks, record)
     if options.verify:
         differences = verify.differences(site.session, clients, record, options.progress)
         found["differences"] = list(itertools.islice(differences, DIFFERENCES_SHOWN))

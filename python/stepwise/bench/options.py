@@ -24,6 +24,7 @@ class Options:
     store: str | None = None
     connect: str | None = None
     credentials: str | None = None
+    wait: float = 0.0
 
     shard_mb: float = 50.0
     copies: int | None = None
@@ -41,6 +42,8 @@ class Options:
     final_save: bool = False
     verify: bool = False
     hash: bool = False
+    record: str | None = None
+    record_mb: float = 256.0
     explain: bool = False
     trace: str | None = None
     progress: bool | None = None

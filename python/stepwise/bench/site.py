@@ -5,24 +5,30 @@ from __future__ import annotations
 import contextlib
 import secrets
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import stepwise as sw
 from stepwise.bench.job import Tasks
 from stepwise.bench.options import Options
 
 HEARTBEAT_SECONDS = 0.5
+MACHINES_A_HEARTBEAT = 400
+"""For each so many more, heartbeats are spaced out further."""
+
+T = TypeVar("T")
 
 
 class Site:
     """A workspace of the benchmark's own. `cluster` is None unless the benchmark started it."""
 
-    def __init__(self, options: Options, cluster: sw.LocalCluster | None) -> None:
+    def __init__(self, options: Options, cluster: sw.LocalCluster | None, began: float | None = None) -> None:
         self.options, self.cluster = options, cluster
+        self.began = began or time.monotonic()
+        """When the cluster was started, or first called."""
         self.workspace = f"{options.name}-{secrets.token_hex(4)}" if cluster is None else options.name
-        self.session = self.open_session()
+        self.session = self._patiently(self.open_session)
         """For everything but training."""
 
     def open_session(self) -> sw.Session:
@@ -38,6 +44,19 @@ class Site:
 
     def tasks(self) -> Tasks:
         """All of the cluster's tasks, or as many as the options ask for."""
+        return self._patiently(self._tasks)
+
+    def _patiently(self, attempt: Callable[[], T]) -> T:
+        """The cluster may still be starting."""
+        while True:
+            try:
+                return attempt()
+            except (sw.PlacementError, sw.Unavailable):
+                if time.monotonic() - self.began >= self.options.wait:
+                    raise
+            time.sleep(HEARTBEAT_SECONDS)
+
+    def _tasks(self) -> Tasks:
         tasks = [task for machine in self.machines() for task in machine["tasks"] if task["up"]]
 
         def named(kind: str, wanted: int | None) -> list[str]:
@@ -58,7 +77,13 @@ class Site:
 
     def settle(self) -> None:
         """Waits until the leader has heard from every machine about all that is past."""
-        time.sleep(2.5 * HEARTBEAT_SECONDS)
+        time.sleep((2.5 + len(self.machines()) // MACHINES_A_HEARTBEAT) * HEARTBEAT_SECONDS)
+
+    def leader_load(self) -> dict[str, Any]:
+        """What the leader has done in its term, and how many epochs the workspace has had."""
+        status = self.session.status()
+        epoch = next(space["epoch"] for space in status["workspaces"] if space["name"] == self.workspace)
+        return {**status["load"], "epoch": epoch}
 
     def memory_bytes(self) -> int | None:
         """The proportional set size of the cluster's processes, if they are on this box.
@@ -80,8 +105,9 @@ def open_site(options: Options) -> Iterator[Site]:
     """Connects to a cluster and tidies up after the benchmark, or else starts one for it."""
     if options.connect is None:
         settings = {"tls": options.tls, "spares": options.spares, "store": options.store}
+        began = time.monotonic()
         with sw.local(*options.local_size, options.masters, options.data, **settings) as cluster:
-            site = Site(options, cluster)
+            site = Site(options, cluster, began)
             with site.session:
                 yield site
         return

@@ -21,7 +21,7 @@ def differences(
 ) -> Iterator[str]:
     """Replays the committed order, and tells of each way in which the cluster's run differs from it."""
     history = session.history()
-    yield from _order_differences(history, record)
+    yield from order_differences(history, record)
     seen = {result.key: result for _, result in record.seen}
     with sw.serial() as serial:
         steps = [serial.compile(fetch=client.fetch, updates=client.updates) for client in clients]
@@ -54,7 +54,8 @@ def _chunks(dtype: np.dtype, shape: Sequence[int]) -> list[slice | None]:
     return [slice(start, start + length) for start in range(0, shape[0], length)] if shape else [None]
 
 
-def _order_differences(history: Sequence[tuple[int, str]], record: Record) -> Iterator[str]:
+def order_differences(history: Sequence[tuple[int, str]], record: Record) -> Iterator[str]:
+    """Each client's steps must be there once each, and in its order."""
     order = [parse_key(key) for _, key in history]
     for client, report in enumerate(record.reports):
         if [index for owner, index in order if owner == client] != list(range(report.steps)):

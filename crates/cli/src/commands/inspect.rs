@@ -97,7 +97,9 @@ impl ShowStatus {
         if self.target.json {
             return show(format!("{}\n", serde_json::to_string(&status)?));
         }
-        let role = |address: &String| if *address == status.leader { "leader" } else { "" }.into();
+        let cores = status.load.cpu_seconds / status.load.seconds.max(1e-3);
+        let leader = format!("leader for {:.0} s, on {cores:.2} of a core", status.load.seconds);
+        let role = |address: &String| if *address == status.leader { leader.clone() } else { String::new() };
         let masters = Table::new(["master", "role"], status.masters.iter().map(|it| [it.clone(), role(it)]));
         let heading = ["machine", "state", "address", "parameter", "compute", "shards", "sent", "received"];
         let machines = Table::new(heading, status.machines.iter().map(machine_row));

@@ -84,8 +84,10 @@ fn unwanted(supervision: Supervision) -> std::io::Result<impl Future<Output = ()
 async fn wait_until_up(cluster: &mut Cluster) -> anyhow::Result<()> {
     let (client, started) = (Client::start(cluster.client_config()?)?, Instant::now());
     let (mut asked, mut trouble) = (client.call(Request::Status), "no leader".to_string());
+    // A large cluster's status is long, and its leader is busy.
+    let pause = POLL * (1 + cluster.describe().nodes.len() as u32 / 100);
     while started.elapsed() < START_PATIENCE {
-        sleep(POLL).await;
+        sleep(pause).await;
         if let Some(name) = cluster.reap().first() {
             bail!("{name} stopped while starting:\n{}", cluster.folder().log_tail(name));
         }

@@ -27,6 +27,8 @@ const PING_TICKS: u32 = 5;
 const SILENCE_TICKS: u32 = 30;
 /// A peer that no plan needs is still dialled for this long, to learn when a cut has healed.
 const PROBE_TICKS: u32 = 6000;
+/// A link that no plan needs is kept for this long. For good, they would add up to one with every machine.
+const IDLE_TICKS: u32 = 600;
 const MOST_STRANGERS: usize = 2048;
 
 /// What the mesh has to tell its agent.
@@ -34,7 +36,7 @@ const MOST_STRANGERS: usize = 2048;
 pub enum MeshEvent<M> {
     /// A message arrived.
     Message(PeerId, M),
-    /// Messages to or from this peer may have been lost.
+    /// Messages to or from this wanted peer may have been lost.
     Broke(PeerId),
 }
 
@@ -47,6 +49,8 @@ struct Peer {
     /// Messages that wait for a greeted link.
     waiting: Outbox,
     silent_ticks: u32,
+    /// For how long it has been linked and not wanted.
+    idle_ticks: u32,
 }
 
 /// The connections of one agent. Its event loop passes on their readiness, and ten ticks a second.
@@ -65,6 +69,8 @@ pub struct Mesh<M> {
     events: Vec<MeshEvent<M>>,
     traffic: Traffic,
     scratch: Vec<u8>,
+    /// What the times between pings, and of silence, are multiplied by.
+    slack: u32,
 }
 
 impl<M: Cargo> Mesh<M> {
@@ -90,6 +96,7 @@ impl<M: Cargo> Mesh<M> {
             events: Vec::new(),
             traffic: Traffic::default(),
             scratch: vec![0; 256 << 10],
+            slack: 1,
         })
     }
 
@@ -106,6 +113,16 @@ impl<M: Cargo> Mesh<M> {
         }
     }
 
+    /// Makes pings this many times rarer, and waits as much longer for them.
+    pub fn relax(&mut self, factor: u32) {
+        self.slack = factor.max(1);
+    }
+
+    /// How many connections it has.
+    pub fn links(&self) -> usize {
+        self.links.len()
+    }
+
     /// Says where a peer listens.
     pub fn locate(&mut self, peer: PeerId, address: Address) {
         let entry = self.peers.entry(peer).or_default();
@@ -116,9 +133,15 @@ impl<M: Cargo> Mesh<M> {
 
     /// Names the peers that plans need, and starts connecting to them.
     pub fn want(&mut self, wanted: &BTreeSet<PeerId>) {
-        self.peers.iter_mut().for_each(|(_, peer)| peer.wanted = false);
+        self.peers.iter_mut().for_each(|(id, peer)| peer.wanted &= wanted.contains(id));
         for &id in wanted {
-            self.peers.entry(id).or_default().wanted = true;
+            let (dials, peer) =
+                (self.identity.is_some_and(|(_, own)| own < id), self.peers.entry(id).or_default());
+            if !std::mem::replace(&mut peer.wanted, true) && !dials {
+                // It had no reason to call until now.
+                peer.silent_ticks = 0;
+            }
+            peer.idle_ticks = 0;
             self.dial(id);
         }
     }
@@ -128,7 +151,7 @@ impl<M: Cargo> Mesh<M> {
     pub fn unreachable(&self) -> impl Iterator<Item = PeerId> {
         self.peers
             .iter()
-            .filter(|(_, peer)| peer.wanted && peer.silent_ticks >= SILENCE_TICKS)
+            .filter(|(_, peer)| peer.wanted && peer.silent_ticks >= SILENCE_TICKS * self.slack)
             .map(|(&id, _)| id)
     }
 
@@ -192,9 +215,12 @@ impl<M: Cargo> Mesh<M> {
             let link = self.links.get_mut(&token).expect("only this turn of the loop closes it");
             link.ticks_since_read += 1;
             link.ticks_since_write += 1;
-            if link.ticks_since_read > SILENCE_TICKS {
+            if link.ticks_since_read > SILENCE_TICKS * self.slack {
                 self.close(token, &io::ErrorKind::TimedOut.into());
-            } else if link.greeted && link.ticks_since_write >= PING_TICKS && link.outbox.is_empty() {
+            } else if link.greeted
+                && link.ticks_since_write >= PING_TICKS * self.slack
+                && link.outbox.is_empty()
+            {
                 link.outbox.push(Packet::<M>::Ping, checksum);
                 self.write(token);
             }
@@ -209,16 +235,22 @@ impl<M: Cargo> Mesh<M> {
         let peer = self.peers.get_mut(&id).expect("listed by the caller");
         if let Some(link) = peer.link.map(|token| &self.links[&token]).filter(|link| link.greeted) {
             peer.silent_ticks = link.ticks_since_read;
+            peer.idle_ticks += u32::from(!peer.wanted);
+            if let Some(token) = peer.link.filter(|_| peer.idle_ticks >= IDLE_TICKS) {
+                self.close(token, &io::ErrorKind::ConnectionAborted.into());
+            }
             return;
         }
         peer.silent_ticks = peer.silent_ticks.saturating_add(1);
-        if peer.silent_ticks >= SILENCE_TICKS && !std::mem::take(&mut peer.waiting).is_empty() {
+        if peer.silent_ticks >= SILENCE_TICKS * self.slack && !std::mem::take(&mut peer.waiting).is_empty() {
             self.events.push(MeshEvent::Broke(id));
         }
         let probing = peer.silent_ticks < PROBE_TICKS && peer.address.is_some();
         if !(peer.wanted || probing || peer.link.is_some() || !peer.waiting.is_empty()) {
             self.peers.remove(&id);
-        } else if peer.silent_ticks < SILENCE_TICKS || peer.silent_ticks.is_multiple_of(PING_TICKS) {
+        } else if peer.silent_ticks < SILENCE_TICKS
+            || peer.silent_ticks.is_multiple_of(PING_TICKS * self.slack)
+        {
             self.dial(id);
         }
     }
@@ -345,8 +377,14 @@ impl<M: Cargo> Mesh<M> {
 
     fn close(&mut self, token: Token, error: &io::Error) {
         let Some(Link { peer: Some(id), greeted, .. }) = self.links.remove(&token) else { return };
-        self.peers.entry(id).or_default().link = None;
-        if greeted {
+        let peer = self.peers.entry(id).or_default();
+        peer.link = None;
+        if greeted && !peer.wanted {
+            // No step can have been using it. Only after silence is there a cut to keep an eye on.
+            if error.kind() != io::ErrorKind::TimedOut {
+                self.peers.remove(&id);
+            }
+        } else if greeted {
             tracing::info!(peer = id, %error, "lost the link to a peer");
             self.events.push(MeshEvent::Broke(id));
         }

@@ -5,14 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use stepwise_graph::ops::{BinaryOp, Cast, ReduceOp};
 use stepwise_graph::serial::Interpreter;
 use stepwise_graph::{Op, Step, TaskKind};
-use stepwise_planner::{Action, Cluster, MachineId, Place, Plan, Program};
+use stepwise_planner::{Action, Cluster, Costs, MachineId, Place, Placer, Plan, Program};
 use stepwise_tensor::DType;
 
 use crate::models::Ranker;
 use crate::runner::Runner;
 use crate::sketch::Sketch;
 use crate::validate::{instructions, programs};
-use crate::{cluster, plan};
+use crate::{cluster, plan, plan_with};
 
 fn towers<'a>(plan: &'a Plan, cluster: &Cluster) -> Vec<&'a Program> {
     let (programs, tasks) =
@@ -62,6 +62,39 @@ fn no_machine_has_peers_in_proportion_to_a_large_cluster() {
     let (plan, _) = plan(&ranker.step(), &cluster(200, 800, 1));
     let most = plan.machines.values().map(|machine| machine.peers.len()).max().unwrap();
     assert!(most < 150, "{most} peers");
+}
+
+/// The most frames and peers that any machine has in a step of the main job.
+fn busiest(parameter_tasks: usize, towers: usize, per_machine: usize, costs: &Costs) -> (usize, usize) {
+    let (shards, rows) = (parameter_tasks as u32, parameter_tasks * 390_625);
+    let step = Ranker { towers: towers as u32, shards, rows, ..Ranker::FULL }.step();
+    let (plan, _) =
+        plan_with(&step, &cluster(parameter_tasks, towers, per_machine), Placer::Cost, costs).unwrap();
+    println!("{}", plan.explanation);
+    let mut frames = BTreeMap::<MachineId, usize>::new();
+    for (from, instruction) in instructions(&plan) {
+        if let (Place::Agent(from), &Action::Send { to: Place::Agent(to), .. }) = (from, &instruction.action)
+        {
+            [from, to].into_iter().for_each(|machine| *frames.entry(machine).or_default() += 1);
+        }
+    }
+    let peers = plan.machines.values().map(|machine| machine.peers.len()).max();
+    (frames.into_values().max().unwrap(), peers.unwrap())
+}
+
+#[test]
+fn with_many_machines_the_exchange_has_a_second_level_and_none_is_a_hot_spot() {
+    let (frame_seconds, frame_latency_seconds, network_bytes_per_second) = (40e-6, 1e-3, 125e6);
+    let gigabit =
+        Costs { frame_seconds, frame_latency_seconds, network_bytes_per_second, ..Costs::default() };
+    for costs in [Costs::default(), gigabit] {
+        for (shards, towers, per_machine) in [(80, 400, 1), (800, 4000, 5), (800, 4000, 8)] {
+            let (frames, peers) = busiest(shards, towers, per_machine, &costs);
+            println!("BUSIEST {shards} {towers} {per_machine}: {frames} {peers}");
+            // With one level, a shard's machine has three frames for each of 400 machines or more.
+            assert!(frames < 600 && peers < 200, "{frames} frames and {peers} peers for {towers} towers");
+        }
+    }
 }
 
 const WEIGHT_BYTES: usize = 4 * 64;

@@ -82,17 +82,19 @@ impl Coordinator {
         self.cx.out.at_once(Effect::Close(connection));
         tracing::warn!(machine = self.cx.ledger.machines[id.index()].name, "lost a machine");
         self.set_presence(id, Presence::Away);
+        self.cx.join_wave();
         self.tell_all(Fault::MachineLost(id));
     }
 
     pub(super) fn watch_agents(&mut self) {
-        let (now, silence) = (self.cx.now, self.cx.settings.silence);
+        let (now, silence) = (self.cx.now, self.cx.silence());
         let is_silent =
             |id: &MachineId| self.cx.members.machines[id.index()].heard < now.checked_sub(silence);
         let silent: Vec<_> = self.cx.members.by_connection.values().copied().filter(is_silent).collect();
         silent.into_iter().for_each(|id| self.lose(id));
+        self.cx.watch_wave();
         self.cx.members.cuts.retain(|_, reported| now - *reported < CUT_MEMORY);
-        if !self.cx.members.assembled && now >= silence + REJOIN {
+        if !self.cx.members.assembled && now >= silence + REJOIN * self.cx.slack().factor() {
             self.awaited().into_iter().for_each(|id| self.set_presence(id, Presence::Away));
         }
         self.check_assembly();
@@ -124,6 +126,7 @@ impl Coordinator {
             }
             self.lose(id);
         }
+        let slack = self.cx.slack();
         let id = self.enrol(known, &join);
         tracing::info!(machine = join.name, "a machine joined");
         let cx = &mut self.cx;
@@ -141,6 +144,9 @@ impl Coordinator {
         let welcome =
             Welcome { cluster: cx.ledger.cluster, term: cx.leadership.term, machine: id, store, masters };
         cx.command(id, Command::Welcome(welcome));
+        let told =
+            if cx.slack() == slack { vec![id] } else { cx.members.by_connection.values().copied().collect() };
+        told.into_iter().for_each(|machine| cx.command(machine, Command::Relax(cx.slack())));
         self.note_growth();
         self.review_tasks(id, join.health);
         self.reenter(id, &join.workspaces);
@@ -198,7 +204,8 @@ impl Coordinator {
             cx.command_at_once(id, Command::Pong);
         }
         for &peer in &health.unreachable {
-            let is_up = peer != id && self.cx.members.connection(peer).is_some();
+            // One that the leader misses too has more likely died. If not, the next heartbeat says the same again.
+            let is_up = peer != id && self.cx.members.connection(peer).is_some() && !self.cx.is_overdue(peer);
             if is_up && self.cx.members.cuts.insert((id.min(peer), id.max(peer)), self.cx.now).is_none() {
                 tracing::warn!(%id, %peer, "two machines cannot reach each other");
                 self.tell_all(Fault::Cut(id, peer));

@@ -36,6 +36,8 @@ pub(super) struct Context {
     pub plans_on: BTreeMap<TaskId, u32>,
     /// The memory that each copy in the making takes, and where.
     pub incoming: BTreeMap<StreamId, (TaskId, u64)>,
+    /// How many plans have been installed in this term.
+    pub plans_installed: u64,
     /// The workspace that is running a step alone, to see whether it kills its task.
     pub trial: Option<WorkspaceId>,
     last_id: u64,
@@ -57,6 +59,7 @@ impl Context {
             store_calls: BTreeMap::new(),
             plans_on: BTreeMap::new(),
             incoming: BTreeMap::new(),
+            plans_installed: 0,
             trial: None,
             last_id: 0,
         }

@@ -10,7 +10,10 @@ use super::io::ConnectionId;
 use super::wait::Wait;
 use crate::control::Health;
 use crate::ledger::{MachineEntry, Presence};
-use crate::{Incarnation, Ledger};
+use crate::{Incarnation, Ledger, Slack};
+
+/// The pause that ends a wave of losses, for each step of slack beyond the first.
+const WAVE_GAP: Duration = Duration::from_millis(250);
 
 /// What the leader has heard in this term. The ledger has each machine's name and tasks.
 #[derive(Debug, Default)]
@@ -26,6 +29,8 @@ pub(super) struct Members {
     pub grew_at: Duration,
     /// Whether each machine that was present in the last term has joined, or has had time to.
     pub assembled: bool,
+    /// When the first and the last machine were lost, of those that are going together.
+    pub wave: Option<(Duration, Duration)>,
 }
 
 #[derive(Debug, Default)]
@@ -99,6 +104,38 @@ impl Context {
     pub fn task_name(&self, task: TaskId) -> &str {
         let machine = self.ledger.machines.get(task.machine.index());
         machine.and_then(|machine| machine.tasks.get(usize::from(task.index))).map_or("", |spec| &spec.name)
+    }
+
+    /// It never shrinks, so no agent is slower than the leader expects.
+    pub fn slack(&self) -> Slack {
+        Slack::of(self.ledger.machines.len())
+    }
+
+    /// How long an agent may be silent.
+    pub fn silence(&self) -> Duration {
+        self.slack().patience(self.settings.silence)
+    }
+
+    /// Whether a machine has missed its heartbeats, and is likely to be given up soon.
+    pub fn is_overdue(&self, machine: MachineId) -> bool {
+        self.members.machines[machine.index()].heard < self.now.checked_sub(self.silence() / 2)
+    }
+
+    /// Notes that a machine is lost. In a large cluster it seldom goes alone, and a plan for each would be wasted.
+    pub fn join_wave(&mut self) {
+        if self.slack() != Slack::NONE {
+            self.members.wave.get_or_insert((self.now, self.now)).1 = self.now;
+        }
+    }
+
+    /// Ends the wave once no more machines seem about to follow, or it has gone on for too long.
+    pub fn watch_wave(&mut self) {
+        let Some((first, last)) = self.members.wave else { return };
+        let is_quiet = self.now - last >= WAVE_GAP * (self.slack().factor() - 1)
+            && !self.members.by_connection.values().any(|&machine| self.is_overdue(machine));
+        if is_quiet || self.now - first >= self.silence() / 2 {
+            self.members.wave = None;
+        }
     }
 
     /// How long it has been since a task last became usable.

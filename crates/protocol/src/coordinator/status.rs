@@ -4,13 +4,19 @@ use stepwise_planner::TaskId;
 
 use super::Coordinator;
 use super::members::shard_bytes;
-use crate::client::{MachineStatus, Status, TaskStatus, WorkspaceStatus};
+use crate::client::{LeaderLoad, MachineStatus, Status, TaskStatus, WorkspaceStatus};
 
 impl Coordinator {
     pub(super) fn status(&self, user: Option<&str>) -> Status {
         Status {
             leader: self.cx.leadership.address.clone(),
             masters: self.cx.leadership.masters.clone(),
+            // Only the driver can tell the times.
+            load: LeaderLoad {
+                term: self.cx.leadership.term,
+                plans: self.cx.plans_installed,
+                ..LeaderLoad::default()
+            },
             machines: self.machine_statuses(),
             workspaces: self.workspace_statuses(user),
         }

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use mio::{Events, Poll, Token, Waker};
 use stepwise_fabric::remote::{Mesh, MeshEvent};
 use stepwise_planner::MachineId;
+use stepwise_protocol::Slack;
 use stepwise_protocol::control::{Command, Health, Join, Report};
 use tokio::sync::{mpsc, watch};
 
@@ -44,6 +45,7 @@ struct AgentProcess {
     join: watch::Sender<Join>,
     next_tick: Instant,
     ticks: u64,
+    slack: Slack,
 }
 
 impl AgentProcess {
@@ -83,6 +85,7 @@ impl AgentProcess {
             join,
             next_tick,
             ticks: 0,
+            slack: Slack::NONE,
         })
     }
 
@@ -139,6 +142,10 @@ impl AgentProcess {
                 self.speak();
             }
             LeaderEvent::Command(Command::Shutdown) => return Ok(ControlFlow::Break(())),
+            LeaderEvent::Command(Command::Relax(slack)) => {
+                self.slack = slack;
+                self.mesh.relax(slack.factor());
+            }
             LeaderEvent::Command(command) => self.obey(command),
         }
         Ok(ControlFlow::Continue(()))
@@ -222,7 +229,7 @@ impl AgentProcess {
         let froze = self.children.tick();
         let known =
             self.mesh.unreachable().map(MachineId).eq(self.join.borrow().health.unreachable.iter().copied());
-        if self.ticks.is_multiple_of(HEARTBEAT_TICKS) {
+        if self.ticks.is_multiple_of(HEARTBEAT_TICKS * u64::from(self.slack.factor())) {
             self.children.vacancies().into_iter().for_each(|task| self.restart(task));
             self.heartbeat();
         } else if froze || !known {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stepwise_graph::NodeId;
+use stepwise_protocol::Slack;
 use stepwise_protocol::control::{ChoreError, Command, Join, Report, Welcome};
 use stepwise_protocol::step::Failure;
 use stepwise_transport::{self as transport, Receiver, Security, Sender, Service};
@@ -11,10 +12,12 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
-use super::TICK;
+use super::{TICK, new_incarnation};
 
 const SILENCE_TICKS: u32 = 25;
 const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
+/// The longest pause between two tries of a machine that has never joined, and cannot know how many others are trying.
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const MOST_QUEUED_EVENTS: usize = 1024;
 
 /// What the thread tells the agent's loop.
@@ -34,6 +37,8 @@ struct LeaderLink {
     join: watch::Receiver<Join>,
     events: mpsc::Sender<LeaderEvent>,
     waker: Arc<mio::Waker>,
+    /// None until a leader has said.
+    slack: Option<Slack>,
 }
 
 type Joined = (Welcome, Sender<Report>, Receiver<Command>);
@@ -47,7 +52,7 @@ pub(super) fn start(
 ) -> std::io::Result<mpsc::Receiver<LeaderEvent>> {
     let (events, receiver) = mpsc::channel(MOST_QUEUED_EVENTS);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let link = LeaderLink { masters, security, join, events, waker };
+    let link = LeaderLink { masters, security, join, events, waker, slack: None };
     std::thread::Builder::new().name("leader".into()).spawn(move || runtime.block_on(link.run()))?;
     Ok(receiver)
 }
@@ -70,7 +75,7 @@ impl LeaderLink {
             };
             tracing::info!(%error, "lost the leader");
             self.tell(LeaderEvent::Lost).await;
-            sleep(TICK / 2).await;
+            sleep(pause(self.slack, 0) / 2).await;
         }
     }
 
@@ -83,6 +88,7 @@ impl LeaderLink {
                 self.masters.clone(),
                 self.security.clone(),
                 self.join.clone(),
+                self.slack,
             ));
         }
         let mut refusal = "there is no master to join".to_string();
@@ -96,16 +102,21 @@ impl LeaderLink {
         Err(refusal)
     }
 
-    async fn listen(&self, mut receiver: Receiver<Command>) -> transport::Error {
+    async fn listen(&mut self, mut receiver: Receiver<Command>) -> transport::Error {
         let (mut ticks, mut silent) = (interval(TICK), 0);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        while silent < SILENCE_TICKS {
+        while silent < self.slack.unwrap_or_default().patience(SILENCE_TICKS) {
             tokio::select! {
                 command = receiver.recv() => {
                     silent = 0;
                     match command {
                         Ok(Command::Pong) => {}
-                        Ok(command) => self.tell(LeaderEvent::Command(command)).await,
+                        Ok(command) => {
+                            if let Command::Relax(slack) = command {
+                                self.slack = Some(slack);
+                            }
+                            self.tell(LeaderEvent::Command(command)).await;
+                        }
                         Err(error) => return error,
                     }
                 }
@@ -156,8 +167,9 @@ async fn keep_asking(
     known: Vec<String>,
     security: Security,
     join: watch::Receiver<Join>,
+    slack: Option<Slack>,
 ) -> Result<Joined, Refusal> {
-    let mut hint = None;
+    let (mut hint, mut tries) = (None, 0);
     loop {
         let address = hint.take().unwrap_or_else(|| master.clone());
         let ask = async {
@@ -177,6 +189,18 @@ async fn keep_asking(
             }
             _ => {}
         }
-        sleep(TICK).await;
+        sleep(pause(slack, tries)).await;
+        tries = tries.saturating_add(1);
     }
+}
+
+/// How long to leave the masters alone. Each try costs one a handshake on the thread that runs its election, so the
+/// agents of a large cluster try seldom, and not all at once.
+fn pause(slack: Option<Slack>, tries: u32) -> Duration {
+    let mean = match slack {
+        Some(slack) => TICK * slack.factor().pow(2),
+        None => (TICK * (1 + tries / 2)).min(LONGEST_PAUSE),
+    };
+    let luck = new_incarnation().map_or(0.5, |random| random.0 as f64 / u64::MAX as f64);
+    mean.mul_f64(0.5 + luck)
 }

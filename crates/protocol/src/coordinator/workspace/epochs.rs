@@ -74,9 +74,20 @@ impl Suspects {
 
 impl Workspace {
     pub fn suffer(&mut self, cx: &mut Context, fault: Fault) {
+        // What held no shard and ran no step takes nothing with it. So of many such losses, only the first costs an
+        // epoch.
         self.order.broken |= match fault {
-            Fault::MachineLost(machine) => self.shards.leave(machine),
-            Fault::TaskCrashed(task) | Fault::TaskStopped(task) => self.shards.was_told(task.machine),
+            Fault::MachineLost(machine) => {
+                self.note_fault_on(cx, machine);
+                let is_holder = self.shards.is_holder(machine);
+                self.shards.leave(machine);
+                is_holder || self.order.flights().any(|flight| flight.route.has(machine))
+            }
+            Fault::TaskCrashed(task) | Fault::TaskStopped(task) => {
+                self.note_fault_on(cx, task.machine);
+                self.shards.is_holder(task.machine)
+                    || self.order.flights().any(|flight| flight.route.uses(task))
+            }
             Fault::LinkBroke(one, other) | Fault::Cut(one, other) => {
                 self.order.flights().any(|flight| flight.route.has(one) && flight.route.has(other))
             }
@@ -92,6 +103,12 @@ impl Workspace {
         self.streams.interrupt(fault);
         if matches!(fault, Fault::Cut(..)) {
             self.copies.cut_at = cx.now;
+        }
+    }
+
+    fn note_fault_on(&mut self, cx: &Context, machine: MachineId) {
+        if self.shards.was_told(machine) {
+            self.troubled_at = Some(cx.now);
         }
     }
 

@@ -194,7 +194,8 @@ impl Workspace {
         if let Some(refusal) = &self.plans.entry(fingerprint).refusal {
             refusal.check(cx)?;
         }
-        if !cx.members.assembled || self.plans.planning.is_some() || !self.copies.are_settled() {
+        let is_settled = cx.members.assembled && cx.members.wave.is_none() && self.copies.are_settled();
+        if !is_settled || self.plans.planning.is_some() {
             return Err(Wait::Busy);
         }
         if bindings.contains(&None) {

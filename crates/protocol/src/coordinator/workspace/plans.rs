@@ -142,6 +142,7 @@ impl PlanEntry {
             cx.command(machine, Command::Install(Box::new(install)));
         }
         route.tasks.iter().for_each(|&task| *cx.plans_on.entry(task).or_default() += 1);
+        cx.plans_installed += 1;
         let unanswered = route.machines.iter().copied().collect();
         self.installation.insert(Installation { route: Arc::new(route), unanswered, ready: false })
     }

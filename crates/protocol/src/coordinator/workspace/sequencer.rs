@@ -175,8 +175,11 @@ impl Workspace {
         if watermark != self.order.spread && cx.now - self.order.spread_at >= SPREAD_EVERY {
             let epoch = cx.state(self.id).epoch;
             let mut reached_all = true;
-            for machine in self.shards.machines() {
-                if self.shards.has_entered(machine) {
+            // Launches carry it, so while steps flow this costs the leader no message.
+            let lately = self.order.flights().last().filter(|flight| cx.now - flight.launched < SPREAD_EVERY);
+            for machine in self.shards.holders() {
+                if self.shards.has_entered(machine) && !lately.is_some_and(|flight| flight.route.has(machine))
+                {
                     cx.command_at_once(machine, Command::Advance(self.id, epoch, watermark.clone()));
                 } else {
                     reached_all = false;

@@ -1,6 +1,6 @@
 //! Brings the workers' shards into line with the ledger, epoch by epoch.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stepwise_planner::{MachineId, TaskId};
@@ -27,6 +27,8 @@ pub(super) struct Shards {
     states: BTreeMap<Holding, State>,
     /// The first version of each copy that was made from another in this term.
     pub made_at: BTreeMap<Holding, Version>,
+    /// Those of them that hold any shard, or have been asked to.
+    holders: BTreeSet<MachineId>,
     /// Whether any might be `Missing`.
     any_missing: bool,
     pub loads: BTreeMap<ChoreId, Holding>,
@@ -59,6 +61,14 @@ impl Shards {
         self.entered.keys().copied().collect()
     }
 
+    pub fn holders(&self) -> impl Iterator<Item = MachineId> {
+        self.holders.iter().copied()
+    }
+
+    pub fn is_holder(&self, machine: MachineId) -> bool {
+        self.holders.contains(&machine)
+    }
+
     pub fn was_told(&self, machine: MachineId) -> bool {
         self.entered.contains_key(&machine)
     }
@@ -67,9 +77,10 @@ impl Shards {
         self.entered.get(&machine) == Some(&true)
     }
 
-    /// Forgets a machine that was lost, and says whether it had been told of the epoch.
-    pub fn leave(&mut self, machine: MachineId) -> bool {
-        self.entered.remove(&machine).is_some()
+    /// Forgets a machine that was lost.
+    pub fn leave(&mut self, machine: MachineId) {
+        self.entered.remove(&machine);
+        self.holders.remove(&machine);
     }
 
     /// Notes that a task is to load a pristine variable's shard.
@@ -154,6 +165,9 @@ impl Workspace {
             let here = entry.holdings().filter(|(_, home)| home.machine == machine);
             shards.extend(here.map(|(index, home)| (home.index, ShardId { variable, index }, entry.version)));
         }
+        if !shards.is_empty() {
+            self.shards.holders.insert(machine);
+        }
         cx.command(machine, Command::Enter(NewEpoch { workspace: self.id, epoch: state.epoch, shards }));
         self.shards.entered.insert(machine, false);
     }
@@ -161,6 +175,7 @@ impl Workspace {
     pub(super) fn announce_epoch(&mut self, cx: &mut Context) {
         let book = cx.book(self.id);
         self.shards.follow(book);
+        self.shards.holders.clear();
         let mut machines: Vec<_> = std::mem::take(&mut self.shards.entered).into_keys().collect();
         machines.extend(book.machines());
         machines.into_iter().for_each(|machine| self.enter(cx, machine));
@@ -320,6 +335,7 @@ impl Workspace {
         chore: impl FnOnce(ChoreId) -> Chore,
     ) -> ChoreId {
         self.enter(cx, home.machine);
+        self.shards.holders.insert(home.machine);
         let (id, workspace) = (ChoreId(cx.fresh_id()), self.id);
         cx.chores.insert(id, workspace);
         let order = ChoreOrder { id, task: home.index, workspace, shard, version, chore: chore(id) };
