@@ -133,3 +133,21 @@ def test_steps_that_were_rolled_back_are_reported_and_not_counted(monkeypatch):
         found = harness.measure(site, options)
     assert found["verified"] and found["steps"] == 200 and found["lost_steps"] > 50
     assert found["steps_per_minute"] == pytest.approx(60 * 200 / found["seconds"], rel=0.01)
+
+
+def test_a_recorded_run_is_checked_afterwards_and_a_false_one_is_caught(capsys, cluster, tmp_path):
+    path = tmp_path / "run.json"
+    status, found = bench(capsys, cluster, "gangs", "--wait=60", f"--record={path}", "--record-mb=1")
+    assert status == 0 and 0 < found["leader_cores"] < 4
+    honest = path.read_text()
+
+    def verdict(falsify) -> tuple[int, list[str]]:
+        recording = json.loads(honest)
+        falsify(recording)
+        path.write_text(json.dumps(recording))
+        status = main(["gangs", f"--verify-record={path}", "--json"])
+        return status, json.loads(capsys.readouterr().out.splitlines()[-1])["differences"]
+
+    assert verdict(lambda _: None) == (0, [])
+    assert verdict(lambda it: it["variables"]["table"].update(sha256="")) == (1, ["variable 'table' differs"])
+    assert verdict(lambda it: it["steps"].pop(100))[0] == 1

@@ -27,6 +27,10 @@ impl Door {
         self.0.send_replace(Some(sender));
         arrivals
     }
+
+    pub fn is_open(&self) -> bool {
+        self.0.borrow().as_ref().is_some_and(|entrance| !entrance.is_closed())
+    }
 }
 
 pub(crate) async fn receive(master: &Master, connection: Connection) {

@@ -114,6 +114,8 @@ async fn serve(config: MasterConfig) -> Result<Infallible, Error> {
 }
 
 async fn accept(master: &Arc<Master>, mut listener: Listener) -> Infallible {
+    let keeper = master.clone();
+    listener.want_agents_while(move || keeper.door.is_open());
     loop {
         let (connection, master) = (listener.accept().await, master.clone());
         tokio::spawn(async move {

@@ -8,6 +8,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::hello::{self, Verdict};
+use crate::turnstile::{AGENT, Turnstile};
 use crate::{Error, Peer, Result, Security, Service, Tls, frame};
 
 /// Generous, for a loaded machine. A caller with other addresses to try should set a shorter limit.
@@ -57,6 +58,9 @@ impl Connection {
                 plain_halves(socket)
             }
             Some(tls) => {
+                if service == Service::Agent {
+                    socket.write_u8(AGENT).await?;
+                }
                 let connector = tokio_rustls::TlsConnector::from(tls.client.clone());
                 let mut stream = connector.connect(Tls::server_name(), socket).await.map_err(dial_error)?;
                 hello::ask(&mut stream, service).await?;
@@ -66,14 +70,24 @@ impl Connection {
         Ok(Self { service, peer: Peer::Node, address, halves })
     }
 
-    pub(crate) async fn answer(mut socket: TcpStream, security: &Security) -> Result<Self> {
+    pub(crate) async fn answer(
+        mut socket: TcpStream,
+        security: &Security,
+        turnstile: &Turnstile,
+    ) -> Result<Self> {
         let address = tune(&socket)?;
         let Some(tls) = security.tls() else {
             let service = hello::answer(&mut socket, &Peer::Node).await?;
             return Ok(Self { service, peer: Peer::Node, address, halves: plain_halves(socket) });
         };
         let mut first = [0];
-        if socket.peek(&mut first).await? == 0 || first != [TLS_HANDSHAKE] {
+        socket.peek(&mut first).await?;
+        if first == [AGENT] {
+            socket.read_u8().await?;
+            if !turnstile.pass().await {
+                return Err(Error::Closed);
+            }
+        } else if first != [TLS_HANDSHAKE] {
             hello::read(&mut socket).await?;
             hello::write(&mut socket, Verdict::NeedsTls as u8).await?;
             return Err(Error::Denied("the caller has no credentials".into()));

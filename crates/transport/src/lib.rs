@@ -10,6 +10,7 @@ pub mod frame;
 mod hello;
 mod listener;
 mod security;
+mod turnstile;
 
 pub use connection::{Connection, Receiver, Sender, connect};
 pub use error::{Error, Result};

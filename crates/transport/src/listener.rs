@@ -1,11 +1,13 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
 
 use crate::connection::HANDSHAKE_TIMEOUT;
+use crate::turnstile::Turnstile;
 use crate::{Connection, Error, Result, Security};
 
 /// Beyond this many unfinished handshakes the oldest is dropped, so that idle strangers cannot keep
@@ -17,6 +19,7 @@ pub struct Listener {
     socket: TcpListener,
     address: SocketAddr,
     security: Security,
+    turnstile: Arc<Turnstile>,
     handshakes: JoinSet<Option<Connection>>,
     by_age: VecDeque<AbortHandle>,
 }
@@ -28,7 +31,13 @@ impl Listener {
         socket2::SockRef::from(&socket).listen(MAX_HANDSHAKES as i32)?;
         let address = socket.local_addr()?;
         security.check_exposure(address, insecure)?;
-        Ok(Self { socket, address, security, handshakes: JoinSet::new(), by_age: VecDeque::new() })
+        let turnstile = Arc::new(Turnstile::new(|| true));
+        Ok(Self { socket, address, security, turnstile, handshakes: JoinSet::new(), by_age: VecDeque::new() })
+    }
+
+    /// Under TLS, spends little on agents except while `is_wanted` says that they can be served.
+    pub fn want_agents_while(&mut self, is_wanted: impl Fn() -> bool + Send + Sync + 'static) {
+        self.turnstile = Arc::new(Turnstile::new(is_wanted));
     }
 
     /// Where it listens.
@@ -65,9 +74,10 @@ impl Listener {
         if self.by_age.len() >= MAX_HANDSHAKES {
             self.drop_oldest();
         }
-        let security = self.security.clone();
+        let (security, turnstile) = (self.security.clone(), self.turnstile.clone());
         self.by_age.push_back(self.handshakes.spawn(async move {
-            let answered = tokio::time::timeout(HANDSHAKE_TIMEOUT, Connection::answer(socket, &security));
+            let answered =
+                tokio::time::timeout(HANDSHAKE_TIMEOUT, Connection::answer(socket, &security, &turnstile));
             match answered.await.unwrap_or(Err(Error::TimedOut)) {
                 Ok(connection) => return Some(connection),
                 Err(error) if error.is_permanent() => tracing::warn!(%from, %error, "refused a connection"),

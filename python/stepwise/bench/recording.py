@@ -55,7 +55,7 @@ class Recording:
     def differences(
         self, build: Callable[[Options, Tasks], Sequence[Client]], progress: bool | None
     ) -> Iterator[str]:
-        """Replays the order through the serial interpreter, and tells of each way in which the run differed."""
+        """Replays the order through the serial interpreter, and tells how the run differed."""
         yield from self._fields["flaws"]
         clients = build(self.options, self.tasks)
         with sw.serial() as serial:

@@ -147,7 +147,8 @@ impl Builder<'_, '_> {
         let targets: Vec<Vec<u32>> = sets.iter().map(shards).collect();
         let route = |group: Range<usize>| {
             let group = &sources[group];
-            self.route(group, self.machine(&group[turn % group.len()]), &targets)
+            // From the end, since the first machines of a group are the inner nodes of the trees of sums.
+            self.route(group, self.machine(&group[group.len() - 1 - turn % group.len()]), &targets)
         };
         let routed: Vec<Vec<Lane>> = groups.into_iter().map(route).collect();
         for (target, set) in sets.iter().enumerate() {

@@ -17,7 +17,7 @@ use super::{TICK, new_incarnation};
 const SILENCE_TICKS: u32 = 25;
 const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// The longest pause between two tries of a machine that has never joined, and cannot know how many others are trying.
-const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 const MOST_QUEUED_EVENTS: usize = 1024;
 
 /// What the thread tells the agent's loop.
@@ -179,7 +179,7 @@ async fn keep_asking(
             sender.send(&introduction).await?;
             Ok::<_, transport::Error>((receiver.recv().await?, sender, receiver))
         };
-        match timeout(JOIN_TIMEOUT, ask).await {
+        match timeout(slack.map_or(2 * JOIN_TIMEOUT, |slack| slack.patience(JOIN_TIMEOUT)), ask).await {
             Ok(Ok((Command::Welcome(welcome), sender, receiver))) => return Ok((welcome, sender, receiver)),
             Ok(Ok((Command::Refuse(reason), ..))) => return Err(Refusal { reason, by_leader: true }),
             // A known master is being asked already, and two joins at one leader would displace each other.
@@ -199,7 +199,7 @@ async fn keep_asking(
 fn pause(slack: Option<Slack>, tries: u32) -> Duration {
     let mean = match slack {
         Some(slack) => TICK * slack.factor().pow(2),
-        None => (TICK * (1 + tries / 2)).min(LONGEST_PAUSE),
+        None => (TICK * (1 + tries.min(100))).min(LONGEST_PAUSE),
     };
     let luck = new_incarnation().map_or(0.5, |random| random.0 as f64 / u64::MAX as f64);
     mean.mul_f64(0.5 + luck)
