@@ -19,6 +19,10 @@ use super::ports::Ports;
 use crate::process;
 use crate::tasks::Offers;
 
+/// A real master has cores of its own. Among more machines than this, it would get too small a share of one box's
+/// to hold its term, so they give way to it.
+const MACHINES_BESIDE_MASTERS: usize = 100;
+
 #[derive(Args, Clone)]
 pub struct Options {
     #[command(flatten)]
@@ -155,6 +159,10 @@ impl Cluster {
         command.process_group(0).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let child = command.spawn().with_context(|| format!("cannot start {}", node.name))?;
         node.pid = Some(Pid::from_child(&child).as_raw_pid());
+        if node.role == Role::Agent && self.record.machines.len() > MACHINES_BESIDE_MASTERS {
+            // This fails only if the agent has ended, or is nicer already.
+            let _ = rustix::process::setpriority_pgrp(Some(Pid::from_child(&child)), 10);
+        }
         Ok(())
     }
 
