@@ -71,3 +71,14 @@ pub struct Cluster {
     /// Pairs of machines that cannot reach each other. A plan sends nothing directly between them.
     pub cuts: Vec<(MachineId, MachineId)>,
 }
+
+impl Cluster {
+    pub(crate) fn position(&self, id: TaskId) -> Option<usize> {
+        self.tasks.binary_search_by_key(&id, |task| task.id).ok()
+    }
+
+    pub(crate) fn task(&self, place: Place) -> Option<&Task> {
+        let Place::Task(id) = place else { return None };
+        self.position(id).map(|position| &self.tasks[position])
+    }
+}

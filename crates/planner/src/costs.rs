@@ -1,5 +1,12 @@
 //! The constants of the cost model.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use stepwise_graph::NodeId;
+
+use crate::MachineId;
+
 /// What moving and running things costs. Operations estimate their own time.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Costs {
@@ -21,10 +28,47 @@ pub struct Costs {
     pub frame_latency_seconds: f64,
     /// How fast an agent sends to other machines, or receives from them.
     pub network_bytes_per_second: f64,
+    /// The same, if its own processor time were the only limit.
+    pub socket_bytes_per_second: f64,
     /// How many steps a client keeps in flight.
     pub steps_in_flight: u32,
     /// The cores that all processes share, when one box poses as many machines.
     pub shared_cores: Option<u32>,
+    /// Otherwise, the cores that each machine has for its agent and its tasks.
+    pub machine_cores: Option<u32>,
+    /// The machines that are slow, and how long each holds a step up. Plans avoid them where they can.
+    pub lags: BTreeMap<MachineId, f64>,
+    /// How the instructions of the step in question have compared with their estimates.
+    pub timings: Arc<Timings>,
+}
+
+/// Measured time over estimated time, for each name of instruction: in each node, and under `None` in any other.
+#[derive(Clone, Default, PartialEq)]
+pub struct Timings(BTreeMap<String, rustc_hash::FxHashMap<Option<NodeId>, f64>>);
+
+impl Timings {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(crate) fn factor(&self, name: &str, node: NodeId) -> f64 {
+        let factor =
+            self.0.get(name).and_then(|factors| factors.get(&Some(node)).or_else(|| factors.get(&None)));
+        factor.copied().unwrap_or(1.0)
+    }
+
+    /// Moves halfway to a new measurement.
+    pub(crate) fn note(&mut self, name: &str, node: Option<NodeId>, factor: f64) {
+        let (factor, factors) = (factor.clamp(1e-3, 1e6), self.0.entry(name.into()).or_default());
+        factors.entry(node).and_modify(|known| *known = (*known * factor).sqrt()).or_insert(factor);
+    }
+}
+
+impl std::fmt::Debug for Timings {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let overall = self.0.iter().filter_map(|(name, factors)| Some((name, *factors.get(&None)? as f32)));
+        f.debug_map().entries(overall).finish()
+    }
 }
 
 impl Default for Costs {
@@ -39,8 +83,12 @@ impl Default for Costs {
             frame_seconds: 15e-6,
             frame_latency_seconds: 100e-6,
             network_bytes_per_second: 1.5e9,
+            socket_bytes_per_second: 1.5e9,
             steps_in_flight: 16,
             shared_cores: None,
+            machine_cores: None,
+            lags: BTreeMap::new(),
+            timings: Arc::default(),
         }
     }
 }
@@ -54,6 +102,16 @@ impl Costs {
     /// An agent's time to send or to receive one frame.
     pub(crate) fn frame(&self, bytes: u64) -> f64 {
         self.frame_seconds + bytes as f64 / self.network_bytes_per_second
+    }
+
+    /// The time that bytes keep a link busy, if it is slower than the agents at its ends.
+    pub(crate) fn on_wire(&self, bytes: u64) -> f64 {
+        let is_limit = self.network_bytes_per_second < self.socket_bytes_per_second;
+        if is_limit { bytes as f64 / self.network_bytes_per_second } else { 0.0 }
+    }
+
+    pub(crate) fn lag(&self, machine: MachineId) -> f64 {
+        self.lags.get(&machine).copied().unwrap_or(0.0)
     }
 
     /// From end to end, between a task and its agent. The bytes stay where they are, in shared memory.

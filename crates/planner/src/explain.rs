@@ -1,4 +1,4 @@
-//! A plan in words: where things are, what travels, and what bounds the time per step.
+//! A plan in words: where things are, and what travels.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,7 +9,6 @@ use crate::flow::{Flow, Layout};
 use crate::net::Net;
 use crate::partition::Message;
 use crate::place::Placement;
-use crate::predict::Prediction;
 use crate::{Cluster, MachineId, Place, Placer, TaskId};
 
 /// The most lines in one list.
@@ -26,19 +25,15 @@ pub(crate) struct Report<'a> {
 }
 
 impl Report<'_> {
-    pub fn explain(&self, placer: Placer, operations: u64, prediction: &Prediction) -> String {
-        let tasks = prediction.busy.keys().filter(|place| matches!(place, Place::Task(_))).count();
-        let machines: BTreeSet<_> = prediction.busy.keys().map(|place| place.machine()).collect();
+    pub fn describe_plan(&self, placer: Placer, operations: u64, places: &[Place]) -> String {
+        let tasks = places.iter().filter(|place| matches!(place, Place::Task(_))).count();
+        let machines: BTreeSet<_> = places.iter().map(|place| place.machine()).collect();
         let mut lines = vec![format!(
             "{} operations as written, {operations} as placed, on {tasks} tasks and {} machines (placer: {placer:?}).",
             self.flow.graph.nodes().len(),
             machines.len(),
         )];
         let sections = [
-            (
-                format!("Predicted cost: {} a step, the largest of", time(prediction.seconds)),
-                self.bounds(prediction),
-            ),
             ("Placement of variables".into(), self.variables()),
             ("Placement of operations".into(), self.operations()),
             (self.traffic(), self.transfers()),
@@ -49,27 +44,6 @@ impl Report<'_> {
             lines.extend((items.len() > LISTED).then(|| format!("  and {} more", items.len() - LISTED)));
         }
         lines.join("\n")
-    }
-
-    fn bounds(&self, prediction: &Prediction) -> Vec<String> {
-        let mut lines =
-            vec![format!("{} from reading the variables to updating them", time(prediction.chain))];
-        for is_task in [true, false] {
-            let places =
-                prediction.busy.iter().filter(|(place, _)| matches!(place, Place::Task(_)) == is_task);
-            lines.extend(places.max_by(|a, b| a.1.total_cmp(b.1)).map(|(&place, &seconds)| match place {
-                Place::Task(task) => format!("{} on the busiest task, {}", time(seconds), self.name(task)),
-                Place::Agent(machine) => {
-                    format!("{} on the busiest agent, of machine {machine}", time(seconds))
-                }
-            }));
-        }
-        let in_flight = self.flow.costs.steps_in_flight;
-        lines.push(format!("{} for one step alone, over {in_flight} in flight", time(prediction.latency)));
-        lines.extend(self.flow.costs.shared_cores.map(|cores| {
-            format!("{} of work in all, over {cores} cores", time(prediction.busy.values().sum()))
-        }));
-        lines
     }
 
     fn variables(&self) -> Vec<String> {
@@ -172,7 +146,7 @@ impl Report<'_> {
     }
 }
 
-fn time(seconds: f64) -> String {
+pub(crate) fn time(seconds: f64) -> String {
     format!("{:.3} ms", seconds * 1e3)
 }
 

@@ -6,7 +6,7 @@
 //! 2. `place` finds tasks for variables, then for replicas, then for single operations.
 //! 3. `lower` expands the nodes into a `net` of placed instructions, with their exchanges and trees of sums.
 //! 4. `partition` inserts transfers, repeats writes on standbys, bundles messages, and cuts the net into programs.
-//! 5. `predict` and `explain` say what the result should cost.
+//! 5. `memory` checks that the result fits, and `predict` and `explain` say what it should cost.
 //!
 //! No choice made here changes a bit of any result.
 
@@ -17,6 +17,7 @@ mod fan;
 mod flow;
 mod links;
 mod lower;
+mod memory;
 mod net;
 mod partition;
 mod place;
@@ -26,9 +27,10 @@ mod program;
 mod request;
 
 pub use cluster::{Cluster, MachineId, Place, Task, TaskId, TaskSpec};
-pub use costs::Costs;
+pub use costs::{Costs, Timings};
 pub use place::{Vacancy, place_copies, place_shards, standby_beside};
 pub use plan::{Homes, MachinePlan, Placer, Plan, Standbys};
+pub use predict::{Calibration, Forecast, Model, Observation, Spent, Timing, quantile};
 pub use program::{Action, EdgeId, Instruction, Program, Routing, ShardRef, Slot};
 pub use request::Request;
 use stepwise_graph::GraphError;
@@ -44,15 +46,20 @@ pub fn plan(request: &Request) -> Result<(Plan, Vec<Homes>), GraphError> {
     let finalists = place::place(&flow, &cluster, request.homes, request.placer)?;
     let (variables, known) = (request.step.graph.variables(), (request.homes, request.standbys));
     let standbys = place::place_standbys(variables, known, &finalists[0].homes, &cluster)?;
-    let work_out = |placement| {
+    let work_out = |placement: place::Placement| {
         let net = partition::insert_transfers(lower::lower(&flow, &placement), &links, costs);
         let net = partition::mirror_writes(net, &standbys, &links, costs);
-        let messages = partition::bundle(&net);
-        (predict::predict(&net, &messages, &cluster, costs), placement, net, messages)
+        let (messages, urgency) = (partition::bundle(&net), predict::urgency(&net, costs));
+        let most_in_flight = memory::steps_that_fit(&flow, &cluster, &placement, &net, &urgency)?;
+        let model = Model::new(&net, &messages, &urgency, most_in_flight);
+        Ok((model.forecast(&cluster, costs), model, placement, net, messages, urgency))
     };
     let finalists = finalists.into_iter().map(work_out);
-    let (prediction, placement, net, messages) =
-        finalists.min_by(|a, b| a.0.seconds.total_cmp(&b.0.seconds)).expect("there is a placement");
+    let seconds = |outcome: &Result<(Forecast, _, _, _, _, _), GraphError>| {
+        outcome.as_ref().map_or(f64::INFINITY, |finalist| finalist.0.seconds)
+    };
+    let (forecast, model, placement, net, messages, urgency) =
+        finalists.min_by(|a, b| seconds(a).total_cmp(&seconds(b))).expect("there is a placement")?;
     let operations = net.work.iter().filter(|work| work.is_operation()).count() as u64;
     let report = explain::Report {
         flow: &flow,
@@ -61,16 +68,9 @@ pub fn plan(request: &Request) -> Result<(Plan, Vec<Homes>), GraphError> {
         net: &net,
         messages: &messages,
     };
-    let explanation = report.explain(request.placer, operations, &prediction);
-    let urgency = predict::urgency(&net, costs);
+    let description = report.describe_plan(request.placer, operations, model.places());
     let machines = partition::machine_plans(net, &messages, placement.root, &links, &urgency);
-    let plan = Plan {
-        root: placement.root,
-        machines,
-        standbys,
-        operations,
-        predicted_seconds: prediction.seconds,
-        explanation,
-    };
+    let plan =
+        Plan { root: placement.root, machines, standbys, operations, forecast, model: model.into(), description };
     Ok((plan, placement.homes))
 }

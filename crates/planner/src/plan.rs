@@ -1,8 +1,9 @@
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{MachineId, Program, TaskId};
+use crate::{Forecast, MachineId, Model, Program, TaskId};
 
 /// The task that holds each of a variable's shards.
 pub type Homes = Vec<TaskId>;
@@ -36,10 +37,12 @@ pub struct Plan {
     pub standbys: Vec<Standbys>,
     /// Operations as placed, without transfers.
     pub operations: u64,
-    /// The predicted time per step in the steady state.
-    pub predicted_seconds: f64,
-    /// Placement, transfers and cost, for people.
-    pub explanation: String,
+    /// What it should cost.
+    pub forecast: Forecast,
+    /// For later forecasts.
+    pub model: Arc<Model>,
+    /// Placement and transfers, for people.
+    pub description: String,
 }
 
 /// One machine's part of a plan.

@@ -85,6 +85,8 @@ pub enum Request {
     Trace(u32),
     /// Gives shards a new home while steps go on. Answered once they are there.
     Move(Move),
+    /// Asks about a compiled step's present plan. Answered by [`Reply::Compiled`].
+    Explain(CompiledId),
     /// Needs no session. Answered by [`Reply::Status`].
     Status,
     /// Takes back the step that this call submitted, which then gets [`Error::Cancelled`] unless it has had

@@ -105,6 +105,8 @@ pub struct Join {
     pub incarnation: Incarnation,
     /// Where other agents reach it.
     pub address: String,
+    /// What it runs on.
+    pub host: Host,
     /// Whether it is held in reserve until another machine is lost.
     pub spare: bool,
     /// Its tasks.
@@ -113,6 +115,15 @@ pub struct Join {
     pub health: Health,
     /// The workspaces that it has entered, so that the leader can clear any that are gone.
     pub workspaces: Vec<WorkspaceId>,
+}
+
+/// A computer, which may pose as many machines.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Host {
+    /// The same for all the machines on it.
+    pub id: u64,
+    /// Zero if that is not known.
+    pub cores: u32,
 }
 
 /// A machine's place in a cluster.
@@ -143,6 +154,25 @@ pub struct Health {
     pub received_bytes: u64,
     /// The agent's process.
     pub pid: u32,
+    /// The processor time that the agent's loop has had.
+    pub agent_nanos: u64,
+    /// The same for all its living tasks.
+    pub task_nanos: u64,
+    /// The probes that have come back since the last heartbeat.
+    pub round_trips: Vec<RoundTrip>,
+}
+
+/// A probe, to another agent and back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoundTrip {
+    /// The other agent.
+    pub peer: MachineId,
+    /// The ballast that it carried on the way out.
+    pub bytes: u32,
+    /// How long it took.
+    pub nanos: u64,
+    /// How late it was in leaving.
+    pub overdue_nanos: u64,
 }
 
 /// How a task is. One that dies is restarted at once, empty and with no plans, under a new incarnation.

@@ -116,6 +116,10 @@ impl Scenario {
                 queued_steps: random.one_of([6, 4096, 4096, 4096]),
                 shard_grace: random.one_of([Duration::from_secs(8), Settings::default().shard_grace]),
                 checkpoints_kept: random.one_of([1, 2, 5]),
+                // Steps are few here, so plans are reviewed early, and often replaced for no gain at all.
+                spell: Duration::ZERO,
+                spell_steps: random.one_of([1, 2, 16]),
+                least_gain_percent: random.one_of([-100, -100, 12]),
                 ..Settings::default()
             },
             pace: Pace::draw(random),

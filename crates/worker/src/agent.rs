@@ -2,14 +2,16 @@
 //! peers, and says when its part of the launch tree has staged a step.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use stepwise_planner::{MachineId, Place, TaskId};
-use stepwise_protocol::control::{Command, Install, NewEpoch, Report, Welcome};
+use stepwise_protocol::control::{Command, Host, Install, NewEpoch, Report, RoundTrip, Welcome};
 use stepwise_protocol::step::{Launch, Transfer};
 use stepwise_protocol::{Incarnation, PlanId, StepKey, TraceId, WorkspaceId};
 use stepwise_tensor::Tensor;
 
 use crate::executor::{Clock, Event, Executor, Shards, starts_by_itself};
+use crate::probe::Prober;
 use crate::{FromTask, PeerMessage, StreamMessage, ToTask};
 
 /// What an agent wants done. Messages to one place must arrive in this order.
@@ -58,6 +60,7 @@ pub struct Agent {
     parts: BTreeMap<PlanId, Part>,
     staging: BTreeMap<StepKey, Staging>,
     executor: Executor,
+    prober: Prober,
     outputs: Vec<AgentOutput>,
 }
 
@@ -65,8 +68,8 @@ impl Agent {
     /// An agent whose tasks have just started.
     pub fn new(tasks: impl IntoIterator<Item = Incarnation>) -> Self {
         let tasks = tasks.into_iter().map(|incarnation| TaskState { incarnation, resets: 0 }).collect();
-        let (parts, staging, executor) = Default::default();
-        Self { welcome: None, tasks, parts, staging, executor, outputs: Vec::new() }
+        let (parts, staging, executor, prober) = Default::default();
+        Self { welcome: None, tasks, parts, staging, executor, prober, outputs: Vec::new() }
     }
 
     /// Gives it a clock to time traced steps by.
@@ -74,6 +77,24 @@ impl Agent {
     pub fn with_clock(mut self, clock: Clock) -> Self {
         self.executor.use_clock(clock);
         self
+    }
+
+    /// Tells it which host it is on.
+    #[must_use]
+    pub fn on_host(mut self, host: Host) -> Self {
+        self.prober.host = host;
+        self
+    }
+
+    /// Probes one of its peers. This is due about ten times a second, and is told how late it comes.
+    pub fn probe(&mut self, overdue: Duration) {
+        let probe = self.prober.probe(&self.peers(), self.executor.now(), overdue.as_nanos() as u64);
+        self.outputs.extend(probe.map(|(peer, message)| AgentOutput::Peer(peer, message)));
+    }
+
+    /// The probes that have come back since the last call.
+    pub fn take_round_trips(&mut self) -> Vec<RoundTrip> {
+        std::mem::take(&mut self.prober.round_trips)
     }
 
     /// What it wants done, in order.
@@ -181,6 +202,10 @@ impl Agent {
                     message,
                 );
             }
+            PeerMessage::Probe(stamp, _) => {
+                self.outputs.push(AgentOutput::Peer(peer, PeerMessage::Echo(stamp, self.prober.host.id)))
+            }
+            PeerMessage::Echo(stamp, host) => self.prober.echoed(peer, host, stamp, self.executor.now()),
         }
     }
 

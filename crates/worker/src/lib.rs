@@ -7,6 +7,7 @@ mod agent;
 mod exchange;
 mod executor;
 mod message;
+mod probe;
 mod process;
 mod task;
 

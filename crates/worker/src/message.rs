@@ -11,6 +11,8 @@ use stepwise_protocol::{
 use stepwise_tensor::Tensor;
 use stepwise_trace::Timeline;
 
+use crate::probe::Stamp;
+
 /// From an agent to one of its tasks.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToTask {
@@ -70,6 +72,10 @@ pub enum PeerMessage {
     Transfer(Transfer),
     /// Up the tree: the sender and all below it have run their parts.
     Staged(StepKey),
+    /// Asks for an echo at once. The tensors are only ballast.
+    Probe(Stamp, Vec<Tensor>),
+    /// Answers a probe, from the host with this id.
+    Echo(Stamp, u64),
     /// From one of the sender's tasks to one of the receiver's, by their indices.
     Stream((u16, u16), StreamMessage),
 }
@@ -116,4 +122,4 @@ macro_rules! carry_transfers {
         }
     )*};
 }
-carry_transfers!(ToTask, FromTask, PeerMessage);
+carry_transfers!(ToTask, FromTask);

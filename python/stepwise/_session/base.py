@@ -215,6 +215,10 @@ class Session(ABC):
     def _compile(self, step: _core.Step, placer: str) -> tuple[Any, Explanation]:
         """Gives a handle for the three methods below."""
 
+    def _explain(self, handle: Any) -> Explanation | None:
+        """The step's present plan, if that can have changed and can be asked for."""
+        return None
+
     @abstractmethod
     def _release(self, handle: Any) -> None: ...
 

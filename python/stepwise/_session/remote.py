@@ -118,6 +118,11 @@ class RemoteSession(Session):
         handle, fields = self._native.compile(step, placer)
         return handle, Explanation(**fields)
 
+    def _explain(self, handle: int) -> Explanation | None:
+        with contextlib.suppress(Error):
+            return Explanation(**self._connection.call({"Explain": handle}))
+        return None
+
     def _release(self, handle: int) -> None:
         self._native.release(handle)
 

@@ -14,7 +14,7 @@ from stepwise import _core
 from stepwise._graph.tensor import Tensor
 from stepwise._graph.update import flatten_effects
 from stepwise._session.cancellable import wait_or_cancel
-from stepwise._session.records import Form, Result
+from stepwise._session.records import Explanation, Form, Result
 from stepwise._step import BuiltStep, build_step
 from stepwise.errors import Error
 
@@ -97,13 +97,17 @@ class CompiledStep:
     __call__ = run
 
     def explain(self) -> str:
-        """Where its operations run, what crosses between machines, and what it should cost."""
-        return self._plain.explanation.text
+        """Where its operations run, what crosses between machines, and what it should cost.
+
+        The cluster measures a step as it runs, and may plan it again. This and the figures below are of the
+        present plan, or of the last one heard of if the cluster cannot say.
+        """
+        return self._explanation().text
 
     @property
     def operations(self) -> int:
         """Its operations as placed, without transfers."""
-        return self._plain.explanation.operations
+        return self._explanation().operations
 
     @property
     def operations_as_written(self) -> int:
@@ -113,20 +117,25 @@ class CompiledStep:
     @property
     def tasks(self) -> int:
         """How many tasks it uses."""
-        return self._plain.explanation.tasks
+        return self._explanation().tasks
 
     @property
     def machines(self) -> int:
         """How many machines it uses."""
-        return self._plain.explanation.machines
+        return self._explanation().machines
 
     @property
     def predicted_seconds(self) -> float:
-        """The time per step that the planner expects, with many in flight."""
-        return self._plain.explanation.predicted_seconds
+        """The time per step that the planner expects, with as many in flight as there have been lately."""
+        return self._explanation().predicted_seconds
 
     def __repr__(self) -> str:
-        return f"<CompiledStep of {self.operations} operations on {self.tasks} tasks>"
+        known = self._plain.explanation
+        return f"<CompiledStep of {known.operations} operations on {known.tasks} tasks>"
+
+    def _explanation(self) -> Explanation:
+        self._plain.explanation = self.session._explain(self._plain.handle) or self._plain.explanation
+        return self._plain.explanation
 
     def _compile(self, fed: Iterable[Any]) -> Variant:
         return Variant(self.session, build_step(self._fetch, self._updates, fed), self._placer)

@@ -66,6 +66,9 @@ def train(site: Site, clients: Sequence[Client]) -> Record:
             wait(fits, return_when=FIRST_EXCEPTION)
             driver.stopped.set()
             driver.record.reports = [fit.result() for fit in fits]
+        # The plans may have changed, and cannot be asked for once the sessions close.
+        for step in steps:
+            step.explain()
         return driver.record
 
 

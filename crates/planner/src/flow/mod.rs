@@ -109,6 +109,11 @@ impl<'a> Flow<'a> {
         read.max(self.outputs(id).map(least).fold(0, u64::saturating_add))
     }
 
+    /// Whether the sizes of a node's outputs are known for sure.
+    pub fn is_static(&self, id: NodeId) -> bool {
+        self.node(id).outputs.iter().flat_map(|ty| &ty.dims).all(|dim| dim.known().is_some())
+    }
+
     pub fn outputs(&self, node: NodeId) -> impl Iterator<Item = Value> + use<> {
         (0..self.node(node).outputs.len() as u16).map(move |output| Value { node, output })
     }

@@ -35,6 +35,8 @@ pub(crate) struct Placement {
     pub spreads: Vec<Option<Rc<[TaskId]>>>,
     /// For each node that needs one task.
     pub tasks: Vec<Option<TaskId>>,
+    /// For each task of the cluster, the memory that shards leave.
+    pub free_bytes: Vec<u64>,
 }
 
 /// Gives one placement, or a few that only a full prediction can tell apart.
@@ -49,13 +51,15 @@ pub(crate) fn place(
         return Err(GraphError { operation: "step".into(), origin: Origin::default(), message });
     }
     let mut room = Room::new(cluster, Dice::of(placer));
+    room.avoid(flow.costs);
     let mut constraints = Constraints::resolve(flow, cluster)?;
     let affinity = affinity::Affinity::find(flow);
     let homes = variables::place(flow, &mut room, &constraints, &affinity, homes)?;
     constraints.settle_variables(flow, &room, &homes)?;
     let spreads = replicas::place(flow, &mut room, &mut constraints)?;
     let root = choose_root(flow, &mut room, &homes, &spreads);
-    let placement = Placement { root, homes, spreads, tasks: Vec::new() };
+    let placement =
+        Placement { root, homes, spreads, tasks: Vec::new(), free_bytes: room.free_bytes.clone() };
     let finalists = singles::place(flow, &mut room, &constraints, &affinity, &placement, placer)?;
     Ok(finalists.into_iter().map(|tasks| Placement { tasks, ..placement.clone() }).collect())
 }

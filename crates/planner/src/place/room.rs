@@ -5,7 +5,7 @@ use stepwise_graph::TaskKind;
 
 use super::Dice;
 use super::constraints::Allowed;
-use crate::{Cluster, TaskId};
+use crate::{Cluster, Costs, TaskId};
 
 /// Tasks are known by their positions in the cluster's list.
 pub(super) struct Room<'a> {
@@ -15,6 +15,8 @@ pub(super) struct Room<'a> {
     pub busy: Vec<f64>,
     /// With these, choices are made at random.
     pub dice: Option<Dice>,
+    /// Whether each is on a slow machine.
+    lagging: Vec<bool>,
     positions: FxHashMap<TaskId, usize>,
 }
 
@@ -29,8 +31,14 @@ impl<'a> Room<'a> {
                 .collect(),
             busy: vec![0.0; tasks.len()],
             dice,
+            lagging: vec![false; tasks.len()],
             positions: tasks.iter().enumerate().map(|(position, task)| (task.id, position)).collect(),
         }
+    }
+
+    /// Makes the tasks of slow machines a last resort.
+    pub fn avoid(&mut self, costs: &Costs) {
+        self.lagging = self.cluster.tasks.iter().map(|task| costs.lag(task.id.machine) > 0.0).collect();
     }
 
     pub fn position(&self, id: TaskId) -> Option<usize> {
@@ -59,10 +67,11 @@ impl<'a> Room<'a> {
     }
 
     /// Ever wider sets of the allowed tasks, to be tried in turn: those of the right kind before the others,
-    /// and spares only when the rest will not do. Tasks that were asked for by name are all alike.
+    /// and spares only when the rest will not do. Tasks that were asked for by name are all alike, unless they lag.
     pub fn choices(&self, allowed: &Allowed, kind: Option<TaskKind>) -> Vec<Vec<usize>> {
         let tasks = &self.cluster.tasks;
         let tier = |task: usize| match allowed.is_named {
+            _ if self.lagging[task] => 4,
             true => 0,
             false => {
                 2 * u8::from(kind.is_some_and(|kind| kind != tasks[task].spec.kind))
@@ -71,7 +80,7 @@ impl<'a> Room<'a> {
         };
         let up_to =
             |limit| allowed.tasks.iter().copied().filter(|&task| tier(task) <= limit).collect::<Vec<_>>();
-        let mut choices: Vec<_> = (0..4).map(up_to).filter(|tasks| !tasks.is_empty()).collect();
+        let mut choices: Vec<_> = (0..5).map(up_to).filter(|tasks| !tasks.is_empty()).collect();
         choices.dedup();
         choices
     }

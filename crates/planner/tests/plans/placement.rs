@@ -176,7 +176,7 @@ fn the_cost_placer_predicts_better_than_the_others_and_repeats_itself() {
     for is_trained in [false, true] {
         let step = irregular(600, 12, is_trained);
         let plans = PLACERS.map(|placer| plan_with(&step, &cluster, placer, &Costs::default()).unwrap().0);
-        let [cost, greedy, round_robin, _] = plans.each_ref().map(|plan| plan.predicted_seconds);
+        let [cost, greedy, round_robin, _] = plans.each_ref().map(|plan| plan.forecast.seconds);
         println!("cost {cost}, greedy {greedy}, round robin {round_robin}");
         assert!(cost <= greedy && cost < round_robin);
         assert!(plan(&step, &cluster).0 == plans[0]);
@@ -209,7 +209,7 @@ fn report_planning_times() {
                 costs: &costs,
             };
             let (plan, _) = stepwise_planner::plan(&request).unwrap();
-            let (elapsed, predicted_ms) = (started.elapsed(), plan.predicted_seconds * 1e3);
+            let (elapsed, predicted_ms) = (started.elapsed(), plan.forecast.seconds * 1e3);
             let peers = plan.machines.values().map(|machine| machine.peers.len()).max().unwrap();
             println!(
                 "{name}, {placer:?}: planned in {elapsed:.2?}, predicts {predicted_ms:.2} ms, {peers} peers at most"

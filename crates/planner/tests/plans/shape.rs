@@ -31,7 +31,7 @@ fn messages(program: &Program) -> (Vec<usize>, Vec<usize>) {
 fn a_tower_wakes_twice_and_sends_twice() {
     let cluster = cluster(80, 400, 8);
     let (plan, homes) = plan(&Ranker::FULL.step(), &cluster);
-    println!("{}", plan.explanation);
+    println!("{}\n{}", plan.forecast.text, plan.description);
     for program in towers(&plan, &cluster) {
         let (mut receives, sends) = messages(program);
         receives.sort_unstable();
@@ -49,7 +49,7 @@ fn with_a_fed_batch_the_gradient_does_not_wait_for_the_loss() {
     let cluster = cluster(8, 40, 8);
     let (plan, _) =
         plan(&Ranker { towers: 40, rows: 9999, shards: 8, is_fed: true, ..Ranker::FULL }.step(), &cluster);
-    println!("{}", plan.explanation);
+    println!("{}\n{}", plan.forecast.text, plan.description);
     // The first machine also works out the mean. Elsewhere, the losses leave with the gradients.
     for program in &towers(&plan, &cluster)[8..] {
         assert_eq!(messages(program).1.last(), Some(&8), "{:?}", messages(program));

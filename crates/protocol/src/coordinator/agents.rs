@@ -135,6 +135,7 @@ impl Coordinator {
             connection: Some(connection),
             incarnation: join.incarnation,
             address: join.address,
+            host: join.host,
             welcomed: cx.out.position(),
             heard: Some(cx.now),
             health: join.health.clone(),
@@ -203,6 +204,8 @@ impl Coordinator {
         if cx.out.is_durable(machine.welcomed) && cx.out.doubt(cx.now) < cx.settings.silence {
             cx.command_at_once(id, Command::Pong);
         }
+        cx.gauges.hear(id, &health.round_trips, cx.now);
+        cx.members.machines[id.index()].heard_at_step = cx.gauges.steps;
         for &peer in &health.unreachable {
             // One that the leader misses too has more likely died. If not, the next heartbeat says the same again.
             let is_up = peer != id && self.cx.members.connection(peer).is_some() && !self.cx.is_overdue(peer);

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use stepwise_planner::{MachineId, TaskId};
 
+use super::gauges::Gauges;
 use super::io::{Effect, StoreCall, StoreCallId};
 use super::members::Members;
 use super::outbox::Outbox;
@@ -20,6 +21,7 @@ pub(super) struct Context {
     pub ledger: Ledger,
     pub out: Outbox,
     pub members: Members,
+    pub gauges: Gauges,
     pub leadership: Leadership,
     pub settings: Settings,
     /// How long this leader has been awake. Its own stalls do not count, so they are blamed on no one else.
@@ -48,6 +50,7 @@ impl Context {
         Self {
             out: Outbox::new(ledger.tip, leadership.seed),
             members: Members::default(),
+            gauges: Gauges::default(),
             ledger,
             leadership,
             settings,

@@ -8,7 +8,7 @@ use stepwise_planner::{Cluster, MachineId, Task, TaskId};
 use super::context::Context;
 use super::io::ConnectionId;
 use super::wait::Wait;
-use crate::control::Health;
+use crate::control::{Health, Host};
 use crate::ledger::{MachineEntry, Presence};
 use crate::{Incarnation, Ledger, Slack};
 
@@ -38,11 +38,14 @@ pub(super) struct Machine {
     pub connection: Option<ConnectionId>,
     pub incarnation: Incarnation,
     pub address: String,
+    pub host: Host,
     /// The record that its welcome waits for.
     pub welcomed: u64,
     /// When it was last heard. It has not been in this term if there is none.
     pub heard: Option<Duration>,
     pub health: Health,
+    /// The cluster's count of steps when it last said how it was.
+    pub heard_at_step: u64,
     /// The tasks that are frozen, and since when.
     pub frozen: BTreeMap<u16, Duration>,
     /// The lives that the leader has ordered ended, which are no step's fault.
@@ -184,9 +187,9 @@ impl Context {
         cluster
     }
 
-    /// The spares still held back. Each ordinary machine that is away or draining calls up the one most like it.
+    /// The spares still held back. Each ordinary machine that is away, draining or slow calls up the one most like it.
     pub fn reserve(&self) -> Vec<MachineId> {
-        let is_up = |id| self.members.connection(id).is_some() && !self.is_draining(id);
+        let is_up = |id| self.members.connection(id).is_some() && !self.is_draining(id) && !self.gauges.is_slow(id);
         let mut spares: Vec<_> = self.machines().filter(|(id, entry)| entry.spare && is_up(*id)).collect();
         for (_, lost) in self.machines().filter(|(id, entry)| !entry.spare && !is_up(*id)) {
             let likeness = |spare: &MachineEntry| {

@@ -9,6 +9,7 @@ mod agents;
 mod burial;
 mod clients;
 mod context;
+mod gauges;
 mod io;
 mod job;
 mod members;
@@ -31,6 +32,7 @@ pub use settings::{Leadership, Settings};
 use self::burial::Burials;
 use self::clients::{Binding, Client};
 use self::context::Context;
+use self::job::Outcome;
 use self::members::Machine;
 use self::outbox::Caller;
 use self::recovery::Recovery;
@@ -115,7 +117,10 @@ impl Coordinator {
             }
             Input::Confirmed => self.cx.out.confirmed(),
             Input::Planned(Planned { workspace, outcome }) => {
-                self.visit(workspace, |workspace, cx| workspace.planned(cx, outcome));
+                self.visit(workspace, |workspace, cx| match *outcome {
+                    Outcome::Plan(plan, incumbent) => workspace.planned(cx, plan, incumbent),
+                    Outcome::Review(plan, findings) => workspace.reviewed(cx, plan, findings),
+                })
             }
             Input::Stored(call, outcome) => self.stored(call, outcome),
             Input::Masters(masters) => self.cx.leadership.masters = masters,
@@ -147,6 +152,7 @@ impl Coordinator {
 
     fn tick(&mut self) {
         self.watch_agents();
+        self.cx.gauges.tick(self.cx.now);
         self.survey_when_due();
         self.burials.advance(&mut self.cx);
         self.workspaces.values_mut().for_each(|workspace| workspace.tick(&mut self.cx));

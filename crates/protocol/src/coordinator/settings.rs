@@ -36,6 +36,12 @@ pub struct Settings {
     pub shard_grace: Duration,
     /// How many checkpoints a workspace keeps.
     pub checkpoints_kept: usize,
+    /// A plan's pace is measured over at least this long.
+    pub spell: Duration,
+    /// And over at least this many steps.
+    pub spell_steps: u32,
+    /// How much faster a new plan must promise to be, to replace one that works.
+    pub least_gain_percent: i32,
 }
 
 impl Default for Settings {
@@ -48,6 +54,9 @@ impl Default for Settings {
             patience: Duration::from_secs(12),
             shard_grace: Duration::from_secs(45),
             checkpoints_kept: 5,
+            spell: Duration::from_millis(500),
+            spell_steps: 16,
+            least_gain_percent: 12,
         }
     }
 }

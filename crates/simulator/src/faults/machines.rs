@@ -1,8 +1,10 @@
-//! Whole machines die, freeze, join and leave.
+//! Whole machines die, freeze, slow down, join and leave.
+
+use std::time::Duration;
 
 use super::{Blow, Fault, Harm, running, running_machines};
 use crate::scenario::MachineSpec;
-use crate::world::Role;
+use crate::world::{Role, World};
 
 const MOST_MACHINES: usize = 8;
 
@@ -16,6 +18,19 @@ pub const FREEZE: Fault = Fault {
     name: "freeze a machine",
     harm: Harm::Steps,
     strike: |world, random| Blow::freeze(random.pick(&running_machines(world))?, world),
+};
+
+pub const SLOW: Fault = Fault {
+    name: "slow a machine down",
+    harm: Harm::Time,
+    strike: |world, random| {
+        let node = random.pick(&running_machines(world))?;
+        let set_lag = move |world: &mut World, lag| {
+            world.machine(node).into_iter().for_each(|(machine, _)| machine.set_lag(lag))
+        };
+        set_lag(world, random.span(20, 100));
+        Blow::new(world.env.name(node), move |world| set_lag(world, Duration::ZERO))
+    },
 };
 
 pub const JOIN: Fault = Fault {

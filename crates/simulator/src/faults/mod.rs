@@ -20,6 +20,7 @@ pub const FAULTS: &[Fault] = &[
     clients::CRASH,
     machines::CRASH,
     machines::FREEZE,
+    machines::SLOW,
     machines::JOIN,
     machines::LEAVE,
     machines::BLACKOUT,

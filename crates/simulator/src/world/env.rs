@@ -1,6 +1,7 @@
 //! Everything outside the processes: the clock, the queue of events, the hosts and the trace. The network,
 //! the log and the store add their methods in their own files.
 
+use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::fmt::Arguments;
@@ -15,6 +16,16 @@ use crate::scenario::Pace;
 
 const STRAGGLER_FACTOR: u32 = 15;
 const LONGEST_TRACE_LINE: usize = 600;
+
+thread_local! {
+    /// The time of the event in hand. A seed runs on one thread.
+    static NOW: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// What workers time their traces and probes by.
+pub(super) fn clock() -> i64 {
+    NOW.get().as_nanos() as i64
+}
 
 /// A host. The masters come first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -142,6 +153,7 @@ impl Env {
         self.queue.pop();
         self.free_slots.push(slot);
         self.now = time;
+        NOW.set(time);
         self.slots[slot].take()
     }
 

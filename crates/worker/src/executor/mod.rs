@@ -133,6 +133,11 @@ impl Executor {
         self.recorder.clock = Some(clock);
     }
 
+    /// The time by that clock.
+    pub fn now(&self) -> i64 {
+        self.recorder.now()
+    }
+
     /// What it has recorded for a trace.
     pub fn take_timeline(&mut self, trace: TraceId, place: Place) -> Timeline {
         self.recorder.take(trace, place)

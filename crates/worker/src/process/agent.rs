@@ -15,6 +15,7 @@ use stepwise_protocol::control::{Command, Health, Join, Report};
 use tokio::sync::{mpsc, watch};
 
 use super::children::Children;
+use super::host;
 use super::leader::{self, LeaderEvent};
 use super::{AgentConfig, TICK, WorkerError, new_incarnation};
 use crate::{Agent, AgentOutput, PeerMessage};
@@ -44,6 +45,7 @@ struct AgentProcess {
     /// What the next leader will be told.
     join: watch::Sender<Join>,
     next_tick: Instant,
+    next_probe: Instant,
     ticks: u64,
     slack: Slack,
 }
@@ -68,12 +70,20 @@ impl AgentProcess {
         let lives: Vec<_> =
             children.vacancies().into_iter().map(|task| children.start(task)).collect::<Result<_, _>>()?;
 
-        let (incarnation, health) = (new_incarnation()?, health(&children, &mesh));
-        let join =
-            watch::Sender::new(Join { name, incarnation, address, spare, tasks, health, workspaces: vec![] });
+        let (incarnation, health, host) = (new_incarnation()?, health(&children, &mesh), host::identify());
+        let join = watch::Sender::new(Join {
+            name,
+            incarnation,
+            address,
+            host,
+            spare,
+            tasks,
+            health,
+            workspaces: vec![],
+        });
         let waker = Arc::new(Waker::new(poll.registry(), leader_token)?);
         let leader_events = leader::start(masters, security, join.subscribe(), waker)?;
-        let (agent, next_tick) = (Agent::new(lives).with_clock(super::clock), Instant::now());
+        let (agent, next_tick) = (Agent::new(lives).with_clock(super::clock).on_host(host), Instant::now());
         Ok(Self {
             agent,
             poll,
@@ -84,13 +94,14 @@ impl AgentProcess {
             reports: None,
             join,
             next_tick,
+            next_probe: next_tick,
             ticks: 0,
             slack: Slack::NONE,
         })
     }
 
     fn turn(&mut self, events: &mut Events) -> Result<ControlFlow<()>, WorkerError> {
-        let idle = self.next_tick.saturating_duration_since(Instant::now());
+        let idle = self.next_tick.min(self.next_probe).saturating_duration_since(Instant::now());
         match self.poll.poll(events, Some(if self.agent.is_ready() { Duration::ZERO } else { idle })) {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error.into()),
             _ => {}
@@ -110,8 +121,14 @@ impl AgentProcess {
                 return Ok(ControlFlow::Break(()));
             }
         }
-        if Instant::now() >= self.next_tick {
+        let now = Instant::now();
+        if now >= self.next_tick {
             self.tick();
+        }
+        if now >= self.next_probe {
+            self.agent.probe(now - self.next_probe);
+            // At uneven times, or they could fall into step with a throttle and never meet it.
+            self.next_probe = now + TICK / 2 + TICK * (super::clock() / 1000 % 97) as u32 / 97;
         }
         self.hear_peers();
         self.agent.advance();
@@ -238,17 +255,29 @@ impl AgentProcess {
     }
 
     fn heartbeat(&mut self) {
-        let health = health(&self.children, &self.mesh);
+        let (health, round_trips) = (health(&self.children, &self.mesh), self.agent.take_round_trips());
         self.join
             .send_modify(|join| (join.health, join.workspaces) = (health.clone(), self.agent.workspaces()));
-        self.report(Report::Heartbeat(health));
+        self.report(Report::Heartbeat(Health { round_trips, ..health }));
     }
 }
 
 fn health(children: &Children, mesh: &Mesh<PeerMessage>) -> Health {
     let ((sent_bytes, received_bytes), unreachable) =
         (mesh.traffic(), mesh.unreachable().map(MachineId).collect());
-    Health { tasks: children.health(), unreachable, sent_bytes, received_bytes, pid: std::process::id() }
+    let (tasks, pid) = (children.health(), std::process::id());
+    let (agent_nanos, task_nanos) =
+        (host::processor_nanos(pid), tasks.iter().map(|task| host::processor_nanos(task.pid)).sum());
+    Health {
+        tasks,
+        unreachable,
+        sent_bytes,
+        received_bytes,
+        pid,
+        agent_nanos,
+        task_nanos,
+        round_trips: Vec::new(),
+    }
 }
 
 fn resolve(address: &str) -> Result<SocketAddr, WorkerError> {

@@ -2,6 +2,7 @@
 
 mod agent;
 mod children;
+mod host;
 mod leader;
 mod store;
 mod task;

@@ -296,6 +296,7 @@ impl World {
         self.agents[machine].connection = Some(ConnectionId(self.fresh_id()));
         let kind = if machine == COMPUTE { TaskKind::Compute } else { TaskKind::Parameter };
         let join = Join {
+            host: Default::default(),
             name: format!("machine-{machine}"),
             incarnation: Incarnation(0),
             address: String::new(),

@@ -4,6 +4,7 @@
 //! the `sequencer` once `plans` and `shards` say that the workers are ready for it. `epochs` and `rollback`
 //! deal with faults. `reads` and `saves` run as `errands` beside the steps, and `publisher` writes manifests.
 //! `copies` decides which tasks hold each shard, `streams` makes new copies, and `moves` answers requests for them.
+//! `tuning` measures the plans that run, and replaces those that were wrong.
 
 mod admission;
 mod cancel;
@@ -27,6 +28,7 @@ mod sessions;
 mod shards;
 mod streams;
 mod traces;
+mod tuning;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -178,7 +180,7 @@ impl Workspace {
         callers.extend(self.sessions.values().flat_map(|session| &session.queue).map(|item| item.caller));
         callers.extend(self.saves.iter().map(|save| save.caller));
         callers.extend(self.reads.callers().chain(self.publisher.callers()).chain(self.moves.callers()));
-        callers.extend(self.tracing.iter().map(|tracing| tracing.caller));
+        callers.extend(self.tracing.as_ref().and_then(Tracing::caller));
         let machines = self.shards.machines();
         cx.record(Change::DropWorkspace(self.id));
         callers.into_iter().for_each(|caller| cx.out.refuse(caller, error.clone()));

@@ -5,15 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stepwise_graph::{Step, TaskKind};
-use stepwise_planner::{Homes, Placer, Plan, Standbys, TaskId};
+use stepwise_planner::{Forecast, Homes, Placer, Plan, Standbys, TaskId};
 
 use super::Workspace;
 use super::compiled::{Compiled, Fingerprint};
 use super::plans::{Layout, PlanEntry, Plans};
-use crate::client::{CompiledId, Error, Explanation, Reply, SessionId};
+use crate::client::{CompiledId, Error, Reply, SessionId};
 use crate::coordinator::context::Context;
 use crate::coordinator::io::{ConnectionId, Effect};
-use crate::coordinator::job::{PlanJob, Unplanned};
+use crate::coordinator::job::{PlanJob, Search, Unplanned};
 use crate::coordinator::members::shard_bytes;
 use crate::coordinator::outbox::Caller;
 use crate::coordinator::wait::{Patience, Wait};
@@ -110,13 +110,29 @@ impl Workspace {
                 Ok(()) => {
                     // Installing starts now, and its outcome is the first step's business.
                     let _ = self.prepare(cx, fingerprint);
-                    let layout = self.plans.entry(fingerprint).layout.as_ref().expect("it is laid out");
-                    cx.out.reply(compiling.caller, Ok(Reply::Compiled(explain(layout))));
+                    let explanation = self.plans.entry(fingerprint).explain().expect("it is laid out");
+                    cx.out.reply(compiling.caller, Ok(Reply::Compiled(explanation)));
                 }
                 Err(Some(error)) => cx.out.refuse(compiling.caller, error),
                 Err(None) => self.plans.compiles.push(compiling),
             }
         }
+    }
+
+    pub(super) fn explain(
+        &mut self,
+        cx: &mut Context,
+        session: SessionId,
+        caller: Caller,
+        id: CompiledId,
+    ) -> Result<(), Error> {
+        self.check_access(cx, session)?;
+        let compiled = self.sessions[&session].compiled.get(&id);
+        let explanation = compiled.and_then(|compiled| self.plans.entry(compiled.fingerprint).explain());
+        let explanation =
+            explanation.ok_or_else(|| Error::Invalid("the step has no plan just now".into()))?;
+        cx.out.reply(caller, Ok(Reply::Compiled(explanation)));
+        Ok(())
     }
 
     /// Checks that a step has a plan that can be used now, and otherwise sees to getting one.
@@ -125,20 +141,29 @@ impl Workspace {
         if entry.route().is_some() || entry.layout.as_ref().is_some_and(|layout| layout.is_usable(cx)) {
             return Ok(());
         }
-        self.plan(cx, fingerprint)?;
+        self.plan(cx, fingerprint, false)?;
         Err(Wait::Busy)
     }
 
-    /// Plans a step again once the cluster has grown. Its old plan runs meanwhile.
+    /// Plans a step again once the cluster has grown, or more is known of it. Its old plan runs meanwhile.
     pub(super) fn improve(&mut self, cx: &mut Context, fingerprint: Fingerprint) {
-        let layout = self.plans.entry(fingerprint).layout.as_ref();
-        let is_dated = layout.is_some_and(|layout| layout.growth != cx.members.growth);
-        if is_dated && cx.quiet() >= SETTLING && self.plans.planning.is_none() {
-            let _ = self.plan(cx, fingerprint);
+        let is_free = self.plans.planning.is_none();
+        let entry = self.plans.entry(fingerprint);
+        let Some(layout) = entry.layout.as_ref().filter(|_| is_free && cx.quiet() >= SETTLING) else {
+            return;
+        };
+        let has_grown = layout.growth != cx.members.growth;
+        if has_grown || entry.tuning.wants_search(cx, entry.compiled.placer, &layout.plan.forecast) {
+            let _ = self.plan(cx, fingerprint, !has_grown);
         }
     }
 
-    pub fn planned(&mut self, cx: &mut Context, outcome: Result<(Plan, Vec<Homes>), Unplanned>) {
+    pub fn planned(
+        &mut self,
+        cx: &mut Context,
+        outcome: Result<(Plan, Vec<Homes>), Unplanned>,
+        incumbent: Option<Forecast>,
+    ) {
         let Some(Planning { compiled, bindings, declarations, growth, used }) = self.plans.planning.take()
         else {
             return;
@@ -152,10 +177,29 @@ impl Workspace {
             Ok(planned) => planned,
             Err(why) => {
                 // Any old plan will have to do.
-                entry.layout.iter_mut().for_each(|layout| layout.growth = growth);
+                if let Some(layout) = &mut entry.layout {
+                    layout.growth = growth;
+                    entry.tuning.end_search(&layout.plan.forecast);
+                }
                 return entry.refusal = Some(Refusal { why, at: cx.now, growth });
             }
         };
+        if let Some(forecast) = &incumbent
+            && let Some(layout) = entry.layout.as_mut().filter(|layout| layout.is_usable(cx))
+        {
+            let changes = entry.tuning.is_worth_a_change(cx, forecast, &plan.forecast);
+            tracing::info!(
+                old = forecast.seconds,
+                new = plan.forecast.seconds,
+                changes,
+                "planned a step again"
+            );
+            layout.plan.forecast = forecast.clone();
+            entry.tuning.end_search(if changes { &plan.forecast } else { forecast });
+            if !changes {
+                return;
+            }
+        }
         let held = bindings.iter().zip(homes.iter().zip(&plan.standbys)).filter(|(bound, _)| bound.is_none());
         let new: Vec<_> =
             declarations.into_iter().zip(held).map(|(declaration, (_, held))| (declaration, held)).collect();
@@ -181,14 +225,16 @@ impl Workspace {
             .layout
             .as_ref()
             .is_some_and(|old| old.plan.root == plan.root && old.plan.machines == plan.machines);
-        (entry.layout, entry.refusal) = (Some(Layout { plan, variables, homes, growth }), None);
+        let old = entry.layout.replace(Layout { plan, variables, homes, growth });
+        (entry.refusal, entry.tuning.trial) = (None, None);
         if !is_same {
+            old.filter(|_| incumbent.is_some()).into_iter().for_each(|old| entry.tuning.begin_trial(old));
             self.plans.retire(compiled.fingerprint);
         }
     }
 
     /// Sets the planner to work on a step, if it can be.
-    fn plan(&mut self, cx: &mut Context, fingerprint: Fingerprint) -> Result<(), Wait> {
+    fn plan(&mut self, cx: &mut Context, fingerprint: Fingerprint, must_gain: bool) -> Result<(), Wait> {
         let compiled = self.plans.entry(fingerprint).compiled.clone();
         let bindings = self.bind(cx, &compiled.step)?;
         if let Some(refusal) = &self.plans.entry(fingerprint).refusal {
@@ -208,8 +254,11 @@ impl Workspace {
         // A step's old plan is no rival to its new one.
         let own = self.plans.entry(fingerprint).route().cloned();
         let is_own = |task| own.as_ref().is_some_and(|route| route.uses(task));
-        let job = PlanJob {
-            workspace: self.id,
+        let entry = self.plans.entry(fingerprint);
+        entry.tuning.begin_search(cx);
+        let search = Search {
+            costs: entry.tuning.costs(cx),
+            incumbent: entry.layout.as_ref().filter(|_| must_gain).map(|layout| layout.plan.model.clone()),
             step: compiled.step.clone(),
             placer: compiled.placer,
             homes: bindings.iter().map(|bound| bound.as_ref().map(|it| it.1.clone())).collect(),
@@ -220,7 +269,7 @@ impl Workspace {
             cluster: cx.loaded(cx.cluster(), is_own),
             whole: cx.loaded(cx.whole_cluster(), is_own),
         };
-        cx.out.at_once(Effect::Plan(Box::new(job)));
+        cx.out.at_once(Effect::Plan(Box::new(PlanJob::search(self.id, search))));
         let (growth, used) = (cx.members.growth, shard_bytes(&cx.ledger));
         self.plans.planning = Some(Planning { compiled, bindings, declarations, growth, used });
         Ok(())
@@ -319,14 +368,4 @@ fn fit(cx: &Context, used: &BTreeMap<TaskId, u64>, new: &[(Declaration, (&Homes,
                 .get(&task.id)
                 .is_none_or(|bytes| is_as_planned || task.used_bytes + bytes <= task.spec.memory_bytes)
         })
-}
-
-fn explain(layout: &Layout) -> Explanation {
-    Explanation {
-        text: layout.plan.explanation.clone(),
-        operations: layout.plan.operations,
-        tasks: layout.tasks().count() as u32,
-        machines: layout.plan.machines.len() as u32,
-        predicted_seconds: layout.plan.predicted_seconds,
-    }
 }

@@ -8,7 +8,9 @@ use stepwise_planner::{Homes, MachineId, MachinePlan, Place, Plan, TaskId};
 
 use super::compiled::{Compiled, Fingerprint};
 use super::planning::{Compiling, Planning, Refusal};
+use super::tuning::Tuning;
 use super::{Fault, Workspace};
+use crate::client::Explanation;
 use crate::control::{Command, Install};
 use crate::coordinator::context::Context;
 use crate::coordinator::wait::Wait;
@@ -25,6 +27,8 @@ pub(super) struct Plans {
     pub compiles: Vec<Compiling>,
     /// The planner works on one step at a time, so that each plan sees the load and variables of the last.
     pub planning: Option<Planning>,
+    /// Whether a trace is being analysed.
+    pub is_reviewing: bool,
     /// Installed, but not to be launched again.
     retired: Vec<Arc<Route>>,
 }
@@ -35,6 +39,7 @@ pub(super) struct PlanEntry {
     pub compiled: Arc<Compiled>,
     pub layout: Option<Layout>,
     pub refusal: Option<Refusal>,
+    pub tuning: Tuning,
     installation: Option<Installation>,
     wanted_at: Duration,
 }
@@ -64,6 +69,8 @@ pub(super) struct Route {
     pub root: MachineId,
     pub variables: Vec<VariableId>,
     pub writes: Arc<[VariableId]>,
+    /// How many of its steps there is memory for.
+    pub most_in_flight: u32,
     /// Both ascend.
     machines: Vec<MachineId>,
     tasks: Vec<TaskId>,
@@ -116,11 +123,37 @@ impl Layout {
 
 impl PlanEntry {
     pub fn new(compiled: Compiled, now: Duration) -> Self {
-        Self { compiled: Arc::new(compiled), layout: None, refusal: None, installation: None, wanted_at: now }
+        let tuning = Tuning::default();
+        Self {
+            compiled: Arc::new(compiled),
+            tuning,
+            layout: None,
+            refusal: None,
+            installation: None,
+            wanted_at: now,
+        }
     }
 
     pub fn route(&self) -> Option<&Arc<Route>> {
         self.installation.as_ref().map(|installation| &installation.route)
+    }
+
+    pub fn explain(&self) -> Option<Explanation> {
+        let layout = self.layout.as_ref()?;
+        let Plan { operations, machines, forecast, description, .. } = &layout.plan;
+        let (headline, details) = description.split_once('\n').unwrap_or((description, ""));
+        let measured = self
+            .tuning
+            .pace
+            .seconds
+            .map(|seconds| format!("Measured lately: {:.3} ms a step.\n", seconds * 1e3));
+        Some(Explanation {
+            text: format!("{headline}\n{}{}\n{details}", measured.unwrap_or_default(), forecast.text),
+            operations: *operations,
+            tasks: layout.tasks().count() as u32,
+            machines: machines.len() as u32,
+            predicted_seconds: forecast.seconds,
+        })
     }
 
     /// Every installation has an id of its own, so no answer about an earlier one can be taken for its.
@@ -131,6 +164,7 @@ impl PlanEntry {
             root: layout.plan.root,
             variables: layout.variables.clone(),
             writes: self.compiled.writes.iter().map(|variable| layout.variables[variable.index()]).collect(),
+            most_in_flight: layout.plan.model.most_in_flight(),
             machines: layout.plan.machines.keys().copied().collect(),
             tasks: layout.tasks().collect(),
         };
@@ -151,6 +185,13 @@ impl PlanEntry {
 impl Plans {
     pub fn entry(&mut self, fingerprint: Fingerprint) -> &mut PlanEntry {
         self.entries.get_mut(&fingerprint).expect("a plan is kept while anything refers to it")
+    }
+
+    /// A step's entry, if this installation is still the one that runs it.
+    pub fn running(&mut self, fingerprint: Fingerprint, plan: PlanId) -> Option<&mut PlanEntry> {
+        self.entries
+            .get_mut(&fingerprint)
+            .filter(|entry| entry.route().is_some_and(|route| route.plan == plan))
     }
 
     pub fn retire(&mut self, fingerprint: Fingerprint) {
@@ -184,7 +225,7 @@ impl Plans {
     /// Forgets the plans whose variables have been dropped or moved.
     pub fn check_variables(&mut self, book: &Book) {
         for entry in self.entries.values_mut() {
-            entry.refusal = None;
+            (entry.refusal, entry.tuning.trial) = (None, None);
             if entry.layout.as_ref().is_some_and(|layout| !layout.matches(book)) {
                 entry.layout = None;
                 self.retired.extend(entry.installation.take().map(|installation| installation.route));

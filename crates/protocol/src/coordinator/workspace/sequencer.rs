@@ -118,13 +118,17 @@ impl Workspace {
     pub(super) fn commit(&mut self, cx: &mut Context) {
         while self.dropped_by.is_none() && self.order.slots.front().is_some_and(|slot| self.is_due(slot)) {
             let Slot { item, flight } = self.order.slots.pop_front().expect("there is a front");
-            let Some(Flight { key, route, outcome: Some(outcome), .. }) = flight else {
+            let Some(Flight { key, route, launched, outcome: Some(outcome) }) = flight else {
                 self.perform(cx, item);
                 continue;
             };
             self.order.running -= 1;
             match outcome {
-                Ok(fetches) => self.commit_step(cx, item, key.step, &route, fetches),
+                Ok(fetches) => {
+                    let fingerprint = item.step().expect("only steps fly").compiled.fingerprint;
+                    self.time_step(cx, fingerprint, route.plan, launched);
+                    self.commit_step(cx, item, key.step, &route, fetches);
+                }
                 // Only now is the fault known to be its own: until it was first, its inputs were tentative.
                 Err(failure) => {
                     let step = &item.step().expect("only steps fly").compiled.step;
@@ -244,6 +248,11 @@ impl Workspace {
         // A retry waits for the attempt in flight, and then finds its outcome.
         let mut running = self.order.slots.iter().filter_map(|slot| slot.item.step());
         if !self.has_room(cx) || (self.keys.attempts(key) > 1 && running.any(|step| step.key == key)) {
+            return Turn::Passed;
+        }
+        if self.order.flights().filter(|flight| flight.route.plan == route.plan).count()
+            >= route.most_in_flight as usize
+        {
             return Turn::Passed;
         }
         if self.order.suspects.must_run_alone(key) {

@@ -146,6 +146,7 @@ impl Workspace {
             Request::Move(request) => {
                 self.check_access(cx, id).and_then(|()| self.begin_move(cx, caller, &request))
             }
+            Request::Explain(compiled) => self.explain(cx, id, caller, compiled),
             Request::Acknowledge(generation) => return self.acknowledge(cx, id, caller, generation),
             Request::Release(compiled) => {
                 self.sessions.entry(id).and_modify(|session| drop(session.compiled.remove(&compiled)));

@@ -8,22 +8,36 @@ use stepwise_planner::{MachineId, Place};
 use stepwise_trace::{Timeline, Trace};
 
 use super::Workspace;
+use super::compiled::Fingerprint;
 use super::plans::Route;
 use crate::client::{Error, Reply};
 use crate::control::Command;
 use crate::coordinator::context::Context;
 use crate::coordinator::outbox::Caller;
-use crate::{StepId, TraceId};
+use crate::{PlanId, StepId, TraceId};
 
 const MOST_STEPS: u32 = 32;
 /// How long a trace waits for its steps, and then for its timelines. After that it makes do with what it has.
 const PATIENCE: Duration = Duration::from_secs(10);
 
+/// The steps in a review. With three, the median leaves out an interruption.
+const REVIEWED_STEPS: u32 = 3;
+/// About the most instructions that a review gathers. Of a larger plan it takes a different sample of machines each
+/// time, and what the others recorded is soon pushed out.
+const REVIEWED_SPANS: usize = 250_000;
+
+#[derive(Clone, Copy, Debug)]
+enum Purpose {
+    Request(Caller),
+    /// Of one installation of a plan, on one in so many of its machines.
+    Review(Fingerprint, PlanId, u64),
+}
+
 /// The trace that is being taken.
 #[derive(Debug)]
 pub(super) struct Tracing {
     id: TraceId,
-    pub caller: Caller,
+    purpose: Purpose,
     /// How many more launches to mark.
     launches: u32,
     /// The processes that ran any of the steps, until each has answered.
@@ -33,26 +47,53 @@ pub(super) struct Tracing {
     trace: Trace,
 }
 
+impl Tracing {
+    fn new(cx: &mut Context, purpose: Purpose, launches: u32) -> Self {
+        let (id, places, trace) = (TraceId(cx.fresh_id()), BTreeSet::new(), Trace::default());
+        Self { id, purpose, launches, places, gathering: false, since: cx.now, trace }
+    }
+
+    pub fn caller(&self) -> Option<Caller> {
+        if let Purpose::Request(caller) = self.purpose { Some(caller) } else { None }
+    }
+}
+
 impl Workspace {
+    /// Starts a trace for a client. It takes the place of any that the leader was taking for itself.
     pub(super) fn trace(&mut self, cx: &mut Context, caller: Caller, steps: u32) -> Result<(), Error> {
         if !(1..=MOST_STEPS).contains(&steps) {
             return Err(Error::Invalid(format!("a trace is of 1 to {MOST_STEPS} steps")));
         }
-        if self.tracing.is_some() {
+        if self.tracing.as_ref().and_then(Tracing::caller).is_some() {
             return Err(Error::Overloaded("the workspace is being traced already".into()));
         }
-        let (id, places, trace) = (TraceId(cx.fresh_id()), BTreeSet::new(), Trace::default());
-        self.tracing =
-            Some(Tracing { id, caller, launches: steps, places, gathering: false, since: cx.now, trace });
+        self.tracing = Some(Tracing::new(cx, Purpose::Request(caller), steps));
         Ok(())
+    }
+
+    pub(super) fn trace_for_review(
+        &mut self,
+        cx: &mut Context,
+        step: Fingerprint,
+        plan: PlanId,
+        instructions: usize,
+    ) {
+        let stride = (instructions * REVIEWED_STEPS as usize).div_ceil(REVIEWED_SPANS).max(1) as u64;
+        self.tracing = Some(Tracing::new(cx, Purpose::Review(step, plan, stride), REVIEWED_STEPS));
     }
 
     /// The trace that a launch belongs to, if any.
     pub(super) fn mark_for_trace(&mut self, id: StepId, step: &Step, route: &Route) -> Option<TraceId> {
         let tracing = self.tracing.as_mut().filter(|tracing| tracing.launches > 0 && !tracing.gathering)?;
+        let (origins, stride) = match tracing.purpose {
+            Purpose::Request(_) => (step.graph.nodes().iter().map(|node| node.origin.clone()).collect(), 1),
+            Purpose::Review(_, plan, stride) if plan == route.plan => (Vec::new(), stride),
+            Purpose::Review(..) => return None,
+        };
         tracing.launches -= 1;
-        tracing.places.extend(route.places());
-        tracing.trace.steps.insert(id.0, step.graph.nodes().iter().map(|node| node.origin.clone()).collect());
+        let is_sampled = |place: &Place| (u64::from(place.machine().0) + tracing.id.0).is_multiple_of(stride);
+        tracing.places.extend(route.places().filter(is_sampled));
+        tracing.trace.steps.insert(id.0, origins);
         Some(tracing.id)
     }
 
@@ -70,6 +111,11 @@ impl Workspace {
 
     pub(super) fn advance_trace(&mut self, cx: &mut Context) {
         let Some(tracing) = &mut self.tracing else { return };
+        if let Purpose::Review(step, plan, _) = tracing.purpose
+            && self.plans.running(step, plan).is_none()
+        {
+            return self.tracing = None;
+        }
         let overdue = cx.now - tracing.since >= PATIENCE;
         let is_over = |&last: &u64| cx.book(self.id).committed.0 >= last || self.order.running == 0;
         let all_over = tracing.launches == 0 && tracing.trace.steps.keys().next_back().is_some_and(is_over);
@@ -80,9 +126,12 @@ impl Workspace {
                 .into_iter()
                 .for_each(|machine| cx.command(machine, Command::SendTrace(self.id, tracing.id)));
         } else if tracing.gathering && (tracing.places.is_empty() || overdue) {
-            let Tracing { caller, mut trace, .. } = self.tracing.take().expect("it was there");
+            let Tracing { purpose, mut trace, .. } = self.tracing.take().expect("it was there");
             trace.timelines.sort_by_key(|(_, timeline)| (timeline.place.machine(), timeline.place));
-            cx.out.reply(caller, Ok(Reply::Traced(Box::new(trace))));
+            match purpose {
+                Purpose::Request(caller) => cx.out.reply(caller, Ok(Reply::Traced(Box::new(trace)))),
+                Purpose::Review(step, plan, _) => self.review(cx, step, plan, trace),
+            }
         }
     }
 }

@@ -7,7 +7,7 @@ mod task;
 use std::time::Duration;
 
 use stepwise_protocol::Incarnation;
-use stepwise_protocol::control::{Command, Health, Join, Report};
+use stepwise_protocol::control::{Command, Health, Host, Join, Report};
 use stepwise_worker::{Agent, AgentOutput, Task};
 
 use self::leader::{LeaderEvent, LeaderLink};
@@ -31,6 +31,7 @@ pub struct Machine {
     join: Join,
     ticks: u64,
     has_turn_coming: bool,
+    has_worked: bool,
 }
 
 impl Machine {
@@ -43,6 +44,7 @@ impl Machine {
             name: spec.name,
             incarnation: Incarnation(env.random.bits()),
             address,
+            host: Host { id: me.node.0 as u64 / 3, cores: 2 },
             spare: spec.spare,
             tasks: spec.tasks,
             health: Health { tasks: tasks.iter().map(TaskProcess::health).collect(), ..Health::default() },
@@ -50,9 +52,11 @@ impl Machine {
         };
         let delay = env.random.around(TICK);
         env.post(me, delay, Signal::Tick);
-        let agent = Agent::new(tasks.iter().map(|task| task.incarnation));
+        let agent = Agent::new(tasks.iter().map(|task| task.incarnation))
+            .with_clock(super::env::clock)
+            .on_host(join.host);
         let (mesh, leader) = (Mesh::new(me.node), LeaderLink::new(me.node, env.master_addresses()));
-        Self { agent, me, tasks, mesh, leader, join, ticks: 0, has_turn_coming: false }
+        Self { agent, me, tasks, mesh, leader, join, ticks: 0, has_turn_coming: false, has_worked: false }
     }
 
     pub fn introduction(&self) -> &Join {
@@ -69,6 +73,11 @@ impl Machine {
 
     pub fn set_task_frozen(&mut self, index: usize, frozen: bool, env: &mut Env) {
         self.tasks[index].set_frozen(frozen, env);
+    }
+
+    /// Has each of its tasks take this much longer over every turn.
+    pub fn set_lag(&mut self, lag: Duration) {
+        self.tasks.iter_mut().for_each(|task| task.lag = lag);
     }
 
     pub(super) fn handle(&mut self, signal: Signal, env: &mut Env) {
@@ -91,6 +100,7 @@ impl Machine {
                 MeshEvent::Broke(peer) => self.leader.report(Report::LinkBroke(peer), env),
             }
         }
+        self.has_worked |= self.agent.is_ready();
         self.agent.advance();
         self.speak(env);
         if self.agent.is_ready() && !std::mem::replace(&mut self.has_turn_coming, true) {
@@ -176,6 +186,10 @@ impl Machine {
         self.ticks += 1;
         self.leader.tick(&self.join, env).into_iter().for_each(|event| self.hear_leader(event, env));
         self.mesh.tick(env);
+        // Most of a seed's time is idle, and probing all through it would be most of the work.
+        if std::mem::take(&mut self.has_worked) {
+            self.agent.probe(Duration::ZERO);
+        }
         let froze = self.tasks.iter_mut().fold(false, |froze, task| task.tick(env) | froze);
         let known = self.mesh.unreachable().eq(self.join.health.unreachable.iter().copied());
         if self.ticks.is_multiple_of(HEARTBEAT_TICKS) || froze || !known {
@@ -188,6 +202,7 @@ impl Machine {
         self.join.health =
             Health { tasks, unreachable: self.mesh.unreachable().collect(), ..Health::default() };
         self.join.workspaces = self.agent.workspaces();
-        self.leader.report(Report::Heartbeat(self.join.health.clone()), env);
+        let round_trips = self.agent.take_round_trips();
+        self.leader.report(Report::Heartbeat(Health { round_trips, ..self.join.health.clone() }), env);
     }
 }

@@ -27,6 +27,7 @@ enum State {
 pub struct TaskProcess {
     pub task: Task,
     pub incarnation: Incarnation,
+    pub lag: Duration,
     machine: Life,
     index: u16,
     turn_time: Duration,
@@ -44,7 +45,8 @@ pub struct TaskProcess {
 impl TaskProcess {
     pub fn start(machine: Life, index: u16, spec: &TaskSpec, env: &mut Env) -> Self {
         Self {
-            task: Task::default(),
+            task: Task::default().with_clock(crate::world::env::clock),
+            lag: Duration::ZERO,
             incarnation: Incarnation(env.random.bits()),
             machine,
             index,
@@ -175,7 +177,7 @@ impl TaskProcess {
 
     fn wake(&mut self, env: &mut Env) {
         if !std::mem::replace(&mut self.has_turn_coming, true) {
-            let delay = env.delay(self.turn_time);
+            let delay = env.delay(self.turn_time) + self.lag;
             env.post(self.machine, delay, self.signal(TaskSignal::Turn));
         }
     }

@@ -1,0 +1,79 @@
+//! Holds a plan to its tasks' memory.
+
+use rustc_hash::FxHashMap;
+use stepwise_graph::{GraphError, NodeId};
+
+use crate::explain::size;
+use crate::flow::Flow;
+use crate::net::Net;
+use crate::place::Placement;
+use crate::{Cluster, Place, TaskId};
+
+#[derive(Default)]
+struct Usage {
+    bytes: u64,
+    peak_bytes: u64,
+    /// The node that was running at the peak.
+    node: NodeId,
+}
+
+/// How many steps at once every task has room for, beside its shards. It is an error if some task lacks room for
+/// one. A tensor counts from when it is made or received to its last use, in the order in which the task prefers
+/// to run.
+pub(crate) fn steps_that_fit(
+    flow: &Flow,
+    cluster: &Cluster,
+    placement: &Placement,
+    net: &Net,
+    urgency: &[f64],
+) -> Result<u32, GraphError> {
+    let mut most = u64::from(u32::MAX);
+    for (task, usage) in peaks(flow, net, urgency).into_iter().filter(|(_, usage)| usage.peak_bytes > 0) {
+        let position = cluster.position(task).expect("a plan uses the cluster's tasks");
+        let free_bytes = placement.free_bytes[position];
+        if usage.peak_bytes > free_bytes {
+            let ([needed, free], name) =
+                ([usage.peak_bytes, free_bytes].map(size), &cluster.tasks[position].spec.name);
+            let message = format!(
+                "the step does not fit in memory: its tensors would take {needed} at once on {name}, which has {free} free"
+            );
+            return Err(flow.graph.blame(usage.node, message));
+        }
+        most = most.min(free_bytes / usage.peak_bytes);
+    }
+    Ok(most as u32)
+}
+
+fn peaks(flow: &Flow, net: &Net, urgency: &[f64]) -> Vec<(TaskId, Usage)> {
+    let mut reads = vec![0u32; net.wires.len()];
+    net.work.iter().flat_map(|work| &work.inputs).for_each(|wire| reads[wire.index()] += 1);
+    let mut order: Vec<usize> = (0..net.work.len()).collect();
+    order.sort_by(|&a, &b| urgency[b].total_cmp(&urgency[a]));
+    let mut held = vec![0u64; net.wires.len()];
+    let mut usages: FxHashMap<Place, Usage> = FxHashMap::default();
+    for work in order.into_iter().map(|index| &net.work[index]) {
+        // An output may take the place of an input.
+        for &wire in &work.inputs {
+            reads[wire.index()] -= 1;
+            if reads[wire.index()] == 0 {
+                usages.entry(net.wire(wire).place).or_default().bytes -= held[wire.index()];
+            }
+        }
+        // A shard that is read whole is not copied, and nothing is refused on a guess at a length.
+        if !matches!(work.action, Some(crate::Action::Read(_))) && flow.is_static(work.node) {
+            work.outputs().for_each(|wire| held[wire.index()] = net.wire(wire).size.bytes);
+        }
+        let usage = usages.entry(work.place).or_default();
+        usage.bytes += work.outputs().map(|wire| held[wire.index()]).sum::<u64>();
+        if usage.bytes > usage.peak_bytes {
+            (usage.peak_bytes, usage.node) = (usage.bytes, work.node);
+        }
+        work.outputs()
+            .filter(|wire| reads[wire.index()] == 0)
+            .for_each(|wire| usage.bytes -= held[wire.index()]);
+    }
+    let of_task = |(place, usage)| if let Place::Task(task) = place { Some((task, usage)) } else { None };
+    let mut peaks: Vec<_> = usages.into_iter().filter_map(of_task).collect();
+    peaks.sort_by_key(|(task, _)| *task);
+    peaks
+}

@@ -1,0 +1,209 @@
+//! Fits the costs to what a plan was seen to do.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashMap;
+use stepwise_graph::NodeId;
+
+use super::{Kind, Model, Priced};
+use crate::costs::Timings;
+use crate::{Cluster, Costs, MachineId, Place, TaskId};
+
+/// A machine is late if its tasks lose this much a step, beyond a few times what those of most machines do.
+const LEAST_LAG_SECONDS: f64 = 0.01;
+const LAG_FACTOR: f64 = 4.0;
+/// Few rounds, so that what the measurements cannot tell apart keeps its usual proportions.
+const FITTING_ROUNDS: usize = 12;
+
+/// What was measured while a plan ran. It may cover only some of the plan's machines.
+#[derive(Clone, Debug, Default)]
+pub struct Observation {
+    /// The instructions that were timed.
+    pub timings: Vec<Timing>,
+    /// The time from send to receive of each message between an agent and an idle task.
+    pub wake_seconds: Vec<f64>,
+    /// For each task, the time in a step for which a message waited while the task ran nothing.
+    pub stalled_seconds: Vec<(TaskId, f64)>,
+    /// The processor time that each machine spent on a step. Empty if other work had a part in that.
+    pub spent: BTreeMap<MachineId, Spent>,
+}
+
+/// The time that one process gave in a step to one node's instructions of one name.
+#[derive(Clone, Debug)]
+pub struct Timing {
+    /// The process.
+    pub place: Place,
+    /// The node.
+    pub node: NodeId,
+    /// As [`Action::name`](crate::Action::name) gives it.
+    pub name: String,
+    /// In the median step, which leaves out most interruptions.
+    pub usual_seconds: f64,
+    /// With them.
+    pub mean_seconds: f64,
+}
+
+/// One machine's processor time.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Spent {
+    /// Its agent's.
+    pub agent_seconds: f64,
+    /// All its tasks'.
+    pub task_seconds: f64,
+}
+
+/// What an observation shows.
+#[derive(Clone, Debug)]
+pub struct Calibration {
+    /// The costs as before, but for those that were measured.
+    pub costs: Costs,
+    /// The machines whose tasks were far behind the others', and by how much a step.
+    pub late: Vec<(MachineId, f64)>,
+}
+
+/// A timing, and its estimate.
+type Sample<'a> = (&'a Timing, f64);
+
+impl Model {
+    /// Fits the costs of instructions, messages and frames.
+    pub fn calibrate(&self, seen: &Observation, cluster: &Cluster, costs: &Costs) -> Calibration {
+        let mut estimates: FxHashMap<(Place, NodeId, &str), f64> = FxHashMap::default();
+        for job in &self.jobs {
+            if let Kind::Work { node, name, seconds } = job.kind {
+                let key = (self.places[job.process as usize], node, name);
+                *estimates.entry(key).or_default() += costs.instruction_seconds + seconds;
+            }
+        }
+        let estimate = |timing: &Timing| estimates.get(&(timing.place, timing.node, &timing.name)).copied();
+        let samples: Vec<Sample> =
+            seen.timings.iter().filter_map(|timing| Some((timing, estimate(timing)?))).collect();
+        let mut costs = Costs { timings: fit_timings(&samples, &costs.timings).into(), ..costs.clone() };
+        self.fit_overheads(&seen.spent, cluster, &mut costs);
+        // The slower ones waited for a core, which a forecast works out for itself.
+        if let Some(wake) = quantile(seen.wake_seconds.clone(), 0.25) {
+            costs.message_latency_seconds = (wake - costs.message_seconds).clamp(2e-6, 1e-3);
+        }
+        let late = late_machines(&samples, &seen.stalled_seconds, cluster, &costs.timings);
+        Calibration { costs, late }
+    }
+
+    /// Whatever processor time the instructions do not explain went on messages, frames and their bytes.
+    fn fit_overheads(&self, spent: &BTreeMap<MachineId, Spent>, cluster: &Cluster, costs: &mut Costs) {
+        let (priced, usual) = (Priced::new(self, cluster, costs), Costs::default());
+        let mut rows: BTreeMap<(MachineId, bool), (f64, [f64; 3])> = BTreeMap::new();
+        for (&machine, spent) in spent {
+            rows.insert((machine, false), (spent.agent_seconds, [0.0; 3]));
+            rows.insert((machine, true), (spent.task_seconds, [0.0; 3]));
+        }
+        for (job, seconds) in self.jobs.iter().zip(&priced.seconds) {
+            let place = self.places[job.process as usize];
+            let Some((unexplained, parts)) =
+                rows.get_mut(&(place.machine(), matches!(place, Place::Task(_))))
+            else {
+                continue;
+            };
+            let (messages, frames, bytes) = match job.kind {
+                Kind::Work { .. } => {
+                    *unexplained -= seconds * priced.core_shares[job.process as usize];
+                    continue;
+                }
+                Kind::Message { .. } => (1, 0, 0),
+                Kind::Frame { bytes, .. } => (0, 1, bytes),
+                Kind::Launch { messages, frames } => (messages, frames, 0),
+            };
+            parts[0] += f64::from(messages) * usual.message_seconds;
+            parts[1] += f64::from(frames) * usual.frame_seconds;
+            parts[2] += bytes as f64 / usual.socket_bytes_per_second;
+        }
+        let [message, frame, byte] = fit_scales(&Vec::from_iter(rows.into_values()));
+        costs.message_seconds = message.map_or(costs.message_seconds, |scale| usual.message_seconds * scale);
+        costs.frame_seconds = frame.map_or(costs.frame_seconds, |scale| usual.frame_seconds * scale);
+        if let Some(rate) = byte.map(|scale| usual.socket_bytes_per_second / scale) {
+            let has_slower_wire = costs.on_wire(1) > 0.0;
+            costs.network_bytes_per_second =
+                if has_slower_wire { rate.min(costs.network_bytes_per_second) } else { rate };
+            costs.socket_bytes_per_second = rate;
+        }
+    }
+}
+
+/// Positive scales for the parts, so that each row's add up to about its total, and all rows' to theirs. These are
+/// Richardson and Lucy's multiplicative updates.
+fn fit_scales(rows: &[(f64, [f64; 3])]) -> [Option<f64>; 3] {
+    let weights = [0, 1, 2].map(|part| rows.iter().map(|(_, parts)| parts[part]).sum::<f64>());
+    let mut scales = [1.0; 3];
+    for _ in 0..FITTING_ROUNDS {
+        let mut shares = [0.0; 3];
+        for (total, parts) in rows {
+            let fitted: f64 = parts.iter().zip(scales).map(|(part, scale)| part * scale).sum();
+            for part in (0..3).filter(|&part| parts[part] > 0.0) {
+                shares[part] += total.max(0.0) * parts[part] * scales[part] / fitted;
+            }
+        }
+        scales = [0, 1, 2].map(|part| (shares[part] / weights[part].max(f64::MIN_POSITIVE)).clamp(0.1, 30.0));
+    }
+    [0, 1, 2].map(|part| (weights[part] > 0.0).then_some(scales[part]))
+}
+
+/// Each node's factor is that of its median replica, so that one slow machine does not make the node look dear.
+fn fit_timings(samples: &[Sample], before: &Timings) -> Timings {
+    let mut by_node: BTreeMap<(&str, NodeId), Vec<(f64, f64)>> = BTreeMap::new();
+    for (timing, estimate) in samples {
+        by_node.entry((&timing.name, timing.node)).or_default().push((timing.usual_seconds, *estimate));
+    }
+    let mut timings = before.clone();
+    let mut by_name: BTreeMap<&str, (f64, f64)> = BTreeMap::new();
+    for ((name, node), pairs) in by_node {
+        let median =
+            quantile(pairs.iter().map(|(took, estimate)| took / estimate).collect(), 0.5).unwrap_or(1.0);
+        // Estimates that differ from place to place may be wrong by different factors, so outliers are only trimmed.
+        let took: f64 = pairs.iter().map(|(took, estimate)| took.min(4.0 * median * estimate)).sum();
+        let estimated: f64 = pairs.iter().map(|(_, estimate)| estimate).sum();
+        timings.note(name, Some(node), took / estimated);
+        let totals = by_name.entry(name).or_default();
+        *totals = (totals.0 + took, totals.1 + estimated);
+    }
+    by_name.into_iter().for_each(|(name, (took, estimated))| timings.note(name, None, took / estimated));
+    timings
+}
+
+fn late_machines(
+    samples: &[Sample],
+    stalled: &[(TaskId, f64)],
+    cluster: &Cluster,
+    timings: &Timings,
+) -> Vec<(MachineId, f64)> {
+    let mut lost: BTreeMap<Place, f64> =
+        stalled.iter().map(|&(task, seconds)| (Place::Task(task), seconds)).collect();
+    for (timing, estimate) in samples {
+        // A task that is held back sleeps between instructions, and so seems stalled.
+        let speed = cluster.task(timing.place).map_or(1.0, |task| task.spec.speed.min(1.0));
+        *lost.entry(timing.place).or_default() +=
+            timing.mean_seconds - estimate * timings.factor(&timing.name, timing.node) / speed;
+    }
+    let mut machines: BTreeMap<MachineId, f64> = BTreeMap::new();
+    for (place, seconds) in lost {
+        let worst = machines.entry(place.machine()).or_default();
+        *worst = worst.max(seconds);
+    }
+    let usual = quantile(machines.values().copied().collect(), 0.5).unwrap_or(0.0);
+    machines.into_iter().filter(|&(_, seconds)| seconds > LAG_FACTOR * usual + LEAST_LAG_SECONDS).collect()
+}
+
+/// The value that this share of the others lie below.
+pub fn quantile(mut values: Vec<f64>, share: f64) -> Option<f64> {
+    let position = (values.len().checked_sub(1)? as f64 * share) as usize;
+    Some(*values.select_nth_unstable_by(position, f64::total_cmp).1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn scales_are_found_for_the_parts_that_occur() {
+        let rows = [(6.0, [2.0, 0.0, 0.0]), (3.0 + 2.0, [1.0, 4.0, 0.0]), (1.0, [0.0, 2.0, 0.0])];
+        let [Some(first), Some(second), None] = fit_scales(&rows) else { panic!("two parts occur") };
+        assert!((first - 3.0).abs() < 0.01 && (second - 0.5).abs() < 0.01, "{first} {second}");
+    }
+}

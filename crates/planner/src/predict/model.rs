@@ -1,0 +1,158 @@
+//! A plan as jobs that wait for one another.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use stepwise_graph::NodeId;
+
+use crate::net::{Net, WireId};
+use crate::partition::Message;
+use crate::{Action, Place, ShardRef};
+
+/// All that is needed to predict a plan's cost, or to compare a trace with it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Model {
+    /// Of two that are ready in one process, the earlier runs first.
+    pub(super) jobs: Vec<Job>,
+    pub(super) places: Vec<Place>,
+    pub(super) most_in_flight: u32,
+}
+
+/// An instruction, or one end of a message.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct Job {
+    pub process: u32,
+    pub kind: Kind,
+    pub chained: bool,
+    pub is_write: bool,
+    /// How many jobs of its own step it waits for.
+    pub needs: u32,
+    /// Positions past the last job stand for the jobs of the next step.
+    pub followers: SmallVec<[u32; 4]>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Kind {
+    /// With its estimated time on an ordinary task.
+    Work { node: NodeId, name: &'static str, seconds: f64 },
+    /// Between a task and its agent.
+    Message { is_send: bool },
+    /// Between agents.
+    Frame { bytes: u64, is_send: bool },
+    /// A process's share of starting a step and reporting it staged.
+    Launch { messages: u32, frames: u32 },
+}
+
+impl Model {
+    pub(crate) fn new(net: &Net, messages: &[Message], urgency: &[f64], most_in_flight: u32) -> Self {
+        let model = Self { jobs: Vec::new(), places: Vec::new(), most_in_flight };
+        let (processes, needs, shards) = Default::default();
+        let mut builder = Builder { model, processes, makers: vec![0; net.wires.len()], needs, shards };
+        messages.iter().for_each(|message| builder.add_message(message));
+        builder.add_work(net, urgency);
+        builder.add_launches();
+        builder.connect()
+    }
+
+    /// How many steps the tasks' memory has room for at once.
+    pub fn most_in_flight(&self) -> u32 {
+        self.most_in_flight
+    }
+
+    /// About how many instructions a step runs.
+    pub fn instructions(&self) -> usize {
+        self.jobs.len()
+    }
+
+    pub(crate) fn places(&self) -> &[Place] {
+        &self.places
+    }
+}
+
+struct Builder {
+    model: Model,
+    processes: FxHashMap<Place, u32>,
+    /// The job that fills each wire.
+    makers: Vec<u32>,
+    needs: Vec<(WireId, u32)>,
+    /// The jobs that touch each shard.
+    shards: BTreeMap<ShardRef, Vec<u32>>,
+}
+
+impl Builder {
+    fn add(&mut self, place: Place, kind: Kind, chained: bool) -> u32 {
+        let Model { jobs, places, .. } = &mut self.model;
+        let process = *self.processes.entry(place).or_insert_with(|| {
+            places.push(place);
+            places.len() as u32 - 1
+        });
+        jobs.push(Job { process, kind, chained, is_write: false, needs: 0, followers: SmallVec::new() });
+        jobs.len() as u32 - 1
+    }
+
+    fn add_message(&mut self, message: &Message) {
+        let [send, receive] = [(message.from, true), (message.to, false)].map(|(place, is_send)| {
+            let is_local = message.from.machine() == message.to.machine();
+            let kind = if is_local {
+                Kind::Message { is_send }
+            } else {
+                Kind::Frame { bytes: message.bytes, is_send }
+            };
+            self.add(place, kind, message.chained)
+        });
+        self.needs.extend(message.sent.iter().map(|&wire| (wire, send)));
+        message.received.iter().for_each(|wire| self.makers[wire.index()] = receive);
+        self.model.jobs[send as usize].followers.push(receive);
+        self.model.jobs[receive as usize].needs = 1;
+    }
+
+    fn add_work(&mut self, net: &Net, urgency: &[f64]) {
+        let work = net.work.iter().zip(urgency);
+        let mut work: Vec<_> =
+            work.filter_map(|(work, &urgency)| Some((work, work.action.as_ref()?, urgency))).collect();
+        // A write follows at once on what it needs, as in a real program.
+        let is_write = |action: &Action| matches!(action, Action::Write(..));
+        work.sort_by(|a, b| is_write(b.1).cmp(&is_write(a.1)).then(b.2.total_cmp(&a.2)));
+        for (work, action, _) in work {
+            let kind = Kind::Work { node: work.node, name: action.name(), seconds: work.seconds };
+            let job = self.add(work.place, kind, work.chained);
+            self.model.jobs[job as usize].is_write = is_write(action);
+            work.outputs().for_each(|wire| self.makers[wire.index()] = job);
+            self.needs.extend(work.needs().map(|wire| (wire, job)));
+            if let Action::Read(shard) | Action::ReadRows(shard) | Action::Write(shard, _) = action {
+                self.shards.entry(*shard).or_default().push(job);
+            }
+        }
+    }
+
+    /// A launch mostly rides with a transfer, but "staged" is a message of its own.
+    fn add_launches(&mut self) {
+        let mut tasks_on = BTreeMap::new();
+        for place in self.model.places.clone() {
+            let tasks = tasks_on.entry(place.machine()).or_default();
+            if matches!(place, Place::Task(_)) {
+                *tasks += 1;
+                self.add(place, Kind::Launch { messages: 1, frames: 0 }, false);
+            }
+        }
+        for (machine, messages) in tasks_on {
+            self.add(Place::Agent(machine), Kind::Launch { messages, frames: 4 }, false);
+        }
+    }
+
+    fn connect(mut self) -> Model {
+        let jobs = &mut self.model.jobs;
+        for (wire, follower) in self.needs {
+            jobs[self.makers[wire.index()] as usize].followers.push(follower);
+            jobs[follower as usize].needs += 1;
+        }
+        let next_step = jobs.len() as u32;
+        for users in self.shards.values() {
+            if let Some(&write) = users.iter().find(|&&job| jobs[job as usize].is_write) {
+                jobs[write as usize].followers.extend(users.iter().map(|job| next_step + job));
+            }
+        }
+        self.model
+    }
+}

@@ -1,0 +1,184 @@
+//! Simulates steps in flight as they compete for processes, cores and wires.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+
+use super::{Kind, Priced};
+
+/// The most jobs to simulate, over all steps. A larger plan makes do with its bounds.
+const EFFORT: usize = 1_500_000;
+/// How long a process keeps a core that others are waiting for.
+const SLICE_SECONDS: f64 = 2e-3;
+
+/// A job of one step: the step times the number of jobs, and then the job. The lower runs first.
+type Turn = usize;
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Event {
+    Finished(Turn),
+    Delivered(Turn),
+}
+
+#[derive(Clone, Default)]
+struct Process {
+    ready: BinaryHeap<Reverse<Turn>>,
+    /// Whether it has a core, or is waiting for one.
+    is_awake: bool,
+    running_since: f64,
+    /// When its machine's wires will be free.
+    uplink: f64,
+    downlink: f64,
+}
+
+#[derive(Clone)]
+struct Pool {
+    free_cores: f64,
+    queue: VecDeque<usize>,
+}
+
+struct Simulation<'a> {
+    priced: &'a Priced<'a>,
+    now: f64,
+    /// Times are never negative, so their bits sort as they do.
+    events: BinaryHeap<Reverse<(u64, Event)>>,
+    needs: Vec<u32>,
+    /// For each step, the jobs that have not finished.
+    left: Vec<usize>,
+    sources: Vec<usize>,
+    processes: Vec<Process>,
+    pool_of: Vec<usize>,
+    pools: Vec<Pool>,
+}
+
+/// The time per step with `window` in flight. They tend to finish in bursts, so one whole window is timed, after
+/// a first one that starts from rest.
+pub(super) fn period(priced: &Priced, window: usize) -> Option<f64> {
+    let (jobs, steps) = (priced.model.jobs.len(), 3 * window);
+    if jobs == 0 || jobs * steps > EFFORT {
+        return None;
+    }
+    let mut simulation = Simulation::new(priced, steps);
+    (0..window).for_each(|step| simulation.launch(step));
+    let mut commits = Vec::new();
+    while commits.len() < 2 * window {
+        simulation.advance()?;
+        while commits.len() < 2 * window && simulation.left[commits.len()] == 0 {
+            simulation.launch(commits.len() + window);
+            commits.push(simulation.now);
+        }
+    }
+    Some((commits[2 * window - 1] - commits[window - 1]) / window as f64)
+}
+
+impl<'a> Simulation<'a> {
+    fn new(priced: &'a Priced<'a>, steps: usize) -> Self {
+        let (jobs, processes) = (&priced.model.jobs, priced.busy.len());
+        // A job that needs nothing else needs its launch.
+        let mut needs = jobs.iter().map(|job| job.needs.max(1)).collect::<Vec<_>>().repeat(steps);
+        let followers = jobs.iter().flat_map(|job| &job.followers).map(|&follower| follower as usize);
+        for follower in followers.filter(|&follower| follower >= jobs.len()) {
+            needs.iter_mut().skip(follower).step_by(jobs.len()).for_each(|needs| *needs += 1);
+        }
+        let (pool_of, cores) = priced.pools().unwrap_or((vec![0; processes], u32::MAX));
+        let pool = Pool { free_cores: cores.into(), queue: VecDeque::new() };
+        Self {
+            priced,
+            now: 0.0,
+            events: BinaryHeap::new(),
+            needs,
+            left: vec![jobs.len(); steps],
+            sources: (0..jobs.len()).filter(|&job| jobs[job].needs == 0).collect(),
+            processes: vec![Process::default(); processes],
+            pools: vec![pool; pool_of.iter().max().map_or(0, |last| last + 1)],
+            pool_of,
+        }
+    }
+
+    fn launch(&mut self, step: usize) {
+        for at in 0..self.sources.len() {
+            self.release(step * self.priced.seconds.len() + self.sources[at]);
+        }
+    }
+
+    fn advance(&mut self) -> Option<()> {
+        let Reverse((time, event)) = self.events.pop()?;
+        self.now = f64::from_bits(time);
+        match event {
+            Event::Finished(turn) => self.finish(turn),
+            Event::Delivered(turn) => self.release(turn),
+        }
+        Some(())
+    }
+
+    /// Notes that one thing which a job needs is there.
+    fn release(&mut self, turn: Turn) {
+        let Some(needs) = self.needs.get_mut(turn) else { return };
+        *needs -= 1;
+        if *needs == 0 {
+            let jobs = &self.priced.model.jobs;
+            let process = jobs[turn % jobs.len()].process as usize;
+            self.processes[process].ready.push(Reverse(turn));
+            if !std::mem::replace(&mut self.processes[process].is_awake, true) {
+                self.pools[self.pool_of[process]].queue.push_back(process);
+                self.hand_out_cores(self.pool_of[process]);
+            }
+        }
+    }
+
+    fn hand_out_cores(&mut self, pool: usize) {
+        while self.pools[pool].free_cores > 1e-6
+            && let Some(process) = self.pools[pool].queue.pop_front()
+        {
+            self.pools[pool].free_cores -= self.priced.core_shares[process];
+            self.processes[process].running_since = self.now;
+            self.start_next(process);
+        }
+    }
+
+    fn start_next(&mut self, process: usize) {
+        let Reverse(turn) = self.processes[process].ready.pop().expect("it is awake for a job");
+        let end = self.now + self.priced.seconds[turn % self.priced.seconds.len()];
+        self.events.push(Reverse((end.to_bits(), Event::Finished(turn))));
+    }
+
+    fn finish(&mut self, turn: Turn) {
+        let jobs = &self.priced.model.jobs;
+        let (step, job) = (turn / jobs.len(), &jobs[turn % jobs.len()]);
+        self.left[step] -= 1;
+        for &follower in &job.followers {
+            let next = step * jobs.len() + follower as usize;
+            let arrival = match job.kind {
+                Kind::Message { is_send: true } => self.now + self.priced.delay(job),
+                Kind::Frame { is_send: true, bytes } => {
+                    self.cross(job.process as usize, jobs[follower as usize].process as usize, bytes)
+                }
+                _ => {
+                    self.release(next);
+                    continue;
+                }
+            };
+            self.events.push(Reverse((arrival.to_bits(), Event::Delivered(next))));
+        }
+        self.carry_on(job.process as usize);
+    }
+
+    /// When a frame that is sent now will have arrived.
+    fn cross(&mut self, from: usize, to: usize, bytes: u64) -> f64 {
+        let costs = self.priced.costs;
+        let left = self.processes[from].uplink.max(self.now) + costs.on_wire(bytes);
+        let arrived = left.max(self.processes[to].downlink.max(self.now) + costs.on_wire(bytes));
+        (self.processes[from].uplink, self.processes[to].downlink) = (left, arrived);
+        arrived + costs.frame_latency_seconds + self.priced.lags[from]
+    }
+
+    fn carry_on(&mut self, index: usize) {
+        let (process, pool) = (&mut self.processes[index], &mut self.pools[self.pool_of[index]]);
+        process.is_awake = !process.ready.is_empty();
+        if process.is_awake && (pool.queue.is_empty() || self.now - process.running_since < SLICE_SECONDS) {
+            return self.start_next(index);
+        }
+        pool.free_cores += self.priced.core_shares[index];
+        pool.queue.extend(process.is_awake.then_some(index));
+        self.hand_out_cores(self.pool_of[index]);
+    }
+}

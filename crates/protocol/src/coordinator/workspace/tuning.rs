@@ -1,0 +1,300 @@
+//! Notices when a plan was wrong.
+//!
+//! Each plan's pace is measured in spells of steps. Now and then, and whenever the pace drops, a few steps are
+//! traced and the costs are fitted to them: a review. If that or a slow machine changes the outlook, the step is
+//! planned again. The new plan takes over between two steps if it promises a real gain, and gives way to the old one
+//! again if it proves slower. No plan changes a result.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use stepwise_planner::{Calibration, Costs, Forecast, MachineId, Placer, Spent, Timings};
+use stepwise_trace::Trace;
+
+use super::Workspace;
+use super::compiled::Fingerprint;
+use super::plans::Layout;
+use crate::PlanId;
+use crate::coordinator::context::Context;
+use crate::coordinator::io::Effect;
+use crate::coordinator::job::{PlanJob, Review};
+
+/// The spells between two reviews double, up to this many.
+const MOST_SPELLS_BETWEEN_REVIEWS: u32 = 128;
+/// A plan's first review sees it warming up.
+const REVIEWS_BEFORE_SEARCH: u32 = 2;
+/// A pace or a forecast that is off by this factor calls for another look.
+const DRIFT: f64 = 1.4;
+/// When the pace drops, each spell is reviewed until it recovers, up to this many. A trace is short, and easily misses
+/// a machine that only stalls now and then.
+const LOOKS_AT_A_SLOWDOWN: u32 = 10;
+/// A machine is slow if it is late in this many of those.
+const SIGHTINGS: usize = 3;
+/// A new plan is judged by its best spell out of this many, and stays unless that is slower by this factor.
+const TRIAL_SPELLS: u32 = 4;
+const TRIAL_MARGIN: f64 = 1.05;
+
+/// What has been learnt of one compiled step.
+#[derive(Debug, Default)]
+pub(super) struct Tuning {
+    timings: Arc<Timings>,
+    /// How many steps its clients keep in flight.
+    in_flight: Option<u32>,
+    /// The forecast after the last search for a better plan, if that knew the measured costs.
+    searched_seconds: Option<f64>,
+    /// How many of the verdicts on slow machines the last search knew of.
+    verdicts: u64,
+    /// How many new plans have proved slower. Each doubles the gain that the next must promise.
+    regrets: u32,
+    /// The plan before the present one, and its pace.
+    pub trial: Option<(Layout, f64)>,
+    pub pace: Pace,
+}
+
+/// How one installation of a plan is doing.
+#[derive(Debug, Default)]
+pub(super) struct Pace {
+    plan: Option<PlanId>,
+    spell: Spell,
+    last_commit: Duration,
+    spells: u32,
+    /// The time per step in the last spell, the best one, and the one before the last review.
+    pub seconds: Option<f64>,
+    best_seconds: Option<f64>,
+    reviewed_seconds: Option<f64>,
+    reviews: u32,
+    /// The count of spells at the last review.
+    reviewed_at: u32,
+    slowdown: Option<Slowdown>,
+    since: Option<Reading>,
+}
+
+#[derive(Debug)]
+struct Slowdown {
+    /// The time per step before it.
+    seconds: f64,
+    looks: u32,
+    /// The machines that each of its reviews found late.
+    late: Vec<MachineId>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Spell {
+    steps: u32,
+    /// The time in which any step was running.
+    busy: Duration,
+    /// The sum of the steps' own times.
+    flown: Duration,
+}
+
+/// The machines' counts of processor time, and what this plan has done since they were read.
+#[derive(Debug)]
+struct Reading {
+    at: Duration,
+    all_steps: u64,
+    /// With the cluster's count of steps when each was reported.
+    machines: BTreeMap<MachineId, (u64, [u64; 2])>,
+    own: Spell,
+}
+
+impl Spell {
+    fn seconds(&self) -> Option<f64> {
+        (self.steps > 0).then(|| self.busy.as_secs_f64() / f64::from(self.steps))
+    }
+}
+
+impl Tuning {
+    pub fn costs(&self, cx: &Context) -> Costs {
+        let steps_in_flight = self.in_flight.unwrap_or(cx.settings.in_flight as u32);
+        Costs { timings: self.timings.clone(), steps_in_flight, ..cx.costs() }
+    }
+
+    /// Notes that the planner is starting from all that is known now.
+    pub fn begin_search(&mut self, cx: &Context) {
+        self.verdicts = cx.gauges.verdicts;
+    }
+
+    pub fn end_search(&mut self, forecast: &Forecast) {
+        self.searched_seconds = (self.pace.reviews >= REVIEWS_BEFORE_SEARCH).then_some(forecast.seconds);
+    }
+
+    pub fn wants_search(&self, cx: &Context, placer: Placer, forecast: &Forecast) -> bool {
+        let has_drifted = |then: f64| forecast.seconds > DRIFT * then || then > DRIFT * forecast.seconds;
+        let knows_better =
+            self.pace.reviews >= REVIEWS_BEFORE_SEARCH && self.searched_seconds.is_none_or(has_drifted);
+        // The placers that are kept for comparison stay as they are.
+        !matches!(placer, Placer::Greedy | Placer::RoundRobin)
+            && (self.verdicts != cx.gauges.verdicts || knows_better && self.trial.is_none())
+    }
+
+    pub fn is_worth_a_change(&self, cx: &Context, old: &Forecast, new: &Forecast) -> bool {
+        let gain = f64::from(cx.settings.least_gain_percent) / 100.0 * f64::from(1 << self.regrets.min(4));
+        new.seconds * (1.0 + gain) < old.seconds
+    }
+
+    /// Keeps the old plan to fall back on.
+    pub fn begin_trial(&mut self, old: Layout) {
+        let paces = self.pace.seconds.into_iter().chain(self.pace.spell.seconds());
+        self.trial = paces.reduce(f64::max).map(|seconds| (old, seconds));
+    }
+}
+
+impl Pace {
+    /// Counts a step, and gives the spell that it ends, if any.
+    fn count(&mut self, cx: &Context, launched: Duration) -> Option<Spell> {
+        let busy = cx.now - launched.max(std::mem::replace(&mut self.last_commit, cx.now));
+        for spell in std::iter::once(&mut self.spell).chain(self.since.as_mut().map(|since| &mut since.own)) {
+            *spell = Spell {
+                steps: spell.steps + 1,
+                busy: spell.busy + busy,
+                flown: spell.flown + (cx.now - launched),
+            };
+        }
+        if self.spell.steps < cx.settings.spell_steps || self.spell.busy < cx.settings.spell {
+            return None;
+        }
+        self.spells += 1;
+        self.seconds = self.spell.seconds();
+        self.best_seconds = self.seconds.into_iter().chain(self.best_seconds).reduce(f64::min);
+        let is_slower = |then: f64| self.seconds.is_some_and(|now| now > DRIFT * then);
+        self.slowdown
+            .take_if(|slowdown| slowdown.looks >= LOOKS_AT_A_SLOWDOWN || !is_slower(slowdown.seconds));
+        if let Some(seconds) =
+            self.reviewed_seconds.filter(|&then| self.slowdown.is_none() && is_slower(then))
+        {
+            self.slowdown = Some(Slowdown { seconds, looks: 0, late: Vec::new() });
+        }
+        Some(std::mem::take(&mut self.spell))
+    }
+
+    fn is_review_due(&self) -> bool {
+        let wait = MOST_SPELLS_BETWEEN_REVIEWS.min(1 << self.reviews.min(16));
+        self.spells - self.reviewed_at >= wait || self.slowdown.is_some()
+    }
+
+    /// Each machine's processor time for a step since the last call, if this plan had the cluster to itself and kept
+    /// it busy.
+    fn spent(
+        &mut self,
+        cx: &Context,
+        machines: impl Iterator<Item = MachineId>,
+    ) -> BTreeMap<MachineId, Spent> {
+        let read = |id: MachineId| {
+            let machine = &cx.members.machines[id.index()];
+            (id, (machine.heard_at_step, [machine.health.agent_nanos, machine.health.task_nanos]))
+        };
+        let (machines, own) = (machines.map(read).collect(), Spell::default());
+        let before = self.since.replace(Reading { at: cx.now, all_steps: cx.gauges.steps, machines, own });
+        let is_clean = |before: &Reading| {
+            10 * u64::from(before.own.steps) >= 9 * (cx.gauges.steps - before.all_steps)
+                && 2 * before.own.busy >= cx.now - before.at
+        };
+        let per_step = |(id, (steps_then, then)): (MachineId, (u64, [u64; 2]))| {
+            let (_, (steps, now)) = read(id);
+            let steps = steps.checked_sub(steps_then).filter(|&steps| steps > 0 && now[0] > then[0])?;
+            let seconds = |at: usize| Some(now[at].checked_sub(then[at])? as f64 / 1e9 / steps as f64);
+            Some((id, Spent { agent_seconds: seconds(0)?, task_seconds: seconds(1)? }))
+        };
+        before.filter(is_clean).into_iter().flat_map(|before| before.machines).filter_map(per_step).collect()
+    }
+}
+
+impl Workspace {
+    /// Counts a step that has just committed.
+    pub(super) fn time_step(
+        &mut self,
+        cx: &mut Context,
+        fingerprint: Fingerprint,
+        plan: PlanId,
+        launched: Duration,
+    ) {
+        cx.gauges.steps += 1;
+        let can_review = self.tracing.is_none() && !self.plans.is_reviewing;
+        let entry = self.plans.entry(fingerprint);
+        let Some(route) = entry.route().filter(|route| route.plan == plan) else { return };
+        let (most_in_flight, tuning) = (route.most_in_flight, &mut entry.tuning);
+        if tuning.pace.plan != Some(plan) {
+            tuning.pace = Pace { plan: Some(plan), ..Pace::default() };
+        }
+        let Some(spell) = tuning.pace.count(cx, launched) else { return };
+        let in_flight = (spell.flown.as_secs_f64() / spell.busy.as_secs_f64()).round().max(1.0) as u32;
+        // If memory is what holds steps back, the clients may well be offering more.
+        tuning.in_flight = (in_flight < most_in_flight).then_some(in_flight);
+        if tuning.pace.spells >= TRIAL_SPELLS
+            && let Some((old, old_seconds)) = tuning.trial.take()
+            && tuning.pace.best_seconds.is_some_and(|seconds| seconds > TRIAL_MARGIN * old_seconds)
+            && old.is_usable(cx)
+        {
+            tracing::info!(
+                old_seconds,
+                seconds = tuning.pace.best_seconds,
+                "went back to a step's earlier plan"
+            );
+            tuning.regrets += 1;
+            tuning.searched_seconds = Some(old.plan.forecast.seconds);
+            entry.layout = Some(old);
+            self.plans.retire(fingerprint);
+        } else if can_review && tuning.pace.is_review_due() {
+            (tuning.pace.reviewed_at, tuning.pace.reviewed_seconds) =
+                (tuning.pace.spells, tuning.pace.seconds);
+            let instructions = entry.layout.as_ref().map_or(0, |layout| layout.plan.model.instructions());
+            self.trace_for_review(cx, fingerprint, plan, instructions);
+        }
+    }
+
+    /// Has a trace analysed, on another thread.
+    pub(super) fn review(&mut self, cx: &mut Context, fingerprint: Fingerprint, plan: PlanId, trace: Trace) {
+        let Some(entry) = self.plans.running(fingerprint, plan) else { return };
+        let Some(layout) = &entry.layout else { return };
+        let spent = entry.tuning.pace.spent(cx, layout.plan.machines.keys().copied());
+        let (model, costs) = (layout.plan.model.clone(), entry.tuning.costs(cx));
+        let review = Review { plan, model, trace, spent, cluster: cx.whole_cluster(), costs };
+        cx.out.at_once(Effect::Plan(Box::new(PlanJob::review(self.id, review))));
+        self.plans.is_reviewing = true;
+    }
+
+    pub fn reviewed(&mut self, cx: &mut Context, plan: PlanId, findings: Option<(Calibration, Forecast)>) {
+        self.plans.is_reviewing = false;
+        let mut entries = self.plans.entries.values_mut();
+        let Some(entry) = entries.find(|entry| entry.route().is_some_and(|route| route.plan == plan)) else {
+            return;
+        };
+        let (Some((Calibration { costs, late }, forecast)), Some(layout)) = (findings, &mut entry.layout)
+        else {
+            return;
+        };
+        let Tuning { timings, pace, .. } = &mut entry.tuning;
+        tracing::debug!(
+            predicted = forecast.seconds,
+            measured = pace.seconds,
+            ?late,
+            ?costs,
+            "reviewed a plan"
+        );
+        let Costs {
+            message_seconds, message_latency_seconds, frame_seconds, socket_bytes_per_second, ..
+        } = costs;
+        cx.gauges.fitted = Costs {
+            message_seconds,
+            message_latency_seconds,
+            frame_seconds,
+            socket_bytes_per_second,
+            ..Costs::default()
+        };
+        (*timings, layout.plan.forecast) = (costs.timings, forecast);
+        pace.reviews += 1;
+        // A machine that has been slow from the start shows in no change of pace.
+        if !late.is_empty() && pace.reviews <= REVIEWS_BEFORE_SEARCH {
+            pace.slowdown.get_or_insert(Slowdown { seconds: 0.0, looks: 0, late: Vec::new() });
+        }
+        let Some(slowdown) = &mut pace.slowdown else { return };
+        slowdown.looks += 1;
+        for (machine, lag_seconds) in late {
+            slowdown.late.push(machine);
+            if slowdown.late.iter().filter(|&&other| other == machine).count() >= SIGHTINGS {
+                cx.gauges.ban(machine, lag_seconds, cx.now);
+            }
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! What a trace says of the costs of things. Only times by one machine's clock are compared.
+
+use std::collections::BTreeMap;
+
+use stepwise_graph::NodeId;
+use stepwise_planner::{Observation, Place, Timing, quantile};
+
+use crate::{Cause, Span, Timeline, Trace};
+
+fn seconds(from: i64, to: i64) -> f64 {
+    to.saturating_sub(from).max(0) as f64 / 1e9
+}
+
+impl Trace {
+    /// Reduces the trace to what the planner can learn from.
+    pub fn observe(&self) -> Observation {
+        let mut seen = Observation::default();
+        self.timelines.iter().for_each(|(_, timeline)| seen.timings.extend(timings(timeline)));
+        let mut stalled: BTreeMap<_, f64> = BTreeMap::new();
+        for (receive, send) in BTreeMap::from_iter(self.senders()) {
+            let Place::Task(task) = self.place(receive) else { continue };
+            let (sent, received) = (self.span(send).end, self.span(receive).start);
+            let idle_since =
+                receive.1.checked_sub(1).map_or(sent, |before| self.span((receive.0, before)).end);
+            if idle_since <= sent {
+                seen.wake_seconds.push(seconds(sent, received));
+            }
+            *stalled.entry(task).or_default() +=
+                seconds(sent.max(idle_since), received) / self.steps.len().max(1) as f64;
+        }
+        seen.stalled_seconds = stalled.into_iter().collect();
+        seen
+    }
+}
+
+fn timings(timeline: &Timeline) -> impl Iterator<Item = Timing> {
+    let is_work = |span: &&Span| span.sent.is_none() && !matches!(span.cause, Cause::Transfer(_));
+    let mut totals: BTreeMap<(NodeId, u32), BTreeMap<u64, f64>> = BTreeMap::new();
+    for span in timeline.spans.iter().filter(is_work) {
+        *totals.entry((span.node, span.label)).or_default().entry(span.step).or_default() +=
+            seconds(span.start, span.end);
+    }
+    totals.into_iter().filter_map(|((node, label), by_step)| {
+        Some(Timing {
+            place: timeline.place,
+            node,
+            name: timeline.labels.get(label as usize)?.clone(),
+            mean_seconds: by_step.values().sum::<f64>() / by_step.len() as f64,
+            usual_seconds: quantile(by_step.into_values().collect(), 0.5)?,
+        })
+    })
+}

@@ -1,0 +1,70 @@
+//! Times round trips to other agents. They go the same way as transfers, through both agents' loops, so they show
+//! the latency and the bandwidth that a step meets, and which machine is holding steps up.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use stepwise_planner::MachineId;
+use stepwise_protocol::control::{Host, RoundTrip};
+use stepwise_tensor::{DType, Tensor};
+
+use crate::PeerMessage;
+
+const BALLAST_BYTES: usize = 512 << 10;
+/// Ballast holds up the steps behind it, so it goes with a few probes near the start of each so many.
+const BALLAST_EVERY: u64 = 3000;
+const BALLASTED: [u64; 4] = [6, 10, 14, 18];
+const MOST_UNREPORTED: usize = 64;
+
+/// Says when a probe left, by its sender's clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    sent: i64,
+    overdue_nanos: u64,
+    bytes: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Prober {
+    pub host: Host,
+    sent: u64,
+    /// The peers that have answered from another host. Bandwidth to the rest is only the agents' own speed.
+    distant: BTreeSet<MachineId>,
+    pub round_trips: Vec<RoundTrip>,
+}
+
+impl Prober {
+    /// A probe for the next peer in turn.
+    pub fn probe(
+        &mut self,
+        peers: &BTreeSet<MachineId>,
+        now: i64,
+        overdue_nanos: u64,
+    ) -> Option<(MachineId, PeerMessage)> {
+        let turn = self.sent.checked_rem(peers.len() as u64)?;
+        let mut peer = *peers.iter().nth(turn as usize)?;
+        self.sent += 1;
+        let mut ballast = Vec::new();
+        if BALLASTED.contains(&(self.sent % BALLAST_EVERY)) {
+            self.distant.retain(|peer| peers.contains(peer));
+            if let Some(&distant) = self.distant.last() {
+                peer = distant;
+                ballast.extend(Tensor::zeros(DType::F32, &[BALLAST_BYTES / 4]));
+            }
+        }
+        let stamp = Stamp { sent: now, overdue_nanos, bytes: (ballast.len() * BALLAST_BYTES) as u32 };
+        Some((peer, PeerMessage::Probe(stamp, ballast)))
+    }
+
+    pub fn echoed(&mut self, peer: MachineId, host: u64, stamp: Stamp, now: i64) {
+        if host != self.host.id {
+            self.distant.insert(peer);
+        }
+        let Stamp { sent, overdue_nanos, bytes } = stamp;
+        if let Ok(nanos) = u64::try_from(now.saturating_sub(sent))
+            && self.round_trips.len() < MOST_UNREPORTED
+        {
+            self.round_trips.push(RoundTrip { peer, bytes, nanos, overdue_nanos });
+        }
+    }
+}

@@ -1,0 +1,88 @@
+"""The cluster measures its plans, and changes them with no change in results."""
+
+import contextlib
+import os
+import signal
+import threading
+import time
+from collections import deque
+
+import pytest
+from probes import state, task_status
+from trainer import Trainer, state_after
+
+import stepwise as sw
+
+PATIENCE_SECONDS = 90
+
+
+class Run:
+    """Keeps steps in flight."""
+
+    def __init__(self, session):
+        self.trainer, self.batches, self.pending = Trainer(session), 0, deque()
+
+    def until(self, condition):
+        deadline = time.monotonic() + PATIENCE_SECONDS
+        while not condition(self.trainer.step.explain()):
+            assert time.monotonic() < deadline, self.trainer.step.explain()
+            self.pending += self.trainer.submit(self.batches, self.batches + 16)
+            self.batches += 16
+            while len(self.pending) > 16:
+                self.pending.popleft().result()
+
+    def check(self, session):
+        assert self.pending[-1].result().step == self.batches
+        assert session.losses() == []
+        assert state(session) == state_after(self.batches)
+
+
+@contextlib.contextmanager
+def slowed(nodes):
+    """Stops processes for 100 ms at a time, which is too short for them to seem frozen."""
+    over = threading.Event()
+
+    def throttle():
+        while not over.is_set():
+            for number, seconds in [(signal.SIGSTOP, 0.1), (signal.SIGCONT, 0.005)]:
+                for node in nodes:
+                    os.kill(node.pid, number)
+                time.sleep(seconds)
+
+    thread = threading.Thread(target=throttle)
+    thread.start()
+    try:
+        yield
+    finally:
+        over.set()
+        thread.join()
+
+
+def test_estimates_give_way_to_measurements_and_a_users_trace_still_gets_through():
+    with sw.local(3, 3, machines=3) as cluster, cluster.session() as session:
+        run = Run(session)
+        assert "from estimated costs" in run.trainer.step.explain()
+        traces = [session.trace(2)]
+
+        def is_measured(text):
+            if traces[-1].done() and len(traces) < 20:
+                traces.append(session.trace(2))
+            return "from measured costs" in text and len(traces) == 20 and traces[-1].done()
+
+        run.until(is_measured)
+        assert all("critical path" in str(trace.result()) for trace in traces)
+        assert "on one host" in run.trainer.step.explain()
+        run.check(session)
+
+
+@pytest.mark.parametrize(("roles", "spares"), [(["agent", "compute"], 1), (["agent"], 0), (["compute"], 0)])
+def test_work_leaves_a_machine_that_stays_slow(roles, spares):
+    with sw.local(3, 3, machines=6, spares=spares) as cluster, cluster.session() as session:
+        run, nodes = Run(session), cluster.nodes()
+        run.until(lambda text: "compute-1" in text and run.batches > 100)
+        victim = next(node for node in nodes if node.name == "compute-1")
+        with slowed([node for node in nodes if node.machine == victim.machine and node.role in roles]):
+            run.until(lambda text: "compute-1" not in text)
+        assert ("compute-3" in run.trainer.step.explain()) == bool(spares)
+        assert task_status(cluster, "compute-1")["pid"] == victim.pid
+        run.check(session)
