@@ -340,6 +340,8 @@ pub struct TaskStatus {
     pub name: String,
     /// What it is for.
     pub kind: TaskKind,
+    /// Its speed beside an ordinary task's 1.
+    pub speed: f64,
     /// Whether it can take work.
     pub up: bool,
     /// Its process.

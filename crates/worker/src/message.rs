@@ -110,16 +110,17 @@ pub enum StreamMessage {
 }
 
 macro_rules! carry_transfers {
-    ($($message:ty),*) => {$(
+    ($($message:ty $(| $other:ident)?),*) => {$(
         impl Cargo for $message {
             fn tensors(&mut self) -> Option<&mut Vec<Tensor>> {
                 match self {
                     Self::Transfer(Transfer { tensors, .. })
                     | Self::Stream(_, StreamMessage::Piece { tensors, .. }) => Some(tensors),
+                    $(Self::$other(_, tensors) => Some(tensors),)?
                     _ => None,
                 }
             }
         }
     )*};
 }
-carry_transfers!(ToTask, FromTask);
+carry_transfers!(ToTask, FromTask, PeerMessage | Probe);

@@ -12,6 +12,7 @@ from typing import Any
 import stepwise as sw
 from stepwise.bench import BENCHMARKS, Options, run, verify_record
 from stepwise.bench.harness import STUDIES
+from stepwise.bench.irregular import FAMILIES
 
 
 def _number(kind: type, allowed: Callable[[Any], bool], wanted: str) -> Callable[[str], Any]:
@@ -70,8 +71,13 @@ def parser() -> argparse.ArgumentParser:
     add("--input", choices=["generated", "feed"], help="made in the towers (default), or fed by the client")
     add("--hot", choices=["key", "shard"], help="move most ids onto one row, or into one shard")
     add("--hot-share", type=SHARE, metavar="SHARE", help="of ids that --hot moves; default %(default)s")
+    add("--family", choices=FAMILIES, help="of irregular; default %(default)s")
     add("--seed", type=WHOLE, help="of the data and the first weights; default %(default)s")
-    add("--placer", choices=["cost", "greedy", "round_robin"], help="default %(default)s")
+    add(
+        "--placer",
+        choices=["cost", "greedy", "round_robin", "hand"],
+        help="default %(default)s; hand is for irregular",
+    )
 
     add = parser.add_argument_group("the run").add_argument
     add(

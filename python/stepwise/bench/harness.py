@@ -10,6 +10,7 @@ from typing import Any
 
 from stepwise.bench import figures, recording, verify
 from stepwise.bench.checkpoints import checkpoints
+from stepwise.bench.irregular import irregular
 from stepwise.bench.job import Client, Tasks
 from stepwise.bench.larkspur import gangs, heavy, larkspur
 from stepwise.bench.null import null
@@ -21,6 +22,7 @@ BENCHMARKS: dict[str, Callable[[Options, Tasks], list[Client]]] = {
     "larkspur": larkspur,
     "heavy": heavy,
     "gangs": gangs,
+    "irregular": irregular,
     "null": null,
 }
 STUDIES: dict[str, Callable[[Options], dict[str, Any]]] = {"checkpoints": checkpoints}
@@ -74,6 +76,7 @@ def measure(site: Site, options: Options) -> dict[str, Any]:
         "clients": len(clients),
         **{key: getattr(options, key) for key in ("in_flight", "placer", "input", "shard_mb", "hot", "seed")},
         "copies": options.copies,
+        **({"family": options.family} if options.name == "irregular" else {}),
         "verified": None,
     }
     if options.faults:

@@ -31,6 +31,7 @@ class Options:
     input: str = "generated"
     hot: str | None = None
     hot_share: float = 0.9
+    family: str = "layered"
     seed: int = 1
     placer: str = "cost"
 

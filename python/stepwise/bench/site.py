@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 import stepwise as sw
+from stepwise.bench.irregular import unequal_tasks
 from stepwise.bench.job import Tasks
 from stepwise.bench.options import Options
 
@@ -68,7 +69,9 @@ class Site:
             return names[:wanted]
 
         return Tasks(
-            named("parameter", self.options.parameter_tasks), named("compute", self.options.compute_tasks)
+            named("parameter", self.options.parameter_tasks),
+            named("compute", self.options.compute_tasks),
+            {task["name"]: task["speed"] for task in tasks},
         )
 
     def traffic(self) -> dict[tuple[str, int], tuple[int, int]]:
@@ -105,6 +108,7 @@ def open_site(options: Options) -> Iterator[Site]:
     """Connects to a cluster and tidies up after the benchmark, or else starts one for it."""
     if options.connect is None:
         settings = {"tls": options.tls, "spares": options.spares, "store": options.store}
+        settings |= unequal_tasks(options) if options.name == "irregular" else {}
         began = time.monotonic()
         with sw.local(*options.local_size, options.masters, options.data, **settings) as cluster:
             site = Site(options, cluster, began)

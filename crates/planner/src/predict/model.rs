@@ -76,8 +76,8 @@ struct Builder {
     /// The job that fills each wire.
     makers: Vec<u32>,
     needs: Vec<(WireId, u32)>,
-    /// The jobs that touch each shard.
-    shards: BTreeMap<ShardRef, Vec<u32>>,
+    /// The jobs that touch each copy of each shard.
+    shards: BTreeMap<(Place, ShardRef), Vec<u32>>,
 }
 
 impl Builder {
@@ -121,7 +121,7 @@ impl Builder {
             work.outputs().for_each(|wire| self.makers[wire.index()] = job);
             self.needs.extend(work.needs().map(|wire| (wire, job)));
             if let Action::Read(shard) | Action::ReadRows(shard) | Action::Write(shard, _) = action {
-                self.shards.entry(*shard).or_default().push(job);
+                self.shards.entry((work.place, *shard)).or_default().push(job);
             }
         }
     }

@@ -35,6 +35,7 @@ impl Coordinator {
                 TaskStatus {
                     name: spec.name.clone(),
                     kind: spec.kind,
+                    speed: spec.speed,
                     up: cx.outage(task).is_none(),
                     pid: health.pid,
                     shard_bytes: used.get(&task).copied().unwrap_or(0),

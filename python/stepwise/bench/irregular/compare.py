@@ -1,0 +1,41 @@
+"""Runs the placers in turn on one cluster: `python -m stepwise.bench.irregular.compare`."""
+
+from __future__ import annotations
+
+import argparse
+import dataclasses
+import itertools
+
+import stepwise as sw
+from stepwise.bench import Options, run
+from stepwise.bench.irregular import FAMILIES, unequal_tasks
+
+PLACERS = ["cost", "hand", "greedy", "round_robin"]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--families", nargs="+", choices=FAMILIES, default=list(FAMILIES))
+    parser.add_argument("--placers", nargs="+", choices=PLACERS, default=PLACERS)
+    parser.add_argument("--seeds", nargs="+", type=int, default=[1, 2, 3], help="one round for each")
+    parser.add_argument("--seconds", type=float, default=10)
+    parser.add_argument("--parameter-tasks", type=int)
+    parser.add_argument("--compute-tasks", type=int)
+    parser.add_argument("--verify", action="store_true")
+    settings = vars(parser.parse_args())
+    rounds = itertools.product(*(settings.pop(name) for name in ("seeds", "families", "placers")))
+    options = Options("irregular", save_every=settings["seconds"] / 2, progress=False, **settings)
+    with sw.local(*options.local_size, options.masters, tls=True, **unequal_tasks(options)) as cluster:
+        options = dataclasses.replace(options, connect=cluster.address, credentials=cluster.credentials)
+        print("seed family          placer      step_ms predicted tasks first_step_s verified")
+        for seed, family, placer in rounds:
+            found = run(dataclasses.replace(options, seed=seed, family=family, placer=placer))
+            print(
+                f"{seed:4} {family:15} {placer:11} {found['step_ms']:7.2f} {found['predicted_step_ms']:9.2f}",
+                f"{found['tasks_per_step']:5} {found['seconds_to_first_step']:12.2f} {found['verified']}",
+                flush=True,
+            )
+
+
+if __name__ == "__main__":
+    main()
