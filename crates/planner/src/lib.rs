@@ -70,7 +70,14 @@ pub fn plan(request: &Request) -> Result<(Plan, Vec<Homes>), GraphError> {
     };
     let description = report.describe_plan(request.placer, operations, model.places());
     let machines = partition::machine_plans(net, &messages, placement.root, &links, &urgency);
-    let plan =
-        Plan { root: placement.root, machines, standbys, operations, forecast, model: model.into(), description };
+    let plan = Plan {
+        root: placement.root,
+        machines,
+        standbys,
+        operations,
+        forecast,
+        model: model.into(),
+        description,
+    };
     Ok((plan, placement.homes))
 }

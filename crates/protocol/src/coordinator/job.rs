@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use stepwise_graph::{GraphError, Origin, Step};
 use stepwise_planner::{
-    Calibration, Cluster, Costs, Forecast, Homes, MachineId, Model, Observation, Placer, Plan, Request, Spent, Standbys,
+    Calibration, Cluster, Costs, Forecast, Homes, MachineId, Model, Observation, Placer, Plan, Request,
+    Spent, Standbys,
 };
 use stepwise_trace::Trace;
 

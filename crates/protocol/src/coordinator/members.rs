@@ -189,7 +189,8 @@ impl Context {
 
     /// The spares still held back. Each ordinary machine that is away, draining or slow calls up the one most like it.
     pub fn reserve(&self) -> Vec<MachineId> {
-        let is_up = |id| self.members.connection(id).is_some() && !self.is_draining(id) && !self.gauges.is_slow(id);
+        let is_up =
+            |id| self.members.connection(id).is_some() && !self.is_draining(id) && !self.gauges.is_slow(id);
         let mut spares: Vec<_> = self.machines().filter(|(id, entry)| entry.spare && is_up(*id)).collect();
         for (_, lost) in self.machines().filter(|(id, entry)| !entry.spare && !is_up(*id)) {
             let likeness = |spare: &MachineEntry| {
