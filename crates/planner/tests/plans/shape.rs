@@ -70,7 +70,7 @@ fn busiest(parameter_tasks: usize, towers: usize, per_machine: usize, costs: &Co
     let step = Ranker { towers: towers as u32, shards, rows, ..Ranker::FULL }.step();
     let (plan, _) =
         plan_with(&step, &cluster(parameter_tasks, towers, per_machine), Placer::Cost, costs).unwrap();
-    println!("{}", plan.explanation);
+    println!("{}\n{}", plan.forecast.text, plan.description);
     let mut frames = BTreeMap::<MachineId, usize>::new();
     for (from, instruction) in instructions(&plan) {
         if let (Place::Agent(from), &Action::Send { to: Place::Agent(to), .. }) = (from, &instruction.action)
