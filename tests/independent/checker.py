@@ -121,7 +121,10 @@ class Checker:
         witnesses = [call for call in self.calls if "log" in call]
         depths = {call["step"]: call["log"][0] for call in self.of("step", "ok")} | {0: 0}
         for call in self.of("history", "ok")[-1:]:
-            depths |= {number: depth for depth, (number, _) in enumerate(call["history"], 1)}
+            # It fills in the steps whose answers went missing, but only if it agrees with all the others.
+            claimed = {number: depth for depth, (number, _) in enumerate(call["history"], 1)}
+            if all(depths.get(number, depth) == depth for number, depth in claimed.items()):
+                depths |= claimed
         self.mark_eras(witnesses)
         rollbacks = sorted(self.losses, reverse=True)
         # Shallowest first, since tracing a call's past stops at the first state that is already placed.

@@ -1,0 +1,80 @@
+# An independent check of the promises
+
+`tests/independent/` was written from the design, the API and the docstrings, before reading the engine or its
+other tests. Clients in separate processes record every call and answer. A checker then needs only the record.
+
+```
+python -m tests.independent run FOLDER --seconds 300 --seed 2      # a local cluster, its faults, and the check
+python -m tests.independent record FOLDER --connect ADDRESSES --credentials DIR     # faults from outside
+python -m tests.independent check FOLDER
+```
+
+Each step writes its ticket into a sharded log and fetches it, so an answer shows which steps came before it
+without trusting the cluster's numbers. The states seen form a tree, with a branch for each rollback. Every branch is
+replayed, lost ones too: integers by a NumPy model, floats by `sw.serial()`.
+
+## What is promised, and the rule that holds it
+
+| Promise | Rule |
+|---|---|
+| A step commits on every shard or none; no read mixes two states | `atomic` |
+| Fetches equal a serial run bit for bit, whatever the placer; reads see the value before the step; updates apply as declared | `serial` |
+| No stale reads; reads and saves are ordered with steps | `real time` |
+| A session's steps commit in order; a cluster failure takes the later ones with it, a bad step does not | `session order`, `errors` |
+| An acknowledged checkpoint survives all but a deliberate restore, even with every master's disk gone | `saved` |
+| Lost steps are reported to every run, also one that was away or reconnected; a stale generation gets nothing else | `told` |
+| A report is true, is complete if it says `exact`, and is kept for good | `losses` |
+| A key applies once; a retry gets the first outcome or `ResultExpired` with its step; keys roll back with the state | `once`, `numbers` |
+| Other work under a used key is not applied | `once`, `not applied` |
+| `Unavailable`, `Overloaded`, `StepFailed`, `KeyConflict` and `StepsLost` mean not applied, now or later | `not applied` |
+| Step numbers rise, and are never reused | `numbers` |
+| `history()` is the committed order | `history` |
+| Every call is answered within 30 s | `bounded` |
+| Errors are typed; bad steps fail, and innocent ones are not blamed | `errors` |
+| A workspace is open only to those its owner names, through every recovery | `access` |
+| Work resumes once faults heal | `progress` |
+
+Nineteen doctored records show that each rule can fail. `test_corners.py` adds what random faults seldom reach: a run
+younger than the last save, a revoked user after a restore or a lost log, an ended run, and retries during outages.
+
+Promised but **not checked here**: partitions, power loss and clock jumps (only through `record`), S3, damaged parts,
+full disks, bounded memory, malformed frames, replacing masters, dropping variables, long honest steps, `sw.fit`, and
+that a calm run has no false alarm. Nor does the checker ask whether a rollback was *needed*.
+
+## Findings
+
+**One violation, still open: a full stop, with the masters back on slightly old disks.** Save; copy the master's
+folder; commit five steps; kill every process; put the copy back; start again, and connect under the same run.
+
+- If the copy was taken at the checkpoint, the run gets **no `StepsLost` at all**. Five acknowledged steps are dropped in
+  silence, against promise 3.
+- If it was taken a step later, the report says `exact` and names one step of the six.
+- Either way, step numbers that the client has seen are used again.
+
+Nothing saved is lost. `when-the-log-is-gone-or-old.md` knows of the gap, but the design allows no such exception: a log
+that "may be behind" must give "everything after step N". The `test_an_old_disk_*` cases are marked as expected
+failures. A remedy, by reasoning only: when the masters resume with no quorum to learn from, and no surviving agent
+vouches for the log, roll back as `Coordinator::adopt` does (inexact, always reported, a leap in generation, numbers
+from the end of the reservation). Its price is that every full restart, even a clean one, reports an inexact loss.
+
+**Fetches were not kept "for a documented time".** They are kept by size (64 KiB a step, 16 MiB a workspace), and not
+at all through a recovery from the store. `ResultExpired` is then the right answer, and its docstring now gives the limits.
+
+**Under random faults, none.** Seeds 2 to 12 ran for 130 to 200 s each, with three masters, TLS and six clients, on a
+heavily loaded box: ten with 4 shards and 6 replicas, and one with 12 and 36. In all: 371 faults, 364,736 calls,
+284,426 steps, 2,671 saves and 135 rollbacks (62 deliberate, 28 inexact). The longest wait was 25.1 s.
+`Unavailable` is rare unless faults are held: `--hold 28 --shard-grace 60` gave 72. `record` was tried without faults,
+with 80 shards and 400 replicas on 12 tasks. Nothing here has run on 480 tasks.
+
+## Where the checker was wrong
+
+Its first versions raised false alarms. Each was traced in the record and mended in the checker, and the same records
+were checked again.
+
+- Tracing a state's past stopped at the first state already placed, which left holes unless the shallowest went first.
+- A lost step that is replayed first after the rollback gives the very same state. It is now another node of the tree.
+  The history check used to stop there, which also made two checkpoints look lost.
+- A retry of an old key may be answered just before a rollback that fails a step sent ahead of it. A loss now counts
+  from the end of the burst, which is when the client accepts it.
+- Two doctored records (a client never told of a rollback, and a reversed history) broke the tree itself, and so were
+  refused under the wrong rule.
