@@ -57,6 +57,7 @@ def local(
     tls: bool = False,
     spares: int = 0,
     store: Folder | None = None,
+    read_roots: Folder | Sequence[Folder] = (),
     shard_grace: float | None = None,
     parameter_memory: Memory = None,
     compute_memory: Memory = None,
@@ -75,6 +76,7 @@ def local(
         tls: Whether to use mutual TLS, with credentials made in `data`.
         spares: How many more machines to hold in reserve.
         store: Where checkpoints go instead: a folder, or an `s3://` URL.
+        read_roots: The folders and `s3://` URLs under which `sw.data` may read.
         shard_grace: The seconds that a shard may be unreachable before its workspace rolls back.
         parameter_memory: Each parameter task's limit, in bytes or like "4GiB". Here and below, a list is
             cycled through.
@@ -96,6 +98,8 @@ def local(
         "compute-speed": compute_speed,
     }
     flags = [f"--{name}={_flag_value(value)}" for name, value in options.items() if value is not None]
+    roots = [read_roots] if isinstance(read_roots, str | os.PathLike) else read_roots
+    flags += [f"--read-root={root}" for root in roots]
     return LocalCluster([*flags, *(["--tls"] if tls else [])], data)
 
 

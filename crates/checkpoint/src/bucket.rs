@@ -26,7 +26,8 @@ const RETRY_FOR: Duration = Duration::from_secs(10);
 const CLIENT_DEFAULTS: [(ClientConfigKey, &str); 2] =
     [(ClientConfigKey::ConnectTimeout, "3s"), (ClientConfigKey::Timeout, "120s")];
 
-pub(crate) struct Bucket {
+/// A prefix of a bucket, and how to reach it.
+pub struct Bucket {
     settings: AmazonS3Builder,
     prefix: Path,
     /// Built on first use, since that loads the system's certificates.
@@ -55,7 +56,8 @@ impl Bucket {
         Ok(Self { settings, prefix, client: OnceLock::new() })
     }
 
-    fn client(&self) -> io::Result<&PrefixStore<AmazonS3>> {
+    /// The client, whose paths are relative to the prefix.
+    pub fn client(&self) -> io::Result<&PrefixStore<AmazonS3>> {
         if let Some(client) = self.client.get() {
             return Ok(client);
         }
@@ -67,7 +69,7 @@ impl Bucket {
     }
 
     /// Runs a request for as long as the server shows signs of life.
-    async fn watched<T>(&self, request: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    pub async fn watched<T>(&self, request: impl Future<Output = io::Result<T>>) -> io::Result<T> {
         let (client, probe) = (self.client()?, Path::from("probe"));
         let silence = async {
             sleep(PROBE_AFTER).await;
@@ -81,7 +83,7 @@ impl Bucket {
         }
     }
 
-    pub async fn put(
+    pub(crate) async fn put(
         &self,
         name: &Path,
         head: Vec<u8>,
@@ -108,7 +110,7 @@ impl Bucket {
         .await
     }
 
-    pub async fn fetch(&self, name: &Path, sizes: RangeInclusive<u64>) -> io::Result<Fetched> {
+    pub(crate) async fn fetch(&self, name: &Path, sizes: RangeInclusive<u64>) -> io::Result<Fetched> {
         self.watched(async {
             let object = match self.client()?.get(name).await {
                 Err(error) if is_missing_object(&error) => return Ok(Fetched::Missing),
@@ -131,7 +133,7 @@ impl Bucket {
         .await
     }
 
-    pub async fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
+    pub(crate) async fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
         let folder = prefix.rsplit_once('/').map(|(folder, _)| Path::parse(folder));
         let folder = folder.transpose().map_err(io::Error::other)?;
         let names = self.client()?.list(folder.as_ref()).map_ok(|object| object.location.to_string());
@@ -140,7 +142,7 @@ impl Bucket {
         Ok(names)
     }
 
-    pub async fn delete(&self, name: &Path) -> io::Result<()> {
+    pub(crate) async fn delete(&self, name: &Path) -> io::Result<()> {
         self.watched(async {
             match self.client()?.delete(name).await {
                 Err(error) if !is_missing_object(&error) => Err(error.into()),

@@ -12,6 +12,7 @@ mod folder;
 mod format;
 mod store;
 
+pub use bucket::Bucket;
 pub use error::{Result, StoreError};
 pub use export::Export;
 pub use store::{Created, Store};

@@ -99,7 +99,11 @@ impl Store {
             format::span(piece).map_err(|why| StoreError::Invalid(format!("cannot save {name}: {why}")))?;
         let Encoded { head, values } = format::encode(piece);
         let bytes = (head.len() + values.bytes().len()) as u64;
-        let checksum = format::checksum(&[&head, values.bytes()]);
+        let (head, values, checksum) = aside(bytes, move || {
+            let checksum = format::checksum(&[&head, values.bytes()]);
+            (head, values, checksum)
+        })
+        .await;
         let _ = self.put(name, head, Some(values), Mode::Replace).await?;
         Ok(Part { path: name.into(), span, bytes, checksum })
     }
@@ -109,7 +113,10 @@ impl Store {
         let piece = match self.fetch(&part.path, part.bytes..=part.bytes).await? {
             Fetched::Missing => Err("it is missing".into()),
             Fetched::WrongSize(size) => Err(format!("it has {size} bytes, but {} were written", part.bytes)),
-            Fetched::Whole(file) => verify(part, file),
+            Fetched::Whole(file) => {
+                let expected = part.clone();
+                aside(part.bytes, move || verify(&expected, file)).await
+            }
         };
         piece.map_err(|reason| StoreError::Damaged { place: self.place(&part.path), reason })
     }
@@ -220,6 +227,19 @@ fn verify(part: &Part, file: Tensor) -> std::result::Result<Piece, String> {
         return Err(format!("it covers rows {span:?}, not {:?}", part.span));
     }
     Ok(piece)
+}
+
+/// Passes over a large part on a thread of its own, so that several parts can be hashed at once.
+async fn aside<T: Send + 'static>(bytes: u64, work: impl FnOnce() -> T + Send + 'static) -> T {
+    if bytes < 1 << 20 {
+        return work();
+    }
+    match tokio::task::spawn_blocking(work).await.map_err(tokio::task::JoinError::try_into_panic) {
+        Ok(outcome) => outcome,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and takes this call with it.
+        Err(Err(_)) => std::future::pending().await,
+    }
 }
 
 async fn blocking<T: Send + 'static>(

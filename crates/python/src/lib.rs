@@ -1,6 +1,7 @@
 //! `stepwise._core`: the private extension module behind the Python package.
 
 mod convert;
+mod data;
 mod graph;
 mod session;
 
@@ -11,5 +12,6 @@ fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
     module.add_class::<graph::PyGraph>()?;
     module.add_class::<graph::PyStep>()?;
+    data::register(module)?;
     session::register(module)
 }

@@ -1,14 +1,14 @@
 //! An agent's logic: it passes the leader's commands on, runs its own program between its tasks and its
 //! peers, and says when its part of the launch tree has staged a step.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use stepwise_planner::{MachineId, Place, TaskId};
 use stepwise_protocol::control::{Command, Host, Install, NewEpoch, Report, RoundTrip, Welcome};
 use stepwise_protocol::step::{Launch, Transfer};
 use stepwise_protocol::{Incarnation, PlanId, StepKey, TraceId, WorkspaceId};
-use stepwise_tensor::Tensor;
+use stepwise_tensor::{Tensor, TensorError};
 
 use crate::executor::{Clock, Event, Executor, Shards, starts_by_itself};
 use crate::probe::Prober;
@@ -242,8 +242,13 @@ impl Agent {
     pub fn advance(&mut self) {
         let mut events = Vec::new();
         self.executor.advance(&mut Shards::new(), &mut events);
-        for event in events {
+        let mut events = VecDeque::from(events);
+        while let Some(event) = events.pop_front() {
             match event {
+                Event::ReadBatch(request) => {
+                    let refusal = TensorError::Invalid("only a task can read data".into());
+                    events.extend(self.executor.batch_read(request.id, Err(refusal)));
+                }
                 Event::Send(to, transfer) => self.send(to, transfer),
                 Event::Failed(key, failure) => {
                     self.outputs.push(AgentOutput::Leader(Report::Failed(key, failure)))

@@ -8,7 +8,9 @@ from collections import deque
 from collections.abc import Callable, Iterable, Mapping, Sized
 from typing import Any
 
+from stepwise._session.base import NoSuchVariable
 from stepwise._session.step import CompiledStep, Work
+from stepwise.data import Dataset
 
 # An iterator's batches are kept until a checkpoint holds them. At the first size a save is called for early,
 # and at the second the loop waits for it.
@@ -35,6 +37,34 @@ class Batches:
 
     def forget(self, before: int) -> None:
         """Lets go of batches that no rollback can ask for."""
+
+    def count_done(self, count: Callable[[], int]) -> int:
+        """How many batches have committed, which `count` finds out from the history."""
+        return count()
+
+
+class Epochs(Batches):
+    """A dataset's batches, which the step reads for itself. They end when its last epoch does."""
+
+    def __init__(self, step: CompiledStep, dataset: Dataset) -> None:
+        super().__init__(step, lambda _: {}, None)
+        self._dataset = dataset
+
+    def count_done(self, count: Callable[[], int]) -> int:
+        # Other loops may have moved the position. And a crashed one's last steps may still be committing.
+        while True:
+            position, done = self._position(), count()
+            if position == self._position():
+                break
+        if self._dataset.steps is not None:
+            self.length = done + max(0, self._dataset.steps - position)
+        return done
+
+    def _position(self) -> int:
+        try:
+            return int(self._step.session.read(self._dataset.position.name))
+        except NoSuchVariable:
+            raise ValueError(f"the step does not read {self._dataset!r}") from None
 
 
 class Buffered(Batches):
@@ -63,7 +93,9 @@ class Buffered(Batches):
 
 
 def by_index(step: CompiledStep, batches: Any) -> Batches:
-    """Adapts a count, a function of the index, a sequence or an iterable."""
+    """Adapts a dataset, a count, a function of the index, a sequence or an iterable."""
+    if isinstance(batches, Dataset):
+        return Epochs(step, batches)
     if isinstance(batches, numbers.Integral):
         return Batches(step, lambda _: {}, int(batches))
     if isinstance(batches, range):

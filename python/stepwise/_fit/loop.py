@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import contextlib
 import itertools
 import math
+import os
 import time
 import warnings
 from collections import deque
@@ -15,6 +17,7 @@ from typing import Any
 from tqdm.auto import tqdm
 
 from stepwise._fit.batches import FULL_BYTES, HURRY_BYTES, Batches, by_index
+from stepwise._fit.events import EventFile
 from stepwise._fit.saves import Period, Saver
 from stepwise._session.cancellable import abandon
 from stepwise._session.records import Checkpoint, Result
@@ -56,6 +59,7 @@ def fit(
     seconds: float | None = None,
     on_result: Callable[[int, Result], object] | None = None,
     progress: bool | None = None,
+    logdir: str | os.PathLike[str] | None = None,
     name: str | None = None,
     final_save: bool = True,
     patience: float = 600.0,
@@ -70,13 +74,15 @@ def fit(
         step: What to run.
         batches: A sequence or an iterable of feeds; a function from the index to its feeds, or to None at the
             end; or a count, for a step that takes no feeds. An index must always give the same feeds. An
-            iterable's are kept in memory until a checkpoint holds them.
+            iterable's are kept in memory until a checkpoint holds them. Or the `sw.data` dataset that the
+            step reads, to go on until its epochs have ended.
         in_flight: How many steps are under way at once.
         save_every: An int counts steps, a float or a timedelta is seconds, and None saves only at the end.
         steps: Stops after this many batches.
         seconds: Starts no new batch after this long.
         on_result: Called with each batch's index and result, in order; and again if it is run again.
         progress: Whether to show a progress bar. By default it shows on a terminal.
+        logdir: A folder for TensorBoard. Every scalar that the step fetches is written there, by its index.
         name: Sets this loop's keys, `RUN/NAME/INDEX`, apart from those of others in the run. By default a
             session's loops are numbered, and one that raised is resumed by the next.
         final_save: Whether to save at the end.
@@ -86,12 +92,12 @@ def fit(
         raise ValueError(f"in_flight must be at least 1, not {in_flight}")
     session, source = step.session, by_index(step, batches)
     prefix = f"{session.run}/{f'fit{session._finished_fits}' if name is None else name}/"
-    total = min((limit for limit in (steps, source.length) if limit is not None), default=None)
-    with tqdm(
-        total=total, unit="step", dynamic_ncols=True, disable=None if progress is None else not progress
-    ) as bar:
-        loop = _Loop(step, source, Saver(session, save_every), prefix, in_flight, bar, on_result)
-        loop.end = math.inf if total is None else total
+    with (
+        tqdm(unit="step", dynamic_ncols=True, disable=None if progress is None else not progress) as bar,
+        contextlib.nullcontext() if logdir is None else contextlib.closing(EventFile(logdir)) as events,
+    ):
+        loop = _Loop(step, source, Saver(session, save_every), prefix, in_flight, bar, events, on_result)
+        loop.end = math.inf if steps is None else steps
         loop.deadline = math.inf if seconds is None else time.monotonic() + seconds
         report = loop.run(final_save, patience)
     session._finished_fits += name is None
@@ -106,6 +112,7 @@ class _Loop:
     prefix: str
     in_flight: int
     bar: tqdm
+    events: EventFile | None
     on_result: Callable[[int, Result], object] | None
     end: float = math.inf
     deadline: float = math.inf
@@ -180,7 +187,8 @@ class _Loop:
             self.end = min(self.end, self.reached)
         work = self.batches.get(index) if index < self.end else None
         if work is None:
-            self.end = min(self.end, index)
+            # A known length needs no remembering, and a dataset's grows if steps before this loop are lost.
+            self.end = min(self.end, index if self.batches.length is None else math.inf)
             return False
         self.window.append(self.step._submit(work, f"{self.prefix}{index}"))
         self.reached = max(self.reached, index + 1)
@@ -201,11 +209,12 @@ class _Loop:
             return
         if result is not None:
             self.report.last = result
+            if self.events is not None:
+                self.events.scalars(index, _scalars(result))
             if self.on_result is not None:
                 self.on_result(index, result)
         if self.bar.update() and result is not None:
-            scalars = {key: value.item() for key, value in result.items() if value.ndim == 0}
-            self.bar.set_postfix({str(key): value for key, value in itertools.islice(scalars.items(), 4)})
+            self.bar.set_postfix(dict(itertools.islice(_scalars(result).items(), 4)))
 
     def _drain(self) -> None:
         """Lets the steps in flight end. Whatever became of them, submitting their keys again settles it."""
@@ -236,6 +245,7 @@ class _Loop:
                     f"a rollback also undid {others} steps that are not this loop's; see session.losses()"
                 )
                 warnings.warn(message, RuntimeWarning, stacklevel=1)
+                self.unsure = True
         self.unsure |= not error.exact
         self.unacknowledged, self.checking = error, None
 
@@ -244,16 +254,23 @@ class _Loop:
         if self.unacknowledged is not None:
             session.acknowledge(self.unacknowledged)
         if self.unsure:
-            committed = set(self._indices(key for _, key in session.history()))
-            self.done = next(index for index in itertools.count() if index not in committed)
+            self.done = self.batches.count_done(self._count_committed)
+            total = min(self.end, math.inf if self.batches.length is None else self.batches.length)
+            self.bar.total = None if total == math.inf else total
             if self.reached == 0:
                 self.report.resumed_from = self.reached = self.done
                 self.checking = self.done - 1 if self.done else None
         if self.unsure or self.unacknowledged is not None:
             self.saver.rewind(self.done)
             self.bar.n = self.bar.last_print_n = self.done
+            if self.events is not None:
+                self.events.restart(self.done)
             self.done -= self.checking is not None
         self.unsure, self.unacknowledged = False, None
+
+    def _count_committed(self) -> int:
+        committed = set(self._indices(key for _, key in self.step.session.history()))
+        return next(index for index in itertools.count() if index not in committed)
 
     def _indices(self, keys: Iterable[str]) -> list[int]:
         tails = (key[len(self.prefix) :] for key in keys if key.startswith(self.prefix))
@@ -262,3 +279,7 @@ class _Loop:
     def _say(self, message: str) -> None:
         if not self.bar.disable:
             self.bar.write(message, file=self.bar.fp)
+
+
+def _scalars(result: Result) -> dict[str, float]:
+    return {str(key): value.item() for key, value in result.items() if value.ndim == 0}

@@ -68,7 +68,12 @@ def parser() -> argparse.ArgumentParser:
     add = parser.add_argument_group("the job").add_argument
     add("--shard-mb", type=POSITIVE, metavar="MB", help="the size of each shard of the table; default 50")
     add("--copies", type=int, choices=[1, 2], help="of each shard; default 1, or 2 with --faults")
-    add("--input", choices=["generated", "feed"], help="made in the towers (default), or fed by the client")
+    add(
+        "--input",
+        choices=["generated", "feed", "parquet"],
+        help="made in the towers (default), fed by the client, or read by the towers from files",
+    )
+    add("--input-folder", metavar="FOLDER", help="where to write those files for the run; default: temporary")
     add("--hot", choices=["key", "shard"], help="move most ids onto one row, or into one shard")
     add("--hot-share", type=SHARE, metavar="SHARE", help="of ids that --hot moves; default %(default)s")
     add("--family", choices=FAMILIES, help="of irregular; default %(default)s")

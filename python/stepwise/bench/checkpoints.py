@@ -71,7 +71,13 @@ def checkpoints(options: Options) -> dict[str, Any]:
         size = large.rows * ROW_BYTES
         figures = _steps(small, large, (options.seconds or 2.0 * ROUNDS) / (2 * ROUNDS))
         writes, reads = disk.speeds(cluster.store, min(size, DISK_PROBE_BYTES), 2 * shards)
-        figures |= _saves(large, [node.pid for node in cluster.nodes("parameter")], writes)
+        figures |= _save_while_training(large, [node.pid for node in cluster.nodes("parameter")])
+        # Only a workspace's first save is sure to be a full one, and the disk may have room for just one.
+        large.session.drop_workspace()
+        while any(Path(cluster.store).glob("workspaces/large-*")):
+            time.sleep(0.1)
+        large = Trainer(cluster.session("again"), options, shards, towers)
+        figures |= _saves(large, writes)
         figures |= _restore(large, reads)
         large.session.drop_workspace()
     rounded = {key: round(value, 3) if isinstance(value, float) else value for key, value in figures.items()}
@@ -88,21 +94,25 @@ def _steps(small: Trainer, large: Trainer, seconds: float) -> dict[str, Any]:
     }
 
 
-def _saves(trainer: Trainer, pids: list[int], disk_speed: float) -> dict[str, Any]:
-    """A full save with training going on, and then an incremental one."""
+def _save_while_training(trainer: Trainer, pids: list[int]) -> dict[str, Any]:
     before = peak = _resident_bytes(pids)
-    began, ended, saving = time.monotonic(), [], trainer.session.start_save()
-    saving.add_done_callback(lambda _: ended.append(time.monotonic()))
-    while not ended:
+    began, saving = time.monotonic(), trainer.session.start_save()
+    while not saving.done():
         for step in [trainer.step.submit() for _ in range(16)]:
             step.result()
         peak = max(peak, _resident_bytes(pids))
-    speed = saving.result().bytes / (ended[0] - began)
-    trainer.session.save()
-    changed = len(trainer.touch(INCREMENT_STEPS)) * ROW_BYTES
     return {
         "resident_gb": before / 1e9,
         "extra_memory_share": (peak - before) / before,
+        "save_while_training_gb_s": saving.result().bytes / (time.monotonic() - began) / 1e9,
+    }
+
+
+def _saves(trainer: Trainer, disk_speed: float) -> dict[str, Any]:
+    """A full save, and then an incremental one."""
+    speed = trainer.rows * ROW_BYTES / _seconds(trainer.session.save)
+    changed = len(trainer.touch(INCREMENT_STEPS)) * ROW_BYTES
+    return {
         "save_gb_s": speed / 1e9,
         "disk_write_gb_s": disk_speed / 1e9,
         "save_share_of_disk": speed / disk_speed,

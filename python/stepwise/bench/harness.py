@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-from stepwise.bench import figures, recording, verify
+from stepwise.bench import figures, files, recording, verify
 from stepwise.bench.checkpoints import checkpoints
 from stepwise.bench.irregular import irregular
 from stepwise.bench.job import Client, Tasks
@@ -34,7 +34,7 @@ def run(options: Options) -> dict[str, Any]:
     """Runs a benchmark. Among its figures, `verified` is None unless the options asked for that."""
     if options.name in STUDIES:
         return STUDIES[options.name](options)
-    with open_site(options) as site:
+    with files.with_folder(options) as options, open_site(options) as site:
         return measure(site, options)
 
 

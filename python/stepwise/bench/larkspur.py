@@ -10,6 +10,7 @@ import numpy as np
 
 import stepwise as sw
 from stepwise.bench.clicks import FEATURES, NUMBERS, Clicks, GraphDraws
+from stepwise.bench.files import ClickFiles
 from stepwise.bench.job import Client, Tasks
 from stepwise.bench.options import Options
 
@@ -65,6 +66,10 @@ class Ranker:
             )
             inputs = {name: self.graph.input(name, like.shape, like.dtype) for name, like in feeds(0).items()}
             tower, counting = self.tower, []
+        elif self.options.input == "parquet":
+            files = ClickFiles(self.graph, self.clicks, towers * EXAMPLES_PER_TOWER, self.options, number)
+            feeds, inputs = None, {}
+            tower, counting = lambda: self.tower(**files.examples()), []
         else:
             counter = self.graph.variable("batches", (), "int64", init=0)
             feeds, inputs = None, {}

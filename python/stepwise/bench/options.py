@@ -29,6 +29,7 @@ class Options:
     shard_mb: float = 50.0
     copies: int | None = None
     input: str = "generated"
+    input_folder: str | None = None
     hot: str | None = None
     hot_share: float = 0.9
     family: str = "layered"

@@ -110,6 +110,7 @@ def open_site(options: Options) -> Iterator[Site]:
         settings = {"tls": options.tls, "spares": options.spares, "store": options.store}
         settings |= unequal_tasks(options) if options.name == "irregular" else {}
         began = time.monotonic()
+        settings["read_roots"] = options.input_folder or ()
         with sw.local(*options.local_size, options.masters, options.data, **settings) as cluster:
             site = Site(options, cluster, began)
             with site.session:

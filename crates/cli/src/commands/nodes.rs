@@ -126,6 +126,9 @@ pub struct Agent {
     /// Hold the machine in reserve until another is lost
     #[arg(long)]
     spare: bool,
+    /// A folder or s3://BUCKET/PREFIX under which graphs may read data. Repeat it for more [default: none]
+    #[arg(long = "read-root", value_name = "LOCATION", env = "STEPWISE_READ_ROOT", hide_env_values = true)]
+    read_roots: Vec<String>,
     #[command(flatten)]
     node: Node,
     #[command(flatten)]
@@ -148,7 +151,7 @@ impl Agent {
             specs(TaskKind::Compute, self.first_compute, compute_tasks),
         ]
         .concat();
-        let Self { join, listen, spare, node: Node { advertise, insecure, .. }, .. } = self;
+        let Self { join, listen, spare, read_roots, node: Node { advertise, insecure, .. }, .. } = self;
         Ok(stepwise_worker::run_agent(AgentConfig {
             name,
             join,
@@ -158,6 +161,7 @@ impl Agent {
             spare,
             security,
             insecure,
+            read_roots,
         })?)
     }
 }

@@ -36,6 +36,9 @@ pub struct Options {
     /// Where checkpoints go instead: a folder, or s3://BUCKET/PREFIX
     #[arg(long)]
     store: Option<String>,
+    /// A folder or s3://BUCKET/PREFIX under which graphs may read data. Repeat it for more [default: none]
+    #[arg(long = "read-root", value_name = "LOCATION")]
+    read_roots: Vec<String>,
     /// Use mutual TLS, with credentials made in the data folder
     #[arg(long)]
     tls: bool,
@@ -86,6 +89,7 @@ pub struct Cluster {
     record: Record,
     store: String,
     shard_grace: Option<Duration>,
+    read_roots: Vec<String>,
     offers: Offers,
     node_credentials: Option<PathBuf>,
     nodes: Vec<Node>,
@@ -105,6 +109,7 @@ impl Cluster {
             offers: options.offers.sharing_memory(options.size.parameter_tasks, options.size.compute_tasks),
             node_credentials: options.tls.then(|| folder.ensure_credentials()).transpose()?,
             shard_grace: options.shard_grace,
+            read_roots: options.read_roots,
             nodes: Vec::new(),
             folder,
             record,
@@ -141,6 +146,7 @@ impl Cluster {
             format!("--compute-tasks={}", machine.compute.len()),
             format!("--first-compute={}", machine.compute.start),
         ];
+        flags.extend(self.read_roots.iter().map(|root| format!("--read-root={root}")));
         flags.extend(machine.spare.then(|| "--spare".into()).into_iter().chain(self.offers.flags()));
         let (name, address, log) = (machine.name.clone(), self.ports.any()?, self.folder.log(&machine.name));
         self.nodes.push(Node { role: Role::Agent, name, address, pid: None, data: None, log, flags });

@@ -10,6 +10,7 @@ mod backward;
 mod basic;
 mod binary;
 pub(crate) mod control;
+mod data;
 mod index;
 mod layout;
 mod matmul;
@@ -31,6 +32,7 @@ pub use self::backward::{Builder, Call};
 pub use self::basic::{Cast, Check, Identity, Select, StopGradient};
 pub use self::binary::Binary;
 pub use self::control::{Body, Cond, Execution, Scan, While};
+pub use self::data::{Cell, Column, DataFile, Dataset, ReadBatch};
 pub use self::index::{Gather, OneHot, Scatter, TakeAlongAxis};
 pub use self::layout::{Concat, Pad, Slice, Transpose, Unslice};
 pub use self::matmul::Matmul;
@@ -135,6 +137,7 @@ operations! {
     Cond = "cond",
     While = "while_loop",
     Scan = "scan",
+    ReadBatch = "read_batch",
 }
 
 impl Pure {

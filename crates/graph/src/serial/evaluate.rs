@@ -7,7 +7,7 @@ use smallvec::{SmallVec, smallvec};
 use stepwise_tensor::{Result, Tensor, TensorError};
 
 use super::update::Update;
-use super::{rows, sums};
+use super::{BatchReader, rows, sums};
 use crate::ops::{Execution, Outputs};
 use crate::{GraphError, Node, Op, Pure, Step, Value, VariableRef};
 
@@ -21,6 +21,7 @@ pub(super) fn evaluate(
     feeds: &[Tensor],
     variables: &[&Tensor],
     stop: &AtomicBool,
+    reader: Option<&BatchReader>,
 ) -> std::result::Result<(Vec<Tensor>, Updates), GraphError> {
     let mut live = Live::new(step);
     let mut updates = Vec::new();
@@ -30,8 +31,8 @@ pub(super) fn evaluate(
     for id in step.graph.ids() {
         let node = step.graph.node(id);
         let inputs = node.inputs.iter().map(|&input| live.take(input)).collect();
-        let outputs =
-            run(node, inputs, variables, &mut updates, stop).map_err(|error| step.graph.blame(id, error))?;
+        let outputs = run(node, inputs, variables, &mut updates, stop, reader)
+            .map_err(|error| step.graph.blame(id, error))?;
         for (output, tensors) in outputs.into_iter().enumerate() {
             live.put(Value { node: id, output: output as u16 }, tensors);
         }
@@ -45,8 +46,12 @@ fn run(
     variables: &[&Tensor],
     updates: &mut Updates,
     stop: &AtomicBool,
+    reader: Option<&BatchReader>,
 ) -> Result<Vec<Replicas>> {
     Ok(match node.op {
+        Op::Pure(Pure::ReadBatch(ref read)) if let Some(reader) = reader => {
+            in_each_replica(node, inputs, |arguments| reader(read, arguments))?
+        }
         Op::Pure(ref pure) if pure.loops() => {
             in_each_replica(node, inputs, |arguments| run_loop(pure, arguments, stop))?
         }

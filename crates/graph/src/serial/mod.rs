@@ -14,7 +14,11 @@ use std::sync::atomic::AtomicBool;
 use rayon::prelude::*;
 use stepwise_tensor::{Tensor, TensorError};
 
+use crate::ops::{Outputs, ReadBatch};
 use crate::{GraphError, Step, Variable};
+
+/// Runs a [`ReadBatch`] on its inputs, waiting for as long as that takes.
+pub type BatchReader = dyn Fn(&ReadBatch, &[Tensor]) -> Result<Outputs, TensorError> + Send + Sync;
 
 /// Past this many, threads wait on memory rather than help.
 const MAX_THREADS: usize = 16;
@@ -27,6 +31,7 @@ pub struct Interpreter {
     variables: BTreeMap<String, (Variable, Tensor)>,
     /// Its own and not rayon's global pool, which a forked child would inherit without the threads.
     threads: Threads,
+    reader: Option<Arc<BatchReader>>,
 }
 
 /// With no pool, work goes to whichever the caller is in.
@@ -54,12 +59,18 @@ impl Interpreter {
         let count = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(MAX_THREADS));
         let threads =
             rayon::ThreadPoolBuilder::new().num_threads(count).build().expect("cannot start threads");
-        Self { variables: BTreeMap::new(), threads: Threads(Some(Arc::new(threads))) }
+        Self { variables: BTreeMap::new(), threads: Threads(Some(Arc::new(threads))), reader: None }
     }
 
     /// An empty workspace that starts no threads, for a caller that makes many and has a rayon pool.
     pub fn in_callers_pool() -> Self {
-        Self { variables: BTreeMap::new(), threads: Threads(None) }
+        Self { variables: BTreeMap::new(), threads: Threads(None), reader: None }
+    }
+
+    /// Lets its steps read data.
+    #[must_use]
+    pub fn with_reader(self, reader: Arc<BatchReader>) -> Self {
+        Self { reader: Some(reader), ..self }
     }
 
     /// Creates those of the variables that do not exist yet: all of them, or on an error none.
@@ -95,7 +106,7 @@ impl Interpreter {
         let variables = &mut self.variables;
         self.threads.install(|| {
             let before: Vec<&Tensor> = declared.iter().map(|variable| &variables[&variable.name].1).collect();
-            let (fetches, updates) = evaluate::evaluate(step, feeds, &before, stop)?;
+            let (fetches, updates) = evaluate::evaluate(step, feeds, &before, stop, self.reader.as_deref())?;
             for (variable, update) in updates {
                 let (_, value) = variables.get_mut(&declared[variable.index()].name).expect("declared above");
                 update.apply(value);

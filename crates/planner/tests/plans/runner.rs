@@ -124,6 +124,7 @@ impl<'a> Runner<'a> {
             }
             for event in events {
                 match event {
+                    Event::ReadBatch(_) => unreachable!("no graph here reads files"),
                     Event::Send(to, transfer) => {
                         if to.machine() != place.machine() {
                             let bytes: usize =

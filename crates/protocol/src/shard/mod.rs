@@ -112,29 +112,15 @@ impl Shard {
         Some(read())
     }
 
-    /// As [`Self::read_rows`], for consecutive rows.
-    pub fn read_range(&self, version: Version, rows: Range<usize>) -> Option<Result<Tensor>> {
-        let (newer, snapshot) = self.past(version)?;
-        let read = || {
-            let held = self.rows();
-            if rows.start < held.start || rows.end < rows.start || held.end < rows.end {
-                return Err(TensorError::Invalid(format!("the shard lacks rows {rows:?}")));
-            }
-            let (own, width) = (rows.start - held.start..rows.end - held.start, self.value.row_bytes());
-            let mut out =
-                Tensor::scratch(self.value.dtype(), &[&[own.len()], self.value.row_shape()].concat())?;
-            out.bytes_mut().copy_from_slice(&self.value.bytes()[own.start * width..own.end * width]);
-            if version != self.head {
-                past::rewind_rows(
-                    self.overwritten_since(newer),
-                    snapshot,
-                    &Vec::from_iter(own),
-                    out.bytes_mut(),
-                );
-            }
-            Ok(out)
-        };
-        Some(read())
+    /// Copies consecutive rows as of `version` into `out`, which is their size. `None` if it lacks either.
+    #[must_use]
+    pub fn copy_range(&self, version: Version, rows: Range<usize>, out: &mut [u8]) -> Option<()> {
+        let ((newer, snapshot), width) = (self.past(version)?, self.value.row_bytes());
+        let own = rows.start.checked_sub(self.first_row)?..rows.end.checked_sub(self.first_row)?;
+        out.copy_from_slice(self.value.bytes().get(own.start * width..own.end * width)?);
+        self.overwritten_since(newer).for_each(|overwritten| overwritten.put_back_in(&own, out, width));
+        snapshot.inspect(|snapshot| snapshot.put_back_in(&own, out, width));
+        Some(())
     }
 
     /// Applies all of a step's updates to the newest version, making `version`. On error nothing changes.

@@ -31,6 +31,17 @@ impl Overwritten {
         }
     }
 
+    /// As [`Self::put_back`], where `out` holds only the rows `within`.
+    pub(super) fn put_back_in(&self, within: &Range<usize>, out: &mut [u8], width: usize) {
+        match self {
+            Self::Whole(old) => out.copy_from_slice(&old.bytes()[within.start * width..within.end * width]),
+            Self::Rows { rows, bytes } => {
+                let wanted = rows.iter().enumerate().filter(|(_, row)| within.contains(row));
+                wanted.for_each(|(from, row)| copy_row(out, row - within.start, bytes, from, width));
+            }
+        }
+    }
+
     pub(super) fn mark(&self, changed: &mut Bitmap) {
         match self {
             Self::Whole(_) => changed.set_all(),
@@ -89,6 +100,16 @@ impl Snapshot {
         }
         let width = value.row_bytes();
         self.rows.iter().for_each(|(&to, &from)| copy_row(value.bytes_mut(), to, &self.bytes, from, width));
+    }
+
+    /// As [`Self::put_back`], where `out` holds only the rows `within`.
+    pub(super) fn put_back_in(&self, within: &Range<usize>, out: &mut [u8], width: usize) {
+        if let Some(whole) = &self.whole {
+            out.copy_from_slice(&whole.bytes()[within.start * width..within.end * width]);
+        }
+        for (to, row) in within.clone().enumerate() {
+            self.rows.get(&row).inspect(|&&from| copy_row(out, to, &self.bytes, from, width));
+        }
     }
 
     pub(super) fn mark(&self, changed: &mut Bitmap) {

@@ -37,7 +37,7 @@ pub(super) struct PyInterpreter(Interpreter);
 impl PyInterpreter {
     #[new]
     fn new() -> Self {
-        Self(Interpreter::new())
+        Self(Interpreter::new().with_reader(crate::data::reader()))
     }
 
     /// A snapshot, which shares each variable until one side writes to it.

@@ -1,6 +1,7 @@
 //! Runs programs, for agents and tasks alike. It does no I/O: launches and transfers are handed in, and
 //! [`Event`]s come out. Nothing ever blocks; an instruction that must wait is simply not ready.
 
+mod batches;
 mod loops;
 mod perform;
 mod recorder;
@@ -11,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
+use stepwise_graph::Pure;
 use stepwise_graph::ops::Execution;
 use stepwise_planner::{Action, Place, Program};
 use stepwise_protocol::shard::Shard;
@@ -19,6 +21,7 @@ use stepwise_protocol::{Epoch, PlanId, ShardId, StepId, StepKey, TraceId, Variab
 use stepwise_tensor::{Tensor, TensorError};
 use stepwise_trace::Timeline;
 
+pub use self::batches::{BatchId, BatchRequest};
 use self::loops::Loop;
 use self::perform::ShardVersion;
 pub use self::recorder::Clock;
@@ -39,6 +42,8 @@ pub enum Event {
     Done(StepKey, Vec<Tensor>),
     /// An instruction failed, and the step will go no further here.
     Failed(StepKey, Failure),
+    /// A batch to read, and then give to [`Executor::batch_read`].
+    ReadBatch(BatchRequest),
 }
 
 /// The order in which launches arrived, which is the order of priority.
@@ -255,6 +260,11 @@ impl Executor {
             {
                 let execution = Execution::new(pure.clone(), std::mem::take(&mut inputs));
                 self.loops.push_back(Loop { ticket, instruction: index, execution, traced });
+                continue;
+            }
+            if let Action::Compute(Pure::ReadBatch(read)) = action {
+                let (id, inputs) = (BatchId { ticket, instruction: index }, std::mem::take(&mut inputs));
+                events.push(Event::ReadBatch(BatchRequest { id, read: read.clone(), inputs }));
                 continue;
             }
             // A kernel's bug must cost its step, not the shards that this process holds.

@@ -52,7 +52,17 @@ struct AgentProcess {
 
 impl AgentProcess {
     fn start(config: AgentConfig) -> Result<Self, WorkerError> {
-        let AgentConfig { name, join: masters, listen, advertise, tasks, spare, security, insecure } = config;
+        let AgentConfig {
+            name,
+            join: masters,
+            listen,
+            advertise,
+            tasks,
+            spare,
+            security,
+            insecure,
+            read_roots,
+        } = config;
         if tasks.len() > usize::from(u16::MAX)
             || tasks.iter().any(|task| task.speed.is_nan() || task.speed < 1e-6)
         {
@@ -62,8 +72,10 @@ impl AgentProcess {
         }
         let listen = resolve(&listen)?;
         security.check_exposure(listen, insecure)?;
+        // Found out here, and not by each task as it starts.
+        stepwise_data::Roots::default().allow(&read_roots)?;
         let poll = Poll::new()?;
-        let mut children = Children::new(tasks.clone(), poll.registry())?;
+        let mut children = Children::new(tasks.clone(), read_roots, poll.registry())?;
         let leader_token = children.end_token();
         let mesh = Mesh::bind(listen, security.clone(), poll.registry(), Token(leader_token.0 + 1))?;
         let address = advertised(advertise, mesh.address()?)?;

@@ -37,6 +37,7 @@ struct Child {
 /// Task `i` has the tokens `2i` and `2i + 1`.
 pub(super) struct Children {
     specs: Vec<TaskSpec>,
+    read_roots: Vec<String>,
     registry: Registry,
     pool: RegionPool,
     /// `None` for a task that is dead and could not be started again yet.
@@ -48,13 +49,18 @@ pub(super) struct Children {
 
 impl Children {
     /// Makes the machine's shared memory, and takes this process's tensors from it. Starts no task yet.
-    pub(super) fn new(specs: Vec<TaskSpec>, registry: &Registry) -> io::Result<Self> {
+    pub(super) fn new(
+        specs: Vec<TaskSpec>,
+        read_roots: Vec<String>,
+        registry: &Registry,
+    ) -> io::Result<Self> {
         let regions = 1 + 2 * specs.len() + SPARE_REGIONS;
         let pool = RegionPool::new(Segment::create(regions)?);
         stepwise_tensor::use_pool(Box::new(pool.clone()));
         let (living, free_regions) = (specs.iter().map(|_| None).collect(), (1..regions).rev().collect());
         Ok(Self {
             specs,
+            read_roots,
             registry: registry.try_clone()?,
             pool,
             living,
@@ -80,8 +86,11 @@ impl Children {
         let TaskSpec { ref name, speed, memory_bytes, .. } = self.specs[usize::from(index)];
         let mut setup = Vec::new();
         let layout = self.pool.segment().layout();
-        frame::encode(&Setup { layout, region, speed, memory_bytes }, &mut setup)
-            .map_err(io::Error::other)?;
+        frame::encode(
+            &Setup { layout, region, speed, memory_bytes, read_roots: self.read_roots.clone() },
+            &mut setup,
+        )
+        .map_err(io::Error::other)?;
         let incarnation = new_incarnation()?;
         // By this path, a task is the agent's own version even after the file has been replaced.
         let mut command = Command::new("/proc/self/exe");

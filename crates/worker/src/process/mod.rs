@@ -2,6 +2,7 @@
 
 mod agent;
 mod children;
+mod data;
 mod host;
 mod leader;
 mod store;
@@ -37,6 +38,8 @@ pub struct AgentConfig {
     pub security: Security,
     /// Allows listening beyond loopback without TLS.
     pub insecure: bool,
+    /// The folders and `s3://` URLs under which graphs may read data.
+    pub read_roots: Vec<String>,
 }
 
 /// Why a worker stopped.
@@ -48,6 +51,9 @@ pub enum WorkerError {
     /// The listener or the credentials are not as they should be.
     #[error(transparent)]
     Transport(#[from] stepwise_transport::Error),
+    /// A root for data makes no sense.
+    #[error(transparent)]
+    Data(#[from] stepwise_data::DataError),
     /// The configuration cannot work.
     #[error("{0}")]
     Config(String),

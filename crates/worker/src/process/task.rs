@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use stepwise_fabric::local::{Channel, Layout, RegionPool, Segment};
 use stepwise_transport::frame;
 
+use super::data::DataReader;
 use super::store::{Outcome, StoreThread};
 use super::{TICK, WorkerError};
 use crate::{Task, TaskOutput};
@@ -23,6 +24,7 @@ pub(super) struct Setup {
     pub(super) region: usize,
     pub(super) speed: f64,
     pub(super) memory_bytes: u64,
+    pub(super) read_roots: Vec<String>,
 }
 
 /// Runs a task until its agent goes away.
@@ -43,8 +45,9 @@ pub fn run_task() -> Result<(), WorkerError> {
     keep_beating(segment.clone(), setup.region)?;
     let (task, store, channel) =
         (Task::default().with_clock(super::clock), StoreThread::default(), Channel::new(pool));
+    let data = DataReader::new(stepwise_data::Roots::default().allow(&setup.read_roots)?)?;
     let error =
-        TaskProcess { task, store, channel, input, output, segment, setup, owed: Duration::ZERO }.run();
+        TaskProcess { task, store, data, channel, input, output, segment, setup, owed: Duration::ZERO }.run();
     match error.kind() {
         io::ErrorKind::UnexpectedEof | io::ErrorKind::BrokenPipe => Ok(()),
         _ => Err(error.into()),
@@ -84,6 +87,7 @@ fn keep_beating(segment: Arc<Segment>, region: usize) -> io::Result<()> {
 struct TaskProcess {
     task: Task,
     store: StoreThread,
+    data: DataReader,
     channel: Channel,
     input: File,
     output: File,
@@ -121,9 +125,10 @@ impl TaskProcess {
     fn listen(&mut self) -> io::Result<()> {
         let busy = self.task.is_ready() || self.task.has_chores();
         let mut readable = true;
-        // An idle task that expects nothing of the store saves a system call, and blocks in the read.
-        if busy || self.store.bell().is_some() {
-            let sources = [Some(self.input.as_fd()), self.store.bell()].into_iter().flatten();
+        // An idle task that expects nothing of its threads saves a system call, and blocks in the read.
+        if busy || self.store.bell().is_some() || self.data.bell().is_some() {
+            let sources =
+                [Some(self.input.as_fd()), self.store.bell(), self.data.bell()].into_iter().flatten();
             let mut sources: Vec<_> = sources.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)).collect();
             match poll(&mut sources, busy.then_some(&Timespec::default())) {
                 Ok(_) | Err(rustix::io::Errno::INTR) => readable = !sources[0].revents().is_empty(),
@@ -142,19 +147,29 @@ impl TaskProcess {
                 self.task.handle(message);
             }
         }
+        self.data.advance(&mut self.task);
         Ok(())
     }
 
     fn speak(&mut self) -> io::Result<()> {
-        for output in self.task.outputs() {
-            match output {
-                TaskOutput::Agent(message) => self.channel.queue(message),
-                TaskOutput::UseStore(location) => self.store.locate(location),
-                TaskOutput::WritePart(id, name, piece) => self.store.write(id, name, piece)?,
-                TaskOutput::ReadPart(id, part) => self.store.read(id, part)?,
-            }
+        // Answering a request for a batch may give more to say.
+        while let outputs = self.task.outputs()
+            && !outputs.is_empty()
+        {
+            outputs.into_iter().try_for_each(|output| self.carry_out(output))?;
         }
         self.channel.flush(&mut self.output)
+    }
+
+    fn carry_out(&mut self, output: TaskOutput) -> io::Result<()> {
+        match output {
+            TaskOutput::ReadBatch(request) => self.data.ask(request, &mut self.task),
+            TaskOutput::Agent(message) => self.channel.queue(message),
+            TaskOutput::UseStore(location) => self.store.locate(location),
+            TaskOutput::WritePart(id, name, piece) => self.store.write(id, name, piece)?,
+            TaskOutput::ReadPart(id, part) => self.store.read(id, part)?,
+        }
+        Ok(())
     }
 
     fn account(&mut self, mut worked: Duration) {

@@ -6,7 +6,7 @@ use std::task::Poll;
 use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder, ChoreOutput};
 use stepwise_protocol::shard::Shard;
 use stepwise_protocol::{ChoreId, Part, Piece, Rows, ShardId, Version, WorkspaceId};
-use stepwise_tensor::TensorError;
+use stepwise_tensor::{Tensor, TensorError};
 
 use super::TaskOutput;
 use super::load::Load;
@@ -59,11 +59,15 @@ fn answer(chores: &[ChoreId], outcome: &Result<ChoreOutput, ChoreError>, outputs
 
 fn read(shard: Option<&Shard>, version: Version, rows: Rows) -> Result<ChoreOutput, ChoreError> {
     let shard = shard.ok_or(ChoreError::Gone)?;
-    let rows = match rows {
-        Rows::Listed(ids) => shard.read_rows(version, &ids),
-        Rows::Range(range) => shard.read_range(version, range),
-    };
-    rows.ok_or(ChoreError::Gone)?.map(ChoreOutput::Rows).map_err(invalid)
+    match rows {
+        Rows::Listed(ids) => shard.read_rows(version, &ids).ok_or(ChoreError::Gone)?.map_err(invalid),
+        Rows::Range(range) => {
+            let shape = [&[range.len()], shard.value().row_shape()].concat();
+            let mut rows = Tensor::scratch(shard.value().dtype(), &shape).map_err(invalid)?;
+            shard.copy_range(version, range, rows.bytes_mut()).map(|()| rows).ok_or(ChoreError::Gone)
+        }
+    }
+    .map(ChoreOutput::Rows)
 }
 
 impl Chores {

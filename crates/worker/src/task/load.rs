@@ -12,7 +12,7 @@ use super::TaskOutput;
 use super::chores::{PartId, SLICE_BYTES, invalid};
 
 /// Parts asked for and not yet laid down, at most.
-const READ_AHEAD: usize = 4;
+const READ_AHEAD: usize = 6;
 /// The leader hears of a load's progress each time that this much more has been laid down.
 const NEWS_BYTES: usize = 64 << 20;
 

@@ -5,6 +5,7 @@ mod load;
 mod save;
 mod stream;
 
+use stepwise_graph::ops::Outputs;
 use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder};
 use stepwise_protocol::step::Watermark;
 use stepwise_protocol::{Epoch, Part, Piece, ShardId, Version, WorkspaceId};
@@ -12,7 +13,7 @@ use stepwise_protocol::{Epoch, Part, Piece, ShardId, Version, WorkspaceId};
 use self::chores::Chores;
 pub use self::chores::PartId;
 use self::stream::Streams;
-use crate::executor::{Clock, Event, Executor, Shards};
+use crate::executor::{BatchId, BatchRequest, Clock, Event, Executor, Shards};
 use crate::{FromTask, ToTask};
 
 /// What a task wants done.
@@ -26,6 +27,19 @@ pub enum TaskOutput {
     WritePart(PartId, String, Piece),
     /// Read a part, and then call [`Task::part_read`].
     ReadPart(PartId, Part),
+    /// Read a batch of data, and then call [`Task::batch_read`].
+    ReadBatch(BatchRequest),
+}
+
+impl From<Event> for TaskOutput {
+    fn from(event: Event) -> Self {
+        Self::Agent(match event {
+            Event::Send(_, transfer) => FromTask::Transfer(transfer),
+            Event::Done(key, _) => FromTask::Staged(key),
+            Event::Failed(key, failure) => FromTask::Failed(key, failure),
+            Event::ReadBatch(request) => return Self::ReadBatch(request),
+        })
+    }
 }
 
 /// One task, without its pipes and its store.
@@ -117,13 +131,17 @@ impl Task {
     pub fn advance(&mut self) {
         let mut events = Vec::new();
         self.executor.advance(&mut self.shards, &mut events);
-        self.outputs.extend(events.into_iter().map(|event| {
-            TaskOutput::Agent(match event {
-                Event::Send(_, transfer) => FromTask::Transfer(transfer),
-                Event::Done(key, _) => FromTask::Staged(key),
-                Event::Failed(key, failure) => FromTask::Failed(key, failure),
-            })
-        }));
+        self.outputs.extend(events.into_iter().map(TaskOutput::from));
+    }
+
+    /// Whether a [`TaskOutput::ReadBatch`] is still wanted.
+    pub fn awaits(&self, id: BatchId) -> bool {
+        self.executor.awaits(id)
+    }
+
+    /// The reader has finished with a [`TaskOutput::ReadBatch`].
+    pub fn batch_read(&mut self, id: BatchId, outcome: stepwise_tensor::Result<Outputs>) {
+        self.outputs.extend(self.executor.batch_read(id, outcome).map(TaskOutput::from));
     }
 
     /// Whether [`Self::advance_chores`] has anything to do.

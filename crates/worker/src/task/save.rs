@@ -1,5 +1,6 @@
 //! Streaming one version of a shard to the store, while steps go on changing it.
 
+use std::ops::RangeInclusive;
 use std::task::Poll;
 
 use stepwise_protocol::control::{ChoreError, ChoreOutput};
@@ -10,21 +11,26 @@ use stepwise_tensor::Tensor;
 use super::TaskOutput;
 use super::chores::{PartId, SLICE_BYTES, invalid};
 
-/// Pieces being filled or written at once. With their size, this bounds a save's memory.
-const BUFFERS: usize = 2;
+/// Pieces being filled or written at once. With their size, this bounds a save's memory. A large shard can afford
+/// more, and needs them to keep the disk busy while some are being synced.
+const BUFFERS: RangeInclusive<usize> = 2..=6;
+/// Beyond the fewest, they take no more than this share of the shard.
+const BUFFERS_SHARE: usize = 20;
 const LEAST_PIECE_BYTES: usize = 4 << 20;
 const MOST_PIECE_BYTES: usize = 32 << 20;
 
 pub(super) struct Save {
     prefix: String,
-    /// The rows still to be copied, in order.
-    rows: Box<dyn Iterator<Item = usize> + Send>,
+    /// The rows still to be copied, in order, unless they are all those up to `end`.
+    changed: Option<Box<dyn Iterator<Item = usize> + Send>>,
+    end: usize,
     rows_left: usize,
-    complete: bool,
+    most_buffers: usize,
     piece_rows: usize,
     pub(super) piece_bytes: usize,
-    /// The piece being filled, and the ids in it so far.
+    /// The piece being filled, how many rows are in it so far, and their ids if they are listed.
     filling: Option<Tensor>,
+    filled: usize,
     ids: Vec<i64>,
     /// Those of earlier pieces, each free again once the store has let go of it.
     buffers: Vec<Tensor>,
@@ -40,22 +46,22 @@ impl Save {
         let count = |words: &[u64]| words.iter().map(|word| word.count_ones() as usize).sum::<usize>();
         // Past half, all the rows cost at most twice as much, and end the chain that a restore must follow.
         let changed = shard.begin_save(version, since).filter(|words| 2 * count(words) <= all.len());
-        let (complete, rows_left) = (changed.is_none(), changed.as_deref().map_or(all.len(), count));
-        let rows: Box<dyn Iterator<Item = usize> + Send> = match changed {
-            Some(words) => Box::new(set_bits(words).map(move |row| all.start + row)),
-            None => Box::new(all),
-        };
-        let piece_bytes = (shard.value().bytes().len() / 64).clamp(LEAST_PIECE_BYTES, MOST_PIECE_BYTES);
+        let (rows_left, bytes) = (changed.as_deref().map_or(all.len(), count), shard.value().bytes().len());
+        let changed = changed.map(|words| Box::new(set_bits(words).map(move |row| all.start + row)) as _);
+        let piece_bytes = (bytes / 128).clamp(LEAST_PIECE_BYTES, MOST_PIECE_BYTES);
+        let most_buffers = (bytes / BUFFERS_SHARE / piece_bytes).clamp(*BUFFERS.start(), *BUFFERS.end());
         let piece_rows = piece_bytes.div_ceil(shard.value().row_bytes().max(1)).min(rows_left);
         let (filling, ids, buffers, parts, error) = Default::default();
         Self {
             prefix,
-            rows,
+            changed,
+            end: all.end,
             rows_left,
-            complete,
+            most_buffers,
             piece_rows,
             piece_bytes: piece_rows * shard.value().row_bytes(),
             filling,
+            filled: 0,
             ids,
             buffers,
             parts,
@@ -78,7 +84,7 @@ impl Save {
 
     /// It ends only once the store is quiet, so that nothing is written after a failed save is cleared away.
     pub(super) fn is_ready(&self) -> bool {
-        self.writing == 0 || (self.rows_left > 0 && self.error.is_none() && self.writing < BUFFERS)
+        self.writing == 0 || (self.rows_left > 0 && self.error.is_none() && self.writing < self.most_buffers)
     }
 
     pub(super) fn advance(
@@ -94,24 +100,32 @@ impl Save {
             return Poll::Pending;
         }
         let parts = self.parts.drain(..).flatten().collect();
-        Poll::Ready(self.error.take().map_or(Ok(ChoreOutput::Saved { parts, complete: self.complete }), Err))
+        Poll::Ready(
+            self.error.take().map_or(Ok(ChoreOutput::Saved { parts, complete: self.changed.is_none() }), Err),
+        )
     }
 
     fn copy_slice(&mut self, shard: &Shard, version: Version) -> Result<(), ChoreError> {
-        let (like, start) = (shard.value(), self.ids.len());
+        let (like, start) = (shard.value(), self.filled);
         let count =
             SLICE_BYTES.div_ceil(like.row_bytes().max(8)).min(self.piece_rows - start).min(self.rows_left);
-        self.ids.extend(self.rows.by_ref().take(count).map(|row| row as i64));
-        self.rows_left -= count;
-        let ids = Tensor::from_slice(&[count], &self.ids[start..]).map_err(invalid)?;
-        let rows = shard.read_rows(version, &ids).ok_or(ChoreError::Gone)?.map_err(invalid)?;
         let mut piece = match self.filling.take().or_else(|| self.free_buffer()) {
             Some(piece) => piece,
             None => Tensor::private(like.dtype(), &[&[self.piece_rows], like.row_shape()].concat())
                 .map_err(invalid)?,
         };
-        piece.bytes_mut()[start * like.row_bytes()..][..rows.bytes().len()].copy_from_slice(rows.bytes());
-        self.filling = Some(piece);
+        let room = &mut piece.bytes_mut()[start * like.row_bytes()..][..count * like.row_bytes()];
+        if let Some(changed) = &mut self.changed {
+            self.ids.extend(changed.take(count).map(|row| row as i64));
+            let ids = Tensor::from_slice(&[count], &self.ids[start..]).map_err(invalid)?;
+            room.copy_from_slice(
+                shard.read_rows(version, &ids).ok_or(ChoreError::Gone)?.map_err(invalid)?.bytes(),
+            );
+        } else {
+            let first = self.end - self.rows_left;
+            shard.copy_range(version, first..first + count, room).ok_or(ChoreError::Gone)?;
+        }
+        (self.filling, self.filled, self.rows_left) = (Some(piece), start + count, self.rows_left - count);
         Ok(())
     }
 
@@ -122,12 +136,12 @@ impl Save {
 
     /// Gives the piece to the store, if it is full or the last.
     fn hand_over(&mut self, job: u64, outputs: &mut Vec<TaskOutput>) -> Result<(), ChoreError> {
-        let count = self.ids.len();
+        let count = self.filled;
         let Some(buffer) = self.filling.take_if(|_| count == self.piece_rows || self.rows_left == 0) else {
             return Ok(());
         };
-        let rows = match self.ids[0] as usize {
-            first if self.complete => Rows::Range(first..first + count),
+        let rows = match self.end - self.rows_left {
+            next if self.changed.is_none() => Rows::Range(next - count..next),
             _ => Rows::Listed(Tensor::from_slice(&[count], &self.ids).map_err(invalid)?),
         };
         let (position, piece) = (self.parts.len(), Piece { rows, values: buffer.slice_rows(0..count) });
@@ -136,6 +150,7 @@ impl Save {
         self.buffers.push(buffer);
         self.parts.push(None);
         self.ids.clear();
+        self.filled = 0;
         self.writing += 1;
         Ok(())
     }

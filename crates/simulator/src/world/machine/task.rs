@@ -157,6 +157,7 @@ impl TaskProcess {
                 self.said.push(message);
             }
             TaskOutput::UseStore(_) => {}
+            TaskOutput::ReadBatch(_) => unreachable!("no simulated workload reads files"),
             TaskOutput::WritePart(id, path, piece) => {
                 env.call_store(self.machine, StoreCall::WritePart(path, piece), move |outcome| {
                     signal(TaskSignal::Written(

@@ -1,0 +1,46 @@
+use std::fmt::Display;
+
+use stepwise_tensor::TensorError;
+
+/// The outcome of reading data.
+pub type Result<T> = std::result::Result<T, DataError>;
+
+/// Why data could not be read.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DataError {
+    /// The operator has not allowed it. Whether it exists is not told.
+    #[error(
+        "{0} is not under a root that this machine may read; allow one with `--read-root`, or `read_roots=` of `sw.local`"
+    )]
+    Forbidden(String),
+    /// A file or folder is absent, unreachable, damaged, or not what it was.
+    #[error("{place}: {reason}")]
+    File {
+        /// Its path or URL, without credentials.
+        place: String,
+        /// What is wrong.
+        reason: String,
+    },
+    /// A column is absent, damaged, or not what was asked for.
+    #[error("{place}, column '{column}': {reason}")]
+    Column {
+        /// The file.
+        place: String,
+        /// The column.
+        column: String,
+        /// What is wrong.
+        reason: String,
+    },
+}
+
+impl DataError {
+    pub(crate) fn file(place: &str, reason: impl Display) -> Self {
+        Self::File { place: place.into(), reason: reason.to_string() }
+    }
+}
+
+impl From<DataError> for TensorError {
+    fn from(error: DataError) -> Self {
+        Self::Invalid(error.to_string())
+    }
+}

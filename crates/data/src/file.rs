@@ -1,0 +1,228 @@
+//! One Parquet file: its footer, and some rows of its columns.
+
+use std::io::{self, Read};
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parquet::column::reader::get_column_reader;
+use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData};
+use parquet::file::reader::{ChunkReader, Length};
+use parquet::file::serialized_reader::SerializedPageReader;
+use stepwise_graph::ops::{Column, DataFile};
+use twox_hash::XxHash3_64;
+
+use crate::column::Values;
+use crate::object::{self, Object};
+use crate::{DataError, Result, Roots, roots};
+
+const MAGIC: &[u8] = b"PAR1";
+/// A column's chunk up to this size is fetched at once. Of a larger one, only the pages that are needed are.
+const WHOLE_CHUNK_BYTES: u64 = 1 << 20;
+const HEADER_BYTES: u64 = 8 << 10;
+const SURVEY_THREADS: usize = 16;
+
+pub(crate) struct ParquetFile {
+    place: String,
+    object: Arc<Object>,
+    metadata: ParquetMetaData,
+    footer: u64,
+    rows: u64,
+}
+
+/// Finds the Parquet files in a folder or under an S3 prefix, or the one file named, and reads their footers.
+/// Gives their folder without any credentials. It is for the user's own process, so it may read anywhere.
+///
+/// If any name ends in `.parquet`, only those count. Names that start with `_` or `.` never do.
+pub fn survey(location: &str) -> Result<(String, Vec<DataFile>)> {
+    let is_bucket = location.starts_with("s3://");
+    let mut folder = if is_bucket { roots::public(location) } else { location.trim_end_matches('/') };
+    let roots = Roots::default().allow(&["/".into(), location.into()])?;
+    let names = if is_bucket {
+        object::list_bucket(&roots.bucket_of(&format!("{folder}/"))?.0)
+    } else if let Some((above, name)) =
+        folder.rsplit_once('/').filter(|_| std::path::Path::new(folder).is_file())
+    {
+        folder = above;
+        Ok(vec![name.into()])
+    } else {
+        object::list_folder(folder)
+    };
+    let mut names = names.map_err(|error| DataError::file(folder, error))?;
+    if names.iter().any(|name| name.ends_with(".parquet")) {
+        names.retain(|name| name.ends_with(".parquet"));
+    }
+    if names.is_empty() {
+        return Err(DataError::file(folder, "there are no files in it"));
+    }
+    names.sort_unstable();
+    let describe = |name: &String| {
+        let file = ParquetFile::open(&roots, format!("{folder}/{name}"))?;
+        Ok(DataFile {
+            name: name.clone(),
+            rows: file.rows,
+            footer: file.footer,
+            stamp: Some(file.object.stamp),
+        })
+    };
+    let files = std::thread::scope(|scope| {
+        let shares = names.chunks(names.len().div_ceil(SURVEY_THREADS));
+        let threads: Vec<_> =
+            shares.map(|names| scope.spawn(|| Vec::from_iter(names.iter().map(describe)))).collect();
+        threads
+            .into_iter()
+            .flat_map(|thread| thread.join().expect("decoding is guarded"))
+            .collect::<Result<_>>()
+    });
+    Ok((folder.into(), files?))
+}
+
+/// The decoder trusts some of what a file says, and panics when that is absurd.
+fn guarded<T>(decode: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+    catch_unwind(AssertUnwindSafe(decode)).unwrap_or_else(|_| Err(io::Error::other("it is corrupt")))
+}
+
+impl ParquetFile {
+    fn open(roots: &Roots, place: String) -> Result<Self> {
+        let object = Arc::new(roots.open(&place)?);
+        let (metadata, footer) =
+            guarded(|| read_footer(&object)).map_err(|error| DataError::file(&place, error))?;
+        let mut counts = metadata.row_groups().iter().map(|group| u64::try_from(group.num_rows()).ok());
+        let rows = counts.try_fold(0u64, |rows, count| rows.checked_add(count?));
+        let rows = rows.ok_or_else(|| DataError::file(&place, "its count of rows is corrupt"))?;
+        Ok(Self { place, object, metadata, footer, rows })
+    }
+
+    /// Appends some rows to each column's values, provided that the file is still the one described.
+    pub fn read(
+        roots: &Roots,
+        (folder, expected): (&str, &DataFile),
+        rows: Range<u64>,
+        columns: &[Column],
+        values: &mut [Values],
+    ) -> Result<()> {
+        let file = Self::open(roots, format!("{folder}/{}", expected.name))?;
+        let changed = || DataError::file(&file.place, "it has changed since the graph was built");
+        if (file.rows, file.footer) != (expected.rows, expected.footer)
+            || expected.stamp.is_some_and(|stamp| stamp != file.object.stamp)
+        {
+            return Err(changed());
+        }
+        for (column, values) in columns.iter().zip(values) {
+            guarded(|| file.read_column(column, rows.clone(), values)).map_err(|error| {
+                DataError::Column {
+                    place: file.place.clone(),
+                    column: column.name.clone(),
+                    reason: error.to_string(),
+                }
+            })?;
+        }
+        if file.object.has_changed().unwrap_or(true) { Err(changed()) } else { Ok(()) }
+    }
+
+    fn read_column(&self, column: &Column, rows: Range<u64>, values: &mut Values) -> io::Result<()> {
+        let (leaf, mut first) = (self.leaf(&column.name)?, 0);
+        for group in self.metadata.row_groups() {
+            let next = first + group.num_rows() as u64;
+            let wanted = rows.start.max(first)..rows.end.min(next);
+            if !wanted.is_empty() {
+                let descriptor = group.column(leaf).column_descr_ptr();
+                let reader = get_column_reader(descriptor.clone(), Box::new(self.pages(group, leaf)?));
+                values.decode(column, &descriptor, reader, (wanted.start - first) as usize, wanted)?;
+            }
+            first = next;
+        }
+        Ok(())
+    }
+
+    /// The one column of plain values at or under this name.
+    fn leaf(&self, name: &str) -> io::Result<usize> {
+        let schema = self.metadata.file_metadata().schema_descr();
+        let paths: Vec<String> = schema.columns().iter().map(|leaf| leaf.path().string()).collect();
+        let under = format!("{name}.");
+        let found: Vec<_> = (0..paths.len()).filter(|&leaf| paths[leaf].starts_with(&under)).collect();
+        match (paths.iter().position(|path| path == name), &found[..]) {
+            (Some(leaf), _) | (None, &[leaf]) => Ok(leaf),
+            (None, []) => {
+                let names: Vec<_> =
+                    schema.root_schema().get_fields().iter().map(|field| field.name()).collect();
+                Err(io::Error::other(format!("there is no such column, only {:.1000}", names.join(", "))))
+            }
+            _ => Err(io::Error::other(format!(
+                "it has several fields; name one, such as '{}'",
+                paths[found[0]]
+            ))),
+        }
+    }
+
+    fn pages(&self, group: &RowGroupMetaData, leaf: usize) -> io::Result<SerializedPageReader<Chunk>> {
+        let (start, bytes) = group.column(leaf).byte_range();
+        let held =
+            if bytes <= WHOLE_CHUNK_BYTES { self.object.read(start..start + bytes)? } else { Bytes::new() };
+        let chunk = Arc::new(Chunk { object: self.object.clone(), start, held });
+        Ok(SerializedPageReader::new(chunk, group.column(leaf), group.num_rows() as usize, None)?)
+    }
+}
+
+/// The metadata, and a hash of it and of the file's size.
+fn read_footer(object: &Object) -> io::Result<(ParquetMetaData, u64)> {
+    let end = object.bytes.saturating_sub(8);
+    let tail = object.read(end..object.bytes)?;
+    let length = tail.split_first_chunk().filter(|(_, magic)| *magic == MAGIC);
+    let start = length.and_then(|(length, _)| end.checked_sub(u32::from_le_bytes(*length).into()));
+    let start = start.ok_or_else(|| io::Error::other("it is not a Parquet file, or is cut short"))?;
+    let footer = object.read(start..end)?;
+    Ok((
+        ParquetMetaDataReader::decode_metadata(&footer)?,
+        XxHash3_64::oneshot_with_seed(object.bytes, &footer),
+    ))
+}
+
+/// A file, of which the bytes from `start` are already in hand. As a reader, it goes on from there.
+#[derive(Clone)]
+struct Chunk {
+    object: Arc<Object>,
+    start: u64,
+    held: Bytes,
+}
+
+impl Chunk {
+    fn held_from(&self, start: u64) -> Bytes {
+        let skipped = start.checked_sub(self.start).filter(|&skipped| skipped <= self.held.len() as u64);
+        skipped.map_or_else(Bytes::new, |skipped| self.held.slice(skipped as usize..))
+    }
+}
+
+impl Length for Chunk {
+    fn len(&self) -> u64 {
+        self.object.bytes
+    }
+}
+
+impl ChunkReader for Chunk {
+    type T = Self;
+
+    fn get_read(&self, start: u64) -> parquet::errors::Result<Self> {
+        Ok(Self { object: self.object.clone(), start, held: self.held_from(start) })
+    }
+
+    fn get_bytes(&self, start: u64, length: usize) -> parquet::errors::Result<Bytes> {
+        match self.held_from(start) {
+            held if held.len() >= length => Ok(held.slice(..length)),
+            _ => Ok(self.object.read(start..start + length as u64)?),
+        }
+    }
+}
+
+impl Read for Chunk {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.held.is_empty() {
+            self.held = self.object.read(self.start..self.object.bytes.min(self.start + HEADER_BYTES))?;
+        }
+        let count = buffer.len().min(self.held.len());
+        buffer[..count].copy_from_slice(&self.held.split_to(count));
+        self.start += count as u64;
+        Ok(count)
+    }
+}

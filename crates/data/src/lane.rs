@@ -1,0 +1,114 @@
+//! One reader's windows: those of the batch that it was last asked for, and the next.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock, Weak};
+
+use stepwise_graph::ops::{Dataset, Outputs};
+
+use crate::order::{Order, WindowId};
+use crate::window::{Window, gather};
+use crate::{DataError, Result, Roots};
+
+/// Called, from another thread, whenever a window has been loaded or has failed to be.
+pub type Waker = Arc<dyn Fn() + Send + Sync>;
+
+/// A window that may still be on its way.
+#[derive(Clone, Default)]
+pub struct Loading(Arc<OnceLock<Result<Window>>>);
+
+impl Loading {
+    /// Blocks until it is there, or has failed.
+    pub fn wait(&self) {
+        self.0.wait();
+    }
+}
+
+/// One lane of one dataset.
+struct Lane {
+    /// Weak, so that a lane ends with the last graph or plan that reads it.
+    dataset: Weak<Dataset>,
+    order: Order,
+    /// Each with whether a batch has needed it yet.
+    windows: BTreeMap<WindowId, (Loading, bool)>,
+}
+
+/// Every lane that one process reads.
+#[derive(Default)]
+pub struct Lanes {
+    /// By the address of the dataset, which a `Weak` keeps from being used again.
+    lanes: BTreeMap<(usize, u32), Lane>,
+}
+
+impl Lanes {
+    /// A batch, or else a window that it must wait for. This never blocks.
+    pub fn batch(
+        &mut self,
+        dataset: &Arc<Dataset>,
+        (position, lane): (u64, u32),
+        roots: &Arc<Roots>,
+        waker: &Waker,
+    ) -> std::result::Result<stepwise_tensor::Result<Outputs>, Loading> {
+        let lane = self.lanes.entry((Arc::as_ptr(dataset).addr(), lane)).or_insert_with(|| Lane {
+            dataset: Arc::downgrade(dataset),
+            order: Order::new(dataset, lane),
+            windows: BTreeMap::new(),
+        });
+        let batch = lane.order.batch(position);
+        lane.hold(&Vec::from_iter(batch.iter().map(|(id, _)| *id)), |order, id| {
+            load(roots, dataset, order, id, waker)
+        });
+        let mut parts = Vec::new();
+        for (id, places) in batch {
+            let (loading, _) = &lane.windows[&id];
+            match loading.0.get().ok_or_else(|| loading.clone())? {
+                Ok(window) => parts.push((window, places)),
+                Err(error) => {
+                    let error = error.clone().into();
+                    // The file may be mended, so the next step looks again.
+                    lane.windows.clear();
+                    return Ok(Err(error));
+                }
+            }
+        }
+        Ok(gather(&dataset.columns, &parts))
+    }
+
+    /// Frees the lanes that nothing can ask for any more.
+    pub fn tidy(&mut self) {
+        self.lanes.retain(|_, lane| lane.dataset.strong_count() > 0);
+    }
+}
+
+impl Lane {
+    /// Lets go of all but these windows and the one after, and starts loading any that it lacks.
+    fn hold(&mut self, needed: &[WindowId], load: impl Fn(&Order, WindowId) -> Loading) {
+        let Some(next) = needed.last().map(|&last| self.order.after(last)) else { return };
+        self.windows.retain(|id, (loading, was_needed)| match needed.contains(id) {
+            // What failed while it was only being fetched ahead deserves another try.
+            true => *was_needed || !matches!(loading.0.get(), Some(Err(_))),
+            false => *id == next,
+        });
+        for &id in needed.iter().chain([&next]) {
+            self.windows.entry(id).or_insert_with(|| (load(&self.order, id), false)).1 |= id != next;
+        }
+    }
+}
+
+/// A thread for each window, so that a slow file holds up nothing but the steps that need it.
+fn load(roots: &Arc<Roots>, dataset: &Arc<Dataset>, order: &Order, id: WindowId, waker: &Waker) -> Loading {
+    let loading = Loading::default();
+    let work = {
+        let (roots, dataset, order) = (roots.clone(), dataset.clone(), order.clone());
+        let (loading, waker) = (loading.clone(), waker.clone());
+        move || {
+            loading.0.get_or_init(|| Window::load(&roots, &dataset, &order, id));
+            waker();
+        }
+    };
+    if let Err(error) = std::thread::Builder::new().name("data".into()).spawn(work) {
+        loading
+            .0
+            .get_or_init(|| Err(DataError::file(&dataset.folder, format!("no thread can read it: {error}"))));
+    }
+    loading
+}

@@ -1,0 +1,19 @@
+//! Batches of examples from Parquet files, as a function of their position.
+//!
+//! `order` says which rows a batch holds. [`Lanes`] keep the windows that hold the next few batches, and have
+//! each decoded on a thread of its own, so asking for a batch never waits. [`Roots`] say what may be read.
+
+mod column;
+mod error;
+mod file;
+mod lane;
+mod object;
+mod order;
+mod roots;
+mod window;
+
+pub use column::bucket_of;
+pub use error::{DataError, Result};
+pub use file::survey;
+pub use lane::{Lanes, Loading, Waker};
+pub use roots::Roots;

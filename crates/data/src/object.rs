@@ -1,0 +1,113 @@
+//! A file or an S3 object, read by ranges. Everything here blocks.
+
+use std::fs::{self, File};
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::sync::{Arc, LazyLock};
+
+use bytes::Bytes;
+use futures_util::TryStreamExt;
+use object_store::path::Path;
+use object_store::{GetOptions, ObjectStore, ObjectStoreExt};
+use stepwise_checkpoint::Bucket;
+use tokio::runtime::{Builder, Runtime};
+use twox_hash::XxHash3_64;
+
+/// No footer or page is this large, unless the file lies.
+const MOST_READ_BYTES: u64 = 1 << 30;
+/// Folders within folders, which only a cycle of links would exceed.
+const DEEPEST: usize = 16;
+
+pub(crate) struct Object {
+    backend: Backend,
+    pub bytes: u64,
+    /// Changes when it is written.
+    pub stamp: u64,
+}
+
+enum Backend {
+    File(File),
+    Bucket { bucket: Arc<Bucket>, name: Path, tag: Option<String> },
+}
+
+/// Runs a request. The runtime has no thread of its own, so a forked child can use it too.
+fn wait<T>(bucket: &Bucket, request: impl Future<Output = object_store::Result<T>>) -> io::Result<T> {
+    static RUNTIME: LazyLock<io::Result<Runtime>> =
+        LazyLock::new(|| Builder::new_current_thread().enable_all().build());
+    let runtime = RUNTIME.as_ref().map_err(|error| io::Error::other(error.to_string()))?;
+    runtime.block_on(bucket.watched(async { Ok(request.await?) }))
+}
+
+impl Object {
+    pub fn of_file(file: File) -> io::Result<Self> {
+        let metadata = file.metadata()?;
+        let stamp =
+            (metadata.mtime() as u64).wrapping_mul(1_000_000_000).wrapping_add(metadata.mtime_nsec() as u64);
+        Ok(Self { backend: Backend::File(file), bytes: metadata.len(), stamp })
+    }
+
+    pub fn in_bucket(bucket: Arc<Bucket>, name: Path) -> io::Result<Self> {
+        let found = wait(&bucket, bucket.client()?.head(&name))?;
+        let stamp = XxHash3_64::oneshot(found.e_tag.as_deref().unwrap_or_default().as_bytes());
+        Ok(Self { backend: Backend::Bucket { bucket, name, tag: found.e_tag }, bytes: found.size, stamp })
+    }
+
+    pub fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
+        if range.start > range.end || range.end > self.bytes || range.end - range.start > MOST_READ_BYTES {
+            return Err(io::Error::other(format!("it refers to bytes {range:?} of its {}", self.bytes)));
+        }
+        match &self.backend {
+            _ if range.is_empty() => Ok(Bytes::new()),
+            Backend::File(file) => {
+                let mut bytes = vec![0; (range.end - range.start) as usize];
+                file.read_exact_at(&mut bytes, range.start).map(|()| bytes.into())
+            }
+            Backend::Bucket { bucket, name, tag } => {
+                let options =
+                    GetOptions { range: Some(range.into()), if_match: tag.clone(), ..Default::default() };
+                let client = bucket.client()?;
+                wait(bucket, async { client.get_opts(name, options).await?.bytes().await })
+            }
+        }
+    }
+
+    /// Whether it has been written since it was opened. A bucket refuses the reads themselves.
+    pub fn has_changed(&self) -> io::Result<bool> {
+        let Backend::File(file) = &self.backend else { return Ok(false) };
+        Self::of_file(file.try_clone()?).map(|now| (now.bytes, now.stamp) != (self.bytes, self.stamp))
+    }
+}
+
+/// Whether a name is one that writers give to what is not data, such as `_SUCCESS` or `.part.crc`.
+fn is_hidden(name: &str) -> bool {
+    name.split('/').any(|segment| segment.starts_with(['_', '.']))
+}
+
+/// The names of the objects under a bucket's root.
+pub(crate) fn list_bucket(bucket: &Bucket) -> io::Result<Vec<String>> {
+    let found: Vec<_> = wait(bucket, bucket.client()?.list(None).try_collect())?;
+    // An empty object stands for a folder.
+    let names = found.into_iter().filter(|object| object.size > 0).map(|object| object.location.to_string());
+    Ok(names.filter(|name| !is_hidden(name)).collect())
+}
+
+/// The paths of the files under a folder, from there.
+pub(crate) fn list_folder(root: &str) -> io::Result<Vec<String>> {
+    let (mut names, mut folders) = (Vec::new(), vec![String::new()]);
+    while let Some(folder) = folders.pop() {
+        for entry in fs::read_dir(format!("{root}/{folder}"))? {
+            let entry = entry?;
+            let name = format!("{folder}{}", entry.file_name().to_string_lossy());
+            if is_hidden(&name) {
+            } else if !entry.path().is_dir() {
+                names.push(name);
+            } else if name.matches('/').count() < DEEPEST {
+                folders.push(name + "/");
+            } else {
+                return Err(io::Error::other(format!("its folders go too deep, at {name}")));
+            }
+        }
+    }
+    Ok(names)
+}

@@ -1,0 +1,88 @@
+//! The folders and S3 prefixes that graphs may read under.
+
+use std::fs::{self, File};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Component, Path, PathBuf};
+use std::sync::Arc;
+
+use stepwise_checkpoint::Bucket;
+use url::Url;
+
+use crate::object::Object;
+use crate::{DataError, Result};
+
+/// What may be read, and with which credentials. By default, nothing.
+#[derive(Clone, Default)]
+pub struct Roots {
+    folders: Vec<PathBuf>,
+    /// Each URL is without its query, and ends in `/`.
+    buckets: Vec<(String, Arc<Bucket>)>,
+}
+
+impl Roots {
+    /// Allows these too: folders, or `s3://` URLs as a checkpoint store takes them. Nothing is touched yet.
+    pub fn allow(mut self, roots: &[String]) -> Result<Self> {
+        for root in roots {
+            if root.starts_with("s3://") {
+                let public = public(root);
+                let url = Url::parse(root).map_err(|error| DataError::file(public, error))?;
+                let bucket = Bucket::new(&url).map_err(|why| DataError::file(public, why))?;
+                self.buckets.insert(0, (format!("{public}/"), Arc::new(bucket)));
+            } else {
+                self.folders.push(std::path::absolute(root).map_err(|error| DataError::file(root, error))?);
+            }
+        }
+        Ok(self)
+    }
+
+    pub(crate) fn open(&self, place: &str) -> Result<Object> {
+        if place.starts_with("s3://") {
+            let (bucket, name) = self.bucket_of(place)?;
+            return Object::in_bucket(bucket, name).map_err(|error| DataError::file(place, error));
+        }
+        Object::of_file(self.open_file(place)?).map_err(|error| DataError::file(place, error))
+    }
+
+    /// The bucket, and the name under its root.
+    pub(crate) fn bucket_of(&self, place: &str) -> Result<(Arc<Bucket>, object_store::path::Path)> {
+        let under = |(root, bucket): &(String, Arc<Bucket>)| {
+            // This refuses any name with `.` or `..` in it.
+            Some((bucket.clone(), object_store::path::Path::parse(place.strip_prefix(root)?).ok()?))
+        };
+        self.buckets.iter().find_map(under).ok_or_else(|| DataError::Forbidden(place.into()))
+    }
+
+    /// The system is asked where the file is only once it is held, so no link or rename can come between the
+    /// check and the reading. Until then it is held by `O_PATH`, which neither opens a device nor waits on a pipe.
+    fn open_file(&self, place: &str) -> Result<File> {
+        let (path, forbidden) = (Path::new(place), || DataError::Forbidden(place.into()));
+        let failed = |error| DataError::file(place, error);
+        if !path.is_absolute() || path.components().any(|part| part == Component::ParentDir) {
+            return Err(forbidden());
+        }
+        let held = File::options().read(true).custom_flags(libc::O_PATH).open(path).map_err(|error| {
+            let nearest = path.ancestors().find(|above| above.symlink_metadata().is_ok());
+            let is_inside =
+                nearest.and_then(|above| above.canonicalize().ok()).is_some_and(|at| self.holds(&at));
+            if is_inside { failed(error) } else { forbidden() }
+        })?;
+        let handle = format!("/proc/self/fd/{}", held.as_raw_fd());
+        if !self.holds(&fs::read_link(&handle).map_err(failed)?) {
+            return Err(forbidden());
+        }
+        if !held.metadata().map_err(failed)?.is_file() {
+            return Err(DataError::file(place, "it is not a plain file"));
+        }
+        File::open(handle).map_err(failed)
+    }
+
+    fn holds(&self, real: &Path) -> bool {
+        self.folders.iter().any(|root| root.canonicalize().is_ok_and(|root| real.starts_with(root)))
+    }
+}
+
+/// A URL without the query that may hold credentials.
+pub(crate) fn public(url: &str) -> &str {
+    url.split_once('?').map_or(url, |(public, _)| public).trim_end_matches('/')
+}

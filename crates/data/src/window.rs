@@ -1,0 +1,67 @@
+//! A window's rows in memory, and batches copied out of them.
+
+use std::ops::Range;
+
+use stepwise_graph::ops::{Cell, Column, Dataset, Outputs};
+use stepwise_tensor::Tensor;
+
+use crate::column::Values;
+use crate::file::ParquetFile;
+use crate::order::{Order, WindowId};
+use crate::{Result, Roots};
+
+pub(crate) struct Window {
+    columns: Vec<Values>,
+    /// The row at each place of the shuffled order.
+    rows: Vec<u32>,
+}
+
+impl Window {
+    /// Blocks while it reads and decodes.
+    pub fn load(roots: &Roots, dataset: &Dataset, order: &Order, id: WindowId) -> Result<Self> {
+        let (mut columns, mut count) = (Vec::from_iter(dataset.columns.iter().map(|_| Values::default())), 0);
+        for (file, rows) in order.rows(dataset, id) {
+            count += (rows.end - rows.start) as usize;
+            ParquetFile::read(
+                roots,
+                (&dataset.folder, &dataset.files[file]),
+                rows,
+                &dataset.columns,
+                &mut columns,
+            )?;
+        }
+        Ok(Self { columns, rows: order.within(id, count) })
+    }
+}
+
+/// The outputs of a batch that has these places of these windows.
+pub(crate) fn gather(
+    columns: &[Column],
+    parts: &[(&Window, Range<usize>)],
+) -> stepwise_tensor::Result<Outputs> {
+    let (mut outputs, count) = (Outputs::new(), parts.iter().map(|(_, places)| places.len()).sum());
+    let mut cells = Vec::with_capacity(count);
+    for (index, column) in columns.iter().enumerate() {
+        cells.clear();
+        for (window, places) in parts {
+            let rows = window.rows[places.clone()].iter();
+            cells.extend(rows.map(|&row| window.columns[index].row(column, row as usize)));
+        }
+        let lengths = || cells.iter().map(|cell| cell.len() / column.dtype.size());
+        let mut values = match column.cell {
+            Cell::Scalar => Tensor::scratch(column.dtype, &[count])?,
+            Cell::Vector(length) => Tensor::scratch(column.dtype, &[count, length as usize])?,
+            Cell::Bag => Tensor::scratch(column.dtype, &[lengths().sum()])?,
+        };
+        let mut room = values.bytes_mut();
+        for cell in &cells {
+            room.split_off_mut(..cell.len()).expect("it was sized for them").copy_from_slice(cell);
+        }
+        outputs.push(values);
+        if column.cell == Cell::Bag {
+            outputs
+                .push(Tensor::from_slice(&[count], &Vec::from_iter(lengths().map(|length| length as i64)))?);
+        }
+    }
+    Ok(outputs)
+}

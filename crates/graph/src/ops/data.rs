@@ -1,0 +1,160 @@
+//! Reading examples from files.
+//!
+//! The operation names its files and their exact contents, so a batch is a function of its position alone and
+//! is planned like any other. Only the reading is not done here: whoever runs the graph lends it a reader.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use stepwise_tensor::{DType, Result, Tensor, TensorError, ensure, kernels};
+
+use super::Outputs;
+use super::operation::{Inputs, Operation, leading};
+use crate::{Dim, TensorType};
+
+/// `(position, lane)` to each column's values, and after a bag's values its int64 lengths.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReadBatch {
+    /// What to read.
+    pub dataset: Arc<Dataset>,
+}
+
+/// Some columns of some Parquet files, and the order to go through them in.
+#[derive(Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Dataset {
+    /// An absolute path or an `s3://` URL, with no credentials.
+    pub folder: String,
+    /// The files, in order of name.
+    pub files: Vec<DataFile>,
+    /// What to take from each.
+    pub columns: Vec<Column>,
+    /// How many readers share each batch. Each has its own stretch of the rows.
+    pub lanes: u32,
+    /// The most rows that a lane gives at once.
+    pub batch_rows: u32,
+    /// Whether an epoch leaves out the rows that would not fill a batch.
+    pub drop_remainder: bool,
+    /// How many consecutive rows a lane reads, holds and shuffles together.
+    pub window_rows: u32,
+    /// With none, every epoch is in the files' order.
+    pub seed: Option<u64>,
+}
+
+/// A file as it was when the graph was built. One that no longer matches is not read.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DataFile {
+    /// Its path in the folder.
+    pub name: String,
+    /// How many examples it holds.
+    pub rows: u64,
+    /// A hash of its size and its footer.
+    pub footer: u64,
+    /// A hash of its time of modification or its ETag, unless that is not to be compared.
+    pub stamp: Option<u64>,
+}
+
+/// One column, and what it becomes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Column {
+    /// Its name in the files. A field of a struct is `outer.inner`.
+    pub name: String,
+    /// The type of the tensor.
+    pub dtype: DType,
+    /// What each row holds.
+    pub cell: Cell,
+    /// If there are any, each string or integer is hashed to an id below this.
+    pub buckets: Option<u64>,
+    /// What stands for a null, as the little-endian bits of a `dtype`. With none, a null is an error.
+    pub default: Option<u64>,
+}
+
+/// What one row of a column holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Cell {
+    /// One value.
+    Scalar,
+    /// A list of exactly this many.
+    Vector(u32),
+    /// A list of any length.
+    Bag,
+}
+
+impl Dataset {
+    /// The rows in all the files.
+    pub fn rows(&self) -> u64 {
+        self.files.iter().fold(0, |rows, file| rows.saturating_add(file.rows))
+    }
+
+    /// The batches in an epoch.
+    pub fn batches(&self) -> u64 {
+        if self.drop_remainder {
+            self.rows() / self.whole_batch()
+        } else {
+            self.rows().div_ceil(self.whole_batch())
+        }
+    }
+
+    /// Whether every lane gives `batch_rows` every time.
+    pub fn is_even(&self) -> bool {
+        self.drop_remainder || self.rows().is_multiple_of(self.whole_batch())
+    }
+
+    fn whole_batch(&self) -> u64 {
+        u64::from(self.lanes) * u64::from(self.batch_rows)
+    }
+
+    fn check(&self) -> Result<()> {
+        ensure!(self.whole_batch() > 0, "a batch needs at least one row in each of at least one lane");
+        ensure!(self.window_rows >= self.batch_rows, "a window must hold a lane's batch");
+        ensure!(self.rows() < 1 << 62 && self.batches() > 0, "{} rows make no batch", self.rows());
+        ensure!(!self.columns.is_empty(), "it needs at least one column");
+        for Column { name, dtype, buckets, default, .. } in &self.columns {
+            let most = if *dtype == DType::I32 { 1 << 31 } else { 1 << 63 };
+            let fits = |buckets| dtype.is_integer() && (1..=most).contains(&buckets);
+            ensure!(buckets.is_none_or(fits), "the ids of column '{name}' do not fit {dtype}");
+            ensure!(*dtype != DType::Bool || *default <= Some(1), "column '{name}' has a bad default");
+        }
+        Ok(())
+    }
+}
+
+impl ReadBatch {
+    /// The position and the lane that the operation's inputs name.
+    pub fn arguments(&self, inputs: &[Tensor]) -> Result<(u64, u32)> {
+        let ([position, lane], _) = leading(inputs)?;
+        let (position, lane) = (kernels::integer_scalar(position)?, kernels::integer_scalar(lane)?);
+        ensure!(position >= 0, "a position cannot be {position}");
+        ensure!((0..i64::from(self.dataset.lanes)).contains(&lane), "there is no lane {lane}");
+        Ok((position as u64, lane as u32))
+    }
+}
+
+impl Operation for ReadBatch {
+    fn infer(&self, mut inputs: Inputs<'_>) -> Result<Vec<TensorType>> {
+        inputs.exactly::<2>()?;
+        inputs.take_shape(&[None, None])?;
+        let dataset = &self.dataset;
+        dataset.check()?;
+        let rows = if dataset.is_even() { Dim::Known(dataset.batch_rows as usize) } else { Dim::Unknown };
+        let types = dataset.columns.iter().flat_map(|&Column { dtype, cell, .. }| match cell {
+            Cell::Scalar => vec![TensorType { dtype, dims: vec![rows] }],
+            Cell::Vector(length) => vec![TensorType { dtype, dims: vec![rows, Dim::Known(length as usize)] }],
+            Cell::Bag => vec![
+                TensorType { dtype, dims: vec![Dim::Unknown] },
+                TensorType { dtype: DType::I64, dims: vec![rows] },
+            ],
+        });
+        Ok(types.collect())
+    }
+
+    fn eval(&self, _: &mut [Tensor]) -> Result<Outputs> {
+        Err(TensorError::Invalid(
+            "data cannot be read here; take the batch outside any branch or loop".into(),
+        ))
+    }
+
+    fn can_fail(&self) -> bool {
+        true
+    }
+}

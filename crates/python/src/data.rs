@@ -1,0 +1,59 @@
+//! Finding a dataset's files, and reading them for the serial interpreter.
+
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
+
+use pyo3::exceptions::PyOSError;
+use pyo3::prelude::*;
+use stepwise_data::{Lanes, Roots, Waker};
+use stepwise_graph::serial::BatchReader;
+
+/// The user's own process may read any file, and any bucket that it has been told how to reach.
+static ROOTS: LazyLock<Mutex<Arc<Roots>>> =
+    LazyLock::new(|| Mutex::new(Arc::new(Roots::default().allow(&["/".into()]).expect("it is absolute"))));
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+pub(crate) fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    module.add_function(wrap_pyfunction!(survey, module)?)?;
+    module.add_function(wrap_pyfunction!(buckets_of, module)?)
+}
+
+/// The folder, and its files as JSON. See [`stepwise_data::survey`].
+#[pyfunction]
+fn survey(py: Python<'_>, location: &str) -> PyResult<(String, String)> {
+    let survey = || {
+        let (folder, files) = stepwise_data::survey(location)?;
+        if location.starts_with("s3://") {
+            let mut roots = lock(&ROOTS);
+            *roots = Arc::new(Roots::clone(&roots).allow(&[location.into()])?);
+        }
+        Ok((folder, serde_json::to_string(&files).expect("it is plain data")))
+    };
+    py.detach(survey).map_err(|error: stepwise_data::DataError| PyOSError::new_err(error.to_string()))
+}
+
+/// See [`stepwise_data::bucket_of`].
+#[pyfunction]
+fn buckets_of(values: Vec<Vec<u8>>, buckets: std::num::NonZeroU64) -> Vec<u64> {
+    values.iter().map(|bytes| stepwise_data::bucket_of(bytes, buckets.get())).collect()
+}
+
+/// Reads with the same code as a task does, but waits.
+pub(crate) fn reader() -> Arc<BatchReader> {
+    let (lanes, waker): (_, Waker) = (Mutex::new(Lanes::default()), Arc::new(|| ()));
+    Arc::new(move |read, inputs| {
+        let (arguments, roots) = (read.arguments(inputs)?, lock(&ROOTS).clone());
+        if arguments.1 == 0 {
+            lock(&lanes).tidy();
+        }
+        loop {
+            let batch = lock(&lanes).batch(&read.dataset, arguments, &roots, &waker);
+            match batch {
+                Ok(outcome) => return outcome,
+                Err(window) => window.wait(),
+            }
+        }
+    })
+}

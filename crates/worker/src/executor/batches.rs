@@ -1,0 +1,49 @@
+//! Reading data is I/O, so it is asked of whoever runs the executor. Everything else goes on meanwhile.
+
+use stepwise_graph::ops::{Outputs, ReadBatch};
+use stepwise_protocol::step::Failure;
+use stepwise_tensor::{Result, Tensor};
+
+use super::{Event, Executor, Ticket};
+
+/// One instruction of one step, which waits for its batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BatchId {
+    pub(super) ticket: Ticket,
+    pub(super) instruction: u32,
+}
+
+/// A batch that a step needs.
+#[derive(Debug, PartialEq)]
+pub struct BatchRequest {
+    /// What to name in the answer.
+    pub id: BatchId,
+    /// The operation.
+    pub read: ReadBatch,
+    /// Its inputs.
+    pub inputs: Vec<Tensor>,
+}
+
+impl Executor {
+    /// Whether the step that asked for a batch is still running.
+    pub fn awaits(&self, id: BatchId) -> bool {
+        self.runs.contains_key(&id.ticket)
+    }
+
+    /// Answers an [`Event::ReadBatch`], once.
+    pub fn batch_read(&mut self, id: BatchId, outcome: Result<Outputs>) -> Option<Event> {
+        let (table, run) = self.runs.get_mut(&id.ticket)?;
+        let instruction = &table.instructions[id.instruction as usize];
+        match outcome {
+            Ok(outputs) => {
+                run.finish(table, &instruction.outputs, outputs);
+                self.ready.insert(id.ticket);
+                None
+            }
+            Err(error) => {
+                let failure = Failure { node: instruction.node, message: error.to_string() };
+                Some(self.end(id.ticket, Some(failure)))
+            }
+        }
+    }
+}

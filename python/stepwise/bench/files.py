@@ -1,0 +1,75 @@
+"""Larkspur's examples as Parquet files, for `--input parquet`."""
+
+from __future__ import annotations
+
+import contextlib
+import dataclasses
+import math
+import tempfile
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+
+import stepwise as sw
+from stepwise.bench.clicks import Clicks
+from stepwise.bench.options import Options
+
+FILES = 16
+BATCHES_A_FILE = 32
+ROW_GROUP_ROWS = 65_536
+WINDOW_ROWS = 4096
+
+
+@contextlib.contextmanager
+def with_folder(options: Options) -> Iterator[Options]:
+    """The options, with `input_folder` naming a new, temporary folder if the benchmark reads files."""
+    if options.input != "parquet":
+        yield options
+        return
+    if options.connect and not options.input_folder:
+        raise sw.InvalidRequest("give --input-folder: a folder that the cluster shares and may read")
+    with tempfile.TemporaryDirectory(prefix="stepwise-", dir=options.input_folder) as folder:
+        yield dataclasses.replace(options, input_folder=folder)
+
+
+class ClickFiles:
+    """Writes 512 batches as pyarrow does by default, and reads them over and over, shuffled each time."""
+
+    def __init__(self, graph: sw.Graph, clicks: Clicks, batch_size: int, options: Options, client: int) -> None:
+        folder = Path(options.input_folder, str(client))
+        folder.mkdir()
+
+        def write(file: int) -> None:
+            examples = clicks.feeds(BATCHES_A_FILE * batch_size, options.seed, client, file)
+            _write(folder / f"{file:03}.parquet", examples)
+
+        with ThreadPoolExecutor(4) as threads:
+            list(threads.map(write, range(FILES)))
+        like = clicks.feeds(1, 0)
+        self._shapes = {name: array.shape[1:] for name, array in like.items()}
+        columns = {
+            name: sw.data.vector(math.prod(shape), like[name].dtype) if shape else like[name].dtype
+            for name, shape in self._shapes.items()
+        }
+        self._dataset = sw.data.parquet(
+            graph, f"clicks{client}", folder, columns, batch_size, seed=options.seed, epochs=None, window=WINDOW_ROWS
+        )
+
+    def examples(self) -> dict[str, sw.Tensor]:
+        """A tower's share of the batch."""
+        return {name: x.reshape(len(x), *self._shapes[name]) for name, x in self._dataset.batch().items()}
+
+
+def _write(path: Path, examples: dict[str, np.ndarray]) -> None:
+    try:
+        import pyarrow as pa
+        import pyarrow.parquet as pq
+    except ImportError:
+        raise sw.InvalidRequest("writing the input needs pyarrow: install `stepwise[bench]`") from None
+    columns = {
+        name: pa.FixedSizeListArray.from_arrays(array.ravel(), array[0].size) if array.ndim > 1 else array
+        for name, array in examples.items()
+    }
+    pq.write_table(pa.table(columns), path, row_group_size=ROW_GROUP_ROWS)

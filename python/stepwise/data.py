@@ -1,0 +1,262 @@
+"""Training data that the tasks read for themselves, from Parquet files.
+
+A batch is a function of the dataset's position, and that is a variable. So it commits, saves and rolls back
+with the step, and through any failure each example is trained on exactly once an epoch.
+"""
+
+from __future__ import annotations
+
+import dataclasses
+import hashlib
+import json
+import os
+from collections.abc import Mapping
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple
+
+import numpy as np
+
+from stepwise import _core
+from stepwise._graph import dtypes, replicas
+from stepwise._graph.arguments import as_int
+from stepwise._graph.graph import Graph
+from stepwise._graph.origin import graph_error
+from stepwise._graph.tensor import Tensor, emit_all
+from stepwise._graph.variable import Variable
+from stepwise._ops.base import pure, spec
+
+if TYPE_CHECKING:
+    from stepwise._session.base import Session
+
+__all__ = ["Bag", "Column", "Dataset", "bag", "column", "hash_ids", "hashed", "parquet", "vector"]
+
+
+@dataclasses.dataclass(frozen=True)
+class Column:
+    """How to read one column. Make one with `column`, `hashed`, `vector` or `bag`."""
+
+    dtype: np.dtype
+    length: int | Literal["any"] | None = None
+    """How many values a row holds, if it holds a list."""
+    buckets: int | None = None
+    default: float | None = None
+
+    def _encode(self, name: str) -> dict[str, Any]:
+        cell = {None: "scalar", "any": "bag"}.get(self.length, {"vector": self.length})
+        bits = self.default
+        if bits is not None:
+            bits = int.from_bytes(np.array(bits, self.dtype).tobytes(), "little")
+        return {"name": name, "dtype": self.dtype.name, "cell": cell, "buckets": self.buckets, "default": bits}
+
+
+class Bag(NamedTuple):
+    """A batch of lists, end to end, as `sw.nn.embedding_bag(table, *bag)` takes them."""
+
+    values: Tensor
+    lengths: Tensor
+
+
+def column(dtype: Any, *, default: float | None = None) -> Column:
+    """Numbers or booleans, converted to `dtype`. A null becomes `default`, or else fails the step."""
+    dtype = dtypes.as_dtype(dtype, "column")
+    try:
+        return Column(dtype, default=None if default is None else dtypes.to_array(default, dtype).item())
+    except ValueError as error:
+        raise graph_error("column", f"bad default: {error}") from None
+
+
+def hashed(buckets: int, *, default: int | None = None) -> Column:
+    """Strings or integers, each hashed to an int64 id below `buckets`. A null becomes the id `default`."""
+    buckets = as_int(buckets, "hashed", "buckets", range(1, 2**63))
+    return dataclasses.replace(column("int64", default=default), buckets=buckets)
+
+
+def vector(length: int, of: Column | Any) -> Column:
+    """Lists that all have this length, as the rows of a matrix. `of` is a dtype, a `column` or a `hashed`."""
+    return _listed(as_int(length, "vector", "the length", range(2**32)), of)
+
+
+def bag(of: Column | Any) -> Column:
+    """Lists of any length, as a `Bag`. A null list is empty. `of` is a dtype, a `column` or a `hashed`."""
+    return _listed("any", of)
+
+
+def _listed(length: int | Literal["any"], of: Column | Any) -> Column:
+    element = of if isinstance(of, Column) else column(of)
+    if element.length is not None:
+        raise graph_error("column", "lists of lists cannot be read")
+    return dataclasses.replace(element, length=length)
+
+
+def hash_ids(values: Any, buckets: int) -> np.ndarray:
+    """The ids that `hashed` gives these strings or integers, for feeding or serving the trained model.
+
+    An id is the XXH3-64 hash of a string's UTF-8, or of an integer's 8 little-endian bytes, modulo `buckets`.
+    """
+
+    def encoded(value: Any) -> bytes:
+        if isinstance(value, str | bytes):
+            return value.encode() if isinstance(value, str) else value
+        return (as_int(value, "hash_ids", "a value", range(-(2**63), 2**64)) % 2**64).to_bytes(8, "little")
+
+    values = np.asarray(values, object)
+    return np.array(_core.buckets_of(list(map(encoded, values.flat)), buckets), np.int64).reshape(values.shape)
+
+
+def parquet(
+    graph: Graph,
+    name: str,
+    location: str | os.PathLike[str],
+    columns: Mapping[str, Column | Any],
+    batch_size: int,
+    *,
+    seed: int | None = None,
+    epochs: int | None = 1,
+    drop_remainder: bool = False,
+    window: int = 32_768,
+    compare_times: bool = True,
+) -> Dataset:
+    """The examples in some Parquet files. Only their footers are read here; the tasks read the rest.
+
+    Args:
+        graph: The graph whose steps will read it.
+        name: Its variables are `NAME/position` and `NAME/order`.
+        location: A file, a folder or an `s3://bucket/prefix`, which this process and every compute task can
+            read, under one of the cluster's read roots. The files that are there now are the dataset.
+        columns: For each column to read, a dtype or a `column`, `hashed`, `vector` or `bag`.
+        batch_size: The examples in a step, over all its replicas. If the rows do not fill a whole number of
+            batches, some batches are a little smaller, and the length of their first axis is None.
+        seed: Shuffles each epoch differently. With None, each replica reads its stretch in order.
+        epochs: How many times to go through it, or None for ever. A step past the end fails.
+        drop_remainder: Gives every batch the full size, by leaving out under one batch's worth an epoch.
+        window: How many consecutive rows a replica shuffles together. It holds two or three such windows.
+        compare_times: Whether a file counts as changed when only its time of modification has. Turn it off
+            if each machine has its own copy. Sizes and footers are always compared.
+    """
+    operation = f"dataset {name!r}"
+    if not isinstance(columns, Mapping) or not columns:
+        raise graph_error(operation, "columns must be a dict from each column's name to its dtype")
+    location = os.fspath(location)
+    try:
+        folder, listing = _core.survey(location if location.startswith("s3://") else os.path.abspath(location))
+    except OSError as error:
+        raise graph_error(operation, str(error)) from None
+    files = [file if compare_times else file | {"stamp": None} for file in json.loads(listing)]
+    order = _Order(
+        as_int(batch_size, operation, "batch_size", range(1, 2**32)),
+        bool(drop_remainder),
+        as_int(window, operation, "the window", range(1, 2**32)),
+        None if seed is None else as_int(seed, operation, "the seed", range(-(2**63), 2**64)) % 2**64,
+    )
+    epochs = None if epochs is None else as_int(epochs, operation, "epochs", range(1, 2**32))
+    wanted = {key: kind if isinstance(kind, Column) else column(kind) for key, kind in columns.items()}
+    return Dataset(graph, name, folder, files, wanted, order, epochs)
+
+
+class _Order(NamedTuple):
+    batch_size: int
+    drop_remainder: bool
+    window: int
+    seed: int | None
+
+
+class Dataset:
+    """Examples, and how far a workspace has come through them. Make one with `sw.data.parquet`."""
+
+    def __init__(
+        self,
+        graph: Graph,
+        name: str,
+        folder: str,
+        files: list[dict[str, Any]],
+        columns: dict[str, Column],
+        order: _Order,
+        epochs: int | None,
+    ) -> None:
+        self.name, self.columns, self.epochs = name, columns, epochs
+        self._graph, self._folder, self._files, self._order = graph, folder, files, order
+        self._batch: dict[str, Tensor | Bag] | None = None
+        self._lanes: int | None = None
+        self.rows: int = sum(file["rows"] for file in files)
+        """The examples in all the files."""
+        whole, rest = divmod(self.rows, order.batch_size)
+        self.steps_per_epoch = whole + bool(rest and not order.drop_remainder)
+        """The batches in an epoch."""
+        self.steps = None if epochs is None else epochs * self.steps_per_epoch
+        """The batches in all its epochs."""
+        if not self.steps_per_epoch:
+            raise self._error(f"{folder} has {self.rows} rows, which make no batch")
+        if f"{name}/position" in graph.variables:
+            raise self._error("each dataset needs a name of its own")
+        self.position: Variable = graph.variable(f"{name}/position", (), "int64", trainable=False)
+        """How many batches have been taken. It suits a schedule, or a random operation's counter."""
+        self._advance = self.position.add(1)
+
+    def __repr__(self) -> str:
+        return f"<Dataset {self.name!r}: {self.rows:,} rows in {len(self._files)} files of {self._folder}>"
+
+    def batch(self) -> dict[str, Tensor | Bag]:
+        """The step's batch, by column; or inside `sw.replicate`, the share that the replica reads for itself.
+
+        A step that uses it moves the position on by one.
+        """
+        lanes = replicas.current.get()
+        if self._batch is None:
+            self._lanes = lanes
+            self._batch = self._read()
+        elif lanes != self._lanes:
+            raise self._error("it is already read by another number of replicas; make a second dataset")
+        return dict(self._batch)
+
+    def restart(self, session: Session) -> None:
+        """Goes back to the start of the first epoch, as before a second evaluation or on new files."""
+        if self._batch is None:
+            raise self._error("nothing reads it yet: call batch() first")
+        order = self._graph.variables[f"{self.name}/order"]
+        session.compile(updates=[self.position.assign(0), order.assign(self._fingerprint())]).run()
+
+    def _read(self) -> dict[str, Tensor | Bag]:
+        (batch_size, drop_remainder, window, seed), lanes = self._order, self._lanes or 1
+        if batch_size % lanes:
+            raise self._error(f"a batch of {batch_size} cannot be shared equally by {lanes} replicas")
+        dataset = {
+            "folder": self._folder,
+            "files": self._files,
+            "columns": [kind._encode(name) for name, kind in self.columns.items()],
+            "lanes": lanes,
+            "batch_rows": batch_size // lanes,
+            "drop_remainder": drop_remainder,
+            "window_rows": max(window, batch_size // lanes),
+            "seed": seed,
+        }
+        position = self._checked_position()
+        with self._graph.after(self._advance):
+            lane = self._graph.constant(0, "int64") if self._lanes is None else replicas.replica_index()
+            outputs = iter(emit_all(spec("read_batch", dataset=dataset), [position, lane]))
+        return {
+            name: Bag(next(outputs), next(outputs)) if kind.length == "any" else next(outputs)
+            for name, kind in self.columns.items()
+        }
+
+    def _checked_position(self) -> Tensor:
+        """A position means nothing in another order: examples would be repeated and missed in silence."""
+        with self._graph.place(near=self.position):
+            order = self._graph.variable(f"{self.name}/order", (), "int64", self._fingerprint(), trainable=False)
+        changed = (
+            f"the files, batch size, replicas, window or seed of the dataset {self.name!r} are not those that "
+            "its position was counted in; `restart(session)` begins it afresh"
+        )
+        with self._graph.place():
+            position = pure("check", order == self._fingerprint(), self.position, message=changed)
+            if self.steps is not None:
+                ended = f"the dataset {self.name!r} has ended, after {self.epochs} epoch(s)"
+                position = pure("check", position < self.steps, position, message=ended)
+        return position
+
+    def _fingerprint(self) -> int:
+        """Of all that decides which examples a position stands for. The files may move, or be copied."""
+        files = [(file["name"], file["rows"], file["footer"]) for file in self._files]
+        digest = hashlib.sha256(json.dumps([files, self._order, self._lanes or 1]).encode()).digest()
+        return int.from_bytes(digest[:8], "little", signed=True)
+
+    def _error(self, message: str) -> Exception:
+        return graph_error(f"dataset {self.name!r}", message)
