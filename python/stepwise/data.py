@@ -45,7 +45,13 @@ class Column:
         bits = self.default
         if bits is not None:
             bits = int.from_bytes(np.array(bits, self.dtype).tobytes(), "little")
-        return {"name": name, "dtype": self.dtype.name, "cell": cell, "buckets": self.buckets, "default": bits}
+        return {
+            "name": name,
+            "dtype": self.dtype.name,
+            "cell": cell,
+            "buckets": self.buckets,
+            "default": bits,
+        }
 
 
 class Bag(NamedTuple):
@@ -99,7 +105,9 @@ def hash_ids(values: Any, buckets: int) -> np.ndarray:
         return (as_int(value, "hash_ids", "a value", range(-(2**63), 2**64)) % 2**64).to_bytes(8, "little")
 
     values = np.asarray(values, object)
-    return np.array(_core.buckets_of(list(map(encoded, values.flat)), buckets), np.int64).reshape(values.shape)
+    return np.array(_core.buckets_of(list(map(encoded, values.flat)), buckets), np.int64).reshape(
+        values.shape
+    )
 
 
 def parquet(
@@ -137,7 +145,9 @@ def parquet(
         raise graph_error(operation, "columns must be a dict from each column's name to its dtype")
     location = os.fspath(location)
     try:
-        folder, listing = _core.survey(location if location.startswith("s3://") else os.path.abspath(location))
+        folder, listing = _core.survey(
+            location if location.startswith("s3://") else os.path.abspath(location)
+        )
     except OSError as error:
         raise graph_error(operation, str(error)) from None
     files = [file if compare_times else file | {"stamp": None} for file in json.loads(listing)]
@@ -240,9 +250,11 @@ class Dataset:
     def _checked_position(self) -> Tensor:
         """A position means nothing in another order: examples would be repeated and missed in silence."""
         with self._graph.place(near=self.position):
-            order = self._graph.variable(f"{self.name}/order", (), "int64", self._fingerprint(), trainable=False)
+            order = self._graph.variable(
+                f"{self.name}/order", (), "int64", self._fingerprint(), trainable=False
+            )
         changed = (
-            f"the files, batch size, replicas, window or seed of the dataset {self.name!r} are not those that "
+            f"the files, batch size, replicas, window or seed of dataset {self.name!r} are not those that "
             "its position was counted in; `restart(session)` begins it afresh"
         )
         with self._graph.place():

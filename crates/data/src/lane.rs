@@ -28,8 +28,8 @@ struct Lane {
     /// Weak, so that a lane ends with the last graph or plan that reads it.
     dataset: Weak<Dataset>,
     order: Order,
-    /// Each with whether a batch has needed it yet.
-    windows: BTreeMap<WindowId, (Loading, bool)>,
+    /// Each with the asker that it was loaded for, unless it was fetched ahead.
+    windows: BTreeMap<WindowId, (Loading, Option<u64>)>,
 }
 
 /// Every lane that one process reads.
@@ -41,10 +41,14 @@ pub struct Lanes {
 
 impl Lanes {
     /// A batch, or else a window that it must wait for. This never blocks.
+    ///
+    /// `asker` is the same when a step asks again, and never another's. A step is failed only by a load that was
+    /// made for it: any earlier trouble may be over.
     pub fn batch(
         &mut self,
         dataset: &Arc<Dataset>,
         (position, lane): (u64, u32),
+        asker: u64,
         roots: &Arc<Roots>,
         waker: &Waker,
     ) -> std::result::Result<stepwise_tensor::Result<Outputs>, Loading> {
@@ -54,20 +58,17 @@ impl Lanes {
             windows: BTreeMap::new(),
         });
         let batch = lane.order.batch(position);
-        lane.hold(&Vec::from_iter(batch.iter().map(|(id, _)| *id)), |order, id| {
+        lane.hold(&Vec::from_iter(batch.iter().map(|(id, _)| *id)), asker, |order, id| {
             load(roots, dataset, order, id, waker)
         });
         let mut parts = Vec::new();
         for (id, places) in batch {
-            let (loading, _) = &lane.windows[&id];
-            match loading.0.get().ok_or_else(|| loading.clone())? {
-                Ok(window) => parts.push((window, places)),
-                Err(error) => {
-                    let error = error.clone().into();
-                    // The file may be mended, so the next step looks again.
-                    lane.windows.clear();
-                    return Ok(Err(error));
-                }
+            let (loading, loaded_for) = &lane.windows[&id];
+            match loading.0.get() {
+                Some(Ok(window)) => parts.push((window, places)),
+                Some(Err(error)) if *loaded_for == Some(asker) => return Ok(Err(error.clone().into())),
+                // One that failed just now has rung, and is loaded again when the step next asks.
+                _ => return Err(loading.clone()),
             }
         }
         Ok(gather(&dataset.columns, &parts))
@@ -81,15 +82,14 @@ impl Lanes {
 
 impl Lane {
     /// Lets go of all but these windows and the one after, and starts loading any that it lacks.
-    fn hold(&mut self, needed: &[WindowId], load: impl Fn(&Order, WindowId) -> Loading) {
+    fn hold(&mut self, needed: &[WindowId], asker: u64, load: impl Fn(&Order, WindowId) -> Loading) {
         let Some(next) = needed.last().map(|&last| self.order.after(last)) else { return };
-        self.windows.retain(|id, (loading, was_needed)| match needed.contains(id) {
-            // What failed while it was only being fetched ahead deserves another try.
-            true => *was_needed || !matches!(loading.0.get(), Some(Err(_))),
+        self.windows.retain(|id, (loading, loaded_for)| match needed.contains(id) {
+            true => *loaded_for == Some(asker) || !matches!(loading.0.get(), Some(Err(_))),
             false => *id == next,
         });
         for &id in needed.iter().chain([&next]) {
-            self.windows.entry(id).or_insert_with(|| (load(&self.order, id), false)).1 |= id != next;
+            self.windows.entry(id).or_insert_with(|| (load(&self.order, id), (id != next).then_some(asker)));
         }
     }
 }

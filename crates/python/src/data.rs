@@ -1,5 +1,6 @@
 //! Finding a dataset's files, and reading them for the serial interpreter.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
 
 use pyo3::exceptions::PyOSError;
@@ -43,13 +44,15 @@ fn buckets_of(values: Vec<Vec<u8>>, buckets: std::num::NonZeroU64) -> Vec<u64> {
 /// Reads with the same code as a task does, but waits.
 pub(crate) fn reader() -> Arc<BatchReader> {
     let (lanes, waker): (_, Waker) = (Mutex::new(Lanes::default()), Arc::new(|| ()));
+    let askers = AtomicU64::new(0);
     Arc::new(move |read, inputs| {
+        let asker = askers.fetch_add(1, Ordering::Relaxed);
         let (arguments, roots) = (read.arguments(inputs)?, lock(&ROOTS).clone());
         if arguments.1 == 0 {
             lock(&lanes).tidy();
         }
         loop {
-            let batch = lock(&lanes).batch(&read.dataset, arguments, &roots, &waker);
+            let batch = lock(&lanes).batch(&read.dataset, arguments, asker, &roots, &waker);
             match batch {
                 Ok(outcome) => return outcome,
                 Err(window) => window.wait(),

@@ -37,7 +37,9 @@ def with_folder(options: Options) -> Iterator[Options]:
 class ClickFiles:
     """Writes 512 batches as pyarrow does by default, and reads them over and over, shuffled each time."""
 
-    def __init__(self, graph: sw.Graph, clicks: Clicks, batch_size: int, options: Options, client: int) -> None:
+    def __init__(
+        self, graph: sw.Graph, clicks: Clicks, batch_size: int, options: Options, client: int
+    ) -> None:
         folder = Path(options.input_folder, str(client))
         folder.mkdir()
 
@@ -54,7 +56,14 @@ class ClickFiles:
             for name, shape in self._shapes.items()
         }
         self._dataset = sw.data.parquet(
-            graph, f"clicks{client}", folder, columns, batch_size, seed=options.seed, epochs=None, window=WINDOW_ROWS
+            graph,
+            f"clicks{client}",
+            folder,
+            columns,
+            batch_size,
+            seed=options.seed,
+            epochs=None,
+            window=WINDOW_ROWS,
         )
 
     def examples(self) -> dict[str, sw.Tensor]:

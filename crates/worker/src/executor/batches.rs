@@ -13,6 +13,13 @@ pub struct BatchId {
     pub(super) instruction: u32,
 }
 
+impl BatchId {
+    /// A number that no other launch in this process has.
+    pub fn launch(self) -> u64 {
+        self.ticket
+    }
+}
+
 /// A batch that a step needs.
 #[derive(Debug, PartialEq)]
 pub struct BatchRequest {

@@ -62,7 +62,7 @@ impl DataReader {
                     if held_up.contains(&lane) {
                         return true;
                     }
-                    let Ok(outcome) = self.lanes.batch(&read.dataset, arguments, &self.roots, &self.waker)
+                    let Ok(outcome) = self.lanes.batch(&read.dataset, arguments, id.launch(), &self.roots, &self.waker)
                     else {
                         held_up.push(lane);
                         return true;

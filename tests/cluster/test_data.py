@@ -1,0 +1,317 @@
+"""Each example once an epoch, whatever fails; and no file but those allowed, as they were."""
+
+import os
+import signal
+import subprocess
+import sys
+import urllib.parse
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.fs
+import pyarrow.parquet as pq
+import pytest
+from examples_on_disk import BUCKETS, COLUMNS, ROWS, Counter, tags, write
+from probes import pids, send, state
+from seaweed import ACCESS_KEY, BUCKET, SECRET_KEY, Seaweed
+from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
+
+import stepwise as sw
+from stepwise.bench import Options, run
+
+
+@pytest.fixture(scope="module")
+def root(tmp_path_factory):
+    return tmp_path_factory.mktemp("allowed")
+
+
+@pytest.fixture(scope="module")
+def cluster(root):
+    with sw.local(2, 3, machines=2, read_roots=root) as cluster:
+        processes = pids(cluster)
+        yield cluster
+        assert pids(cluster) == processes
+
+
+@pytest.fixture
+def folder(root, request):
+    folder = root / request.node.name
+    folder.mkdir()
+    return folder
+
+
+@pytest.fixture(params=["serial", "cluster"])
+def session(request, cluster):
+    with sw.serial() if request.param == "serial" else cluster.session(request.node.name) as opened:
+        yield opened
+
+
+def reading(session, location, columns=COLUMNS, batch_size=64, replicas=None, **options):
+    """A dataset, and a step that fetches its batch. A bag is fetched as NAME and NAME#."""
+    data = sw.data.parquet(sw.Graph(), "data", location, columns, batch_size, **options)
+    fetch = {}
+    for name, value in (sw.replicate(data.batch, replicas)() if replicas else data.batch()).items():
+        fetch |= (
+            dict(zip((name, f"{name}#"), value, strict=True)) if isinstance(value, tuple) else {name: value}
+        )
+    return data, session.compile(fetch)
+
+
+def epoch(data, step):
+    batches = [future.result() for future in [step.submit() for _ in range(data.steps_per_epoch)]]
+    return {name: np.concatenate([batch[name] for batch in batches]) for name in batches[0]}
+
+
+def calm_state(location):
+    with sw.serial() as serial:
+        counter = Counter(serial, location)
+        sw.fit(counter.step, counter.data)
+        return state(serial)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"compression": "none", "use_dictionary": False, "data_page_size": 100, "write_batch_size": 10},
+        {"compression": "snappy"},
+        {"compression": "zstd", "data_page_version": "2.0", "data_page_size": 100, "write_batch_size": 10},
+        {"compression": "gzip", "use_compliant_nested_type": False},
+        {"compression": "lz4", "write_page_checksum": True, "row_group_size": 10_000},
+    ],
+    ids=lambda options: options["compression"],
+)
+def test_each_epoch_holds_every_row_once_in_another_order(session, folder, options):
+    data, step = reading(session, write(folder, **options), replicas=4, seed=1, epochs=2, window=128)
+    first, second = epoch(data, step), epoch(data, step)
+    for got in (first, second):
+        rows = got["row"]
+        assert sorted(rows) == list(range(ROWS))
+        assert got["pair"].tolist() == [[row / 4, -row] for row in rows] and (got["odd"] == rows % 2).all()
+        assert (got["tags#"] == rows % 4).all()
+        assert (got["tags"] == sw.data.hash_ids([tag for row in rows for tag in tags(row)], BUCKETS)).all()
+        assert np.mean(np.diff(rows) == 1) < 0.05
+    assert np.mean(first["row"] == second["row"]) < 0.05
+    with pytest.raises(sw.StepFailed, match="has ended, after 2 epoch"):
+        step.run()
+    data.restart(session)
+    assert (epoch(data, step)["row"] == first["row"]).all()
+
+
+def test_without_a_seed_rows_come_in_order_and_a_remainder_can_be_dropped(session, folder):
+    data, step = reading(session, write(folder), drop_remainder=True, window=100)
+    assert data.batch()["pair"].shape == (64, 2)
+    assert epoch(data, step)["row"].tolist() == list(range(ROWS // 64 * 64))
+
+
+def test_a_large_row_group_is_read_a_few_pages_at_a_time(session, folder):
+    values = np.random.default_rng(0).integers(2**62, size=(300_000, 2))
+    lists = pa.FixedSizeListArray.from_arrays(values.ravel(), 2)
+    pq.write_table(pa.table({"row": np.arange(len(values)), "x": lists}), folder / "big.parquet")
+    columns = {"row": "int32", "x": sw.data.vector(2, "int64")}
+    got = epoch(*reading(session, folder / "big.parquet", columns, 30_000, replicas=3, seed=2))
+    assert len(set(got["row"])) == len(values) and (got["x"] == values[got["row"]]).all()
+
+
+def test_nulls_types_and_structs(session, folder):
+    table = {
+        "maybe": [1.5, None, 3.0],
+        "lists": [[1, None], None, []],
+        "unsigned": pa.array([2**32 - 1, 0, 1], pa.uint32()),
+        "huge": pa.array([2**64 - 1, 0, 1], pa.uint64()),
+        "user": [{"name": "é", "age": 3}, {"name": None, "age": 4}, {"name": "", "age": 5}],
+    }
+    pq.write_table(pa.table(table), folder / "a.parquet")
+    columns = {
+        "maybe": sw.data.column("float32", default=-1),
+        "lists": sw.data.bag(sw.data.column("int32", default=-2)),
+        "unsigned": "int64",
+        "huge": sw.data.hashed(1000),
+        "user.name": sw.data.hashed(1000, default=1000),
+        "user.age": "float64",
+    }
+    got = {name: value.tolist() for name, value in epoch(*reading(session, folder, columns)).items()}
+    assert got == {
+        "maybe": [1.5, -1, 3],
+        "lists": [1, -2],
+        "lists#": [2, 0, 0],
+        "unsigned": [2**32 - 1, 0, 1],
+        "huge": sw.data.hash_ids([2**64 - 1, 0, 1], 1000).tolist(),
+        # The published XXH3-64 of no bytes, so that ids can never change unnoticed.
+        "user.name": [sw.data.hash_ids("é", 1000), 1000, 0x2D06800538D394C2 % 1000],
+        "user.age": [3, 4, 5],
+    }
+    wrong = [
+        ("absent", "int64", "no such column, only maybe, lists"),
+        ("maybe", "float32", "row 1 holds a null"),
+        ("maybe", "int64", "holds a float"),
+        ("maybe", sw.data.bag("float32"), "not lists"),
+        ("lists", "int64", "holds lists"),
+        ("lists", sw.data.vector(2, sw.data.column("int64", default=0)), "row 1 holds 0 values, not 2"),
+        ("unsigned", "int32", "4294967295, which does not fit"),
+        ("huge", "int64", "too large"),
+        ("user", "int64", "several fields"),
+        ("user.name", "int64", "holds a string"),
+    ]
+    for name, kind, reason in wrong:
+        with pytest.raises(sw.StepFailed, match=f"a.parquet, column '{name}': .*{reason}"):
+            reading(session, folder, {name: kind}, epochs=2)[1].run()
+    assert session.read("data/position") == 1
+
+
+def test_a_corrupt_or_changed_file_fails_the_step_until_it_is_mended(session, folder):
+    path = write(folder, write_page_checksum=True) / "0.parquet"
+    sound, before = path.read_bytes(), path.stat()
+    data, step = reading(session, folder)
+    chunk = pq.read_metadata(path).row_group(0).column(1)
+    at = chunk.dictionary_page_offset + chunk.total_compressed_size // 2
+
+    def put(contents: bytes, later: int = 0) -> None:
+        path.write_bytes(contents)
+        os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns + later))
+
+    harms = {
+        "0.parquet, column 'pair'": lambda: put(sound[:at] + bytes([sound[at] ^ 1]) + sound[at + 1 :]),
+        "0.parquet: it has changed": lambda: put(sound, later=10**9),
+        "0.parquet: it has chang": lambda: put((folder / "3.parquet").read_bytes()),
+        "0.parquet: it is not a Parquet file": lambda: put(sound[:-100]),
+        "0.parquet: No such file": path.unlink,
+        "0.parquet: it is not a plain file": lambda: os.mkfifo(path),
+    }
+    for message, harm in harms.items():
+        harm()
+        with pytest.raises(sw.StepFailed, match=message):
+            step.run()
+    path.unlink()
+    put(sound)
+    assert epoch(data, step)["row"].tolist() == list(range(ROWS))
+
+
+def test_no_damage_to_a_file_kills_a_task(cluster, folder):
+    path, random = write(folder, compression="none") / "0.parquet", np.random.default_rng(0)
+    sound, failures = path.read_bytes(), 0
+    with cluster.session("damage") as session:
+        _, step = reading(session, path, batch_size=700, epochs=None, compare_times=False)
+        for _ in range(300):
+            damaged = np.frombuffer(sound, np.uint8).copy()
+            damaged[random.integers(len(sound), size=3)] = random.integers(256, size=3)
+            (folder / "draft").write_bytes(damaged.tobytes())
+            (folder / "draft").replace(path)
+            if error := step.submit().exception():
+                assert isinstance(error, sw.StepFailed) and "0.parquet" in str(error)
+                failures += 1
+    assert failures > 50
+
+
+def test_a_position_is_not_taken_into_another_order(session, folder):
+    reading(session, write(folder), seed=1)[1].run()
+    for change in ({"seed": 2}, {"batch_size": 32}, {"replicas": 2}):
+        data, step = reading(session, folder, **{"seed": 1, **change})
+        with pytest.raises(sw.StepFailed, match="not those that its position was counted in"):
+            step.run()
+    data.restart(session)
+    assert sorted(epoch(data, step)["row"]) == list(range(ROWS))
+
+
+def test_nothing_outside_the_roots_is_read(cluster, root, folder, tmp_path):
+    secret, beside = write(tmp_path / "secret"), write(root.with_name(root.name + "-not"))
+    (folder / "link").symlink_to(secret)
+    (folder / "files").mkdir()
+    (folder / "files" / "a.parquet").symlink_to(secret / "0.parquet")
+    with cluster.session("escapes") as session:
+
+        def attempt(location, **forged):
+            data = sw.data.parquet(sw.Graph(), "data", location, COLUMNS, 64)
+            # A client of someone's own making need not tidy its paths.
+            data._folder = forged.get("folder", data._folder)
+            data._files[0]["name"] = forged.get("name", data._files[0]["name"])
+            step = session.compile(data.batch()["row"])
+            data.restart(session)
+            return step.submit().exception()
+
+        escapes = [
+            attempt(secret),
+            attempt(beside),
+            attempt(folder / "link"),
+            attempt(folder / "files"),
+            attempt(secret, folder=f"{root}/{os.path.relpath(secret, root)}"),
+            attempt(secret, folder=str(root), name=os.path.relpath(secret / "0.parquet", root)),
+            attempt(secret, folder=str(folder / "link"), name="absent.parquet"),
+            attempt(secret, folder="s3://anything"),
+        ]
+        for error in escapes:
+            assert isinstance(error, sw.StepFailed) and "not under a root" in str(error)
+        (folder / "inside").symlink_to(write(folder / "real"))
+        assert attempt(folder / "inside") is None
+    with sw.local(1, 1) as closed, pytest.raises(sw.StepFailed, match="not under a root"):
+        reading(closed.session(), folder / "real")[1].run()
+
+
+def test_kills_and_rollbacks_leave_each_example_trained_on_once_an_epoch(tmp_path):
+    folder, logs, losses = write(tmp_path / "data"), tmp_path / "logs", {}
+    with sw.local(3, 3, 3, masters=3, read_roots=folder) as cluster, cluster.session() as session:
+        victims = {20: "compute-0", 70: "parameter-1", 100: "leader", 130: "compute-2", 190: "parameter-0"}
+
+        def disturb(index: int, result: sw.Result) -> None:
+            losses[index] = result["loss"]
+            if victim := victims.pop(index, None):
+                send(cluster, cluster.leader().name if victim == "leader" else victim, signal.SIGKILL)
+
+        counter = Counter(session, folder)
+        report = sw.fit(counter.step, counter.data, save_every=50, on_result=disturb, logdir=logs)
+        assert report.steps == counter.data.steps == 252 and report.lost_steps > 0
+        assert (session.read(counter.seen) == 1).all()
+        assert state(session) == calm_state(folder)
+
+    events = EventAccumulator(str(logs)).Reload()
+    assert [(event.step, event.value) for event in events.Scalars("loss")] == sorted(losses.items())
+
+
+def test_a_fit_ends_with_the_data_wherever_it_begins(session, folder):
+    counter = Counter(session, write(folder))
+    counter.step.run()
+    assert sw.fit(counter.step, counter.data, steps=30).steps == 30
+    assert sw.fit(counter.step, counter.data, steps=50, name="night").steps == 50
+    assert sw.fit(counter.step, counter.data, name="night").steps == 252 - 31
+    assert sw.fit(counter.step, counter.data).steps == 0
+    assert state(session) == calm_state(folder)
+
+
+def test_s3_is_read_with_the_operators_credentials_and_a_frozen_server_holds_up_no_one_else(tmp_path):
+    server, local = Seaweed(tmp_path / "seaweed"), write(tmp_path / "data")
+    try:
+        server.start()
+        endpoint = urllib.parse.parse_qs(server.url("").partition("?")[2])["endpoint"][0]
+        s3 = pyarrow.fs.S3FileSystem(access_key=ACCESS_KEY, secret_key=SECRET_KEY, endpoint_override=endpoint)
+        for prefix in ("open/data", "opened"):
+            for file in local.glob("*.parquet"):
+                with s3.open_output_stream(f"{BUCKET}/{prefix}/{file.name}") as stream:
+                    stream.write(file.read_bytes())
+        with sw.local(1, 1, read_roots=[server.url("open"), local]) as cluster:
+            with pytest.raises(sw.StepFailed, match="not under a root") as refused:
+                reading(cluster.session("outside"), server.url("opened"))[1].run()
+            assert SECRET_KEY not in str(refused.value)
+
+            session, neighbour = cluster.session("s3"), cluster.session("neighbour")
+            counter, other = Counter(session, server.url("open/data")), Counter(neighbour, local)
+            server.process.send_signal(signal.SIGSTOP)
+            stuck = counter.step.submit()
+            other.step.run(), other.step.run()
+            assert not stuck.done()
+            assert "does not answer" in str(stuck.exception()) and ".parquet" in str(stuck.exception())
+            server.process.send_signal(signal.SIGCONT)
+
+            sw.fit(counter.step, counter.data)
+            assert state(session) == calm_state(server.url("open/data")) == calm_state(local)
+    finally:
+        server.stop()
+
+
+def test_the_benchmark_reads_parquet():
+    size = {"parameter_tasks": 2, "compute_tasks": 3, "masters": 1, "shard_mb": 1}
+    assert run(Options(input="parquet", steps=600, verify=True, **size))["verified"]
+
+
+def test_the_movielens_example_matches_pytorch():
+    example = Path(__file__).parents[2] / "examples" / "movielens" / "train.py"
+    subprocess.run([sys.executable, example], check=True)
