@@ -298,6 +298,7 @@ def test_s3_is_read_with_the_operators_credentials_and_a_frozen_server_holds_up_
             stuck = counter.step.submit()
             other.step.run(), other.step.run()
             assert not stuck.done()
+            assert isinstance(stuck.exception(), sw.Unavailable)
             assert "does not answer" in str(stuck.exception()) and ".parquet" in str(stuck.exception())
             server.process.send_signal(signal.SIGCONT)
 

@@ -13,7 +13,18 @@ pub enum DataError {
         "{0} is not under a root that this machine may read; allow one with `--read-root`, or `read_roots=` of `sw.local`"
     )]
     Forbidden(String),
-    /// A file or folder is absent, unreachable, damaged, or not what it was.
+    /// A server does not answer, or is failing. It may recover.
+    #[error("{place}: {reason}")]
+    Unreachable {
+        /// The URL, without credentials.
+        place: String,
+        /// What happened.
+        reason: String,
+    },
+    /// A batch cannot be made, such as for want of memory.
+    #[error(transparent)]
+    Batch(#[from] TensorError),
+    /// A file or folder is absent, damaged, or not what it was.
     #[error("{place}: {reason}")]
     File {
         /// Its path or URL, without credentials.
@@ -36,6 +47,10 @@ pub enum DataError {
 impl DataError {
     pub(crate) fn file(place: &str, reason: impl Display) -> Self {
         Self::File { place: place.into(), reason: reason.to_string() }
+    }
+
+    pub(crate) fn unreachable(place: &str, reason: impl Display) -> Self {
+        Self::Unreachable { place: place.into(), reason: reason.to_string() }
     }
 }
 

@@ -83,11 +83,15 @@ fn guarded<T>(decode: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
     catch_unwind(AssertUnwindSafe(decode)).unwrap_or_else(|_| Err(io::Error::other("it is corrupt")))
 }
 
+fn unless_outage(object: &Object, place: &str, error: DataError) -> DataError {
+    object.outage.get().map_or(error, |outage| DataError::unreachable(place, outage))
+}
+
 impl ParquetFile {
     fn open(roots: &Roots, place: String) -> Result<Self> {
         let object = Arc::new(roots.open(&place)?);
-        let (metadata, footer) =
-            guarded(|| read_footer(&object)).map_err(|error| DataError::file(&place, error))?;
+        let (metadata, footer) = guarded(|| read_footer(&object))
+            .map_err(|error| unless_outage(&object, &place, DataError::file(&place, error)))?;
         let mut counts = metadata.row_groups().iter().map(|group| u64::try_from(group.num_rows()).ok());
         let rows = counts.try_fold(0u64, |rows, count| rows.checked_add(count?));
         let rows = rows.ok_or_else(|| DataError::file(&place, "its count of rows is corrupt"))?;
@@ -111,11 +115,15 @@ impl ParquetFile {
         }
         for (column, values) in columns.iter().zip(values) {
             guarded(|| file.read_column(column, rows.clone(), values)).map_err(|error| {
-                DataError::Column {
-                    place: file.place.clone(),
-                    column: column.name.clone(),
-                    reason: error.to_string(),
-                }
+                unless_outage(
+                    &file.object,
+                    &file.place,
+                    DataError::Column {
+                        place: file.place.clone(),
+                        column: column.name.clone(),
+                        reason: error.to_string(),
+                    },
+                )
             })?;
         }
         if file.object.has_changed().unwrap_or(true) { Err(changed()) } else { Ok(()) }

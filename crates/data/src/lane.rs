@@ -51,7 +51,7 @@ impl Lanes {
         asker: u64,
         roots: &Arc<Roots>,
         waker: &Waker,
-    ) -> std::result::Result<stepwise_tensor::Result<Outputs>, Loading> {
+    ) -> std::result::Result<Result<Outputs>, Loading> {
         let lane = self.lanes.entry((Arc::as_ptr(dataset).addr(), lane)).or_insert_with(|| Lane {
             dataset: Arc::downgrade(dataset),
             order: Order::new(dataset, lane),
@@ -66,12 +66,12 @@ impl Lanes {
             let (loading, loaded_for) = &lane.windows[&id];
             match loading.0.get() {
                 Some(Ok(window)) => parts.push((window, places)),
-                Some(Err(error)) if *loaded_for == Some(asker) => return Ok(Err(error.clone().into())),
+                Some(Err(error)) if *loaded_for == Some(asker) => return Ok(Err(error.clone())),
                 // One that failed just now has rung, and is loaded again when the step next asks.
                 _ => return Err(loading.clone()),
             }
         }
-        Ok(gather(&dataset.columns, &parts))
+        Ok(gather(&dataset.columns, &parts).map_err(DataError::Batch))
     }
 
     /// Frees the lanes that nothing can ask for any more.

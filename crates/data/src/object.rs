@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use bytes::Bytes;
 use futures_util::TryStreamExt;
@@ -24,6 +24,8 @@ pub(crate) struct Object {
     pub bytes: u64,
     /// Changes when it is written.
     pub stamp: u64,
+    /// Why its server failed a read, if it has. The decoder would pass that off as damage.
+    pub outage: OnceLock<String>,
 }
 
 enum Backend {
@@ -31,12 +33,16 @@ enum Backend {
     Bucket { bucket: Arc<Bucket>, name: Path, tag: Option<String> },
 }
 
-/// Runs a request. The runtime has no thread of its own, so a forked child can use it too.
+/// Runs a request. It fails as `TimedOut` if the server gave no answer, or none but errors of its own.
 fn wait<T>(bucket: &Bucket, request: impl Future<Output = object_store::Result<T>>) -> io::Result<T> {
     static RUNTIME: LazyLock<io::Result<Runtime>> =
         LazyLock::new(|| Builder::new_current_thread().enable_all().build());
     let runtime = RUNTIME.as_ref().map_err(|error| io::Error::other(error.to_string()))?;
-    runtime.block_on(bucket.watched(async { Ok(request.await?) }))
+    let classify = |error| match error {
+        object_store::Error::Generic { .. } => io::Error::new(io::ErrorKind::TimedOut, error),
+        refusal => refusal.into(),
+    };
+    runtime.block_on(bucket.watched(async { request.await.map_err(classify) }))
 }
 
 impl Object {
@@ -44,13 +50,18 @@ impl Object {
         let metadata = file.metadata()?;
         let stamp =
             (metadata.mtime() as u64).wrapping_mul(1_000_000_000).wrapping_add(metadata.mtime_nsec() as u64);
-        Ok(Self { backend: Backend::File(file), bytes: metadata.len(), stamp })
+        Ok(Self { backend: Backend::File(file), bytes: metadata.len(), stamp, outage: OnceLock::new() })
     }
 
     pub fn in_bucket(bucket: Arc<Bucket>, name: Path) -> io::Result<Self> {
         let found = wait(&bucket, bucket.client()?.head(&name))?;
         let stamp = XxHash3_64::oneshot(found.e_tag.as_deref().unwrap_or_default().as_bytes());
-        Ok(Self { backend: Backend::Bucket { bucket, name, tag: found.e_tag }, bytes: found.size, stamp })
+        Ok(Self {
+            backend: Backend::Bucket { bucket, name, tag: found.e_tag },
+            bytes: found.size,
+            stamp,
+            outage: OnceLock::new(),
+        })
     }
 
     pub fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
@@ -67,7 +78,13 @@ impl Object {
                 let options =
                     GetOptions { range: Some(range.into()), if_match: tag.clone(), ..Default::default() };
                 let client = bucket.client()?;
-                wait(bucket, async { client.get_opts(name, options).await?.bytes().await })
+                wait(bucket, async { client.get_opts(name, options).await?.bytes().await }).inspect_err(
+                    |error| {
+                        if error.kind() == io::ErrorKind::TimedOut {
+                            self.outage.get_or_init(|| error.to_string());
+                        }
+                    },
+                )
             }
         }
     }

@@ -1,6 +1,7 @@
 //! The folders and S3 prefixes that graphs may read under.
 
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Component, Path, PathBuf};
@@ -39,7 +40,10 @@ impl Roots {
     pub(crate) fn open(&self, place: &str) -> Result<Object> {
         if place.starts_with("s3://") {
             let (bucket, name) = self.bucket_of(place)?;
-            return Object::in_bucket(bucket, name).map_err(|error| DataError::file(place, error));
+            return Object::in_bucket(bucket, name).map_err(|error| match error.kind() {
+                ErrorKind::TimedOut => DataError::unreachable(place, error),
+                _ => DataError::file(place, error),
+            });
         }
         Object::of_file(self.open_file(place)?).map_err(|error| DataError::file(place, error))
     }

@@ -50,4 +50,13 @@ pub struct Failure {
     pub node: NodeId,
     /// What it said.
     pub message: String,
+    /// Whether something outside the step was out of reach, so that the same step may succeed later.
+    pub is_transient: bool,
+}
+
+impl Failure {
+    /// A failure that is the step's own fault.
+    pub fn new(node: NodeId, message: impl ToString) -> Self {
+        Self { node, message: message.to_string(), is_transient: false }
+    }
 }

@@ -54,7 +54,7 @@ pub(crate) fn reader() -> Arc<BatchReader> {
         loop {
             let batch = lock(&lanes).batch(&read.dataset, arguments, asker, &roots, &waker);
             match batch {
-                Ok(outcome) => return outcome,
+                Ok(outcome) => return Ok(outcome?),
                 Err(window) => window.wait(),
             }
         }

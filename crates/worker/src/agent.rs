@@ -247,7 +247,7 @@ impl Agent {
             match event {
                 Event::ReadBatch(request) => {
                     let refusal = TensorError::Invalid("only a task can read data".into());
-                    events.extend(self.executor.batch_read(request.id, Err(refusal)));
+                    events.extend(self.executor.batch_read(request.id, Err(refusal.into())));
                 }
                 Event::Send(to, transfer) => self.send(to, transfer),
                 Event::Failed(key, failure) => {

@@ -107,6 +107,9 @@ proptest! {
                 prop_assert_eq!(shard.read(*version), needed.then(|| vector(value)));
                 let rows = shard.read_rows(*version, &ids([4, 0, 4, 1])).map(Result::unwrap);
                 prop_assert_eq!(rows, needed.then(|| vector(&[4, 0, 4, 1].map(|row| value[row]))));
+                let (mut copied, first) = (vector(&[0; 3]), shard.rows().start);
+                let held = shard.copy_range(*version, first + 1..first + 4, copied.bytes_mut());
+                prop_assert_eq!(held.map(|()| copied), needed.then(|| vector(&value[1..4])));
             }
         }
     }

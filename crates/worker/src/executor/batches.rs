@@ -1,8 +1,9 @@
 //! Reading data is I/O, so it is asked of whoever runs the executor. Everything else goes on meanwhile.
 
+use stepwise_data::{DataError, Result};
 use stepwise_graph::ops::{Outputs, ReadBatch};
 use stepwise_protocol::step::Failure;
-use stepwise_tensor::{Result, Tensor};
+use stepwise_tensor::Tensor;
 
 use super::{Event, Executor, Ticket};
 
@@ -48,7 +49,8 @@ impl Executor {
                 None
             }
             Err(error) => {
-                let failure = Failure { node: instruction.node, message: error.to_string() };
+                let is_transient = matches!(error, DataError::Unreachable { .. });
+                let failure = Failure { is_transient, ..Failure::new(instruction.node, error) };
                 Some(self.end(id.ticket, Some(failure)))
             }
         }

@@ -38,7 +38,7 @@ impl Executor {
                 }
             }
             Err(error) => {
-                let failure = Failure { node: instruction.node, message: error.to_string() };
+                let failure = Failure::new(instruction.node, error);
                 events.push(self.end(turn.ticket, Some(failure)));
             }
         }

@@ -274,7 +274,7 @@ impl Executor {
             match outputs {
                 Ok(outputs) => run.finish(table, &instruction.outputs, outputs),
                 Err(error) => {
-                    failure = Some(Failure { node: instruction.node, message: error.to_string() });
+                    failure = Some(Failure::new(instruction.node, error));
                     break;
                 }
             }

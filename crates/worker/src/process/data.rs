@@ -56,13 +56,14 @@ impl DataReader {
         self.waiting.retain(|BatchRequest { id, read, inputs }| {
             let outcome = match read.arguments(inputs) {
                 _ if !task.awaits(*id) => return false,
-                Err(error) => Err(error),
+                Err(error) => Err(error.into()),
                 Ok(arguments @ (_, lane)) => {
                     let lane = (Arc::as_ptr(&read.dataset), lane);
                     if held_up.contains(&lane) {
                         return true;
                     }
-                    let Ok(outcome) = self.lanes.batch(&read.dataset, arguments, id.launch(), &self.roots, &self.waker)
+                    let Ok(outcome) =
+                        self.lanes.batch(&read.dataset, arguments, id.launch(), &self.roots, &self.waker)
                     else {
                         held_up.push(lane);
                         return true;

@@ -149,7 +149,7 @@ fn queue(sender: &mut Sender<Report>, report: &Report) -> transport::Result<()> 
     sender.queue(report).or_else(|error| {
         let message = format!("the result cannot be sent: {error}");
         sender.queue(&match report {
-            Report::Staged(key, _) => Report::Failed(*key, Failure { node: NodeId(0), message }),
+            Report::Staged(key, _) => Report::Failed(*key, Failure::new(NodeId(0), message)),
             Report::Chore(chore, _) => Report::Chore(*chore, Err(ChoreError::Invalid(message))),
             _ => return Err(error),
         })

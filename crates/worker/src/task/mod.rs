@@ -140,7 +140,7 @@ impl Task {
     }
 
     /// The reader has finished with a [`TaskOutput::ReadBatch`].
-    pub fn batch_read(&mut self, id: BatchId, outcome: stepwise_tensor::Result<Outputs>) {
+    pub fn batch_read(&mut self, id: BatchId, outcome: stepwise_data::Result<Outputs>) {
         self.outputs.extend(self.executor.batch_read(id, outcome).map(TaskOutput::from));
     }
 

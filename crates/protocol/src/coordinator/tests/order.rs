@@ -11,7 +11,7 @@ use crate::step::{Failure, Launch};
 use crate::{Rows, StepId};
 
 fn fail(world: &mut World, launch: &Launch) {
-    world.report(COMPUTE, Report::Failed(launch.key, Failure { node: NodeId(0), message: "bad".into() }));
+    world.report(COMPUTE, Report::Failed(launch.key, Failure::new(NodeId(0), "bad")));
 }
 
 #[test]

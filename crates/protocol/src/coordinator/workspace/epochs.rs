@@ -8,6 +8,7 @@ use stepwise_planner::{MachineId, TaskId};
 use super::Workspace;
 use super::keys::KeyHash;
 use super::sequencer::{Slot, blame};
+use super::sessions::Item;
 use crate::client::Error;
 use crate::coordinator::context::Context;
 use crate::coordinator::wait::Patience;
@@ -136,6 +137,16 @@ impl Workspace {
         worn_out.into_iter().for_each(|session| self.fail_queued_steps(cx, session, &error));
     }
 
+    /// Fails the step that was first in the order for the cluster's reasons, and so its session's later ones too.
+    pub(super) fn fail_for_now(&mut self, cx: &mut Context, item: Item, failure: Failure) {
+        let why = blame(&item.step().expect("only steps fail").compiled.step, failure);
+        let session = item.session;
+        self.order.slots.push_front(Slot { item, flight: None });
+        self.troubled_at = Some(cx.now);
+        self.end_epoch(cx);
+        self.fail_queued_steps(cx, session, &Error::Unavailable(why.to_string()));
+    }
+
     /// Drops all uncommitted work. The steps go back to their queues, and their clients notice nothing.
     pub(super) fn end_epoch(&mut self, cx: &mut Context) {
         self.abort(cx);
@@ -171,8 +182,7 @@ impl Workspace {
                 && cx.trial == Some(self.id)
             {
                 let message = format!("the task {} died each time that this step ran", cx.task_name(task));
-                convicted =
-                    Some((at, blame(&step.compiled.step, Failure { node: NodeId(u32::MAX), message })));
+                convicted = Some((at, blame(&step.compiled.step, Failure::new(NodeId(u32::MAX), message))));
             }
         }
         if let Some((at, error)) = convicted {

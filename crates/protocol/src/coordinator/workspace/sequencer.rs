@@ -129,6 +129,7 @@ impl Workspace {
                     self.time_step(cx, fingerprint, route.plan, launched);
                     self.commit_step(cx, item, key.step, &route, fetches);
                 }
+                Err(failure) if failure.is_transient => self.fail_for_now(cx, item, failure),
                 // Only now is the fault known to be its own: until it was first, its inputs were tentative.
                 Err(failure) => {
                     let step = &item.step().expect("only steps fly").compiled.step;
@@ -345,7 +346,7 @@ impl Workspace {
     }
 }
 
-pub(super) fn blame(step: &stepwise_graph::Step, Failure { node, message }: Failure) -> GraphError {
+pub(super) fn blame(step: &stepwise_graph::Step, Failure { node, message, .. }: Failure) -> GraphError {
     if node.index() < step.graph.nodes().len() {
         step.graph.blame(node, message)
     } else {
