@@ -2,5 +2,5 @@
 
 import signal
 
-# A shell starts background jobs with Ctrl-C ignored. Tests that press it need it to work, here and in children.
+# A shell starts background jobs with Ctrl-C ignored. Tests that press it need it, here and in children.
 signal.signal(signal.SIGINT, signal.default_int_handler)

@@ -19,6 +19,7 @@ from stepwise._ops.elementwise import *
 from stepwise._ops.indexing import *
 from stepwise._ops.layout import *
 from stepwise._ops.reductions import *
+from stepwise._session.allowances import allow
 from stepwise._session.base import Session
 from stepwise._session.maintenance import drain
 from stepwise._session.records import Checkpoint, Commit, Result, VariableInfo

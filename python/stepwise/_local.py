@@ -17,6 +17,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, Literal
 
+from stepwise._session.allowances import Priority, allow
 from stepwise._session.connection import Connection, Folder
 from stepwise._session.maintenance import drain
 from stepwise._session.remote import RemoteSession, connect
@@ -148,13 +149,42 @@ class LocalCluster:
         self._connection = Connection(self.address, None, self.credentials)
         self._last_status = self.status()
 
-    def session(self, workspace: str = "default", run: str | None = None) -> RemoteSession:
-        """Opens a session. See `sw.connect`."""
-        session = connect(self.address, workspace, run, credentials=self.credentials)
+    def session(
+        self, workspace: str = "default", run: str | None = None, *, user: str | None = None
+    ) -> RemoteSession:
+        """Opens a session, as a `user` of that name if the cluster is under TLS. See `sw.connect`."""
+        credentials = self.credentials if user is None else self.credentials_of(user)
+        session = connect(self.address, workspace, run, credentials=credentials)
         # `sw.local(...).session(...)` must not lose its cluster to the garbage collector.
         session._cluster = self
         self._sessions.add(session)
         return session
+
+    def credentials_of(self, user: str) -> Path:
+        """A user's credentials, which are made if need be."""
+        if not self.credentials:
+            raise LaunchError("only a cluster under TLS tells users apart; start it with tls=True")
+        folder = self.credentials.with_name(user)
+        if not folder.exists():
+            command = [executable(), "credentials", self.data / "credentials", f"--user={user}"]
+            made = subprocess.run(command, capture_output=True, text=True, check=False)
+            if made.returncode != 0:
+                raise LaunchError(made.stderr.strip())
+        return folder
+
+    def allow(
+        self,
+        *,
+        user: str | None = None,
+        workspace: str | None = None,
+        memory: int | None = None,
+        priority: Priority | None = None,
+    ) -> None:
+        """Sets a quota and a priority, as the cluster's operator. See `sw.allow`."""
+        node = self.credentials and self.data / "credentials" / "node"
+        allow(
+            self.address, user=user, workspace=workspace, memory=memory, priority=priority, credentials=node
+        )
 
     def status(self) -> dict[str, Any]:
         """The cluster as its leader sees it, as `stepwise status --json` gives it."""

@@ -9,7 +9,7 @@ mod tasks;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use commands::{credentials, export, inspect, maintain, masters, nodes, python, simulate, up};
+use commands::{allow, credentials, export, inspect, maintain, masters, nodes, python, simulate, up};
 
 /// A step makes some 100,000 small allocations across a cluster, most of them with cold caches.
 #[global_allocator]
@@ -49,6 +49,8 @@ enum Command {
     Drain(maintain::Drain),
     /// Move a shard to another task, while training goes on
     Move(maintain::Move),
+    /// Set a memory quota and a priority, for a user or a workspace
+    Allow(allow::Allow),
     /// List, add, remove or replace a cluster's masters
     Masters(masters::Masters),
     /// Run one master of a real cluster
@@ -94,6 +96,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Export(export) => export.run(),
         Command::Drain(drain) => drain.run(),
         Command::Move(request) => request.run(),
+        Command::Allow(allow) => allow.run(),
         Command::Masters(masters) => masters.run(),
         Command::Master(master) => master.run(),
         Command::Agent(agent) => agent.run(),

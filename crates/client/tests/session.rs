@@ -186,6 +186,19 @@ fn with_no_leader_every_call_ends_within_thirty_seconds_and_the_session_lives_on
 }
 
 #[test]
+fn one_leader_after_another_does_not_renew_a_steps_patience() {
+    let mut world = World::new();
+    let step = world.submit("x");
+    // Each leader opens the session and answers pings, but goes before it would give up on the shard itself.
+    for leader in ["c", "a", "b", "c"] {
+        world.pass(7);
+        world.leader = leader;
+    }
+    world.pass(1);
+    assert_eq!(world.outcomes[&step], unknown("x"));
+}
+
+#[test]
 fn no_step_overtakes_a_failure_that_the_caller_has_not_seen() {
     let mut world = World::new();
     let (first, second) = (world.submit("x"), world.submit("y"));

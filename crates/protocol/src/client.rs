@@ -33,8 +33,8 @@ id! {
 /// A call that has waited this long on one connection, with no fault in that time, is waiting for honest work.
 pub const STEADY: Duration = Duration::from_secs(10);
 
-/// Starts the name of a run that the user did not name, and so will not resume. Its steps need not wait for the
-/// store to know of it.
+/// Starts the name of a run that the user did not name, and so will not resume. Nothing is kept of it but the keys
+/// of its steps, so there is nothing to clear away, even after a client that crashed.
 pub const UNNAMED_RUN: &str = "unnamed-";
 
 /// From a client to the leader.
@@ -89,6 +89,8 @@ pub enum Request {
     Explain(CompiledId),
     /// Needs no session. Answered by [`Reply::Status`].
     Status,
+    /// Sets a quota and a priority. Needs no session, but is only for an operator.
+    Allow(Subject, Allowance),
     /// Takes back the step that this call submitted, which then gets [`Error::Cancelled`] unless it has had
     /// its outcome already. Answered by [`Reply::Done`] either way.
     Cancel(CallId),
@@ -104,6 +106,45 @@ pub struct Move {
     pub shards: Vec<(String, u32)>,
     /// The name of a task or a machine. With none, they go to the emptiest on a machine that has no copy.
     pub to: Option<String>,
+}
+
+/// Whose steps go first, where steps compete.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Priority {
+    /// Gives way to both the others.
+    Low,
+    /// What a workspace has unless an operator says otherwise.
+    #[default]
+    Normal,
+    /// Gives way to none.
+    High,
+}
+
+impl Priority {
+    /// Lowest first.
+    pub const ALL: [Self; 3] = [Self::Low, Self::Normal, Self::High];
+}
+
+/// What an [`Allowance`] is for.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Subject {
+    /// Each user, wherever their own allowance says nothing.
+    EachUser,
+    /// All the workspaces that a user owns.
+    User(String),
+    /// One workspace. Its priority overrides its owner's, and its quota is as well as its owner's.
+    Workspace(String),
+}
+
+/// What an operator has granted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Allowance {
+    /// The most that variables may take. Lowering it removes none, but no more can be made.
+    pub memory_bytes: Option<u64>,
+    /// The priority of steps.
+    pub priority: Option<Priority>,
 }
 
 /// Who is calling.
@@ -293,6 +334,8 @@ pub struct Status {
     pub machines: Vec<MachineStatus>,
     /// The workspaces that the caller may open.
     pub workspaces: Vec<WorkspaceStatus>,
+    /// The allowances that concern the caller.
+    pub allowances: Vec<(Subject, Allowance)>,
 }
 
 /// A leader's work since it began to lead.
@@ -363,6 +406,10 @@ pub struct WorkspaceStatus {
     pub step: StepId,
     /// Its epoch, which grows with every failure.
     pub epoch: crate::Epoch,
+    /// The priority of its steps.
+    pub priority: Priority,
+    /// Its plans that workers hold.
+    pub plans: u32,
     /// Steps submitted and not yet answered.
     pub pending: u32,
     /// Its newest checkpoint.

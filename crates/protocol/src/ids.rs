@@ -30,7 +30,8 @@ id! {
     Generation(u64)
 }
 id! {
-    /// A step's place in its workspace's order, from 1.
+    /// A step's place in its workspace's order, from 1. Workers know a step by its ticket instead: its place in the
+    /// order of launch, which differs only once a step has overtaken another.
     StepId(u64)
 }
 id! {
@@ -60,7 +61,7 @@ id! {
 pub struct Version {
     /// The epoch in which it was written or loaded.
     pub epoch: Epoch,
-    /// The step that wrote it. For a load, the last step before that epoch.
+    /// The ticket of the step that wrote it. For a load, the highest that had committed.
     pub step: StepId,
 }
 
@@ -71,7 +72,7 @@ pub struct StepKey {
     pub workspace: WorkspaceId,
     /// The epoch that launched it.
     pub epoch: Epoch,
-    /// Its place in the order.
+    /// Its ticket.
     pub step: StepId,
 }
 

@@ -5,6 +5,7 @@ use stepwise_graph::NodeId;
 use stepwise_planner::EdgeId;
 use stepwise_tensor::Tensor;
 
+use crate::client::Priority;
 use crate::{PlanId, StepId, StepKey, TraceId, Version};
 
 /// Starts one attempt at a step.
@@ -18,6 +19,8 @@ pub struct Launch {
     pub versions: Vec<Version>,
     /// What shards may forget.
     pub watermark: Watermark,
+    /// Its workspace's priority.
+    pub priority: Priority,
     /// The trace to record it in, if any.
     pub trace: Option<TraceId>,
 }
@@ -25,11 +28,27 @@ pub struct Launch {
 /// How much of a workspace's past is still needed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Watermark {
-    /// Every step up to this one has committed.
+    /// Every ticket up to this one has committed, apart from those that are open.
     pub committed: StepId,
+    /// The tickets of steps that later ones have overtaken.
+    pub open: Vec<StepId>,
     /// Shards keep their state as of each of these steps, for a save or a long read. A pin must be in every
     /// watermark that passes it, until it is no longer needed.
     pub pins: Vec<StepId>,
+}
+
+impl Watermark {
+    /// Whether the step with this ticket has committed.
+    ///
+    /// Rule: a write that has been overtaken can still be undone.
+    pub fn has_passed(&self, ticket: StepId) -> bool {
+        ticket <= self.committed && !self.open.contains(&ticket)
+    }
+
+    /// No step up to this ticket is running.
+    pub fn floor(&self) -> StepId {
+        self.open.iter().map(|ticket| StepId(ticket.0.saturating_sub(1))).fold(self.committed, StepId::min)
+    }
 }
 
 /// The tensors of one send.

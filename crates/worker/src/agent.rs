@@ -167,7 +167,7 @@ impl Agent {
             }
             Command::Launch(launch, feeds) => self.launch(launch, feeds),
             Command::Advance(workspace, epoch, watermark) => {
-                if self.executor.commit(workspace, epoch, watermark.committed) {
+                if self.executor.commit(workspace, epoch, &watermark) {
                     self.tell_tasks(AgentOutput::TaskLater, &ToTask::Advance(workspace, epoch, watermark));
                 }
             }

@@ -67,7 +67,7 @@ def while_loop(cond_fn: Callable[[Any], Like], body_fn: Callable[[Any], Any], in
     The carry is any structure of tensors. Their types and ranks are fixed, but their lengths may change. What
     does not depend on it is computed once, before the loop. There is no gradient: `sw.scan` has one.
 
-    A loop that never ends holds up only its workspace's later commits, until its step is cancelled.
+    A loop that never ends holds up only the commits that must follow it, until its step is cancelled.
     """
     carry = _Carry("while_loop", init)
     with _setting(conditions.in_loop, True):

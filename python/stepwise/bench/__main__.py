@@ -83,6 +83,7 @@ def parser() -> argparse.ArgumentParser:
         choices=["cost", "greedy", "round_robin", "hand"],
         help="default %(default)s; hand is for irregular",
     )
+    add("--users", type=COUNT, metavar="N", help="in the crowd, or clients in the swarm; default %(default)s")
 
     add = parser.add_argument_group("the run").add_argument
     add(

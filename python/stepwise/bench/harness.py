@@ -10,12 +10,14 @@ from typing import Any
 
 from stepwise.bench import figures, files, recording, verify
 from stepwise.bench.checkpoints import checkpoints
+from stepwise.bench.crowd import crowd
 from stepwise.bench.irregular import irregular
 from stepwise.bench.job import Client, Tasks
 from stepwise.bench.larkspur import gangs, heavy, larkspur
 from stepwise.bench.null import null
 from stepwise.bench.options import Options
 from stepwise.bench.site import Site, open_site
+from stepwise.bench.swarm import swarm
 from stepwise.bench.training import train
 
 BENCHMARKS: dict[str, Callable[[Options, Tasks], list[Client]]] = {
@@ -25,7 +27,11 @@ BENCHMARKS: dict[str, Callable[[Options, Tasks], list[Client]]] = {
     "irregular": irregular,
     "null": null,
 }
-STUDIES: dict[str, Callable[[Options], dict[str, Any]]] = {"checkpoints": checkpoints}
+STUDIES: dict[str, Callable[[Options], dict[str, Any]]] = {
+    "checkpoints": checkpoints,
+    "crowd": crowd,
+    "swarm": swarm,
+}
 """Benchmarks that are not one training run, and have figures of their own."""
 DIFFERENCES_SHOWN = 5
 

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 TASKS_PER_MACHINE = 8
 
@@ -35,6 +35,7 @@ class Options:
     family: str = "layered"
     seed: int = 1
     placer: str = "cost"
+    users: int = 60
 
     seconds: float | None = None
     steps: int | None = None
@@ -54,6 +55,13 @@ class Options:
         for name, calm, at_night in (("copies", 1, 2), ("spares", 0, 2)):
             if getattr(self, name) is None:
                 object.__setattr__(self, name, at_night if self.faults else calm)
+
+    def with_size(self, parameter_tasks: int, compute_tasks: int, machines: int) -> Options:
+        """For a benchmark whose cluster is by default smaller than the main job's."""
+        parameter, compute = self.parameter_tasks or parameter_tasks, self.compute_tasks or compute_tasks
+        return replace(
+            self, parameter_tasks=parameter, compute_tasks=compute, machines=self.machines or machines
+        )
 
     @property
     def local_size(self) -> tuple[int, int, int]:

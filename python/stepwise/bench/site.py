@@ -29,6 +29,8 @@ class Site:
         self.began = began or time.monotonic()
         """When the cluster was started, or first called."""
         self.workspace = f"{options.name}-{secrets.token_hex(4)}" if cluster is None else options.name
+        self.address = options.connect if cluster is None else cluster.address
+        self.credentials = options.credentials if cluster is None else cluster.credentials
         self.session = self._patiently(self.open_session)
         """For everything but training."""
 

@@ -12,7 +12,7 @@ use stepwise_client::session::{Identity, Limits};
 use stepwise_client::{Client, Config};
 use stepwise_graph::TaskKind;
 use stepwise_protocol::client::{
-    Checkpoint, MachineStatus, Reply, Request, SessionId, Status, WorkspaceStatus,
+    Checkpoint, MachineStatus, Reply, Request, SessionId, Status, UNNAMED_RUN, WorkspaceStatus,
 };
 use stepwise_transport::Security;
 
@@ -106,6 +106,7 @@ impl ShowStatus {
         let heading = [
             "workspace",
             "owner",
+            "priority",
             "size",
             "step",
             "pending",
@@ -148,7 +149,7 @@ fn machine_row(machine: &MachineStatus) -> [String; 8] {
     ]
 }
 
-fn workspace_row(workspace: &WorkspaceStatus) -> [String; 9] {
+fn workspace_row(workspace: &WorkspaceStatus) -> [String; 10] {
     let size = match (workspace.bytes, workspace.loading_bytes) {
         (all, 0) => ByteSize(all).to_string(),
         (all, left) => format!("{} ({}% loaded)", ByteSize(all), all.saturating_sub(left) * 100 / all.max(1)),
@@ -156,6 +157,7 @@ fn workspace_row(workspace: &WorkspaceStatus) -> [String; 9] {
     [
         workspace.name.clone(),
         workspace.owner.clone(),
+        format!("{:?}", workspace.priority).to_lowercase(),
         size,
         workspace.step.to_string(),
         workspace.pending.to_string(),
@@ -204,8 +206,11 @@ impl ShowCheckpoints {
 /// A session in a run of its own.
 pub(super) fn open(config: Config, workspace: &str) -> anyhow::Result<Client> {
     let session = stepwise_client::random();
-    let identity =
-        Identity { workspace: workspace.into(), run: format!("{session:x}"), session: SessionId(session) };
+    let identity = Identity {
+        workspace: workspace.into(),
+        run: format!("{UNNAMED_RUN}{session:x}"),
+        session: SessionId(session),
+    };
     Ok(Client::start(Config { identity: Some(identity), ..config })?)
 }
 

@@ -1,5 +1,6 @@
 //! Each command's flags, and what it does.
 
+pub mod allow;
 pub mod credentials;
 pub mod export;
 pub mod inspect;

@@ -167,7 +167,7 @@ impl Cluster {
         node.pid = Some(Pid::from_child(&child).as_raw_pid());
         if node.role == Role::Agent && self.record.machines.len() > MACHINES_BESIDE_MASTERS {
             // This fails only if the agent has ended, or is nicer already.
-            let _ = rustix::process::setpriority_pgrp(Some(Pid::from_child(&child)), 10);
+            let _ = rustix::process::setpriority_pgrp(Some(Pid::from_child(&child)), 15);
         }
         Ok(())
     }

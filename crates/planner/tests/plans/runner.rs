@@ -95,6 +95,7 @@ impl<'a> Runner<'a> {
         self.launched += 1;
         let key = StepKey { workspace: WORKSPACE, epoch: EPOCH, step: StepId(self.launched) };
         let launch = Launch {
+            priority: Default::default(),
             key,
             plan: PlanId(0),
             versions: self.versions.clone(),

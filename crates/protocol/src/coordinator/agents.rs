@@ -287,7 +287,8 @@ impl Coordinator {
     }
 
     fn tell_all(&mut self, fault: Fault) {
-        self.workspaces.values_mut().for_each(|workspace| workspace.suffer(&mut self.cx, fault));
+        let is_shared = self.workspaces.values().filter(|workspace| workspace.is_hit_by(fault)).count() > 1;
+        self.workspaces.values_mut().for_each(|workspace| workspace.suffer(&mut self.cx, fault, is_shared));
         self.stirred.extend(self.workspaces.keys());
     }
 }

@@ -56,6 +56,10 @@ impl Coordinator {
                 let outcome = self.drain(&name, draining);
                 self.cx.out.reply(caller, outcome);
             }
+            (Request::Allow(subject, allowance), _) => {
+                let outcome = self.cx.allow(client.user.as_deref(), subject, allowance);
+                self.cx.out.reply(caller, outcome.map(|()| Reply::Done));
+            }
             (Request::Open(open), Binding::None) => {
                 client.binding = Binding::Opening(caller, open, self.cx.now);
                 self.opening.insert(caller.connection);

@@ -9,6 +9,7 @@ use super::gauges::Gauges;
 use super::io::{Effect, StoreCall, StoreCallId};
 use super::members::Members;
 use super::outbox::Outbox;
+use super::precedence::Precedence;
 use super::settings::{Leadership, Settings};
 use crate::control::Command;
 use crate::ledger::change::{Change, Edit};
@@ -22,6 +23,7 @@ pub(super) struct Context {
     pub out: Outbox,
     pub members: Members,
     pub gauges: Gauges,
+    pub precedence: Precedence,
     pub leadership: Leadership,
     pub settings: Settings,
     /// How long this leader has been awake. Its own stalls do not count, so they are blamed on no one else.
@@ -51,6 +53,7 @@ impl Context {
             out: Outbox::new(ledger.tip, leadership.seed),
             members: Members::default(),
             gauges: Gauges::default(),
+            precedence: Precedence::default(),
             ledger,
             leadership,
             settings,

@@ -6,6 +6,7 @@
 //! The code that keeps each of the design's rules is marked with a comment that starts `Rule:`.
 
 mod agents;
+mod allowances;
 mod burial;
 mod clients;
 mod context;
@@ -14,6 +15,7 @@ mod io;
 mod job;
 mod members;
 mod outbox;
+mod precedence;
 mod recovery;
 mod settings;
 mod status;
@@ -140,7 +142,7 @@ impl Coordinator {
     }
 
     fn advance_workspaces(&mut self) {
-        while let Some(id) = self.stirred.pop_first() {
+        while let Some(id) = self.stirred.pop_first().or_else(|| self.cx.precedence.call_next(self.cx.now)) {
             let Some(workspace) = self.workspaces.get_mut(&id) else { continue };
             if let Some(caller) = workspace.advance(&mut self.cx) {
                 self.burials.await_tombstone(self.cx.book(id).folder.clone(), caller, self.cx.now);
@@ -153,6 +155,7 @@ impl Coordinator {
     fn tick(&mut self) {
         self.watch_agents();
         self.cx.gauges.tick(self.cx.now);
+        self.cx.precedence.tick(self.cx.now);
         self.survey_when_due();
         self.burials.advance(&mut self.cx);
         self.workspaces.values_mut().for_each(|workspace| workspace.tick(&mut self.cx));

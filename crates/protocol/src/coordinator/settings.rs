@@ -22,7 +22,7 @@ pub struct Leadership {
 /// Limits and patience. No decision about safety depends on any of them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Settings {
-    /// The most steps that a workspace runs at once. Twice as many run when several sessions are waiting.
+    /// The most steps that a session runs at once. Several sessions share twice as many, and each has at least one.
     pub in_flight: usize,
     /// The most steps that may wait in a workspace.
     pub queued_steps: usize,

@@ -4,10 +4,17 @@ use stepwise_planner::TaskId;
 
 use super::Coordinator;
 use super::members::shard_bytes;
-use crate::client::{LeaderLoad, MachineStatus, Status, TaskStatus, WorkspaceStatus};
+use crate::client::{LeaderLoad, MachineStatus, Status, Subject, TaskStatus, WorkspaceStatus};
 
 impl Coordinator {
     pub(super) fn status(&self, user: Option<&str>) -> Status {
+        let workspaces = self.workspace_statuses(user);
+        let concerns = |subject: &Subject| match subject {
+            Subject::EachUser => true,
+            Subject::User(name) => user.is_none_or(|user| user == name),
+            Subject::Workspace(name) => user.is_none() || workspaces.iter().any(|open| open.name == *name),
+        };
+        let allowances = self.cx.ledger.allowances.iter().filter(|(subject, _)| concerns(subject));
         Status {
             leader: self.cx.leadership.address.clone(),
             masters: self.cx.leadership.masters.clone(),
@@ -18,7 +25,8 @@ impl Coordinator {
                 ..LeaderLoad::default()
             },
             machines: self.machine_statuses(),
-            workspaces: self.workspace_statuses(user),
+            allowances: allowances.map(|(subject, allowance)| (subject.clone(), *allowance)).collect(),
+            workspaces,
         }
     }
 
@@ -62,16 +70,18 @@ impl Coordinator {
         let open = self.cx.ledger.workspaces.iter().filter(|(_, state)| state.book.admits(user));
         let statuses = open.map(|(id, state)| {
             let book = &state.book;
-            let lost = book.losses.iter().map(|loss| state.history.undone(loss.from, loss.to).count() as u64);
+            let lost = book.losses.iter().map(|loss| state.undone(loss).count() as u64);
             WorkspaceStatus {
                 name: book.name.clone(),
                 owner: book.owner.clone().unwrap_or_default(),
                 step: book.head,
                 epoch: state.epoch,
+                priority: self.cx.priority(*id),
+                plans: self.cx.installs.values().filter(|owner| *owner == id).count() as u32,
                 pending: self.workspaces[id].pending_steps() as u32,
                 checkpoint: book.base().map(|base| base.summary()),
                 lost_steps: lost.sum(),
-                bytes: book.catalog.values().map(|entry| entry.declaration.bytes()).sum(),
+                bytes: book.bytes(),
                 loading_bytes: self.workspaces[id].loading_bytes(&self.cx),
                 missing_copies: book.catalog.values().map(|entry| entry.missing_copies()).sum(),
             }

@@ -12,7 +12,7 @@ use super::history::{Request, Stretch};
 use super::manifest::Serial;
 use super::workspace::Book;
 use super::{MachineEntry, Presence};
-use crate::client::{CallId, SessionId};
+use crate::client::{Allowance, CallId, SessionId, Subject};
 use crate::{ClusterId, Generation, ShardId, StepId, VariableId, WorkspaceId};
 
 /// One decision about the cluster.
@@ -43,6 +43,7 @@ pub(crate) enum Change {
     Buried(String),
     /// Nothing else of it is.
     Erased(String),
+    Allow(Subject, Allowance),
     In(WorkspaceId, Edit),
 }
 
@@ -52,6 +53,8 @@ pub(crate) enum Edit {
     /// Ends the epoch: no step launched so far and not yet committed ever will be.
     Epoch,
     Commit(Commit),
+    /// Sets the next number aside for a step that only reads, and is still running.
+    Seat(Request),
     CreateVariable(Arc<Declaration>, Homes),
     MoveVariable(VariableId, Homes),
     /// A shard's live copies, its home first. Any other is dead from now on.
@@ -83,11 +86,14 @@ pub(crate) enum Edit {
     RollBack(RollBack),
 }
 
-/// The next step has committed.
+/// A step has committed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Commit {
     pub session: SessionId,
     pub call: CallId,
+    pub ticket: StepId,
+    /// Its number, unless it takes the next.
+    pub seat: Option<StepId>,
     pub request: Request,
     pub writes: Arc<[VariableId]>,
     /// Its fetches if they are small, and otherwise none.

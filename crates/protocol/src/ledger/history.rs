@@ -13,7 +13,14 @@ use crate::StepId;
 
 stepwise_tensor::id! {
     /// A run within its workspace.
-    RunId(u32)
+    RunId(u64)
+}
+
+impl RunId {
+    /// That of a run which the ledger does not list. Listed ones are numbered from 0.
+    pub fn unlisted(name: &str) -> Self {
+        Self(twox_hash::XxHash3_128::oneshot(name.as_bytes()) as u64 | 1 << 63)
+    }
 }
 
 /// Bounds what is copied when a step is added to a ledger that has been cloned.

@@ -19,6 +19,7 @@ use stepwise_planner::TaskSpec;
 use self::change::Change;
 use self::history::History;
 use self::workspace::WorkspaceState;
+use crate::client::{Allowance, Subject};
 use crate::{ClusterId, ShardId, WorkspaceId};
 
 /// The state that the masters' log builds. A snapshot is its serde form; a clone is cheap.
@@ -33,6 +34,7 @@ pub struct Ledger {
     pub(crate) machines: Vec<MachineEntry>,
     pub(crate) workspaces: BTreeMap<WorkspaceId, WorkspaceState>,
     pub(crate) next_workspace: WorkspaceId,
+    pub(crate) allowances: BTreeMap<Subject, Allowance>,
     /// The folders of dropped workspaces that the store may still hold, and whether each has its tombstone.
     pub(crate) dropped: BTreeMap<String, bool>,
     /// The folders that could not be recovered, and why.
@@ -163,6 +165,10 @@ impl Ledger {
             }
             Change::Buried(folder) => drop(self.dropped.insert(folder.clone(), true)),
             Change::Erased(folder) => drop(self.dropped.remove(folder)),
+            Change::Allow(subject, allowance) if *allowance == Allowance::default() => {
+                self.allowances.remove(subject);
+            }
+            Change::Allow(subject, allowance) => drop(self.allowances.insert(subject.clone(), *allowance)),
             Change::In(id, edit) => {
                 self.workspaces.get_mut(id).expect("only a workspace that exists is edited").edit(edit);
             }

@@ -9,10 +9,10 @@ use stepwise_tensor::Tensor;
 
 use super::catalog::{Entry, SavedState};
 use super::change::{Commit, Edit, RollBack, SessionEdit};
-use super::history::{History, RunId};
+use super::history::{History, Request, RunId};
 use super::manifest::Serial;
 use super::sessions::Sessions;
-use crate::client::Loss;
+use crate::client::{Loss, UNNAMED_RUN};
 use crate::{Epoch, Generation, StepId, VariableId, Version};
 
 /// The most that one step's fetches may weigh and still be kept with its key: 64 KiB, and their overhead.
@@ -26,6 +26,10 @@ pub(crate) struct WorkspaceState {
     pub history: History,
     pub sessions: Sessions,
     pub epoch: Epoch,
+    /// The highest ticket that has committed. It is never below the highest number.
+    pub ticket: StepId,
+    /// The seats that were filled after a checkpoint had passed them, until a manifest newer than this says so.
+    filled_late: BTreeMap<StepId, Serial>,
     /// The newest manifest that this cluster has written.
     pub published: Option<Serial>,
     /// No step may take a number above this, since recovery from the store would use it again.
@@ -49,8 +53,12 @@ pub(crate) struct Book {
     pub committed: StepId,
     /// The last step that stands. It is `committed`, except just after a rollback.
     pub head: StepId,
+    /// The numbers that were set aside for readers and not filled, or not yet. The history has their requests,
+    /// but they are no steps.
+    pub empty_seats: BTreeSet<StepId>,
     pub catalog: BTreeMap<VariableId, Entry>,
     pub next_variable: VariableId,
+    /// An unnamed run is here only if it has been ended.
     pub runs: BTreeMap<String, Run>,
     pub losses: Vec<LossEntry>,
     /// Oldest first.
@@ -107,6 +115,19 @@ impl Book {
         self.catalog.values().flat_map(Entry::holdings).map(|(_, task)| task.machine).collect()
     }
 
+    /// The size of its variables.
+    pub fn bytes(&self) -> u64 {
+        self.catalog.values().map(|entry| entry.declaration.bytes()).sum()
+    }
+
+    pub fn run_id(&self, name: &str) -> RunId {
+        if name.starts_with(UNNAMED_RUN) { RunId::unlisted(name) } else { self.runs[name].id }
+    }
+
+    pub fn has_ended(&self, run: &str) -> bool {
+        self.runs.get(run).is_some_and(|run| run.ended)
+    }
+
     pub fn checkpoint(&self, serial: Option<Serial>) -> Option<&Arc<SavedState>> {
         self.checkpoints.iter().find(|state| Some(state.serial) == serial)
     }
@@ -133,6 +154,8 @@ impl Book {
 impl WorkspaceState {
     pub fn new(book: Book, history: History) -> Self {
         Self {
+            ticket: book.committed,
+            filled_late: BTreeMap::new(),
             book,
             history,
             sessions: Sessions::default(),
@@ -142,6 +165,21 @@ impl WorkspaceState {
             fetches: VecDeque::new(),
             fetch_bytes: 0,
         }
+    }
+
+    /// The steps that stand and are numbered above `after`, in order.
+    pub fn steps(&self, after: StepId) -> impl Iterator<Item = (StepId, &Request)> {
+        self.history.steps(after, self.book.head).filter(|(step, _)| !self.book.empty_seats.contains(step))
+    }
+
+    /// The steps that a loss undid, in order.
+    pub fn undone(&self, loss: &LossEntry) -> impl Iterator<Item = (StepId, &Request)> {
+        self.history.undone(loss.from, loss.to).filter(|(step, _)| !self.book.empty_seats.contains(step))
+    }
+
+    /// Whether recovery from the store would bring back a checkpoint that comes after this step, and yet lack it.
+    pub fn is_unpublished(&self, step: StepId) -> bool {
+        self.filled_late.contains_key(&step)
     }
 
     pub fn kept_fetches(&self, step: StepId) -> Option<&[Tensor]> {
@@ -154,11 +192,7 @@ impl WorkspaceState {
         let describe = |loss: &LossEntry| Loss {
             generation: loss.generation,
             restored_step: loss.to,
-            steps: self
-                .history
-                .undone(loss.from, loss.to)
-                .map(|(step, r)| (step, r.key.to_string()))
-                .collect(),
+            steps: self.undone(loss).map(|(step, r)| (step, r.key.to_string())).collect(),
             exact: loss.exact,
             reason: loss.reason.clone(),
         };
@@ -175,6 +209,10 @@ impl WorkspaceState {
         match edit {
             Edit::Epoch => self.begin_epoch(),
             Edit::Commit(commit) => self.commit(commit),
+            Edit::Seat(request) => {
+                let seat = self.append(request);
+                self.book.empty_seats.insert(seat);
+            }
             Edit::CreateVariable(declaration, homes) => {
                 book.catalog
                     .insert(book.next_variable, Entry::new(declaration.clone(), homes.clone(), version));
@@ -202,7 +240,7 @@ impl WorkspaceState {
             Edit::Share(users) => book.shared.clone_from(users),
             Edit::BeginRun(name) => {
                 let run = Run {
-                    id: RunId(book.runs.len() as u32),
+                    id: RunId(book.runs.len() as u64),
                     acknowledged: book.generation(),
                     ended: false,
                     began: book.serial,
@@ -220,29 +258,40 @@ impl WorkspaceState {
             Edit::Saved { state, keep } => self.add_checkpoint(state, *keep),
             Edit::Archived(step) => book.archives.push(*step),
             Edit::Published { serial, reserved } => {
-                (self.published, self.reserved) = (Some(*serial), *reserved)
+                (self.published, self.reserved) = (Some(*serial), *reserved);
+                self.filled_late.retain(|_, after| *after >= *serial);
             }
             Edit::RollBack(rollback) => self.roll_back(rollback),
         }
     }
 
     fn load_version(&self) -> Version {
-        Version { epoch: self.epoch, step: self.book.committed }
+        Version { epoch: self.epoch, step: self.ticket }
+    }
+
+    fn append(&mut self, request: &Request) -> StepId {
+        let step = self.book.committed.next();
+        self.history.push(step, self.book.head, request.clone());
+        (self.book.committed, self.book.head) = (step, step);
+        step
     }
 
     fn commit(&mut self, commit: &Commit) {
-        let step = self.book.committed.next();
-        self.history.push(step, self.book.head, commit.request.clone());
-        (self.book.committed, self.book.head) = (step, step);
+        let step = commit.seat.unwrap_or_else(|| self.append(&commit.request));
+        if self.book.empty_seats.remove(&step) && step <= self.book.saved_step() {
+            self.filled_late.insert(step, self.book.serial);
+        }
+        self.ticket = self.ticket.max(commit.ticket);
         for id in commit.writes.iter() {
             let entry =
                 self.book.catalog.get_mut(id).expect("a drop ends the epoch of the variable's writers");
-            entry.version = Version { epoch: self.epoch, step };
+            entry.version = Version { epoch: self.epoch, step: commit.ticket };
         }
         self.sessions.edit(commit.session, &SessionEdit::Passed(commit.call), self.book.generation());
         if !commit.kept.is_empty() {
             self.fetch_bytes += weight(&commit.kept);
-            self.fetches.push_back((step, commit.kept.as_slice().into()));
+            let at = self.fetches.partition_point(|(other, _)| *other < step);
+            self.fetches.insert(at, (step, commit.kept.as_slice().into()));
         }
         while self.fetch_bytes > KEPT_BYTES
             && let Some((_, oldest)) = self.fetches.pop_front()
@@ -265,6 +314,7 @@ impl WorkspaceState {
         if !rollback.exact {
             // Clients may have seen any number that was reserved.
             self.book.committed = self.book.committed.max(self.reserved);
+            self.ticket = self.ticket.max(self.book.committed);
         }
         self.begin_epoch();
         let version = self.load_version();

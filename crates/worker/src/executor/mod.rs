@@ -6,6 +6,7 @@ mod loops;
 mod perform;
 mod recorder;
 mod run;
+mod schedule;
 mod table;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -16,7 +17,7 @@ use stepwise_graph::Pure;
 use stepwise_graph::ops::Execution;
 use stepwise_planner::{Action, Place, Program};
 use stepwise_protocol::shard::Shard;
-use stepwise_protocol::step::{Failure, Launch, Transfer};
+use stepwise_protocol::step::{Failure, Launch, Transfer, Watermark};
 use stepwise_protocol::{Epoch, PlanId, ShardId, StepId, StepKey, TraceId, VariableId, Version, WorkspaceId};
 use stepwise_tensor::{Tensor, TensorError};
 use stepwise_trace::Timeline;
@@ -27,6 +28,7 @@ use self::perform::ShardVersion;
 pub use self::recorder::Clock;
 use self::recorder::{Ran, Recorder};
 use self::run::Run;
+use self::schedule::{SLICE, Schedule};
 use self::table::Table;
 pub(crate) use self::table::starts_by_itself;
 
@@ -46,7 +48,7 @@ pub enum Event {
     ReadBatch(BatchRequest),
 }
 
-/// The order in which launches arrived, which is the order of priority.
+/// The order in which launches arrived.
 type Ticket = u64;
 
 /// How far a workspace has come.
@@ -54,6 +56,8 @@ type Ticket = u64;
 struct Standing {
     epoch: Epoch,
     committed: StepId,
+    /// No step up to this one is running. Steps that were overtaken lie between it and `committed`.
+    floor: StepId,
     /// False from losing the leader until a leader names the epoch again.
     open: bool,
 }
@@ -62,6 +66,9 @@ struct Standing {
 const LONG_INSTRUCTION_BYTES: usize = 32 << 10;
 
 const MOST_STEPS_TOGETHER: usize = 8;
+
+/// The clock is read after such an instruction, and otherwise after this many.
+const UNTIMED_INSTRUCTIONS: usize = 16;
 
 /// The steps in flight in one process.
 #[derive(Default)]
@@ -81,6 +88,7 @@ pub struct Executor {
     /// Whether the last turn was a loop's.
     looped_last: bool,
     next_ticket: Ticket,
+    schedule: Schedule,
     recorder: Recorder,
 }
 
@@ -93,6 +101,7 @@ impl Executor {
     /// Forgets a plan.
     pub fn uninstall(&mut self, plan: PlanId) {
         self.tables.remove(&plan);
+        self.schedule.keep_only(|plan| self.tables.contains_key(plan));
     }
 
     /// The epoch that each workspace is in, or was last in.
@@ -112,8 +121,11 @@ impl Executor {
         let before = self.standings.get(&workspace);
         let order = Some(epoch).cmp(&before.map(|standing| standing.epoch));
         if order.is_ge() {
-            let committed = before.filter(|_| order.is_eq()).map_or(StepId(0), |standing| standing.committed);
-            self.standings.insert(workspace, Standing { epoch, committed, open: true });
+            let same = before.filter(|_| order.is_eq());
+            let (committed, floor) = same.map_or(Default::default(), |at| (at.committed, at.floor));
+            self.standings.insert(workspace, Standing { epoch, committed, floor, open: true });
+            // The last epoch is that of a dropped workspace, whose id is never used again.
+            self.standings.retain(|_, standing| standing.epoch != Epoch(u64::MAX));
             self.drop_stale();
         }
         order
@@ -123,6 +135,7 @@ impl Executor {
     pub fn reset(&mut self) {
         self.standings.values_mut().for_each(|standing| standing.open = false);
         self.tables.clear();
+        self.schedule.keep_only(|_| false);
         self.recorder.clear();
         self.drop_stale();
     }
@@ -149,12 +162,13 @@ impl Executor {
     }
 
     /// Notes that steps have committed. False if `epoch` is not the current one.
-    pub fn commit(&mut self, workspace: WorkspaceId, epoch: Epoch, committed: StepId) -> bool {
+    pub fn commit(&mut self, workspace: WorkspaceId, epoch: Epoch, watermark: &Watermark) -> bool {
         let Some(standing) = self.standings.get_mut(&workspace).filter(|at| at.open && at.epoch == epoch)
         else {
             return false;
         };
-        standing.committed = standing.committed.max(committed);
+        standing.committed = standing.committed.max(watermark.committed);
+        standing.floor = standing.floor.max(watermark.floor());
         self.early.retain(|&key, _| is_live(&self.standings, key));
         true
     }
@@ -162,10 +176,11 @@ impl Executor {
     /// Starts a step. False if it is stale or a repeat, or its plan is unknown.
     pub fn launch(&mut self, launch: &Launch, feeds: Vec<Tensor>) -> bool {
         let key = launch.key;
-        let current = self.commit(key.workspace, key.epoch, launch.watermark.committed);
+        let current = self.commit(key.workspace, key.epoch, &launch.watermark);
         let new = current && is_live(&self.standings, key) && !self.tickets.contains_key(&key);
         let Some(table) = self.tables.get(&launch.plan).filter(|_| new) else { return false };
-        let mut run = Run::new(table, launch, feeds);
+        let claim = self.schedule.claim(launch.plan, launch.priority, self.recorder.now());
+        let mut run = Run::new(table, launch, claim, feeds);
         self.early
             .remove(&key)
             .into_iter()
@@ -211,7 +226,7 @@ impl Executor {
         self.runs.is_empty() && self.early.is_empty()
     }
 
-    /// Runs the oldest step that can run, until it must wait or has sent something that should not. Steps
+    /// Runs the step whose turn it is, until it must wait, has had its slice, or has sent something urgent. Steps
     /// that are running ahead are taken together, so that what they send shares its writes and wake-ups.
     /// While there are loops, every other turn is a slice of one.
     pub fn advance(&mut self, shards: &mut Shards, events: &mut Vec<Event>) {
@@ -222,7 +237,7 @@ impl Executor {
         let oldest = self.runs.first_key_value().map(|(&ticket, _)| ticket);
         let events_before = events.len();
         for _ in 0..MOST_STEPS_TOGETHER {
-            let Some(ticket) = self.ready.pop_first() else { return };
+            let Some(ticket) = self.take_ready() else { return };
             self.advance_run(ticket, shards, events, events_before);
             if Some(ticket) == oldest || self.ready.contains(&ticket) {
                 return;
@@ -239,7 +254,7 @@ impl Executor {
     ) {
         let (table, run) = self.runs.get_mut(&ticket).expect("a ready ticket has a run");
         let (mut inputs, mut written) = (Vec::new(), Vec::new());
-        let mut failure = None;
+        let (mut failure, began) = (None, self.recorder.now());
         while let Some(index) = run.next_ready() {
             let instruction = &table.instructions[index as usize];
             let action = &instruction.action;
@@ -267,6 +282,8 @@ impl Executor {
                 events.push(Event::ReadBatch(BatchRequest { id, read: read.clone(), inputs }));
                 continue;
             }
+            let is_timed = run.left.is_multiple_of(UNTIMED_INSTRUCTIONS)
+                || inputs.iter().any(|input| input.bytes().len() >= LONG_INSTRUCTION_BYTES);
             // A kernel's bug must cost its step, not the shards that this process holds.
             let perform = AssertUnwindSafe(|| run.perform(table, action, &mut inputs, shards, events));
             let outputs = catch_unwind(perform).unwrap_or_else(|panic| Err(describe(action, panic)));
@@ -283,13 +300,27 @@ impl Executor {
                 let (key, needed, written) = (run.key, run.needed(table, action), run.written(table, action));
                 self.recorder.record(trace, Ran { key, index, instruction, start, bytes, needed, written });
             }
+            if is_timed && run.claim.used + (self.recorder.now() - began) >= SLICE {
+                self.ready.insert(ticket);
+                break;
+            }
         }
+        self.schedule.charge(&mut run.claim, began, self.recorder.now());
         if failure.is_some() || run.left == 0 {
             events.push(self.end(ticket, failure));
         }
         written
             .into_iter()
             .for_each(|(workspace, shard, version)| self.version_arrived(workspace, shard, version));
+    }
+
+    fn take_ready(&mut self) -> Option<Ticket> {
+        if self.ready.len() < 2 {
+            return self.ready.pop_first();
+        }
+        let first =
+            *self.ready.iter().min_by_key(|&ticket| self.schedule.rank(&self.runs[ticket].1.claim))?;
+        self.ready.take(&first)
     }
 
     fn end(&mut self, ticket: Ticket, failure: Option<Failure>) -> Event {
@@ -316,9 +347,7 @@ impl Executor {
 
 /// The leader launches nothing in an epoch until every machine has entered it, so a later one cannot occur.
 fn is_live(standings: &BTreeMap<WorkspaceId, Standing>, key: StepKey) -> bool {
-    standings
-        .get(&key.workspace)
-        .is_some_and(|at| at.open && at.epoch == key.epoch && at.committed < key.step)
+    standings.get(&key.workspace).is_some_and(|at| at.open && at.epoch == key.epoch && at.floor < key.step)
 }
 
 fn describe(action: &Action, panic: Box<dyn std::any::Any + Send>) -> TensorError {

@@ -8,7 +8,7 @@ use stepwise_trace::{Cause, Span, Timeline};
 
 use super::perform::ShardVersion;
 
-/// Nanoseconds since some fixed time, by this machine's clock. Only traces and probes ever read it.
+/// Nanoseconds since some fixed time, by this machine's clock. It decides only which step runs next.
 pub type Clock = fn() -> i64;
 
 const MOST_SPANS: usize = 1 << 20;

@@ -6,10 +6,12 @@ use stepwise_protocol::{StepKey, TraceId, Version};
 use stepwise_tensor::Tensor;
 
 use super::recorder::{Ran, Recorder};
+use super::schedule::Claim;
 use super::table::Table;
 
 pub(super) struct Run {
     pub(super) key: StepKey,
+    pub(super) claim: Claim,
     pub(super) trace: Option<TraceId>,
     /// The version of each variable that this step reads and builds on.
     pub(super) versions: Vec<Version>,
@@ -26,10 +28,11 @@ pub(super) struct Run {
 }
 
 impl Run {
-    pub(super) fn new(table: &Table, launch: &Launch, feeds: Vec<Tensor>) -> Self {
+    pub(super) fn new(table: &Table, launch: &Launch, claim: Claim, feeds: Vec<Tensor>) -> Self {
         let left = table.instructions.len();
         let mut run = Self {
             key: launch.key,
+            claim,
             trace: launch.trace,
             versions: launch.versions.clone(),
             feeds,

@@ -8,7 +8,7 @@ mod stream;
 use stepwise_graph::ops::Outputs;
 use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder};
 use stepwise_protocol::step::Watermark;
-use stepwise_protocol::{Epoch, Part, Piece, ShardId, Version, WorkspaceId};
+use stepwise_protocol::{Epoch, Part, Piece, ShardId, VariableId, Version, WorkspaceId};
 
 use self::chores::Chores;
 pub use self::chores::PartId;
@@ -95,7 +95,7 @@ impl Task {
                 }
             }
             ToTask::Advance(workspace, epoch, watermark) => {
-                if self.executor.commit(workspace, epoch, watermark.committed) {
+                if self.executor.commit(workspace, epoch, &watermark) {
                     self.fold(workspace, &watermark);
                 }
             }
@@ -191,7 +191,8 @@ impl Task {
     }
 
     fn fold(&mut self, workspace: WorkspaceId, watermark: &Watermark) {
-        let own = self.shards.iter_mut().filter(|((owner, _), _)| *owner == workspace);
+        let first = (workspace, ShardId { variable: VariableId(0), index: 0 });
+        let own = self.shards.range_mut(first..).take_while(|((owner, _), _)| *owner == workspace);
         own.for_each(|(_, shard)| shard.fold(watermark));
     }
 }

@@ -3,4 +3,5 @@
 mod checkpoints;
 mod faults;
 mod order;
+mod sharing;
 mod world;

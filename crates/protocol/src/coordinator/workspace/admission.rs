@@ -62,6 +62,8 @@ impl Workspace {
         let (step, state) = (self.keys.committed(retry.key)?, cx.state(self.id));
         Some(if state.history.get(step) != Some(&retry.request) {
             Err(Error::KeyConflict(retry.request.key.to_string()))
+        } else if state.is_unpublished(step) {
+            Err(Error::OutcomeUnknown(retry.request.key.to_string()))
         } else if retry.compiled.step.fetches.is_empty() {
             Ok(Reply::Committed(step, Vec::new()))
         } else {
@@ -111,7 +113,7 @@ impl Workspace {
             return Err(Error::Invalid(format!("a key may have at most {KEY_BYTES} bytes")));
         }
         compiled.step.check_feeds(&feeds).map_err(Error::StepFailed)?;
-        let run = cx.book(self.id).runs[&session.run].id;
+        let run = cx.book(self.id).run_id(&session.run);
         let request = Request { run, key: key.into(), work: compiled.work(&feeds) };
         Ok(Submitted { key: KeyHash::of(&request), compiled, request, feeds, streak })
     }

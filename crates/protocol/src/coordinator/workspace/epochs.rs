@@ -6,8 +6,9 @@ use stepwise_graph::NodeId;
 use stepwise_planner::{MachineId, TaskId};
 
 use super::Workspace;
+use super::commits::blame;
 use super::keys::KeyHash;
-use super::sequencer::{Slot, blame};
+use super::order::Slot;
 use super::sessions::Item;
 use crate::client::Error;
 use crate::coordinator::context::Context;
@@ -41,6 +42,8 @@ pub(super) struct Suspects {
     crashes: BTreeMap<KeyHash, u8>,
     /// A task that crashed in this epoch under a running step.
     victim: Option<TaskId>,
+    /// Whether another workspace's step was running there too, and may have been the cause.
+    has_alibi: bool,
 }
 
 impl Fault {
@@ -74,7 +77,13 @@ impl Suspects {
 }
 
 impl Workspace {
-    pub fn suffer(&mut self, cx: &mut Context, fault: Fault) {
+    /// Whether the fault is the crash of a task that one of its steps was using.
+    pub fn is_hit_by(&self, fault: Fault) -> bool {
+        matches!(fault, Fault::TaskCrashed(task) if self.order.flights().any(|flight| flight.route.uses(task)))
+    }
+
+    /// `is_shared` says whether it hit several workspaces.
+    pub fn suffer(&mut self, cx: &mut Context, fault: Fault, is_shared: bool) {
         // What held no shard and ran no step takes nothing with it. So of many such losses, only the first costs an
         // epoch.
         self.order.broken |= match fault {
@@ -94,9 +103,9 @@ impl Workspace {
             }
         };
         if let Fault::TaskCrashed(task) = fault
-            && self.order.flights().any(|flight| flight.route.uses(task))
+            && self.is_hit_by(fault)
         {
-            self.order.suspects.victim = Some(task);
+            (self.order.suspects.victim, self.order.suspects.has_alibi) = (Some(task), is_shared);
         }
         self.plans.suffer(fault);
         self.shards.interrupt(cx, fault);
@@ -156,7 +165,8 @@ impl Workspace {
 
     /// Takes back what is in the order. The caller records the end of the epoch.
     pub(super) fn abort(&mut self, cx: &mut Context) {
-        while let Some(Slot { item, .. }) = self.order.slots.pop_back() {
+        for Slot { item, flight } in self.order.abort().into_iter().rev() {
+            flight.inspect(|flight| cx.precedence.landed(flight.key, cx.now));
             match self.sessions.get_mut(&item.session) {
                 Some(session) if session.connection == item.caller.connection => {
                     self.turns.retain(|&session| session != item.session);
@@ -166,8 +176,7 @@ impl Workspace {
                 _ => self.discharge(&item),
             }
         }
-        (self.order.running, self.order.broken, self.order.suspects.victim) = (0, false, None);
-        self.order.tentative.clear();
+        self.order.suspects.victim = None;
         self.plans.doubt_readiness();
         cx.trial.take_if(|workspace| *workspace == self.id);
     }
@@ -180,13 +189,15 @@ impl Workspace {
                 && flight.route.uses(task)
                 && self.order.suspects.accuse(step.key) >= CRASHES_TO_CONVICT
                 && cx.trial == Some(self.id)
+                && !self.order.suspects.has_alibi
             {
                 let message = format!("the task {} died each time that this step ran", cx.task_name(task));
                 convicted = Some((at, blame(&step.compiled.step, Failure::new(NodeId(u32::MAX), message))));
             }
         }
         if let Some((at, error)) = convicted {
-            let slot = self.order.slots.remove(at).expect("it was just seen");
+            let slot = self.order.remove(at);
+            slot.flight.inspect(|flight| cx.precedence.landed(flight.key, cx.now));
             self.fail_step(cx, slot.item, error);
         }
     }

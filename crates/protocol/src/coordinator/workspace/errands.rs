@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use stepwise_planner::TaskId;
 
+use super::order::Order;
 use super::{Fault, Workspace};
 use crate::client::Error;
 use crate::control::{Chore, ChoreError, ChoreOutput};
 use crate::coordinator::context::Context;
 use crate::coordinator::wait::{Patience, Wait};
-use crate::ledger::workspace::Book;
+use crate::ledger::workspace::WorkspaceState;
 use crate::{ChoreId, ShardId, StepId, VariableId, Version};
 
 stepwise_tensor::id! {
@@ -24,8 +25,8 @@ const RETRY_AFTER: Duration = Duration::from_millis(250);
 /// The workspace between two commits.
 #[derive(Clone, Debug)]
 pub(super) struct Cut {
-    /// The step to pin.
-    pub at: StepId,
+    /// The tickets to pin.
+    pub pins: Vec<StepId>,
     /// The last step in it, which is an earlier one just after a rollback.
     pub head: StepId,
     pub versions: BTreeMap<VariableId, Version>,
@@ -58,16 +59,17 @@ pub(super) struct Errands {
 }
 
 impl Cut {
-    pub fn of(book: &Book) -> Self {
+    pub fn of(state: &WorkspaceState, order: &Order) -> Self {
+        let book = &state.book;
         let versions = book.catalog.iter().map(|(&id, entry)| (id, entry.version)).collect();
-        Self { at: book.committed, head: book.head, versions }
+        Self { pins: order.pins_of_present(state), head: book.head, versions }
     }
 
     /// Follows a rollback that lost nothing. Says whether the state that this cut names is still there.
-    pub fn renew(&mut self, book: &Book) -> bool {
-        let mut renewed = Self::of(book);
+    pub fn renew(&mut self, state: &WorkspaceState, order: &Order) -> bool {
+        let mut renewed = Self::of(state, order);
         renewed.versions.retain(|id, _| self.versions.contains_key(id));
-        std::mem::replace(self, renewed).head == book.head
+        std::mem::replace(self, renewed).head == state.book.head
     }
 }
 

@@ -37,7 +37,7 @@ impl Keys {
 
     /// Follows a rollback, which frees the keys of the steps that it undid.
     pub fn reindex(&mut self, state: &WorkspaceState) {
-        let steps = state.history.steps(StepId(0), state.book.head);
+        let steps = state.steps(StepId(0));
         self.committed = steps.map(|(step, request)| (KeyHash::of(request), step)).collect();
     }
 

@@ -53,7 +53,11 @@ impl Workspace {
             Request::DropVariable(name) => return self.drop_variable(cx, session, caller, &name),
             Request::Share(users) => return self.share(cx, session, caller, users),
             Request::EndRun => {
-                cx.edit(self.id, Edit::EndRun(self.sessions[&session].run.clone()));
+                let run = &self.sessions[&session].run;
+                if !cx.book(self.id).runs.contains_key(run) {
+                    cx.edit(self.id, Edit::BeginRun(run.clone()));
+                }
+                cx.edit(self.id, Edit::EndRun(run.clone()));
                 self.publisher.note_change();
                 Reply::Done
             }
@@ -67,8 +71,7 @@ impl Workspace {
     }
 
     fn history_page(&self, cx: &Context, after: StepId) -> Vec<(StepId, String)> {
-        let state = cx.state(self.id);
-        let steps = state.history.steps(after, state.book.head).take(HISTORY_PAGE);
+        let steps = cx.state(self.id).steps(after).take(HISTORY_PAGE);
         steps.map(|(step, request)| (step, request.key.to_string())).collect()
     }
 

@@ -1,13 +1,14 @@
 //! One workspace while its leader lasts.
 //!
-//! A step arrives in `admission`, waits in its session's queue (`sessions`), and is launched and committed by
-//! the `sequencer` once `plans` and `shards` say that the workers are ready for it. `epochs` and `rollback`
+//! A step arrives in `admission`, waits in its session's queue (`sessions`), and is launched by the `sequencer`
+//! once `plans` and `shards` say that the workers are ready for it. `order` says when it may join the `commits`. `epochs` and `rollback`
 //! deal with faults. `reads` and `saves` run as `errands` beside the steps, and `publisher` writes manifests.
 //! `copies` decides which tasks hold each shard, `streams` makes new copies, and `moves` answers requests for them.
 //! `tuning` measures the plans that run, and replaces those that were wrong.
 
 mod admission;
 mod cancel;
+mod commits;
 mod compiled;
 mod copies;
 mod epochs;
@@ -16,6 +17,7 @@ mod initializers;
 mod keys;
 mod marks;
 mod moves;
+mod order;
 mod planning;
 mod plans;
 mod publisher;
@@ -39,11 +41,11 @@ use self::errands::Errands;
 use self::initializers::Uploads;
 use self::keys::Keys;
 use self::moves::Moves;
+use self::order::Order;
 use self::plans::Plans;
 use self::publisher::Publisher;
 use self::reads::Reads;
 use self::saves::Save;
-use self::sequencer::Order;
 use self::sessions::Session;
 use self::shards::Shards;
 use self::streams::Streams;
@@ -115,6 +117,7 @@ impl Workspace {
         self.review_copies(cx);
         self.load_shards(cx);
         self.advance_compiles(cx);
+        self.claim_precedence(cx);
         self.commit(cx);
         self.advance_streams(cx);
         while self.dropped_by.is_none() && self.take_turns(cx) {

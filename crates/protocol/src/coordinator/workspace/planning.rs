@@ -200,10 +200,11 @@ impl Workspace {
                 return;
             }
         }
+        let is_within_quota = cx.check_quota(self.id, &declarations).is_ok();
         let held = bindings.iter().zip(homes.iter().zip(&plan.standbys)).filter(|(bound, _)| bound.is_none());
         let new: Vec<_> =
             declarations.into_iter().zip(held).map(|(declaration, (_, held))| (declaration, held)).collect();
-        if !fit(cx, &used, &new) {
+        if !is_within_quota || !fit(cx, &used, &new) {
             return;
         }
         for (declaration, (homes, standbys)) in new {
@@ -249,7 +250,8 @@ impl Workspace {
         }
         let new = (0..).zip(&bindings).filter(|(_, bound)| bound.is_none());
         let declarations: Vec<_> = new.map(|(index, _)| self.declare(cx, &compiled, index)).collect();
-        let declarations = declarations.into_iter().collect::<Result<_, _>>()?;
+        let declarations: Vec<_> = declarations.into_iter().collect::<Result<_, _>>()?;
+        cx.check_quota(self.id, &declarations).map_err(|error| Wait::Hopeless(Error::Placement(error)))?;
         self.plans.uninstall_retired(cx);
         // A step's old plan is no rival to its new one.
         let own = self.plans.entry(fingerprint).route().cloned();

@@ -13,6 +13,7 @@ use super::{Fault, Workspace};
 use crate::client::Explanation;
 use crate::control::{Command, Install};
 use crate::coordinator::context::Context;
+use crate::coordinator::precedence::Footprint;
 use crate::coordinator::wait::Wait;
 use crate::ledger::workspace::Book;
 use crate::{PlanId, VariableId};
@@ -83,6 +84,10 @@ impl Route {
 
     pub fn uses(&self, task: TaskId) -> bool {
         self.tasks.binary_search(&task).is_ok()
+    }
+
+    pub fn footprint(&self) -> Footprint<'_> {
+        Footprint { plan: self.plan, machines: &self.machines, tasks: self.tasks.len() }
     }
 
     pub fn places(&self) -> impl Iterator<Item = Place> {

@@ -117,7 +117,7 @@ impl Workspace {
     /// next session for a new one's, and not tell it what was lost.
     pub(super) fn check_run(&mut self, cx: &Context, session: SessionId) -> Result<(), Wait> {
         let (state, run) = (cx.state(self.id), &self.sessions[&session].run);
-        if state.published > Some(state.book.runs[run].began) || run.starts_with(UNNAMED_RUN) {
+        if run.starts_with(UNNAMED_RUN) || state.published > Some(state.book.runs[run].began) {
             return Ok(());
         }
         self.publisher.awaited = true;
@@ -126,10 +126,9 @@ impl Workspace {
 
     pub(super) fn publish(&mut self, cx: &mut Context) {
         let publisher = &mut self.publisher;
-        for waiter in
-            publisher.waiters.extract_if(.., |waiter| cx.now - waiter.since >= 2 * cx.settings.patience)
-        {
-            cx.out.refuse(waiter.caller, Error::Checkpoint(cx.store_trouble()));
+        let (now, patience) = (cx.now, cx.settings.patience);
+        for waiter in publisher.waiters.extract_if(.., |waiter| now - waiter.since >= 2 * patience) {
+            waiter.give_up(cx, self.id);
         }
         if publisher.waiters.iter().any(|waiter| cx.now - waiter.since >= STORE_RETRY) {
             self.troubled_at = Some(cx.now);
@@ -186,7 +185,7 @@ impl Workspace {
                 // If the name was only taken, perhaps by the store's own retry, the next serial number will do.
                 if outcome.is_err() {
                     for waiter in publisher.waiters.drain(..) {
-                        cx.out.refuse(waiter.caller, Error::Checkpoint(cx.store_trouble()));
+                        waiter.give_up(cx, self.id);
                     }
                 }
             }
@@ -203,6 +202,17 @@ impl Workspace {
         let path = manifest::manifest_path(&book.folder, serial);
         let create = StoreCall::Create(path, manifest::seal(&Manifest { book, reserved }));
         (create, Writing::Manifest { serial, reserved, parts })
+    }
+}
+
+impl Waiter {
+    fn give_up(self, cx: &mut Context, workspace: WorkspaceId) {
+        let request = match self.reply {
+            Reply::Committed(step, _) => cx.state(workspace).history.get(step),
+            _ => None,
+        };
+        let unknown = request.map(|request| Error::OutcomeUnknown(request.key.to_string()));
+        cx.out.refuse(self.caller, unknown.unwrap_or_else(|| Error::Checkpoint(cx.store_trouble())));
     }
 }
 

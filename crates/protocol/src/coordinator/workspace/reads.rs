@@ -50,10 +50,8 @@ struct Read {
 
 impl Reads {
     pub fn pins(&self) -> impl Iterator<Item = StepId> {
-        self.snapshots
-            .values()
-            .map(|snapshot| snapshot.cut.at)
-            .chain(self.under_way.iter().map(|read| read.cut.at))
+        let cuts = self.snapshots.values().map(|snapshot| &snapshot.cut);
+        cuts.chain(self.under_way.iter().map(|read| &read.cut)).flat_map(|cut| cut.pins.iter().copied())
     }
 
     pub fn callers(&self) -> impl Iterator<Item = Caller> {
@@ -90,8 +88,11 @@ impl Workspace {
         }
         // The seed keeps it apart from any that the client had from an earlier leader.
         let id = SnapshotId(cx.leadership.seed.wrapping_add(cx.fresh_id()));
-        let snapshot =
-            Snapshot { connection: caller.connection, cut: Cut::of(cx.book(self.id)), used_at: cx.now };
+        let snapshot = Snapshot {
+            connection: caller.connection,
+            cut: Cut::of(cx.state(self.id), &self.order),
+            used_at: cx.now,
+        };
         self.reads.snapshots.insert(id, snapshot);
         Ok(Reply::Pinned(id, self.variables(cx)))
     }
@@ -162,9 +163,11 @@ impl Workspace {
 
     /// Follows a rollback. Reads of the very state that it brought back go on.
     pub(super) fn void_reads(&mut self, cx: &mut Context, is_loss: bool) {
-        self.reads.snapshots.retain(|_, snapshot| !is_loss && snapshot.cut.renew(cx.book(self.id)));
+        self.reads
+            .snapshots
+            .retain(|_, snapshot| !is_loss && snapshot.cut.renew(cx.state(self.id), &self.order));
         for mut read in std::mem::take(&mut self.reads.under_way) {
-            if !is_loss && read.cut.renew(cx.book(self.id)) {
+            if !is_loss && read.cut.renew(cx.state(self.id), &self.order) {
                 self.reads.under_way.push(Read { errand: None, ..read });
             } else {
                 let error = self.check_losses(cx, read.session).err().unwrap_or_else(snapshot_gone);

@@ -71,7 +71,7 @@ impl Workspace {
         let is_loss = rollback.reason.is_some();
         self.abort(cx);
         cx.edit(self.id, Edit::RollBack(rollback));
-        self.order.note_recorded(cx.out.position(), cx.book(self.id).committed);
+        self.order.note_recorded(cx.out.position(), cx.state(self.id).ticket);
         self.shards.start_over();
         self.announce_epoch(cx);
         self.plans.check_variables(cx.book(self.id));

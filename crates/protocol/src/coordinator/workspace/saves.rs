@@ -35,7 +35,7 @@ impl Workspace {
         if self.saves.len() >= SAVES_WAITING {
             return Err(Error::Overloaded("too many saves are waiting".into()));
         }
-        let (cut, patience) = (Cut::of(cx.book(self.id)), Patience::new(cx.now));
+        let (cut, patience) = (Cut::of(cx.state(self.id), &self.order), Patience::new(cx.now));
         self.saves.push_back(Save { session, caller, cut, patience, writing: None });
         Ok(())
     }
@@ -62,7 +62,7 @@ impl Workspace {
     /// Follows a rollback. A save of the very state that it brought back starts again.
     pub(super) fn void_saves(&mut self, cx: &mut Context, is_loss: bool) {
         for mut save in std::mem::take(&mut self.saves) {
-            if !is_loss && save.cut.renew(cx.book(self.id)) {
+            if !is_loss && save.cut.renew(cx.state(self.id), &self.order) {
                 self.saves.push_back(Save { writing: None, ..save });
             } else if self.session_on(save.session, save.caller.connection).is_some() {
                 let voided = || Error::Checkpoint("the workspace rolled back during the save".into());

@@ -1,69 +1,25 @@
-//! Gives steps their places in the order, launches them, and commits them.
+//! Gives sessions their turns, and launches their steps.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use stepwise_graph::GraphError;
-use stepwise_tensor::Tensor;
-
 use super::Workspace;
-use super::epochs::Suspects;
+use super::order::{Flight, Slot};
 use super::plans::Route;
-use super::sessions::{Item, Job, Submitted};
-use crate::client::{Error, Reply, SessionId};
+use super::sessions::{Item, Submitted};
+use crate::client::{Error, Priority, SessionId};
 use crate::control::Command;
 use crate::coordinator::context::Context;
 use crate::coordinator::wait::Wait;
-use crate::ledger::change::{Commit, Edit, SessionEdit};
-use crate::ledger::workspace::{KEPT_BYTES_A_STEP, WorkspaceState, weight};
-use crate::step::{Failure, Launch, Watermark};
-use crate::{StepId, StepKey, VariableId, Version};
+use crate::step::{Launch, Watermark};
+use crate::{StepId, StepKey};
 
-/// How many windows of steps may be launched beyond the durable ones. Shards keep them all, to undo.
-const WINDOWS_AHEAD_OF_LOG: u64 = 4;
+/// How many windows of commits may be on their way to the log, for each session. Shards keep them all, to undo.
+const WINDOWS_AHEAD_OF_LOG: usize = 3;
+/// However many sessions there are, neither those nor the running steps take more windows than this.
+const MOST_WINDOWS: usize = 32;
 /// How often the watermark goes to every shard, for those that no launch reaches.
 const SPREAD_EVERY: Duration = Duration::from_secs(1);
-
-/// The part of the order that has not committed.
-#[derive(Debug, Default)]
-pub(super) struct Order {
-    pub slots: VecDeque<Slot>,
-    /// How many of the slots are steps.
-    pub running: usize,
-    /// Whether a step has just been launched. A full window is refilled a quarter at a time, so that the work
-    /// which those steps can do ahead shares its frames and wake-ups.
-    pub filling: bool,
-    /// The version left by the last running step that writes each variable.
-    pub tentative: BTreeMap<VariableId, Version>,
-    /// Whether something has happened that ends the epoch.
-    pub broken: bool,
-    pub suspects: Suspects,
-    /// The steps that are queued or running, and their feeds.
-    pub pending_steps: usize,
-    pub pending_bytes: usize,
-    /// The last step whose commit is durable. For each record since, its position and last step.
-    durable: StepId,
-    recorded: VecDeque<(u64, StepId)>,
-    spread: Watermark,
-    spread_at: Duration,
-}
-
-#[derive(Debug)]
-pub(super) struct Slot {
-    pub item: Item,
-    /// A mark has none.
-    pub flight: Option<Flight>,
-}
-
-/// One attempt at a step.
-#[derive(Debug)]
-pub(super) struct Flight {
-    key: StepKey,
-    pub route: Arc<Route>,
-    pub launched: Duration,
-    outcome: Option<Result<Vec<Tensor>, Failure>>,
-}
 
 /// What came of a session's turn.
 enum Turn {
@@ -73,83 +29,12 @@ enum Turn {
     Held,
 }
 
-impl Order {
-    pub fn new(state: &WorkspaceState) -> Self {
-        Self { durable: state.book.committed, ..Self::default() }
-    }
-
-    /// Notes that the steps up to this one will be durable with the record at this position.
-    pub fn note_recorded(&mut self, position: u64, step: StepId) {
-        self.recorded.push_back((position, step));
-    }
-
-    /// Notes that some machine may have missed the last watermark.
-    pub fn spread_again(&mut self) {
-        self.spread = Watermark::default();
-    }
-
-    pub fn has_any_of(&self, session: SessionId) -> bool {
-        self.slots.iter().any(|slot| slot.item.session == session)
-    }
-
-    pub fn flights(&self) -> impl Iterator<Item = &Flight> {
-        self.slots.iter().filter_map(|slot| slot.flight.as_ref())
-    }
-}
-
 impl Workspace {
-    pub fn awaits_log(&self) -> bool {
-        !self.order.recorded.is_empty()
-    }
-
-    /// Notes that an attempt is staged everywhere, or has failed.
-    pub fn finished(&mut self, key: StepKey, outcome: Result<Vec<Tensor>, Failure>) {
-        // Rule: a transfer is matched by epoch as well as step. So is a report.
-        let mut flights = self.order.slots.iter_mut().filter_map(|slot| slot.flight.as_mut());
-        if let Some(flight) = flights.find(|flight| flight.key == key) {
-            flight.outcome.get_or_insert(outcome);
+    /// Has workspaces of lower priority give way, for as long as this one is busy.
+    pub(super) fn claim_precedence(&self, cx: &mut Context) {
+        if let Some(flight) = self.order.slots.back().and_then(|slot| slot.flight.as_ref()) {
+            cx.precedence.note_busy(self.id, cx.priority(self.id), flight.route.footprint(), cx.now);
         }
-    }
-
-    /// Settles the front of the order for as long as its outcome is known.
-    ///
-    /// Rule: a step commits only when every live copy of every shard has staged it, its fetches are in hand, and the steps
-    /// before it have committed. The root's report of `Staged` speaks for every machine of the plan.
-    pub(super) fn commit(&mut self, cx: &mut Context) {
-        while self.dropped_by.is_none() && self.order.slots.front().is_some_and(|slot| self.is_due(slot)) {
-            let Slot { item, flight } = self.order.slots.pop_front().expect("there is a front");
-            let Some(Flight { key, route, launched, outcome: Some(outcome) }) = flight else {
-                self.perform(cx, item);
-                continue;
-            };
-            self.order.running -= 1;
-            match outcome {
-                Ok(fetches) => {
-                    let fingerprint = item.step().expect("only steps fly").compiled.fingerprint;
-                    self.time_step(cx, fingerprint, route.plan, launched);
-                    self.commit_step(cx, item, key.step, &route, fetches);
-                }
-                Err(failure) if failure.is_transient => self.fail_for_now(cx, item, failure),
-                // Only now is the fault known to be its own: until it was first, its inputs were tentative.
-                Err(failure) => {
-                    let step = &item.step().expect("only steps fly").compiled.step;
-                    let error = blame(step, failure);
-                    self.fail_step(cx, item, error);
-                    self.end_epoch(cx);
-                }
-            }
-            cx.trial.take_if(|workspace| *workspace == self.id);
-        }
-        while let Some((_, step)) = self.order.recorded.pop_front_if(|(at, _)| cx.out.is_durable(*at)) {
-            self.order.durable = step;
-        }
-    }
-
-    /// Fails a step by its own fault. The caller ends the epoch.
-    pub(super) fn fail_step(&mut self, cx: &mut Context, item: Item, error: GraphError) {
-        self.discharge(&item);
-        cx.edit(self.id, Edit::Session(item.session, SessionEdit::Failed(item.caller.call, error.clone())));
-        cx.out.reply_after_log(item.caller, Err(Error::StepFailed(error)));
     }
 
     /// Gives each waiting session a turn. Says whether any took it.
@@ -199,33 +84,12 @@ impl Workspace {
 
     /// The steps as of which a save or a read needs the shards.
     pub(super) fn pins(&self) -> impl Iterator<Item = StepId> {
-        self.reads.pins().chain(self.saves.iter().map(|save| save.cut.at))
+        self.reads.pins().chain(self.saves.iter().flat_map(|save| save.cut.pins.iter().copied()))
     }
 
     /// A pin is taken when its step is the last to have committed, so no watermark passes it before.
     fn watermark(&self) -> Watermark {
-        let mut pins: Vec<_> = self.pins().collect();
-        pins.sort_unstable();
-        pins.dedup();
-        Watermark { committed: self.order.durable, pins }
-    }
-
-    fn is_due(&self, slot: &Slot) -> bool {
-        slot.flight.as_ref().map_or_else(|| self.can_perform(&slot.item), |flight| flight.outcome.is_some())
-    }
-
-    fn commit_step(&mut self, cx: &mut Context, item: Item, id: StepId, route: &Route, fetches: Vec<Tensor>) {
-        self.discharge(&item);
-        let Item { session, caller, job: Job::Step(step), .. } = item else { unreachable!("only steps fly") };
-        let kept = if weight(&fetches) <= KEPT_BYTES_A_STEP { fetches.clone() } else { Vec::new() };
-        let commit =
-            Commit { session, call: caller.call, request: step.request, writes: route.writes.clone(), kept };
-        cx.edit(self.id, Edit::Commit(commit));
-        assert_eq!(cx.book(self.id).committed, id, "steps commit under the numbers that they ran with");
-        cx.out.reply_after_log(caller, Ok(Reply::Committed(id, fetches)));
-        self.keys.commit(step.key, id);
-        self.order.suspects.acquit(step.key);
-        self.order.note_recorded(cx.out.position(), id);
+        self.order.watermark(self.pins())
     }
 
     fn take_turn(&mut self, cx: &mut Context, id: SessionId) -> Turn {
@@ -248,12 +112,17 @@ impl Workspace {
         };
         // A retry waits for the attempt in flight, and then finds its outcome.
         let mut running = self.order.slots.iter().filter_map(|slot| slot.item.step());
-        if !self.has_room(cx) || (self.keys.attempts(key) > 1 && running.any(|step| step.key == key)) {
+        if !self.has_room(cx, id) || (self.keys.attempts(key) > 1 && running.any(|step| step.key == key)) {
             return Turn::Passed;
         }
         if self.order.flights().filter(|flight| flight.route.plan == route.plan).count()
             >= route.most_in_flight as usize
         {
+            return Turn::Passed;
+        }
+        let priority = cx.priority(self.id);
+        let outranked = cx.precedence.outranked(priority, route.footprint());
+        if outranked.is_some() && (self.order.running_of(id) > 0 || !cx.precedence.admits(self.id, cx.now)) {
             return Turn::Passed;
         }
         if self.order.suspects.must_run_alone(key) {
@@ -263,10 +132,9 @@ impl Workspace {
             cx.trial = Some(self.id);
         }
         let item = self.next_of(id);
-        let flight = self.launch(cx, item.step().expect("it was a step"), route);
-        self.order.slots.push_back(Slot { item, flight: Some(flight) });
-        self.order.running += 1;
-        self.order.filling = true;
+        let flight = self.launch(cx, item.step().expect("it was a step"), route, priority);
+        outranked.inspect(|&width| cx.precedence.launched(flight.key, width, cx.now));
+        self.order.push(Slot { item, flight: Some(flight) });
         Turn::Taken
     }
 
@@ -277,7 +145,7 @@ impl Workspace {
             Turn::Passed
         } else if self.order.has_any_of(id) {
             let item = self.next_of(id);
-            self.order.slots.push_back(Slot { item, flight: None });
+            self.order.push(Slot { item, flight: None });
             Turn::Taken
         } else if can_perform {
             // With nothing of its own session's to wait for, it goes ahead of the steps that are running.
@@ -311,45 +179,44 @@ impl Workspace {
         self.sessions.get_mut(&id).and_then(|session| session.queue.pop_front()).expect("it has its turn")
     }
 
+    /// The highest number that the running steps and one more could take.
     pub(super) fn next_step(&self, cx: &Context) -> StepId {
         StepId(cx.book(self.id).committed.0 + self.order.running as u64 + 1)
     }
 
-    fn has_room(&self, cx: &Context) -> bool {
-        let is_crowded = || {
-            let mut sessions =
-                self.turns.iter().chain(self.order.slots.iter().map(|slot| &slot.item.session));
-            sessions.next().is_some_and(|first| sessions.any(|other| other != first))
-        };
-        let (running, window) = (self.order.running, cx.settings.in_flight);
-        let slack = if self.order.filling { 1 } else { window.div_ceil(4) };
+    /// Each session has a share of its own, so that another's long steps cannot keep it waiting.
+    fn has_room(&self, cx: &Context, session: SessionId) -> bool {
+        let (order, window) = (&self.order, cx.settings.in_flight);
+        let own = order.running_of(session);
+        let share = (2 * window / (order.sessions_running() + usize::from(own == 0))).max(1);
+        let slack = if order.filling { 1 } else { window.div_ceil(4) };
         cx.trial != Some(self.id)
             && !self.streams.hold_steps()
-            && (running + slack <= window || (running + slack <= 2 * window && is_crowded()))
-            && self.next_step(cx).0 - self.order.durable.0 <= WINDOWS_AHEAD_OF_LOG * window as u64
+            && own + slack <= window
+            && (own < share || order.running + slack <= 2 * window)
+            && order.running < MOST_WINDOWS * window
+            && order.undurable() < window * MOST_WINDOWS.min(WINDOWS_AHEAD_OF_LOG * self.sessions.len())
     }
 
     /// A launch need not wait for the log: its machines have acknowledged the epoch, which they heard of only
     /// once it was durable, and so is its watermark.
-    fn launch(&mut self, cx: &mut Context, step: &Submitted, route: Arc<Route>) -> Flight {
+    fn launch(
+        &mut self,
+        cx: &mut Context,
+        step: &Submitted,
+        route: Arc<Route>,
+        priority: Priority,
+    ) -> Flight {
         let state = cx.state(self.id);
-        let key = StepKey { workspace: self.id, epoch: state.epoch, step: self.next_step(cx) };
+        let key = StepKey { workspace: self.id, epoch: state.epoch, step: self.order.take_ticket(state) };
         // Rule: a read names the version it needs.
         let version =
             |id| self.order.tentative.get(id).copied().unwrap_or_else(|| state.book.catalog[id].version);
         let versions = route.variables.iter().map(version).collect();
         self.order.tentative.extend(route.writes.iter().map(|&id| (id, key.version())));
         let trace = self.mark_for_trace(key.step, &step.compiled.step, &route);
-        let launch = Launch { key, plan: route.plan, versions, watermark: self.watermark(), trace };
+        let launch = Launch { key, plan: route.plan, versions, watermark: self.watermark(), priority, trace };
         cx.command_at_once(route.root, Command::Launch(launch, step.feeds.clone()));
-        Flight { key, route, launched: cx.now, outcome: None }
-    }
-}
-
-pub(super) fn blame(step: &stepwise_graph::Step, Failure { node, message, .. }: Failure) -> GraphError {
-    if node.index() < step.graph.nodes().len() {
-        step.graph.blame(node, message)
-    } else {
-        GraphError { operation: "the step".into(), origin: Default::default(), message }
+        Flight { key, route, launched: cx.now, outcome: None, seat: None }
     }
 }

@@ -9,7 +9,7 @@ use super::Workspace;
 use super::compiled::Compiled;
 use super::keys::KeyHash;
 use crate::Generation;
-use crate::client::{CompiledId, Error, Open, Reply, Request, SessionId};
+use crate::client::{CompiledId, Error, Open, Reply, Request, SessionId, UNNAMED_RUN};
 use crate::coordinator::context::Context;
 use crate::coordinator::io::ConnectionId;
 use crate::coordinator::outbox::Caller;
@@ -82,16 +82,16 @@ impl Workspace {
             return Err(Error::Invalid("the session has a newer connection".into()));
         }
         self.compare_memory(cx, open)?;
-        if !cx.book(self.id).runs.contains_key(&open.run) {
+        if !open.run.starts_with(UNNAMED_RUN) && !cx.book(self.id).runs.contains_key(&open.run) {
             cx.edit(self.id, Edit::BeginRun(open.run.clone()));
             self.publisher.note_change();
         }
         let book = cx.book(self.id);
-        if book.runs[&open.run].ended {
+        if book.has_ended(&open.run) {
             return Err(run_ended(&open.run));
         }
-        let acknowledged =
-            open.generation.unwrap_or(book.runs[&open.run].acknowledged).min(book.generation());
+        let runs = book.runs.get(&open.run).map_or(book.generation(), |run| run.acknowledged);
+        let acknowledged = open.generation.unwrap_or(runs).min(book.generation());
         let silenced = self.sessions.get(&open.session).map(|session| session.connection);
         if let Some(connection) = silenced {
             self.close(cx, open.session, connection);
@@ -186,7 +186,7 @@ impl Workspace {
         let (book, session) = (cx.book(self.id), &self.sessions[&id]);
         if !book.admits(session.user.as_deref()) {
             Err(Error::Denied(format!("the workspace '{}' is no longer shared with you", book.name)))
-        } else if book.runs[&session.run].ended {
+        } else if book.has_ended(&session.run) {
             Err(run_ended(&session.run))
         } else {
             Ok(())
@@ -214,7 +214,7 @@ impl Workspace {
             cx.edit(self.id, Edit::Session(id, SessionEdit::Passed(caller.call)));
         }
         session.acknowledged = session.acknowledged.max(generation);
-        if cx.book(self.id).runs[&session.run].acknowledged < generation {
+        if cx.book(self.id).runs.get(&session.run).is_some_and(|run| run.acknowledged < generation) {
             cx.edit(self.id, Edit::Acknowledge(session.run.clone(), generation));
             self.publisher.note_change();
         }

@@ -45,7 +45,7 @@ enum Phase {
     Idle,
     /// When this round began, and how long the one before took.
     Copying(Duration, Option<Duration>),
-    /// The steps that are running are left to commit.
+    /// The writers that are running are left to commit. A reader may take long, so it starts again instead.
     Settling,
     Sealing,
 }
@@ -133,7 +133,7 @@ impl Workspace {
         match self.streams.phase {
             Phase::Sealing => self.enlist(cx),
             _ if self.streams.open.is_empty() => self.streams.phase = Phase::Idle,
-            _ if self.order.running == 0 && are_sources_sure => self.begin_round(cx, Phase::Sealing),
+            _ if !self.order.has_writers() && are_sources_sure => self.begin_round(cx, Phase::Sealing),
             _ => {}
         }
     }
@@ -205,7 +205,7 @@ impl Workspace {
     fn enlist(&mut self, cx: &mut Context) {
         let sealed: Vec<_> = self.streams.open.iter().map(|(&shard, stream)| (shard, stream.to)).collect();
         self.close_streams(cx);
-        self.streams.sealed_at = cx.book(self.id).committed;
+        self.streams.sealed_at = cx.state(self.id).ticket;
         tracing::info!(workspace = cx.book(self.id).name, shards = sealed.len(), "made new copies");
         for (shard, to) in sealed {
             let holders =

@@ -117,8 +117,9 @@ impl Workspace {
             return self.tracing = None;
         }
         let overdue = cx.now - tracing.since >= PATIENCE;
-        let is_over = |&last: &u64| cx.book(self.id).committed.0 >= last || self.order.running == 0;
-        let all_over = tracing.launches == 0 && tracing.trace.steps.keys().next_back().is_some_and(is_over);
+        let mut running = self.order.flights().map(|flight| flight.key.step.0);
+        let all_over =
+            tracing.launches == 0 && !running.any(|ticket| tracing.trace.steps.contains_key(&ticket));
         if !tracing.gathering && (all_over || overdue) {
             (tracing.gathering, tracing.since) = (true, cx.now);
             let machines: BTreeSet<_> = tracing.places.iter().map(|place| place.machine()).collect();
