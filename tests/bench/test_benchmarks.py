@@ -151,3 +151,16 @@ def test_a_recorded_run_is_checked_afterwards_and_a_false_one_is_caught(capsys, 
     assert verdict(lambda _: None) == (0, [])
     assert verdict(lambda it: it["variables"]["table"].update(sha256="")) == (1, ["variable 'table' differs"])
     assert verdict(lambda it: it["steps"].pop(100))[0] == 1
+
+
+def test_the_crowd_comes_and_goes_and_every_job_equals_its_serial_run(capsys):
+    size = ["--parameter-tasks=3", "--compute-tasks=6", "--machines=3", "--shard-mb=0.5", "--masters=1"]
+    assert main(["crowd", *size, "--users=6", "--seconds=4", "--verify", "--json"]) == 0
+    found = json.loads(capsys.readouterr().out.splitlines()[-1])
+    assert (found["verified"], found["errors"], found["priority"]) == (True, [], "high")
+    assert found["visits"] >= 6 and found["small_fewest_steps"] > 1
+
+
+def test_the_swarm_is_serial(capsys, cluster):
+    status, found = bench(capsys, cluster, "swarm", "--users=6", "--seconds=1")
+    assert (status, found["verified"]) == (0, True) and found["slowest_client_steps"] >= 16
