@@ -147,13 +147,15 @@ impl Workspace {
 
     /// Plans a step again once the cluster has grown, or more is known of it. Its old plan runs meanwhile.
     pub(super) fn improve(&mut self, cx: &mut Context, fingerprint: Fingerprint) {
-        let is_free = self.plans.planning.is_none();
+        let (is_free, is_rested) = (self.plans.planning.is_none(), self.plans.effort.is_rested(cx.now));
         let entry = self.plans.entry(fingerprint);
         let Some(layout) = entry.layout.as_ref().filter(|_| is_free && cx.quiet() >= SETTLING) else {
             return;
         };
         let has_grown = layout.growth != cx.members.growth;
-        if has_grown || entry.tuning.wants_search(cx, entry.compiled.placer, &layout.plan.forecast) {
+        if has_grown
+            || (is_rested && entry.tuning.wants_search(cx, entry.compiled.placer, &layout.plan.forecast))
+        {
             let _ = self.plan(cx, fingerprint, !has_grown);
         }
     }
@@ -168,6 +170,7 @@ impl Workspace {
         else {
             return;
         };
+        self.plans.effort.end(cx.now);
         // If the catalog has changed meanwhile, whoever still wants a plan asks again.
         if self.bind(cx, &compiled.step).ok().as_ref() != Some(&bindings) {
             return;
@@ -273,6 +276,7 @@ impl Workspace {
         };
         cx.out.at_once(Effect::Plan(Box::new(PlanJob::search(self.id, search))));
         let (growth, used) = (cx.members.growth, shard_bytes(&cx.ledger));
+        self.plans.effort.begin(cx.now);
         self.plans.planning = Some(Planning { compiled, bindings, declarations, growth, used });
         Ok(())
     }

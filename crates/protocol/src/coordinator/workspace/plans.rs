@@ -8,7 +8,7 @@ use stepwise_planner::{Homes, MachineId, MachinePlan, Place, Plan, TaskId};
 
 use super::compiled::{Compiled, Fingerprint};
 use super::planning::{Compiling, Planning, Refusal};
-use super::tuning::Tuning;
+use super::tuning::{Effort, Tuning};
 use super::{Fault, Workspace};
 use crate::client::Explanation;
 use crate::control::{Command, Install};
@@ -30,6 +30,7 @@ pub(super) struct Plans {
     pub planning: Option<Planning>,
     /// Whether a trace is being analysed.
     pub is_reviewing: bool,
+    pub effort: Effort,
     /// Installed, but not to be launched again.
     retired: Vec<Arc<Route>>,
 }

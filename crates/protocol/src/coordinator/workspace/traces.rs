@@ -9,6 +9,7 @@ use stepwise_trace::{Timeline, Trace};
 
 use super::Workspace;
 use super::compiled::Fingerprint;
+use super::order::Flight;
 use super::plans::Route;
 use crate::client::{Error, Reply};
 use crate::control::Command;
@@ -117,9 +118,8 @@ impl Workspace {
             return self.tracing = None;
         }
         let overdue = cx.now - tracing.since >= PATIENCE;
-        let mut running = self.order.flights().map(|flight| flight.key.step.0);
-        let all_over =
-            tracing.launches == 0 && !running.any(|ticket| tracing.trace.steps.contains_key(&ticket));
+        let is_traced = |flight: &Flight| tracing.trace.steps.contains_key(&flight.key.step.0);
+        let all_over = tracing.launches == 0 && !self.order.flights().any(is_traced);
         if !tracing.gathering && (all_over || overdue) {
             (tracing.gathering, tracing.since) = (true, cx.now);
             let machines: BTreeSet<_> = tracing.places.iter().map(|place| place.machine()).collect();

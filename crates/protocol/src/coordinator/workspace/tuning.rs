@@ -35,6 +35,31 @@ const SIGHTINGS: usize = 3;
 const TRIAL_SPELLS: u32 = 4;
 const TRIAL_MARGIN: f64 = 1.05;
 
+/// After a search or a review, none that could wait is begun for this many times as long as it took.
+const REST: u32 = 5;
+
+/// Keeps tuning to a small share of the leader's time. With a thousand machines a search takes seconds, and there is
+/// always news of one of them.
+#[derive(Debug, Default)]
+pub(super) struct Effort {
+    began: Duration,
+    rested_at: Duration,
+}
+
+impl Effort {
+    pub fn begin(&mut self, now: Duration) {
+        self.began = now;
+    }
+
+    pub fn end(&mut self, now: Duration) {
+        self.rested_at = self.rested_at.max(now + (now - self.began) * REST);
+    }
+
+    pub fn is_rested(&self, now: Duration) -> bool {
+        now >= self.rested_at
+    }
+}
+
 /// What has been learnt of one compiled step.
 #[derive(Debug, Default)]
 pub(super) struct Tuning {
@@ -210,7 +235,8 @@ impl Workspace {
         launched: Duration,
     ) {
         cx.gauges.steps += 1;
-        let can_review = self.tracing.is_none() && !self.plans.is_reviewing;
+        let can_review =
+            self.tracing.is_none() && !self.plans.is_reviewing && self.plans.effort.is_rested(cx.now);
         let entry = self.plans.entry(fingerprint);
         let Some(route) = entry.route().filter(|route| route.plan == plan) else { return };
         let (most_in_flight, tuning) = (route.most_in_flight, &mut entry.tuning);
@@ -252,10 +278,12 @@ impl Workspace {
         let review = Review { plan, model, trace, spent, cluster: cx.whole_cluster(), costs };
         cx.out.at_once(Effect::Plan(Box::new(PlanJob::review(self.id, review))));
         self.plans.is_reviewing = true;
+        self.plans.effort.begin(cx.now);
     }
 
     pub fn reviewed(&mut self, cx: &mut Context, plan: PlanId, findings: Option<(Calibration, Forecast)>) {
         self.plans.is_reviewing = false;
+        self.plans.effort.end(cx.now);
         let mut entries = self.plans.entries.values_mut();
         let Some(entry) = entries.find(|entry| entry.route().is_some_and(|route| route.plan == plan)) else {
             return;
