@@ -140,7 +140,8 @@ impl AgentProcess {
         if now >= self.next_probe {
             self.agent.probe(now - self.next_probe);
             // At uneven times, or they could fall into step with a throttle and never meet it.
-            self.next_probe = now + TICK / 2 + TICK * (super::clock() / 1000 % 97) as u32 / 97;
+            self.next_probe =
+                now + (TICK / 2 + TICK * (super::clock() / 1000 % 97) as u32 / 97) * self.slack.factor();
         }
         self.hear_peers();
         self.agent.advance();

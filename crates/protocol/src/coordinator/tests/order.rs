@@ -21,14 +21,15 @@ fn steps_chain_their_versions_and_commit_in_order_within_the_window() {
     world.take_launches();
     let calls: Vec<_> = (0..20).map(|key| world.submit(&mut client, &key.to_string())).collect();
     let launches = world.take_launches();
-    assert_eq!(launches.len(), 16);
+    // The last quarter of the window is filled all at once, or not at all.
+    assert_eq!(launches.len(), 13);
     assert!(launches.windows(2).all(|pair| pair[1].versions == [pair[0].key.version()]));
 
     world.stage(&launches[1]);
     assert_eq!(world.reply(&client, calls[1]), None);
     world.stage(&launches[0]);
     assert_eq!([0, 1].map(|at| number(world.reply(&client, calls[at]).unwrap())), [Ok(1), Ok(2)]);
-    assert_eq!(world.take_launches().len(), 2);
+    assert_eq!(launches.len() - 2 + world.take_launches().len(), 16);
 }
 
 #[test]
