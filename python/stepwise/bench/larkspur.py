@@ -43,6 +43,8 @@ def gangs(options: Options, tasks: Tasks) -> list[Client]:
 class Ranker:
     """The model, in a graph of its own."""
 
+    optimizer = sw.optim.Adagrad
+
     def __init__(self, options: Options, shards: int, hidden: Sequence[int] = (64, 32), bag: int = 1) -> None:
         self.options, self.graph = options, sw.Graph(copies=options.copies)
         shard_rows = max(FEATURES, round(options.shard_mb * 1e6 / (WIDTH * 4)))
@@ -78,7 +80,7 @@ class Ranker:
             losses = sw.replicate(tower, towers)(**inputs)
         loss = losses.mean()
         return Client(
-            {"loss": loss}, [sw.optim.Adagrad(RATE, INITIAL_ACCUMULATOR).minimize(loss), *counting], feeds
+            {"loss": loss}, [self.optimizer(RATE, INITIAL_ACCUMULATOR).minimize(loss), *counting], feeds
         )
 
     def generating_tower(self, counter: sw.Variable) -> sw.Tensor:
