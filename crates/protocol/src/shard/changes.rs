@@ -7,7 +7,7 @@ use crate::Version;
 
 /// One bit for each row of a shard.
 pub(super) struct Bitmap {
-    words: Vec<u64>,
+    pub(super) words: Vec<u64>,
     all: bool,
 }
 

@@ -28,10 +28,13 @@ pub struct Consignment {
 }
 
 impl Shard {
-    /// Starts a stream with every row unsent. Any other stream ends.
-    pub fn open_stream(&mut self, stream: StreamId) {
+    /// Starts a stream with every row unsent, or only those changed `since` a version. Any other stream ends.
+    pub fn open_stream(&mut self, stream: StreamId, since: Option<Version>) {
         let mut rows = Bitmap::new(self.value.rows());
-        rows.set_all();
+        match since.and_then(|since| self.changes.since(since)) {
+            Some(words) => rows.words = words,
+            None => rows.set_all(),
+        }
         self.unsent = Some(Unsent { stream, rows });
     }
 
