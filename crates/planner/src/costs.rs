@@ -36,8 +36,6 @@ pub struct Costs {
     pub shared_cores: Option<u32>,
     /// Otherwise, the cores that each machine has for its agent and its tasks.
     pub machine_cores: Option<u32>,
-    /// Whether standbys hold only changed rows, and so must be sent values: they have nothing to compute from.
-    pub thin_standbys: bool,
     /// The machines that are slow, and how long each holds a step up. Plans avoid them where they can.
     pub lags: BTreeMap<MachineId, f64>,
     /// How the instructions of the step in question have compared with their estimates.
@@ -91,7 +89,6 @@ impl Default for Costs {
             machine_cores: None,
             lags: BTreeMap::new(),
             timings: Arc::default(),
-            thin_standbys: false,
         }
     }
 }

@@ -88,8 +88,6 @@ pub enum Action {
     /// version. Every shard of an updated variable has exactly one, even if it gets no rows. A whole-value
     /// update takes a scalar or the shard's own rows.
     Write(ShardRef, Vec<UpdateKind>),
-    /// `(token of a write) -> (ids, values)`: the rows that it changed, as they are after it.
-    Written(ShardRef),
     /// `(ids of k sources) -> (map, distinct int64 ids of each target)`: one level of an exchange. Fails on an
     /// id out of range. Each list is in no particular order, and the map stays in this process.
     Route(Routing),
@@ -146,7 +144,6 @@ impl Action {
             Self::Read(_) => "read",
             Self::ReadRows(_) => "read rows",
             Self::Write(..) => "write",
-            Self::Written(_) => "read written rows",
             Self::Route(_) => "route ids",
             Self::Stitch => "stitch rows",
             Self::Combine { .. } => "combine rows",

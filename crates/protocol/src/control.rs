@@ -254,10 +254,6 @@ pub enum Chore {
     },
     /// Reads some of the shard's rows. A scalar comes back with shape `[1]`.
     Read(Rows),
-    /// Makes a thin standby with no rows.
-    Thin,
-    /// Lays a thin standby over what this load gives, which is the version named. A whole shard stays as it is.
-    Thicken(Box<Chore>, Version),
     /// Fetches from another task the rows that it has not sent yet, or has changed since it did.
     Copy(Pass),
     /// Forgets a stream, at either end. It is not answered.
@@ -279,8 +275,6 @@ pub struct Pass {
     pub first_row: usize,
     /// Whether the copy is to become a shard now. The pass then fails unless it ends at the chore's version.
     pub is_last: bool,
-    /// For a thin standby, the version that the checkpoint holds.
-    pub since: Option<Version>,
 }
 
 /// Where a shard's values come from.

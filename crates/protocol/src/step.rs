@@ -35,8 +35,6 @@ pub struct Watermark {
     /// Shards keep their state as of each of these steps, for a save or a long read. A pin must be in every
     /// watermark that passes it, until it is no longer needed.
     pub pins: Vec<StepId>,
-    /// The last step of the checkpoint that thin standbys would be laid over.
-    pub saved: StepId,
 }
 
 impl Watermark {

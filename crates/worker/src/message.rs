@@ -93,8 +93,6 @@ pub enum StreamMessage {
         start: usize,
         /// Whether this is the stream's first message.
         opens: bool,
-        /// For a thin standby, the version whose rows it does not need.
-        since: Option<Version>,
     },
     /// The parts of a [`stepwise_protocol::shard::Consignment`].
     Piece {

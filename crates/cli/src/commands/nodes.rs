@@ -80,9 +80,6 @@ pub struct Master {
     /// How long a shard may be unreachable before its workspace rolls back to a checkpoint
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     shard_grace: Option<Duration>,
-    /// Have standbys hold only the rows changed since the last checkpoint. Give it to every master, or to none
-    #[arg(long, env = "STEPWISE_THIN_STANDBYS")]
-    thin_standbys: bool,
     #[command(flatten)]
     node: Node,
 }
@@ -95,7 +92,7 @@ impl Master {
     pub fn run(self) -> anyhow::Result<()> {
         let security = self.node.prepare()?;
         let Self { listen, peers, data, store, node: Node { advertise, insecure, .. }, .. } = self;
-        let mut settings = Settings { thin_standbys: self.thin_standbys, ..Settings::default() };
+        let mut settings = Settings::default();
         settings.shard_grace = self.shard_grace.unwrap_or(settings.shard_grace);
         let config = MasterConfig { listen, advertise, peers, data, store, security, insecure, settings };
         Ok(stepwise_master::run(config)?)

@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
-use stepwise_graph::UpdateKind;
 
 use crate::links::Links;
 use crate::net::{Net, Size, WireId, Wires, Work};
@@ -29,10 +28,6 @@ pub(crate) fn mirror_writes(net: Net, standbys: &[Standbys], links: &Links, cost
         }
     }
     for ((_, standby), writes) in writes {
-        if costs.thin_standbys {
-            writes.into_iter().for_each(|write| mirror.send_values(write, standby));
-            continue;
-        }
         let with_arithmetic = mirror.with_sources(&writes, standby);
         let saved = mirror.bytes_into(&writes).checked_sub(mirror.bytes_into(&with_arithmetic));
         let seconds: f64 = with_arithmetic.difference(&writes).map(|&at| mirror.net.work[at].seconds).sum();
@@ -96,20 +91,6 @@ impl<'a> Mirror<'a> {
             let sizes: Vec<_> = work.outputs().map(|wire| self.net.wire(wire).size).collect();
             remade.extend(originals.zip(self.push_off_chain(work, sizes)));
         }
-    }
-
-    fn send_values(&mut self, at: usize, standby: TaskId) {
-        let write = self.net.work[at].clone();
-        let Some(Action::Write(shard, _)) = write.action else { return };
-        let sizes = [Size::default(), Size::of(self.net.bytes(write.inputs.iter().copied()))];
-        let rows = self.push_off_chain(
-            Work::new(Action::Written(shard), write.place, write.outputs(), write.node),
-            sizes,
-        );
-        self.makers.resize(self.net.wires.len(), self.net.work.len() - 1);
-        let inputs: Wires = rows.into_iter().map(|wire| self.bring(wire, standby)).collect();
-        let action = Action::Write(shard, vec![UpdateKind::ScatterAssign]);
-        self.push_off_chain(Work::new(action, Place::Task(standby), inputs, write.node), [Size::default()]);
     }
 
     /// Moves a wire from a shard's home. What the home had from its agent goes on from there, and need not wait.

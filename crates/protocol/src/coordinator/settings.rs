@@ -42,8 +42,6 @@ pub struct Settings {
     pub spell_steps: u32,
     /// How much faster a new plan must promise to be, to replace one that works.
     pub least_gain_percent: i32,
-    /// Whether standbys hold only the rows changed since the last checkpoint. All masters must agree on this.
-    pub thin_standbys: bool,
 }
 
 impl Default for Settings {
@@ -59,7 +57,6 @@ impl Default for Settings {
             spell: Duration::from_millis(500),
             spell_steps: 16,
             least_gain_percent: 12,
-            thin_standbys: false,
         }
     }
 }

@@ -7,7 +7,7 @@ use crate::Version;
 
 /// One bit for each row of a shard.
 pub(super) struct Bitmap {
-    pub(super) words: Vec<u64>,
+    words: Vec<u64>,
     all: bool,
 }
 

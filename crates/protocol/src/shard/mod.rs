@@ -4,7 +4,6 @@
 //! and pays nothing; an older one is rebuilt from the leftovers, and an abort puts them back.
 
 mod changes;
-mod overlay;
 mod past;
 #[cfg(test)]
 mod tests;
@@ -18,7 +17,6 @@ use stepwise_graph::UpdateKind;
 use stepwise_tensor::{Result, Tensor, TensorError};
 
 use self::changes::Changes;
-pub use self::overlay::Overlay;
 use self::past::{Overwritten, Snapshot};
 pub use self::unsent::Consignment;
 use self::unsent::Unsent;
@@ -38,8 +36,6 @@ pub struct Shard {
     changes: Changes,
     /// While a new copy is being made from this one.
     unsent: Option<Unsent>,
-    /// What a thin standby has in place of a value.
-    overlay: Option<Overlay>,
 }
 
 struct Write {
@@ -61,7 +57,6 @@ impl Shard {
             snapshots: Vec::new(),
             changes,
             unsent: None,
-            overlay: None,
         }
     }
 
@@ -130,9 +125,6 @@ impl Shard {
 
     /// Applies all of a step's updates to the newest version, making `version`. On error nothing changes.
     pub fn stage(&mut self, version: Version, updates: &[UpdateKind], inputs: &mut [Tensor]) -> Result<()> {
-        if self.stage_thin(version, inputs) {
-            return Ok(());
-        }
         let mut write = Write { before: self.head, after: version, overwritten: Vec::new() };
         let mut inputs = inputs.iter_mut();
         let outcome = updates.iter().try_for_each(|&kind| {
@@ -159,14 +151,12 @@ impl Shard {
         for write in self.writes.split_off(newer).iter().rev() {
             self.undo(write);
         }
-        self.overlay.iter_mut().for_each(|overlay| overlay.rewind(version));
         self.head = version;
         true
     }
 
     /// Forgets the versions that `watermark` has passed, except the pinned ones.
     pub fn fold(&mut self, watermark: &Watermark) {
-        self.overlay.iter_mut().for_each(|overlay| overlay.fold(watermark));
         // Watermarks can overtake each other. One that has not passed a snapshot may predate its pin.
         self.snapshots.retain(|kept| !watermark.has_passed(kept.steps.end) || kept.is_pinned(watermark));
         while let Some(write) = self.writes.pop_front_if(|write| watermark.has_passed(write.after.step)) {

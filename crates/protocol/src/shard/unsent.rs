@@ -28,13 +28,10 @@ pub struct Consignment {
 }
 
 impl Shard {
-    /// Starts a stream with every row unsent, or only those changed `since` a version. Any other stream ends.
-    pub fn open_stream(&mut self, stream: StreamId, since: Option<Version>) {
+    /// Starts a stream with every row unsent. Any other stream ends.
+    pub fn open_stream(&mut self, stream: StreamId) {
         let mut rows = Bitmap::new(self.value.rows());
-        match since.and_then(|since| self.changes.since(since)) {
-            Some(words) => rows.words = words,
-            None => rows.set_all(),
-        }
+        rows.set_all();
         self.unsent = Some(Unsent { stream, rows });
     }
 

@@ -77,7 +77,7 @@ impl Signal {
                 Command::Install(_) => Some(Cue::Install),
                 Command::Enter(_) => Some(Cue::NewEpoch),
                 Command::Chore(order) => Some(match order.chore {
-                    Chore::Load { .. } | Chore::Thin | Chore::Thicken(..) => Cue::Load,
+                    Chore::Load { .. } => Cue::Load,
                     Chore::Save { .. } => Cue::Save,
                     Chore::Copy(Pass { is_last: false, .. }) => Cue::Copy,
                     Chore::Copy(_) | Chore::CloseStream(_) => Cue::Seal,

@@ -91,10 +91,6 @@ impl Run {
                 )?;
                 token()
             }
-            (Action::Written(shard), _) => {
-                let (workspace, id, _) = self.shard_version(table, *shard);
-                Ok(shards[&(workspace, id)].written(self.key.version())?.into_iter().collect())
-            }
             (Action::Route(routing), ids) => exchange::route(routing, ids).map(Outputs::from_vec),
             (Action::Stitch, [map, rows @ ..]) => exchange::stitch(map, rows).map(Outputs::from_vec),
             (Action::Combine { leaves }, [map, values @ ..]) => {

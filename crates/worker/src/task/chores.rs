@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::task::Poll;
 
 use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder, ChoreOutput};
-use stepwise_protocol::shard::{Overlay, Shard};
+use stepwise_protocol::shard::Shard;
 use stepwise_protocol::{ChoreId, Part, Piece, Rows, ShardId, Version, WorkspaceId};
 use stepwise_tensor::{Tensor, TensorError};
 
@@ -41,8 +41,6 @@ struct Job {
     shard: (WorkspaceId, ShardId),
     version: Version,
     work: Work,
-    /// For a load under a thin standby, the version that it gives.
-    saved: Option<Version>,
 }
 
 #[derive(Default)]
@@ -78,27 +76,10 @@ impl Chores {
         let key = (workspace, shard);
         let same_load =
             |job: &&mut Job| matches!(job.work, Work::Load(_)) && (job.shard, job.version) == (key, version);
-        let (chore, saved) = match chore {
-            Chore::Thicken(load, saved) => (*load, Some(saved)),
-            chore => (chore, None),
-        };
         let work = match chore {
-            Chore::Thin => {
-                if shards.get(&key).is_none_or(|held| held.head() < version) {
-                    shards.insert(key, Shard::thin(Overlay::default(), version));
-                }
-                return answer(&[id], &Ok(ChoreOutput::Loaded), outputs);
-            }
-            Chore::Read(_) | Chore::Save { .. } if shards.get(&key).is_some_and(Shard::is_thin) => {
-                Err(ChoreError::Gone)
-            }
-            Chore::Copy(_) | Chore::CloseStream(_) | Chore::Thicken(..) => {
-                unreachable!("streams need no queue")
-            }
+            Chore::Copy(_) | Chore::CloseStream(_) => unreachable!("streams need no queue"),
             Chore::Read(rows) => return answer(&[id], &read(shards.get(&key), version, rows), outputs),
-            Chore::Load { .. }
-                if shards.get(&key).is_some_and(|held| held.head() >= version && !held.is_thin()) =>
-            {
+            Chore::Load { .. } if shards.get(&key).is_some_and(|held| held.head() >= version) => {
                 return answer(&[id], &Ok(ChoreOutput::Loaded), outputs);
             }
             Chore::Load { dtype, shape, rows, source } => match self.jobs.iter_mut().find(same_load) {
@@ -119,7 +100,6 @@ impl Chores {
                 shard: key,
                 version,
                 work,
-                saved,
             }),
             Err(error) => answer(&[id], &Err(error), outputs),
         }
@@ -198,20 +178,14 @@ impl Chores {
         outputs: &mut Vec<TaskOutput>,
     ) -> Option<(WorkspaceId, ShardId, Version)> {
         let position = self.first_ready()?;
-        let Job { number, chores, shard, version, work, saved } = &mut self.jobs[position];
+        let Job { number, chores, shard, version, work } = &mut self.jobs[position];
         let progress = match work {
             Work::Save(save) => save.advance(*number, shards.get(shard), *version, outputs),
-            Work::Load(load) => load.advance(*number, outputs).map(|loaded| {
-                let (first_row, value) = loaded?;
-                match (shards.get_mut(shard).filter(|held| held.head() >= *version), *saved) {
-                    (Some(held), saved) if held.is_thin() => {
-                        held.thicken(first_row, value, saved.unwrap_or(*version))
-                    }
-                    (Some(_), _) => {}
-                    (None, Some(_)) => return Err(ChoreError::Gone),
-                    (None, None) => drop(shards.insert(*shard, Shard::new(first_row, value, *version))),
+            Work::Load(load) => load.advance(*number, outputs).map_ok(|(first_row, value)| {
+                if shards.get(shard).is_none_or(|held| held.head() < *version) {
+                    shards.insert(*shard, Shard::new(first_row, value, *version));
                 }
-                Ok(ChoreOutput::Loaded)
+                ChoreOutput::Loaded
             }),
         };
         let Poll::Ready(outcome) = progress else {

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use stepwise_planner::TaskId;
 use stepwise_protocol::control::{ChoreError, ChoreOutput, Pass};
-use stepwise_protocol::shard::{Consignment, Overlay, Shard};
+use stepwise_protocol::shard::{Consignment, Shard};
 use stepwise_protocol::{ChoreId, ShardId, StreamId, Version, WorkspaceId};
 use stepwise_tensor::{Tensor, TensorError};
 
@@ -28,8 +28,6 @@ pub(super) struct Streams {
 struct Incoming {
     shard: (WorkspaceId, ShardId),
     value: Tensor,
-    /// What a thin standby fills instead.
-    overlay: Overlay,
     /// The pass under way, its chore, and the version that it must end at if it is the last.
     pass: (Pass, ChoreId, Version),
 }
@@ -54,13 +52,12 @@ impl Streams {
     ) -> TaskOutput {
         let (stream, opens) = (pass.stream, !self.incoming.contains_key(&pass.stream));
         let value = match self.incoming.remove(&stream) {
-            Some(incoming) => Ok((incoming.value, incoming.overlay)),
-            None => Tensor::private(pass.dtype, if pass.since.is_some() { &[0] } else { &pass.shape })
-                .map(|value| (value, Overlay::default())),
+            Some(incoming) => Ok(incoming.value),
+            None => Tensor::private(pass.dtype, &pass.shape),
         };
         TaskOutput::Agent(match value {
-            Ok((value, overlay)) => {
-                let incoming = Incoming { shard, value, overlay, pass: (pass, chore, version) };
+            Ok(value) => {
+                let incoming = Incoming { shard, value, pass: (pass, chore, version) };
                 self.incoming.entry(stream).or_insert(incoming).ask(0, opens)
             }
             Err(error) => FromTask::Chore(chore, Err(invalid(error))),
@@ -75,9 +72,8 @@ impl Streams {
         shards: &mut Shards,
     ) -> Option<FromTask> {
         match message {
-            StreamMessage::Ask { stream, shard, start, opens, since } => {
-                let piece =
-                    shards.get_mut(&shard).and_then(|shard| next_piece(shard, stream, start, (opens, since)));
+            StreamMessage::Ask { stream, shard, start, opens } => {
+                let piece = shards.get_mut(&shard).and_then(|shard| next_piece(shard, stream, start, opens));
                 Some(FromTask::Stream(from, piece.unwrap_or(StreamMessage::Refusal(stream))))
             }
             StreamMessage::Refusal(stream) => {
@@ -96,10 +92,9 @@ impl Streams {
                     (Ok(()), None) => Err(ChoreError::Gone),
                     (Err(error), _) => Err(invalid(error)),
                 };
-                let Incoming { shard, value, overlay, pass: (pass, ..) } = self.incoming.remove(&stream)?;
+                let Incoming { shard, value, pass: (pass, ..) } = self.incoming.remove(&stream)?;
                 if outcome.is_ok() {
-                    let thin = pass.since.map(|_| Shard::thin(overlay, version));
-                    shards.insert(shard, thin.unwrap_or_else(|| Shard::new(pass.first_row, value, version)));
+                    shards.insert(shard, Shard::new(pass.first_row, value, version));
                 }
                 Some(FromTask::Chore(chore, outcome))
             }
@@ -109,17 +104,11 @@ impl Streams {
 
 impl Incoming {
     fn ask(&self, start: usize, opens: bool) -> FromTask {
-        let Pass { stream, from, since, .. } = self.pass.0;
-        FromTask::Stream(from, StreamMessage::Ask { stream, shard: self.shard, start, opens, since })
+        let Pass { stream, from, .. } = self.pass.0;
+        FromTask::Stream(from, StreamMessage::Ask { stream, shard: self.shard, start, opens })
     }
 
     fn lay(&mut self, tensors: &[Tensor]) -> Result<(), TensorError> {
-        if let (Some(_), [rows, values]) = (self.pass.0.since, tensors) {
-            let ids =
-                Vec::from_iter(rows.values::<i64>().iter().map(|&row| self.pass.0.first_row + row as usize));
-            self.overlay.put(self.pass.2.step, &ids, values.bytes());
-            return Ok(());
-        }
         let (size, width) = (self.value.rows(), self.value.row_bytes());
         let (rows, values) = match tensors {
             [rows, values] if values.bytes().len() == rows.len() * width => (rows, values),
@@ -136,14 +125,9 @@ impl Incoming {
     }
 }
 
-fn next_piece(
-    shard: &mut Shard,
-    stream: StreamId,
-    start: usize,
-    (opens, since): (bool, Option<Version>),
-) -> Option<StreamMessage> {
+fn next_piece(shard: &mut Shard, stream: StreamId, start: usize, opens: bool) -> Option<StreamMessage> {
     if opens {
-        shard.open_stream(stream, since);
+        shard.open_stream(stream);
     }
     let bytes = (shard.value().bytes().len() / PIECES_A_SHARD).clamp(SLICE_BYTES, MOST_PIECE_BYTES);
     let Consignment { rows, values, next, exact } = shard.take_unsent(stream, start, bytes)?.ok()?;

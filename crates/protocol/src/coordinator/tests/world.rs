@@ -450,9 +450,7 @@ impl World {
                 Ok(ChoreOutput::Saved { parts: vec![part], complete })
             }
             // Each row holds a hundred times the step that wrote it, plus its id.
-            Chore::Thin | Chore::Thicken(..) | Chore::Copy(_) | Chore::CloseStream(_) => {
-                unreachable!("the simulator tests copies")
-            }
+            Chore::Copy(_) | Chore::CloseStream(_) => unreachable!("the simulator tests copies"),
             Chore::Read(rows) => {
                 let ids = match rows {
                     Rows::Range(rows) => rows.map(|row| row as i64).collect(),

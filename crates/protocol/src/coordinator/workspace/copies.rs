@@ -90,9 +90,6 @@ impl Workspace {
         } else if holders[0] != before[0] {
             self.copies.displaced.insert(shard);
         }
-        if cx.settings.thin_standbys && holders[0] != before[0] && self.shards.is_held(shard, holders[0]) {
-            self.shards.want(shard, holders[0]);
-        }
         cx.edit(self.id, Edit::Holders(shard, holders));
     }
 
@@ -184,9 +181,7 @@ impl Workspace {
             let tasks = place_copies(&vacancies, &cx.hosts());
             for ((shard, vacancy), task) in short.into_iter().zip(&vacancies).zip(tasks) {
                 let Some(task) = task else { continue };
-                let relieves = !cx.settings.thin_standbys
-                    && self.copies.displaced.contains(&shard)
-                    && !homes.contains(&task);
+                let relieves = self.copies.displaced.contains(&shard) && !homes.contains(&task);
                 if cx.is_for_shards(task) && (relieves || cx.is_draining(vacancy.holders[0].machine)) {
                     self.moves.destinations.entry(shard).or_insert(task);
                 }

@@ -49,9 +49,6 @@ pub(super) struct Order {
     /// The highest ticket whose commit is durable. For each commit since, its record's position and its ticket.
     durable: StepId,
     recorded: VecDeque<(u64, StepId)>,
-    /// A ticket that the newest durable checkpoint holds, and the same for one whose record is on its way.
-    saved: StepId,
-    pub saving: Option<(u64, StepId)>,
     /// The watermark that every shard was last sent, and when any was.
     pub spread: Watermark,
     pub spread_at: Duration,
@@ -168,9 +165,6 @@ impl Order {
     }
 
     pub fn note_durable(&mut self, is_durable: impl Fn(u64) -> bool) {
-        if let Some((_, ticket)) = self.saving.take_if(|(at, _)| is_durable(*at)) {
-            self.saved = ticket;
-        }
         while let Some((_, ticket)) = self.recorded.pop_front_if(|(at, _)| is_durable(*at)) {
             self.durable = self.durable.max(ticket);
         }
@@ -192,12 +186,7 @@ impl Order {
         let mut pins: Vec<_> = pins.chain(seated).collect();
         pins.sort_unstable();
         pins.dedup();
-        Watermark {
-            committed: self.durable,
-            open: running.chain(recorded).collect(),
-            pins,
-            saved: self.saved,
-        }
+        Watermark { committed: self.durable, open: running.chain(recorded).collect(), pins }
     }
 
     /// The pins that keep every variable's last committed version: a variable that an overtaken step writes is

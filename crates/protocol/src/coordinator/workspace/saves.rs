@@ -52,10 +52,7 @@ impl Workspace {
             let Save { caller, cut, .. } = self.saves.pop_front().expect("it was just run");
             self.publisher.note_litter();
             match outcome.and_then(|legs| checkpoint(cx.book(self.id), serial, &cut, legs)) {
-                Ok(state) => {
-                    self.record_checkpoint(cx, caller, state);
-                    self.order.saving = cut.pins.iter().min().map(|&ticket| (cx.out.position(), ticket));
-                }
+                Ok(state) => self.record_checkpoint(cx, caller, state),
                 Err(Error::Invalid(why)) => cx.out.refuse(caller, Error::Checkpoint(why)),
                 Err(error) => cx.out.refuse(caller, error),
             }

@@ -29,8 +29,6 @@ pub(super) struct Shards {
     pub made_at: BTreeMap<Holding, Version>,
     /// Those of them that hold any shard, or have been asked to.
     holders: BTreeSet<MachineId>,
-    /// With thin standbys, the homes that are known to be whole shards.
-    whole: BTreeSet<Holding>,
     /// Whether any might be `Missing`.
     any_missing: bool,
     pub loads: BTreeMap<ChoreId, Holding>,
@@ -97,7 +95,6 @@ impl Shards {
         self.loads.retain(|_, loading| *loading != (shard, task));
         self.states.remove(&(shard, task));
         self.made_at.remove(&(shard, task));
-        self.whole.remove(&(shard, task));
     }
 
     /// Whether a task has vouched for its copy in this epoch.
@@ -118,7 +115,6 @@ impl Shards {
     pub fn start_over(&mut self) {
         self.states.clear();
         self.made_at.clear();
-        self.whole.clear();
         self.loads.clear();
     }
 
@@ -127,10 +123,6 @@ impl Shards {
         for (chore, (shard, task)) in stopped {
             cx.chores.remove(&chore);
             self.want(shard, task);
-            if cx.settings.thin_standbys {
-                // The rows to lay over the checkpoint may have gone too.
-                self.states.insert((shard, task), State::Unknown);
-            }
         }
     }
 
@@ -206,12 +198,6 @@ impl Workspace {
             for (index, _) in entry.holdings().filter(|&(_, holder)| holder == task) {
                 let shard = ShardId { variable, index };
                 if self.shards.states[&(shard, task)] != State::Unknown {
-                } else if !missing.contains(&shard)
-                    && cx.settings.thin_standbys
-                    && entry.homes[index as usize] == task
-                    && !self.shards.whole.contains(&(shard, task))
-                {
-                    self.shards.want(shard, task);
                 } else if !missing.contains(&shard) {
                     self.shards.states.insert((shard, task), State::Held);
                 } else if entry.is_pristine() {
@@ -360,11 +346,7 @@ impl Workspace {
     fn load(&mut self, cx: &mut Context, (shard, task): Holding) {
         let book = cx.book(self.id);
         let entry = &book.catalog[&shard.variable];
-        let (is_thin, is_home) = (cx.settings.thin_standbys, entry.homes[shard.index as usize] == task);
-        assert!(
-            entry.is_pristine() || (is_thin && is_home),
-            "loading a variable that has been written would undo steps in silence"
-        );
+        assert!(entry.is_pristine(), "loading a variable that has been written would undo steps in silence");
         if cx.outage(task).is_some() {
             self.shards.any_missing = true;
             return;
@@ -377,14 +359,6 @@ impl Workspace {
             rows: variable.sharding().range(shard.index),
             source: entry.declaration.source(saved, shard.index),
         };
-        let load = match (is_thin && !is_home, entry.is_pristine()) {
-            (true, _) => Chore::Thin,
-            (false, true) => load,
-            (false, false) => Chore::Thicken(Box::new(load), entry.saved),
-        };
-        if is_home {
-            self.shards.whole.insert((shard, task));
-        }
         let chore = self.give_chore(cx, task, (shard, entry.version), |_| load);
         self.shards.loads.insert(chore, (shard, task));
         self.shards.states.insert((shard, task), State::Loading(0));

@@ -194,7 +194,6 @@ impl Workspace {
             dtype: variable.dtype,
             shape,
             first_row: rows.start,
-            since: cx.settings.thin_standbys.then_some(entry.saved),
             is_last: self.streams.phase == Phase::Sealing,
         };
         let chore = self.give_chore(cx, stream.to, (shard, entry.version), |_| Chore::Copy(pass));

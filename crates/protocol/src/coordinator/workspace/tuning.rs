@@ -132,12 +132,7 @@ impl Spell {
 impl Tuning {
     pub fn costs(&self, cx: &Context) -> Costs {
         let steps_in_flight = self.in_flight.unwrap_or(cx.settings.in_flight as u32);
-        Costs {
-            timings: self.timings.clone(),
-            steps_in_flight,
-            thin_standbys: cx.settings.thin_standbys,
-            ..cx.costs()
-        }
+        Costs { timings: self.timings.clone(), steps_in_flight, ..cx.costs() }
     }
 
     /// Notes that the planner is starting from all that is known now.
