@@ -2,14 +2,18 @@
 
 mod commands;
 mod local;
+mod logs;
 mod process;
 mod table;
 mod tasks;
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
-use commands::{allow, credentials, export, inspect, maintain, masters, nodes, python, simulate, up};
+use clap::{CommandFactory, Parser, Subcommand};
+use commands::{
+    allow, completion, credentials, export, inspect, maintain, masters, nodes, python, simulate, up, watch,
+    workspaces,
+};
 
 /// A step makes some 100,000 small allocations across a cluster, most of them with cold caches.
 #[global_allocator]
@@ -20,6 +24,7 @@ Examples:
   stepwise demo
   stepwise up --parameter-tasks 4 --compute-tasks 8
   stepwise status
+  stepwise dashboard
   stepwise down";
 
 /// A distributed engine for stateful dataflow graphs, where every step is a transaction.
@@ -41,8 +46,14 @@ enum Command {
     Down(up::Down),
     /// Show a cluster's masters, machines and workspaces
     Status(inspect::ShowStatus),
+    /// Show how each workspace is doing: its rate, latency, last checkpoint and lost steps
+    Workspaces(workspaces::ShowWorkspaces),
     /// List checkpoints
-    Checkpoints(inspect::ShowCheckpoints),
+    Checkpoints(workspaces::ShowCheckpoints),
+    /// Show what a step is waiting for, and write its timeline
+    Trace(watch::TraceSteps),
+    /// Watch the cluster in a browser
+    Dashboard(watch::Dashboard),
     /// Write a checkpoint as one plain safetensors file, with no cluster needed
     Export(export::ExportCheckpoint),
     /// Take all shards and work off a machine, while training goes on
@@ -67,6 +78,8 @@ enum Command {
     Chaos(python::Forwarded),
     /// Check the promises on a simulated cluster, under seeded faults
     Simulate(simulate::Simulate),
+    /// Print a script that lets a shell complete these commands
+    Completion(completion::Completion),
 }
 
 fn main() -> ExitCode {
@@ -92,7 +105,10 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Up(up) => up.run(),
         Command::Down(down) => down.run(),
         Command::Status(status) => status.run(),
+        Command::Workspaces(workspaces) => workspaces.run(),
         Command::Checkpoints(checkpoints) => checkpoints.run(),
+        Command::Trace(trace) => trace.run(),
+        Command::Dashboard(dashboard) => dashboard.run(),
         Command::Export(export) => export.run(),
         Command::Drain(drain) => drain.run(),
         Command::Move(request) => request.run(),
@@ -104,5 +120,6 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Bench(arguments) => arguments.run("stepwise.bench"),
         Command::Chaos(arguments) => arguments.run("stepwise.chaos"),
         Command::Simulate(simulate) => simulate.run(),
+        Command::Completion(completion) => completion.run(Arguments::command()),
     }
 }

@@ -5,6 +5,7 @@
 //!
 //! ```text
 //! listener ─ other masters, operators ─▶ consensus::Node
+//!          ├ browsers, scrapers ─▶ the dashboard's thread
 //!          └ clients, agents ─▶ door ─ not leading ─▶ redirect
 //!                                    └ leading ─▶ link ⇄ reign ⇄ Coordinator
 //! ```
@@ -89,7 +90,7 @@ struct Master {
 
 async fn serve(config: MasterConfig) -> Result<Infallible, Error> {
     let listener = Listener::bind(&config.listen, config.security.clone(), config.insecure).await;
-    let listener = listener.map_err(|error| Error::Listen(config.listen.clone(), error))?;
+    let mut listener = listener.map_err(|error| Error::Listen(config.listen.clone(), error))?;
     let (address, store_location) = (config.address(listener.local_addr())?, config.store_location());
     let store = Arc::new(Store::open(&store_location)?);
     tracing::info!(%address, peers = ?config.peers, store = store.location(), "master starting");
@@ -97,6 +98,12 @@ async fn serve(config: MasterConfig) -> Result<Infallible, Error> {
         tracing::warn!(%address, "this master is not among its peers, so it can only be added to their cluster");
     }
     let MasterConfig { peers, data: folder, security, settings, .. } = config;
+    let site = stepwise_dashboard::Config {
+        address: address.clone(),
+        peers: peers.clone(),
+        security: security.clone(),
+    };
+    listener.send_visitors_to(stepwise_dashboard::start(site)?);
     let member = stepwise_consensus::Config {
         address: address.clone(),
         peers,

@@ -54,6 +54,8 @@ pub struct MachinePlan {
     pub children: Vec<MachineId>,
     /// Every machine that this one sends to or hears from, the parent and children among them.
     pub peers: Vec<MachineId>,
+    /// The predicted bytes that it sends each of them in a step.
+    pub sent_bytes: BTreeMap<MachineId, u64>,
     /// The agent's program.
     pub agent: Program,
     /// The program of each task that has one, by its index.

@@ -10,6 +10,7 @@ use stepwise_graph::{GraphError, Step, TaskKind};
 use stepwise_planner::Placer;
 use stepwise_tensor::{Tensor, id};
 
+use crate::watch::{PlanView, Pulse, Watch};
 use crate::{Generation, Rows, StepId};
 
 id! {
@@ -97,6 +98,8 @@ pub enum Request {
     /// Starts or stops taking all shards and work off the machine of this name. Needs no session, but a node's
     /// credentials. Answered at once: [`MachineStatus::in_use`] says when it is done.
     Drain(String, bool),
+    /// Needs no session. A node may name a user, and is then allowed only what that user is.
+    Watch(Watch, Option<String>),
 }
 
 /// Shards to move.
@@ -216,6 +219,10 @@ pub enum Reply {
     Status(Status),
     /// The session's workspace has met a fault within the last [`STEADY`].
     Troubled,
+    /// How the workspaces are doing.
+    Pulse(Pulse),
+    /// A workspace's installed plans.
+    Plans(Vec<PlanView>),
 }
 
 /// Why a request failed. Each says whether a step happened.

@@ -11,6 +11,7 @@ mod part;
 pub mod shard;
 mod slack;
 pub mod step;
+pub mod watch;
 
 pub use coordinator::Coordinator;
 pub use ids::*;

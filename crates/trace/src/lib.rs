@@ -4,6 +4,7 @@ mod clocks;
 mod observe;
 mod path;
 mod perfetto;
+mod stops;
 mod summary;
 
 use std::collections::{BTreeMap, HashMap};
@@ -12,6 +13,7 @@ pub use path::Leg;
 use serde::{Deserialize, Serialize};
 use stepwise_graph::{NodeId, Origin};
 use stepwise_planner::{EdgeId, Place};
+pub use stops::Stop;
 
 /// A few consecutive steps of one workspace.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

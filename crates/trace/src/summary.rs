@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::Write;
 
-use crate::{Cause, Leg, Trace};
+use crate::Trace;
 
 const MOST_STOPS: usize = 40;
 const MOST_KINDS: usize = 12;
@@ -15,40 +15,21 @@ fn millis(nanos: i64) -> f64 {
 impl Trace {
     /// What the last step waited for, stop by stop, and where all the processes' time went.
     pub fn summary(&self) -> String {
-        let path = self.last_path();
-        let Some(step) = self.steps.keys().next_back().filter(|_| !path.is_empty()) else {
+        let Some((step, stops)) = self.stops() else {
             return "No step ran while the trace was being taken.\n".into();
         };
-        let own = path.iter().position(|leg| self.span(leg.span).step == *step).unwrap_or(0);
-        let stops: Vec<_> = path[own..].chunk_by(|a, b| a.span.0 == b.span.0).collect();
         let mut text = format!("The critical path of step {step}, in ms:\n");
         text += "      at  transit   queued   worked  process: its longest instruction\n";
-        let origin = self.span(path[own].span).start - path[own].waited;
         if stops.len() > MOST_STOPS {
             let _ = writeln!(text, "  ({} earlier stops)", stops.len() - MOST_STOPS);
         }
-        for legs in &stops[stops.len().saturating_sub(MOST_STOPS)..] {
-            self.describe_stop(&mut text, legs, origin);
+        for stop in &stops[stops.len().saturating_sub(MOST_STOPS)..] {
+            let figures = [stop.start - stops[0].departure(), stop.transit, stop.queued, stop.worked];
+            let _ = figures.iter().try_for_each(|&nanos| write!(text, "{:8.3} ", millis(nanos)));
+            let _ = writeln!(text, " {}: {} {}", stop.process, stop.longest, stop.line);
         }
         self.describe_totals(&mut text);
         text
-    }
-
-    fn describe_stop(&self, text: &mut String, legs: &[Leg], origin: i64) {
-        let took = |leg: &Leg| self.span(leg.span).end - self.span(leg.span).start;
-        let is_arrival = |leg: &&Leg| matches!(self.span(leg.span).cause, Cause::Transfer(_));
-        let transit: i64 = legs.iter().filter(is_arrival).map(|leg| leg.waited).sum();
-        let queued = legs.iter().map(|leg| leg.waited).sum::<i64>() - transit;
-        let longest = legs.iter().max_by_key(|leg| took(leg)).expect("a stop has a leg").span;
-        let figures = [self.span(legs[0].span).start - origin, transit, queued, legs.iter().map(took).sum()];
-        let _ = figures.iter().try_for_each(|&nanos| write!(text, "{:8.3} ", millis(nanos)));
-        let _ = writeln!(
-            text,
-            " {}: {} {}",
-            self.timelines[longest.0].0,
-            self.label(longest),
-            self.origin(longest)
-        );
     }
 
     fn describe_totals(&self, text: &mut String) {

@@ -9,6 +9,7 @@ use tokio::net::TcpStream;
 
 use crate::hello::{self, Verdict};
 use crate::turnstile::{AGENT, Turnstile};
+use crate::web::{self, Visitor};
 use crate::{Error, Peer, Result, Security, Service, Tls, frame};
 
 /// Generous, for a loaded machine. A caller with other addresses to try should set a shorter limit.
@@ -32,6 +33,12 @@ pub struct Connection {
     /// Where that end is.
     pub address: SocketAddr,
     halves: (Reader, Writer),
+}
+
+/// What a caller turns out to be.
+pub(crate) enum Arrival {
+    Member(Connection),
+    Visitor(Visitor),
 }
 
 /// Connects to a master at `host:port`.
@@ -74,14 +81,23 @@ impl Connection {
         mut socket: TcpStream,
         security: &Security,
         turnstile: &Turnstile,
-    ) -> Result<Self> {
+    ) -> Result<Arrival> {
         let address = tune(&socket)?;
-        let Some(tls) = security.tls() else {
-            let service = hello::answer(&mut socket, &Peer::Node).await?;
-            return Ok(Self { service, peer: Peer::Node, address, halves: plain_halves(socket) });
-        };
         let mut first = [0];
         socket.peek(&mut first).await?;
+        if web::starts_request(first[0]) {
+            let peer = security.tls().is_none().then_some(Peer::Node);
+            return Ok(Arrival::Visitor(Visitor { peer, address, stream: Box::new(socket) }));
+        }
+        let Some(tls) = security.tls() else {
+            let service = hello::answer(&mut socket, &Peer::Node).await?;
+            return Ok(Arrival::Member(Self {
+                service,
+                peer: Peer::Node,
+                address,
+                halves: plain_halves(socket),
+            }));
+        };
         if first == [AGENT] {
             socket.read_u8().await?;
             if !turnstile.pass().await {
@@ -94,8 +110,13 @@ impl Connection {
         }
         let mut stream = tokio_rustls::TlsAcceptor::from(tls.server.clone()).accept(socket).await?;
         let peer = Peer::from_certificates(stream.get_ref().1.peer_certificates())?;
-        let service = hello::answer(&mut stream, &peer).await?;
-        Ok(Self { service, peer, address, halves: tls_halves(stream.into()) })
+        let first = stream.read_u8().await?;
+        if web::starts_request(first) {
+            let stream = Box::new(web::unread(first, stream));
+            return Ok(Arrival::Visitor(Visitor { peer: Some(peer), address, stream }));
+        }
+        let service = hello::answer(&mut web::unread(first, &mut stream), &peer).await?;
+        Ok(Arrival::Member(Self { service, peer, address, halves: tls_halves(stream.into()) }))
     }
 }
 

@@ -11,6 +11,7 @@ mod hello;
 mod listener;
 mod security;
 mod turnstile;
+pub mod web;
 
 pub use connection::{Connection, Receiver, Sender, connect};
 pub use error::{Error, Result};

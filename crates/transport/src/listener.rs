@@ -4,10 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 
-use crate::connection::HANDSHAKE_TIMEOUT;
+use crate::connection::{Arrival, HANDSHAKE_TIMEOUT};
 use crate::turnstile::Turnstile;
+use crate::web::Visitor;
 use crate::{Connection, Error, Result, Security};
 
 /// Beyond this many unfinished handshakes the oldest is dropped, so that idle strangers cannot keep
@@ -20,8 +22,9 @@ pub struct Listener {
     address: SocketAddr,
     security: Security,
     turnstile: Arc<Turnstile>,
-    handshakes: JoinSet<Option<Connection>>,
+    handshakes: JoinSet<Option<Arrival>>,
     by_age: VecDeque<AbortHandle>,
+    visitors: Option<mpsc::Sender<Visitor>>,
 }
 
 impl Listener {
@@ -32,7 +35,15 @@ impl Listener {
         let address = socket.local_addr()?;
         security.check_exposure(address, insecure)?;
         let turnstile = Arc::new(Turnstile::new(|| true));
-        Ok(Self { socket, address, security, turnstile, handshakes: JoinSet::new(), by_age: VecDeque::new() })
+        Ok(Self {
+            socket,
+            address,
+            security,
+            turnstile,
+            handshakes: JoinSet::new(),
+            by_age: VecDeque::new(),
+            visitors: None,
+        })
     }
 
     /// Under TLS, spends little on agents except while `is_wanted` says that they can be served.
@@ -43,6 +54,11 @@ impl Listener {
     /// Where it listens.
     pub fn local_addr(&self) -> SocketAddr {
         self.address
+    }
+
+    /// Sends those who speak HTTP here, while there is room. Otherwise it hangs up on them.
+    pub fn send_visitors_to(&mut self, visitors: mpsc::Sender<Visitor>) {
+        self.visitors = Some(visitors);
     }
 
     /// The next connection to pass its handshake; failures are only logged. Safe to cancel.
@@ -58,11 +74,11 @@ impl Listener {
                         tokio::time::sleep(Duration::from_millis(10)).await;
                     }
                 },
-                Some(finished) = self.handshakes.join_next() => {
-                    if let Ok(Some(connection)) = finished {
-                        return connection;
-                    }
-                }
+                Some(finished) = self.handshakes.join_next() => match (finished, &self.visitors) {
+                    (Ok(Some(Arrival::Member(connection))), _) => return connection,
+                    (Ok(Some(Arrival::Visitor(visitor))), Some(visitors)) => drop(visitors.try_send(visitor)),
+                    _ => {}
+                },
             }
         }
     }
@@ -79,7 +95,7 @@ impl Listener {
             let answered =
                 tokio::time::timeout(HANDSHAKE_TIMEOUT, Connection::answer(socket, &security, &turnstile));
             match answered.await.unwrap_or(Err(Error::TimedOut)) {
-                Ok(connection) => return Some(connection),
+                Ok(arrival) => return Some(arrival),
                 Err(error) if error.is_permanent() => tracing::warn!(%from, %error, "refused a connection"),
                 Err(error) => tracing::debug!(%from, %error, "a handshake failed"),
             }

@@ -115,6 +115,7 @@ def parser() -> argparse.ArgumentParser:
     )
     add("--verify-record", metavar="FILE", help="run nothing, but check such a file against a serial replay")
     add("--trace", metavar="FILE", help="trace a few steps of the run, and show their critical path")
+    add("--watch", action="store_true", help="meanwhile, load it as a dashboard and Prometheus would")
     add("--explain", action="store_true", help="show the plan")
     add("--progress", action=either, help="by default shown on a terminal")
     add("--json", action="store_true", help="print the figures as one object, on the last line")

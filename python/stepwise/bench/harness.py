@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import itertools
 import sys
 import time
@@ -19,6 +20,7 @@ from stepwise.bench.options import Options
 from stepwise.bench.site import Site, open_site
 from stepwise.bench.swarm import swarm
 from stepwise.bench.training import train
+from stepwise.bench.watch import watching
 
 BENCHMARKS: dict[str, Callable[[Options, Tasks], list[Client]]] = {
     "larkspur": larkspur,
@@ -63,7 +65,8 @@ def measure(site: Site, options: Options) -> dict[str, Any]:
     tasks, machines, traffic_before = site.tasks(), site.machines(), site.traffic()
     opened, load_before = time.monotonic(), site.leader_load()
     clients = BENCHMARKS[options.name](options, tasks)
-    record = train(site, clients)
+    with watching(site) if options.watch else contextlib.nullcontext() as watched:
+        record = train(site, clients)
     load = figures.leader(load_before, site.leader_load())
     memory_bytes = site.memory_bytes()
     site.settle()
@@ -87,6 +90,8 @@ def measure(site: Site, options: Options) -> dict[str, Any]:
     }
     if options.faults:
         found |= figures.night(record, options.time_limit)
+    if options.watch:
+        found |= {"watch_answers": len(watched), "watch_bytes": sum(watched)}
     if options.explain:
         print(record.steps[0].explain(), file=sys.stderr)
     if options.trace and record.trace:

@@ -48,6 +48,7 @@ class Options:
     record: str | None = None
     record_mb: float = 256.0
     explain: bool = False
+    watch: bool = False
     trace: str | None = None
     progress: bool | None = None
 

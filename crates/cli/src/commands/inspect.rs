@@ -1,5 +1,6 @@
-//! `stepwise status` and `stepwise checkpoints`.
+//! `stepwise status`, and how every command finds and asks a cluster.
 
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -7,20 +8,26 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use bytesize::ByteSize;
 use clap::Args;
-use serde_json::json;
 use stepwise_client::session::{Identity, Limits};
 use stepwise_client::{Client, Config};
 use stepwise_graph::TaskKind;
-use stepwise_protocol::client::{
-    Checkpoint, MachineStatus, Reply, Request, SessionId, Status, UNNAMED_RUN, WorkspaceStatus,
-};
+use stepwise_protocol::client::{MachineStatus, Reply, Request, SessionId, Status, UNNAMED_RUN};
 use stepwise_transport::Security;
 
+use super::workspaces;
 use crate::local::{DEFAULT_DATA, Folder};
-use crate::table::Table;
+use crate::table::{Table, count};
 
 /// Long enough for an election, and short enough for a person.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// The most machines that are listed unasked.
+const LISTED: usize = 20;
+
+const EXAMPLES: &str = "\
+Examples:
+  stepwise status
+  stepwise status --all --connect a:7400,b:7400,c:7400 --credentials secrets/users/ada
+  stepwise status --json | jq -r '.machines[] | select(.up | not) | .name'";
 
 /// Which cluster to ask, and how to answer.
 #[derive(Args)]
@@ -54,7 +61,7 @@ impl Target {
         Ok((masters, Security::from_folder(credentials.as_deref())?))
     }
 
-    fn config(&self) -> anyhow::Result<Config> {
+    pub fn config(&self) -> anyhow::Result<Config> {
         self.config_as(Folder::user_credentials)
     }
 
@@ -84,7 +91,11 @@ pub(super) fn show(text: impl std::fmt::Display) -> anyhow::Result<()> {
 }
 
 #[derive(Args)]
+#[command(after_help = EXAMPLES)]
 pub struct ShowStatus {
+    /// List every machine, even of a large cluster
+    #[arg(long)]
+    all: bool,
     #[command(flatten)]
     target: Target,
 }
@@ -101,24 +112,49 @@ impl ShowStatus {
         let leader = format!("leader for {:.0} s, on {cores:.2} of a core", status.load.seconds);
         let role = |address: &String| if *address == status.leader { leader.clone() } else { String::new() };
         let masters = Table::new(["master", "role"], status.masters.iter().map(|it| [it.clone(), role(it)]));
+        let workspaces = workspaces::describe(&workspaces::pulse(self.target.config()?)?);
+        show(format!("{masters}\n{}\n{workspaces}", describe_machines(&status.machines, self.all)))
+    }
+}
+
+/// The totals, and then each machine of a small cluster, or those of a large one that are not simply up.
+fn describe_machines(machines: &[MachineStatus], all: bool) -> String {
+    let tasks = || machines.iter().flat_map(|machine| &machine.tasks);
+    let mut states: BTreeMap<_, u64> = BTreeMap::new();
+    machines.iter().for_each(|machine| *states.entry(state(machine)).or_default() += 1);
+    let states: String =
+        states.iter().rev().map(|(state, many)| format!(", {} {state}", count(*many))).collect();
+    let mut text = format!(
+        "Machines: {}{states}. Tasks: {}, {} up. Shards: {}.\n",
+        count(machines.len() as u64),
+        count(tasks().count() as u64),
+        count(tasks().filter(|task| task.up).count() as u64),
+        ByteSize(tasks().map(|task| task.shard_bytes).sum()),
+    );
+    let mut listed: Vec<_> = machines.iter().collect();
+    if !all && machines.len() > LISTED {
+        listed.retain(|machine| !matches!(state(machine), "up" | "spare"));
+        listed.sort_by_key(|machine| machine.up);
+        listed.truncate(LISTED);
+    }
+    if !listed.is_empty() {
         let heading = ["machine", "state", "address", "parameter", "compute", "shards", "sent", "received"];
-        let machines = Table::new(heading, status.machines.iter().map(machine_row));
-        let heading = [
-            "workspace",
-            "owner",
-            "priority",
-            "size",
-            "step",
-            "pending",
-            "saved at",
-            "lost steps",
-            "missing copies",
-            "epoch",
-        ];
-        show(format!(
-            "{masters}\n{machines}\n{}",
-            Table::new(heading, status.workspaces.iter().map(workspace_row))
-        ))
+        text += &Table::new(heading, listed.iter().copied().map(machine_row)).to_string();
+    }
+    if listed.len() < machines.len() {
+        text += &format!("(--all lists {} more)\n", count((machines.len() - listed.len()) as u64));
+    }
+    text
+}
+
+fn state(machine: &MachineStatus) -> &'static str {
+    match machine {
+        MachineStatus { up: false, .. } => "DOWN",
+        MachineStatus { draining: true, in_use: true, .. } => "draining",
+        MachineStatus { draining: true, .. } => "drained",
+        _ if machine.tasks.iter().any(|task| !task.up) => "DEGRADED",
+        MachineStatus { spare: true, .. } => "spare",
+        _ => "up",
     }
 }
 
@@ -130,16 +166,9 @@ fn machine_row(machine: &MachineStatus) -> [String; 8] {
             all => format!("{}/{all} up", tasks().filter(|task| task.up).count()),
         }
     };
-    let state = match (machine.up, machine.spare) {
-        (false, _) => "DOWN",
-        _ if machine.draining && machine.in_use => "draining",
-        _ if machine.draining => "drained",
-        (true, true) => "spare",
-        (true, false) => "up",
-    };
     [
         machine.name.clone(),
-        state.into(),
+        state(machine).into(),
         machine.address.clone(),
         tasks_up(TaskKind::Parameter),
         tasks_up(TaskKind::Compute),
@@ -147,60 +176,6 @@ fn machine_row(machine: &MachineStatus) -> [String; 8] {
         ByteSize(machine.sent_bytes).to_string(),
         ByteSize(machine.received_bytes).to_string(),
     ]
-}
-
-fn workspace_row(workspace: &WorkspaceStatus) -> [String; 10] {
-    let size = match (workspace.bytes, workspace.loading_bytes) {
-        (all, 0) => ByteSize(all).to_string(),
-        (all, left) => format!("{} ({}% loaded)", ByteSize(all), all.saturating_sub(left) * 100 / all.max(1)),
-    };
-    [
-        workspace.name.clone(),
-        workspace.owner.clone(),
-        format!("{:?}", workspace.priority).to_lowercase(),
-        size,
-        workspace.step.to_string(),
-        workspace.pending.to_string(),
-        workspace.checkpoint.as_ref().map_or("never".into(), |checkpoint| checkpoint.step.to_string()),
-        workspace.lost_steps.to_string(),
-        workspace.missing_copies.to_string(),
-        workspace.epoch.to_string(),
-    ]
-}
-
-#[derive(Args)]
-pub struct ShowCheckpoints {
-    /// Only this workspace's [default: every one that you may open]
-    workspace: Option<String>,
-    #[command(flatten)]
-    target: Target,
-}
-
-impl ShowCheckpoints {
-    pub fn run(self) -> anyhow::Result<()> {
-        let config = self.target.config()?;
-        // Opening a workspace creates it, so only those that exist are asked.
-        let mut names: Vec<_> = status(config.clone())?.workspaces.into_iter().map(|it| it.name).collect();
-        if let Some(wanted) = self.workspace {
-            anyhow::ensure!(names.contains(&wanted), "there is no workspace '{wanted}' that you may open");
-            names = vec![wanted];
-        }
-        let mut found = Vec::new();
-        for name in &names {
-            found.extend(checkpoints(config.clone(), name)?.into_iter().map(|checkpoint| (name, checkpoint)));
-        }
-        if self.target.json {
-            let object = |(name, it): &(_, Checkpoint)| json!({"workspace": name, "id": it.id, "step": it.step, "bytes": it.bytes});
-            return show(format!(
-                "{}\n",
-                json!({"checkpoints": found.iter().map(object).collect::<Vec<_>>()})
-            ));
-        }
-        let row = |(name, it): (&String, Checkpoint)| {
-            [name.clone(), it.id, it.step.to_string(), ByteSize(it.bytes).to_string()]
-        };
-        show(Table::new(["workspace", "checkpoint", "step", "written"], found.into_iter().map(row)))
-    }
 }
 
 /// A session in a run of its own.
@@ -212,11 +187,4 @@ pub(super) fn open(config: Config, workspace: &str) -> anyhow::Result<Client> {
         session: SessionId(session),
     };
     Ok(Client::start(Config { identity: Some(identity), ..config })?)
-}
-
-fn checkpoints(config: Config, workspace: &str) -> anyhow::Result<Vec<Checkpoint>> {
-    match open(config, workspace)?.call(Request::Checkpoints).wait()? {
-        Reply::Checkpoints(checkpoints) => Ok(checkpoints),
-        other => bail!("the leader answered with {other:?}"),
-    }
 }

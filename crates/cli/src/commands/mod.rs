@@ -1,6 +1,7 @@
 //! Each command's flags, and what it does.
 
 pub mod allow;
+pub mod completion;
 pub mod credentials;
 pub mod export;
 pub mod inspect;
@@ -10,3 +11,5 @@ pub mod nodes;
 pub mod python;
 pub mod simulate;
 pub mod up;
+pub mod watch;
+pub mod workspaces;

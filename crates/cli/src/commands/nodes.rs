@@ -10,8 +10,8 @@ use stepwise_protocol::coordinator::Settings;
 use stepwise_transport::Security;
 use stepwise_worker::AgentConfig;
 use tracing_subscriber::filter::Targets;
-use tracing_subscriber::prelude::*;
 
+use crate::logs::{self, LogFormat};
 use crate::process;
 use crate::tasks::Offers;
 
@@ -47,6 +47,9 @@ struct Node {
         default_value = "warn,stepwise=info,openraft=off"
     )]
     log: Targets,
+    /// How to write it
+    #[arg(long, value_name = "FORMAT", env = "STEPWISE_LOG_FORMAT", default_value = "text")]
+    log_format: LogFormat,
     /// End when this process, its parent, does
     #[arg(long, value_name = "PID", hide = true)]
     die_with: Option<i32>,
@@ -56,8 +59,7 @@ impl Node {
     fn prepare(&self) -> anyhow::Result<Security> {
         self.die_with.map_or(Ok(()), process::die_with)?;
         process::raise_open_files_limit();
-        let to_stderr = tracing_subscriber::fmt::layer().with_writer(std::io::stderr);
-        tracing_subscriber::registry().with(to_stderr).with(self.log.clone()).init();
+        logs::start(self.log.clone(), self.log_format);
         Ok(Security::from_folder(self.credentials.as_deref())?)
     }
 }

@@ -83,6 +83,7 @@ impl Up {
         println!("  Data:     {data}");
         let elsewhere = self.options.data.as_os_str() != DEFAULT_DATA;
         let flag = if elsewhere { format!(" --data {data}") } else { String::new() };
+        println!("  Watch:    stepwise dashboard{flag}");
         println!("  Stop:     stepwise down{flag}{}", if self.detach { "" } else { ", or Ctrl-C" });
     }
 }

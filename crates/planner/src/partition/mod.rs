@@ -32,6 +32,10 @@ pub(crate) fn machine_plans(
             Place::Task(task) => drop(machine.tasks.insert(task.index, program)),
         }
     }
+    for message in messages.iter().filter(|message| message.from.machine() != message.to.machine()) {
+        let sender = machines.entry(message.from.machine()).or_default();
+        *sender.sent_bytes.entry(message.to.machine()).or_default() += message.bytes;
+    }
     let mut pairs: BTreeSet<_> =
         messages.iter().map(|message| (message.from.machine(), message.to.machine())).collect();
     for (parent, child) in launch::tree(root, machines.keys().copied().collect(), links) {

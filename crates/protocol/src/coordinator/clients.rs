@@ -60,6 +60,12 @@ impl Coordinator {
                 let outcome = self.cx.allow(client.user.as_deref(), subject, allowance);
                 self.cx.out.reply(caller, outcome.map(|()| Reply::Done));
             }
+            (Request::Watch(watch, on_behalf_of), _) => {
+                let user = client.user.clone().or(on_behalf_of);
+                if let Err(error) = self.watch(caller, watch, user.as_deref()) {
+                    self.cx.out.refuse(caller, error);
+                }
+            }
             (Request::Open(open), Binding::None) => {
                 client.binding = Binding::Opening(caller, open, self.cx.now);
                 self.opening.insert(caller.connection);

@@ -22,6 +22,7 @@ mod status;
 #[cfg(test)]
 mod tests;
 mod wait;
+mod watchers;
 mod workspace;
 
 use std::collections::{BTreeMap, BTreeSet};

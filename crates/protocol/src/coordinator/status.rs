@@ -66,7 +66,7 @@ impl Coordinator {
         statuses.collect()
     }
 
-    fn workspace_statuses(&self, user: Option<&str>) -> Vec<WorkspaceStatus> {
+    pub(super) fn workspace_statuses(&self, user: Option<&str>) -> Vec<WorkspaceStatus> {
         let open = self.cx.ledger.workspaces.iter().filter(|(_, state)| state.book.admits(user));
         let statuses = open.map(|(id, state)| {
             let book = &state.book;

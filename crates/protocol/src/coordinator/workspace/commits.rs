@@ -61,6 +61,7 @@ impl Workspace {
 
     /// Fails a step by its own fault. The caller ends the epoch.
     pub(super) fn fail_step(&mut self, cx: &mut Context, item: Item, error: GraphError) {
+        log_in!(info, cx.state(self.id), %error, "a step failed");
         self.discharge(&item);
         cx.edit(self.id, Edit::Session(item.session, SessionEdit::Failed(item.caller.call, error.clone())));
         cx.out.reply_after_log(item.caller, Err(Error::StepFailed(error)));
@@ -85,6 +86,7 @@ impl Workspace {
         self.keys.commit(step.key, number);
         self.order.suspects.acquit(step.key);
         self.order.note_recorded(cx.out.position(), ticket);
+        self.meter.latency.record(cx.now - step.arrived);
         let reply = Reply::Committed(number, fetches);
         if cx.state(self.id).is_unpublished(number) {
             self.publisher.reply_when_published(cx, self.id, caller, reply);

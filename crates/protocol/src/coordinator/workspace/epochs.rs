@@ -160,6 +160,7 @@ impl Workspace {
     pub(super) fn end_epoch(&mut self, cx: &mut Context) {
         self.abort(cx);
         cx.edit(self.id, Edit::Epoch);
+        log_in!(info, cx.state(self.id), "began an epoch");
         self.announce_epoch(cx);
     }
 

@@ -6,6 +6,14 @@
 //! `copies` decides which tasks hold each shard, `streams` makes new copies, and `moves` answers requests for them.
 //! `tuning` measures the plans that run, and replaces those that were wrong.
 
+/// Logs an event of a workspace, with its name, its epoch and its last committed step.
+macro_rules! log_in {
+    ($level:ident, $state:expr, $($event:tt)+) => {{
+        let (book, epoch) = (&$state.book, $state.epoch.0);
+        tracing::$level!(workspace = book.name, epoch, step = book.head.0, $($event)+)
+    }};
+}
+
 mod admission;
 mod cancel;
 mod commits;
@@ -31,6 +39,7 @@ mod shards;
 mod streams;
 mod traces;
 mod tuning;
+mod vitals;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -50,6 +59,7 @@ use self::sessions::Session;
 use self::shards::Shards;
 use self::streams::Streams;
 use self::traces::Tracing;
+use self::vitals::Meter;
 use super::context::Context;
 use super::io::{StoreCallId, StoreOutput};
 use super::outbox::Caller;
@@ -78,6 +88,7 @@ pub(super) struct Workspace {
     /// Only the first is being written.
     saves: VecDeque<Save>,
     publisher: Publisher,
+    meter: Meter,
     tracing: Option<Tracing>,
     /// When a fault last ended an epoch or held a request up.
     troubled_at: Option<Duration>,
@@ -103,6 +114,7 @@ impl Workspace {
             errands: Errands::default(),
             reads: Reads::default(),
             saves: VecDeque::new(),
+            meter: Meter::default(),
             publisher: Publisher::new(cx.now),
             tracing: None,
             troubled_at: None,
@@ -137,6 +149,7 @@ impl Workspace {
     pub fn tick(&mut self, cx: &mut Context) {
         self.end_broken_epoch(cx);
         self.watch_homes(cx);
+        self.meter.tick(cx.now);
         self.expire_snapshots(cx);
         self.tidy_plans(cx);
         self.leave_draining_machines(cx);

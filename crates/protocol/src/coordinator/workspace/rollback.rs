@@ -28,7 +28,7 @@ impl Workspace {
         // A step that killed the task is charged with it first.
         self.end_broken_epoch(cx);
         let book = cx.book(self.id);
-        tracing::warn!(workspace = book.name, from = %book.head, to = %book.saved_step(), reason, "rolling back");
+        log_in!(warn, cx.state(self.id), to = book.saved_step().0, reason, "rolling back");
         self.roll_back(cx, book.base, (book.head != book.saved_step()).then_some(reason));
     }
 
@@ -56,7 +56,7 @@ impl Workspace {
                 "'{name}' is not the workspace that ran this session's steps"
             )));
         }
-        tracing::error!(workspace = book.name, "a session is ahead of the masters' log");
+        log_in!(error, cx.state(self.id), "a session is ahead of the masters' log");
         let rollback = RollBack {
             checkpoint: book.base,
             generation: Generation(book.generation().0 + GENERATION_LEAP),

@@ -54,7 +54,10 @@ impl Workspace {
             match outcome.and_then(|legs| checkpoint(cx.book(self.id), serial, &cut, legs)) {
                 Ok(state) => self.record_checkpoint(cx, caller, state),
                 Err(Error::Invalid(why)) => cx.out.refuse(caller, Error::Checkpoint(why)),
-                Err(error) => cx.out.refuse(caller, error),
+                Err(error) => {
+                    log_in!(warn, cx.state(self.id), %error, "a save failed");
+                    cx.out.refuse(caller, error);
+                }
             }
         }
     }
@@ -77,6 +80,14 @@ impl Workspace {
             base.step == state.step && state.bytes == 0 && base.variables.keys().eq(state.variables.keys())
         });
         let summary = same.map_or(&state, |base| base).summary();
+        self.meter.saved_at = Some(cx.now);
+        log_in!(
+            info,
+            cx.state(self.id),
+            checkpoint = summary.id,
+            bytes = summary.bytes,
+            "wrote a checkpoint"
+        );
         if same.is_none() {
             cx.edit(self.id, Edit::Saved { state: Arc::new(state), keep: cx.settings.checkpoints_kept });
         }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use stepwise_tensor::Tensor;
 
@@ -57,6 +58,7 @@ pub(super) struct Submitted {
     /// Kept until it commits, in case it has to be launched again.
     pub feeds: Vec<Tensor>,
     pub streak: u64,
+    pub arrived: Duration,
 }
 
 impl Item {

@@ -61,7 +61,7 @@ impl Tracing {
 
 impl Workspace {
     /// Starts a trace for a client. It takes the place of any that the leader was taking for itself.
-    pub(super) fn trace(&mut self, cx: &mut Context, caller: Caller, steps: u32) -> Result<(), Error> {
+    pub fn trace(&mut self, cx: &mut Context, caller: Caller, steps: u32) -> Result<(), Error> {
         if !(1..=MOST_STEPS).contains(&steps) {
             return Err(Error::Invalid(format!("a trace is of 1 to {MOST_STEPS} steps")));
         }

@@ -1,0 +1,148 @@
+//! `stepwise workspaces` and `stepwise checkpoints`.
+
+use anyhow::{bail, ensure};
+use bytesize::ByteSize;
+use clap::Args;
+use serde_json::json;
+use stepwise_client::{Client, Config};
+use stepwise_protocol::client::{Checkpoint, Reply, Request};
+use stepwise_protocol::watch::{Pulse, Vitals, Watch};
+
+use super::inspect::{Target, show};
+use crate::table::{Table, count, span};
+
+const WORKSPACES_EXAMPLES: &str = "\
+Examples:
+  stepwise workspaces
+  stepwise workspaces --json | jq '.workspaces[] | select(.steps_per_minute < 900) | .name'";
+
+const CHECKPOINTS_EXAMPLES: &str = "\
+Examples:
+  stepwise checkpoints
+  stepwise checkpoints night --json | jq -r '.checkpoints[-1].id'";
+
+pub(super) fn pulse(config: Config) -> anyhow::Result<Pulse> {
+    match Client::start(config)?.call(Request::Watch(Watch::Pulse, None)).wait()? {
+        Reply::Pulse(pulse) => Ok(pulse),
+        other => bail!("the leader answered with {other:?}"),
+    }
+}
+
+#[derive(Args)]
+#[command(after_help = WORKSPACES_EXAMPLES)]
+pub struct ShowWorkspaces {
+    #[command(flatten)]
+    target: Target,
+}
+
+impl ShowWorkspaces {
+    pub fn run(self) -> anyhow::Result<()> {
+        let pulse = pulse(self.target.config()?)?;
+        if self.target.json {
+            let objects: Vec<_> = pulse.workspaces.iter().map(object).collect();
+            return show(format!("{}\n", json!({"workspaces": objects})));
+        }
+        show(describe(&pulse))
+    }
+}
+
+fn object(vitals: &Vitals) -> serde_json::Value {
+    let mut object = json!(vitals.status);
+    object["steps_per_minute"] = json!(vitals.steps_per_minute);
+    object["latency_p50_seconds"] = json!(vitals.latency.quantile(0.5));
+    object["latency_p99_seconds"] = json!(vitals.latency.quantile(0.99));
+    object["saved_seconds_ago"] = json!(vitals.saved_seconds_ago);
+    object["rollbacks"] = json!(vitals.rollbacks);
+    object["last_rollback"] = json!(vitals.last_rollback);
+    object
+}
+
+/// A table of the workspaces, and under it whatever is amiss with them.
+pub(super) fn describe(pulse: &Pulse) -> String {
+    let heading = [
+        "workspace",
+        "owner",
+        "priority",
+        "size",
+        "step",
+        "a minute",
+        "p50",
+        "p99",
+        "pending",
+        "saved",
+        "lost",
+        "epoch",
+    ];
+    let mut text = match pulse.workspaces.as_slice() {
+        [] => "There are no workspaces that you may open.\n".into(),
+        workspaces => Table::new(heading, workspaces.iter().map(row)).to_string(),
+    };
+    for Vitals { status, last_rollback, .. } in &pulse.workspaces {
+        if status.missing_copies > 0 {
+            text += &format!("{}: {} shards have missing copies\n", status.name, status.missing_copies);
+        }
+        text.extend(last_rollback.iter().map(|why| format!("{}: last rolled back: {why}\n", status.name)));
+    }
+    text.extend(pulse.store_error.iter().map(|error| format!("The checkpoint store is failing: {error}\n")));
+    text
+}
+
+fn row(vitals: &Vitals) -> [String; 12] {
+    let status = &vitals.status;
+    let size = match (status.bytes, status.loading_bytes) {
+        (all, 0) => ByteSize(all).to_string(),
+        (all, left) => format!("{} ({}% loaded)", ByteSize(all), all.saturating_sub(left) * 100 / all.max(1)),
+    };
+    let saved = match (&status.checkpoint, vitals.saved_seconds_ago) {
+        (None, _) => "never".into(),
+        (Some(checkpoint), None) => format!("step {}", count(checkpoint.step.0)),
+        (Some(checkpoint), Some(ago)) => {
+            format!("step {}, {} ago", count(checkpoint.step.0), span(ago))
+        }
+    };
+    let latency = |share| vitals.latency.quantile(share).map_or("-".into(), span);
+    [
+        status.name.clone(),
+        if status.owner.is_empty() { "-".into() } else { status.owner.clone() },
+        format!("{:?}", status.priority).to_lowercase(),
+        size,
+        count(status.step.0),
+        count(vitals.steps_per_minute.round() as u64),
+        latency(0.5),
+        latency(0.99),
+        status.pending.to_string(),
+        saved,
+        count(status.lost_steps),
+        status.epoch.to_string(),
+    ]
+}
+
+#[derive(Args)]
+#[command(after_help = CHECKPOINTS_EXAMPLES)]
+pub struct ShowCheckpoints {
+    /// Only this workspace's [default: every one that you may open]
+    workspace: Option<String>,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl ShowCheckpoints {
+    pub fn run(self) -> anyhow::Result<()> {
+        let mut workspaces = pulse(self.target.config()?)?.workspaces;
+        if let Some(wanted) = self.workspace {
+            workspaces.retain(|vitals| vitals.status.name == wanted);
+            ensure!(!workspaces.is_empty(), "there is no workspace '{wanted}' that you may open");
+        }
+        let found = workspaces.iter().flat_map(|of| of.checkpoints.iter().map(move |it| (&of.status, it)));
+        let found = found.map(|(of, it)| (of.name.as_str(), it, of.checkpoint.as_ref() == Some(it)));
+        if self.target.json {
+            let object = |(name, it, current): (&str, &Checkpoint, bool)| json!({"workspace": name, "id": it.id, "step": it.step, "bytes": it.bytes, "current": current});
+            return show(format!("{}\n", json!({"checkpoints": found.map(object).collect::<Vec<_>>()})));
+        }
+        let row = |(name, it, current): (&str, &Checkpoint, bool)| {
+            let note = if current { "a rollback comes here" } else { "" };
+            [name.into(), it.id.clone(), count(it.step.0), ByteSize(it.bytes).to_string(), note.into()]
+        };
+        show(Table::new(["workspace", "checkpoint", "step", "written", ""], found.map(row)))
+    }
+}

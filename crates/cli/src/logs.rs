@@ -1,0 +1,22 @@
+//! What a node writes to its standard error.
+
+use clap::ValueEnum;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+pub enum LogFormat {
+    /// A line of text, ending in its fields as name=value
+    Text,
+    /// One JSON object a line
+    Json,
+}
+
+pub fn start(filter: Targets, format: LogFormat) {
+    let to_stderr = tracing_subscriber::fmt::layer().with_writer(std::io::stderr);
+    let to_stderr = match format {
+        LogFormat::Text => to_stderr.boxed(),
+        LogFormat::Json => to_stderr.json().flatten_event(true).boxed(),
+    };
+    tracing_subscriber::registry().with(to_stderr).with(filter).init();
+}

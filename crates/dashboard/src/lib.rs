@@ -1,0 +1,66 @@
+//! What a master serves over HTTP: the dashboard, Prometheus metrics and health checks.
+//!
+//! It is an ordinary client of the leader, on a thread of its own in every master. So it takes no time from the
+//! coordinator's thread beyond its questions, any master can answer, and the charts outlive a leader.
+//!
+//! ```text
+//! browser ─▶ gateway (the user's certificate) ─▶ any master's port ─▶ routes ─▶ monitor ─▶ the leader
+//! ```
+
+mod assets;
+mod fleet;
+pub mod gateway;
+mod http;
+mod metrics;
+mod monitor;
+mod routes;
+mod series;
+mod timeline;
+
+use std::sync::Arc;
+
+use stepwise_transport::Security;
+use stepwise_transport::web::Visitor;
+use tokio::sync::{Semaphore, mpsc};
+
+use crate::monitor::Monitor;
+
+/// The connections that are served at once: of those with credentials, and again of those without.
+const VISITORS: usize = 256;
+
+/// The master that a dashboard is served by.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Its address.
+    pub address: String,
+    /// Those of the other masters.
+    pub peers: Vec<String>,
+    /// A node's credentials.
+    pub security: Security,
+}
+
+/// Starts the dashboard's thread, which serves whoever is sent to it, until the sender is dropped.
+pub fn start(config: Config) -> std::io::Result<mpsc::Sender<Visitor>> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let monitor = Arc::new(Monitor::new(config)?);
+    let (sender, visitors) = mpsc::channel(VISITORS);
+    std::thread::Builder::new()
+        .name("dashboard".into())
+        .spawn(move || runtime.block_on(serve(monitor, visitors)))?;
+    Ok(sender)
+}
+
+async fn serve(monitor: Arc<Monitor>, mut visitors: mpsc::Receiver<Visitor>) {
+    tokio::spawn(monitor.clone().keep_sampling());
+    let [members, strangers] = [(); 2].map(|()| Arc::new(Semaphore::new(VISITORS)));
+    while let Some(Visitor { peer, address, stream }) = visitors.recv().await {
+        let seats = if peer.is_some() { &members } else { &strangers };
+        let Ok(seat) = seats.clone().try_acquire_owned() else { continue };
+        let monitor = monitor.clone();
+        let answer = move |request| routes::answer(monitor.clone(), peer.clone(), address, request);
+        tokio::spawn(async move {
+            http::serve(stream, answer).await;
+            drop(seat);
+        });
+    }
+}

@@ -1,0 +1,127 @@
+//! Who may ask for what, and what they get.
+
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+
+use hyper::{Method, StatusCode, header};
+use serde_json::json;
+use stepwise_protocol::client::{Error, Reply};
+use stepwise_protocol::watch::Watch;
+use stepwise_transport::Peer;
+
+use crate::http::{Request, Response, json, respond, text};
+use crate::monitor::{Monitor, State};
+use crate::{assets, metrics, timeline};
+
+/// With several, the last is in the steady state, and the work that overlaps it shows too.
+const TRACED_STEPS: u32 = 4;
+/// Another site's page cannot make a browser send this.
+pub const SAME_ORIGIN: &str = "x-stepwise";
+const NEEDS_CREDENTIALS: &str = "This cluster uses TLS. Run `stepwise dashboard` with your credentials.";
+
+pub async fn answer(
+    monitor: Arc<Monitor>,
+    peer: Option<Peer>,
+    from: SocketAddr,
+    request: Request,
+) -> Response {
+    match (request.uri().path(), peer) {
+        ("/healthz", _) => text(StatusCode::OK, "alive"),
+        ("/readyz", _) if monitor.state().is_fresh() => text(StatusCode::OK, "ready"),
+        ("/readyz", _) => text(StatusCode::SERVICE_UNAVAILABLE, "no leader answers"),
+        (_, None) => text(StatusCode::FORBIDDEN, NEEDS_CREDENTIALS),
+        _ if is_rebound(&monitor, from, &request) => {
+            text(StatusCode::FORBIDDEN, "that is not this host's name")
+        }
+        (_, Some(Peer::Node)) => route(&monitor, None, request).await,
+        (_, Some(Peer::User(name))) => route(&monitor, Some(name), request).await,
+    }
+}
+
+/// Whether this may be a page from elsewhere, whose owner has pointed its name at the loopback address.
+fn is_rebound(monitor: &Monitor, from: SocketAddr, request: &Request) -> bool {
+    let Some(named) = request.headers().get(header::HOST) else { return false };
+    let named = named.to_str().unwrap_or_default();
+    let host = named.rsplit_once(':').map_or(named, |(host, _)| host).trim_matches(['[', ']']);
+    let is_known = host == "localhost" || host.parse::<IpAddr>().is_ok() || named == monitor.config.address;
+    monitor.config.security.tls().is_none() && from.ip().to_canonical().is_loopback() && !is_known
+}
+
+async fn route(monitor: &Monitor, user: Option<String>, request: Request) -> Response {
+    let parameter = |wanted: &str| {
+        let mut pairs = form_urlencoded::parse(request.uri().query().unwrap_or_default().as_bytes());
+        pairs.find(|(name, _)| name == wanted).map_or_else(String::new, |(_, value)| value.into_owned())
+    };
+    let (workspace, this) = (parameter("workspace"), &monitor.config.address);
+    match (request.method(), request.uri().path()) {
+        (&Method::GET, "/metrics") => {
+            monitor.refresh_fleet().await;
+            respond(StatusCode::OK, metrics::TYPE, metrics::render(&monitor.state(), this, user.as_deref()))
+        }
+        (&Method::GET, "/api/overview") => {
+            monitor.refresh_fleet().await;
+            json(&overview(&monitor.state(), this, user.as_deref()))
+        }
+        (&Method::GET, "/api/history") => match monitor.state().chronicle(&workspace, user.as_deref()) {
+            Some(chronicle) if parameter("range") == "day" => json(&chronicle.day.points()),
+            Some(chronicle) => json(&chronicle.recent.points()),
+            None => {
+                text(StatusCode::FORBIDDEN, format!("there is no workspace '{workspace}' that you may open"))
+            }
+        },
+        (&Method::GET, "/api/tasks") => json(&monitor.state().fleet.tasks(&parameter("machine"))),
+        (&Method::GET, "/api/plans") => present(monitor.ask(Watch::Plans(workspace), user).await).await,
+        (&Method::POST, "/api/trace") if request.headers().contains_key(SAME_ORIGIN) => {
+            present(monitor.ask(Watch::Trace(workspace, TRACED_STEPS), user).await).await
+        }
+        (method, path) => match assets::find(path) {
+            Some((content_type, contents)) if method != Method::POST => {
+                respond(StatusCode::OK, content_type, contents)
+            }
+            _ => text(StatusCode::NOT_FOUND, "there is no such page"),
+        },
+    }
+}
+
+fn overview(state: &State, this: &str, user: Option<&str>) -> serde_json::Value {
+    let workspaces = state.workspaces(user).map(|(vitals, chronicle)| {
+        let latency = chronicle.latency_of_late();
+        json!({
+            "status": vitals.status,
+            "steps_per_minute": vitals.steps_per_minute,
+            "p50": latency.quantile(0.5),
+            "p99": latency.quantile(0.99),
+            "saved_seconds_ago": chronicle.saved_seconds_ago(),
+            "stalled_seconds": chronicle.stalled_seconds(),
+            "unsaved_steps": vitals.unsaved_steps(),
+            "rollbacks": vitals.rollbacks,
+            "last_rollback": vitals.last_rollback,
+            "plans": vitals.plans,
+        })
+    });
+    json!({
+        "served_by": this,
+        "user": user,
+        "fresh": state.is_fresh(),
+        "leader": state.pulse.leader,
+        "term": state.pulse.term,
+        "masters": state.pulse.masters,
+        "store_error": state.pulse.store_error,
+        "workspaces": workspaces.collect::<Vec<_>>(),
+        "machines": state.fleet.machines(&state.pulse.slow_machines),
+    })
+}
+
+async fn present(outcome: Result<Reply, Error>) -> Response {
+    match outcome {
+        Ok(Reply::Plans(plans)) => json(&plans),
+        // A large trace takes long enough to keep a health check waiting.
+        Ok(Reply::Traced(trace)) => tokio::task::spawn_blocking(|| json(&timeline::view(*trace)))
+            .await
+            .unwrap_or_else(|error| text(StatusCode::INTERNAL_SERVER_ERROR, error)),
+        Ok(_) => text(StatusCode::BAD_GATEWAY, "the leader's answer makes no sense"),
+        Err(Error::Denied(why)) => text(StatusCode::FORBIDDEN, why),
+        Err(Error::Overloaded(why)) => text(StatusCode::CONFLICT, why),
+        Err(error) => text(StatusCode::SERVICE_UNAVAILABLE, error),
+    }
+}

@@ -1,0 +1,49 @@
+//! Answers those who watch.
+
+use super::Coordinator;
+use super::outbox::Caller;
+use crate::WorkspaceId;
+use crate::client::{Error, Reply};
+use crate::watch::{Pulse, Watch};
+
+impl Coordinator {
+    pub(super) fn watch(&mut self, caller: Caller, watch: Watch, user: Option<&str>) -> Result<(), Error> {
+        let reply = match watch {
+            Watch::Pulse => Reply::Pulse(self.pulse(user)),
+            Watch::Plans(name) => {
+                Reply::Plans(self.workspaces[&self.find(&name, user)?].plan_views(&self.cx))
+            }
+            Watch::Trace(name, steps) => {
+                let id = self.find(&name, user)?;
+                let workspace =
+                    self.workspaces.get_mut(&id).expect("each workspace in the ledger is running");
+                return workspace.trace(&mut self.cx, caller, steps);
+            }
+        };
+        self.cx.out.reply(caller, Ok(reply));
+        Ok(())
+    }
+
+    fn pulse(&self, user: Option<&str>) -> Pulse {
+        let open = self.workspaces.iter().filter(|&(&id, _)| self.cx.book(id).admits(user));
+        let workspaces = open.zip(self.workspace_statuses(user));
+        let slow = self.cx.machines().filter(|&(id, _)| self.cx.gauges.is_slow(id));
+        Pulse {
+            term: self.cx.leadership.term,
+            leader: self.cx.leadership.address.clone(),
+            masters: self.cx.leadership.masters.clone(),
+            slow_machines: slow.map(|(_, entry)| entry.name.clone()).collect(),
+            store_error: self.cx.store_error.clone(),
+            workspaces: workspaces
+                .map(|((_, workspace), status)| workspace.vitals(&self.cx, status))
+                .collect(),
+        }
+    }
+
+    fn find(&self, name: &str, user: Option<&str>) -> Result<WorkspaceId, Error> {
+        let mut books = self.cx.ledger.workspaces.iter().map(|(&id, state)| (id, &state.book));
+        let found = books.find(|(_, book)| book.name == name && book.admits(user));
+        let denied = || Error::Denied(format!("there is no workspace '{name}' that you may open"));
+        found.map(|(id, _)| id).ok_or_else(denied)
+    }
+}

@@ -1,0 +1,177 @@
+//! What the leader tells those who watch: dashboards, metrics and the command line. None of it needs a session.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::client::{Checkpoint, WorkspaceStatus};
+use crate::{PlanId, Term};
+
+/// A question for the leader.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Watch {
+    /// Answered by `Reply::Pulse`. It is small however many machines there are.
+    Pulse,
+    /// Where the named workspace's compiled steps run. Answered by `Reply::Plans`.
+    Plans(String),
+    /// Traces the named workspace's next few steps. Answered by `Reply::Traced`.
+    Trace(String, u32),
+}
+
+/// How every workspace is doing.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Pulse {
+    /// The leader's term. Whatever is counted "in this term" starts again with the next.
+    pub term: Term,
+    /// The leader's address.
+    pub leader: String,
+    /// Every master's address.
+    pub masters: Vec<String>,
+    /// What the checkpoint store last said, if it is failing.
+    pub store_error: Option<String>,
+    /// The machines that plans are avoiding, because they answer others late.
+    pub slow_machines: Vec<String>,
+    /// Those that the caller may open.
+    pub workspaces: Vec<Vitals>,
+}
+
+/// How one workspace is doing.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Vitals {
+    /// What `Status` says of it.
+    pub status: WorkspaceStatus,
+    /// Tells it from any other workspace that has had its name.
+    pub identity: String,
+    /// The users who may open it, unless anyone may.
+    pub users: Option<Vec<String>>,
+    /// Commits over the last ten seconds or so.
+    pub steps_per_minute: f64,
+    /// From a step's arrival at the leader to its commit, for the steps of this term.
+    pub latency: Histogram,
+    /// Unknown unless it was saved in this term.
+    pub saved_seconds_ago: Option<f64>,
+    /// Those that are kept, oldest first.
+    pub checkpoints: Vec<Checkpoint>,
+    /// How many times it has lost steps.
+    pub rollbacks: u32,
+    /// Why it last did.
+    pub last_rollback: Option<String>,
+    /// Its installed plans.
+    pub plans: Vec<PlanId>,
+}
+
+impl Vitals {
+    /// Whether this user may see it. The operator, who is no user, may.
+    pub fn admits(&self, user: Option<&str>) -> bool {
+        user.zip(self.users.as_ref()).is_none_or(|(user, users)| users.iter().any(|name| name == user))
+    }
+
+    /// The steps that a rollback would lose now, or a few more just after one.
+    pub fn unsaved_steps(&self) -> u64 {
+        self.status.step.0.saturating_sub(self.status.checkpoint.as_ref().map_or(0, |saved| saved.step.0))
+    }
+}
+
+/// Where one compiled step runs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PlanView {
+    /// Its installation.
+    pub id: PlanId,
+    /// The predicted time per step.
+    pub predicted_seconds: f64,
+    /// The planner's own account.
+    pub explanation: String,
+    /// The names of its machines. The other fields give positions in this list.
+    pub machines: Vec<String>,
+    /// Its variables, and then its operations.
+    pub parts: Vec<GraphPart>,
+    /// From which machine, to which, and the predicted bytes a step.
+    pub traffic: Vec<(u32, u32, u64)>,
+}
+
+/// A variable, or all the operations that run on one set of tasks.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GraphPart {
+    /// The variable's name and type, or none for operations.
+    pub variable: Option<(String, String)>,
+    /// Each operation's name, and the user's line behind it.
+    pub operations: Vec<(String, String)>,
+    /// The machines that have it, and the names of their tasks that do.
+    pub homes: Vec<(u32, Vec<String>)>,
+}
+
+/// Durations, counted in buckets that are each 19% wider than the last.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Histogram {
+    counts: Vec<u64>,
+    /// The sum of them all.
+    pub seconds: f64,
+}
+
+impl Histogram {
+    const FIRST_BOUND: f64 = 0.000_25;
+    const PER_DOUBLING: usize = 4;
+    /// The last has no bound, and starts at 65 seconds.
+    const BUCKETS: usize = 18 * Self::PER_DOUBLING + 2;
+
+    fn bound(bucket: f64) -> f64 {
+        Self::FIRST_BOUND * (bucket / Self::PER_DOUBLING as f64).exp2()
+    }
+
+    /// Counts one more.
+    pub fn record(&mut self, took: Duration) {
+        let bucket = ((took.as_secs_f64() / Self::FIRST_BOUND).log2() * Self::PER_DOUBLING as f64).ceil();
+        self.counts.resize(Self::BUCKETS, 0);
+        self.counts[(bucket as usize).min(Self::BUCKETS - 1)] += 1;
+        self.seconds += took.as_secs_f64();
+    }
+
+    /// How many there are.
+    pub fn count(&self) -> u64 {
+        self.counts.iter().sum()
+    }
+
+    /// Adds what `now` has counted since it was `before`.
+    pub fn add_growth(&mut self, before: &Self, now: &Self) {
+        self.counts.resize(Self::BUCKETS, 0);
+        for (bucket, (sum, count)) in self.counts.iter_mut().zip(&now.counts).enumerate() {
+            *sum += count.saturating_sub(before.counts.get(bucket).copied().unwrap_or(0));
+        }
+        self.seconds += now.seconds - before.seconds;
+    }
+
+    /// The seconds that this share of them took at most, unless there are none.
+    pub fn quantile(&self, share: f64) -> Option<f64> {
+        let mut left = share * self.count() as f64;
+        self.counts.iter().enumerate().find_map(|(bucket, &count)| {
+            left -= count as f64;
+            (count > 0 && left <= 0.0).then(|| Self::bound(bucket as f64 + left / count as f64))
+        })
+    }
+
+    /// For bounds that double, how many took no longer.
+    pub fn doublings(&self) -> impl Iterator<Item = (f64, u64)> {
+        let up_to = |bucket| (Self::bound(bucket as f64), self.counts.iter().take(bucket + 1).sum());
+        (0..Self::BUCKETS - 1).step_by(Self::PER_DOUBLING).map(up_to)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn quantiles_of_a_stretch_are_within_a_few_percent() {
+        let mut all = Histogram::default();
+        [Duration::ZERO, Duration::from_secs(1000)].into_iter().for_each(|took| all.record(took));
+        let before = all.clone();
+        (1..=1000).for_each(|millis| all.record(Duration::from_millis(millis)));
+        let mut stretch = Histogram::default();
+        assert_eq!(stretch.quantile(0.5), None);
+        stretch.add_growth(&before, &all);
+        for share in [0.1, 0.5, 0.99] {
+            assert!((stretch.quantile(share).unwrap() / share - 1.0).abs() < 0.05);
+        }
+        assert_eq!(all.doublings().last(), Some((65.536, 1001)));
+    }
+}

@@ -1,0 +1,81 @@
+# Example alerts. Every master reports the whole cluster, so each rule takes one master's word, with `max`.
+groups:
+  - name: stepwise-cluster
+    rules:
+      - alert: StepwiseNoLeader
+        expr: max(stepwise_has_leader) == 0 or absent(stepwise_has_leader)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: No master has a leader, so no step can commit.
+      - alert: StepwiseMasterDown
+        expr: up{job="stepwise"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The master at {{ $labels.instance }} does not answer.
+      - alert: StepwiseStoreFailing
+        expr: max(stepwise_store_failing) == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: The checkpoint store is failing.
+      - alert: StepwiseMachineDown
+        expr: max by (machine) (stepwise_machine_up) == 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.machine }} is down."
+      - alert: StepwiseMachineSlow
+        # A slow machine is given another chance now and then, so it is not marked all the time.
+        expr: max by (machine) (avg_over_time(stepwise_machine_slow[10m])) > 0.5
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.machine }} is slow."
+
+  - name: stepwise-workspaces
+    rules:
+      - record: workspace:stepwise_steps_per_minute
+        expr: 60 * max by (workspace) (rate(stepwise_steps_committed_total[1m]))
+      - alert: StepwiseStalled
+        expr: workspace:stepwise_steps_per_minute == 0 and max by (workspace) (stepwise_steps_pending) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.workspace }} has steps waiting, and none commits."
+      - alert: StepwiseBehindSchedule
+        # Put in the rate that your job needs.
+        expr: workspace:stepwise_steps_per_minute > 0 < 900
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: '{{ $labels.workspace }} commits only {{ $value | printf "%.0f" }} steps a minute.'
+      - alert: StepwiseSlowSteps
+        expr: >
+          max by (workspace) (histogram_quantile(0.99, rate(stepwise_step_latency_seconds_bucket[5m]))) > 2
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: One step in a hundred of {{ $labels.workspace }} takes over 2 seconds.
+      - alert: StepwiseStepsLost
+        expr: max by (workspace) (increase(stepwise_steps_lost_total[10m])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.workspace }} rolled back to a checkpoint."
+      - alert: StepwiseNotSaving
+        # Holds for a workspace that has never been saved, too.
+        expr: >
+          max by (workspace) (stepwise_steps_unsaved) > 0
+          unless min by (workspace) (stepwise_checkpoint_age_seconds) < 60
+          and workspace:stepwise_steps_per_minute > 0
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.workspace }} is training, and has saved nothing for 15 minutes."
+      - alert: StepwiseMissingCopies
+        expr: max by (workspace) (stepwise_missing_copies) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: Shards of {{ $labels.workspace }} have no second copy.

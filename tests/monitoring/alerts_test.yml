@@ -1,0 +1,33 @@
+# For `promtool test rules`. Two masters report each figure, and one alert must come of them.
+rule_files: [../../deploy/prometheus/alerts.yml]
+evaluation_interval: 15s
+tests:
+  - interval: 15s
+    input_series:
+      - {series: 'stepwise_has_leader{instance="a"}', values: 1x200}
+      - {series: 'stepwise_has_leader{instance="b"}', values: 0x200}
+      - {series: 'stepwise_machine_up{instance="a",machine="m"}', values: 1x20 0x180}
+      - {series: 'stepwise_machine_up{instance="b",machine="m"}', values: 1x20 0x180}
+      # A change of leader, when the count starts again, and later a stall.
+      - series: 'stepwise_steps_committed_total{instance="a",workspace="night"}'
+        values: 0+500x20 100+500x79 39600x100
+      - {series: 'stepwise_steps_pending{instance="a",workspace="night"}', values: 16x200}
+      - {series: 'stepwise_steps_unsaved{instance="a",workspace="night"}', values: 1+500x200}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: StepwiseNoLeader}
+      - {eval_time: 4m, alertname: StepwiseMachineDown}
+      - eval_time: 7m
+        alertname: StepwiseMachineDown
+        exp_alerts: [{exp_labels: {machine: m, severity: ticket}, exp_annotations: {summary: m is down.}}]
+      - {eval_time: 7m, alertname: StepwiseStalled}
+      - {eval_time: 20m, alertname: StepwiseBehindSchedule}
+      - eval_time: 20m
+        alertname: StepwiseNotSaving
+        exp_alerts:
+          - exp_labels: {workspace: night, severity: page}
+            exp_annotations: {summary: "night is training, and has saved nothing for 15 minutes."}
+      - eval_time: 30m
+        alertname: StepwiseStalled
+        exp_alerts:
+          - exp_labels: {workspace: night, severity: page}
+            exp_annotations: {summary: "night has steps waiting, and none commits."}
