@@ -1,6 +1,6 @@
 """Stepwise: a distributed engine for stateful dataflow graphs, where every step is a transaction."""
 
-from stepwise import data, init, layers, metrics, nn, optim, random, schedules
+from stepwise import data, init, launch, layers, metrics, nn, optim, random, schedules
 from stepwise._core import __version__
 from stepwise._fit.loop import FitReport, fit
 from stepwise._graph.conditions import when

@@ -1,6 +1,7 @@
 //! The `stepwise` executable: every node of a cluster, and the commands that people type.
 
 mod commands;
+mod config;
 mod local;
 mod logs;
 mod process;
@@ -9,10 +10,10 @@ mod tasks;
 
 use std::process::ExitCode;
 
-use clap::{CommandFactory, Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use commands::{
-    allow, completion, credentials, export, inspect, maintain, masters, nodes, python, simulate, up, watch,
-    workspaces,
+    allow, completion, credentials, export, inspect, launch, maintain, masters, nodes, python, simulate, up,
+    watch, workspaces,
 };
 
 /// A step makes some 100,000 small allocations across a cluster, most of them with cold caches.
@@ -42,6 +43,13 @@ enum Command {
     Demo(python::Forwarded),
     /// Run a whole cluster on this machine, until `down` or Ctrl-C
     Up(Box<up::Up>),
+    /// Run a whole cluster on Slurm or Ray
+    Launch(Box<launch::Launch>),
+    /// Check a configuration file
+    Config {
+        /// The TOML file, as `--config` takes it
+        file: std::path::PathBuf,
+    },
     /// Stop the cluster that `up` started
     Down(up::Down),
     /// Show a cluster's masters, machines and workspaces
@@ -88,7 +96,7 @@ fn main() -> ExitCode {
     // Agents start tasks by the hundred, so a task does not even parse arguments or set up logging.
     let outcome = match std::env::args_os().nth(1) {
         Some(command) if command == "task" => stepwise_worker::run_task().map_err(Into::into),
-        _ => run(Arguments::parse().command),
+        _ => parse().and_then(run),
     };
     outcome.map_or_else(
         |error: anyhow::Error| {
@@ -99,10 +107,20 @@ fn main() -> ExitCode {
     )
 }
 
+fn parse() -> anyhow::Result<Command> {
+    let arguments: Vec<_> = std::env::args_os().collect();
+    let matches = config::configure(Arguments::command(), &arguments)?.get_matches_from(arguments);
+    Ok(Arguments::from_arg_matches(&matches).unwrap_or_else(|error| error.exit()).command)
+}
+
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Demo(arguments) => arguments.run("stepwise.demo"),
         Command::Up(up) => up.run(),
+        Command::Launch(launch) => launch.run(),
+        Command::Config { file } => {
+            config::apply(Arguments::command(), &file).map(|_| println!("{} is valid.", file.display()))
+        }
         Command::Down(down) => down.run(),
         Command::Status(status) => status.run(),
         Command::Workspaces(workspaces) => workspaces.run(),
@@ -120,6 +138,6 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Bench(arguments) => arguments.run("stepwise.bench"),
         Command::Chaos(arguments) => arguments.run("stepwise.chaos"),
         Command::Simulate(simulate) => simulate.run(),
-        Command::Completion(completion) => completion.run(Arguments::command()),
+        Command::Completion(completion) => completion.run(config::configure(Arguments::command(), &[])?),
     }
 }

@@ -5,6 +5,7 @@ pub mod completion;
 pub mod credentials;
 pub mod export;
 pub mod inspect;
+pub mod launch;
 pub mod maintain;
 pub mod masters;
 pub mod nodes;

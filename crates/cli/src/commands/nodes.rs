@@ -30,7 +30,7 @@ Examples:
 /// What every node is told.
 #[derive(Args)]
 struct Node {
-    /// Where other nodes reach it, if not at the address it listens at
+    /// Where other nodes reach it [default: where it listens; or, for 0.0.0.0, by the host's name]
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
     /// The nodes' folder from `stepwise credentials`. Turns on mutual TLS
@@ -154,6 +154,8 @@ impl Agent {
         ]
         .concat();
         let Self { join, listen, spare, read_roots, node: Node { advertise, insecure, .. }, .. } = self;
+        // As a master does, so that one file can serve every machine.
+        let advertise = advertise.or_else(|| listen.starts_with("0.0.0.0:").then(process::host_name));
         Ok(stepwise_worker::run_agent(AgentConfig {
             name,
             join,

@@ -11,7 +11,7 @@ use clap::Args;
 #[derive(Args)]
 pub struct Forwarded {
     #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
-    arguments: Vec<OsString>,
+    pub(super) arguments: Vec<OsString>,
 }
 
 impl Forwarded {

@@ -159,6 +159,7 @@ impl Cluster {
         let mut command = Command::new(std::env::current_exe()?);
         command.args(&node.flags).arg(format!("--listen={}", node.address));
         command.arg(format!("--die-with={}", std::process::id())).env_remove("STEPWISE_NODE_CREDENTIALS");
+        command.env_remove(crate::config::VARIABLE);
         command
             .args(self.node_credentials.iter().map(|folder| format!("--credentials={}", folder.display())));
         // A group of its own holds an agent's tasks too, and keeps the terminal's Ctrl-C from reaching them.

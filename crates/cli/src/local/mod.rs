@@ -10,4 +10,5 @@ mod supervisor;
 
 pub use cluster::{Cluster, Description, Options};
 pub use folder::{DEFAULT_DATA, Folder};
+pub use layout::Size;
 pub use supervisor::{Supervision, supervise};

@@ -19,6 +19,7 @@ pub(super) enum Packet<M> {
     Message(M),
 }
 
+/// Its layout must never change: it is how two releases tell each other apart.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Hello {
     pub(super) protocol: u16,

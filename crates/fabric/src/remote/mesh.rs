@@ -352,11 +352,15 @@ impl<M: Cargo> Mesh<M> {
     /// Checks a peer's hello, answers it if the peer dialled, and makes this the peer's link.
     fn greet(&mut self, token: Token, theirs: Hello) -> io::Result<PeerId> {
         let (id, link) = (theirs.from, &self.links[&token]);
+        if theirs.protocol != PROTOCOL_VERSION {
+            let error =
+                stepwise_transport::Error::Version { ours: PROTOCOL_VERSION, theirs: theirs.protocol };
+            tracing::warn!(peer = id, %error, "refused another agent");
+            return Err(malformed(error));
+        }
         let expected = Hello { from: theirs.to, to: id, ..theirs };
         if self.hello(id) != Some(expected) || link.peer.is_some_and(|dialled| dialled != id) {
-            return Err(malformed(
-                "the peer belongs to another cluster or version, or wants another machine",
-            ));
+            return Err(malformed("the peer belongs to another cluster, or wants another machine"));
         }
         if !link.stream.is_from_node() {
             return Err(malformed("the peer is not a node"));

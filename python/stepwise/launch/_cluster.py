@@ -1,0 +1,228 @@
+"""A launched cluster: bringing it up, keeping it whole, and taking it down."""
+
+from __future__ import annotations
+
+import atexit
+import contextlib
+import fcntl
+import functools
+import getpass
+import os
+import re
+import threading
+import time
+import weakref
+from collections.abc import Callable
+from concurrent.futures import TimeoutError
+from pathlib import Path
+from typing import Any
+
+from stepwise._local import executable
+from stepwise._session.connection import Connection
+from stepwise._session.remote import RemoteSession, connect
+from stepwise.errors import Error, LaunchError
+from stepwise.launch._manager import Manager, Place, Request, Slot
+from stepwise.launch._nodes import LOG, Node, listen_host
+from stepwise.launch._plan import Machine, Plan, run_command
+
+POLL_SECONDS = 0.1
+WATCH_SECONDS = 0.5
+ABSENCE_SECONDS = 20.0
+"""How long the leader may miss a machine that the manager still thinks is running. It is under the default
+grace for shards, so that a replacement is there when they are loaded again."""
+
+
+class LaunchedCluster:
+    """A cluster on Slurm or Ray, under mutual TLS. Make one with `sw.launch.slurm` or `sw.launch.ray`."""
+
+    def __init__(self, plan: Plan, manager: Manager) -> None:
+        self.data: Path = plan.data
+        """Its folder. Each node's log is in `logs/`."""
+        self.store: str = plan.store
+        """Where its checkpoints go."""
+        self.credentials: Path = plan.data / "credentials" / "users" / _user()
+        """The launching user's credentials."""
+        self.address: str = ""
+        """The masters' addresses, as `sw.connect` takes them."""
+        self._plan, self._manager = plan, manager
+        self._masters: list[Node] = []
+        self._agents: dict[str, Node] = {}
+        self._addresses: list[str] = []
+        self._ending: list[Slot] = []
+        self._missed_since: dict[str, float] = {}
+        self._sessions: weakref.WeakSet[RemoteSession] = weakref.WeakSet()
+        self._owner, self._cleanup = os.getpid(), contextlib.ExitStack()
+        self._cleanup.callback(manager.close)
+        atexit.register(self.close)
+        try:
+            self._start()
+        except BaseException:
+            self.close()
+            raise
+
+    def session(self, workspace: str = "default", run: str | None = None) -> RemoteSession:
+        """Opens a session. See `sw.connect`."""
+        session = connect(self.address, workspace, run, credentials=self.credentials)
+        self._sessions.add(session)
+        return session
+
+    def status(self) -> dict[str, Any]:
+        """The cluster as its leader sees it, as `stepwise status --json` gives it."""
+        return self._connection.call("Status")
+
+    def close(self) -> None:
+        """Ends its sessions and its nodes, and gives their room back. What was not saved is lost."""
+        if os.getpid() == self._owner:
+            atexit.unregister(self.close)
+            for session in list(self._sessions):
+                session.close(wait=False)
+            self._cleanup.close()
+
+    def __enter__(self) -> LaunchedCluster:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def __repr__(self) -> str:
+        return f"<LaunchedCluster on {type(self._manager).__name__} at {self.address}, in {self.data}>"
+
+    def _start(self) -> None:
+        self._deadline = time.monotonic() + self._plan.patience
+        self._claim_folder()
+        self._cleanup.callback(self._end_nodes)
+        # One at a time, so that each can keep off the others' hosts.
+        for index in range(self._plan.masters):
+            taken = tuple(master.place.host for master in self._masters)
+            request = Request(f"master-{index}", 1, self._log(f"master-{index}"), avoid=taken)
+            master = Node(self._manager, request, functools.partial(self._master_command, index))
+            self._masters.append(master)
+            self._wait_until(master.locate)
+            master.pin()
+            self._addresses.append(f"{master.place.address}:{master.place.port}")
+        self.address = ",".join(self._addresses)
+        self._connection = Connection(self.address, None, self.credentials)
+        self._cleanup.callback(self._connection.close, wait=False)
+        for machine in self._plan.machines:
+            request = Request(machine.name, self._plan.cpus(machine), self._log(machine.name))
+            command = functools.partial(self._agent_command, machine)
+            self._agents[machine.name] = Node(self._manager, request, command)
+        self._wait_until(self._is_ready)
+
+        stop = threading.Event()
+        watcher = threading.Thread(target=self._watch, args=(stop,), name="stepwise-launch", daemon=True)
+        watcher.start()
+        self._cleanup.callback(watcher.join)
+        self._cleanup.callback(stop.set)
+
+    def _claim_folder(self) -> None:
+        (self.data / "logs").mkdir(parents=True, exist_ok=True)
+        lock = self._cleanup.enter_context((self.data / "launch.lock").open("w"))
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise LaunchError(f"a cluster is already running in {self.data}") from None
+        except OSError as error:  # Some parallel file systems are mounted without locks.
+            LOG.warning("cannot lock %s, so take care not to launch twice in it: %s", self.data, error)
+        if not self.credentials.exists():
+            run_command("credentials", self.data / "credentials", "--user", self.credentials.name)
+
+    def _log(self, name: str) -> Path:
+        path = self.data / "logs" / f"{name}.log"
+        path.touch()
+        return path
+
+    def _command(self, role: str, *flags: str) -> list[str]:
+        config = [f"--config={self._plan.config}"] if self._plan.config else []
+        return [str(executable()), role, *config, f"--credentials={self.data}/credentials/node", *flags]
+
+    def _master_command(self, index: int, _: Place) -> list[str]:
+        host, _, port = self._addresses[index].rpartition(":")
+        where = (
+            f"--listen={listen_host(host)}:{port}",
+            f"--advertise={host}:{port}",
+            f"--peers={self.address}",
+        )
+        return self._command("master", *where, f"--data={self.data}/master-{index}", f"--store={self.store}")
+
+    def _agent_command(self, machine: Machine, place: Place) -> list[str]:
+        where = f"--listen={listen_host(place.address)}:0", f"--advertise={place.address}"
+        return self._command("agent", f"--join={self.address}", *where, *machine.flags)
+
+    def _nodes(self) -> list[Node]:
+        return [*self._masters, *self._agents.values()]
+
+    def _wait_until(self, is_done: Callable[[], object]) -> None:
+        while not is_done():
+            # So early, a failure is most likely a mistake that trying again would only repeat.
+            for node in filter(Node.has_ended, self._nodes()):
+                raise LaunchError(f"{node.request.name} did not start:\n{node.last_words()}")
+            if time.monotonic() > self._deadline:
+                queued = [node.request.name for node in self._nodes() if node.place is None]
+                why = f"still waiting for room: {', '.join(queued)}" if queued else f"see {self.data}/logs"
+                raise LaunchError(f"the cluster was not ready in {self._plan.patience} s; {why}")
+            time.sleep(POLL_SECONDS)
+
+    def _is_ready(self) -> bool:
+        for node in self._nodes():
+            node.advance()
+        if any(node.started is None for node in self._nodes()):
+            return False
+        machines = self._machines() or {}
+        return all(
+            name in machines and machines[name]["up"] and all(task["up"] for task in machines[name]["tasks"])
+            for name in self._agents
+        )
+
+    def _machines(self) -> dict[str, Any] | None:
+        """None if no leader says."""
+        with contextlib.suppress(Error, TimeoutError):
+            return {it["name"]: it for it in self._connection.start("Status").result(timeout=2)["machines"]}
+        return None
+
+    def _watch(self, stop: threading.Event) -> None:
+        while not stop.wait(WATCH_SECONDS):
+            try:
+                self._mend()
+            except Exception:  # The manager may be down for a while, and the cluster runs on without it.
+                LOG.exception("could not look after the cluster")
+                stop.wait(ABSENCE_SECONDS)
+
+    def _mend(self) -> None:
+        for node in filter(Node.has_ended, self._nodes()):
+            self._replace(node, "has ended")
+        # A manager takes minutes to notice a dead host, and never notices a frozen process.
+        machines, now = self._machines(), time.monotonic()
+        missed = [
+            name
+            for name, node in self._agents.items()
+            if machines is not None and node.started is not None and not machines.get(name, {}).get("up")
+        ]
+        self._missed_since = {name: self._missed_since.get(name, now) for name in missed}
+        for name, since in self._missed_since.items():
+            if now - since > ABSENCE_SECONDS:
+                self._replace(self._agents[name], "does not answer")
+        for node in self._nodes():
+            node.advance()
+        for slot in [slot for slot in self._ending if slot.has_ended()]:
+            self._ending.remove(slot)
+            slot.wait()
+
+    def _replace(self, node: Node, why: str) -> None:
+        self._ending.append(node.slot)
+        node.replace(why)
+
+    def _end_nodes(self) -> None:
+        slots = [node.slot for node in self._nodes() if node.slot is not None]
+        for slot in slots:
+            slot.cancel()
+        for slot in slots + self._ending:
+            slot.wait()
+
+
+def _user() -> str:
+    """The login name, as far as a certificate can hold it."""
+    with contextlib.suppress(KeyError, OSError):
+        if re.fullmatch(r"[A-Za-z0-9][\w.@-]{0,63}", name := getpass.getuser(), re.ASCII):
+            return name
+    return "user"

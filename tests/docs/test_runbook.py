@@ -1,0 +1,272 @@
+"""Causes each failure in docs/runbook.md, and follows its section: every block in order, and all of them."""
+
+import contextlib
+import os
+import re
+import shutil
+import signal
+import socket
+import subprocess
+import time
+
+import numpy as np
+import pytest
+import safetensors.numpy
+from pages import ROOT, blocks
+
+import stepwise as sw
+from stepwise._local import executable
+
+SECTIONS = dict(part.split("\n", 1) for part in (ROOT / "docs/runbook.md").read_text().split("\n## ")[1:])
+DRILLS = {}
+
+
+def drill(heading, **settings):
+    return lambda function: DRILLS.setdefault(heading, (function, settings))[0]
+
+
+def eventually(probe):
+    deadline = time.monotonic() + 120
+    while not probe():
+        assert time.monotonic() < deadline, "it never happened"
+        time.sleep(0.1)
+
+
+class Site:
+    """Five steps are saved, and three more are not. Machines 0 and 1 hold shards, and 2 and 3 compute."""
+
+    def __init__(self, cluster, section, folder, copies):
+        self.cluster, self.blocks, self.folder = cluster, blocks(section), folder
+        self.session, g = cluster.session("ranker"), sw.Graph(copies=copies)
+        counts, ids = g.variable("counts", (4,), "int64", shards=2), g.input("ids", (4,), "int64")
+        ones = sw.replicate(lambda ids: counts[ids] * 0 + 1, 2)(ids)
+        self.step, self.batch = self.session.compile(updates=[counts.add(ones)]), {"ids": np.arange(4)}
+        self.names = {"os": os, "sw": sw, "session": self.session, "step": self.step, "batch": self.batch}
+        self.train(5)
+        self.session.save()
+        self.train(3)
+
+    def train(self, steps):
+        return sw.fit(self.step, [self.batch] * steps, final_save=False)
+
+    def goes_on_from(self, count):
+        self.train(2)
+        assert self.session.read("counts").tolist() == [count + 2] * 4
+
+    def shell(self, code, **variables):
+        done = subprocess.run(
+            ["bash", "-ec", code], cwd=self.folder, env=os.environ | variables, stdout=subprocess.PIPE
+        )
+        assert done.returncode == 0
+        return done.stdout.decode()
+
+    def follow(self, until="", **variables):
+        """Runs the next block; and again, as an operator would, `until` its output shows this."""
+        language, code = self.blocks.pop(0)
+        if language == "python":
+            return exec(code, self.names)
+        eventually(lambda: re.search(until, self.shell(code, **variables)))
+
+    def send(self, name, how=signal.SIGKILL):
+        def node():
+            nodes = self.cluster.nodes("master" if name.startswith("master") else "agent")
+            return next(it for it in nodes if it.name == name)
+
+        os.kill(node().pid, how)
+        eventually(lambda: how != signal.SIGKILL or node().pid is None)
+        return node()
+
+    def masters(self):
+        return [master.name for master in self.cluster.nodes("master")]
+
+    def restart_without_logs(self, names):
+        for master in [self.send(name) for name in names]:
+            shutil.rmtree(master.data)
+        for name in names:
+            self.cluster.restart(name)
+
+    def is_told_of_a_loss(self):
+        with pytest.raises(sw.StepsLost) as lost:
+            retrying(lambda: self.step.run(self.batch, key="after"))
+        assert not lost.value.exact
+        self.session.acknowledge(lost.value)
+
+
+def retrying(call):
+    for _ in range(3):
+        with contextlib.suppress(sw.Unavailable, sw.OutcomeUnknown):
+            return call()
+    return call()
+
+
+WELL = r"(?s)(.*(leader|follower)){3}"
+
+
+@drill("An operation fails on bad input")
+def bad_input(site):
+    site.names["batch"] = {"ids": np.array([0, 1, 2, 99])}
+    site.follow()
+    site.step.run(site.batch, key="batch-17")
+    site.goes_on_from(9)
+
+
+@drill("A compute machine dies or freezes")
+def compute_machine(site):
+    site.send("machine-2")
+    site.follow(until="machine-2 +DOWN")
+    site.goes_on_from(8)
+    site.cluster.restart("machine-2", wait=True)
+    site.goes_on_from(10)
+
+
+@drill("A shard is unreachable", shard_grace=600)
+def unreachable(site):
+    site.send("machine-0", signal.SIGSTOP)
+    with pytest.raises(sw.Unavailable, match=r"shard \d of 'counts' is on parameter-0"):
+        site.step.run(site.batch)
+    site.follow(until="machine-0 +DOWN")
+    site.send("machine-0", signal.SIGCONT)
+    site.goes_on_from(8)
+
+
+@drill("A shard is lost and has a copy", copies=2)
+def with_copy(site):
+    site.send("machine-0")
+    site.goes_on_from(8)
+    site.follow(until="(?s)machine-0 +DOWN.*MISSING COPIES")
+    site.cluster.restart("machine-0", wait=True)
+    eventually(lambda: site.cluster.status()["workspaces"][0]["missing_copies"] == 0)
+    assert not site.session.losses()
+
+
+@drill("A shard is lost and has no copy")
+def without_copy(site):
+    site.cluster.restart("machine-0", wait=True)
+    eventually(lambda: site.cluster.status()["workspaces"][0]["lost_steps"] == 3)
+    site.follow(until="ranker")
+    site.follow()
+    site.goes_on_from(5)
+
+
+@drill("The leader dies")
+def leader(site):
+    dead = site.send(site.cluster.leader().name)
+    site.goes_on_from(8)
+    site.follow(until=f"{dead.address} +UNREACHABLE")
+
+
+@drill("There is no quorum of masters")
+def no_quorum(site):
+    missing = [name for name in site.masters() if name != site.cluster.leader().name]
+    for name in missing:
+        site.send(name)
+    with pytest.raises(sw.OutcomeUnknown) as unknown:
+        site.step.run(site.batch)
+    site.follow(until="(?s)(.*UNREACHABLE){2}")
+    for name in missing:
+        site.cluster.restart(name)
+    site.names["error"] = unknown.value
+    site.follow()
+    site.goes_on_from(9)
+
+
+@drill("A master returns on an old or empty disk")
+def empty_disk(site):
+    site.restart_without_logs(site.masters()[:1])
+    site.follow(until=WELL)
+    site.goes_on_from(8)
+
+
+@drill("Most or all masters restart together")
+def restart_together(site):
+    for name in site.masters():
+        site.send(name)
+    for name in site.masters()[:2]:
+        site.cluster.restart(name)
+    eventually(lambda: subprocess.run([executable(), "masters"], capture_output=True).returncode == 0)
+    site.follow(until="(?s)(.*waiting){2}")
+    site.follow()
+    site.is_told_of_a_loss()
+    site.goes_on_from(5)
+
+
+@drill("The masters' log is gone or old")
+def log_gone(site):
+    site.restart_without_logs(site.masters())
+    site.is_told_of_a_loss()
+    site.follow(until="ranker")
+    site.follow(STORE=site.cluster.store)
+    assert safetensors.numpy.load_file(site.folder / "model.safetensors")["counts"].tolist() == [5] * 4
+    site.goes_on_from(5)
+
+
+@drill("A frozen node wakes after being replaced", copies=2)
+def zombie(site):
+    site.send("machine-0", signal.SIGSTOP)
+    site.goes_on_from(8)
+    site.send("machine-0", signal.SIGCONT)
+    site.follow(until="machine-0 +up")
+    site.goes_on_from(10)
+
+
+@drill("Replacing a master")
+def replace_master(site):
+    cluster = site.cluster
+    (config := site.folder / "stepwise.toml").write_text(
+        f'[master]\npeers = "{cluster.address}"\nstore = "{cluster.store}"\n'
+        f'credentials = "{os.environ["STEPWISE_CREDENTIALS"]}"\n'
+    )
+    with socket.create_server(("127.0.0.3", 0)) as probe:
+        new = f"127.0.0.3:{probe.getsockname()[1]}"
+    old = site.send(cluster.leader().name)
+    start = f"exec 3>&1 >/dev/null\n{{ {site.blocks.pop(0)[1]} }} 3>&-; echo $! >&3"
+    newcomer = int(site.shell(start, CONFIG=str(config), NEW=new, NEW_DATA="newcomer"))
+    try:
+        site.follow(OLD=old.address, NEW=new)
+        # With another of the first three gone, every commit needs the newcomer.
+        site.send(next(name for name in site.masters() if name != old.name))
+        site.goes_on_from(8)
+    finally:
+        os.kill(newcomer, signal.SIGKILL)
+
+
+@drill("Upgrading")
+def upgrade(site):
+    site.follow()
+    (watch, drain, undrain), stopping = site.blocks[:3], site.blocks[3:]
+    for name in site.masters():
+        site.blocks = [watch]
+        site.cluster.restart(name)
+        site.follow(until=WELL)
+    for index in range(4):
+        site.blocks, machine = [drain, undrain], f"machine-{index}"
+        site.follow(MACHINE=machine)
+        site.cluster.restart(machine, wait=True)
+        site.follow(MACHINE=machine)
+        site.goes_on_from(8 + 2 * index)
+    assert not site.session.losses()
+
+    site.blocks = stopping
+    site.follow()
+    for index in range(4):
+        site.send(f"machine-{index}")
+    site.restart_without_logs(site.masters())
+    for index in range(4):
+        site.cluster.restart(f"machine-{index}", wait=True)
+    site.follow(until="ranker")
+    site.is_told_of_a_loss()
+    site.goes_on_from(16)
+
+
+@pytest.mark.parametrize("heading", SECTIONS)
+def test_the_runbook(heading, tmp_path, monkeypatch):
+    function, settings = DRILLS[heading]
+    grace = settings.get("shard_grace")
+    with sw.local(2, 2, machines=4, masters=3, tls=True, shard_grace=grace) as cluster:
+        monkeypatch.setenv("PATH", str(executable().parent), prepend=os.pathsep)
+        monkeypatch.setenv("STEPWISE_ADDRESS", cluster.address)
+        monkeypatch.setenv("STEPWISE_CREDENTIALS", str(cluster.data / "credentials/node"))
+        monkeypatch.setenv("WORKSPACE", "ranker")
+        site = Site(cluster, SECTIONS[heading], tmp_path, settings.get("copies", 1))
+        function(site)
+        assert site.blocks == []
