@@ -13,6 +13,12 @@ from stepwise._graph.tensor import Tensor
 from stepwise._graph.update import Update, group
 from stepwise._graph.variable import Variable
 from stepwise._local import LocalCluster, Node, local
+from stepwise._ops import creation as _creation
+from stepwise._ops import einsum as _einsum
+from stepwise._ops import elementwise as _elementwise
+from stepwise._ops import indexing as _indexing
+from stepwise._ops import layout as _layout
+from stepwise._ops import reductions as _reductions
 from stepwise._ops.creation import *
 from stepwise._ops.einsum import *
 from stepwise._ops.elementwise import *
@@ -23,7 +29,7 @@ from stepwise._session.allowances import allow
 from stepwise._session.base import Session
 from stepwise._session.maintenance import drain
 from stepwise._session.records import Checkpoint, Commit, Result, VariableInfo
-from stepwise._session.remote import connect
+from stepwise._session.remote import RemoteSession, connect
 from stepwise._session.serial import serial
 from stepwise._session.step import CompiledStep
 from stepwise._session.trace import Trace
@@ -45,6 +51,23 @@ from stepwise.errors import (
     StepsLost,
     Unavailable,
 )
+
+__all__ = [
+    "Cancelled", "Checkpoint", "CheckpointError", "Commit", "CompiledStep", "Denied", "Error", "FitReport",
+    "Graph", "GraphError", "InvalidRequest", "KeyConflict", "LaunchError", "LocalCluster", "Loss", "Node",
+    "OutcomeUnknown", "Overloaded", "PlacementError", "RemoteSession", "Result", "ResultExpired", "Session",
+    "SparseRows", "StepFailed", "StepsLost", "Tensor", "Trace", "Unavailable", "Update", "Variable",
+    "VariableInfo", "all_gather", "all_mean", "all_sum", "allow", "bool_", "cond", "connect", "data",
+    "drain", "fit", "float32", "float64", "grad", "grad_or_none", "group", "init", "int32", "int64",
+    "launch", "layers", "local", "metrics", "nn", "optim", "random", "replica_count", "replica_index",
+    "replicate", "scan", "schedules", "serial", "when", "while_loop",
+]  # fmt: skip
+__all__ += _creation.__all__
+__all__ += _einsum.__all__
+__all__ += _elementwise.__all__
+__all__ += _indexing.__all__
+__all__ += _layout.__all__
+__all__ += _reductions.__all__
 
 
 def __getattr__(name: str) -> object:

@@ -92,6 +92,7 @@ class Loss:
 
     @classmethod
     def from_wire(cls, fields: dict[str, Any]) -> Loss:
+        """Makes one from the leader's record of it."""
         steps, keys = [step for step, _ in fields["steps"]], [key for _, key in fields["steps"]]
         return cls(**{**fields, "steps": steps, "keys": keys})
 
@@ -115,6 +116,7 @@ class StepsLost(Error):
 
     @classmethod
     def from_wire(cls, records: list[dict[str, Any]]) -> StepsLost:
+        """Makes one from the leader's records of the rollbacks."""
         losses = [Loss.from_wire(fields) for fields in records]
         summaries = (
             f"{len(loss.steps) if loss.exact else 'all'} steps after step {loss.restored_step} were undone: "

@@ -32,12 +32,15 @@ class Rows:
     ids: sw.Tensor | None
 
     def read(self, variable: sw.Variable) -> sw.Tensor:
+        """These rows of `variable`."""
         return variable if self.ids is None else variable[self.ids]
 
     def assign(self, variable: sw.Variable, value: sw.Tensor) -> sw.Update:
+        """Sets these rows of `variable`."""
         return variable.assign(value) if self.ids is None else variable.scatter_assign(self.ids, value)
 
     def add(self, variable: sw.Variable, value: sw.Tensor) -> sw.Update:
+        """Adds to these rows of `variable`."""
         return variable.add(value) if self.ids is None else variable.scatter_add(self.ids, value)
 
 

@@ -28,11 +28,17 @@ def _operator(function: str) -> Callable[..., Tensor]:
 
 
 def _both_ways(function: str) -> tuple[Callable[..., Tensor], Callable[..., Tensor]]:
-    return _operator(function), lambda self, other: getattr(sw, function)(other, self)
+    def reflected(self: Tensor, other: Any) -> Tensor:
+        return getattr(sw, function)(other, self)
+
+    return _operator(function), reflected
 
 
 class Tensor:
-    """A value that a step will compute. It has a type and a shape, but no elements until it is fetched."""
+    """A value that a step will compute. It has a type and a shape, but no elements until it is fetched.
+
+    It has NumPy's operators and indexing, and methods such as `x.sum()` for the functions of the same names.
+    """
 
     __slots__ = ("_node", "_nodes", "_output", "dtype", "replicas", "shape")
 

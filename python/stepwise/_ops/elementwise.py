@@ -87,7 +87,11 @@ def _named(function: Callable[..., Tensor], name: str, doc: str) -> Callable[...
 
 def _unary(name: str, doc: str, op: str | None = None, floating: bool = False) -> Callable[[Like], Tensor]:
     native = spec("unary", op=op or name)
-    return _named(lambda x: emit(native, promoted(name, x, floating=floating)), name, doc)
+
+    def function(x: Like) -> Tensor:
+        return emit(native, promoted(name, x, floating=floating))
+
+    return _named(function, name, doc)
 
 
 def _binary(
@@ -103,8 +107,10 @@ def _binary(
 
 
 def _logical(name: str, bitwise: Callable[..., Tensor]) -> Callable[..., Tensor]:
-    doc = f"`{bitwise.__name__}` of the operands as booleans."
-    return _named(lambda *operands: bitwise(*(astype(x, bool) for x in operands)), name, doc)
+    def function(*operands: Like) -> Tensor:
+        return bitwise(*(astype(x, bool) for x in operands))
+
+    return _named(function, name, f"`{bitwise.__name__}` of the operands as booleans.")
 
 
 negative = _unary("negative", "`-x`.", "neg")

@@ -16,7 +16,9 @@ class Result:
 
     __slots__ = ("_fetches", "_form", "key", "seconds", "step")
 
-    def __init__(self, step: int, key: str, seconds: float, fetches: dict[Hashable, np.ndarray], form: Form):
+    def __init__(
+        self, step: int, key: str, seconds: float, fetches: dict[Hashable, np.ndarray], form: Form
+    ) -> None:
         self.step = step
         """Its place in the workspace's order."""
         self.key = key
@@ -51,12 +53,15 @@ class Result:
         return True
 
     def keys(self) -> KeysView[Hashable]:
+        """The fetches' names, or else their positions."""
         return self._fetches.keys()
 
     def values(self) -> ValuesView[np.ndarray]:
+        """The fetched arrays, in order."""
         return self._fetches.values()
 
     def items(self) -> ItemsView[Hashable, np.ndarray]:
+        """Each fetch's name and array."""
         return self._fetches.items()
 
     def __repr__(self) -> str:
@@ -96,6 +101,7 @@ class VariableInfo:
 
     @classmethod
     def from_wire(cls, fields: dict[str, Any]) -> VariableInfo:
+        """Makes one from the leader's reply."""
         held = tuple(fields["homes"]), tuple(map(tuple, fields["standbys"]))
         return cls(fields["name"], np.dtype(fields["dtype"]), tuple(fields["shape"]), *held)
 

@@ -1,0 +1,43 @@
+site_name: Stepwise
+site_description: A distributed engine for stateful dataflow graphs, where every step is a transaction
+strict: true
+use_directory_urls: false
+hooks: [scripts/docs_hooks.py]
+
+# The hooks write reference/, and list under "More" any page of docs/ that is not named here.
+nav:
+  - index.md
+  - Learn: [tutorial.md, from-tensorflow.md, onnx.md]
+  - Operate: [launching.md, plain-machines.md, runbook.md]
+
+validation:
+  links: {anchors: warn}
+
+theme:
+  name: material
+  font: false
+  features: [content.code.copy, navigation.sections, navigation.footer]
+  palette:
+    - {media: "(prefers-color-scheme: light)", scheme: default, primary: teal}
+    - {media: "(prefers-color-scheme: dark)", scheme: slate, primary: teal}
+
+markdown_extensions:
+  - admonition
+  - pymdownx.superfences
+  - toc: {permalink: true, toc_depth: 3}
+
+plugins:
+  - search
+  - mkdocstrings:
+      handlers:
+        python:
+          paths: [python]
+          options:
+            filters: ["!^_", "^__call__$"]
+            members_order: source
+            merge_init_into_class: true
+            separate_signature: true
+            show_root_heading: true
+            show_root_full_path: false
+            show_signature_annotations: true
+            show_source: false
