@@ -8,7 +8,7 @@ hooks: [scripts/docs_hooks.py]
 nav:
   - index.md
   - Learn: [tutorial.md, from-tensorflow.md, onnx.md]
-  - Operate: [launching.md, plain-machines.md, runbook.md]
+  - Operate: [launching.md, plain-machines.md, monitoring.md, runbook.md]
 
 validation:
   links: {anchors: warn}
