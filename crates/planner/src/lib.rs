@@ -43,23 +43,16 @@ pub fn plan(request: &Request) -> Result<(Plan, Vec<Homes>), GraphError> {
     let links = links::Links::new(request.cluster);
     let cluster = links.island(request.cluster, request.homes);
     let flow = flow::Flow::new(request.step, costs);
-    let finalists = place::place(&flow, &cluster, request.homes, request.placer)?;
-    let (variables, known) = (request.step.graph.variables(), (request.homes, request.standbys));
-    let standbys = place::place_standbys(variables, known, &finalists[0].homes, &cluster)?;
-    let work_out = |placement: place::Placement| {
-        let net = partition::insert_transfers(lower::lower(&flow, &placement), &links, costs);
-        let net = partition::mirror_writes(net, &standbys, &links, costs);
-        let (messages, urgency) = (partition::bundle(&net), predict::urgency(&net, costs));
-        let most_in_flight = memory::steps_that_fit(&flow, &cluster, &placement, &net, &urgency)?;
-        let model = Model::new(&net, &messages, &urgency, most_in_flight);
-        Ok((model.forecast(&cluster, costs), model, placement, net, messages, urgency))
+    let search = |is_cautious| {
+        let finalists = place::place(&flow, &cluster, request.homes, request.placer, is_cautious)?;
+        let drafts =
+            finalists.into_iter().map(|placement| Draft::new(request, &flow, &cluster, &links, placement));
+        let seconds =
+            |draft: &Result<Draft, _>| draft.as_ref().map_or(f64::INFINITY, |draft| draft.forecast.seconds);
+        drafts.min_by(|a, b| seconds(a).total_cmp(&seconds(b))).expect("there is a placement")
     };
-    let finalists = finalists.into_iter().map(work_out);
-    let seconds = |outcome: &Result<(Forecast, _, _, _, _, _), GraphError>| {
-        outcome.as_ref().map_or(f64::INFINITY, |finalist| finalist.0.seconds)
-    };
-    let (forecast, model, placement, net, messages, urgency) =
-        finalists.min_by(|a, b| seconds(a).total_cmp(&seconds(b))).expect("there is a placement")?;
+    let Draft { placement, standbys, net, messages, urgency, model, forecast } =
+        search(false).or_else(|_| search(true))?;
     let operations = net.work.iter().filter(|work| work.is_operation()).count() as u64;
     let report = explain::Report {
         flow: &flow,
@@ -80,4 +73,42 @@ pub fn plan(request: &Request) -> Result<(Plan, Vec<Homes>), GraphError> {
         description,
     };
     Ok((plan, placement.homes))
+}
+
+/// One placement, worked out in full.
+struct Draft {
+    placement: place::Placement,
+    standbys: Vec<Standbys>,
+    net: net::Net,
+    messages: Vec<partition::Message>,
+    urgency: Vec<f64>,
+    model: Model,
+    forecast: Forecast,
+}
+
+impl Draft {
+    fn new(
+        request: &Request,
+        flow: &flow::Flow,
+        cluster: &Cluster,
+        links: &links::Links,
+        placement: place::Placement,
+    ) -> Result<Self, GraphError> {
+        let (costs, known) = (request.costs, (request.homes, request.standbys));
+        let standbys = place::place_standbys(flow.graph.variables(), known, &placement.homes, cluster)?;
+        let net = partition::insert_transfers(lower::lower(flow, &placement), links, costs);
+        let net = partition::mirror_writes(net, &standbys, links, costs);
+        let (messages, urgency) = (partition::bundle(&net), predict::urgency(&net, costs));
+        let most_in_flight = memory::steps_that_fit(flow, cluster, &placement, &net, &urgency)?;
+        let model = Model::new(&net, &messages, &urgency, most_in_flight);
+        Ok(Self {
+            forecast: model.forecast(cluster, costs),
+            placement,
+            standbys,
+            net,
+            messages,
+            urgency,
+            model,
+        })
+    }
 }

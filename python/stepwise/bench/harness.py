@@ -12,6 +12,7 @@ from typing import Any
 from stepwise.bench import figures, files, recording, verify
 from stepwise.bench.checkpoints import checkpoints
 from stepwise.bench.crowd import crowd
+from stepwise.bench.engine import executor, planning
 from stepwise.bench.irregular import irregular
 from stepwise.bench.job import Client, Tasks
 from stepwise.bench.larkspur import gangs, heavy, larkspur
@@ -33,6 +34,8 @@ STUDIES: dict[str, Callable[[Options], dict[str, Any]]] = {
     "checkpoints": checkpoints,
     "crowd": crowd,
     "swarm": swarm,
+    "executor": executor,
+    "planning": planning,
 }
 """Benchmarks that are not one training run, and have figures of their own."""
 DIFFERENCES_SHOWN = 5

@@ -19,6 +19,7 @@ use dice::Dice;
 use room::Room;
 pub use shards::place_shards;
 pub(crate) use shards::row_bytes;
+use singles::Setting;
 use stepwise_graph::{GraphError, Origin};
 
 use crate::flow::Flow;
@@ -39,12 +40,14 @@ pub(crate) struct Placement {
     pub free_bytes: Vec<u64>,
 }
 
-/// Gives one placement, or a few that only a full prediction can tell apart.
+/// Gives one placement, or a few that only a full prediction can tell apart. If `is_cautious`, it allows memory
+/// for every tensor at once.
 pub(crate) fn place(
     flow: &Flow,
     cluster: &Cluster,
     homes: &[Option<Homes>],
     placer: Placer,
+    is_cautious: bool,
 ) -> Result<Vec<Placement>, GraphError> {
     if cluster.tasks.is_empty() {
         let message = "the cluster has no tasks".into();
@@ -54,14 +57,33 @@ pub(crate) fn place(
     room.avoid(flow.costs);
     let mut constraints = Constraints::resolve(flow, cluster)?;
     let affinity = affinity::Affinity::find(flow);
+    let drifters = if placer == Placer::Cost {
+        variables::drifters(flow, &constraints, &affinity, homes)
+    } else {
+        Vec::new()
+    };
     let homes = variables::place(flow, &mut room, &constraints, &affinity, homes)?;
     constraints.settle_variables(flow, &room, &homes)?;
     let spreads = replicas::place(flow, &mut room, &mut constraints)?;
     let root = choose_root(flow, &mut room, &homes, &spreads);
     let placement =
         Placement { root, homes, spreads, tasks: Vec::new(), free_bytes: room.free_bytes.clone() };
-    let finalists = singles::place(flow, &mut room, &constraints, &affinity, &placement, placer)?;
-    Ok(finalists.into_iter().map(|tasks| Placement { tasks, ..placement.clone() }).collect())
+    let affinity = Some(&affinity).filter(|_| placer == Placer::Cost);
+    let mut setting = Setting {
+        flow,
+        constraints: &constraints,
+        affinity,
+        placement: &placement,
+        drifters: &drifters,
+        is_cautious,
+    };
+    let finalists = singles::place(setting, &mut room, placer)?;
+    if !finalists.is_empty() {
+        return Ok(finalists);
+    }
+    // The variables fit nowhere that the search took them, so they keep the homes that they were first given.
+    setting.drifters = &[];
+    singles::place(setting, &mut room, placer)
 }
 
 /// Feeds should enter beside replicas. Otherwise the root is best with the dense variables: the step starts

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use stepwise_graph::{GraphError, Op, Variable, VariableRef};
+use stepwise_graph::{GraphError, Op, UpdateKind, Variable, VariableRef};
 
 use super::Room;
 use super::affinity::Affinity;
@@ -41,6 +41,31 @@ pub(super) fn place(
     }
     (0..variables.len() as u32).try_for_each(|variable| housing.place_near(VariableRef(variable)))?;
     Ok(housing.homes.into_iter().flatten().collect())
+}
+
+/// The families of new variables that should go wherever the operations that use them do. Nothing else may depend
+/// on where they are.
+pub(super) fn drifters<'a>(
+    flow: &Flow,
+    constraints: &Constraints,
+    affinity: &'a Affinity,
+    homes: &[Option<Homes>],
+) -> Vec<&'a Vec<VariableRef>> {
+    let variables = flow.graph.variables();
+    let mut is_tied = packed_variables(flow);
+    for (variable, reference) in variables.iter().zip((0..).map(VariableRef)) {
+        is_tied[reference.index()] |= homes[reference.index()].is_some()
+            || variable.shards > 1
+            || variable.constraint != Default::default();
+        near(flow, reference).into_iter().for_each(|target| is_tied[target.index()] = true);
+    }
+    for (id, node) in flow.nodes() {
+        if let Anchor::Variable(variable) = constraints.anchor(id) {
+            is_tied[variable.index()] |=
+                !matches!(node.op, Op::Read(_) | Op::Update(_, UpdateKind::Add | UpdateKind::Assign));
+        }
+    }
+    affinity.families.iter().filter(|family| family.iter().all(|member| !is_tied[member.index()])).collect()
 }
 
 fn near(flow: &Flow, variable: VariableRef) -> Option<VariableRef> {

@@ -5,9 +5,6 @@ mod calibrate;
 mod model;
 mod steady;
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-
 pub use calibrate::{Calibration, Observation, Spent, Timing, quantile};
 pub use model::Model;
 use model::{Job, Kind};
@@ -21,7 +18,7 @@ use crate::{Cluster, Costs, Place};
 pub struct Forecast {
     /// The time per step in the steady state.
     pub seconds: f64,
-    /// The same for people, with each of its bounds.
+    /// The same for people, with each of its limits.
     pub text: String,
 }
 
@@ -43,25 +40,28 @@ impl Model {
     pub fn forecast(&self, cluster: &Cluster, costs: &Costs) -> Forecast {
         let priced = Priced::new(self, cluster, costs);
         let window = costs.steps_in_flight.clamp(1, self.most_in_flight);
-        let [latency, chain] = [false, true].map(|chain_alone| priced.one_step(chain_alone));
-        let mut bounds =
-            vec![(chain, format!("{} from reading the variables to updating them", time(chain)))];
-        bounds.extend(
-            priced.busiest_processes(cluster).chain(priced.busiest_wire()).chain(priced.busiest_cores()),
-        );
-        let strictest = bounds.iter().map(|bound| bound.0).fold(f64::MIN_POSITIVE, f64::max);
+        let [latency, chain] = [false, true].map(|chain_alone| steady::one_step(&priced, chain_alone));
+        let mut limits: Vec<_> = priced
+            .busiest_processes(cluster)
+            .chain(priced.busiest_wire())
+            .chain(priced.busiest_cores())
+            .collect();
+        let busiest = limits.iter().map(|limit| limit.0).fold(f64::MIN_POSITIVE, f64::max);
+        // Steps beyond those that keep the bottleneck busy would only queue, and be slow to simulate.
+        let useful = (2.0 * latency / busiest.max(chain)).ceil().max(2.0).min(f64::from(window)) as usize;
+        let roughly = chain.max(latency / f64::from(window));
+        let seconds = steady::period(&priced, useful).unwrap_or(roughly).max(busiest);
         let for_memory =
             if window < costs.steps_in_flight { ", which is all that memory allows" } else { "" };
-        let text = format!("{} for one step alone, over {window} in flight{for_memory}", time(latency));
-        bounds.push((latency / f64::from(window), text));
-        // Steps beyond those that keep the bottleneck busy would only queue, and be slow to simulate.
-        let useful = (2.0 * latency / strictest).ceil().max(2.0).min(f64::from(window)) as usize;
-        let simulated = steady::period(&priced, useful).unwrap_or(0.0);
-        let seconds = bounds.iter().map(|bound| bound.0).fold(simulated, f64::max);
+        limits.push((chain, format!("{} from reading the variables to updating them", time(chain))));
+        limits.push((
+            latency,
+            format!("{} for one step alone, over {window} in flight{for_memory}", time(latency)),
+        ));
         let basis = if costs.timings.is_empty() { "estimated" } else { "measured" };
         let mut text =
-            format!("Predicted cost: {} a step, from {basis} costs. It is no less than:", time(seconds));
-        bounds.iter().for_each(|(_, line)| text += &format!("\n  {line}"));
+            format!("Predicted cost: {} a step, from {basis} costs. What limits it:", time(seconds));
+        limits.iter().for_each(|(_, line)| text += &format!("\n  {line}"));
         Forecast { seconds, text }
     }
 }
@@ -96,47 +96,6 @@ impl<'a> Priced<'a> {
             lags,
             busy,
         }
-    }
-
-    /// The time between a job's end and the start of what follows it, if the network is otherwise idle.
-    fn delay(&self, job: &Job) -> f64 {
-        match job.kind {
-            Kind::Message { is_send: true } => self.costs.message_latency_seconds,
-            Kind::Frame { is_send: true, bytes } => {
-                self.costs.frame_latency_seconds + self.costs.on_wire(bytes) + self.lags[job.process as usize]
-            }
-            _ => 0.0,
-        }
-    }
-
-    /// When the last job ends, if each process takes its jobs as they become ready. For the chain alone, other
-    /// jobs have been done ahead of time, and only writes count as ends.
-    fn one_step(&self, chain_alone: bool) -> f64 {
-        let jobs = &self.model.jobs;
-        let mut clocks = vec![0.0f64; self.busy.len()];
-        let mut waiting: Vec<(u32, f64)> = jobs.iter().map(|job| (job.needs, 0.0)).collect();
-        // Times are never negative, so their bits sort as they do.
-        let sources = (0..jobs.len()).filter(|&index| jobs[index].needs == 0);
-        let mut ready: BinaryHeap<_> = sources.map(|index| Reverse((0f64.to_bits(), index))).collect();
-        let mut end = 0.0f64;
-        while let Some(Reverse((since, index))) = ready.pop() {
-            let job = &jobs[index];
-            let mut passed_on = 0.0;
-            if job.chained || !chain_alone {
-                let clock = &mut clocks[job.process as usize];
-                *clock = clock.max(f64::from_bits(since)) + self.seconds[index];
-                passed_on = *clock + self.delay(job);
-                end = if job.is_write || !chain_alone { end.max(*clock) } else { end };
-            }
-            for &follower in job.followers.iter().filter(|&&follower| (follower as usize) < jobs.len()) {
-                let (needs, since) = &mut waiting[follower as usize];
-                (*needs, *since) = (*needs - 1, since.max(passed_on));
-                if *needs == 0 {
-                    ready.push(Reverse((since.to_bits(), follower as usize)));
-                }
-            }
-        }
-        end
     }
 
     fn busiest_processes(&self, cluster: &Cluster) -> impl Iterator<Item = (f64, String)> {

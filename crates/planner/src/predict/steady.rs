@@ -3,9 +3,9 @@
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
-use super::{Kind, Priced};
+use super::{Job, Kind, Priced};
 
-/// The most jobs to simulate, over all steps. A larger plan makes do with its bounds.
+/// The most jobs to simulate, over all steps. A larger plan makes do with one step.
 const EFFORT: usize = 1_500_000;
 /// How long a process keeps a core that others are waiting for.
 const SLICE_SECONDS: f64 = 2e-3;
@@ -38,7 +38,11 @@ struct Pool {
 
 struct Simulation<'a> {
     priced: &'a Priced<'a>,
+    /// Whether jobs that are not on the chain have been done ahead of time.
+    chain_alone: bool,
     now: f64,
+    /// When a write on the chain last finished.
+    written: f64,
     /// Times are never negative, so their bits sort as they do.
     events: BinaryHeap<Reverse<(u64, Event)>>,
     needs: Vec<u32>,
@@ -48,6 +52,14 @@ struct Simulation<'a> {
     processes: Vec<Process>,
     pool_of: Vec<usize>,
     pools: Vec<Pool>,
+}
+
+/// The time for one step, or for the part of it that leads from late variables to their next versions.
+pub(super) fn one_step(priced: &Priced, chain_alone: bool) -> f64 {
+    let mut simulation = Simulation { chain_alone, ..Simulation::new(priced, 1) };
+    simulation.launch(0);
+    while simulation.advance().is_some() {}
+    if chain_alone { simulation.written } else { simulation.now }
 }
 
 /// The time per step with `window` in flight. They tend to finish in bursts, so one whole window is timed, after
@@ -83,7 +95,9 @@ impl<'a> Simulation<'a> {
         let pool = Pool { free_cores: cores.into(), queue: VecDeque::new() };
         Self {
             priced,
+            chain_alone: false,
             now: 0.0,
+            written: 0.0,
             events: BinaryHeap::new(),
             needs,
             left: vec![jobs.len(); steps],
@@ -92,6 +106,10 @@ impl<'a> Simulation<'a> {
             pools: vec![pool; pool_of.iter().max().map_or(0, |last| last + 1)],
             pool_of,
         }
+    }
+
+    fn counts(&self, job: &Job) -> bool {
+        job.chained || !self.chain_alone
     }
 
     fn launch(&mut self, step: usize) {
@@ -137,7 +155,9 @@ impl<'a> Simulation<'a> {
 
     fn start_next(&mut self, process: usize) {
         let Reverse(turn) = self.processes[process].ready.pop().expect("it is awake for a job");
-        let end = self.now + self.priced.seconds[turn % self.priced.seconds.len()];
+        let job = turn % self.priced.seconds.len();
+        let end =
+            self.now + if self.counts(&self.priced.model.jobs[job]) { self.priced.seconds[job] } else { 0.0 };
         self.events.push(Reverse((end.to_bits(), Event::Finished(turn))));
     }
 
@@ -145,11 +165,14 @@ impl<'a> Simulation<'a> {
         let jobs = &self.priced.model.jobs;
         let (step, job) = (turn / jobs.len(), &jobs[turn % jobs.len()]);
         self.left[step] -= 1;
+        self.written = if job.is_write && job.chained { self.now } else { self.written };
         for &follower in &job.followers {
             let next = step * jobs.len() + follower as usize;
             let arrival = match job.kind {
-                Kind::Message { is_send: true } => self.now + self.priced.delay(job),
-                Kind::Frame { is_send: true, bytes } => {
+                Kind::Message { is_send: true } if self.counts(job) => {
+                    self.now + self.priced.costs.message_latency_seconds
+                }
+                Kind::Frame { is_send: true, bytes } if self.counts(job) => {
                     self.cross(job.process as usize, jobs[follower as usize].process as usize, bytes)
                 }
                 _ => {

@@ -1,10 +1,11 @@
 //! A quick estimate of an assignment's time per step in the steady state.
 
+use super::agenda::Agenda;
 use super::problem::{Problem, Site, Spot};
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Score {
-    /// Outputs beyond the tasks' memory, were all of them kept for the whole step.
+    /// What does not fit in the tasks' memory.
     excess_bytes: u64,
     /// The largest of the chain, the busiest task, the busiest agent, and the latency over the steps in flight.
     pub period: f64,
@@ -42,6 +43,10 @@ pub(super) struct Evaluator<'a> {
     last_received: Vec<usize>,
     /// For each job, when it ends and the job that it last waited for: in a whole step, and in the chain alone.
     ends: [Vec<(f64, Option<usize>)>; 2],
+    /// For each task.
+    agendas: Vec<Agenda>,
+    /// Whether so much is on the chain that a whole step takes little longer.
+    is_mostly_chained: bool,
     /// The last job of the path that bounds the period, if a path does.
     critical: Option<(usize, usize)>,
 }
@@ -49,7 +54,18 @@ pub(super) struct Evaluator<'a> {
 impl<'a> Evaluator<'a> {
     pub fn new(problem: &'a Problem<'a>) -> Self {
         let ends = [(); 2].map(|()| vec![(0.0, None); problem.jobs.len()]);
-        Self { problem, spots: Vec::new(), busy: Vec::new(), last_received: Vec::new(), ends, critical: None }
+        let signed =
+            problem.jobs.iter().map(|job| if job.chained { job.seconds } else { -4.0 * job.seconds });
+        Self {
+            problem,
+            spots: Vec::new(),
+            busy: Vec::new(),
+            last_received: Vec::new(),
+            ends,
+            agendas: vec![Agenda::default(); problem.busy.len()],
+            is_mostly_chained: signed.sum::<f64>() > 0.0 && problem.costs.steps_in_flight > 1,
+            critical: None,
+        }
     }
 
     pub fn score(&mut self, assignment: &[usize]) -> Score {
@@ -58,15 +74,16 @@ impl<'a> Evaluator<'a> {
         self.spots.extend((0..problem.jobs.len()).map(|job| problem.spot(job, assignment)));
         self.tally_work();
         let busiest = self.busy.iter().copied().fold(0.0, f64::max);
-        let shared = costs.shared_cores.map_or(0.0, |cores| self.busy.iter().sum::<f64>() / f64::from(cores));
-        let [(latency, last), (chain, last_update)] =
-            [false, true].map(|chain_alone| self.simulate(chain_alone));
+        let shared = self.busiest_cores();
+        let (chain, last_update) = self.simulate(true);
+        let (latency, last) =
+            if self.is_mostly_chained { (chain, last_update) } else { self.simulate(false) };
         let pipelined = latency / f64::from(costs.steps_in_flight);
         let period = busiest.max(shared).max(chain).max(pipelined);
         self.critical =
             if chain >= period { Some((1, last_update)) } else { (pipelined >= period).then_some((0, last)) };
         let nearly_busiest = self.busy.iter().map(|busy| busy.powi(4)).sum::<f64>().sqrt().sqrt();
-        let smoothed = period + 0.1 * (nearly_busiest + chain) + 0.3 * pipelined;
+        let smoothed = period + 0.2 * (nearly_busiest + chain) + 0.3 * (pipelined + shared);
         Score { excess_bytes: self.excess_bytes(assignment), period, smoothed }
     }
 
@@ -86,6 +103,21 @@ impl<'a> Evaluator<'a> {
         };
         let unit = |job: usize| if let Site::Unit(unit) = problem.jobs[job].site { Some(unit) } else { None };
         jobs.into_iter().filter_map(unit).collect()
+    }
+
+    /// The processor time on the busiest host, for each of its cores. A task that is held back sleeps.
+    fn busiest_cores(&self) -> f64 {
+        let (problem, costs) = (self.problem, self.problem.costs);
+        let (tasks, agents) = self.busy.split_at(problem.busy.len());
+        let mut machines = agents.to_vec();
+        (0..tasks.len()).for_each(|task| {
+            machines[problem.machine_of[task]] += tasks[task] / problem.slowness[task].max(1.0)
+        });
+        match (costs.shared_cores, costs.machine_cores) {
+            (Some(cores), _) => machines.iter().sum::<f64>() / f64::from(cores),
+            (None, Some(cores)) => machines.into_iter().fold(0.0, f64::max) / f64::from(cores),
+            (None, None) => 0.0,
+        }
     }
 
     fn agent(&self, machine: usize) -> usize {
@@ -143,29 +175,28 @@ impl<'a> Evaluator<'a> {
     fn simulate(&mut self, chain_alone: bool) -> (f64, usize) {
         let (problem, ends) = (self.problem, &mut self.ends[usize::from(chain_alone)]);
         let counts = |job: usize| problem.jobs[job].chained || !chain_alone;
-        let mut clocks: Vec<(f64, Option<usize>)> = vec![(0.0, None); problem.busy.len()];
+        self.agendas.iter_mut().for_each(Agenda::clear);
         let mut last = (0.0, 0);
         for index in problem.order.iter().copied().filter(|&job| counts(job)) {
             let (job, spot) = (&problem.jobs[index], self.spots[index]);
-            let (mut start, slowness) = match spot {
-                Spot::Task(task) => (clocks[task], problem.slowness[task]),
-                _ => ((0.0, None), 1.0),
-            };
+            let mut start = (0.0, None);
             for product in job
                 .inputs
                 .iter()
                 .map(|&input| &problem.products[input])
                 .filter(|product| counts(product.maker))
             {
-                let arrival =
-                    ends[product.maker].0 + problem.delay(self.spots[product.maker], spot, product.bytes);
+                let arrival = ends[product.maker].0
+                    + problem.delay(self.spots[product.maker], spot, product.remote_seconds);
                 start = if arrival > start.0 { (arrival, Some(product.maker)) } else { start };
             }
-            let end = start.0 + job.seconds * slowness;
-            ends[index] = (end, start.1);
-            if let Spot::Task(task) = spot {
-                clocks[task] = (end, Some(index));
-            }
+            let (end, blocker) = match spot {
+                Spot::Task(task) => {
+                    self.agendas[task].book(index, start.0, job.seconds * problem.slowness[task])
+                }
+                _ => (start.0 + job.seconds, None),
+            };
+            ends[index] = (end, blocker.or(start.1));
             last = if end > last.0 && (job.is_update || !chain_alone) { (end, index) } else { last };
         }
         last

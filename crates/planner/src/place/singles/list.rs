@@ -141,8 +141,9 @@ impl Schedule<'_> {
     fn cost(&self, index: usize, task: usize, supply: Supply) -> f64 {
         let (problem, weights) = (self.problem, self.weights);
         let seconds = problem.jobs[index].seconds * problem.slowness[task];
-        let onward =
-            self.goals[index].map_or(0.0, |(goal, bytes)| problem.delay(Spot::Task(task), goal, bytes));
+        let onward = self.goals[index].map_or(0.0, |(goal, bytes)| {
+            problem.delay(Spot::Task(task), goal, problem.costs.remote_hop(bytes))
+        });
         let finish = self.clocks[task].max(supply.ready) + seconds + onward;
         let overload = self.overload(self.busy[task], seconds)
             + self.overload(self.agents_busy[problem.machine_of[task]], supply.agent_seconds);
@@ -171,8 +172,9 @@ impl Schedule<'_> {
         let mut supply = Supply::default();
         for &input in &problem.jobs[index].inputs {
             let (product, from) = (&problem.products[input], self.maker_spot(input));
-            supply.ready =
-                supply.ready.max(self.finish[product.maker] + problem.delay(from, to, product.bytes));
+            supply.ready = supply
+                .ready
+                .max(self.finish[product.maker] + problem.delay(from, to, product.remote_seconds));
             if from == to || self.weights.transfers == 0.0 {
                 continue;
             }

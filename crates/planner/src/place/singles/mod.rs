@@ -1,19 +1,23 @@
 //! A task for each operation that runs once.
 
+mod agenda;
 mod evaluate;
 mod list;
+mod multilevel;
 mod problem;
 mod refine;
 
 use evaluate::Evaluator;
 use list::Weights;
+use multilevel::Partitioner;
 use problem::{Problem, Site};
-use stepwise_graph::GraphError;
+use stepwise_graph::{GraphError, VariableRef};
 
 use super::affinity::Affinity;
-use super::{Constraints, Placement, Room};
+use super::shards::shard_bytes;
+use super::{Constraints, Dice, Placement, Room};
+use crate::Placer;
 use crate::flow::Flow;
-use crate::{Placer, TaskId};
 
 /// A task, by its position in the cluster, for each of a problem's units.
 type Assignment = Vec<usize>;
@@ -21,35 +25,60 @@ type Assignment = Vec<usize>;
 /// List scheduling weighs every task for every job. This bounds that product, over all the schedules tried.
 const SCHEDULING_EFFORT: usize = 200_000_000;
 
-/// Gives the assignments that are worth a full prediction: for each, the task of each node.
-pub(super) fn place(
-    flow: &Flow,
-    room: &mut Room,
-    constraints: &Constraints,
-    affinity: &Affinity,
-    placement: &Placement,
-    placer: Placer,
-) -> Result<Vec<Vec<Option<TaskId>>>, GraphError> {
-    let affinity = Some(affinity).filter(|_| placer == Placer::Cost);
-    let problem = Problem::new(flow, room, constraints, affinity, placement)?;
-    let finalists = match placer {
-        Placer::Cost => best_in_steady_state(&problem),
-        Placer::Greedy => vec![list::schedule(&problem, Weights::EARLIEST_FINISH)],
-        Placer::RoundRobin => vec![in_turn(&problem, |unit, _| unit)],
+/// What single operations have to fit around.
+#[derive(Clone, Copy)]
+pub(super) struct Setting<'a> {
+    pub flow: &'a Flow<'a>,
+    pub constraints: &'a Constraints,
+    pub affinity: Option<&'a Affinity>,
+    /// Of the variables and the replicas.
+    pub placement: &'a Placement,
+    /// The families of new variables that are placed along with the operations, whatever homes they have so far.
+    pub drifters: &'a [&'a Vec<VariableRef>],
+    /// Whether to allow memory for every tensor at once.
+    pub is_cautious: bool,
+}
+
+/// Gives the placements that are worth a full prediction.
+pub(super) fn place(setting: Setting, room: &mut Room, placer: Placer) -> Result<Vec<Placement>, GraphError> {
+    let problem = Problem::new(setting, room)?;
+    let assignments = assign(&problem, placer, &mut room.dice);
+    Ok(assignments.iter().filter_map(|assignment| apply(setting, room, &problem, assignment)).collect())
+}
+
+fn assign(problem: &Problem, placer: Placer, dice: &mut Option<Dice>) -> Vec<Assignment> {
+    match placer {
+        Placer::Cost => best_in_steady_state(problem),
+        Placer::Greedy => vec![list::schedule(problem, Weights::EARLIEST_FINISH)],
+        Placer::RoundRobin => vec![in_turn(problem, |unit, _| unit)],
         Placer::Random(_) => {
-            vec![in_turn(&problem, |_, tasks| room.dice.as_mut().map_or(0, |dice| dice.below(tasks)))]
+            vec![in_turn(problem, |_, tasks| dice.as_mut().map_or(0, |dice| dice.below(tasks)))]
         }
-    };
-    let by_node = |assignment: Assignment| {
-        let mut tasks = vec![None; flow.id_limit()];
-        for job in &problem.jobs {
-            if let Site::Unit(unit) = job.site {
-                tasks[job.node.index()] = Some(room.id(assignment[unit]));
-            }
+    }
+}
+
+/// Completes a placement with an assignment, unless the variables would then not fit.
+fn apply(
+    Setting { flow, placement, .. }: Setting,
+    room: &Room,
+    problem: &Problem,
+    assignment: &[usize],
+) -> Option<Placement> {
+    let (tasks, free_bytes) = (vec![None; flow.id_limit()], problem.free_bytes.clone());
+    let mut placement = Placement { tasks, free_bytes, ..placement.clone() };
+    for job in problem.jobs.iter().filter(|job| flow.needs_task(job.node)) {
+        if let Site::Unit(unit) = job.site {
+            placement.tasks[job.node.index()] = Some(room.id(assignment[unit]));
         }
-        tasks
-    };
-    Ok(finalists.into_iter().map(by_node).collect())
+    }
+    for (unit, &task) in problem.units.iter().zip(assignment) {
+        for &variable in &unit.variables {
+            placement.homes[variable.index()] = vec![room.id(task)];
+            let bytes = shard_bytes(&[flow.graph.variable(variable)], 0);
+            placement.free_bytes[task] = placement.free_bytes[task].checked_sub(bytes)?;
+        }
+    }
+    Some(placement)
 }
 
 /// Gives each unit the first task with room, counting from where `start` says among so many tasks.
@@ -100,9 +129,47 @@ fn best_in_steady_state(problem: &Problem) -> Vec<Assignment> {
         let assignment = list::schedule(problem, weights);
         tried.push((evaluator.score(&assignment), assignment));
     }
+    let knob = |name: &str, default: f64| std::env::var(name).map_or(default, |v| v.parse().unwrap());
+    let began = std::time::Instant::now();
+    let listed = tried.iter().map(|(score, _)| score.period).fold(f64::INFINITY, f64::min);
+    let mut partitioner = Partitioner::new(problem);
+    let mut partitions: Vec<(evaluate::Score, f64, multilevel::Partition)> = Vec::new();
+    for attempt in 0..knob("ATTEMPTS", 16.0) as i32 {
+        let period = match partitions.first() {
+            Some(best) if attempt >= 7 => best.1 * [0.85, 1.0, 1.18][attempt as usize % 3],
+            _ => partitioner.least_seconds * 0.5 * 1.6f64.powi(attempt),
+        };
+        let partition = partitioner.partition(period);
+        let score = evaluator.score(&partition.assignment);
+        if knob("V", 0.0) > 0.0 {
+            eprint!(
+                "{:.1}:{:.1}({}) ",
+                period * 1e3,
+                score.period * 1e3,
+                partition.levels.last().map_or(0, |l| *l.iter().max().unwrap())
+            );
+        }
+        partitions.push((score, period, partition));
+        partitions.sort_by(|a, b| a.0.compare(&b.0));
+    }
+    let levels = partitions.first().map_or_else(Vec::new, |best| best.2.levels.clone());
+    if knob("START", 1.0) > 0.0 {
+        tried.extend(partitions.into_iter().map(|(score, _, partition)| (score, partition.assignment)));
+    }
     tried.sort_by(|(a, _), (b, _)| a.compare(b));
-    let refined = refine::refine(problem, &mut evaluator, tried[0].1.clone());
+    let mid = began.elapsed();
+    let refined =
+        refine::refine(problem, &mut evaluator, tried[0].1.clone(), &levels, knob("EFFORT", 2e7) as usize);
     let best = evaluator.score(&refined);
+    if knob("V", 0.0) > 0.0 {
+        eprintln!(
+            "\n  list {:.2} start {:.2} refined {:.2} {mid:.1?} {:.1?}",
+            listed * 1e3,
+            tried[0].0.period * 1e3,
+            best.period * 1e3,
+            began.elapsed()
+        );
+    }
     if !best.clearly_beats(&plain_score) {
         return vec![plain];
     }

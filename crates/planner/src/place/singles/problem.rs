@@ -5,13 +5,15 @@ use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use stepwise_graph::{GraphError, Node, NodeId, Op, VariableRef};
+use stepwise_graph::{GraphError, Node, NodeId, Op, TaskKind, VariableRef};
 
+use super::Setting;
 use crate::Costs;
 use crate::fan::Fan;
 use crate::flow::{Flow, Layout};
 use crate::place::affinity::Affinity;
 use crate::place::constraints::{Allowed, Anchor};
+use crate::place::shards::shard_bytes;
 use crate::place::{Constraints, Placement, Room};
 
 /// Where a job runs.
@@ -42,12 +44,15 @@ pub(super) struct Job {
     /// Whether it depends on a late variable.
     pub chained: bool,
     pub is_update: bool,
+    pub is_read: bool,
 }
 
 /// What one job hands to others.
 pub(super) struct Product {
     pub maker: usize,
     pub bytes: u64,
+    /// The delay in bringing it from one agent to another.
+    pub remote_seconds: f64,
     /// The copies that its own machine sends. Further ones go down a tree, in which each machine that takes one
     /// passes about one on.
     pub source_copies: usize,
@@ -57,8 +62,10 @@ pub(super) struct Product {
 /// Operations that must share a task.
 pub(super) struct Unit {
     pub tasks: Rc<[usize]>,
-    /// The memory of their outputs, were all of them kept for the whole step.
+    /// The memory of its variables, and roughly what its outputs add to a task's peak.
     pub bytes: u64,
+    /// The new variables that will live wherever it runs.
+    pub variables: Vec<VariableRef>,
     pub jobs: SmallVec<[usize; 1]>,
 }
 
@@ -82,13 +89,8 @@ pub(super) struct Problem<'a> {
 }
 
 impl<'a> Problem<'a> {
-    pub fn new(
-        flow: &Flow<'a>,
-        room: &Room,
-        constraints: &Constraints,
-        affinity: Option<&Affinity>,
-        placement: &Placement,
-    ) -> Result<Self, GraphError> {
+    pub fn new(setting: Setting<'a>, room: &Room) -> Result<Self, GraphError> {
+        let Setting { flow, constraints, affinity, placement, drifters, is_cautious } = setting;
         let mut machines: Vec<_> = room.cluster.tasks.iter().map(|task| task.id.machine).collect();
         machines.dedup();
         let machine = |id| machines.iter().position(|&machine| machine == id).expect("it has tasks");
@@ -118,8 +120,10 @@ impl<'a> Problem<'a> {
             root,
             first_products,
             units,
+            holders: None,
             choices,
         };
+        drifters.iter().for_each(|family| builder.add_drifters(family));
         flow.nodes().try_for_each(|(id, _)| builder.add_node(id))?;
         for &fetch in &flow.fetches {
             let inputs =
@@ -127,6 +131,7 @@ impl<'a> Problem<'a> {
             builder.add_job(fetch.node, Site::Fixed(root), 0.0, inputs.into_iter().collect());
         }
         builder.problem.order = builder.problem.by_urgency();
+        builder.problem.charge_memory(is_cautious);
         Ok(builder.problem)
     }
 
@@ -148,13 +153,40 @@ impl<'a> Problem<'a> {
 
     /// The delay in bringing a tensor from one spot to another.
     #[inline]
-    pub fn delay(&self, from: Spot, to: Spot, bytes: u64) -> f64 {
+    pub fn delay(&self, from: Spot, to: Spot, remote_seconds: f64) -> f64 {
         if from == to {
             return 0.0;
         }
         let tasks = [from, to].into_iter().filter(|spot| !matches!(spot, Spot::Agent(_))).count();
-        let between = if self.machine(from) == self.machine(to) { 0.0 } else { self.costs.remote_hop(bytes) };
+        let between = if self.machine(from) == self.machine(to) { 0.0 } else { remote_seconds };
         tasks as f64 * self.costs.local_hop() + between
+    }
+
+    /// How many ordinary tasks' worth of work can be done at once.
+    pub fn cores(&self) -> f64 {
+        let cores =
+            self.costs.shared_cores.or(self.costs.machine_cores.map(|cores| cores * self.machines as u32));
+        self.slowness
+            .iter()
+            .map(|slowness| 1.0 / slowness)
+            .sum::<f64>()
+            .min(cores.map_or(f64::INFINITY, f64::from))
+    }
+
+    /// Charges each unit for its outputs. One that is soon used up counts for less, unless `is_cautious`.
+    fn charge_memory(&mut self, is_cautious: bool) {
+        let mut positions = vec![0; self.jobs.len()];
+        self.order.iter().enumerate().for_each(|(position, &job)| positions[job] = position);
+        for product in &self.products {
+            let Site::Unit(unit) = self.jobs[product.maker].site else { continue };
+            let last = product.readers.iter().map(|&reader| positions[reader]).max().unwrap_or(0);
+            let life = last.saturating_sub(positions[product.maker]) as f64 / self.jobs.len() as f64;
+            let share = if is_cautious { 1.0 } else { (0.25 + 2.0 * life).min(1.0) };
+            if !self.jobs[product.maker].is_read {
+                self.units[unit].bytes =
+                    self.units[unit].bytes.saturating_add((product.bytes as f64 * share) as u64);
+            }
+        }
     }
 
     fn by_urgency(&self) -> Vec<usize> {
@@ -197,11 +229,33 @@ struct Builder<'a, 'b> {
     /// For each node that has a job, the product of its first output. After its last comes one for control edges.
     first_products: Vec<Option<usize>>,
     units: FxHashMap<Anchor, usize>,
+    /// The tasks that may hold a new variable.
+    holders: Option<Rc<[usize]>>,
     /// The tasks to choose among, with the least memory free on any, for each set by its address.
     choices: FxHashMap<*const [usize], (Rc<[usize]>, u64)>,
 }
 
 impl Builder<'_, '_> {
+    /// Makes a unit of some new variables, and gives back the memory of the home that they had for now.
+    fn add_drifters(&mut self, family: &[VariableRef]) {
+        let variables: Vec<_> = family.iter().map(|&variable| self.flow.graph.variable(variable)).collect();
+        let bytes = shard_bytes(&variables, 0);
+        for (&variable, declared) in family.iter().zip(&variables) {
+            let home = self.homes(variable)[0];
+            self.problem.free_bytes[home] += shard_bytes(&[declared], 0);
+            self.units.insert(Anchor::Variable(variable), self.problem.units.len());
+        }
+        let holders =
+            || self.room.choices(&self.constraints.anywhere, Some(TaskKind::Parameter)).swap_remove(0).into();
+        let tasks = self.holders.get_or_insert_with(holders).clone();
+        self.problem.units.push(Unit { tasks, bytes, variables: family.to_vec(), jobs: SmallVec::new() });
+    }
+
+    fn drifting_unit(&self, variable: VariableRef) -> Option<usize> {
+        let unit = self.units.get(&Anchor::Variable(variable)).copied();
+        unit.filter(|&unit| !self.problem.units[unit].variables.is_empty())
+    }
+
     fn add_node(&mut self, id: NodeId) -> Result<(), GraphError> {
         let (flow, node) = (self.flow, self.flow.node(id));
         if flow.layout(id) == Layout::Anywhere {
@@ -216,6 +270,7 @@ impl Builder<'_, '_> {
         let maker = self.add_job(id, site, seconds, inputs);
         let job = &mut self.problem.jobs[maker];
         job.is_update = matches!(node.op, Op::Update(..));
+        job.is_read = matches!(node.op, Op::Read(_));
         job.chained |= matches!(node.op, Op::Read(variable) | Op::Lookup(variable) if flow.late_variables[variable.index()]);
         let first = self.problem.products.len();
         job.outputs = first..first + node.outputs.len() + 1;
@@ -223,7 +278,13 @@ impl Builder<'_, '_> {
         let sizes = flow.outputs(id).map(|output| flow.bytes(output)).chain([0]);
         let product = |bytes| {
             let source_copies = Fan::choose(bytes, usize::MAX, flow.costs).source_copies();
-            Product { maker, bytes, source_copies, readers: SmallVec::new() }
+            Product {
+                maker,
+                bytes,
+                remote_seconds: flow.costs.remote_hop(bytes),
+                source_copies,
+                readers: SmallVec::new(),
+            }
         };
         self.problem.products.extend(sizes.map(product));
         Ok(())
@@ -238,14 +299,33 @@ impl Builder<'_, '_> {
             units[unit].jobs.push(jobs.len());
         }
         let chained = inputs.iter().any(|&input| jobs[products[input].maker].chained);
-        jobs.push(Job { node, site, seconds, inputs, outputs: 0..0, chained, is_update: false });
+        jobs.push(Job {
+            node,
+            site,
+            seconds,
+            inputs,
+            outputs: 0..0,
+            chained,
+            is_update: false,
+            is_read: false,
+        });
         jobs.len() - 1
     }
 
     /// Where a node runs, and for how long.
     fn site(&mut self, id: NodeId) -> Result<(Site, f64), GraphError> {
         let (flow, costs) = (self.flow, self.flow.costs);
-        let seconds = flow.seconds(id) + costs.instruction_seconds;
+        let (name, estimate) = match &flow.node(id).op {
+            Op::Pure(pure) => (pure.name(), flow.seconds(id)),
+            Op::Update(_, _) if flow.node(id).inputs.len() == 1 => {
+                ("write", 2.0 * costs.touch(flow.bytes(flow.node(id).inputs[0])))
+            }
+            _ => ("read", 0.0),
+        };
+        let seconds = (estimate + costs.instruction_seconds) * costs.timings.factor(name, id);
+        if let Some(unit) = flow.node(id).op.variable().and_then(|variable| self.drifting_unit(variable)) {
+            return Ok((Site::Unit(unit), seconds));
+        }
         let (spot, seconds) = match (&flow.node(id).op, flow.layout(id)) {
             _ if flow.needs_task(id) => return Ok((Site::Unit(self.unit(id)?), seconds)),
             (Op::Input { .. }, _) => (self.root, 0.0),
@@ -292,12 +372,14 @@ impl Builder<'_, '_> {
         };
         let tasks = tasks.map_err(|message| flow.graph.blame(id, message))?;
         if is_new {
-            self.problem.units.push(Unit { tasks: tasks.clone(), bytes: 0, jobs: SmallVec::new() });
+            self.problem.units.push(Unit {
+                tasks: tasks.clone(),
+                bytes: 0,
+                variables: Vec::new(),
+                jobs: SmallVec::new(),
+            });
         }
-        let entry = &mut self.problem.units[unit];
-        entry.tasks = tasks;
-        entry.bytes =
-            flow.outputs(id).map(|output| flow.bytes(output)).fold(entry.bytes, u64::saturating_add);
+        self.problem.units[unit].tasks = tasks;
         Ok(unit)
     }
 
@@ -309,7 +391,8 @@ impl Builder<'_, '_> {
         {
             return Some(Allowed::only(self.room.positions(self.placement.spreads[near.index()].as_ref()?)));
         }
-        let home = self.homes(*self.affinity?.updaters.get(&id).filter(|_| self.flow.is_free(id))?)[0];
+        let variable = *self.affinity?.updaters.get(&id).filter(|_| self.flow.is_free(id))?;
+        let home = self.homes(Some(variable).filter(|&variable| self.drifting_unit(variable).is_none())?)[0];
         (self.room.free_bytes[home] >= self.flow.least_memory(id)).then(|| Allowed::only([home]))
     }
 
