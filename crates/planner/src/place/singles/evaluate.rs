@@ -8,7 +8,7 @@ pub(super) struct Score {
     /// What does not fit in the tasks' memory.
     excess_bytes: u64,
     /// The largest of the chain, the busiest task, the busiest agent, and the latency over the steps in flight.
-    pub period: f64,
+    period: f64,
     /// The period, and a little of all that could become the period. A maximum alone is flat almost everywhere.
     smoothed: f64,
 }
@@ -23,8 +23,8 @@ impl Score {
         self.compare(other).is_lt()
     }
 
-    pub fn fits_as_well_as(&self, other: &Self) -> bool {
-        self.excess_bytes <= other.excess_bytes
+    pub fn comes_close_to(&self, other: &Self) -> bool {
+        self.excess_bytes <= other.excess_bytes && self.period <= 1.3 * other.period
     }
 
     /// By more than the error of the estimates. A smaller gain is not worth the hops that bought it.

@@ -1,15 +1,16 @@
 //! A task for each operation that runs once.
 
 mod agenda;
+mod builder;
 mod evaluate;
 mod list;
 mod multilevel;
 mod problem;
 mod refine;
 
-use evaluate::Evaluator;
-use list::Weights;
-use multilevel::Partitioner;
+use evaluate::{Evaluator, Score};
+use list::Aim;
+use multilevel::{Partition, Partitioner};
 use problem::{Problem, Site};
 use stepwise_graph::{GraphError, VariableRef};
 
@@ -22,8 +23,11 @@ use crate::flow::Flow;
 /// A task, by its position in the cluster, for each of a problem's units.
 type Assignment = Vec<usize>;
 
-/// List scheduling weighs every task for every job. This bounds that product, over all the schedules tried.
-const SCHEDULING_EFFORT: usize = 200_000_000;
+/// The jobs to partition, over all attempts. Effort is counted and not timed, so that a plan can be repeated.
+const PARTITIONING_EFFORT: usize = 80_000;
+const MOST_PARTITIONS: usize = 24;
+/// The periods to aim at first, over the least possible. Later attempts are made around the best of these.
+const SCALES: [f64; 8] = [1.0, 1.7, 3.0, 0.6, 5.0, 9.0, 16.0, 32.0];
 
 /// What single operations have to fit around.
 #[derive(Clone, Copy)]
@@ -49,7 +53,7 @@ pub(super) fn place(setting: Setting, room: &mut Room, placer: Placer) -> Result
 fn assign(problem: &Problem, placer: Placer, dice: &mut Option<Dice>) -> Vec<Assignment> {
     match placer {
         Placer::Cost => best_in_steady_state(problem),
-        Placer::Greedy => vec![list::schedule(problem, Weights::EARLIEST_FINISH)],
+        Placer::Greedy => vec![list::schedule(problem, Aim::EarliestFinish)],
         Placer::RoundRobin => vec![in_turn(problem, |unit, _| unit)],
         Placer::Random(_) => {
             vec![in_turn(problem, |_, tasks| dice.as_mut().map_or(0, |dice| dice.below(tasks)))]
@@ -94,91 +98,49 @@ fn in_turn(problem: &Problem, mut start: impl FnMut(usize, usize) -> usize) -> A
     problem.units.iter().enumerate().map(choose).collect()
 }
 
-/// List schedules, from those that care only for latency to those that care mostly for the busiest process. Each
-/// has the weight of finishing early, that of the work of transfers, and a cap as a share of the best period so far.
-const RECIPES: [(f64, f64, f64); 9] = [
-    (1.0, 1.0, f64::INFINITY),
-    (0.05, 1.0, 0.7),
-    (1.0, 1.0, 0.6),
-    (1.0, 6.0, f64::INFINITY),
-    (0.05, 1.0, 0.7),
-    (0.0, 1.0, 0.85),
-    (0.05, 1.0, 0.5),
-    (1.0, 1.0, 0.3),
-    (0.05, 1.0, 0.9),
-];
-
-/// Refines the best of some list schedules. The quick score misses queues at agents, so the runners-up go on too.
+/// Partitions at several scales, and refines the best. The quick score misses queues at agents, so the runners-up and
+/// the simple placers' assignments go on to a full prediction too, if they come close.
 fn best_in_steady_state(problem: &Problem) -> Vec<Assignment> {
     let mut evaluator = Evaluator::new(problem);
-    let plain = list::schedule(problem, Weights { looks_ahead: true, ..Weights::EARLIEST_FINISH });
+    let plain = list::schedule(problem, Aim::EarliestArrival);
     let plain_score = evaluator.score(&plain);
-    let greedy = list::schedule(problem, Weights::EARLIEST_FINISH);
-    let baselines = [greedy, in_turn(problem, |unit, _| unit)];
-    let mut tried = vec![(plain_score, plain.clone())];
-    tried.extend(baselines.iter().map(|assignment| (evaluator.score(assignment), assignment.clone())));
-    let attempts = SCHEDULING_EFFORT / (problem.jobs.len() * problem.slowness.len()).max(1);
-    for (finish, transfers, cap) in RECIPES.into_iter().take(attempts.max(2)) {
-        let period = tried.iter().map(|(score, _)| score.period).fold(f64::INFINITY, f64::min);
-        let weights = Weights {
-            finish,
-            transfers,
-            cap_seconds: cap * period.max(f64::MIN_POSITIVE),
-            looks_ahead: true,
-        };
-        let assignment = list::schedule(problem, weights);
+    let (mut tried, levels) = partitions(problem, &mut evaluator);
+    tried.truncate(4);
+    for assignment in
+        [plain.clone(), list::schedule(problem, Aim::EarliestFinish), in_turn(problem, |unit, _| unit)]
+    {
         tried.push((evaluator.score(&assignment), assignment));
     }
-    let knob = |name: &str, default: f64| std::env::var(name).map_or(default, |v| v.parse().unwrap());
-    let began = std::time::Instant::now();
-    let listed = tried.iter().map(|(score, _)| score.period).fold(f64::INFINITY, f64::min);
-    let mut partitioner = Partitioner::new(problem);
-    let mut partitions: Vec<(evaluate::Score, f64, multilevel::Partition)> = Vec::new();
-    for attempt in 0..knob("ATTEMPTS", 16.0) as i32 {
-        let period = match partitions.first() {
-            Some(best) if attempt >= 7 => best.1 * [0.85, 1.0, 1.18][attempt as usize % 3],
-            _ => partitioner.least_seconds * 0.5 * 1.6f64.powi(attempt),
-        };
-        let partition = partitioner.partition(period);
-        let score = evaluator.score(&partition.assignment);
-        if knob("V", 0.0) > 0.0 {
-            eprint!(
-                "{:.1}:{:.1}({}) ",
-                period * 1e3,
-                score.period * 1e3,
-                partition.levels.last().map_or(0, |l| *l.iter().max().unwrap())
-            );
-        }
-        partitions.push((score, period, partition));
-        partitions.sort_by(|a, b| a.0.compare(&b.0));
-    }
-    let levels = partitions.first().map_or_else(Vec::new, |best| best.2.levels.clone());
-    if knob("START", 1.0) > 0.0 {
-        tried.extend(partitions.into_iter().map(|(score, _, partition)| (score, partition.assignment)));
-    }
     tried.sort_by(|(a, _), (b, _)| a.compare(b));
-    let mid = began.elapsed();
-    let refined =
-        refine::refine(problem, &mut evaluator, tried[0].1.clone(), &levels, knob("EFFORT", 2e7) as usize);
+    let refined = refine::refine(problem, &mut evaluator, tried[0].1.clone(), &levels);
     let best = evaluator.score(&refined);
-    if knob("V", 0.0) > 0.0 {
-        eprintln!(
-            "\n  list {:.2} start {:.2} refined {:.2} {mid:.1?} {:.1?}",
-            listed * 1e3,
-            tried[0].0.period * 1e3,
-            best.period * 1e3,
-            began.elapsed()
-        );
-    }
     if !best.clearly_beats(&plain_score) {
         return vec![plain];
     }
-    let runners_up = tried.into_iter().take(attempts.min(3)).map(|(_, assignment)| assignment);
-    let mut finalists = Vec::new();
-    for assignment in [refined].into_iter().chain(baselines).chain(runners_up) {
-        if !finalists.contains(&assignment) && evaluator.score(&assignment).fits_as_well_as(&best) {
+    let mut finalists = vec![refined];
+    for (score, assignment) in tried.into_iter().take(PARTITIONING_EFFORT / (4 * problem.jobs.len())) {
+        if score.comes_close_to(&best) && !finalists.contains(&assignment) {
             finalists.push(assignment);
         }
     }
     finalists
+}
+
+/// Scored partitions, the best first, and the clusters of that one.
+fn partitions(problem: &Problem, evaluator: &mut Evaluator) -> (Vec<(Score, Assignment)>, Vec<Vec<u32>>) {
+    let mut partitioner = Partitioner::new(problem);
+    let mut found: Vec<(Score, f64, Partition)> = Vec::new();
+    let movable = problem.units.iter().filter(|unit| unit.tasks.len() > 1).count();
+    let attempts = (PARTITIONING_EFFORT / problem.jobs.len().max(1)).clamp(4, MOST_PARTITIONS);
+    for attempt in 0..attempts.min(movable) {
+        let period = match SCALES.get(attempt) {
+            Some(scale) => scale * partitioner.least_seconds,
+            None => found[0].1 * [0.85, 1.0, 1.18][attempt % 3],
+        };
+        let partition = partitioner.partition(period);
+        found.push((evaluator.score(&partition.assignment), period, partition));
+        found.sort_by(|a, b| a.0.compare(&b.0));
+    }
+    let levels = found.first_mut().map_or_else(Vec::new, |best| std::mem::take(&mut best.2.levels));
+    (found.into_iter().map(|(score, _, partition)| (score, partition.assignment)).collect(), levels)
 }

@@ -5,19 +5,20 @@ use super::evaluate::Evaluator;
 use super::problem::{Problem, Site, Spot};
 use crate::place::Dice;
 
+/// Scoring a move visits every job and task. This bounds those visits, over all moves.
+const EFFORT: usize = 6_000_000;
 const MOVES_PER_UNIT: usize = 24;
 
-/// `levels` are clusters of units that may move together. `effort` bounds the visits to jobs and tasks.
+/// `levels` are clusters of units that may move together.
 pub(super) fn refine(
     problem: &Problem,
     evaluator: &mut Evaluator,
     mut assignment: Assignment,
     levels: &[Vec<u32>],
-    effort: usize,
 ) -> Assignment {
     let movable: Vec<usize> =
         (0..problem.units.len()).filter(|&unit| problem.units[unit].tasks.len() > 1).collect();
-    let moves = (effort / (problem.jobs.len() + problem.busy.len())).min(MOVES_PER_UNIT * movable.len());
+    let moves = (EFFORT / (problem.jobs.len() + problem.busy.len())).min(MOVES_PER_UNIT * movable.len());
     if moves == 0 {
         return assignment;
     }
