@@ -18,7 +18,7 @@ CHAINS, CHAIN_LENGTH = 20, 500
 
 def planning(options: Options) -> dict[str, Any]:
     """The time to compile each irregular family, and 100,000 operations, on a running cluster."""
-    graphs = {**FAMILIES, "large": functools.partial(layered, layers=40, columns=122, widths=(16, 128))}
+    graphs = {**FAMILIES, "large": functools.partial(layered, layers=40, columns=128, widths=(16, 128))}
     found: dict[str, Any] = {"benchmark": "planning"}
     with open_site(options) as site:
         site.settle()

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stepwise_graph::ops::{BroadcastTo, ReduceOp, UnaryOp};
+use stepwise_graph::ops::{BinaryOp, BroadcastTo, Matmul, ReduceOp, UnaryOp};
 use stepwise_graph::{Constraint, GraphError, Step, TaskKind, UpdateKind, Value};
 use stepwise_planner::{
     Action, Cluster, Costs, MachineId, Place, Placer, Plan, Request, TaskId, place_shards,
@@ -181,6 +181,61 @@ fn the_cost_placer_predicts_better_than_the_others_and_repeats_itself() {
         assert!(cost <= greedy && cost < round_robin);
         assert!(plan(&step, &cluster).0 == plans[0]);
     }
+}
+
+/// Sixteen tensors of 4 MB that are all needed until the last is made.
+fn hoard(constraint: Constraint) -> Step {
+    let mut s = Sketch::default();
+    let x = s.input("x", DType::F32, &[]);
+    s.context.constraint = constraint;
+    let mut last = s.op(BroadcastTo { shape: vec![Some(1 << 20)] }, &[x]);
+    let next = |_| {
+        last = s.op(UnaryOp::Sin, &[last]);
+        last
+    };
+    let all: Vec<Value> = (0..16).map(next).collect();
+    let total = all.into_iter().rev().reduce(|total, other| s.op(BinaryOp::Mul, &[total, other])).unwrap();
+    let total = s.reduce(ReduceOp::Sum, total, &[0], false);
+    s.step(&[total])
+}
+
+#[test]
+fn a_tasks_memory_bounds_all_its_tensors_together_and_so_the_steps_in_flight() {
+    let mut cluster = cluster(1, 7, 8);
+    cluster.tasks.iter_mut().for_each(|task| task.spec.memory_bytes = 30 << 20);
+    let error = refusal(&hoard(on(&["compute-0"])), &cluster).to_string();
+    assert!(error.contains("would take 67.1 MB at once on compute-0"), "{error}");
+    assert!(running(&plan(&hoard(Constraint::default()), &cluster).0, "sin").len() >= 3);
+    cluster.tasks[1].spec.memory_bytes = 200 << 20;
+    assert_eq!(plan(&hoard(on(&["compute-0"])), &cluster).0.model.most_in_flight(), 3);
+}
+
+#[test]
+fn new_weights_go_where_they_are_used_and_stay_on_parameter_tasks() {
+    let mut s = Sketch::default();
+    let x = s.input("x", DType::F32, &[Some(8), Some(512)]);
+    let lane = |lane| {
+        (0..6).fold(x, |x, layer| {
+            let weights = s.variable(&format!("w{lane}/{layer}"), &[512, 512], 1);
+            let weights = s.read(weights);
+            s.op(Matmul::default(), &[x, weights])
+        })
+    };
+    let ends: Vec<Value> = (0..8).map(lane).collect();
+    let (plan, homes) = plan(&s.step(&ends), &cluster(16, 16, 4));
+    let mut held: BTreeMap<TaskId, usize> = BTreeMap::new();
+    homes.iter().for_each(|homes| *held.entry(homes[0]).or_default() += 1);
+    assert_eq!(running(&plan, "matmul"), held);
+    assert!(held.len() >= 4 && held.keys().all(|task| task.machine < MachineId(4)));
+}
+
+#[test]
+fn a_slow_machine_shows_in_the_old_plans_forecast_and_is_left_out_of_the_new() {
+    let (step, cluster) = (SMALL.step(), cluster(2, 8, 2));
+    let costs = Costs { lags: [(MachineId(2), 0.05)].into(), ..Costs::default() };
+    let (old, new) = (plan(&step, &cluster).0, plan_with(&step, &cluster, Placer::Cost, &costs).unwrap().0);
+    assert!(old.forecast.seconds < 0.01 && old.model.forecast(&cluster, &costs).seconds > 0.05);
+    assert!(new.forecast.seconds < 0.01 && !new.machines.contains_key(&MachineId(2)));
 }
 
 /// Run with `cargo test --release -p stepwise-planner -- --ignored --nocapture`.

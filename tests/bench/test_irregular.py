@@ -1,0 +1,30 @@
+"""Small runs of the irregular families, under every placer."""
+
+import pytest
+
+import stepwise as sw
+from stepwise.bench import Options, run
+from stepwise.bench.irregular import FAMILIES, unequal_tasks
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with sw.local(8, 8, machines=4, **unequal_tasks(Options(parameter_tasks=8, compute_tasks=8))) as cluster:
+        yield cluster
+
+
+@pytest.mark.parametrize("family", FAMILIES)
+def test_every_placer_runs_the_same_graph_and_gets_the_serial_result(cluster, family):
+    settings = {"family": family, "connect": cluster.address, "steps": 2}
+    placers = ["cost", "hand", "greedy", "round_robin"]
+    runs = [
+        run(Options("irregular", placer=placer, verify=placer == "cost", **settings)) for placer in placers
+    ]
+    assert runs[0]["verified"]
+    [(operations, _)] = {(found["operations_as_written"], str(found.get("last_losses"))) for found in runs}
+    assert 2900 < operations < 3200
+
+
+def test_the_executors_benchmark_runs_every_operation():
+    found = run(Options("executor", seconds=0.2))
+    assert found["verified"] and found["operations"] > 10_000
