@@ -6,6 +6,7 @@ use std::time::Duration;
 use stepwise_planner::{Costs, MachineId, quantile};
 
 use super::context::Context;
+use crate::Slack;
 use crate::control::RoundTrip;
 
 /// How far back round trips count, and how often they are looked over.
@@ -34,6 +35,8 @@ pub(super) struct Gauges {
     pub steps: u64,
     /// Grows whenever a machine is found slow or gets another chance.
     pub verdicts: u64,
+    /// Probes are rarer by this much, so they count for as much longer.
+    pub slack: Slack,
     trips: VecDeque<Trip>,
     judged_at: Duration,
     round_trip_seconds: Option<f64>,
@@ -94,12 +97,12 @@ impl Gauges {
     }
 
     pub fn tick(&mut self, now: Duration) {
-        if now - self.judged_at < JUDGE_EVERY {
+        if now - self.judged_at < JUDGE_EVERY * self.slack.factor() {
             return;
         }
         self.judged_at = now;
         self.verdicts += self.slow.extract_if(.., |_, ban| ban.until <= now).count() as u64;
-        while self.trips.pop_front_if(|trip| now - trip.heard > MEMORY).is_some() {}
+        while self.trips.pop_front_if(|trip| now - trip.heard > MEMORY * self.slack.factor()).is_some() {}
         if self.trips.len() >= FEWEST_TRIPS {
             // The slower ones queued behind work, which a forecast works out for itself.
             self.round_trip_seconds = quantile(self.trips.iter().map(|trip| trip.seconds).collect(), 0.25);
@@ -119,7 +122,7 @@ impl Gauges {
         let suspects = by_machine.iter().filter_map(|(&machine, trips)| {
             let is_late = |trip: &&Trip| trip.overdue_seconds > LAG_FACTOR * usual + LEAST_LAG_SECONDS;
             let late: Vec<&Trip> = trips.iter().copied().filter(is_late).collect();
-            let has_lasted = late.last()?.heard - late.first()?.heard >= MEMORY / 2;
+            let has_lasted = late.last()?.heard - late.first()?.heard >= MEMORY * self.slack.factor() / 2;
             let ends: BTreeSet<_> = late.iter().flat_map(|trip| trip.ends).collect();
             (has_lasted && late.len() >= FEWEST_TRIPS && late.len() as f64 >= LATE_SHARE * trips.len() as f64)
                 .then_some((ends.len(), machine, time_of(&late, 0.5)? - usual))

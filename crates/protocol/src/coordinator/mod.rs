@@ -155,6 +155,7 @@ impl Coordinator {
 
     fn tick(&mut self) {
         self.watch_agents();
+        self.cx.gauges.slack = self.cx.slack();
         self.cx.gauges.tick(self.cx.now);
         self.cx.precedence.tick(self.cx.now);
         self.survey_when_due();

@@ -170,7 +170,7 @@ impl Workspace {
         else {
             return;
         };
-        self.plans.effort.end(cx.now);
+        self.plans.effort.end_search(cx);
         // If the catalog has changed meanwhile, whoever still wants a plan asks again.
         if self.bind(cx, &compiled.step).ok().as_ref() != Some(&bindings) {
             return;

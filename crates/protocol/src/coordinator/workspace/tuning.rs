@@ -37,6 +37,9 @@ const TRIAL_MARGIN: f64 = 1.05;
 
 /// After a search or a review, none that could wait is begun for this many times as long as it took.
 const REST: u32 = 5;
+/// In a large cluster a change of plan stops training for a second or more, so each step of slack adds this to the
+/// rest after a search.
+const REST_FOR_SLACK: Duration = Duration::from_secs(15);
 
 /// Keeps tuning to a small share of the leader's time. With a thousand machines a search takes seconds, and there is
 /// always news of one of them.
@@ -53,6 +56,11 @@ impl Effort {
 
     pub fn end(&mut self, now: Duration) {
         self.rested_at = self.rested_at.max(now + (now - self.began) * REST);
+    }
+
+    pub fn end_search(&mut self, cx: &Context) {
+        self.end(cx.now);
+        self.rested_at = self.rested_at.max(cx.now + REST_FOR_SLACK * (cx.slack().factor() - 1));
     }
 
     pub fn is_rested(&self, now: Duration) -> bool {
