@@ -76,18 +76,11 @@ def after_an_old_disk(request, tmp_path):
         yield last, lost, session
 
 
-NO_WITNESS = pytest.mark.xfail(
-    raises=AssertionError, reason="a known violation: see journal/independent-check.md"
-)
-
-
-@NO_WITNESS
 def test_an_old_disk_hides_no_lost_step(after_an_old_disk):
     last, lost, _ = after_an_old_disk
     assert lost and (last.step in lost.steps or not lost.exact)
 
 
-@NO_WITNESS
 def test_an_old_disk_reuses_no_step_number(after_an_old_disk):
     last, _, session = after_an_old_disk
     assert counting(session).run().step > last.step

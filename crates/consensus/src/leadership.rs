@@ -41,6 +41,9 @@ pub enum Event<Output> {
 pub struct Leadership<M: Machine> {
     /// Larger than any earlier leader's in this lineage.
     pub term: u64,
+    /// Changes whenever the members start again from their disks, with no running quorum to learn from. If those
+    /// were old, so is the state.
+    pub founding: u64,
     /// The state at the start, for the caller to take.
     pub state: M,
     /// The members' addresses at the start.
@@ -97,6 +100,7 @@ impl<M: Machine> Leadership<M> {
         let (proposals, proposed) = mpsc::unbounded_channel();
         let confirmation = Arc::new(Notify::new());
         let asked = confirmation.clone();
+        let founding = life.group.founding;
         let mut driver = JoinSet::new();
         driver.spawn(async move {
             tokio::select! {
@@ -106,7 +110,7 @@ impl<M: Machine> Leadership<M> {
             }
             let _ = tell.send(Event::Ended);
         });
-        Some(Self { term, state, members, proposals, confirmation, events, _driver: driver })
+        Some(Self { term, founding, state, members, proposals, confirmation, events, _driver: driver })
     }
 }
 

@@ -53,6 +53,7 @@ impl Reign {
     fn new(master: Arc<Master>, mut leadership: Leadership<Replicated>, inputs: mpsc::Sender<Input>) -> Self {
         let terms = coordinator::Leadership {
             term: Term(leadership.term),
+            founding: leadership.founding,
             seed: RandomState::new().hash_one(leadership.term),
             address: master.address.clone(),
             masters: leadership.members.clone(),

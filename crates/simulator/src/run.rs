@@ -69,7 +69,7 @@ fn play(scenario: &Scenario, world: &mut World, nemesis: &mut Nemesis) -> Result
     checks::bounded::check(&world.history.borrow(), world.env.now())?;
     finished?;
     for workspace in &scenario.workspaces {
-        checks::check(workspace, &world.history.borrow(), &nemesis.struck)?;
+        checks::check(workspace, &world.history.borrow(), &nemesis.struck, world.env.log.founding() > 0)?;
     }
     let deadline = world.env.now() + TIDYING;
     let is_tidy = |world: &World| match scenario.copies {

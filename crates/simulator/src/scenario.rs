@@ -8,13 +8,15 @@ use stepwise_graph::TaskKind;
 use stepwise_planner::TaskSpec;
 use stepwise_protocol::coordinator::Settings;
 
-use crate::faults::{FAULTS, Fault, SURVIVABLE};
+use crate::faults::{FAULTS, Fault, LATER_FAULTS, SURVIVABLE};
 use crate::programs::Workspace;
 use crate::random::Random;
 use crate::workloads::{Habits, SHUFFLE, Script, WORKLOADS};
 
 /// From here on, seeds have second copies, moves and drains.
 pub const FIRST_SEED_WITH_COPIES: u64 = 1_000_000_000;
+/// From here on, masters also come back on old disks, and clients fall behind.
+pub const FIRST_SEED_WITH_OLD_DISKS: u64 = 2_000_000_000;
 /// With copies, this many machines are never drained or destroyed, so that there is somewhere to put them.
 pub const STEADFAST_MACHINES: usize = 2;
 
@@ -32,6 +34,7 @@ pub enum Copies {
 #[derive(Debug)]
 pub struct Scenario {
     pub copies: Copies,
+    pub has_old_disks: bool,
     pub masters: usize,
     pub machines: Vec<MachineSpec>,
     pub workspaces: Vec<Rc<Workspace>>,
@@ -70,6 +73,11 @@ pub struct Pace {
 
 impl Scenario {
     pub fn draw(seed: u64, random: &mut Random) -> Self {
+        if seed >= FIRST_SEED_WITH_OLD_DISKS {
+            let mut scenario = Self { has_old_disks: true, ..Self::draw_plain(0.0, random) };
+            scenario.faults.extend(LATER_FAULTS);
+            return scenario;
+        }
         if seed < FIRST_SEED_WITH_COPIES {
             return Self::draw_plain(0.0, random);
         }
@@ -107,6 +115,7 @@ impl Scenario {
         let share = random.one_of([0.1, 0.2, 0.4, 1.0]);
         Self {
             copies: Copies::Single,
+            has_old_disks: false,
             masters: random.one_of([1, 3, 3, 5]),
             machines: (0..random.within(1..=6)).map(|index| MachineSpec::draw(index, random)).collect(),
             workspaces,

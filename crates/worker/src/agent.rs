@@ -7,7 +7,7 @@ use std::time::Duration;
 use stepwise_planner::{MachineId, Place, TaskId};
 use stepwise_protocol::control::{Command, Host, Install, NewEpoch, Report, RoundTrip, Welcome};
 use stepwise_protocol::step::{Launch, Transfer};
-use stepwise_protocol::{Incarnation, PlanId, StepKey, TraceId, WorkspaceId};
+use stepwise_protocol::{Incarnation, PlanId, StepKey, Term, TraceId, WorkspaceId};
 use stepwise_tensor::{Tensor, TensorError};
 
 use crate::executor::{Clock, Event, Executor, Shards, starts_by_itself};
@@ -56,6 +56,8 @@ struct TaskState {
 pub struct Agent {
     /// From the last leader to accept this machine.
     welcome: Option<Welcome>,
+    /// The term in which it first joined that leader's cluster.
+    member_since: Term,
     tasks: Vec<TaskState>,
     parts: BTreeMap<PlanId, Part>,
     staging: BTreeMap<StepKey, Staging>,
@@ -69,7 +71,16 @@ impl Agent {
     pub fn new(tasks: impl IntoIterator<Item = Incarnation>) -> Self {
         let tasks = tasks.into_iter().map(|incarnation| TaskState { incarnation, resets: 0 }).collect();
         let (parts, staging, executor, prober) = Default::default();
-        Self { welcome: None, tasks, parts, staging, executor, prober, outputs: Vec::new() }
+        Self {
+            welcome: None,
+            member_since: Term(0),
+            tasks,
+            parts,
+            staging,
+            executor,
+            prober,
+            outputs: Vec::new(),
+        }
     }
 
     /// Gives it a clock to time traced steps by.
@@ -126,14 +137,23 @@ impl Agent {
             Some(last) if last.cluster != welcome.cluster => {
                 // Ids and versions start again in another cluster, so nothing held here means anything.
                 self.executor.forget_epochs();
+                self.member_since = welcome.term;
                 self.outputs.extend(self.task_indices().map(AgentOutput::Restart));
             }
-            Some(_) => self.outputs.push(AgentOutput::Leader(Report::Progress(self.executor.progress()))),
-            None => {}
+            Some(_) => {
+                let progress = Report::Progress(self.member_since, self.executor.progress());
+                self.outputs.push(AgentOutput::Leader(progress));
+            }
+            None => self.member_since = welcome.term,
         }
         self.tell_tasks(AgentOutput::TaskLater, &ToTask::Store(welcome.store.clone()));
         self.welcome = Some(welcome);
         true
+    }
+
+    /// The term of the last leader that it accepted.
+    pub fn term(&self) -> Option<Term> {
+        self.welcome.as_ref().map(|welcome| welcome.term)
     }
 
     /// The connection to the leader has ended.

@@ -33,6 +33,8 @@ class Strike:
     may_lose_steps: bool = False
     """Whether it could excuse a rollback."""
     spoiled_disks: int = 0
+    killed_masters: float = 0
+    """As a share of them all."""
 
     def aim(self, nodes: Sequence[Node]) -> Sequence[Node]:
         self.targets += [node.name for node in nodes]
@@ -75,6 +77,8 @@ def fault(weight: float, cuts: bool = False) -> Callable[[Callable[[Strike], Cou
 
 
 def _kill(strike: Strike, nodes: Sequence[Node]) -> Course:
+    masters = strike.cluster.masters
+    strike.killed_masters = sum(node in masters for node in nodes) / len(masters)
     for node in nodes:
         node.kill()
     yield strike.seconds()

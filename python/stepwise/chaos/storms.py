@@ -75,7 +75,8 @@ class Storms:
             strike.may_lose_steps |= (
                 any(name.startswith("machine") for name in strike.targets) and kind not in MOVES
             )
-        facts = {name: getattr(strike, name) for name in ("targets", "may_lose_steps", "spoiled_disks")}
+        names = ("targets", "may_lose_steps", "spoiled_disks", "killed_masters")
+        facts = {name: getattr(strike, name) for name in names}
         self._recorder.write("fault", at=at, kind=kind, seconds=seconds, **facts)
         self._say(f"{kind} {' '.join(strike.targets[:6])} for {seconds:.1f} s")
 

@@ -30,7 +30,10 @@ impl Coordinator {
         self.cx.members.machines[machine.index()].heard = Some(self.cx.now);
         match report {
             Report::Join(_) => self.lose(machine),
-            Report::Progress(progress) => self.compare_progress(&progress),
+            Report::Progress(since, progress) => {
+                self.cx.members.machines[machine.index()].member_since = Some(since);
+                self.compare_progress(&progress);
+            }
             // A leader that really was deposed can commit nothing, so for it this comes to nothing.
             Report::Superseded => self.distrust_log("a machine's term"),
             Report::Heartbeat(health) => self.heartbeat(machine, health),
@@ -205,6 +208,7 @@ impl Coordinator {
             cx.command_at_once(id, Command::Pong);
         }
         cx.gauges.hear(id, &health.round_trips, cx.now);
+        cx.members.machines[id.index()].has_testified = true;
         cx.members.machines[id.index()].heard_at_step = cx.gauges.steps;
         for &peer in &health.unreachable {
             // One that the leader misses too has more likely died. If not, the next heartbeat says the same again.

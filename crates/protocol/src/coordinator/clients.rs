@@ -143,6 +143,9 @@ impl Coordinator {
         if !self.cx.book(id).admits(user.as_deref()) {
             return Err(Error::Denied(format!("the workspace '{}' is not shared with you", open.workspace)));
         }
+        if self.cx.state(id).doubted_since.is_some() {
+            return self.await_witness(waited);
+        }
         // A session could not go on if the log were lost and the store had never heard of its workspace.
         if self.cx.state(id).published.is_none() && self.cx.book(id).losses.is_empty() {
             self.stirred.insert(id);
@@ -163,6 +166,14 @@ impl Coordinator {
     fn await_store(&self, waited: Duration) -> Result<Option<WorkspaceId>, Error> {
         let given_up = waited >= self.cx.settings.patience;
         if given_up { Err(Error::Unavailable(self.cx.store_trouble())) } else { Ok(None) }
+    }
+
+    fn await_witness(&self, waited: Duration) -> Result<Option<WorkspaceId>, Error> {
+        if self.cx.surveyed && waited >= self.cx.settings.patience {
+            let why = "the masters have restarted, and are waiting for the machines that held the workspace";
+            return Err(Error::Unavailable(why.into()));
+        }
+        self.await_store(waited)
     }
 
     fn create_workspace(&mut self, open: &Open, owner: Option<String>) -> Result<WorkspaceId, Error> {

@@ -10,7 +10,7 @@ use super::io::ConnectionId;
 use super::wait::Wait;
 use crate::control::{Health, Host};
 use crate::ledger::{MachineEntry, Presence};
-use crate::{Incarnation, Ledger, Slack};
+use crate::{Incarnation, Ledger, Slack, Term};
 
 /// The pause that ends a wave of losses, for each step of slack beyond the first.
 const WAVE_GAP: Duration = Duration::from_millis(250);
@@ -44,6 +44,10 @@ pub(super) struct Machine {
     /// When it was last heard. It has not been in this term if there is none.
     pub heard: Option<Duration>,
     pub health: Health,
+    /// Whether it has sent a heartbeat on this connection, and so any progress that it had to report.
+    pub has_testified: bool,
+    /// The term in which its agent first joined this cluster, if it had before this connection.
+    pub member_since: Option<Term>,
     /// The cluster's count of steps when it last said how it was.
     pub heard_at_step: u64,
     /// The tasks that are frozen, and since when.

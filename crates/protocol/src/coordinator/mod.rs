@@ -79,6 +79,9 @@ impl Coordinator {
         } else {
             Change::Found(ClusterId(cx.leadership.seed))
         });
+        if cx.ledger.founding != cx.leadership.founding {
+            cx.record(Change::Resumed { founding: cx.leadership.founding, term: cx.leadership.term });
+        }
         cx.members.machines.resize_with(cx.ledger.machines.len(), Machine::default);
         let mut coordinator = Self {
             workspaces: cx.ledger.workspaces.keys().map(|&id| (id, Workspace::new(&cx, id))).collect(),

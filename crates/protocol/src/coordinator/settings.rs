@@ -9,6 +9,8 @@ use crate::Term;
 pub struct Leadership {
     /// The term.
     pub term: Term,
+    /// Changes whenever the masters start again from their disks, with no running quorum to learn from.
+    pub founding: u64,
     /// Random, and different for every coordinator. A new cluster's identity comes from it.
     pub seed: u64,
     /// This master's address.

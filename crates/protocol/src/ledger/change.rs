@@ -10,10 +10,10 @@ use stepwise_tensor::Tensor;
 use super::catalog::{Declaration, SavedState};
 use super::history::{Request, Stretch};
 use super::manifest::Serial;
-use super::workspace::Book;
+use super::workspace::{Activity, Book};
 use super::{MachineEntry, Presence};
 use crate::client::{Allowance, CallId, SessionId, Subject};
-use crate::{ClusterId, Generation, ShardId, StepId, VariableId, WorkspaceId};
+use crate::{ClusterId, Generation, ShardId, StepId, Term, VariableId, WorkspaceId};
 
 /// One decision about the cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,6 +24,11 @@ pub(crate) enum Change {
     Recovered(bool),
     /// A new leader starts a new epoch in every workspace.
     Term,
+    /// The masters have started again from disks that may be old, which puts every workspace in doubt.
+    Resumed {
+        founding: u64,
+        term: Term,
+    },
     AddMachine(MachineEntry),
     Machine {
         id: MachineId,
@@ -84,6 +89,9 @@ pub(crate) enum Edit {
         reserved: StepId,
     },
     RollBack(RollBack),
+    Activity(Activity),
+    /// A witness has shown that the log lacks none of its steps.
+    Vouched,
 }
 
 /// A step has committed.

@@ -23,6 +23,9 @@ use crate::{ClusterId, Generation, StepId, WorkspaceId};
 
 pub(crate) const MANIFESTS: &str = "manifests/";
 pub(crate) const TOMBSTONE: &str = "dropped";
+/// The step numbers that a manifest reserves. More are asked for when half are left, so even at 10,000 steps
+/// a second the store can be away for minutes before a step waits for it.
+pub(crate) const RESERVED_STEPS: u64 = 10_000_000;
 /// Starts every record in the store. The last byte is the format's version.
 const MAGIC: &[u8; 9] = b"stepwise\x01";
 

@@ -30,6 +30,8 @@ pub struct Ledger {
     pub(crate) cluster: ClusterId,
     /// Whether every workspace in the store has been taken in. Until then, none is served.
     pub(crate) recovered: bool,
+    /// The masters' founding, as of the last term.
+    pub(crate) founding: u64,
     /// By machine id.
     pub(crate) machines: Vec<MachineEntry>,
     pub(crate) workspaces: BTreeMap<WorkspaceId, WorkspaceState>,
@@ -128,6 +130,11 @@ impl Ledger {
         })
     }
 
+    /// Whether any workspace has left a rest, and the store has yet to show it.
+    pub fn is_waking(&self) -> bool {
+        self.workspaces.values().any(|state| matches!(state.activity, workspace::Activity::Waking(_)))
+    }
+
     /// Applies the log's next record. One that was not written against this very state changes nothing.
     pub fn apply(&mut self, record: &Record) -> Applied {
         let accepted = record.follows == self.tip;
@@ -145,6 +152,12 @@ impl Ledger {
             Change::Term => {
                 self.incoming = History::default();
                 self.workspaces.values_mut().for_each(WorkspaceState::begin_epoch);
+            }
+            Change::Resumed { founding, term } => {
+                self.founding = *founding;
+                for state in self.workspaces.values_mut() {
+                    state.doubted_since.get_or_insert(*term);
+                }
             }
             Change::AddMachine(machine) => self.machines.push(machine.clone()),
             Change::Machine { id, spare, presence } => {

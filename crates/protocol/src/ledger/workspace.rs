@@ -10,10 +10,10 @@ use stepwise_tensor::Tensor;
 use super::catalog::{Entry, SavedState};
 use super::change::{Commit, Edit, RollBack, SessionEdit};
 use super::history::{History, Request, RunId};
-use super::manifest::Serial;
+use super::manifest::{RESERVED_STEPS, Serial};
 use super::sessions::Sessions;
 use crate::client::{Loss, UNNAMED_RUN};
-use crate::{Epoch, Generation, StepId, VariableId, Version};
+use crate::{Epoch, Generation, StepId, Term, VariableId, Version};
 
 /// The most that one step's fetches may weigh and still be kept with its key: 64 KiB, and their overhead.
 pub(crate) const KEPT_BYTES_A_STEP: usize = 68 << 10;
@@ -34,8 +34,21 @@ pub(crate) struct WorkspaceState {
     pub published: Option<Serial>,
     /// No step may take a number above this, since recovery from the store would use it again.
     pub reserved: StepId,
+    pub activity: Activity,
+    /// The term in which the masters resumed, until it is known whether their disks lacked any of its steps.
+    pub doubted_since: Option<Term>,
     fetches: VecDeque<(StepId, Arc<[Tensor]>)>,
     fetch_bytes: usize,
+}
+
+/// Whether steps could commit without the store's showing it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Activity {
+    /// No: the next step will wait for a manifest.
+    Resting,
+    /// A step is waiting for one newer than this.
+    Waking(Serial),
+    Busy,
 }
 
 /// The part of a workspace that a manifest holds.
@@ -162,6 +175,8 @@ impl WorkspaceState {
             epoch: Epoch(1),
             published: None,
             reserved: StepId(0),
+            activity: Activity::Resting,
+            doubted_since: None,
             fetches: VecDeque::new(),
             fetch_bytes: 0,
         }
@@ -259,9 +274,14 @@ impl WorkspaceState {
             Edit::Archived(step) => book.archives.push(*step),
             Edit::Published { serial, reserved } => {
                 (self.published, self.reserved) = (Some(*serial), *reserved);
+                if matches!(self.activity, Activity::Waking(after) if after < *serial) {
+                    self.activity = Activity::Busy;
+                }
                 self.filled_late.retain(|_, after| *after >= *serial);
             }
             Edit::RollBack(rollback) => self.roll_back(rollback),
+            Edit::Activity(activity) => self.activity = *activity,
+            Edit::Vouched => self.doubted_since = None,
         }
     }
 
@@ -312,6 +332,10 @@ impl WorkspaceState {
 
     fn roll_back(&mut self, rollback: &RollBack) {
         if !rollback.exact {
+            if self.doubted_since.take().is_some() {
+                // The log may have begun a manifest, and lost the record of what that reserved.
+                self.book.committed.0 += RESERVED_STEPS;
+            }
             // Clients may have seen any number that was reserved.
             self.book.committed = self.book.committed.max(self.reserved);
             self.ticket = self.ticket.max(self.book.committed);

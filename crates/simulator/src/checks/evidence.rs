@@ -17,6 +17,8 @@ use crate::programs::{Work, Workspace};
 pub struct Evidence<'a> {
     pub workspace: &'a Workspace,
     pub faults: &'a [Fault],
+    /// Whether the masters have had to start again from their disks.
+    pub has_resumed: bool,
     /// The calls of every workspace.
     pub history: &'a [Call],
     /// Those of this one, in the order that they began.
@@ -36,6 +38,7 @@ impl<'a> Evidence<'a> {
         workspace: &'a Workspace,
         history: &'a [Call],
         faults: &'a [Fault],
+        has_resumed: bool,
     ) -> Result<Self, Violation> {
         let calls: Vec<_> = history.iter().filter(|call| call.workspace == workspace.name).collect();
         let (mut losses, mut standing, mut attempts) = (&[][..], &[][..], BTreeMap::<_, Vec<_>>::new());
@@ -54,8 +57,18 @@ impl<'a> Evidence<'a> {
         });
         let tree = Tree::grow(&listed.chain(seen).collect::<Vec<_>>(), losses)?;
         let replayed = BTreeMap::new();
-        let mut evidence =
-            Self { workspace, faults, history, calls, attempts, losses, standing, tree, replayed };
+        let mut evidence = Self {
+            workspace,
+            faults,
+            has_resumed,
+            history,
+            calls,
+            attempts,
+            losses,
+            standing,
+            tree,
+            replayed,
+        };
         evidence.replay()?;
         Ok(evidence)
     }

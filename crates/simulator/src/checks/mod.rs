@@ -64,8 +64,8 @@ macro_rules! require {
 use require;
 
 /// Judges one workspace, which has been audited.
-pub fn check(workspace: &Workspace, history: &[Call], faults: &[Fault]) -> Verdict {
-    let evidence = Evidence::gather(workspace, history, faults)?;
+pub fn check(workspace: &Workspace, history: &[Call], faults: &[Fault], has_resumed: bool) -> Verdict {
+    let evidence = Evidence::gather(workspace, history, faults, has_resumed)?;
     CHECKS.iter().try_for_each(|check| check(&evidence))
 }
 

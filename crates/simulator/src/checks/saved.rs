@@ -11,7 +11,8 @@ pub fn check(evidence: &Evidence) -> Verdict {
     let Evidence { tree, losses, faults, .. } = evidence;
     let accidents: Vec<_> = (0..losses.len()).filter(|&era| !is_deliberate(evidence, era)).collect();
     for loss in accidents.iter().map(|&era| &losses[era]) {
-        let harm = if loss.exact { Harm::Steps } else { Harm::Log };
+        // Masters that resume cannot know that their disks are whole, if the machines have gone too.
+        let harm = if loss.exact || evidence.has_resumed { Harm::Steps } else { Harm::Log };
         require!(faults.iter().any(|fault| fault.harm >= harm), "saved", "no fault accounts for {loss:?}");
     }
     for call in &evidence.calls {

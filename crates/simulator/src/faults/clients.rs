@@ -11,3 +11,14 @@ pub const CRASH: Fault = Fault {
         Blow::crash(vec![client], world, random)
     },
 };
+
+pub const BACKLOG: Fault = Fault {
+    name: "let a client's replies pile up",
+    harm: Harm::Time,
+    strike: |world, random| {
+        let client = random.pick(&running(world, |role| matches!(role, Role::Client(_))))?;
+        // A client that reads nothing waits by its own fault, so this is kept well inside a call's patience.
+        world.backlog(client, random.span(50, 4_000));
+        Blow::passing(world.env.name(client))
+    },
+};

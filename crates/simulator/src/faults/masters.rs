@@ -1,6 +1,7 @@
-//! Masters die, freeze, lose elections, lose their quorum and lose their log.
+//! Masters die, freeze, lose elections, lose their quorum and lose their log or its end.
 
 use super::{Blow, Fault, Harm};
+use crate::world::Role;
 
 pub const CRASH: Fault = Fault {
     name: "crash the leader",
@@ -41,6 +42,41 @@ pub const LOSE_LOG: Fault = Fault {
     strike: |world, random| {
         let blow = Blow::crash(world.env.log.masters(), world, random);
         world.env.log.wipe();
+        blow
+    },
+};
+
+/// Clients may outlive it, but no machine does.
+pub const STOP_AND_REWIND: Fault = Fault {
+    name: "cut all power, and rewind every master",
+    harm: Harm::Log,
+    strike: |world, random| {
+        let (last, reach) = (world.env.log.images().len().checked_sub(1)?, random.one_of([2, 8, 32, 1024]));
+        let spares_clients = random.chance(0.3);
+        let mut nodes = world
+            .nodes(|role| matches!(role, Role::Master) || !spares_clients && matches!(role, Role::Client(_)));
+        nodes.extend(
+            world
+                .nodes(|role| matches!(role, Role::Machine(_)))
+                .into_iter()
+                .filter(|&node| world.env.life(node).is_some()),
+        );
+        let blow = Blow::crash(nodes, world, random);
+        world.env.log.rewind(random.within(last.saturating_sub(reach)..=last));
+        blow
+    },
+};
+
+/// The machines carry on, and refuse a leader from before the last one that they all had.
+pub const REWIND_TERMS: Fault = Fault {
+    name: "rewind every master by some terms",
+    harm: Harm::Log,
+    strike: |world, random| {
+        let seen = world.machines().map(|machine| machine.term()).min()??;
+        let older = world.env.log.images().iter().take_while(|(term, _)| *term < seen).count();
+        let image = random.within(0..=older.checked_sub(1)?);
+        let blow = Blow::crash(world.env.log.masters(), world, random);
+        world.env.log.rewind(image);
         blow
     },
 };

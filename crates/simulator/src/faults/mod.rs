@@ -46,6 +46,10 @@ pub const FAULTS: &[Fault] = &[
     tasks::POISON,
 ];
 
+/// Only in the seeds with old disks.
+pub const LATER_FAULTS: &[Fault] =
+    &[masters::STOP_AND_REWIND, masters::STOP_AND_REWIND, masters::REWIND_TERMS, clients::BACKLOG];
+
 /// Those that harm one machine at most.
 pub const SURVIVABLE: &[Fault] = &[
     clients::CRASH,

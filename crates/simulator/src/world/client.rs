@@ -36,6 +36,10 @@ impl Client {
         self.job.is_none()
     }
 
+    pub fn sockets(&self) -> impl Iterator<Item = Socket> {
+        self.links.values().copied()
+    }
+
     /// The process has died, and its calls wait no more.
     pub fn abandon(&self, now: Duration) {
         self.caller.desk().abandon(now);

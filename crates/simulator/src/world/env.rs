@@ -177,7 +177,7 @@ impl Env {
         self.close_all(node, silent);
     }
 
-    pub(super) fn life(&self, node: Node) -> Option<Life> {
+    pub fn life(&self, node: Node) -> Option<Life> {
         let host = &self.hosts[node.0];
         host.up.then_some(Life { node, number: host.lives })
     }

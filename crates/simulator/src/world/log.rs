@@ -3,7 +3,7 @@
 //! Everything that Raft permits is done. A deposed leader is not told for a while, and any prefix of its last
 //! proposals may commit without its hearing so.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use stepwise_protocol::coordinator::Input;
@@ -32,13 +32,30 @@ pub struct Log {
     /// When the last record's outcome reaches the leader. The next must not overtake it.
     told_at: Duration,
     election_at: Option<Duration>,
+    /// How often the masters have had to start again from their disks.
+    founding: u64,
+    /// The masters that have died since there was last a leader to learn from.
+    fallen: BTreeSet<Node>,
+    /// What their disks held after each record, oldest first, if any fault will want that.
+    images: Option<Vec<(Term, Ledger)>>,
 }
 
 impl Log {
     pub(super) fn new(masters: usize) -> Self {
-        let (ledger, proposed, told_at) = Default::default();
+        let (ledger, proposed, told_at, founding, fallen, images) = Default::default();
         let reign = Reign { term: Term(0), number: 0 };
-        Self { masters, ledger, reign, leader: None, proposed, told_at, election_at: Some(Duration::ZERO) }
+        Self {
+            masters,
+            ledger,
+            reign,
+            leader: None,
+            proposed,
+            told_at,
+            election_at: Some(Duration::ZERO),
+            founding,
+            fallen,
+            images,
+        }
     }
 
     pub fn masters(&self) -> Vec<Node> {
@@ -56,7 +73,35 @@ impl Log {
     /// Forgets everything. Every master must be down.
     pub fn wipe(&mut self) {
         let reign = Reign { term: Term(0), ..self.reign };
-        *self = Self { reign, ..Self::new(self.masters) };
+        let images = self.images.as_ref().map(|_| Vec::new());
+        *self = Self { reign, images, founding: self.founding, ..Self::new(self.masters) };
+    }
+
+    pub fn founding(&self) -> u64 {
+        self.founding
+    }
+
+    pub(super) fn note_crash(&mut self, node: Node) {
+        if node.0 < self.masters && self.fallen.insert(node) && 2 * self.fallen.len() > self.masters {
+            self.founding += 1;
+        }
+    }
+
+    pub(super) fn keep_images(&mut self) {
+        self.images = Some(Vec::new());
+    }
+
+    pub fn images(&self) -> &[(Term, Ledger)] {
+        self.images.as_deref().unwrap_or_default()
+    }
+
+    /// Goes back to one of the images. Every master must be down.
+    pub fn rewind(&mut self, image: usize) {
+        (self.reign.term, self.ledger) = self.images()[image].clone();
+        self.images.iter_mut().for_each(|images| images.truncate(image + 1));
+        self.reign.number += 1;
+        self.proposed.clear();
+        self.leader = None;
     }
 }
 
@@ -69,6 +114,8 @@ impl Env {
     pub(super) fn watch_leader(&mut self) {
         if self.leads(self.log.reign) {
             self.log.election_at = None;
+            self.log.fallen =
+                self.log.masters().into_iter().filter(|&node| self.life(node).is_none()).collect();
         } else if self.log.election_at.is_none() {
             self.log.election_at = Some(self.now() + self.random.span(300, 2_400));
         } else if self.log.election_at <= Some(self.now()) {
@@ -108,6 +155,7 @@ impl Env {
             let record = env.log.proposed.pop_front().expect("there is one for each proposal");
             env.trace_at(leader.node, format_args!("commits {record:?}"));
             let applied = env.log.ledger.apply(&over_the_wire(&record));
+            env.take_image();
             env.tell(leader, Signal::Input(reign, Input::Applied(applied)));
         });
     }
@@ -119,12 +167,23 @@ impl Env {
         });
     }
 
+    /// Steps that end a rest while the store is away have no witness, and no promise is made about an image from
+    /// before them.
+    fn take_image(&mut self) {
+        let Some(images) = &mut self.log.images else { return };
+        if self.log.ledger.is_waking() && !self.store.troubles.is_empty() {
+            images.clear();
+        }
+        images.push((self.log.reign.term, self.log.ledger.clone()));
+    }
+
     fn crown(&mut self, leader: Life) {
         for record in std::mem::take(&mut self.log.proposed) {
             self.trace(format_args!("unknown to its proposer, the log commits {record:?}"));
             self.log.ledger.apply(&record);
         }
         self.log.reign.number += 1;
+        self.log.fallen.clear();
         (self.log.leader, self.log.election_at) = (Some(leader), None);
         // As if from a snapshot.
         self.log.ledger = over_the_wire(&self.log.ledger);

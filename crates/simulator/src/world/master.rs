@@ -62,6 +62,9 @@ impl Master {
                 leading.handle(Input::Tick, env);
                 env.post(self.me, TICK, Signal::Tick);
             }
+            (Signal::Backlogged(socket, is_behind), Some(leading)) if leading.sockets.contains(&socket) => {
+                leading.handle(Input::Backlogged(connection(socket), is_behind), env)
+            }
             (Signal::Tick, None) => self.is_ticking = false,
             (Signal::Received(socket, message), _) => self.receive(socket, message, env),
             (Signal::Closed(socket), leading) => {
@@ -88,6 +91,7 @@ impl Master {
         self.step_down(env);
         let leadership = Leadership {
             term: reign.term,
+            founding: env.log.founding(),
             seed: env.random.bits(),
             address: env.name(self.me.node).into(),
             masters: env.master_addresses(),

@@ -20,6 +20,7 @@ use self::env::Event;
 pub use self::env::{Cue, Env, Node};
 pub use self::machine::Machine;
 use self::master::Master;
+use self::network::Socket;
 use self::signal::Signal;
 pub use self::store::Trouble;
 use crate::Violation;
@@ -73,6 +74,9 @@ impl World {
         for role in masters.chain(machines).chain(scenario.clients.iter().cloned().map(Role::Client)) {
             world.add(role);
         }
+        if scenario.has_old_disks {
+            world.env.log.keep_images();
+        }
         world.env.watch_leader();
         world
     }
@@ -110,6 +114,7 @@ impl World {
         if let Some(Process::Client(client)) = member.process.take() {
             client.abandon(self.env.now());
         }
+        self.env.log.note_crash(node);
         self.env.halt(node, silent);
     }
 
@@ -134,6 +139,16 @@ impl World {
         match &mut self.members[node.0].process {
             Some(Process::Machine(machine)) => Some((machine, &mut self.env)),
             _ => None,
+        }
+    }
+
+    /// Tells the leader that a client's replies are piling up, and later that they no longer are.
+    pub fn backlog(&mut self, client: Node, time: Duration) {
+        let Some(Process::Client(client)) = &self.members[client.0].process else { return };
+        let Some(leader) = self.env.log.leader().and_then(|node| self.env.life(node)) else { return };
+        for end in client.sockets().map(Socket::other) {
+            self.env.post(leader, Duration::ZERO, Signal::Backlogged(end, true));
+            self.env.post(leader, time, Signal::Backlogged(end, false));
         }
     }
 

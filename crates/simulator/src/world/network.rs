@@ -13,7 +13,7 @@ use super::{Env, Node};
 pub struct Socket(pub usize);
 
 impl Socket {
-    fn other(self) -> Self {
+    pub(super) fn other(self) -> Self {
         Self(self.0 ^ 1)
     }
 }

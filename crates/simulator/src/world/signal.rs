@@ -31,6 +31,8 @@ pub enum Signal {
     Turn,
     Received(Socket, Message),
     Closed(Socket),
+    /// Whether the replies on a master's socket are piling up.
+    Backlogged(Socket, bool),
     Elected(Reign, Box<Ledger>),
     Deposed(Reign),
     /// From the log, the planner or the store, for the coordinator of this reign.

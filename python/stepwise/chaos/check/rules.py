@@ -73,7 +73,9 @@ def losses_have_causes(evidence: Evidence, _: Timeline) -> Violations:
         faults = [event for event in evidence.events if event["event"] == "fault" and event["at"] < told]
         if not _was_asked_for(loss, evidence) and not any(fault["may_lose_steps"] for fault in faults):
             yield Violation("losses", f"no fault accounts for {loss}")
-        if not loss.exact and not any(fault["spoiled_disks"] for fault in faults):
+        # Masters that start again from their disks cannot know that those are whole.
+        has_resumed = sum(fault.get("killed_masters", 0) for fault in faults) >= 0.5
+        if not loss.exact and not has_resumed and not any(fault["spoiled_disks"] for fault in faults):
             yield Violation("losses", f"no master lost its disk, and yet {loss}")
 
 

@@ -480,5 +480,5 @@ pub fn number(outcome: Outcome) -> Result<u64, Error> {
 
 fn leadership(term: u64) -> Leadership {
     let (address, masters, store) = Default::default();
-    Leadership { term: Term(term), seed: term, address, masters, store }
+    Leadership { term: Term(term), founding: 0, seed: term, address, masters, store }
 }

@@ -4,6 +4,7 @@
 //! once `plans` and `shards` say that the workers are ready for it. `order` says when it may join the `commits`. `epochs` and `rollback`
 //! deal with faults. `reads` and `saves` run as `errands` beside the steps, and `publisher` writes manifests.
 //! `copies` decides which tasks hold each shard, `streams` makes new copies, and `moves` answers requests for them.
+//! `witness` finds out whether masters that resumed from their disks have lost any steps.
 //! `tuning` measures the plans that run, and replaces those that were wrong.
 
 /// Logs an event of a workspace, with its name, its epoch and its last committed step.
@@ -40,6 +41,7 @@ mod streams;
 mod traces;
 mod tuning;
 mod vitals;
+mod witness;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -60,6 +62,7 @@ use self::shards::Shards;
 use self::streams::Streams;
 use self::traces::Tracing;
 use self::vitals::Meter;
+use self::witness::Witness;
 use super::context::Context;
 use super::io::{StoreCallId, StoreOutput};
 use super::outbox::Caller;
@@ -89,6 +92,7 @@ pub(super) struct Workspace {
     saves: VecDeque<Save>,
     publisher: Publisher,
     meter: Meter,
+    witness: Witness,
     tracing: Option<Tracing>,
     /// When a fault last ended an epoch or held a request up.
     troubled_at: Option<Duration>,
@@ -116,6 +120,7 @@ impl Workspace {
             saves: VecDeque::new(),
             meter: Meter::default(),
             publisher: Publisher::new(cx.now),
+            witness: Witness::default(),
             tracing: None,
             troubled_at: None,
             dropped_by: None,
@@ -124,6 +129,7 @@ impl Workspace {
 
     /// Does all that can be done now. If the workspace is to be dropped, gives the request that said so.
     pub fn advance(&mut self, cx: &mut Context) -> Option<Caller> {
+        self.weigh_doubt(cx);
         self.end_broken_epoch(cx);
         self.drop_failed_streams(cx);
         self.review_copies(cx);
@@ -140,6 +146,7 @@ impl Workspace {
             self.answer_moves(cx);
             self.advance_reads(cx);
             self.advance_saves(cx);
+            self.rest_if_idle(cx);
             self.publish(cx);
             self.advance_trace(cx);
         }

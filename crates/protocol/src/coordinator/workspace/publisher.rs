@@ -11,13 +11,10 @@ use crate::coordinator::outbox::Caller;
 use crate::coordinator::recovery::STORE_RETRY;
 use crate::coordinator::wait::Wait;
 use crate::ledger::change::Edit;
-use crate::ledger::manifest::{self, Manifest, Serial};
-use crate::ledger::workspace::{Book, WorkspaceState};
+use crate::ledger::manifest::{self, Manifest, RESERVED_STEPS, Serial};
+use crate::ledger::workspace::{Activity, Book, WorkspaceState};
 use crate::{StepId, WorkspaceId};
 
-/// The step numbers that a manifest reserves. More are asked for when half are left, so even at 10,000 steps
-/// a second the store can be away for minutes before a step waits for it.
-const RESERVED_STEPS: u64 = 10_000_000;
 /// Changes that no one waits for are gathered for this long.
 const GATHER: Duration = Duration::from_secs(1);
 /// While steps commit there is a manifest this often, by which a log that has been rewound can be told.
@@ -137,6 +134,7 @@ impl Workspace {
         let is_urgent = std::mem::take(&mut publisher.awaited)
             || !publisher.waiters.is_empty()
             || !is_generation_published(state)
+            || matches!(state.activity, Activity::Waking(_))
             || state.reserved.0 < state.book.committed.0 + RESERVED_STEPS / 2;
         let (age, has_run) =
             (cx.now - publisher.begun_at, state.reserved.0 < state.book.committed.0 + RESERVED_STEPS);
@@ -184,6 +182,7 @@ impl Workspace {
                 publisher.retry_at = cx.now + STORE_RETRY;
                 // If the name was only taken, perhaps by the store's own retry, the next serial number will do.
                 if outcome.is_err() {
+                    self.witness.note_store_failure(cx.now);
                     for waiter in publisher.waiters.drain(..) {
                         waiter.give_up(cx, self.id);
                     }

@@ -7,6 +7,7 @@ use stepwise_planner::{Cluster, Homes, TaskId, place_shards};
 
 use super::Workspace;
 use super::sessions::Job;
+use super::witness::UNVOUCHED;
 use crate::client::{Error, Open};
 use crate::coordinator::context::Context;
 use crate::coordinator::members::Outage;
@@ -25,6 +26,9 @@ const PAINLESS_GRACE: Duration = Duration::from_secs(6);
 impl Workspace {
     /// Rolls back because the last copy of a shard is gone.
     pub(super) fn lose_shard(&mut self, cx: &mut Context, reason: String) {
+        if cx.state(self.id).doubted_since.is_some() {
+            return self.roll_back_blindly(cx, UNVOUCHED);
+        }
         // A step that killed the task is charged with it first.
         self.end_broken_epoch(cx);
         let book = cx.book(self.id);
@@ -57,14 +61,18 @@ impl Workspace {
             )));
         }
         log_in!(error, cx.state(self.id), "a session is ahead of the masters' log");
-        let rollback = RollBack {
-            checkpoint: book.base,
-            generation: Generation(book.generation().0 + GENERATION_LEAP),
-            reason: Some("the masters' log had lost its last records".into()),
-            exact: false,
-        };
-        self.begin_generation(cx, rollback);
+        self.roll_back_blindly(cx, "the masters' log had lost its last records");
         Ok(())
+    }
+
+    /// Rolls back without knowing what is undone, and so past any step number or generation that was seen.
+    pub(super) fn roll_back_blindly(&mut self, cx: &mut Context, reason: &str) {
+        let book = cx.book(self.id);
+        log_in!(warn, cx.state(self.id), to = book.saved_step().0, reason, "rolling back");
+        let generation = Generation(book.generation().0 + GENERATION_LEAP);
+        let rollback =
+            RollBack { checkpoint: book.base, generation, reason: Some(reason.into()), exact: false };
+        self.begin_generation(cx, rollback);
     }
 
     fn begin_generation(&mut self, cx: &mut Context, rollback: RollBack) {
@@ -90,6 +98,10 @@ impl Workspace {
     /// Gives up on tasks that have been away too long, if there is room for their shards elsewhere.
     pub(super) fn watch_homes(&mut self, cx: &mut Context) {
         if cx.now - self.shards.watched_at < WATCH_EVERY || cx.quiet() < QUIET || !cx.members.assembled {
+            return;
+        }
+        // A new generation would hide from the survey that the store is ahead.
+        if !cx.surveyed && cx.state(self.id).doubted_since.is_some() {
             return;
         }
         self.shards.watched_at = cx.now;

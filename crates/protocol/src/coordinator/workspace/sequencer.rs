@@ -106,7 +106,8 @@ impl Workspace {
         }
         let (key, fingerprint) = (step.key, step.compiled.fingerprint);
         let stored = self.check_store(cx).and_then(|()| self.check_run(cx, id));
-        let route = match stored.and_then(|()| self.prepare(cx, fingerprint)) {
+        let prepared = stored.and_then(|()| self.prepare(cx, fingerprint));
+        let route = match prepared.and_then(|route| self.wake(cx).map(|()| route)) {
             Ok(route) => route,
             Err(wait) => return self.bear(cx, id, wait),
         };

@@ -45,6 +45,12 @@ impl LeaderLink {
         self.joined.take().into_iter().for_each(|(socket, _)| env.abort(socket));
     }
 
+    /// Turns down a leader whose term is over.
+    pub fn reject(&mut self, env: &mut Env) {
+        self.report(Report::Superseded, env);
+        self.joined.take().into_iter().for_each(|(socket, _)| env.close(socket));
+    }
+
     pub fn hear(&mut self, signal: Signal, env: &mut Env) -> Option<LeaderEvent> {
         let socket = signal.socket()?;
         let command = match signal {

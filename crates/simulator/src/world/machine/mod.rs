@@ -121,12 +121,17 @@ impl Machine {
         }
     }
 
+    /// The term of the last leader that it accepted.
+    pub fn term(&self) -> Option<stepwise_protocol::Term> {
+        self.agent.term()
+    }
+
     fn hear_leader(&mut self, event: LeaderEvent, env: &mut Env) {
         match event {
             LeaderEvent::Joined(welcome) => {
                 let (cluster, machine) = (welcome.cluster, welcome.machine);
                 if !self.agent.welcome(welcome) {
-                    return self.leader.hang_up(env);
+                    return self.leader.reject(env);
                 }
                 self.mesh.identify(cluster, machine, env);
                 self.speak(env);
