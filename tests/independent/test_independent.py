@@ -101,6 +101,12 @@ class Forger:
                 call.update(outcome="Unavailable", losses=[])
         return "told"
 
+    def loss_told_to_no_one(self):
+        for call in self.calls:
+            if call.get("outcome") == "StepsLost":
+                call.update(outcome="Unavailable", losses=[])
+        return "told"
+
     def loss_forgotten(self):
         self.closing("all")["all"] = []
         return "losses"

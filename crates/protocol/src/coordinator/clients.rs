@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::Coordinator;
 use super::io::{ConnectionId, Effect};
 use super::outbox::Caller;
+use super::recovery::has_unpublished_leap;
 use super::workspace::Workspace;
 use crate::WorkspaceId;
 use crate::client::{Error, Open, Reply, Request, SessionId};
@@ -145,6 +146,9 @@ impl Coordinator {
         }
         if self.cx.state(id).doubted_since.is_some() {
             return self.await_witness(waited);
+        }
+        if has_unpublished_leap(self.cx.state(id)) {
+            return self.await_store(waited);
         }
         // A session could not go on if the log were lost and the store had never heard of its workspace.
         if self.cx.state(id).published.is_none() && self.cx.book(id).losses.is_empty() {

@@ -12,6 +12,7 @@ use super::workspace::Workspace;
 use crate::ledger::change::{Change, Edit, RollBack};
 use crate::ledger::history::Stretch;
 use crate::ledger::manifest::{self, MANIFESTS, Manifest, Serial, TOMBSTONE};
+use crate::ledger::workspace::WorkspaceState;
 use crate::{Generation, Ledger, StepKey};
 
 /// How soon a failed store is tried again.
@@ -188,6 +189,12 @@ impl Coordinator {
         self.cx.edit(id, Edit::RollBack(rollback));
         self.workspaces.insert(id, Workspace::new(&self.cx, id));
     }
+}
+
+/// Whether the next recovery might leap to this same generation. No session may hear of it until then, or it would
+/// take that recovery's loss for one that it had acknowledged.
+pub(super) fn has_unpublished_leap(state: &WorkspaceState) -> bool {
+    state.published.is_some_and(|serial| serial.generation.0 + GENERATION_LEAP <= state.book.generation().0)
 }
 
 /// Keeps which shards shared a task, so that they can be put together again.

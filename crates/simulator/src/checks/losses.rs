@@ -5,6 +5,7 @@ use stepwise_protocol::StepId;
 use stepwise_protocol::client::{Error, Loss, Reply};
 
 use super::{Evidence, Verdict, require};
+use crate::faults::Fault;
 use crate::history::{Ask, Call};
 
 pub fn check(evidence: &Evidence) -> Verdict {
@@ -95,6 +96,8 @@ fn check_resumption(evidence: &Evidence, open: &Call) -> Verdict {
         .find(|loss| most < loss.generation && Some(loss.generation) <= open.generation);
     let has_stepped = earlier().any(|call| call.step().is_some());
     require!(missed.is_none() || !(has_log || has_stepped), "losses", "{open} was not told of {missed:?}");
+    // An old disk may lack an acknowledgement and no step. The run is then only told again.
+    let has_log = has_log && !evidence.faults.iter().any(Fault::rewinds_log);
     require!(open.generation >= least || !has_log, "losses", "{open} forgot what its run had acknowledged");
     Ok(())
 }

@@ -7,7 +7,7 @@ use crate::faults::POISON;
 
 /// How the leader convicts a step that was running each time that a task died.
 const CONVICTION: &str = "died each time";
-/// The crashes that it takes. Half of them may be the doing of a lethal step that ran beside it.
+/// The faults that it takes to convict an innocent step, whatever ran beside it.
 const CRASHES: usize = 4;
 
 pub fn check(evidence: &Evidence) -> Verdict {
@@ -21,7 +21,7 @@ pub fn check(evidence: &Evidence) -> Verdict {
             Some(Err(Error::StepFailed(error))) if error.message.contains(CONVICTION) => {
                 let is_poisoned = evidence.faults.iter().any(|fault| fault.name == POISON.name);
                 let others = evidence.faults.len() - usize::from(is_poisoned);
-                let is_fair = others >= CRASHES || is_poisoned && (work.is_lethal || others >= CRASHES / 2);
+                let is_fair = others >= CRASHES || is_poisoned && work.is_lethal;
                 require!(is_fair, "serial", "{call} was blamed for too little");
             }
             Some(Err(Error::StepFailed(_))) => {

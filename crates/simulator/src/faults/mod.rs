@@ -94,6 +94,12 @@ pub struct Fault {
     strike: fn(&mut World, &mut Random) -> Option<Blow>,
 }
 
+impl Fault {
+    pub fn rewinds_log(&self) -> bool {
+        [masters::STOP_AND_REWIND.name, masters::REWIND_TERMS.name].contains(&self.name)
+    }
+}
+
 impl std::fmt::Debug for Fault {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.write_str(self.name)

@@ -94,7 +94,7 @@ fn the_step_that_kills_its_task_is_found_by_running_it_alone() {
     let mut client = world.client("run");
     world.take_launches();
     let calls = ["killer", "bystander"].map(|key| world.submit(&mut client, key));
-    for running in [2, 2, 1, 1] {
+    for running in [2, 2, 1, 1, 1, 1] {
         assert_eq!(world.take_launches().len(), running);
         world.restart_task(PARAMETER);
     }

@@ -18,8 +18,9 @@ use crate::step::Failure;
 
 /// A step that was running during this many crashes is run alone.
 const CRASHES_TO_SUSPECT: u8 = 2;
-/// And is held to be their cause after this many. Fewer would too often be bad luck.
-const CRASHES_TO_CONVICT: u8 = 4;
+/// And is held to be their cause after four more. The first may have been a neighbour's doing, and fewer would too
+/// often be bad luck.
+const CRASHES_TO_CONVICT: u8 = CRASHES_TO_SUSPECT + 4;
 const SUSPECTS_KEPT: usize = 4096;
 
 /// Something that went wrong in the cluster.
