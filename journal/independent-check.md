@@ -34,7 +34,7 @@ replayed, lost ones too: integers by a NumPy model, floats by `sw.serial()`.
 | A workspace is open only to those its owner names, through every recovery | `access` |
 | Work resumes once faults heal | `progress` |
 
-Nineteen doctored records show that each rule can fail. `test_corners.py` adds what random faults seldom reach: a run
+Twenty doctored records show that each rule can fail. `test_corners.py` adds what random faults seldom reach: a run
 younger than the last save, a revoked user after a restore or a lost log, an ended run, and retries during outages.
 
 Promised but **not checked here**: partitions, power loss and clock jumps (only through `record`), S3, damaged parts,
@@ -43,7 +43,7 @@ that a calm run has no false alarm. Nor does the checker ask whether a rollback 
 
 ## Findings
 
-**One violation, still open: a full stop, with the masters back on slightly old disks.** Save; copy the master's
+**One violation, since mended: a full stop, with the masters back on slightly old disks.** Save; copy the master's
 folder; commit five steps; kill every process; put the copy back; start again, and connect under the same run.
 
 - If the copy was taken at the checkpoint, the run gets **no `StepsLost` at all**. Five acknowledged steps are dropped in
@@ -51,11 +51,8 @@ folder; commit five steps; kill every process; put the copy back; start again, a
 - If it was taken a step later, the report says `exact` and names one step of the six.
 - Either way, step numbers that the client has seen are used again.
 
-Nothing saved is lost. `when-the-log-is-gone-or-old.md` knows of the gap, but the design allows no such exception: a log
-that "may be behind" must give "everything after step N". The `test_an_old_disk_*` cases are marked as expected
-failures. A remedy, by reasoning only: when the masters resume with no quorum to learn from, and no surviving agent
-vouches for the log, roll back as `Coordinator::adopt` does (inexact, always reported, a leap in generation, numbers
-from the end of the reservation). Its price is that every full restart, even a clean one, reports an inexact loss.
+Nothing saved was lost, but the design allows no such exception: a log that "may be behind" must give "everything after
+step N". The `test_an_old_disk_*` cases now pass. `when-the-log-is-gone-or-old.md` has the remedy, and what it leaves.
 
 **Fetches were not kept "for a documented time".** They are kept by size (64 KiB a step, 16 MiB a workspace), and not
 at all through a recovery from the store. `ResultExpired` is then the right answer, and its docstring now gives the limits.

@@ -17,9 +17,35 @@ taken at a checkpoint no loss would be reported at all. So there are now three w
 | An agent | An epoch or a watermark beyond the ledger's | The same |
 | A returning session | A step number or generation beyond the ledger's | That workspace alone rolls back, so no user can disturb another's |
 
-Still undetected: an image less than 10 s older than the stop, with no save since, when every agent and every
-client has restarted too. No saved step is lost then, but the report of the unsaved ones is short, and their numbers
-are used again.
+**No witness.** Those three missed an image less than 10 s older than a stop of every agent and client. The
+independent check showed it: five acknowledged steps went in silence, and their numbers were used again. So the burden
+of proof is now reversed (`workspace/witness.rs`). When the masters start again from their disks, with no running quorum
+to learn from, each workspace is in doubt and opens no session until one of these holds:
+
+| | What follows |
+|---|---|
+| A machine that holds one of its shards has outlived the masters, and knows nothing that the log lacks | It goes on |
+| The log says that it was *resting*, and the store has no newer manifest | It goes on. Any loss is exact |
+| Neither | It rolls back past all reserved numbers. The loss lists what the log knows, and is not exact |
+
+A workspace rests as soon as all is saved and no step waits, or else after 5 s without a step. Resting is only a record in
+the log. The step that ends it waits for one manifest, so a loop that never pauses for 5 s pays nothing. Always reporting
+an inexact loss would have been simpler, but a stop just after a save would then have looked like a loss.
+
+The simulator's seeds from 2,000,000,000 on rewind all the masters. They and seed 3215 found a flaw in the first version:
+two recoveries could leap to the same generation, if the store had not taken the first one's manifest. A session now
+opens only once it has.
+
+Still unprotected, by reasoning. Each needs most masters on old disks, loses nothing saved, and is caught if the session
+that saw the steps is the first to return:
+
+- The step that ends a rest waits 2 s at most, since an absent store must not stop training. If everything stops before
+  the store is back, and the disks are from that rest, the steps since go unreported.
+- Machines hear of a commit up to a second after its client. If they outlive the masters, and the disks are only that much
+  too old, the same holds of those last steps.
+
+A resting workspace's old disk may also lack what no manifest has yet (a second's worth, while the store works): a run may be told of a
+loss again, or find a dropped variable back.
 
 **Deleting.** A deposed leader may still be sweeping the store. What it may delete is fixed when its manifest is
 begun, and excludes every later serial number. A dropped workspace leaves a tombstone for good: otherwise that

@@ -86,7 +86,10 @@ class Loss:
     keys: list[str] = field(repr=False)
     """Their keys."""
     exact: bool
-    """False if the masters' log was lost too, so that `steps` may lack some after `restored_step`."""
+    """False if the masters' log was lost or may be old, so that `steps` may lack some after `restored_step`.
+
+    That includes a stop of the whole cluster while steps were running.
+    """
     reason: str
     """What happened."""
 

@@ -54,7 +54,15 @@ fn check_report(evidence: &Evidence, call: &Call) -> Verdict {
         let next = losses.iter().find(|recorded| recorded.generation >= loss.generation);
         // One that went with the log is covered by the report of that, unless it was confirmed as done.
         let is_covered = !is_restore && next.is_some_and(|it| !it.exact && it.generation > loss.generation);
-        require!(next == Some(loss) || is_covered, "losses", "{} was told {loss:?}, not {next:?}", call.run);
+        // An old disk may lack the record of a loss and no step. The same loss then happens again, in other words.
+        let is_repeated = evidence.faults.iter().any(Fault::rewinds_log)
+            && next.is_some_and(|it| *loss == Loss { reason: loss.reason.clone(), ..it.clone() });
+        require!(
+            next == Some(loss) || is_covered || is_repeated,
+            "losses",
+            "{} was told {loss:?}, not {next:?}",
+            call.run
+        );
     }
     if let (Ask::Restore(checkpoint), true) = (&call.ask, is_restore) {
         let restored = told.last().map(|loss| loss.restored_step);
