@@ -50,15 +50,17 @@ fn reported(call: &Call) -> &[Loss] {
 fn check_report(evidence: &Evidence, call: &Call) -> Verdict {
     let (losses, told) = (evidence.losses, reported(call));
     let is_restore = matches!((&call.ask, call.reply()), (Ask::Restore(_), Some(_)));
+    // An old disk may lack the record of a loss and no step. The same loss then happens again, in other words.
+    let is_rewound = evidence.faults.iter().any(Fault::rewinds_log);
+    let is_same = |one: &Loss, other: &Loss| {
+        one == other || is_rewound && *one == Loss { reason: one.reason.clone(), ..other.clone() }
+    };
     for loss in told {
         let next = losses.iter().find(|recorded| recorded.generation >= loss.generation);
         // One that went with the log is covered by the report of that, unless it was confirmed as done.
         let is_covered = !is_restore && next.is_some_and(|it| !it.exact && it.generation > loss.generation);
-        // An old disk may lack the record of a loss and no step. The same loss then happens again, in other words.
-        let is_repeated = evidence.faults.iter().any(Fault::rewinds_log)
-            && next.is_some_and(|it| *loss == Loss { reason: loss.reason.clone(), ..it.clone() });
         require!(
-            next == Some(loss) || is_covered || is_repeated,
+            next.is_some_and(|it| is_same(it, loss)) || is_covered,
             "losses",
             "{} was told {loss:?}, not {next:?}",
             call.run
@@ -72,7 +74,11 @@ fn check_report(evidence: &Evidence, call: &Call) -> Verdict {
         let news = told.last().filter(|last| Some(last.generation) > call.generation);
         let due = losses[evidence.era(call)..].iter();
         let mut due = due.take_while(|loss| news.is_some_and(|last| loss.generation <= last.generation));
-        require!(news.is_some() && due.all(|loss| told.contains(loss)), "losses", "{call} is not the news");
+        require!(
+            news.is_some() && due.all(|loss| told.iter().any(|it| is_same(it, loss))),
+            "losses",
+            "{call} is not the news"
+        );
     }
     Ok(())
 }
