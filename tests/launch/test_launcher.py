@@ -37,6 +37,29 @@ def test_a_frozen_agent_is_replaced_though_the_manager_sees_nothing_wrong(tmp_pa
         lose_agent(cluster, "machine-1", lambda pid: os.kill(pid, signal.SIGSTOP))
 
 
+def test_a_frozen_agent_with_shards_keeps_them_for_the_whole_grace(tmp_path):
+    (config := tmp_path / "cluster.toml").write_text("[master]\nshard-grace = 500\n")
+    with launch(tmp_path, config, machines=2) as cluster:
+        step = counting(cluster.session())
+        sw.fit(step, 3, final_save=False)
+        os.kill(holder := launches.agent_pid(cluster, "machine-0"), signal.SIGSTOP)
+        # This takes as long as a machine without shards is given.
+        lose_agent(cluster, "machine-1", lambda pid: os.kill(pid, signal.SIGSTOP))
+        os.kill(holder, signal.SIGCONT)
+        sw.fit(step, 3)
+        assert step.session.read("counts").tolist() == [6] * 8
+        assert step.session.losses() == []
+
+
+def test_a_frozen_agent_with_shards_is_replaced_after_the_grace(tmp_path):
+    with launch(tmp_path, machines=2, shard_grace=5) as cluster:
+        step = counting(cluster.session())
+        sw.fit(step, 3)
+        lose_agent(cluster, "machine-0", lambda pid: os.kill(pid, signal.SIGSTOP))
+        sw.fit(step, 3)
+        assert step.session.read("counts").tolist() == [6] * 8
+
+
 def test_a_later_launch_goes_on_from_the_folder_and_a_concurrent_one_is_refused(tmp_path):
     with launch(tmp_path, masters=3) as cluster:
         sw.fit(counting(cluster.session()), 3)

@@ -1,5 +1,6 @@
 """The launcher on a real Ray cluster of three nodes, all on loopback. Run by scripts/check-managers."""
 
+import concurrent.futures
 import contextlib
 import os
 import secrets
@@ -19,6 +20,21 @@ pytestmark = pytest.mark.managers
 HEAD = "127.0.0.21:6379"
 
 
+@contextlib.contextmanager
+def ray_node(index, cpus):
+    role = ["--head", "--include-dashboard=false"] if index == 1 else [f"--address={HEAD}"]
+    command = ["ray", "start", "--block", "--disable-usage-stats", *role, f"--num-cpus={cpus}"]
+    command += [f"--node-ip-address=127.0.0.2{index}", "--object-store-memory=80000000"]
+    command += [f"--min-worker-port={32_000 + 100 * index}", f"--max-worker-port={32_099 + 100 * index}"]
+    unbuffered = os.environ | {"PYTHONUNBUFFERED": "1"}
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, env=unbuffered) as node:
+        try:
+            assert any("Ray runtime started" in line for line in node.stdout)
+            yield node
+        finally:
+            node.terminate()
+
+
 @pytest.fixture(scope="module", autouse=True)
 def ray_cluster():
     assert os.environ.get("STEPWISE_PRIVATE_NETWORK"), "run this through scripts/check-managers"
@@ -34,17 +50,7 @@ def ray_cluster():
         for name, value in settings.items():
             environment.setenv(f"RAY_{name}", value)
         for index in (1, 2, 3):
-            role = ["--head", "--include-dashboard=false"] if index == 1 else [f"--address={HEAD}"]
-            command = ["ray", "start", "--block", "--disable-usage-stats", *role, "--num-cpus=4"]
-            command += [f"--node-ip-address=127.0.0.2{index}", "--object-store-memory=80000000"]
-            command += [
-                f"--min-worker-port={32_000 + 100 * index}",
-                f"--max-worker-port={32_099 + 100 * index}",
-            ]
-            unbuffered = os.environ | {"PYTHONUNBUFFERED": "1"}
-            node = subprocess.Popen(command, stdout=subprocess.PIPE, text=True, env=unbuffered)
-            stack.callback(stack.enter_context(node).terminate)
-            assert any("Ray runtime started" in line for line in node.stdout)
+            stack.enter_context(ray_node(index, cpus=4))
         yield
 
 
@@ -67,6 +73,23 @@ def test_dead_actors_are_replaced_and_their_cpus_given_back(tmp_path):
             launches.survives_losses(cluster, kill_its_actor)
         eventually(lambda: not nodes_of(tmp_path))
         eventually(lambda: ray.available_resources().get("CPU") == 12)
+
+
+def test_a_machine_on_a_node_that_goes_down_moves_to_one_that_comes_up(tmp_path):
+    with contextlib.ExitStack() as stack:
+        # The master takes a small node before there is a large one, and the agent fits only on a large one.
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            arrival = pool.submit(
+                lambda: eventually(lambda: nodes_of(tmp_path)) and stack.enter_context(ray_node(4, 6))
+            )
+            cluster = stack.enter_context(sw.launch.ray(data=tmp_path, cpus_per_machine=6))
+        step = launches.counting(cluster.session())
+        sw.fit(step, 3)
+        stack.enter_context(ray_node(5, cpus=6))
+        launches.lose_agent(cluster, "machine-0", lambda _: arrival.result().terminate())
+        assert cluster.status()["machines"][-1]["address"].startswith("127.0.0.25:")
+        sw.fit(step, 3)
+        assert step.session.read("counts").tolist() == [6] * 8
 
 
 @pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL], ids=lambda how: how.name)

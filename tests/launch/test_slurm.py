@@ -5,6 +5,7 @@ import os
 import signal
 import socket
 import subprocess
+import sys
 import tempfile
 from pathlib import Path
 
@@ -82,6 +83,19 @@ def test_the_main_job(tmp_path):
 
 def test_the_main_job_inside_an_allocation(tmp_path):
     launches.runs_the_main_job("slurm", tmp_path / "data", "salloc", "--nodes=3", "--exclusive", "--no-kill")
+
+
+def test_a_batch_job_replaces_its_own_steps(tmp_path):
+    (script := tmp_path / "job.py").write_text(
+        f"#!{sys.executable}\n"
+        "import os, pathlib, launches, stepwise as sw\n"
+        "with sw.launch.slurm(data=pathlib.Path('data').absolute(), **launches.SIZE) as cluster:\n"
+        "    launches.survives_losses(cluster, lambda pid: os.kill(pid, 9))\n"
+    )
+    options = "--wait", "--nodes=3", "--exclusive", "--no-kill", "--output=job.log"
+    environment = os.environ | {"PYTHONPATH": str(Path(__file__).parent)}
+    done = subprocess.run(["sbatch", *options, script], cwd=tmp_path, env=environment)
+    assert done.returncode == 0, (tmp_path / "job.log").read_text()
 
 
 def test_cancelled_jobs_are_replaced(tmp_path):

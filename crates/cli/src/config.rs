@@ -13,6 +13,8 @@ use toml::{Spanned, Value};
 /// Each section, and the commands that it is for. A later section overrides an earlier one.
 const SECTIONS: [(&str, &[&str]); 4] =
     [("node", &["master", "agent"]), ("master", &["master"]), ("agent", &["agent"]), ("launch", &["launch"])];
+/// The masters' settings that a launcher acts on too, and passes to them as flags.
+const ALSO_FOR_LAUNCH: [&str; 2] = ["store", "shard-grace"];
 pub const VARIABLE: &str = "STEPWISE_CONFIG";
 
 type Section = BTreeMap<Spanned<String>, Value>;
@@ -59,8 +61,9 @@ pub fn apply(mut program: Command, path: &Path) -> anyhow::Result<Command> {
     })?;
     for (section, commands) in SECTIONS {
         for (key, value) in file.remove(section).unwrap_or_default() {
-            // A launcher starts the masters, so it must know of a store that they were given.
-            let launch = (section == "master" && key.get_ref() == "store").then_some(&"launch");
+            let is_shared =
+                section == "master" && ALSO_FOR_LAUNCH.contains(&&*key.get_ref().replace('_', "-"));
+            let launch = is_shared.then_some(&"launch");
             for command in commands.iter().chain(launch) {
                 program = set_default(program, command, key.get_ref(), &value)
                     .map_err(|problem| blame(key.span().start, &problem))?;

@@ -28,8 +28,7 @@ from stepwise.launch._plan import Machine, Plan, run_command
 POLL_SECONDS = 0.1
 WATCH_SECONDS = 0.5
 ABSENCE_SECONDS = 20.0
-"""How long the leader may miss a machine that the manager still thinks is running. It is under the default
-grace for shards, so that a replacement is there when they are loaded again."""
+"""How long the leader may miss a machine that the manager still thinks is running."""
 
 
 class LaunchedCluster:
@@ -143,7 +142,8 @@ class LaunchedCluster:
             f"--advertise={host}:{port}",
             f"--peers={self.address}",
         )
-        return self._command("master", *where, f"--data={self.data}/master-{index}", f"--store={self.store}")
+        keeping = f"--store={self.store}", f"--shard-grace={self._plan.shard_grace}"
+        return self._command("master", *where, *keeping, f"--data={self.data}/master-{index}")
 
     def _agent_command(self, machine: Machine, place: Place) -> list[str]:
         where = f"--listen={listen_host(place.address)}:0", f"--advertise={place.address}"
@@ -200,7 +200,9 @@ class LaunchedCluster:
         ]
         self._missed_since = {name: self._missed_since.get(name, now) for name in missed}
         for name, since in self._missed_since.items():
-            if now - since > ABSENCE_SECONDS:
+            # Its memory may hold the only copy of committed steps, so it gets as long as the masters give it.
+            has_shards = any(task["shard_bytes"] for task in machines.get(name, {}).get("tasks", ()))
+            if now - since > max(ABSENCE_SECONDS, self._plan.shard_grace if has_shards else 0):
                 self._replace(self._agents[name], "does not answer")
         for node in self._nodes():
             node.advance()

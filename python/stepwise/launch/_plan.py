@@ -48,6 +48,7 @@ class Plan:
     masters: int
     data: Path
     store: str
+    shard_grace: float
     config: str | None
     cpus_per_machine: int | None
     patience: float

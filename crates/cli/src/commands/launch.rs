@@ -2,10 +2,12 @@
 
 use std::ffi::OsString;
 use std::path::{PathBuf, absolute};
+use std::time::Duration;
 
 use clap::{Args, ValueEnum};
 use serde::Serialize;
 use serde_json::json;
+use stepwise_protocol::coordinator::Settings;
 
 use super::python::Forwarded;
 use crate::local::{DEFAULT_DATA, Size};
@@ -40,6 +42,9 @@ pub struct Launch {
     /// Where checkpoints go instead: a folder, or s3://BUCKET/PREFIX
     #[arg(long)]
     store: Option<String>,
+    /// How long a shard may be unreachable before its workspace rolls back, and its machine is replaced
+    #[arg(long, value_name = "SECONDS", value_parser = super::nodes::seconds)]
+    shard_grace: Option<Duration>,
     /// How many CPUs to ask for, for each machine [default: one for each of its tasks]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
     cpus_per_machine: Option<u16>,
@@ -76,6 +81,7 @@ impl Launch {
             "data": data.to_string_lossy(),
             "store": store.to_string_lossy(),
             "config": config.map(absolute).transpose()?.as_deref().map(|path| path.to_string_lossy()),
+            "shard_grace": self.shard_grace.unwrap_or(Settings::default().shard_grace).as_secs_f64(),
             "cpus_per_machine": self.cpus_per_machine,
             "patience": self.patience,
             "srun_options": self.srun_option,
