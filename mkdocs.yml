@@ -6,7 +6,7 @@ hooks: [scripts/docs_hooks.py]
 
 # The hooks write reference/, and list under "More" any page of docs/ that is not named here.
 nav:
-  - index.md
+  - Overview: index.md
   - Learn: [tutorial.md, from-tensorflow.md, onnx.md]
   - Operate: [launching.md, plain-machines.md, monitoring.md, runbook.md]
 

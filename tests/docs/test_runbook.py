@@ -133,7 +133,7 @@ def unreachable(site):
 def with_copy(site):
     site.send("machine-0")
     site.goes_on_from(8)
-    site.follow(until="(?s)machine-0 +DOWN.*MISSING COPIES")
+    site.follow(until="(?s)^(?!.*missing copies).*machine-0 +DOWN")
     site.cluster.restart("machine-0", wait=True)
     eventually(lambda: site.cluster.status()["workspaces"][0]["missing_copies"] == 0)
     assert not site.session.losses()
