@@ -164,3 +164,16 @@ def test_the_crowd_comes_and_goes_and_every_job_equals_its_serial_run(capsys):
 def test_the_swarm_is_serial(capsys, cluster):
     status, found = bench(capsys, cluster, "swarm", "--users=6", "--seconds=1")
     assert (status, found["verified"]) == (0, True) and found["slowest_client_steps"] >= 16
+
+
+def test_the_bad_night_loses_no_step_and_ends_with_the_bits_of_a_calm_run(capsys):
+    def run(*arguments: str) -> dict:
+        size = ["--parameter-tasks=3", "--compute-tasks=3", "--machines=6", "--shard-mb=0.5"]
+        assert main(["larkspur", *size, "--save-every=2", "--json", *arguments]) == 0
+        return json.loads(capsys.readouterr().out.splitlines()[-1])
+
+    night = run("--faults", "--seconds=20")
+    assert night["lost_steps"] == 0 and sum(night["commits_per_second"]) == night["steps"]
+    assert len(night["pauses_s"]) == 4 and night["longest_pause_s"] > 0.4
+    assert run(f"--steps={night['steps']}", "--hash")["final_hash"] == night["final_hash"]
+    assert run("--steps=1", "--hash")["final_hash"] != night["final_hash"]

@@ -45,3 +45,10 @@ def test_second_copies_lose_no_step_through_failovers_rebuilds_and_moves():
         "--survivable --seed 3 --faults 12 --longest-fault 5 --width 20000 --workspaces 1 --clients 2"
     )
     assert report["violations"] == 0 and report["faults"] >= 12 and report["steps"] > 0
+
+
+def test_a_shard_fails_over_from_a_home_that_is_killed_frozen_or_cut_off(tmp_path):
+    done = subprocess.run([sys.executable, Path(__file__).with_name("lost_holder.py"), tmp_path / "cluster"])
+    if done.returncode == CANNOT_CUT:
+        pytest.skip("network namespaces are not allowed here")
+    assert done.returncode == 0

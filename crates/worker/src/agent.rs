@@ -4,13 +4,14 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use stepwise_planner::{MachineId, Place, TaskId};
+use stepwise_planner::{EdgeId, MachineId, Place, TaskId};
 use stepwise_protocol::control::{Command, Host, Install, NewEpoch, Report, RoundTrip, Welcome};
 use stepwise_protocol::step::{Launch, Transfer};
 use stepwise_protocol::{Incarnation, PlanId, StepKey, Term, TraceId, WorkspaceId};
 use stepwise_tensor::{Tensor, TensorError};
 
 use crate::executor::{Clock, Event, Executor, Shards, starts_by_itself};
+use crate::layby::Layby;
 use crate::probe::Prober;
 use crate::{FromTask, PeerMessage, StreamMessage, ToTask};
 
@@ -34,12 +35,14 @@ struct Part {
     parent: Option<MachineId>,
     children: Vec<MachineId>,
     peers: Vec<MachineId>,
+    mirrored: Vec<(MachineId, EdgeId)>,
     /// Each task with a program, and whether a launch should wake it.
     tasks: Vec<(u16, bool)>,
 }
 
 /// A step that this machine has not yet reported.
 struct Staging {
+    plan: PlanId,
     parent: Option<MachineId>,
     /// The agent itself, its tasks and its children, until each has staged.
     awaited: Vec<Place>,
@@ -63,6 +66,7 @@ pub struct Agent {
     staging: BTreeMap<StepKey, Staging>,
     executor: Executor,
     prober: Prober,
+    layby: Layby,
     outputs: Vec<AgentOutput>,
 }
 
@@ -70,7 +74,7 @@ impl Agent {
     /// An agent whose tasks have just started.
     pub fn new(tasks: impl IntoIterator<Item = Incarnation>) -> Self {
         let tasks = tasks.into_iter().map(|incarnation| TaskState { incarnation, resets: 0 }).collect();
-        let (parts, staging, executor, prober) = Default::default();
+        let (parts, staging, executor, prober, layby) = Default::default();
         Self {
             welcome: None,
             member_since: Term(0),
@@ -79,6 +83,7 @@ impl Agent {
             staging,
             executor,
             prober,
+            layby,
             outputs: Vec::new(),
         }
     }
@@ -161,6 +166,7 @@ impl Agent {
         self.executor.reset();
         self.parts.clear();
         self.staging.clear();
+        self.layby.take();
         self.tasks.iter_mut().for_each(|task| task.resets += 1);
         self.tell_tasks(AgentOutput::Task, &ToTask::Reset);
     }
@@ -279,9 +285,37 @@ impl Agent {
                 }
             }
         }
+        if self.layby.is_clear_ahead() {
+            self.send_held();
+        }
+    }
+
+    /// Whether transfers for standbys are waiting for a later step's, which may never come.
+    pub fn is_holding_back(&self) -> bool {
+        !self.layby.is_empty()
+    }
+
+    /// Sends them now. This is due a few milliseconds after they began to wait.
+    pub fn send_held(&mut self) {
+        let send = |(peer, transfer)| AgentOutput::Peer(peer, PeerMessage::Transfer(transfer));
+        self.outputs.extend(self.layby.take().into_iter().map(send));
+    }
+
+    /// Whether a transfer is for a standby, and the next step is here and will want the link as this one did.
+    fn can_wait(&self, peer: MachineId, Transfer { key, edge, .. }: &Transfer) -> bool {
+        let Some(Staging { plan, .. }) = self.staging.get(key) else { return false };
+        self.parts.get(plan).is_some_and(|part| part.mirrored.contains(&(peer, *edge)))
+            && self.staging.range(key..).nth(1).is_some_and(|(_, next)| next.plan == *plan)
     }
 
     fn send(&mut self, to: Place, transfer: Transfer) {
+        match to {
+            Place::Agent(peer) if self.can_wait(peer, &transfer) => {
+                return self.layby.pull_in(peer, transfer);
+            }
+            Place::Agent(_) => self.layby.passed_by(&transfer),
+            Place::Task(_) => {}
+        }
         self.outputs.push(match to {
             Place::Agent(peer) => AgentOutput::Peer(peer, PeerMessage::Transfer(transfer)),
             Place::Task(task) => AgentOutput::Task(task.index, ToTask::Transfer(transfer)),
@@ -313,8 +347,16 @@ impl Agent {
 
     fn install(&mut self, Install { id, variables, plan, .. }: Install) {
         let tasks = plan.tasks.iter().map(|(&task, program)| (task, starts_by_itself(program))).collect();
-        self.parts
-            .insert(id, Part { parent: plan.parent, children: plan.children, peers: plan.peers, tasks });
+        self.parts.insert(
+            id,
+            Part {
+                parent: plan.parent,
+                children: plan.children,
+                peers: plan.peers,
+                mirrored: plan.mirrored,
+                tasks,
+            },
+        );
         let install =
             |(task, program)| AgentOutput::Task(task, ToTask::Install(id, program, variables.clone()));
         self.outputs.extend(plan.tasks.into_iter().map(install));
@@ -337,7 +379,10 @@ impl Agent {
             let output = if wake { AgentOutput::Task } else { AgentOutput::TaskLater };
             self.outputs.push(output(index, ToTask::Launch(launch.clone())));
         }
-        self.staging.insert(launch.key, Staging { parent: part.parent, awaited, fetches: Vec::new() });
+        self.staging.insert(
+            launch.key,
+            Staging { plan: launch.plan, parent: part.parent, awaited, fetches: Vec::new() },
+        );
     }
 
     /// Rule: a step commits only when every shard has staged it. The leader hears only from the root, so this

@@ -20,6 +20,8 @@ pub(crate) struct Message {
     pub bytes: u64,
     /// Whether it is on the critical chain. What is not may run many steps ahead, so the two never mix.
     pub chained: bool,
+    /// Whether it is for a standby.
+    pub is_mirrored: bool,
 }
 
 pub(crate) fn bundle(net: &Net) -> Vec<Message> {
@@ -29,15 +31,24 @@ pub(crate) fn bundle(net: &Net) -> Vec<Message> {
     for (work, round) in net.work.iter().zip(rounds).filter(|(work, _)| work.action.is_none()) {
         let wire = net.wire(work.inputs[0]);
         let (from, to, chained) = (wire.place, work.place, wire.chained && work.mirror_hop.is_none());
-        let mut index = messages.len();
-        if wire.bundled || work.mirror_hop.is_some() {
+        let (mut index, is_mirrored) = (messages.len(), work.mirror_hop.is_some());
+        if wire.bundled || is_mirrored {
             // Only the commit waits for a standby, so all that one machine has for it goes together.
             let round = work.mirror_hop.map_or((false, round), |hop| (true, hop));
             index = *open.entry((from, to, chained, round)).or_insert(index);
         }
         if index == messages.len() {
             let (sent, received) = (Wires::new(), Wires::new());
-            messages.push(Message { from, to, sent, received, node: work.node, bytes: 0, chained });
+            messages.push(Message {
+                from,
+                to,
+                sent,
+                received,
+                node: work.node,
+                bytes: 0,
+                chained,
+                is_mirrored,
+            });
         }
         let message = &mut messages[index];
         message.sent.push(work.inputs[0]);

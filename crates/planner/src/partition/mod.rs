@@ -25,7 +25,13 @@ pub(crate) fn machine_plans(
     urgency: &[f64],
 ) -> BTreeMap<MachineId, MachinePlan> {
     let mut machines = BTreeMap::from([(root, MachinePlan::default())]);
-    for (place, program) in programs::cut(net, messages, urgency) {
+    let (programs, edges) = programs::cut(net, messages, urgency);
+    for (message, edge) in messages.iter().zip(edges).filter(|(message, _)| message.is_mirrored) {
+        if let (Place::Agent(from), Place::Agent(to)) = (message.from, message.to) {
+            machines.entry(from).or_default().mirrored.push((to, edge));
+        }
+    }
+    for (place, program) in programs {
         let machine = machines.entry(place.machine()).or_default();
         match place {
             Place::Agent(_) => machine.agent = program,

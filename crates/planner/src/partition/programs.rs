@@ -10,7 +10,13 @@ use crate::{Action, EdgeId, Instruction, Place, Program, Slot};
 
 /// Receives come first, since they only wait. Other work is in order of `urgency`, except that a send or a write
 /// follows at once on the last thing that it needs: another process, or the next step, is waiting for it.
-pub(super) fn cut(net: Net, messages: &[Message], urgency: &[f64]) -> BTreeMap<Place, Program> {
+///
+/// Also gives the edge of each message.
+pub(super) fn cut(
+    net: Net,
+    messages: &[Message],
+    urgency: &[f64],
+) -> (BTreeMap<Place, Program>, Vec<EdgeId>) {
     let mut cutter = Cutter { drafts: FxHashMap::default(), slots: vec![(Slot(0), 0); net.wires.len()] };
     let receive = |message: &Message| {
         let work = Work::new(Action::Receive, message.to, [], message.node);
@@ -25,11 +31,11 @@ pub(super) fn cut(net: Net, messages: &[Message], urgency: &[f64]) -> BTreeMap<P
         let outputs = work.outputs();
         cutter.add(work, outputs);
     }
-    for (message, edge) in messages.iter().zip(edges) {
+    for (message, &edge) in messages.iter().zip(&edges) {
         let action = Action::Send { to: message.to, edge };
         cutter.add(Work::new(action, message.from, message.sent.iter().copied(), message.node), []);
     }
-    cutter.drafts.into_iter().map(|(place, draft)| (place, draft.finish())).collect()
+    (cutter.drafts.into_iter().map(|(place, draft)| (place, draft.finish())).collect(), edges)
 }
 
 struct Cutter {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use stepwise_graph::ops::{BinaryOp, Cast, ReduceOp};
 use stepwise_graph::serial::Interpreter;
 use stepwise_graph::{Op, Step, TaskKind};
-use stepwise_planner::{Action, Cluster, Costs, MachineId, Place, Placer, Plan, Program};
+use stepwise_planner::{Action, Cluster, Costs, MachineId, Place, Placer, Plan, Program, Request};
 use stepwise_tensor::DType;
 
 use crate::models::Ranker;
@@ -42,6 +42,26 @@ fn a_tower_wakes_twice_and_sends_twice() {
     let sharded: Vec<_> = homes.iter().filter(|homes| homes.len() > 1).collect();
     assert_eq!(sharded, [&Vec::from_iter(cluster.tasks[..80].iter().map(|task| task.id)); 2]);
     assert!(!instructions(&plan).any(|(_, x)| matches!(x.action, Action::Collect | Action::Deal(_))));
+}
+
+#[test]
+fn a_machines_standbys_are_on_the_next_and_are_sent_only_ids_and_gradients() {
+    let mut sketch = Sketch::default();
+    sketch.is_copied = true;
+    let (step, cluster, costs) = (&Ranker::FULL.step_in(sketch), &cluster(80, 400, 8), &Costs::default());
+    let homes = &vec![None; step.graph.variables().len()];
+    let request = Request { step, cluster, homes, standbys: &[], placer: Placer::Cost, costs };
+    let (plan, homes) = stepwise_planner::plan(&request).unwrap();
+    for (homes, standbys) in homes.iter().zip(&plan.standbys) {
+        let next = homes.iter().map(|home| vec![MachineId((home.machine.0 + 1) % 10)]);
+        assert!(standbys.iter().map(|tasks| Vec::from_iter(tasks.iter().map(|task| task.machine))).eq(next));
+    }
+    let has_only_the_table =
+        |id: &u32| homes.iter().all(|homes| homes.len() > 1 || homes[0].machine.0 != *id);
+    for id in (0..10).filter(has_only_the_table) {
+        let [(to, edge)] = plan.machines[&MachineId(id)].mirrored[..] else { panic!("not one frame") };
+        assert_eq!(plan.machines[&to].agent.instructions[edge.index()].outputs.len(), 8 * 2);
+    }
 }
 
 #[test]

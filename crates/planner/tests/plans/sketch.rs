@@ -12,6 +12,8 @@ pub struct Sketch {
     pub graph: Graph,
     /// The control edges and the constraint of whatever is added next.
     pub context: Context,
+    /// Whether the variables declared next have a second copy.
+    pub is_copied: bool,
     updates: Vec<NodeId>,
 }
 
@@ -58,7 +60,7 @@ impl Sketch {
             dtype,
             shape: shape.to_vec(),
             shards,
-            copies: 1,
+            copies: 1 + u32::from(self.is_copied),
             init,
             constraint,
             origin,

@@ -3,7 +3,7 @@
 use proptest::prelude::*;
 
 use super::*;
-use crate::{Epoch, StepId};
+use crate::{Epoch, StepId, StreamId};
 
 const FIRST: usize = 10;
 const ROWS: usize = 6;
@@ -16,7 +16,13 @@ enum Move {
     Abort,
     Pin,
     Unpin,
-    Save { published: bool },
+    Save {
+        published: bool,
+    },
+    /// The next piece of a stream goes to a new copy.
+    Stream {
+        rows: usize,
+    },
 }
 
 fn moves() -> impl Strategy<Value = Vec<Move>> {
@@ -27,13 +33,14 @@ fn moves() -> impl Strategy<Value = Vec<Move>> {
     let one = prop_oneof![
         5 => prop::collection::vec(update, 1..3).prop_map(Move::Write),
         4 => Just(Move::Commit),
+        6 => (1..ROWS).prop_map(|rows| Move::Stream { rows }),
         1 => Just(Move::BadWrite),
         1 => Just(Move::Abort),
         1 => Just(Move::Pin),
         1 => Just(Move::Unpin),
         2 => any::<bool>().prop_map(|published| Move::Save { published }),
     ];
-    prop::collection::vec(one, 0..60)
+    prop::collection::vec(one, 0..90)
 }
 
 fn vector(values: &[i64]) -> Tensor {
@@ -69,6 +76,8 @@ proptest! {
         let mut versions = vec![(Version::default(), vec![0i64; ROWS])];
         let mut shard = Shard::new(FIRST, vector(&versions[0].1), versions[0].0);
         let (mut epoch, mut mark, mut parent) = (Epoch(1), Watermark::default(), 0);
+        let (mut copy, mut cursor) = (vec![-1; ROWS], 0);
+        shard.open_stream(StreamId(1));
         for step in moves {
             let next = Version { epoch, step: StepId(versions.len() as u64) };
             let committed = mark.committed.index();
@@ -92,6 +101,18 @@ proptest! {
                 }
                 Move::Pin => mark.pins.push(mark.committed),
                 Move::Unpin => drop(mark.pins.pop()),
+                Move::Stream { rows } => {
+                    prop_assert!(shard.take_unsent(StreamId(2), cursor, 16).is_none());
+                    let piece = shard.take_unsent(StreamId(1), cursor, 16 * rows).unwrap().unwrap();
+                    for (&row, &value) in piece.rows.values::<i64>().iter().zip(piece.values.values::<i64>()) {
+                        copy[row as usize] = value;
+                    }
+                    if let Some(exact) = piece.exact {
+                        prop_assert_eq!(&(exact, copy.clone()), versions.last().unwrap());
+                    }
+                    prop_assert!(cursor > 0 || piece.next.is_some() || piece.exact.is_some());
+                    cursor = piece.next.unwrap_or(0);
+                }
                 Move::Save { published } => {
                     let saved = mark.pins.last().map_or(committed, |pin| pin.index()).max(parent);
                     let changed = shard.begin_save(versions[saved].0, Some(versions[parent].0));

@@ -21,6 +21,8 @@ use super::{AgentConfig, TICK, WorkerError, new_incarnation};
 use crate::{Agent, AgentOutput, PeerMessage};
 
 const HEARTBEAT_TICKS: u64 = 5;
+/// The longest that transfers for standbys give way. The next step's usually follow within a millisecond.
+const LONGEST_HOLD: Duration = Duration::from_millis(5);
 
 /// Runs a machine until the leader says to stop. Tasks die with the calling thread.
 pub fn run_agent(config: AgentConfig) -> Result<(), WorkerError> {
@@ -46,6 +48,7 @@ struct AgentProcess {
     join: watch::Sender<Join>,
     next_tick: Instant,
     next_probe: Instant,
+    held_until: Option<Instant>,
     ticks: u64,
     slack: Slack,
 }
@@ -107,13 +110,15 @@ impl AgentProcess {
             join,
             next_tick,
             next_probe: next_tick,
+            held_until: None,
             ticks: 0,
             slack: Slack::NONE,
         })
     }
 
     fn turn(&mut self, events: &mut Events) -> Result<ControlFlow<()>, WorkerError> {
-        let idle = self.next_tick.min(self.next_probe).saturating_duration_since(Instant::now());
+        let wake = self.held_until.into_iter().fold(self.next_tick.min(self.next_probe), Instant::min);
+        let idle = wake.saturating_duration_since(Instant::now());
         match self.poll.poll(events, Some(if self.agent.is_ready() { Duration::ZERO } else { idle })) {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error.into()),
             _ => {}
@@ -145,6 +150,10 @@ impl AgentProcess {
         }
         self.hear_peers();
         self.agent.advance();
+        if self.held_until.take_if(|until| now >= *until).is_some() {
+            self.agent.send_held();
+        }
+        self.held_until = self.agent.is_holding_back().then(|| self.held_until.unwrap_or(now + LONGEST_HOLD));
         self.speak();
         Ok(ControlFlow::Continue(()))
     }

@@ -238,13 +238,14 @@ fn lasting_copies(cx: &Context, entry: &Entry, shard: u32) -> usize {
 
 /// Whether a task has been away for too long to wait for, when another has a copy.
 fn has_lapsed(cx: &Context, task: TaskId) -> bool {
+    let grace = FAILOVER_GRACE * cx.slack().factor();
     match cx.outage(task) {
         None => false,
         Some(Outage::Gone) => true,
-        Some(Outage::Unseen) => cx.members.assembled && cx.now >= FAILOVER_GRACE,
+        Some(Outage::Unseen) => cx.members.assembled && cx.now >= grace,
         // A task that its agent calls frozen has been so for seconds already.
         Some(Outage::Since(since)) => {
-            cx.members.connection(task.machine).is_some() || cx.now - since >= FAILOVER_GRACE
+            cx.members.connection(task.machine).is_some() || cx.now - since >= grace
         }
     }
 }

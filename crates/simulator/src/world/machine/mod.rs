@@ -191,6 +191,7 @@ impl Machine {
         self.ticks += 1;
         self.leader.tick(&self.join, env).into_iter().for_each(|event| self.hear_leader(event, env));
         self.mesh.tick(env);
+        self.agent.send_held();
         // Most of a seed's time is idle, and probing all through it would be most of the work.
         if std::mem::take(&mut self.has_worked) {
             self.agent.probe(Duration::ZERO);
