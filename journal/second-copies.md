@@ -1,0 +1,61 @@
+# A second copy: a hot standby, or only the changed rows
+
+**Problem.** With one copy, losing a parameter machine costs every step since the last checkpoint, after a 45 s
+grace. A second copy has to have each step's writes before the step commits, and has to be affordable at 15 GB a shard.
+
+**Options.** Both were built, and share everything but what the second task keeps.
+
+1. *Hot standby.* A whole copy on another machine, with a `Write` of its own in the plan. Because it has the rows
+   and the accumulators, it can repeat the optimizer's arithmetic, and is sent only the ids and the summed gradient.
+2. *Thin standby.* It keeps the latest value of each row changed since the last checkpoint, and drops rows as
+   checkpoints come. On failover its task loads the checkpoint and lays those rows over it. It has nothing to
+   compute from, so it is sent the new values of the table and of the accumulators. It is commit `9d84269`
+   (`--thin-standbys`), removed by the next. It was measured and tested (`tests/cluster/test_copies.py`) just before
+   that commit was rebased over a change to tickets; in its final form it was only compiled.
+
+**Figures**, from `scripts/measure_failover.py`: larkspur's model with five towers a shard, under TLS; a save, 15 s of
+calm, and then a parameter machine is killed. The box's 32 cores were shared, with a load average of 50 to 290, so
+**steps a minute say almost nothing**: one configuration gave 6,483 and then 1,699. Processor time and bytes do repeat.
+
+24 shards of 50 MB (and as much again in accumulators), 144 tasks on 18 machines. Two runs of each, alternately:
+
+| | One copy | Hot | Thin |
+|---|---|---|---|
+| Steps a minute | 4,657; 2,030 | 6,483; 1,699 | 3,785; 1,923 |
+| Processor time a step, all processes (ms) | 89; 96 | 94; 105 | 121; 127 |
+| Memory (GiB) | 2.6; 2.6 | 4.9; 4.9 | 4.0; 3.5 |
+| Busiest machine's bytes a step, both ways (MB) | 3.4; 3.5 | 5.8; 5.7 | 8.0; 8.1 |
+| All bytes a step (MB) | 15.5; 15.6 | 19.2; 18.8 | 22.1; 22.1 |
+| Pause at the failover (s) | | 1.1; 1.1 | 1.8; 1.7 |
+| Until there are two copies again (s) | | 3.4; 10.0 | 3.3; 3.1 |
+
+One shard of 15 GB, really filled, with one accumulator a row; 7 machines. One run of each. There was no room on the
+disk for a checkpoint, so the store was in memory (tmpfs), which flatters the thin standby's recovery:
+
+| | One copy | Hot | Thin |
+|---|---|---|---|
+| Steps a minute | 10,878 | 18,320 | 8,971 |
+| Processor time a step (ms) | 8.0 | 9.1 | 11.5 |
+| Memory (GiB) | 14.5 | 29.0 | 15.1 |
+| All bytes a step (MB) | 2.80 | 3.18 | 3.22 |
+| Pause at the failover (s) | | 1.0 | 15.3 |
+| Until there are two copies again (s) | | 57.2 | 17.2 |
+| Steps committed meanwhile | | 6,089 | 216 |
+
+**Choice: the hot standby.** The thin one halves the memory at 15 GB, but its pause is a whole restore: three times
+the 5 s allowed even from memory, and it needs the store just when things are going wrong. At 50 MB it does not even
+save much, since so many rows change: 15 s after a save it held 40 to 60% as much as the hot one. It also costs more on every calm step. What
+the hot one pays is twice the memory, and a longer time with one copy while the next is streamed.
+
+**Keeping it off the chain.** The planner adds the standby's work after all other transfers (`partition/mirror.rs`),
+so no read waits for it. A machine's standbys are all on the next machine, so its writes are one frame a step. A
+parameter machine's bytes still rise by two thirds, which only idle time on its link can absorb. So its agent holds
+that frame until the next step's rows have gone, or for 5 ms (`worker/src/layby.rs`); the link is then idle while the
+towers compute. **That is reasoning, not measured**: loopback has no link to contend for.
+
+**Failover.** A log record names a shard's holders, and a copy is given up only when another has answered the
+current epoch's roll call. The grace is 1 s after a broken connection, and none after the 3 s that it takes to notice
+silence. Two holders that cannot reach each other lose the one that is cut off from more machines. The standby's
+machine then does two machines' work, so a rebuilt copy that lands on an idle task becomes the home.
+
+PAUSES
