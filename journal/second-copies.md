@@ -55,7 +55,7 @@ towers compute. **That is reasoning, not measured**: loopback has no link to con
 
 **Failover.** A log record names a shard's holders, and a copy is given up only when another has answered the
 current epoch's roll call. The grace is 1 s after a broken connection, and none after the 3 s that it takes to notice
-silence. Two holders that cannot reach each other lose the one that is cut off from more machines. The standby's
+silence. The standby's
 machine then does two machines' work, so a rebuilt copy that lands on an idle task becomes the home.
 
 PAUSES

@@ -210,6 +210,9 @@ impl Coordinator {
         cx.gauges.hear(id, &health.round_trips, cx.now);
         cx.members.machines[id.index()].has_testified = true;
         cx.members.machines[id.index()].heard_at_step = cx.gauges.steps;
+        if !health.round_trips.is_empty() {
+            cx.members.machines[id.index()].echoed_at = cx.now;
+        }
         for &peer in &health.unreachable {
             // One that the leader misses too has more likely died. If not, the next heartbeat says the same again.
             let is_up = peer != id && self.cx.members.connection(peer).is_some() && !self.cx.is_overdue(peer);

@@ -15,6 +15,9 @@ use crate::{Incarnation, Ledger, Slack, Term};
 /// The pause that ends a wave of losses, for each step of slack beyond the first.
 const WAVE_GAP: Duration = Duration::from_millis(250);
 
+/// Two heartbeats: more than machines that both hear their peers can differ by in saying so.
+const ECHO_MARGIN: Duration = Duration::from_secs(1);
+
 /// What the leader has heard in this term. The ledger has each machine's name and tasks.
 #[derive(Debug, Default)]
 pub(super) struct Members {
@@ -50,6 +53,8 @@ pub(super) struct Machine {
     pub member_since: Option<Term>,
     /// The cluster's count of steps when it last said how it was.
     pub heard_at_step: u64,
+    /// When it last said that some other machine had answered it.
+    pub echoed_at: Duration,
     /// The tasks that are frozen, and since when.
     pub frozen: BTreeMap<u16, Duration>,
     /// The lives that the leader has ordered ended, which are no step's fault.
@@ -70,6 +75,11 @@ pub(super) enum Outage {
 impl Members {
     pub fn connection(&self, machine: MachineId) -> Option<ConnectionId> {
         self.machines.get(machine.index())?.connection
+    }
+
+    pub fn cut_from(&self, machine: MachineId) -> impl Iterator<Item = MachineId> {
+        let ends = self.cuts.keys().flat_map(|&(one, other)| [(one, other), (other, one)]);
+        ends.filter(move |(near, _)| *near == machine).map(|(_, far)| far)
     }
 
     pub fn is_cut(&self, one: MachineId, other: MachineId) -> bool {
@@ -102,6 +112,15 @@ impl Context {
             }
         };
         Err(Wait::Trouble(since, format!("shard {shard} of '{variable}' {why}")))
+    }
+
+    /// Whether a machine seems to be cut off from all others. The first cut to be reported does not say which of its
+    /// ends that is, but only one of them has gone on hearing from other peers.
+    pub fn is_stranded(&self, machine: MachineId) -> bool {
+        let members = &self.members;
+        let echoed_at = |machine: MachineId| members.machines[machine.index()].echoed_at;
+        let margin = ECHO_MARGIN * self.slack().factor();
+        members.cut_from(machine).any(|other| echoed_at(other) >= echoed_at(machine) + margin)
     }
 
     pub fn is_draining(&self, machine: MachineId) -> bool {
@@ -156,6 +175,7 @@ impl Context {
         let used = shard_bytes(&self.ledger);
         let is_drained = |task: TaskId| self.is_draining(task.machine) && !used.contains_key(&task);
         cluster.tasks.retain(|task| self.outage(task.id).is_none() && !is_drained(task.id));
+        cluster.tasks.iter_mut().for_each(|task| task.spare |= self.is_stranded(task.id.machine));
         cluster.cuts = self.members.cuts.keys().copied().collect();
         cluster
     }

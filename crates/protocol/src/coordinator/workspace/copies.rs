@@ -30,8 +30,6 @@ pub(super) struct Copies {
     reviewed_at: Duration,
     /// When holders changed, if more changes may follow from the roll call. Planning waits for those.
     unsettled_since: Option<Duration>,
-    /// When two machines were last found to be cut off from each other.
-    pub cut_at: Duration,
     /// The shards that failed over, onto tasks that have work of their own.
     displaced: BTreeSet<ShardId>,
 }
@@ -113,14 +111,14 @@ impl Workspace {
 
     /// The holders that are left, if some are dead. None is given up unless one that stays is known to be sound.
     fn survivors(&self, cx: &Context, shard: ShardId, holders: &[TaskId]) -> Option<Vec<TaskId>> {
-        let cuts =
-            |machine| cx.members.cuts.keys().filter(|cut| cut.0 == machine || cut.1 == machine).count();
         let sound = holders.iter().filter(|&&task| self.is_sound(cx, shard, task));
-        let best = *sound.min_by_key(|task| cuts(task.machine))?;
+        let best = sound.map(|task| task.machine).min_by_key(|&machine| cx.is_stranded(machine))?;
+        let is_cut_off = |machine| {
+            (cx.is_stranded(machine) && !cx.is_stranded(best))
+                || (cx.members.is_cut(machine, best) && !has_relay(cx, machine, best))
+        };
         let is_dead = |task: TaskId| {
-            let is_cut_off =
-                cx.members.is_cut(task.machine, best.machine) && cx.now - self.copies.cut_at >= REPORTS_TAKE;
-            is_cut_off || has_lapsed(cx, task) || self.shards.has_failed(shard, task)
+            is_cut_off(task.machine) || has_lapsed(cx, task) || self.shards.has_failed(shard, task)
         };
         let left: Vec<_> = holders.iter().copied().filter(|&task| !is_dead(task)).collect();
         (left.len() < holders.len()).then_some(left)
@@ -210,7 +208,7 @@ impl Context {
     }
 
     pub(super) fn can_host(&self, task: TaskId) -> bool {
-        let is_cut = self.members.cuts.keys().any(|cut| cut.0 == task.machine || cut.1 == task.machine);
+        let is_cut = self.members.cut_from(task.machine).next().is_some();
         self.outage(task).is_none() && !self.is_draining(task.machine) && !is_cut
     }
 }
@@ -234,6 +232,12 @@ fn shards(book: &Book) -> impl Iterator<Item = (ShardId, &Entry)> {
 fn lasting_copies(cx: &Context, entry: &Entry, shard: u32) -> usize {
     let machines: BTreeSet<MachineId> = entry.holders(shard).map(|task| task.machine).collect();
     machines.into_iter().filter(|&machine| !cx.is_draining(machine)).count()
+}
+
+/// Whether a plan could go round a cut by way of a third machine.
+fn has_relay(cx: &Context, one: MachineId, other: MachineId) -> bool {
+    let joins = |relay| [one, other].iter().all(|&end| end != relay && !cx.members.is_cut(end, relay));
+    cx.cluster().tasks.iter().any(|task| joins(task.id.machine))
 }
 
 /// Whether a task has been away for too long to wait for, when another has a copy.

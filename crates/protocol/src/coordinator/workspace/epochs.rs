@@ -112,9 +112,6 @@ impl Workspace {
         self.shards.interrupt(cx, fault);
         self.errands.interrupt(cx, fault);
         self.streams.interrupt(fault);
-        if matches!(fault, Fault::Cut(..)) {
-            self.copies.cut_at = cx.now;
-        }
     }
 
     fn note_fault_on(&mut self, cx: &Context, machine: MachineId) {
