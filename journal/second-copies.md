@@ -58,4 +58,11 @@ current epoch's roll call. The grace is 1 s after a broken connection, and none 
 silence. The standby's
 machine then does two machines' work, so a rebuilt copy that lands on an idle task becomes the home.
 
-PAUSES
+Pauses in four runs of `tests/chaos/lost_holder.py`, whose plan is tiny: killed, 1.0 to 1.1 s; frozen, 3.1 to 3.2 s; cut
+off, 3.1 to 3.2 s; cut off from the other machines but not from the masters, 2.9 to 3.3 s. At full size, on the loaded
+box, a killed parameter machine cost 2.3 s.
+
+**A wrong guess.** Of two holders that could not reach each other, the first rule kept the one with fewer cuts, after
+half a second for reports to come in. But the first report ends the plan, and with it the reports: each end had one
+cut, the isolated home was kept, and steps failed until the cut healed. Now the leader asks which end has gone on
+hearing echoes from other peers. If both have, both copies stay and the plan goes round the cut.
