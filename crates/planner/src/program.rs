@@ -1,6 +1,7 @@
 //! What one process runs for one step.
 
 use serde::{Deserialize, Serialize};
+use stepwise_graph::ops::Matmul;
 use stepwise_graph::{NodeId, Pure, Sharding, UpdateKind, VariableRef};
 
 use crate::Place;
@@ -112,8 +113,8 @@ pub enum Action {
     },
     /// `(the inputs of each of k replicas in turn) -> (sum)`: a [`Action::TreeSum`] that makes its own terms.
     SumOf {
-        /// Makes one replica's term from its inputs.
-        term: Pure,
+        /// Makes one replica's term from its two factors.
+        term: Matmul,
         /// The replicas, ascending.
         leaves: Vec<u32>,
     },

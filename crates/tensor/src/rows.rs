@@ -46,3 +46,14 @@ fn halves<const HALF: usize>(to: &mut [u8], from: &[u8]) {
         to[start..][..HALF].copy_from_slice(&half);
     }
 }
+
+/// Starts bringing one line into the second-level cache. The address need not be valid.
+#[inline(always)]
+#[allow(unsafe_code, unused_variables)]
+pub(crate) fn prefetch_far<T>(address: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: as for `prefetch`.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(address.cast());
+    }
+}

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
-use stepwise_graph::{NodeId, Op};
+use stepwise_graph::{NodeId, Op, Pure};
 
 use super::Lowering;
 use crate::fan::{Fan, aligned_groups, local_subtrees};
@@ -94,7 +94,9 @@ impl Lowering<'_> {
     /// Makes each replica's term from its factors, where the terms of its subtree are summed.
     fn make_and_sum(&mut self, term: NodeId) -> Vec<Partial> {
         let (flow, size, spread) = (self.flow, self.size(self.input(0)), self.spread());
-        let Op::Pure(pure) = &flow.node(term).op else { unreachable!("only pure operations run in a sum") };
+        let Op::Pure(pure @ Pure::Matmul(matmul)) = &flow.node(term).op else {
+            unreachable!("only products run in a sum")
+        };
         let factors: Vec<_> = flow.node(term).inputs.iter().map(|&factor| self.in_replicas(factor)).collect();
         let machines: Vec<_> = spread.iter().map(|task| task.machine).collect();
         let sum = |subtree: std::ops::Range<usize>| {
@@ -103,7 +105,7 @@ impl Lowering<'_> {
             let (first_replica, seconds) = (leaves[0], flow.seconds(term) * leaves.len() as f64);
             let (action, place) = match subtree.len() {
                 1 => (Action::Compute(pure.clone()), self.net.wire(factors[0][subtree.start]).place),
-                _ => (Action::SumOf { term: pure.clone(), leaves }, Place::Agent(machines[subtree.start])),
+                _ => (Action::SumOf { term: matmul.clone(), leaves }, Place::Agent(machines[subtree.start])),
             };
             let work = Work { seconds, ..Work::new(action, place, inputs, term) };
             Partial { first_replica, wire: self.push(work, [size], true)[0] }

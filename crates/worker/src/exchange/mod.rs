@@ -8,7 +8,7 @@ pub(crate) use route::{combine, route, stitch};
 pub(crate) use rows::{collect, concat, deal, divide, divide_by};
 use stepwise_planner::Routing;
 use stepwise_tensor::{Result, Tensor, TensorError};
-pub(crate) use tree::{sum_of, tree_sum};
+pub(crate) use tree::{sum_of_products, tree_sum};
 
 fn mismatch(message: impl Into<String>) -> TensorError {
     TensorError::Mismatch(message.into())

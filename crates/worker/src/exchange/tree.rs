@@ -1,8 +1,9 @@
 //! Sums in the one order that the graph allows: along the binary tree over replica indices.
 
-use stepwise_graph::Pure;
+use stepwise_graph::ops::Matmul;
+use stepwise_tensor::kernels::{self, Product};
 use stepwise_tensor::sum::{self, Addend};
-use stepwise_tensor::{Result, Tensor, copy_row, vectorized, with_addend};
+use stepwise_tensor::{Result, Tensor, copy_row, prefetch, vectorized, with_addend};
 
 use super::mismatch;
 
@@ -67,7 +68,11 @@ fn last_or<'a, T>(partials: &'a mut [T], first: &'a mut [T]) -> &'a mut [T] {
 pub(crate) fn tree_sum(leaves: &[u32], terms: &[Tensor]) -> Result<Tensor> {
     let first = terms.first().filter(|_| leaves.len() == terms.len());
     let first = first.ok_or_else(|| mismatch("a sum lacks some of its terms"))?;
-    terms.iter().try_for_each(|term| check_alike(first, term))?;
+    if let Some(odd) =
+        terms.iter().find(|term| (term.dtype(), term.shape()) != (first.dtype(), first.shape()))
+    {
+        return Err(mismatch(format!("replicas have shapes {:?} and {:?}", first.shape(), odd.shape())));
+    }
     if terms.len() == 1 {
         return Ok(first.clone());
     }
@@ -76,33 +81,42 @@ pub(crate) fn tree_sum(leaves: &[u32], terms: &[Tensor]) -> Result<Tensor> {
     Ok(total)
 }
 
-/// Like [`tree_sum`], but makes each term from its share of `inputs` just before adding it. Only the partial sums
-/// along the tree's right edge are alive at once, so they stay in the cache.
-pub(crate) fn sum_of(term: &Pure, leaves: &[u32], inputs: &mut [Tensor]) -> Result<Tensor> {
-    let arity = inputs.len().checked_div(leaves.len()).filter(|&arity| arity > 0);
-    let arity = arity.ok_or_else(|| mismatch("a sum lacks some of its terms"))?;
-    // Each with the height at which it joins the one before.
-    let mut partials: Vec<(u32, Tensor)> = Vec::new();
-    for (at, (&leaf, inputs)) in leaves.iter().zip(inputs.chunks_mut(arity)).enumerate() {
-        let mut height = at.checked_sub(1).map_or(u32::MAX, |before| joining_height(leaves[before], leaf));
-        let next = leaves.get(at + 1).map_or(u32::MAX, |&next| joining_height(leaf, next));
-        let mut sum = term.eval(inputs)?.swap_remove(0);
-        while height < next {
-            let (joins_at, mut left) = partials.pop().expect("the first never joins to its left");
-            check_alike(&left, &sum)?;
-            sum::add_bytes(sum.dtype(), left.bytes_mut(), sum.bytes());
-            (height, sum) = (joins_at, left);
-        }
-        partials.push((height, sum));
+/// Like [`tree_sum`], for terms that are each the product of two of `factors`. They are made a few rows at a time
+/// and added at once, so that no term ever leaves the cache.
+pub(crate) fn sum_of_products(matmul: &Matmul, leaves: &[u32], factors: &[Tensor]) -> Result<Tensor> {
+    /// One term's share of the first-level cache, and the height of the kernel's tiles.
+    const BLOCK_BYTES: usize = 6 << 10;
+    const TILE_ROWS: usize = 6;
+    let (pairs, (flip_a, flip_b)) = (factors.as_chunks().0, (matmul.transpose_a, matmul.transpose_b));
+    let products: Option<Vec<_>> = pairs.iter().map(|[a, b]| Product::new(a, flip_a, b, flip_b)).collect();
+    let are_alike =
+        |all: &Vec<Product>| all.len() == leaves.len() && all.iter().all(|it| it.shape() == all[0].shape());
+    let products = products.filter(are_alike).unwrap_or_default();
+    let Some(first) = products.first() else {
+        let terms = pairs.iter().map(|[a, b]| kernels::matmul(a, flip_a, b, flip_b));
+        return tree_sum(leaves, &terms.collect::<Result<Vec<_>>>()?);
+    };
+    let (dtype, shape) = first.shape();
+    let mut total = Tensor::scratch(dtype, &shape)?;
+    let row_bytes = total.row_bytes();
+    let block_rows = BLOCK_BYTES.div_ceil(row_bytes).next_multiple_of(TILE_ROWS);
+    let mut terms = Tensor::scratch(dtype, &[products.len(), block_rows, shape[1]])?;
+    factors.iter().flat_map(|factor| factor.bytes().chunks(256)).for_each(prefetch);
+    for (block, top) in total.bytes_mut().chunks_mut(block_rows * row_bytes).zip((0..).step_by(block_rows)) {
+        let rows = top..top + block.len() / row_bytes;
+        let mut spaces = products.iter().zip(terms.bytes_mut().chunks_exact_mut(block.len()));
+        spaces.try_for_each(|(product, term)| product.rows(rows.clone(), term))?;
+        with_addend!(dtype, T => sum_block::<T>(leaves, terms.values(), bytemuck::cast_slice_mut(block)));
     }
-    Ok(partials.swap_remove(0).1)
+    Ok(total)
 }
 
-fn check_alike(one: &Tensor, other: &Tensor) -> Result<()> {
-    if (one.dtype(), one.shape()) == (other.dtype(), other.shape()) {
-        return Ok(());
-    }
-    Err(mismatch(format!("replicas have shapes {:?} and {:?}", one.shape(), other.shape())))
+fn sum_block<T: Addend>(leaves: &[u32], terms: &[T], sum: &mut [T]) {
+    let terms = leaves.iter().copied().zip(terms.chunks_exact(sum.len()));
+    vectorized(
+        #[inline(always)]
+        || Tree::default().sum(sum, terms),
+    );
 }
 
 #[inline(always)]

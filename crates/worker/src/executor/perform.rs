@@ -101,7 +101,9 @@ impl Run {
             }
             (Action::Collect, pairs) => exchange::collect(pairs).map(one),
             (Action::TreeSum { leaves }, terms) => exchange::tree_sum(leaves, terms).map(one),
-            (Action::SumOf { term, leaves }, inputs) => exchange::sum_of(term, leaves, inputs).map(one),
+            (Action::SumOf { term, leaves }, inputs) => {
+                exchange::sum_of_products(term, leaves, inputs).map(one)
+            }
             (Action::Divide { of, bounds }, [x]) => exchange::divide(x, *of, bounds).map(Outputs::from_vec),
             (Action::DivideBy, [x, lengths @ ..]) => exchange::divide_by(x, lengths).map(Outputs::from_vec),
             (Action::Concat, parts) => exchange::concat(parts).map(one),

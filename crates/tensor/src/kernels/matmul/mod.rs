@@ -73,6 +73,36 @@ pub fn matmul(a: &Tensor, transpose_a: bool, b: &Tensor, transpose_b: bool) -> R
     })
 }
 
+/// The product of two matrices, made a few rows at a time. The bits are those of [`matmul`].
+pub struct Product<'a> {
+    left: Factor<'a>,
+    right: Factor<'a>,
+}
+
+impl<'a> Product<'a> {
+    /// `None` unless both are matrices of one type of number, with elements, that can be multiplied.
+    pub fn new(a: &'a Tensor, transpose_a: bool, b: &'a Tensor, transpose_b: bool) -> Option<Self> {
+        let (left, right) = (Factor::new(a, transpose_a, false), Factor::new(b, transpose_b, true));
+        let are_matrices = [a, b].iter().all(|x| x.shape().len() == 2 && !x.is_empty());
+        let fit =
+            check_factors((a.dtype(), 2), (b.dtype(), 2)).is_ok() && left.shape()[1] == right.shape()[0];
+        (are_matrices && fit).then_some(Self { left, right })
+    }
+
+    /// Its type, and its rows and columns.
+    pub fn shape(&self) -> (DType, [usize; 2]) {
+        (self.left.tensor.dtype(), [self.left.shape()[0], self.right.shape()[1]])
+    }
+
+    /// Writes some of its rows.
+    pub fn rows(&self, rows: std::ops::Range<usize>, output: &mut [u8]) -> Result<()> {
+        for_type!(numbers, self.left.tensor.dtype(), |T| {
+            let left = self.left.matrix::<T>(0).some_rows(rows);
+            T::tiles().multiply(bytemuck::cast_slice_mut(output), left, self.right.matrix(0))
+        })
+    }
+}
+
 fn multiply_stacks<T: Tiled>(
     output: &mut [T],
     stack: &[usize],

@@ -4,6 +4,7 @@
 
 use super::lanes::Lanes;
 use crate::kernels::Number;
+use crate::rows::prefetch_far;
 
 /// Steps along the summed axis between visits to the output, so that a panel stays in the first-level cache.
 const DEPTH_BLOCK: usize = 96;
@@ -31,6 +32,11 @@ impl<'a, T: Copy> Matrix<'a, T> {
     pub fn transposed(self) -> Self {
         let Self { values, rows, columns, row_stride, column_stride } = self;
         Self { values, rows: columns, columns: rows, row_stride: column_stride, column_stride: row_stride }
+    }
+
+    pub fn some_rows(self, rows: std::ops::Range<usize>) -> Self {
+        assert!(rows.start < rows.end && rows.end <= self.rows);
+        Self { values: &self.values[rows.start * self.row_stride..], rows: rows.len(), ..self }
     }
 
     pub fn shape(self) -> [usize; 2] {
@@ -95,6 +101,8 @@ struct Panel<T> {
     last_lanes: usize,
     /// Whether an earlier block has left its sums in the output.
     resumes: bool,
+    /// Whether another block follows.
+    continues: bool,
 }
 
 /// Writes `a × b`, densely. The rows of `b` must be dense.
@@ -127,6 +135,7 @@ pub(super) unsafe fn product<V: Lanes>(
                 depth: DEPTH_BLOCK.min(b.rows - step),
                 last_lanes: columns - (vectors - 1) * V::WIDTH,
                 resumes: step > 0,
+                continues: step + DEPTH_BLOCK < b.rows,
             };
             // SAFETY: the panel lies within the three matrices, whose shapes were checked above.
             unsafe {
@@ -190,6 +199,12 @@ unsafe fn tile<V: Lanes, const ROWS: usize, const VECTORS: usize>(
             for vector in 0..VECTORS {
                 b[vector] =
                     V::load(panel.b.add(step * panel.b_row_stride + vector * V::WIDTH), lanes(vector));
+                // Weights come from another core. The next block's can arrive while this one's are in use.
+                if VECTORS == 4 && panel.continues {
+                    prefetch_far(
+                        panel.b.wrapping_add((step + DEPTH_BLOCK) * panel.b_row_stride + vector * V::WIDTH),
+                    );
+                }
             }
             for row in 0..ROWS {
                 let a =
