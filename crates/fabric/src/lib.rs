@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use stepwise_tensor::Tensor;
 
 /// A message whose tensors travel apart from the rest of it, so that they need no encoding.
-pub trait Cargo: Serialize + DeserializeOwned {
+pub trait Cargo: Serialize + DeserializeOwned + Send {
     /// Those tensors, if this kind of message has any.
     fn tensors(&mut self) -> Option<&mut Vec<Tensor>>;
 }

@@ -70,6 +70,10 @@ impl Outbox {
         self.chunks.is_empty()
     }
 
+    pub(super) fn bytes(&self) -> usize {
+        self.chunks.iter().map(|chunk| chunk.bytes().len()).sum::<usize>() - self.sent
+    }
+
     /// The next bytes to send.
     pub(super) fn slices(&self) -> Vec<IoSlice<'_>> {
         let skips = std::iter::once(self.sent).chain(std::iter::repeat(0));

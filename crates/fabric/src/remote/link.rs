@@ -54,6 +54,14 @@ impl<M: Cargo> Link<M> {
         Self { stream, decoder, outbox, peer, greeted: false, ticks_since_read: 0, ticks_since_write: 0 }
     }
 
+    /// Sends what the socket will take.
+    pub(super) fn write(&mut self, traffic: &mut Traffic) -> io::Result<()> {
+        if !self.outbox.is_empty() {
+            self.ticks_since_write = 0;
+        }
+        self.stream.write(&mut self.outbox, traffic)
+    }
+
     /// Reads once. True if there may be more.
     pub(super) fn read(
         &mut self,

@@ -12,6 +12,7 @@ use mio::{Interest, Registry, Token};
 use rustc_hash::FxHashMap;
 use stepwise_transport::{PROTOCOL_VERSION, Security, Tls};
 
+use super::crew;
 use super::frame::Outbox;
 use super::link::{Hello, Link, Packet};
 use super::stream::{Stream, Traffic};
@@ -185,8 +186,18 @@ impl<M: Cargo> Mesh<M> {
 
     /// Writes what was queued, as one write to each peer.
     pub fn flush(&mut self) {
-        for token in std::mem::take(&mut self.unflushed) {
-            self.write(token);
+        let tokens = std::mem::take(&mut self.unflushed);
+        let links = tokens.iter().filter_map(|token| self.links.get(token));
+        if links.map(|link| link.outbox.bytes()).sum::<usize>() < crew::WORTHWHILE_BYTES {
+            return tokens.into_iter().for_each(|token| self.write(token));
+        }
+        let take = |token| Some((token, self.links.remove(&token)?, Traffic::default(), Ok(())));
+        let mut jobs: Vec<_> = tokens.into_iter().filter_map(take).collect();
+        crew::share(&mut jobs, |(_, link, traffic, outcome)| *outcome = link.write(traffic));
+        for (token, link, traffic, outcome) in jobs {
+            self.links.insert(token, link);
+            self.traffic.sent += traffic.sent;
+            outcome.unwrap_or_else(|error| self.close(token, &error));
         }
     }
 
@@ -319,12 +330,7 @@ impl<M: Cargo> Mesh<M> {
 
     fn write(&mut self, token: Token) {
         let Some(link) = self.links.get_mut(&token) else { return };
-        if !link.outbox.is_empty() {
-            link.ticks_since_write = 0;
-        }
-        if let Err(error) = link.stream.write(&mut link.outbox, &mut self.traffic) {
-            self.close(token, &error);
-        }
+        link.write(&mut self.traffic).unwrap_or_else(|error| self.close(token, &error));
     }
 
     fn read(&mut self, token: Token) -> io::Result<()> {

@@ -3,6 +3,7 @@
 //! A receiver always drains its socket, so no link waits on another. What bounds the queues is that the
 //! leader admits only so many steps.
 
+mod crew;
 mod frame;
 mod link;
 mod mesh;
