@@ -28,13 +28,7 @@ impl Fan {
         let shapes =
             [1, 2, 4, 8, 16].into_iter().flat_map(|stripes| [8, 4, 2].map(|radix| Self { radix, stripes }));
         let best = shapes.min_by(|a, b| a.seconds(bytes, costs).total_cmp(&b.seconds(bytes, costs)));
-        let mut best = best.expect("there are shapes");
-        if let Ok(v) = std::env::var("SW_STRIPES") {
-            best.stripes = v.parse().unwrap();
-        }
-        if let Ok(v) = std::env::var("SW_RADIX") {
-            best.radix = v.parse().unwrap();
-        }
+        let best = best.expect("there are shapes");
         Self { stripes: if machines < 3 { 1 } else { best.stripes.min(machines) }, ..best }
     }
 

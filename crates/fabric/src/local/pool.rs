@@ -7,15 +7,12 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use stepwise_tensor::{Memory, Pool};
 
 use super::Segment;
-use super::segment::HUGE_PAGE_BYTES;
 
 /// Anything smaller is cheaper to copy into a message than to lend.
 pub(super) const LEAST_SHARED_BYTES: usize = 512;
 /// Blocks of this size and up are page-aligned, and give their pages back when too many are idle.
 const LARGE_BYTES: usize = 256 << 10;
 const MOST_IDLE_LARGE_BYTES: usize = 64 << 20;
-const LEAST_BUSY_BYTES: usize = 192 << 10;
-const MOST_HUGE_BYTES: usize = 32 << 20;
 /// Four sizes to each doubling, so at most a fifth of a block is waste.
 const CLASSES: usize = 4 * usize::BITS as usize;
 
@@ -37,33 +34,19 @@ struct State {
     warm: Vec<Vec<usize>>,
     cold: Vec<Vec<usize>>,
     idle_large_bytes: usize,
-    /// Where the huge pages end.
-    enlarged: usize,
 }
 
 impl RegionPool {
     /// A pool over the region that this process owns.
     pub fn new(segment: Arc<Segment>) -> Self {
-        let enlarged = segment.arena().start / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
         let lists = || vec![Vec::new(); CLASSES];
-        let state =
-            State { fresh: segment.arena(), warm: lists(), cold: lists(), idle_large_bytes: 0, enlarged };
+        let state = State { fresh: segment.arena(), warm: lists(), cold: lists(), idle_large_bytes: 0 };
         Self(Arc::new(Shared { segment, state: Mutex::new(state) }))
     }
 
     /// The segment that it is part of.
     pub fn segment(&self) -> &Arc<Segment> {
         &self.0.segment
-    }
-
-    /// Gives the start of a busy region huge pages. That is where the blocks of every step come from.
-    fn enlarge_pages(&self, state: &mut State) {
-        let start = self.segment().arena().start;
-        let wanted = state.fresh.start.min(start + MOST_HUGE_BYTES);
-        while state.enlarged + LEAST_BUSY_BYTES <= wanted && std::env::var("SW_HUGE").is_ok() {
-            self.segment().enlarge_page(state.enlarged);
-            state.enlarged += HUGE_PAGE_BYTES;
-        }
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -91,7 +74,6 @@ impl Pool for RegionPool {
         } else {
             let start = state.fresh.start.next_multiple_of(if size >= LARGE_BYTES { 64 << 10 } else { 128 });
             state.fresh.start = start.checked_add(size).filter(|&end| end <= state.fresh.end)?;
-            self.enlarge_pages(&mut state);
             start
         };
         Some(Box::new(Block { pool: self.clone(), span: start..start + size }))

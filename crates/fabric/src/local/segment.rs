@@ -8,8 +8,9 @@ use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
+use memmap2::{MmapOptions, MmapRaw};
 use rustix::fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create};
-use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap, mmap_anonymous, mprotect, munmap};
+use rustix::mm::{MprotectFlags, mprotect};
 use serde::{Deserialize, Serialize};
 
 /// Address space only: a page exists once it is written.
@@ -17,8 +18,6 @@ const MOST_SEGMENT_BYTES: usize = 16 << 40;
 const MOST_REGION_BYTES: usize = 64 << 30;
 /// The start of each region holds its owner's [`Pulse`].
 const PULSE_BYTES: usize = 64 << 10;
-
-pub(super) const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// What a child process needs in order to open its parent's segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,7 +41,7 @@ pub struct Pulse {
 /// It has no name in any file system, so it goes when the last of its processes does, however they end.
 pub struct Segment {
     file: File,
-    map: Mapping,
+    map: MmapRaw,
     layout: Layout,
     own: usize,
 }
@@ -64,8 +63,7 @@ impl Segment {
     }
 
     fn map(file: File, layout: Layout, own: usize) -> io::Result<Arc<Self>> {
-        let bytes = layout.regions * layout.region_bytes;
-        let map = Mapping::new(&file, bytes)?;
+        let map = MmapOptions::new().len(layout.regions * layout.region_bytes).map_raw_read_only(&file)?;
         let segment = Self { file, map, layout, own };
         let (start, writable) = (segment.region(own).start, MprotectFlags::READ | MprotectFlags::WRITE);
         // SAFETY: `region` checks that the range is inside the mapping, and no reference into it exists yet.
@@ -101,16 +99,6 @@ impl Segment {
         own.start + PULSE_BYTES..own.end
     }
 
-    /// Asks for the huge page that starts at `offset`. If the system has none, the small ones stay.
-    pub(super) fn enlarge_page(&self, offset: usize) {
-        const MADV_COLLAPSE: libc::c_int = 25;
-        assert!(self.arena().contains(&(offset + HUGE_PAGE_BYTES - 1)));
-        // The system will not make a huge page out of nothing at all.
-        let _ = fallocate(&self.file, FallocateFlags::KEEP_SIZE, offset as u64, 1);
-        // SAFETY: the range is mapped, and this advice changes no contents.
-        unsafe { libc::madvise(self.map.as_mut_ptr().add(offset).cast(), HUGE_PAGE_BYTES, MADV_COLLAPSE) };
-    }
-
     pub(super) fn discard(&self, span: Range<usize>) {
         let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         if let Err(error) = fallocate(&self.file, flags, span.start as u64, span.len() as u64) {
@@ -140,56 +128,5 @@ impl Segment {
     pub(super) unsafe fn bytes_mut(&self, span: &Range<usize>) -> &mut [u8] {
         // SAFETY: as the caller promises.
         unsafe { std::slice::from_raw_parts_mut(self.map.as_mut_ptr().add(span.start), span.len()) }
-    }
-}
-
-/// A read-only mapping of a file that starts on a huge page.
-struct Mapping {
-    /// The addresses, of the whole reservation and of the file within it.
-    reserved: usize,
-    start: usize,
-    bytes: usize,
-}
-
-impl Mapping {
-    fn new(file: &File, bytes: usize) -> io::Result<Self> {
-        let (room, private) = (bytes + HUGE_PAGE_BYTES, MapFlags::PRIVATE | MapFlags::NORESERVE);
-        // SAFETY: the system chooses the address.
-        let reserved = unsafe { mmap_anonymous(std::ptr::null_mut(), room, ProtFlags::empty(), private)? };
-        let reserved = reserved.expose_provenance();
-        let mapping = Self { reserved, start: reserved.next_multiple_of(HUGE_PAGE_BYTES), bytes };
-        // SAFETY: this replaces only what was just reserved.
-        unsafe {
-            mmap(
-                mapping.as_mut_ptr().cast(),
-                bytes,
-                ProtFlags::READ,
-                MapFlags::SHARED | MapFlags::FIXED,
-                file,
-                0,
-            )?
-        };
-        Ok(mapping)
-    }
-
-    fn as_mut_ptr(&self) -> *mut u8 {
-        std::ptr::with_exposed_provenance_mut(self.start)
-    }
-
-    fn as_ptr(&self) -> *const u8 {
-        self.as_mut_ptr()
-    }
-
-    fn len(&self) -> usize {
-        self.bytes
-    }
-}
-
-impl Drop for Mapping {
-    fn drop(&mut self) {
-        // SAFETY: every reference into the mapping borrows the segment that owns it.
-        let _ = unsafe {
-            munmap(std::ptr::with_exposed_provenance_mut(self.reserved), self.bytes + HUGE_PAGE_BYTES)
-        };
     }
 }
