@@ -131,6 +131,13 @@ def test_a_restore_shows_its_progress(cluster, capsys):
         session.drop_workspace()
 
 
+def test_a_large_read_spans_chunks_and_shards(session):
+    values = np.arange(3 * 2_000_003, dtype=np.int64).reshape(-1, 3)
+    table = sw.Graph().variable("table", values.shape, "int64", init=values, shards=3)
+    for rows in (slice(None), slice(5, -7), slice(None, None, -1), slice(9, 2)):
+        assert np.array_equal(session.read(table, rows), values[rows])
+
+
 def test_a_session_exports_plain_safetensors(session, tmp_path):
     Trainer(session).run(0, 10)
     session.export(tmp_path / "all")
