@@ -29,3 +29,22 @@ before the values, so that both stay aligned. A file system that refuses `O_DIRE
 - **Parts never make the store's folder.** If they did, a machine without the shared mount would save to its own
   disk and be acknowledged. The leader makes the folder, once; if it then vanishes, that is an error, not an
   empty store.
+
+## At gigabytes a shard
+
+`stepwise bench checkpoints` found these, on a box with a load average of 100 to 500, so single figures are rough.
+
+- Saving 2 GB shards under training ran at 0.8 GB/s, 30% of the disk. A full save went row by row through a list of
+  ids, was hashed on the one store thread, and had two buffers, so the disk idled during each sync. It now copies
+  ranges, hashes parts side by side and has up to six buffers. The next runs gave 1.3 to 2.5 GB/s.
+- Restoring stayed near 55% of the disk. We guessed at the first touch of the new shard's pages, having measured
+  0.5 to 0.9 GB/s for that on one thread of this virtual machine and 3.3 GB/s on four. Copying on several threads
+  did not help by itself (29% in the next run). The store's threads were also niced, which is right for saves and
+  wrong for loads, since steps are waiting for those. With both changes it was 80%. We did not try the second alone.
+- For `session.read`, first touch was a quarter of the profile, so the result is now paged in on several threads.
+  That took 0.33 GB/s to about 0.45. Chunks from 256 KB to 4 MB made no clear difference. What is left is about a
+  second of CPU a GB in each of the agent, the leader and the client.
+
+Resharding was first sketched as a change of its own, with new versions, pins and reads to get right. It is instead
+a rollback that loses nothing, since that already reloads every shard from parts named by their rows. The price is
+that all of the workspace is loaded again.

@@ -52,7 +52,7 @@ class Snapshot(ABC):
 
 @contextlib.contextmanager
 def _paged_in(values: np.ndarray) -> Iterator[Callable[[int], None]]:
-    """Touches a new array's pages on several threads, and gives a function that waits for so many rows' worth.
+    """Touches a new array's pages on several threads, and gives a function that awaits so many rows.
 
     Left to the one thread that fills it, getting those pages is most of a large read's time.
     """

@@ -21,6 +21,7 @@ from stepwise.bench.options import Options
 ROW_BYTES = 4 * WIDTH
 SMALL_SHARD_MB = 50.0
 ROUNDS = 9
+RESTORES = 3
 INCREMENT_STEPS = 500
 DISK_PROBE_BYTES = 4 << 30
 READ_BYTES = 4 << 30
@@ -70,15 +71,15 @@ def checkpoints(options: Options) -> dict[str, Any]:
         small = Trainer(cluster.session("small"), small_options, shards, towers)
         size = large.rows * ROW_BYTES
         figures = _steps(small, large, (options.seconds or 2.0 * ROUNDS) / (2 * ROUNDS))
-        writes, reads = disk.speeds(cluster.store, min(size, DISK_PROBE_BYTES), 2 * shards)
         figures |= _save_while_training(large, [node.pid for node in cluster.nodes("parameter")])
         # Only a workspace's first save is sure to be a full one, and the disk may have room for just one.
         large.session.drop_workspace()
         while any(Path(cluster.store).glob("workspaces/large-*")):
             time.sleep(0.1)
         large = Trainer(cluster.session("again"), options, shards, towers)
-        figures |= _saves(large, writes)
-        figures |= _restore(large, reads)
+        figures |= _saves(large, disk.write_speed(cluster.store, min(size, DISK_PROBE_BYTES), 2 * shards))
+        parts = sorted(Path(cluster.store).glob("workspaces/again-*/parts/*/*"))
+        figures |= _restores(large, lambda: disk.read_speed(parts, 2 * shards))
         large.session.drop_workspace()
     rounded = {key: round(value, 3) if isinstance(value, float) else value for key, value in figures.items()}
     return {"benchmark": options.name, "shards": shards, "shard_mb": options.shard_mb, **rounded}
@@ -121,7 +122,8 @@ def _saves(trainer: Trainer, disk_speed: float) -> dict[str, Any]:
     }
 
 
-def _restore(trainer: Trainer, disk_speed: float) -> dict[str, Any]:
+def _restores(trainer: Trainer, disk_speed: Callable[[], float]) -> dict[str, Any]:
+    """They take turns with reading the same files and throwing the bytes away."""
     session, checkpoint = trainer.session, trainer.session.save()
     sample = np.linspace(0, trainer.rows - 1, 100_000).astype(np.int64)
     # The first rank of each feature changes in every step, so these rows tell one state from the next.
@@ -133,12 +135,12 @@ def _restore(trainer: Trainer, disk_speed: float) -> dict[str, Any]:
         session.restore(checkpoint, progress=False)
         session.read("table", sample[:: len(sample) // 64])
 
-    speed = trainer.rows * ROW_BYTES / _seconds(restore)
+    pairs = [(trainer.rows * ROW_BYTES / _seconds(restore), disk_speed()) for _ in range(RESTORES)]
     count = min(trainer.rows, READ_BYTES // ROW_BYTES)
     return {
-        "restore_gb_s": speed / 1e9,
-        "disk_read_gb_s": disk_speed / 1e9,
-        "restore_share_of_disk": speed / disk_speed,
+        "restore_gb_s": statistics.median(ours for ours, _ in pairs) / 1e9,
+        "disk_read_gb_s": statistics.median(bare for _, bare in pairs) / 1e9,
+        "restore_share_of_disk": statistics.median(ours / bare for ours, bare in pairs),
         "read_gb_s": count * ROW_BYTES / _seconds(lambda: session.read("table", slice(count))) / 1e9,
         "verified": np.array_equal(session.read("table", rows), saved),
     }

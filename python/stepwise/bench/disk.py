@@ -7,42 +7,50 @@ import mmap
 import os
 import tempfile
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 BLOCK_BYTES = 32 << 20
 
 
-def speeds(folder: str, size: int, streams: int) -> tuple[float, float]:
-    """Bytes a second written (and synced) and read, over about `size` bytes."""
-    offsets = range(0, max(1, size // streams), BLOCK_BYTES)
-    noise = os.urandom(BLOCK_BYTES)
+def write_speed(folder: str, size: int, streams: int) -> float:
+    """Bytes a second written and synced, over about `size` bytes."""
+    with tempfile.TemporaryDirectory(dir=folder) as scratch:
 
-    def write(path: Path, block: mmap.mmap) -> None:
-        with _opened(path, os.O_WRONLY | os.O_CREAT) as file:
-            for offset in offsets:
-                os.pwrite(file, block, offset)
-            os.fsync(file)
+        def write(stream: int, block: mmap.mmap) -> int:
+            with _opened(Path(scratch, str(stream)), os.O_WRONLY | os.O_CREAT) as file:
+                offsets = range(0, max(1, size // streams), BLOCK_BYTES)
+                written = sum(os.pwrite(file, block, offset) for offset in offsets)
+                os.fsync(file)
+            return written
 
-    def read(path: Path, block: mmap.mmap) -> None:
-        with _opened(path, os.O_RDONLY) as file:
-            for offset in offsets:
-                os.preadv(file, [block], offset)
+        return _speed(write, streams)
 
-    with tempfile.TemporaryDirectory(dir=folder) as scratch, ThreadPoolExecutor(streams) as threads:
-        paths = [Path(scratch, str(stream)) for stream in range(streams)]
-        blocks = [mmap.mmap(-1, BLOCK_BYTES, mmap.MAP_PRIVATE) for _ in paths]
-        for block in blocks:
+
+def read_speed(paths: Sequence[Path], streams: int) -> float:
+    """Bytes a second read from these files."""
+
+    def read(stream: int, block: mmap.mmap) -> int:
+        total = 0
+        for path in paths[stream::streams]:
+            with _opened(path, os.O_RDONLY) as file:
+                offsets = range(0, path.stat().st_size, BLOCK_BYTES)
+                total += sum(os.preadv(file, [block], offset) for offset in offsets)
+        return total
+
+    return _speed(read, streams)
+
+
+def _speed(move: Callable[[int, mmap.mmap], int], streams: int) -> float:
+    blocks = [mmap.mmap(-1, BLOCK_BYTES, mmap.MAP_PRIVATE) for _ in range(streams)]
+    for block in blocks:
+        with contextlib.suppress(OSError):
             block.madvise(mmap.MADV_HUGEPAGE)
-            block.write(noise)
-
-        def speed(move: Callable[[Path, mmap.mmap], None]) -> float:
-            began = time.monotonic()
-            list(threads.map(move, paths, blocks))
-            return streams * len(offsets) * BLOCK_BYTES / (time.monotonic() - began)
-
-        return speed(write), speed(read)
+        block.write(os.urandom(BLOCK_BYTES))
+    with ThreadPoolExecutor(streams) as threads:
+        began = time.monotonic()
+        return sum(threads.map(move, range(streams), blocks)) / (time.monotonic() - began)
 
 
 @contextlib.contextmanager

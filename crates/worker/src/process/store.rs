@@ -1,5 +1,6 @@
-//! A task's thread for the checkpoint store. It starts with the first request, so most tasks never have one.
+//! A task's threads for the checkpoint store. They start with the first request, so most tasks never have one.
 
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::io::{self, PipeReader, PipeWriter, Read, Write};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::{Arc, mpsc};
@@ -7,8 +8,14 @@ use std::sync::{Arc, mpsc};
 use stepwise_checkpoint::Store;
 use stepwise_protocol::control::ChoreError;
 use stepwise_protocol::{Part, Piece};
+use tokio::runtime::Runtime;
 
 use crate::PartId;
+
+type Niceness = i32;
+/// Steps come before saves. But they are waiting for loads, which must not starve on a busy machine.
+const WRITING: Niceness = 10;
+const READING: Niceness = 0;
 
 pub(super) enum Outcome {
     Written(PartId, Result<Part, ChoreError>),
@@ -25,7 +32,7 @@ pub(super) struct StoreThread {
 }
 
 struct Running {
-    runtime: tokio::runtime::Runtime,
+    runtimes: BTreeMap<Niceness, Runtime>,
     outcomes: (mpsc::Sender<Outcome>, mpsc::Receiver<Outcome>),
     /// One byte for each outcome.
     bell: (PipeReader, Arc<PipeWriter>),
@@ -41,13 +48,13 @@ impl StoreThread {
     pub(super) fn write(&mut self, id: PartId, name: String, piece: Piece) -> io::Result<()> {
         let store = self.store();
         let write = async move { Ok(store?.write_part(&name, &piece).await?) };
-        self.spawn(async move { Outcome::Written(id, write.await) })
+        self.spawn(WRITING, async move { Outcome::Written(id, write.await) })
     }
 
     pub(super) fn read(&mut self, id: PartId, part: Part) -> io::Result<()> {
         let store = self.store();
         let read = async move { Ok(store?.read_part(&part).await?) };
-        self.spawn(async move { Outcome::Read(id, read.await) })
+        self.spawn(READING, async move { Outcome::Read(id, read.await) })
     }
 
     /// Readable when there is an outcome. `None` if none is expected.
@@ -70,13 +77,21 @@ impl StoreThread {
         }
     }
 
-    fn spawn(&mut self, request: impl Future<Output = Outcome> + Send + 'static) -> io::Result<()> {
+    fn spawn(
+        &mut self,
+        niceness: Niceness,
+        request: impl Future<Output = Outcome> + Send + 'static,
+    ) -> io::Result<()> {
         let running = match &mut self.running {
             Some(running) => running,
             none => none.insert(Running::start()?),
         };
         let (outcomes, bell) = (running.outcomes.0.clone(), running.bell.1.clone());
-        running.runtime.spawn(async move {
+        let runtime = match running.runtimes.entry(niceness) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(start_runtime(niceness)?),
+        };
+        runtime.spawn(async move {
             // Either fails only when the process is on its way out.
             let _ = outcomes.send(request.await);
             let _ = (&*bell).write_all(&[0]);
@@ -88,16 +103,19 @@ impl StoreThread {
 
 impl Running {
     fn start() -> io::Result<Self> {
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(1)
-            .thread_name("store")
-            // Steps come first. If the system will not have it so, saves are merely less polite.
-            .on_thread_start(|| {
-                let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), 10);
-            })
-            .enable_all()
-            .build()?;
         let (reader, writer) = io::pipe()?;
-        Ok(Self { runtime, outcomes: mpsc::channel(), bell: (reader, Arc::new(writer)) })
+        Ok(Self { runtimes: BTreeMap::new(), outcomes: mpsc::channel(), bell: (reader, Arc::new(writer)) })
     }
+}
+
+fn start_runtime(niceness: Niceness) -> io::Result<Runtime> {
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(1)
+        .thread_name("store")
+        // If the system will not have it so, saves are merely less polite.
+        .on_thread_start(move || {
+            let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), niceness);
+        })
+        .enable_all()
+        .build()
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Mutex;
 use std::task::Poll;
 
 use stepwise_protocol::control::{ChoreError, Source};
@@ -129,7 +130,7 @@ impl Load {
                 let shared = range.start.max(own.start)..range.end.min(own.end);
                 let bytes = |first: usize| (shared.start - first) * width..(shared.end - first) * width;
                 if !shared.is_empty() {
-                    to[bytes(own.start)].copy_from_slice(&from[bytes(range.start)]);
+                    copy_into_new_pages(&mut to[bytes(own.start)], &from[bytes(range.start)]);
                     self.covered.push(shared);
                 }
                 Ok(())
@@ -159,4 +160,18 @@ impl Load {
             row => Err(ChoreError::Damaged(format!("no part of the checkpoint holds row {row}"))),
         }
     }
+}
+
+/// A page's first touch costs more than the copy, and one thread's worth of it is slower than a good disk.
+fn copy_into_new_pages(to: &mut [u8], from: &[u8]) {
+    const THREAD_BYTES: usize = 4 << 20;
+    let helpers = (from.len() / THREAD_BYTES).saturating_sub(1).min(7);
+    let stretches = Mutex::new(to.chunks_mut(THREAD_BYTES).zip(from.chunks(THREAD_BYTES)));
+    let next = || stretches.lock().expect("nothing panics while it is held").next();
+    let copy = || std::iter::from_fn(next).for_each(|(to, from)| to.copy_from_slice(from));
+    std::thread::scope(|scope| {
+        // If no thread can be had, this one does it all.
+        (0..helpers).for_each(|_| drop(std::thread::Builder::new().spawn_scoped(scope, copy)));
+        copy();
+    });
 }
