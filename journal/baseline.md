@@ -1,0 +1,12 @@
+# The baseline
+
+Later versions are measured against commit `fa854329efd1` (tag `baseline`): the first in which the main job ran from
+start to finish, with three masters, checkpoints and TLS, and with nothing yet tuned.
+
+| Where | Job | Steps a minute | First step | Memory | Verified |
+|---|---|---|---|---|---|
+| 6 machines of 4 cores, with 3 more for masters and 2 for S3 | 8 + 40 tasks, 35 s, one checkpoint | 2,596 (p50 356 ms, p99 659 ms) | 0.8 s | | yes |
+
+On the same 6 machines the hand-wired relay made 1,738 steps a minute, and its fused variant 2,375 (one run each).
+
+[docs/performance.md](../docs/performance.md) has the baseline beside the current version.
