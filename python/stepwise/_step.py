@@ -13,7 +13,7 @@ from stepwise._graph import dtypes
 from stepwise._graph.nodes import PARAMETER, Nodes, host
 from stepwise._graph.origin import graph_error
 from stepwise._graph.tensor import Shape, Tensor
-from stepwise._graph.update import effect_nodes, flatten_effects
+from stepwise._graph.update import Update, effect_nodes, flatten_effects
 from stepwise.errors import StepFailed
 
 if TYPE_CHECKING:
@@ -115,9 +115,13 @@ def build_step(fetch: Any = None, updates: Any = (), feed: Iterable[Tensor | str
 def _by_key(fetch: Any) -> dict[Hashable, Tensor]:
     if isinstance(fetch, Mapping):
         fetches = dict(fetch)
+    elif isinstance(fetch, Sequence) and not isinstance(fetch, str):
+        fetches = dict(enumerate(fetch))
     else:
-        fetches = dict(enumerate(fetch if isinstance(fetch, Sequence) else [] if fetch is None else [fetch]))
+        fetches = {} if fetch is None else {0: fetch}
     for key, tensor in fetches.items():
+        if isinstance(tensor, Update):
+            raise graph_error("compile", f"fetch {key!r} is an update, not a tensor: pass it in updates=")
         if not isinstance(tensor, Tensor):
             raise graph_error("compile", f"fetch {key!r} is {tensor!r:.80}, which is not a tensor")
     return fetches

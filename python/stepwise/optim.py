@@ -7,7 +7,7 @@ from __future__ import annotations
 
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, SupportsFloat
 
 import stepwise as sw
 from stepwise._graph.origin import graph_error
@@ -70,6 +70,10 @@ class Optimizer:
     weight_decay = 0.0
 
     def __init__(self, learning_rate: float | sw.Tensor, *, weight_decay: float = 0.0) -> None:
+        if not isinstance(learning_rate, sw.Tensor | SupportsFloat):
+            raise TypeError(
+                f"the learning rate comes first, not {learning_rate!r:.80}; variables go to minimize"
+            )
         self.learning_rate, self.weight_decay = learning_rate, float(weight_decay)
 
     def __repr__(self) -> str:

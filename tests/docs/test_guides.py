@@ -10,9 +10,11 @@ from pages import ROOT, blocks
 from stepwise._local import executable
 
 
-@pytest.mark.parametrize("page", ["index.md", "tutorial.md", "from-tensorflow.md"])
+@pytest.mark.parametrize(
+    "page", ["README.md", "docs/index.md", "docs/tutorial.md", "docs/from-tensorflow.md"]
+)
 def test_a_guide_runs(page, tmp_path):
-    code = [code for language, code in blocks((ROOT / "docs" / page).read_text()) if language == "python"]
+    code = [code for language, code in blocks((ROOT / page).read_text()) if language == "python"]
     assert code
     (tmp_path / "guide.py").write_text("\n".join(code))
     environment = os.environ | {"TMPDIR": str(tmp_path)}

@@ -88,6 +88,8 @@ def fit(
         final_save: Whether to save at the end.
         patience: Gives up, raising the last error, after this many seconds of nothing but failures.
     """
+    if not isinstance(step, CompiledStep):
+        raise TypeError(f"fit takes a step from session.compile(fetch, updates), not {step!r}")
     if in_flight < 1:
         raise ValueError(f"in_flight must be at least 1, not {in_flight}")
     session, source = step.session, by_index(step, batches)

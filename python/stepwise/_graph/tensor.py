@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Iterator, Sequence
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NoReturn
 
 import numpy as np
 
@@ -32,6 +32,16 @@ def _both_ways(function: str) -> tuple[Callable[..., Tensor], Callable[..., Tens
         return getattr(sw, function)(other, self)
 
     return _operator(function), reflected
+
+
+def _no_value(operation: str) -> Callable[..., NoReturn]:
+    def method(self: Tensor, *args: Any, **kwargs: Any) -> NoReturn:
+        """Raises `GraphError`: only a fetch has elements."""
+        raise graph_error(
+            operation, f"{self!r} has no value until a step runs: fetch it, or use sw's functions"
+        )
+
+    return method
 
 
 class Tensor:
@@ -138,10 +148,11 @@ class Tensor:
             "bool", f"{self!r} has no value until a step runs: use sw.where, sw.cond or sw.check"
         )
 
-    def __array__(self, *args: Any, **kwargs: Any) -> np.ndarray:
-        raise graph_error(
-            "array", f"{self!r} has no value until a step runs: fetch it, or use sw's functions"
-        )
+    __array__, __float__, numpy, item, tolist = map(_no_value, ("array", "float", "numpy", "item", "tolist"))
+
+    def backward(self, *args: Any, **kwargs: Any) -> NoReturn:
+        """Raises `GraphError`: gradients here are more graph. See `sw.grad`."""
+        raise graph_error("backward", "use sw.grad, or compile optimizer.minimize(loss) as a step's update")
 
     def __setitem__(self, index: Any, value: Any) -> None:
         raise graph_error("item assignment", "tensors never change: use sw.scatter, or a variable's updates")

@@ -9,7 +9,7 @@ import secrets
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import Future
-from typing import Any, TypeVar
+from typing import Any, NoReturn, TypeVar
 
 import numpy as np
 
@@ -31,6 +31,13 @@ class NoSuchVariable(InvalidRequest):
     """The workspace has no variable of that name."""
 
 
+class _RunName(str):
+    """A run's name. Whoever comes from TensorFlow will try to call `session.run`."""
+
+    def __call__(self, *args: Any, **kwargs: Any) -> NoReturn:
+        raise TypeError("session.run is a name. To run a step: session.compile(fetch, updates).run(feeds)")
+
+
 class Session(ABC):
     """One client's ordered calls on one workspace. Any thread may use it.
 
@@ -43,7 +50,7 @@ class Session(ABC):
         self._finished_fits = 0
         self.workspace = workspace
         """The name of its workspace."""
-        self.run = f"unnamed-{self._token}" if run is None else run
+        self.run: str = _RunName(f"unnamed-{self._token}" if run is None else run)
         """The name of the run that its keys and acknowledged losses belong to."""
 
     def compile(
@@ -99,6 +106,8 @@ class Session(ABC):
         It waits while the shards load, all at once, with a `progress` bar by default on a terminal. A shard
         that cannot be loaded fails the next call that needs it. `shards` is as for `reshard`, by name.
         """
+        if not isinstance(checkpoint, Checkpoint | str):
+            raise TypeError(f"restore takes one of session.checkpoints(), or its id, not {checkpoint!r}")
         counts = self._shard_counts(shards) if shards else None
         loss = self._restore(checkpoint if isinstance(checkpoint, str) else checkpoint.id)
         self.acknowledge(loss)
@@ -249,6 +258,10 @@ class Session(ABC):
 
 
 def _name(variable: Variable | str) -> str:
+    if not isinstance(variable, Variable | str):
+        raise TypeError(
+            f"{variable!r} is not a variable or its name. To compute a tensor, fetch it in a step"
+        )
     return variable if isinstance(variable, str) else variable.name
 
 

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import json
 import os
+import re
 import threading
 import weakref
 from collections.abc import Callable, Iterable
@@ -11,9 +12,14 @@ from typing import Any
 
 from stepwise import _core
 from stepwise._session.cancellable import Cancellable
+from stepwise.errors import InvalidRequest
 
 Addresses = str | Iterable[str]
 Folder = str | os.PathLike[str]
+
+
+class BadAddresses(InvalidRequest, ValueError):
+    """What was given does not name any masters."""
 
 
 class Call(Cancellable):
@@ -51,14 +57,8 @@ class Connection:
     def __init__(
         self, addresses: Addresses, names: tuple[str, str] | None, credentials: Folder | None
     ) -> None:
-        listed = addresses.split(",") if isinstance(addresses, str) else addresses
-        masters = [address.strip() for address in listed]
-        if not masters or not all(
-            address.rpartition(":")[2].isdigit() and ":" in address for address in masters
-        ):
-            raise ValueError(f"addresses must be one or more of 'host:port', not {addresses!r}")
         self.native = _core.Connection(
-            masters, names, credentials or os.environ.get("STEPWISE_CREDENTIALS") or None
+            _masters(addresses), names, credentials or os.environ.get("STEPWISE_CREDENTIALS") or None
         )
         self._settler = threading.Thread(
             target=_settle, args=(self.native,), name="stepwise-futures", daemon=True
@@ -83,6 +83,14 @@ class Connection:
                 self._settler.join()
         finally:
             self._close()
+
+
+def _masters(addresses: Addresses) -> list[str]:
+    listed = addresses.split(",") if isinstance(addresses, str) else addresses
+    masters = [str(address).strip() for address in listed] if isinstance(listed, Iterable) else []
+    if not masters or not all(re.fullmatch(r".*:\d+", address) for address in masters):
+        raise BadAddresses(f"addresses must be one or more of 'host:port', not {addresses!r}")
+    return masters
 
 
 def _settle(native: _core.Connection) -> None:

@@ -57,7 +57,7 @@ class CompiledStep:
         self._form: Form = "single"
         if fetch is None or isinstance(fetch, Mapping):
             self._form, fetch = "mapping", dict(fetch or {})
-        elif isinstance(fetch, Sequence):
+        elif isinstance(fetch, Sequence) and not isinstance(fetch, str):
             self._form, fetch = "sequence", list(fetch)
         # Variants are built later, and must not see what the user has since done to these.
         self._fetch, self._placer = fetch, placer
