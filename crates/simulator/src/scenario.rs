@@ -8,7 +8,7 @@ use stepwise_graph::TaskKind;
 use stepwise_planner::TaskSpec;
 use stepwise_protocol::coordinator::Settings;
 
-use crate::faults::{FAULTS, Fault, LATER_FAULTS, SURVIVABLE};
+use crate::faults::{FAULTS, Fault, LATER_FAULTS, STRAND, SURVIVABLE};
 use crate::programs::Workspace;
 use crate::random::Random;
 use crate::workloads::{Habits, SHUFFLE, Script, WORKLOADS};
@@ -17,6 +17,8 @@ use crate::workloads::{Habits, SHUFFLE, Script, WORKLOADS};
 pub const FIRST_SEED_WITH_COPIES: u64 = 1_000_000_000;
 /// From here on, masters also come back on old disks, and clients fall behind.
 pub const FIRST_SEED_WITH_OLD_DISKS: u64 = 2_000_000_000;
+/// From here on, machines sleep through epochs while runs that do not need them go on.
+pub const FIRST_SEED_WITH_SLEEPERS: u64 = 3_000_000_000;
 /// With copies, this many machines are never drained or destroyed, so that there is somewhere to put them.
 pub const STEADFAST_MACHINES: usize = 2;
 
@@ -73,6 +75,9 @@ pub struct Pace {
 
 impl Scenario {
     pub fn draw(seed: u64, random: &mut Random) -> Self {
+        if seed >= FIRST_SEED_WITH_SLEEPERS {
+            return Self::draw_sleepers(random);
+        }
         if seed >= FIRST_SEED_WITH_OLD_DISKS {
             let mut scenario = Self { has_old_disks: true, ..Self::draw_plain(0.0, random) };
             scenario.faults.extend(LATER_FAULTS);
@@ -97,6 +102,25 @@ impl Scenario {
             scenario.faults = SURVIVABLE.iter().copied().filter(|_| random.chance(0.5)).collect();
         }
         scenario
+    }
+
+    /// Left to chance, all that this needs comes together in one seed of thousands.
+    fn draw_sleepers(random: &mut Random) -> Self {
+        let suits = |it: &Self| {
+            let is_divided = |space: &Workspace| {
+                space.runs_specialize
+                    && space.programs.len() >= 3
+                    && space.variables.iter().all(|it| it.shards <= 2)
+            };
+            matches!(&it.workspaces[..], [only] if is_divided(only))
+                && it.machines.len() >= 4
+                && it.clients.len() == 4
+        };
+        let mut scenario =
+            std::iter::repeat_with(|| Self::draw_plain(0.0, random)).find(suits).expect("there is no end");
+        scenario.clients.iter_mut().for_each(|client| client.workload = WORKLOADS[0]);
+        let longest_gap_ms = scenario.storm.as_millis() as u64 / 32;
+        Self { faults: vec![STRAND], longest_gap_ms, longest_fault_ms: 8_000, ..scenario }
     }
 
     fn draw_plain(copied: f64, random: &mut Random) -> Self {

@@ -1,6 +1,8 @@
 //! A short run of the simulator. `stepwise simulate` makes long ones.
 
-use stepwise_simulator::{FIRST_SEED_WITH_COPIES, FIRST_SEED_WITH_OLD_DISKS, replay, sweep};
+use stepwise_simulator::{
+    FIRST_SEED_WITH_COPIES, FIRST_SEED_WITH_OLD_DISKS, FIRST_SEED_WITH_SLEEPERS, replay, sweep,
+};
 
 #[test]
 fn the_promises_hold() {
@@ -24,6 +26,14 @@ fn the_promises_hold_when_the_masters_come_back_on_old_disks() {
     let summary = sweep((FIRST_SEED_WITH_OLD_DISKS..).take(300), threads, |_| {});
     assert_eq!(summary.violations.first_key_value(), None, "see `stepwise simulate --trace SEED`");
     assert!(summary.steps > 5_000 && summary.rollbacks > 100, "{summary:?}");
+}
+
+#[test]
+fn the_promises_hold_when_machines_sleep_through_epochs() {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    let summary = sweep((FIRST_SEED_WITH_SLEEPERS..).take(100), threads, |_| {});
+    assert_eq!(summary.violations.first_key_value(), None, "see `stepwise simulate --trace SEED`");
+    assert!(summary.steps > 5_000 && summary.faults > 300, "{summary:?}");
 }
 
 #[test]

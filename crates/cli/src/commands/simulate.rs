@@ -18,7 +18,8 @@ pub struct Simulate {
     /// How many seeds to run
     #[arg(long, default_value_t = 1000)]
     seeds: u64,
-    /// The first of them. From 2000000000 on, masters also come back on old disks
+    /// The first of them. From 2000000000 on, masters also come back on old disks; from 3000000000 on, machines
+    /// sleep through epochs
     #[arg(long, default_value_t = 0)]
     first_seed: u64,
     /// Only seeds with single copies, or only those with second copies, moves and drains [default: half of each]

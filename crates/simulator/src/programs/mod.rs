@@ -49,7 +49,7 @@ pub struct Workspace {
     /// The share whose token is [`LETHAL`].
     lethal_feeds: f64,
     /// Whether each run keeps to one program, so that some go on while others wait for a shard.
-    runs_specialize: bool,
+    pub runs_specialize: bool,
     seed: u64,
 }
 
