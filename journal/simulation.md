@@ -66,6 +66,10 @@ without it meanwhile. At first none of 2,000 seeds caught it. Runs that keep to 
 a fault aimed at such machines made no difference; bursts that fall together made it 2 in 4,000. It shows as a
 hang and not as wrong bits, since the next write still names its version, and waits for it.
 
+So the seeds from 3,000,000,000 on have only such worlds: four loops that each keep to one program, few shards, and
+machines stranded again and again. Without the rule 230 of the first 1,000 fail, and with it none. By then steps could
+overtake each other, and the same removal also failed 17 of the ordinary seeds 0 to 1,999.
+
 Lesser rules. Those marked * were measured before those three additions.
 
 | Rule removed | Seeds that fail | First | Check |
