@@ -158,6 +158,7 @@ def test_the_crowd_comes_and_goes_and_every_job_equals_its_serial_run(capsys):
     assert main(["crowd", *size, "--users=6", "--seconds=4", "--verify", "--json"]) == 0
     found = json.loads(capsys.readouterr().out.splitlines()[-1])
     assert (found["verified"], found["errors"], found["priority"]) == (True, [], "high")
+    assert all(found[key] is not None for key in KEYS)
     assert found["visits"] >= 6 and found["small_fewest_steps"] > 1
 
 

@@ -1,7 +1,8 @@
 """Users with small jobs, coming and going beside the main job.
 
 The main job runs alone, then in the crowd at high priority, then alone again, and its rates are compared.
-Before that the crowd has the cluster to itself, and before that each of its jobs does.
+Before that the crowd has the cluster to itself, and before that each of its jobs does. The figures of traffic
+and of the leader's load count the crowd's share too.
 """
 
 from __future__ import annotations
@@ -17,7 +18,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 import stepwise as sw
-from stepwise.bench import verify
+from stepwise.bench import figures, verify
 from stepwise.bench.job import Client
 from stepwise.bench.larkspur import larkspur
 from stepwise.bench.options import Options
@@ -66,6 +67,7 @@ def crowd(options: Options) -> dict[str, Any]:
         solitary = [_visit(user, SOLITARY_SECONDS, False) for user in users]
         together = _visits(_invite(pool, groups, time.monotonic(), span / 2, options))
 
+        meter = figures.Meter(site)
         clients = larkspur(options, site.tasks())
         site.options = dataclasses.replace(options, seconds=WARM_UP_SECONDS + 2 * span, steps=None)
         # The crowd's times are counted from when the job is ready to run.
@@ -73,20 +75,13 @@ def crowd(options: Options) -> dict[str, Any]:
         arrival = time.monotonic() + WARM_UP_SECONDS + span / 2
         guests = _invite(pool, groups, arrival, span, options)
         record, beside = train(site, clients), _visits(guests)
-        found = _main_job(record, arrival, span) | _small_jobs(solitary, together, beside, span)
-        found["verified"] = None
+        found = meter.read(record) | _main_job(record, arrival, span)
+        found |= _small_jobs(solitary, together, beside, span)
         if options.verify:
             differences = next(verify.differences(site.session, clients, record, options.progress), None)
             found["verified"] = differences is None and all(visit.is_serial for visit in together + beside)
-        status = site.session.status()
-        return {
-            "benchmark": options.name,
-            "users": options.users,
-            "priority": next(it["priority"] for it in status["workspaces"] if it["name"] == site.workspace),
-            "tasks": sum(len(machine["tasks"]) for machine in status["machines"]),
-            "machines": len(status["machines"]),
-            **found,
-        }
+        priorities = {it["name"]: it["priority"] for it in site.session.status()["workspaces"]}
+        return found | {"users": options.users, "priority": priorities[site.workspace]}
 
 
 def _user(site: Site, number: int) -> User:
@@ -154,15 +149,10 @@ def _main_job(record: Record, arrival: float, span: float) -> dict[str, Any]:
 
     alone = [rate(arrival - span / 2, arrival), rate(arrival + span, min(arrival + 1.5 * span, times[-1]))]
     crowded = rate(arrival, arrival + span)
-    p50, p99 = np.percentile([1000 * seen.result.seconds for seen in record.seen], [50, 99])
     return {
         "steps_per_minute": round(crowded, 1),
         "steps_per_minute_before_and_after": [round(rate, 1) for rate in alone],
         "share_of_rate_kept": round(crowded / max(np.mean(alone), 1e-9), 3),
-        "p50_ms": round(p50, 2),
-        "p99_ms": round(p99, 2),
-        "longest_pause_s": round(np.diff(times).max(initial=0.0), 3),
-        "lost_steps": record.reports[0].lost_steps,
     }
 
 

@@ -2,16 +2,49 @@
 
 from __future__ import annotations
 
+import time
 from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
 
 from stepwise.bench.night import pauses
+from stepwise.bench.site import Site
 from stepwise.bench.training import Record
 
 LOSS_WINDOW = 100
 TIMELINE_SECONDS = 5
+
+
+class Meter:
+    """Gives the figures that every training run has. Make one just before the job's graph is built."""
+
+    def __init__(self, site: Site) -> None:
+        self._site, self._tasks, self._machines = site, site.tasks(), site.machines()
+        self._traffic, self._load, self._opened = site.traffic(), site.leader_load(), time.monotonic()
+
+    def read(self, record: Record) -> dict[str, Any]:
+        """Call it as soon as the run has ended."""
+        site, options = self._site, self._site.options
+        load, memory_bytes = leader(self._load, site.leader_load()), site.memory_bytes()
+        site.settle()
+        echoed = ("in_flight", "placer", "input", "shard_mb", "hot", "seed", "copies")
+        return {
+            "benchmark": options.name,
+            **speed(record, self._opened),
+            "seconds_to_ready": round(self._opened - site.began, 3),
+            **load,
+            **plan(record),
+            **learning(record),
+            **traffic(record, self._traffic, site.traffic()),
+            "memory_gib": memory_bytes and round(memory_bytes / 2**30, 3),
+            "tasks": len(self._tasks.parameter) + len(self._tasks.compute),
+            "machines": len(self._machines),
+            "masters": len(site.session.status()["masters"]),
+            "clients": len(record.steps),
+            **{key: getattr(options, key) for key in echoed},
+            "verified": None,
+        }
 
 
 def speed(record: Record, opened: float) -> dict[str, Any]:

@@ -5,7 +5,6 @@ from __future__ import annotations
 import contextlib
 import itertools
 import sys
-import time
 from collections.abc import Callable
 from typing import Any
 
@@ -65,32 +64,13 @@ def verify_record(path: str, progress: bool | None = None) -> dict[str, Any]:
 
 def measure(site: Site, options: Options) -> dict[str, Any]:
     """`run`, on a cluster that is ready."""
-    tasks, machines, traffic_before = site.tasks(), site.machines(), site.traffic()
-    opened, load_before = time.monotonic(), site.leader_load()
+    tasks, meter = site.tasks(), figures.Meter(site)
     clients = BENCHMARKS[options.name](options, tasks)
     with watching(site) if options.watch else contextlib.nullcontext() as watched:
         record = train(site, clients)
-    load = figures.leader(load_before, site.leader_load())
-    memory_bytes = site.memory_bytes()
-    site.settle()
-    found = {
-        "benchmark": options.name,
-        **figures.speed(record, opened),
-        "seconds_to_ready": round(opened - site.began, 3),
-        **load,
-        **figures.plan(record),
-        **figures.learning(record),
-        **figures.traffic(record, traffic_before, site.traffic()),
-        "memory_gib": memory_bytes and round(memory_bytes / 2**30, 3),
-        "tasks": len(tasks.parameter) + len(tasks.compute),
-        "machines": len(machines),
-        "masters": len(site.session.status()["masters"]),
-        "clients": len(clients),
-        **{key: getattr(options, key) for key in ("in_flight", "placer", "input", "shard_mb", "hot", "seed")},
-        "copies": options.copies,
-        **({"family": options.family} if options.name == "irregular" else {}),
-        "verified": None,
-    }
+    found = meter.read(record)
+    if options.name == "irregular":
+        found["family"] = options.family
     if options.faults:
         found |= figures.night(record, options.time_limit)
     if options.watch:
