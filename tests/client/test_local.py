@@ -13,6 +13,7 @@ from collections import Counter
 from pathlib import Path
 
 import pytest
+import waiting
 
 import stepwise as sw
 from stepwise._local import executable
@@ -35,11 +36,7 @@ def running(pids):
     return [pid for pid in pids if state(pid) != "Z"]
 
 
-def eventually(condition):
-    deadline = time.monotonic() + 60
-    while not condition():
-        assert time.monotonic() < deadline
-        time.sleep(0.05)
+eventually = functools.partial(waiting.eventually, seconds=60)
 
 
 def stepwise(*arguments):

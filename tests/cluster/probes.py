@@ -3,25 +3,11 @@
 from __future__ import annotations
 
 import os
-import time
-from collections.abc import Callable
-from typing import Any, TypeVar
+from typing import Any
 
 import numpy as np
 
 import stepwise as sw
-
-T = TypeVar("T")
-PATIENCE_SECONDS = 120
-
-
-def eventually(probe: Callable[[], T]) -> T:
-    """The first true value of `probe`."""
-    deadline = time.monotonic() + PATIENCE_SECONDS
-    while not (value := probe()):
-        assert time.monotonic() < deadline, "it never happened"
-        time.sleep(0.05)
-    return value
 
 
 def pids(cluster: sw.LocalCluster) -> dict[str, int | None]:

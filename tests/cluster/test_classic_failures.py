@@ -5,7 +5,8 @@ import time
 
 import numpy as np
 import pytest
-from probes import eventually, send, task_status
+from probes import send, task_status
+from waiting import eventually
 
 import stepwise as sw
 

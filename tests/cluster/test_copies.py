@@ -9,8 +9,9 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from probes import eventually, state
+from probes import state
 from trainer import Trainer, state_after
+from waiting import eventually
 
 import stepwise as sw
 from stepwise._local import executable

@@ -8,8 +8,9 @@ import time
 
 import numpy as np
 import pytest
-from probes import eventually, pids, send, state
+from probes import pids, send, state
 from trainer import Trainer, state_after
+from waiting import eventually
 
 import stepwise as sw
 

@@ -6,9 +6,10 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from probes import bits, eventually, state
+from probes import bits, state
 from safetensors.numpy import load_file
 from trainer import Trainer, state_after
+from waiting import eventually
 
 import stepwise as sw
 from stepwise._local import executable

@@ -13,7 +13,7 @@ from collections import deque
 from pathlib import Path
 
 import pytest
-from probes import eventually
+from waiting import eventually
 
 import stepwise as sw
 from stepwise._local import Node, executable

@@ -13,7 +13,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
-from probes import eventually, pids, send
+from probes import pids, send
+from waiting import eventually
 
 import stepwise as sw
 

@@ -14,8 +14,9 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from probes import eventually, state
+from probes import state
 from trainer import Trainer, state_after
+from waiting import eventually
 
 import stepwise as sw
 

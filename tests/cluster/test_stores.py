@@ -6,9 +6,10 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from probes import eventually, pids, state
+from probes import pids, state
 from seaweed import Seaweed
 from trainer import Trainer, state_after
+from waiting import eventually
 
 import stepwise as sw
 

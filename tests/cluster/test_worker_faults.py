@@ -5,8 +5,9 @@ import signal
 import time
 
 import pytest
-from probes import eventually, pids, send, state, task_status
+from probes import pids, send, state, task_status
 from trainer import Trainer, state_after
+from waiting import eventually
 
 import stepwise as sw
 

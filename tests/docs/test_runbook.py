@@ -7,12 +7,12 @@ import shutil
 import signal
 import socket
 import subprocess
-import time
 
 import numpy as np
 import pytest
 import safetensors.numpy
 from pages import ROOT, blocks
+from waiting import eventually
 
 import stepwise as sw
 from stepwise._local import executable
@@ -23,13 +23,6 @@ DRILLS = {}
 
 def drill(heading, **settings):
     return lambda function: DRILLS.setdefault(heading, (function, settings))[0]
-
-
-def eventually(probe):
-    deadline = time.monotonic() + 120
-    while not probe():
-        assert time.monotonic() < deadline, "it never happened"
-        time.sleep(0.1)
 
 
 class Site:

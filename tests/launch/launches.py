@@ -2,18 +2,19 @@
 
 from __future__ import annotations
 
+import functools
 import json
 import os
 import re
 import signal
 import subprocess
 import sys
-import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 import pytest
+import waiting
 
 import stepwise as sw
 from stepwise._local import executable
@@ -23,12 +24,7 @@ SIZE = {"masters": 3, "machines": 3, "parameter_tasks": 2, "compute_tasks": 4, "
 MAIN_JOB = 'stepwise bench larkspur --connect "$STEPWISE_ADDRESS" --shard-mb 1 --steps 30 --verify --json'
 
 
-def eventually(probe: Callable[[], Any]) -> Any:
-    deadline = time.monotonic() + 180
-    while not (value := probe()):
-        assert time.monotonic() < deadline, "it never happened"
-        time.sleep(0.1)
-    return value
+eventually = functools.partial(waiting.eventually, seconds=180)
 
 
 def stepwise(*arguments: Any, **options: Any) -> subprocess.CompletedProcess:

@@ -6,7 +6,8 @@ import signal
 import subprocess
 
 import pytest
-from watched import command, eventually, training
+from waiting import eventually
+from watched import command, training
 
 import stepwise as sw
 from stepwise._local import executable

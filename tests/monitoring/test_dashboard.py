@@ -6,7 +6,8 @@ import signal
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
-from watched import PATIENCE_SECONDS, compile_training, gateway, tool, training
+from waiting import PATIENCE_SECONDS
+from watched import compile_training, gateway, tool, training
 
 import stepwise as sw
 

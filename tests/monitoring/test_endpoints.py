@@ -7,7 +7,8 @@ import signal
 import subprocess
 
 import pytest
-from watched import ROOT, compile_training, eventually, fetch, gateway, tool
+from waiting import eventually
+from watched import ROOT, compile_training, fetch, gateway, tool
 
 import stepwise as sw
 from stepwise._local import executable

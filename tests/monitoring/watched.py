@@ -8,10 +8,9 @@ import os
 import shutil
 import subprocess
 import threading
-import time
 import urllib.error
 import urllib.request
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -21,8 +20,6 @@ import stepwise as sw
 from stepwise._local import executable
 
 ROOT = Path(__file__).parents[2]
-PATIENCE_SECONDS = 120
-"""Only a guard against hangs."""
 
 
 def tool(name: str) -> str:
@@ -94,12 +91,3 @@ def fetch(url: str, method: str = "GET", **headers: str) -> tuple[int, str]:
         response = error
     with response:
         return response.status, response.read().decode()
-
-
-def eventually(check: Callable[[], Any]) -> Any:
-    """The first true thing that `check` gives."""
-    deadline = time.monotonic() + PATIENCE_SECONDS
-    while not (found := check()):
-        assert time.monotonic() < deadline
-        time.sleep(0.2)
-    return found

@@ -1,0 +1,19 @@
+"""Waiting for a cluster to get somewhere."""
+
+import time
+from collections.abc import Callable
+from typing import TypeVar
+
+T = TypeVar("T")
+
+PATIENCE_SECONDS = 120
+"""Only a guard against hangs."""
+
+
+def eventually(probe: Callable[[], T], seconds: float = PATIENCE_SECONDS) -> T:
+    """The first true value of `probe`."""
+    deadline = time.monotonic() + seconds
+    while not (value := probe()):
+        assert time.monotonic() < deadline, "it never happened"
+        time.sleep(0.05)
+    return value
