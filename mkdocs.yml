@@ -7,8 +7,8 @@ hooks: [scripts/docs_hooks.py]
 # The hooks write reference/, and list under "More" any page of docs/ that is not named here.
 nav:
   - Overview: index.md
-  - Learn: [tutorial.md, from-tensorflow.md, onnx.md]
-  - Operate: [launching.md, plain-machines.md, monitoring.md, runbook.md]
+  - Learn: [tutorial.md, from-tensorflow.md, data.md, onnx.md]
+  - Operate: [launching.md, plain-machines.md, checkpoints.md, monitoring.md, runbook.md]
 
 validation:
   links: {anchors: warn}

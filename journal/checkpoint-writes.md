@@ -40,7 +40,7 @@ before the values, so that both stay aligned. A file system that refuses `O_DIRE
 - Restoring stayed near 55% of the disk. We guessed at the first touch of the new shard's pages, having measured
   0.5 to 0.9 GB/s for that on one thread of this virtual machine and 3.3 GB/s on four. Copying on several threads
   did not help by itself (29% in the next run). The store's threads were also niced, which is right for saves and
-  wrong for loads, since steps are waiting for those. With both changes it was 80%. We did not try the second alone.
+  wrong for loads, since steps are waiting for those. With both changes, two runs gave 80% and 60%. We did not try the second alone.
 - For `session.read`, first touch was a quarter of the profile, so the result is now paged in on several threads.
   That took 0.33 GB/s to about 0.45. Chunks from 256 KB to 4 MB made no clear difference. What is left is about a
   second of CPU a GB in each of the agent, the leader and the client.
