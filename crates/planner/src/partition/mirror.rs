@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
+use stepwise_graph::Pure;
 
 use crate::links::Links;
 use crate::net::{Net, Size, WireId, Wires, Work};
@@ -59,6 +60,8 @@ impl<'a> Mirror<'a> {
         while let Some(at) = pending.pop() {
             for maker in self.net.work[at].needs().map(|wire| self.makers[wire.index()]) {
                 let is_repeatable = match self.net.work[maker].action {
+                    // The standby's machine may lack the files, or have other bytes in them.
+                    Some(Action::Compute(Pure::ReadBatch(_))) => false,
                     Some(Action::Compute(_)) => true,
                     Some(Action::Read(shard) | Action::ReadRows(shard)) => {
                         self.standbys_of(shard).contains(&standby)

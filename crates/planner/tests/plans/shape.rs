@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stepwise_graph::ops::{BinaryOp, Cast, ReduceOp};
+use stepwise_graph::ops::{BinaryOp, Cast, Cell, Column, DataFile, Dataset, ReadBatch, ReduceOp};
 use stepwise_graph::serial::Interpreter;
-use stepwise_graph::{Op, Step, TaskKind};
+use stepwise_graph::{Op, Pure, Step, TaskKind, UpdateKind};
 use stepwise_planner::{Action, Cluster, Costs, MachineId, Place, Placer, Plan, Program, Request};
-use stepwise_tensor::DType;
+use stepwise_tensor::{DType, Tensor};
 
 use crate::models::Ranker;
 use crate::runner::Runner;
@@ -62,6 +62,36 @@ fn a_machines_standbys_are_on_the_next_and_are_sent_only_ids_and_gradients() {
         let [(to, edge)] = plan.machines[&MachineId(id)].mirrored[..] else { panic!("not one frame") };
         assert_eq!(plan.machines[&to].agent.instructions[edge.index()].outputs.len(), 8 * 2);
     }
+}
+
+/// A standby's machine may lack the files, or the right to read them.
+#[test]
+fn a_standby_is_sent_the_data_and_does_not_read_it() {
+    let column =
+        Column { name: "x".into(), dtype: DType::F32, cell: Cell::Vector(64), buckets: None, default: None };
+    let dataset = Dataset {
+        folder: "/data".into(),
+        files: vec![DataFile { name: "a.parquet".into(), rows: 1 << 20, footer: 0, stamp: None }],
+        columns: vec![column],
+        lanes: 1,
+        batch_rows: 4096,
+        drop_remainder: true,
+        window_rows: 4096,
+        seed: None,
+    };
+    let mut sketch = Sketch::default();
+    sketch.is_copied = true;
+    let total = sketch.variable("total", &[4096, 64], 1);
+    let (position, lane) = (sketch.input("position", DType::I64, &[]), sketch.constant(Tensor::scalar(0i64)));
+    let batch = sketch.op(ReadBatch { dataset: dataset.into() }, &[position, lane]);
+    sketch.update(total, UpdateKind::Add, &[batch]);
+    let (step, cluster, costs) = (&sketch.step(&[]), &cluster(2, 0, 1), &Costs::default());
+    let request = Request { step, cluster, homes: &[None], standbys: &[], placer: Placer::Cost, costs };
+    let (plan, _) = stepwise_planner::plan(&request).unwrap();
+    assert_eq!(plan.standbys[0][0].len(), 1);
+    let programs = programs(&plan);
+    let actions = programs.values().flat_map(|program| &program.instructions).map(|it| &it.action);
+    assert_eq!(actions.filter(|action| matches!(action, Action::Compute(Pure::ReadBatch(_)))).count(), 1);
 }
 
 #[test]
