@@ -13,6 +13,10 @@ use stepwise_trace::Trace;
 
 use crate::{PlanId, WorkspaceId};
 
+/// A machine's part of a plan goes as one message. One that is too large for that would cost the machine its
+/// connection, and so interrupt every workspace.
+const MOST_PLAN_BYTES: usize = 512 << 20;
+
 /// A call to the planner, with everything that it needs.
 #[derive(Debug)]
 pub struct PlanJob {
@@ -144,6 +148,13 @@ impl Search {
         if cluster.cuts.iter().any(crosses) {
             return Err(refusal("it needs two machines that cannot reach each other"));
         }
+        let bytes = |part| postcard::experimental::serialized_size(part).unwrap_or(usize::MAX);
+        if plan.machines.values().any(|part| bytes(part) > MOST_PLAN_BYTES) {
+            return Err(refusal(&format!(
+                "one machine's programs would take over {MOST_PLAN_BYTES} bytes; each task gets its own copy of the \
+                 constants that it uses, so make the large ones variables"
+            )));
+        }
         Ok((plan, homes))
     }
 
@@ -162,5 +173,50 @@ impl Search {
             cluster.tasks.retain(|task| task.id.machine != worst);
             cluster.cuts.retain(|&(one, other)| one != worst && other != worst);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stepwise_graph::ops::Gather;
+    use stepwise_graph::{Graph, Op, Pure, TaskKind};
+    use stepwise_planner::{Task, TaskId, TaskSpec};
+    use stepwise_tensor::{DType, Tensor};
+
+    use super::*;
+
+    /// Plans a step in which each of one machine's 16 tasks takes an element of the same constant.
+    fn plan_with_constant(bytes: usize) -> Result<(), Unplanned> {
+        let mut graph = Graph::default();
+        let mut add = |op, inputs: &[_]| graph.add(op, inputs, Default::default()).unwrap().into();
+        let table = add(Op::Pure(Pure::Constant(Tensor::zeros(DType::I64, &[bytes / 8]).unwrap())), &[]);
+        let replica = add(Op::ReplicaIndex { replicas: 16 }, &[]);
+        let element = add(Op::Pure(Gather { axis: 0 }.into()), &[table, replica]);
+        let sum = add(Op::ReplicaSum, &[element]);
+        let step = Arc::new(Step::prune(&graph, &[], &[sum], &[]).unwrap());
+        let task = |index| Task {
+            id: TaskId { machine: MachineId(0), index },
+            spec: TaskSpec {
+                name: String::new(),
+                kind: TaskKind::Compute,
+                speed: 1.0,
+                memory_bytes: 1 << 34,
+            },
+            used_bytes: 0,
+            load: 0.0,
+            spare: false,
+        };
+        let cluster = Cluster { tasks: (0..16).map(task).collect(), cuts: Vec::new() };
+        let (whole, (homes, standbys, costs, incumbent)) = (cluster.clone(), Default::default());
+        Search { step, placer: Placer::Cost, homes, standbys, cluster, whole, costs, incumbent }
+            .run()
+            .map(drop)
+    }
+
+    #[test]
+    fn a_plan_that_is_too_large_to_send_is_refused() {
+        assert!(plan_with_constant(1 << 20).is_ok());
+        let refusal = plan_with_constant(64 << 20).unwrap_err();
+        assert!(refusal.error.message.contains("constants") && !refusal.for_now, "{refusal:?}");
     }
 }
