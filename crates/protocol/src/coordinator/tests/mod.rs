@@ -2,6 +2,7 @@
 
 mod checkpoints;
 mod faults;
+mod long_steps;
 mod order;
 mod sharing;
 mod world;

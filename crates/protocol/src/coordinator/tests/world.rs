@@ -449,8 +449,12 @@ impl World {
                 let part = self.write_part(prefix + "0", start..start + 2, if complete { 1000 } else { 400 });
                 Ok(ChoreOutput::Saved { parts: vec![part], complete })
             }
+            Chore::Copy(pass) => {
+                self.agents[machine].versions.extend(pass.is_last.then(|| (shard, [version].into())));
+                Ok(ChoreOutput::Copied)
+            }
+            Chore::CloseStream(_) => return,
             // Each row holds a hundred times the step that wrote it, plus its id.
-            Chore::Copy(_) | Chore::CloseStream(_) => unreachable!("the simulator tests copies"),
             Chore::Read(rows) => {
                 let ids = match rows {
                     Rows::Range(rows) => rows.map(|row| row as i64).collect(),

@@ -1,6 +1,7 @@
 //! Ends the epoch when anything goes wrong, and finds the steps that kill their tasks.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use stepwise_graph::NodeId;
 use stepwise_planner::{MachineId, TaskId};
@@ -59,8 +60,15 @@ impl Fault {
 }
 
 impl Suspects {
-    pub fn must_run_alone(&self, key: KeyHash) -> bool {
+    fn must_run_alone(&self, key: KeyHash) -> bool {
         self.crashes.get(&key).is_some_and(|&crashes| crashes >= CRASHES_TO_SUSPECT)
+    }
+
+    /// How long it may have the workspace to itself. That doubles with each crash, so a step that is slow to kill
+    /// its task gets a long enough trial in the end.
+    fn longest_trial(&self, key: KeyHash, patience: Duration) -> Duration {
+        let crashes = self.crashes.get(&key).copied().unwrap_or(0);
+        patience * (1 << crashes.saturating_sub(CRASHES_TO_SUSPECT).min(16))
     }
 
     pub fn acquit(&mut self, key: KeyHash) {
@@ -178,6 +186,24 @@ impl Workspace {
         self.order.suspects.victim = None;
         self.plans.doubt_readiness();
         cx.trial.take_if(|workspace| *workspace == self.id);
+    }
+
+    /// Lets other steps run beside a suspect that has been alone for long enough, since it may never end.
+    pub(super) fn adjourn_trial(&self, cx: &mut Context) {
+        let is_overdue = |Slot { item, flight }: &Slot| {
+            item.step().zip(flight.as_ref()).is_some_and(|(step, flight)| {
+                cx.now - flight.launched >= self.order.suspects.longest_trial(step.key, cx.settings.patience)
+            })
+        };
+        if cx.trial == Some(self.id) && self.order.slots.iter().any(is_overdue) {
+            cx.trial = None;
+        }
+    }
+
+    /// Whether a step should wait to run alone. Not if that means waiting for another that may never end.
+    pub(super) fn needs_trial(&self, cx: &Context, key: KeyHash) -> bool {
+        self.order.suspects.must_run_alone(key)
+            && self.order.flights().all(|flight| cx.now - flight.launched < cx.settings.patience)
     }
 
     /// Counts a crash against each step that was using the task, and fails one that had it to itself.

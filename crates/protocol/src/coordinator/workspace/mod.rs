@@ -155,6 +155,7 @@ impl Workspace {
 
     pub fn tick(&mut self, cx: &mut Context) {
         self.end_broken_epoch(cx);
+        self.adjourn_trial(cx);
         self.watch_homes(cx);
         self.meter.tick(cx.now);
         self.expire_snapshots(cx);

@@ -126,7 +126,7 @@ impl Workspace {
         if outranked.is_some() && (self.order.running_of(id) > 0 || !cx.precedence.admits(self.id, cx.now)) {
             return Turn::Passed;
         }
-        if self.order.suspects.must_run_alone(key) {
+        if self.needs_trial(cx, key) {
             if self.order.running > 0 || cx.trial.is_some() {
                 return Turn::Held;
             }

@@ -16,6 +16,8 @@ use crate::{ChoreId, PlanId, ShardId, StepId, StreamId, Version};
 
 /// After a round of passes as short as this, the next is the last.
 const SHORT_ROUND: Duration = Duration::from_millis(200);
+/// How long running writers are left to commit before the last pass. One that takes longer may never end.
+const LONGEST_SETTLING: Duration = Duration::from_secs(5);
 /// After a stream fails, no other starts for this long.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
@@ -45,15 +47,15 @@ enum Phase {
     Idle,
     /// When this round began, and how long the one before took.
     Copying(Duration, Option<Duration>),
-    /// The writers that are running are left to commit. A reader may take long, so it starts again instead.
-    Settling,
+    /// Since this time, running writers have been left to commit. Readers start again instead, as do slow writers.
+    Settling(Duration),
     Sealing,
 }
 
 impl Streams {
     /// Whether no step may be launched.
     pub fn hold_steps(&self) -> bool {
-        matches!(self.phase, Phase::Settling | Phase::Sealing)
+        matches!(self.phase, Phase::Settling(_) | Phase::Sealing)
     }
 
     pub fn can_open(&self, now: Duration) -> bool {
@@ -126,7 +128,7 @@ impl Workspace {
             if took > SHORT_ROUND && before.is_none_or(|before| 4 * took < 3 * before) {
                 return self.begin_round(cx, Phase::Copying(cx.now, Some(took)));
             }
-            self.streams.phase = Phase::Settling;
+            self.streams.phase = Phase::Settling(cx.now);
         }
         let are_sources_sure =
             self.streams.open.iter().all(|(&shard, at)| self.shards.is_held(shard, at.from));
@@ -134,6 +136,9 @@ impl Workspace {
             Phase::Sealing => self.enlist(cx),
             _ if self.streams.open.is_empty() => self.streams.phase = Phase::Idle,
             _ if !self.order.has_writers() && are_sources_sure => self.begin_round(cx, Phase::Sealing),
+            Phase::Settling(since) if self.order.has_writers() && cx.now - since >= LONGEST_SETTLING => {
+                self.end_epoch(cx)
+            }
             _ => {}
         }
     }
