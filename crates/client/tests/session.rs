@@ -150,6 +150,21 @@ fn a_two_minute_step_is_sent_once_and_succeeds() {
 }
 
 #[test]
+fn a_link_is_kept_while_a_long_answer_is_arriving() {
+    let mut world = World::new();
+    let step = world.submit("large");
+    let link = world.seen[0].0;
+    world.frozen.push("a");
+    for _ in 0..15 {
+        world.pass(1);
+        world.session.receiving(world.now, link);
+    }
+    assert_eq!(Vec::from_iter(world.links.keys()), [&link], "no other was tried");
+    world.answer(step, committed());
+    assert_eq!(world.outcomes[&step], committed());
+}
+
+#[test]
 fn a_frozen_leader_is_only_a_pause() {
     let mut world = World::new();
     let calls = [world.submit("x"), world.submit("y"), world.call(Request::Save), world.submit("z")];

@@ -117,8 +117,9 @@ async fn read<T: Outgoing>(
         if T::HOLDS_BACK_READS {
             held_back.wait_for(|held_back| !held_back).await.map_err(|_| Error::Closed)?;
         }
-        let message = receiver.recv().await?;
-        inputs.send(T::input(id, message)).await.map_err(|_| Error::Closed)?;
+        let message = receiver.recv_or_progress().await?;
+        let input = message.map_or(Input::Arriving(id), |message| T::input(id, message));
+        inputs.send(input).await.map_err(|_| Error::Closed)?;
     }
 }
 

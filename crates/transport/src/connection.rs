@@ -18,6 +18,8 @@ pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const READ_BYTES: usize = 16 << 10;
 /// An empty buffer larger than this is given back, so that one large message costs nothing for good.
 const KEPT_BYTES: usize = 8 << 20;
+/// A long message shows that its sender is alive each time that this much more of it has come.
+const PROGRESS_BYTES: usize = 256 << 10;
 /// The first byte of every TLS handshake.
 const TLS_HANDSHAKE: u8 = 0x16;
 
@@ -224,6 +226,20 @@ impl<T: DeserializeOwned> Receiver<T> {
     pub async fn recv(&mut self) -> Result<T> {
         loop {
             if let Some(message) = self.try_recv()? {
+                return Ok(message);
+            }
+            self.fill().await?;
+        }
+    }
+
+    /// Like [`recv`](Self::recv), but gives `None` now and then while a long message is arriving. Heartbeats wait
+    /// behind such a message, so whoever watches for silence must count this as one.
+    pub async fn recv_or_progress(&mut self) -> Result<Option<T>> {
+        let stage = |this: &Self| (this.buffer.len() - this.consumed) / PROGRESS_BYTES;
+        let before = stage(self);
+        loop {
+            let message = self.try_recv()?;
+            if message.is_some() || stage(self) > before {
                 return Ok(message);
             }
             self.fill().await?;

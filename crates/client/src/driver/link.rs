@@ -55,7 +55,10 @@ async fn read(
     mut answers: Receiver<(CallId, Outcome)>,
 ) -> transport::Result<()> {
     loop {
-        let (call, outcome) = answers.recv().await?;
-        shared.update(|state, now| state.session.received(now, link, call, outcome));
+        let answer = answers.recv_or_progress().await?;
+        shared.update(|state, now| match answer {
+            Some((call, outcome)) => state.session.received(now, link, call, outcome),
+            None => state.session.receiving(now, link),
+        });
     }
 }

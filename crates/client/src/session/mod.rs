@@ -202,6 +202,14 @@ impl Session {
         }
     }
 
+    /// Hears that more of a long answer has arrived, so that its link is not taken for dead.
+    pub fn receiving(&mut self, now: Duration, from: LinkId) {
+        if let Some(link) = self.link.as_mut().filter(|link| link.id == from) {
+            link.silent_since = now;
+            self.search.stop(&mut self.outputs);
+        }
+    }
+
     /// Hears that a link broke or could not be made. `for_good` means that trying again cannot help, as when
     /// the master refuses the client's credentials.
     pub fn link_failed(&mut self, now: Duration, link: LinkId, reason: &str, for_good: bool) {

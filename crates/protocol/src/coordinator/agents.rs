@@ -5,6 +5,7 @@ use std::time::Duration;
 use stepwise_planner::{MachineId, TaskId};
 
 use super::Coordinator;
+use super::context::Context;
 use super::io::{ConnectionId, Effect};
 use super::members::{Machine, shard_bytes};
 use super::workspace::Fault;
@@ -73,6 +74,13 @@ impl Coordinator {
                     self.visit(id, |workspace, cx| workspace.chore_ended(cx, chore, outcome));
                 }
             }
+        }
+    }
+
+    pub(super) fn report_arriving(&mut self, connection: ConnectionId) {
+        if let Some(&machine) = self.cx.members.by_connection.get(&connection) {
+            self.cx.members.machines[machine.index()].heard = Some(self.cx.now);
+            self.cx.pong(machine);
         }
     }
 
@@ -203,10 +211,7 @@ impl Coordinator {
         if health.tasks.len() != machine.health.tasks.len() {
             return self.lose(id);
         }
-        // A leader that has lost its quorum keeps quiet, so that its agents look for another.
-        if cx.out.is_durable(machine.welcomed) && cx.out.doubt(cx.now) < cx.settings.silence {
-            cx.command_at_once(id, Command::Pong);
-        }
+        cx.pong(id);
         cx.gauges.hear(id, &health.round_trips, cx.now);
         cx.members.machines[id.index()].has_testified = true;
         cx.members.machines[id.index()].heard_at_step = cx.gauges.steps;
@@ -297,6 +302,16 @@ impl Coordinator {
         let is_shared = self.workspaces.values().filter(|workspace| workspace.is_hit_by(fault)).count() > 1;
         self.workspaces.values_mut().for_each(|workspace| workspace.suffer(&mut self.cx, fault, is_shared));
         self.stirred.extend(self.workspaces.keys());
+    }
+}
+
+impl Context {
+    /// A leader that has lost its quorum keeps quiet, so that its agents look for another.
+    fn pong(&mut self, id: MachineId) {
+        let is_welcomed = self.out.is_durable(self.members.machines[id.index()].welcomed);
+        if is_welcomed && self.out.doubt(self.now) < self.settings.silence {
+            self.command_at_once(id, Command::Pong);
+        }
     }
 }
 

@@ -28,6 +28,8 @@ pub enum Input {
     Backlogged(ConnectionId, bool),
     /// An agent's next report. Its first is a [`Report::Join`].
     Report(ConnectionId, Report),
+    /// More of a long message has arrived. An agent's heartbeats wait behind it, so this stands in for them.
+    Arriving(ConnectionId),
     /// A client's or an agent's connection ended.
     Disconnected(ConnectionId),
     /// What [`Ledger::apply`](crate::Ledger::apply) returned, for every record applied since the coordinator

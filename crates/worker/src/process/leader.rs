@@ -107,11 +107,11 @@ impl LeaderLink {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         while silent < self.slack.unwrap_or_default().patience(SILENCE_TICKS) {
             tokio::select! {
-                command = receiver.recv() => {
+                command = receiver.recv_or_progress() => {
                     silent = 0;
                     match command {
-                        Ok(Command::Pong) => {}
-                        Ok(command) => {
+                        Ok(None | Some(Command::Pong)) => {}
+                        Ok(Some(command)) => {
                             if let Command::Relax(slack) = command {
                                 self.slack = Some(slack);
                             }
@@ -203,4 +203,47 @@ fn pause(slack: Option<Slack>, tries: u32) -> Duration {
     };
     let luck = new_incarnation().map_or(0.5, |random| random.0 as f64 / u64::MAX as f64);
     mean.mul_f64(0.5 + luck)
+}
+
+#[cfg(test)]
+mod tests {
+    use stepwise_transport::{Listener, frame};
+
+    use super::*;
+
+    /// The frame and the ticks are timed by one thread, so a loaded machine delays both alike.
+    #[tokio::test]
+    async fn a_leader_is_not_silent_while_a_long_command_is_arriving() {
+        const PIECE_BYTES: usize = 256 << 10;
+        let security = Security::Plain;
+        let mut listener = Listener::bind("127.0.0.1:0", security.clone(), false).await.unwrap();
+        let address = listener.local_addr().to_string();
+        let (agent, leader) =
+            tokio::join!(transport::connect(&address, Service::Agent, &security), listener.accept());
+        let (_reports, commands) = agent.unwrap().split::<Report, Command>();
+        let (mut leader, _unread) = leader.split::<Command, Report>();
+
+        let (poll, (events, mut heard)) = (mio::Poll::new().unwrap(), mpsc::channel(1));
+        let waker = Arc::new(mio::Waker::new(poll.registry(), mio::Token(0)).unwrap());
+        let (name, address, incarnation, host, spare, tasks, health, workspaces) = Default::default();
+        let (_, join) =
+            watch::channel(Join { name, incarnation, address, host, spare, tasks, health, workspaces });
+        let mut link = LeaderLink { masters: Vec::new(), security, join, events, waker, slack: None };
+
+        let (long, mut bytes) =
+            (Command::Refuse("x".repeat(PIECE_BYTES * 3 * SILENCE_TICKS as usize / 2)), Vec::new());
+        frame::encode(&long, &mut bytes).unwrap();
+        let trickle = async {
+            for piece in bytes.chunks(PIECE_BYTES) {
+                leader.queue_frames(piece.to_vec());
+                leader.flush().await.unwrap();
+                sleep(TICK).await;
+            }
+            heard.recv().await
+        };
+        tokio::select! {
+            error = link.listen(commands) => panic!("it gave up on the leader: {error}"),
+            event = trickle => assert!(matches!(event, Some(LeaderEvent::Command(command)) if command == long)),
+        }
+    }
 }

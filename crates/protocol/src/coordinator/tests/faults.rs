@@ -33,6 +33,18 @@ fn the_leaders_own_stall_is_blamed_on_no_agent() {
 }
 
 #[test]
+fn an_agent_is_not_silent_while_its_long_report_is_arriving() {
+    let mut world = World::new();
+    let connection = world.agents[COMPUTE].connection.unwrap();
+    world.agents[COMPUTE].is_silent = true;
+    for _ in 0..10 {
+        world.pass(seconds(1));
+        world.input(Input::Arriving(connection));
+    }
+    assert_eq!(world.agents[COMPUTE].connection, Some(connection));
+}
+
+#[test]
 fn an_unreachable_shard_fails_its_steps_together_and_rolls_back_only_after_its_grace() {
     let mut world = World::new();
     let mut client = world.client("run");
