@@ -8,7 +8,7 @@ hooks: [scripts/docs_hooks.py]
 nav:
   - Overview: index.md
   - Learn: [tutorial.md, from-tensorflow.md, data.md, onnx.md]
-  - Operate: [launching.md, plain-machines.md, checkpoints.md, monitoring.md, runbook.md]
+  - Operate: [launching.md, plain-machines.md, checkpoints.md, monitoring.md, runbook.md, sharing.md, scaling.md]
 
 validation:
   links: {anchors: warn}

@@ -1,0 +1,30 @@
+# A thousand machines
+
+**The first rehearsal never started.** With 1,000 agents on a box that was already overloaded, the three masters did not
+form a cluster in 180 s. Each agent called each master about once a second, each call cost a TLS handshake on the thread
+that runs Raft, and the masters' own calls timed out behind them. I had expected the leader's joins to be the trouble,
+and had only added a back-off. Now an agent sends one byte ahead of its handshake; a master that cannot serve it hangs up
+on all but 100 a second, and a leader starts one handshake for each turn of its loop. The same cluster was then up in 8 s.
+(The back-off was lengthened in the same change, so the two were not measured apart.)
+
+**The second lost its leader at the first plan.** The scheduler's counts showed agents that had run for 0.2 s and waited
+for 16: the rehearsal had about three cores, and the leader was one thread among a thousand. That is an artefact of one
+box, so a large local cluster now runs its machines at a lower priority than its masters. On the overloaded box the leader
+then held its term, but starved agents were given up and rejoined. Figures below are from an idle one.
+
+**Found by reading, and changed without a measurement of each:**
+
+- Every lost machine ended an epoch, and an epoch is a message to every machine: 50,000 for a loss of 5%. Now a machine
+  that holds no shard and runs no step ends none, and planning waits for a wave of losses to be over.
+- Peers and the leader gave a dead machine up after the same 3 s, so it could first be taken for dozens of cuts. A cut is
+  now believed only if the leader hears from both ends.
+- The watermark went to every machine each second. Launches carry it, so now it goes only to holders that they miss.
+- Links to the peers of old plans were kept for ever, which tends to one with every machine.
+- Heartbeats are spaced out above 400 machines. Sending them up a tree would scale further, but would have the leader
+  judge a machine by its parent's health. Spacing stops at 1.5 s, since a fault must show within 10 s.
+- Relays were the first machines of their groups, which are also the inner nodes of the trees of sums.
+
+**Tuning became the storm.** Among 480 machines some are always late, and each verdict set off a search: two new plans in
+12 calm seconds. Searches now rest for five times their length, and for 15 or 30 s in a large cluster.
+
+The figures are in docs/scaling.md.
