@@ -19,6 +19,8 @@ pub const FIRST_SEED_WITH_COPIES: u64 = 1_000_000_000;
 pub const FIRST_SEED_WITH_OLD_DISKS: u64 = 2_000_000_000;
 /// From here on, machines sleep through epochs while runs that do not need them go on.
 pub const FIRST_SEED_WITH_SLEEPERS: u64 = 3_000_000_000;
+/// From here on, seeds have many clients in one workspace, and slow steps for the others to overtake.
+pub const FIRST_SEED_WITH_SLOW_STEPS: u64 = 4_000_000_000;
 /// With copies, this many machines are never drained or destroyed, so that there is somewhere to put them.
 pub const STEADFAST_MACHINES: usize = 2;
 
@@ -86,6 +88,9 @@ impl Scenario {
         if seed < FIRST_SEED_WITH_COPIES {
             return Self::draw_plain(0.0, random);
         }
+        if seed >= FIRST_SEED_WITH_SLOW_STEPS {
+            return Self::draw_with_slow_steps(random);
+        }
         let copies = random.one_of([Copies::Some, Copies::Enough]);
         let copied = if copies == Copies::Enough { 1.0 } else { random.one_of([0.0, 0.5, 1.0, 1.0]) };
         let mut scenario = Self { copies, ..Self::draw_plain(copied, random) };
@@ -121,6 +126,18 @@ impl Scenario {
         scenario.clients.iter_mut().for_each(|client| client.workload = WORKLOADS[0]);
         let longest_gap_ms = scenario.storm.as_millis() as u64 / 32;
         Self { faults: vec![STRAND], longest_gap_ms, longest_fault_ms: 8_000, ..scenario }
+    }
+
+    fn draw_with_slow_steps(random: &mut Random) -> Self {
+        let plain = Self::draw_plain(0.0, random);
+        let workspace = Rc::new(Workspace::draw("space-0".into(), 0.0, random).with_slow_steps(random));
+        let clients = (0..random.within(3..=6)).map(|index| Script {
+            workload: if index < 3 { WORKLOADS[0] } else { random.one_of(WORKLOADS) },
+            workspace: workspace.clone(),
+            run: format!("run-{index}"),
+            habits: Habits::draw(plain.storm, Some(plain.storm / 12), random),
+        });
+        Self { clients: clients.collect(), workspaces: vec![workspace], ..plain }
     }
 
     fn draw_plain(copied: f64, random: &mut Random) -> Self {

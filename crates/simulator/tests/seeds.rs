@@ -1,7 +1,7 @@
 //! A short run of the simulator. `stepwise simulate` makes long ones.
 
 use stepwise_simulator::{
-    FIRST_SEED_WITH_COPIES, FIRST_SEED_WITH_OLD_DISKS, FIRST_SEED_WITH_SLEEPERS, replay, sweep,
+    FIRST_SEED_WITH_COPIES, FIRST_SEED_WITH_OLD_DISKS, FIRST_SEED_WITH_SLEEPERS, FIRST_SEED_WITH_SLOW_STEPS, replay, sweep,
 };
 
 #[test]
@@ -34,6 +34,14 @@ fn the_promises_hold_when_machines_sleep_through_epochs() {
     let summary = sweep((FIRST_SEED_WITH_SLEEPERS..).take(100), threads, |_| {});
     assert_eq!(summary.violations.first_key_value(), None, "see `stepwise simulate --trace SEED`");
     assert!(summary.steps > 5_000 && summary.faults > 300, "{summary:?}");
+}
+
+#[test]
+fn the_promises_hold_when_steps_overtake_each_other() {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    let summary = sweep((FIRST_SEED_WITH_SLOW_STEPS..).take(100), threads, |_| {});
+    assert_eq!(summary.violations.first_key_value(), None, "see `stepwise simulate --trace SEED`");
+    assert!(summary.steps > 5_000 && summary.faults > 200, "{summary:?}");
 }
 
 #[test]

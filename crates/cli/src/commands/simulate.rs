@@ -8,7 +8,7 @@ use std::time::Instant;
 use anyhow::{Result, ensure};
 use clap::Args;
 use serde_json::json;
-use stepwise_simulator::{FIRST_SEED_WITH_COPIES, Summary, replay, sweep};
+use stepwise_simulator::{FIRST_SEED_WITH_COPIES, FIRST_SEED_WITH_SLOW_STEPS, Summary, replay, sweep};
 
 /// How many of the seeds that break each promise are described.
 const SHOWN: usize = 5;
@@ -22,9 +22,12 @@ pub struct Simulate {
     /// sleep through epochs
     #[arg(long, default_value_t = 0)]
     first_seed: u64,
-    /// Only seeds with single copies, or only those with second copies, moves and drains [default: half of each]
+    /// Only seeds with single copies, or only those with second copies, moves and drains
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..=2))]
     copies: Option<u64>,
+    /// Only seeds with slow steps for others to overtake [default: a third of each of the three kinds]
+    #[arg(long, conflicts_with = "copies")]
+    slow_steps: bool,
     /// Run only this seed, and print everything that happens in it
     #[arg(long, value_name = "SEED", conflicts_with_all = ["seeds", "first_seed"])]
     trace: Option<u64>,
@@ -68,8 +71,11 @@ impl Simulate {
             self.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from);
         let is_watched = std::io::stderr().is_terminal();
         let seed = |count: u64| {
-            let (nth, family) = self.copies.map_or((count / 2, count % 2), |copies| (count, copies - 1));
-            self.first_seed.saturating_add(nth).saturating_add(family * FIRST_SEED_WITH_COPIES)
+            let only = self.copies.map(|copies| copies as usize - 1).or(self.slow_steps.then_some(2));
+            let (nth, family) = only.map_or((count / 3, count as usize % 3), |family| (count, family));
+            self.first_seed
+                .saturating_add(nth)
+                .saturating_add([0, FIRST_SEED_WITH_COPIES, FIRST_SEED_WITH_SLOW_STEPS][family])
         };
         sweep((0..self.seeds).map(seed), threads, |so_far| {
             if is_watched && so_far.seeds.is_multiple_of(100) {

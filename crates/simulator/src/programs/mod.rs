@@ -2,6 +2,7 @@
 //! depends on the order of all that went before, so a step that is lost, repeated or out of place shows.
 
 mod builder;
+mod dawdle;
 mod exchange;
 mod observe;
 mod ring;
@@ -121,6 +122,17 @@ impl Workspace {
             runs_specialize: random.chance(0.4),
             seed: random.bits(),
         }
+    }
+
+    /// Gives each run one program, and makes half of those slow.
+    pub fn with_slow_steps(mut self, random: &mut Random) -> Self {
+        let slow = [dawdle::evaluate, dawdle::linger]
+            .map(|build| (build(Builder::new(&self.variables), random), Placer::Random(random.bits())));
+        let quick = [ring::build, random.one_of(PROGRAMS)]
+            .map(|build| (build(Builder::new(&self.variables), random), Placer::Cost));
+        self.programs = slow.into_iter().chain(quick).collect();
+        self.programs.iter_mut().for_each(|(program, _)| program.step = over_the_wire(&program.step));
+        Self { runs_specialize: true, ..self }
     }
 
     pub fn work(&self, run: &str, index: usize) -> Work {
