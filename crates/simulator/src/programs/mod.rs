@@ -128,7 +128,7 @@ impl Workspace {
     pub fn with_slow_steps(mut self, random: &mut Random) -> Self {
         let slow = [dawdle::evaluate, dawdle::linger]
             .map(|build| (build(Builder::new(&self.variables), random), Placer::Random(random.bits())));
-        let quick = [ring::build, random.one_of(PROGRAMS)]
+        let quick = [PROGRAMS[0], random.one_of(PROGRAMS)]
             .map(|build| (build(Builder::new(&self.variables), random), Placer::Cost));
         self.programs = slow.into_iter().chain(quick).collect();
         self.programs.iter_mut().for_each(|(program, _)| program.step = over_the_wire(&program.step));

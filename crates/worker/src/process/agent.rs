@@ -265,7 +265,7 @@ impl AgentProcess {
         self.next_tick = Instant::now() + TICK;
         self.ticks += 1;
         self.mesh.tick();
-        let froze = self.children.tick();
+        let froze = self.children.tick(self.slack);
         let known =
             self.mesh.unreachable().map(MachineId).eq(self.join.borrow().health.unreachable.iter().copied());
         if self.ticks.is_multiple_of(HEARTBEAT_TICKS * u64::from(self.slack.factor())) {

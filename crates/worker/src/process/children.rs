@@ -9,8 +9,8 @@ use mio::unix::pipe;
 use mio::{Interest, Registry, Token};
 use stepwise_fabric::local::{Channel, RegionPool, Segment};
 use stepwise_planner::TaskSpec;
-use stepwise_protocol::Incarnation;
 use stepwise_protocol::control::TaskHealth;
+use stepwise_protocol::{Incarnation, Slack};
 use stepwise_transport::frame;
 
 use super::new_incarnation;
@@ -18,6 +18,10 @@ use super::task::Setup;
 use crate::{FromTask, ToTask};
 
 const FROZEN_TICKS: u32 = 30;
+/// How long a task has for its first beat. It doubles for each that was killed before it: when thousands start at
+/// once on one host, restarting the slow ones only makes all of them slower.
+const STARTING_TICKS: u32 = 80;
+const MOST_STARTING_TICKS: u32 = 8 * STARTING_TICKS;
 /// Regions beyond one a task. A dead task's stays in use until the steps that borrow from it are dropped.
 const SPARE_REGIONS: usize = 16;
 
@@ -32,6 +36,8 @@ struct Child {
     unflushed: bool,
     beats: u64,
     ticks_since_beat: u32,
+    /// How long it may go without a beat. Longer until it has had its first.
+    patience_ticks: u32,
 }
 
 /// Task `i` has the tokens `2i` and `2i + 1`.
@@ -42,6 +48,8 @@ pub(super) struct Children {
     pool: RegionPool,
     /// `None` for a task that is dead and could not be started again yet.
     living: Vec<Option<Child>>,
+    /// How long the next life of each has to start.
+    starting_ticks: Vec<u32>,
     dead: Vec<Child>,
     free_regions: Vec<usize>,
     unflushed: Vec<u16>,
@@ -59,6 +67,7 @@ impl Children {
         stepwise_tensor::use_pool(Box::new(pool.clone()));
         let (living, free_regions) = (specs.iter().map(|_| None).collect(), (1..regions).rev().collect());
         Ok(Self {
+            starting_ticks: vec![STARTING_TICKS; specs.len()],
             specs,
             read_roots,
             registry: registry.try_clone()?,
@@ -109,6 +118,7 @@ impl Children {
             unflushed: false,
             beats: 0,
             ticks_since_beat: 0,
+            patience_ticks: self.starting_ticks[usize::from(index)],
         };
         self.free_regions.pop();
         let child = self.living[usize::from(index)].insert(child);
@@ -123,6 +133,9 @@ impl Children {
 
     pub(super) fn kill(&mut self, index: u16) {
         if let Some(mut child) = self.living[usize::from(index)].take() {
+            let was_too_slow = child.beats == 0 && child.is_frozen();
+            self.starting_ticks[usize::from(index)] =
+                if was_too_slow { MOST_STARTING_TICKS.min(2 * child.patience_ticks) } else { STARTING_TICKS };
             // These fail only if it has gone already.
             let _ = child.process.kill();
             let _ = self.registry.deregister(&mut child.from);
@@ -164,7 +177,7 @@ impl Children {
     }
 
     /// Takes each task's pulse and buries the dead. True if a task has frozen or thawed.
-    pub(super) fn tick(&mut self) -> bool {
+    pub(super) fn tick(&mut self, slack: Slack) -> bool {
         let segment = self.pool.segment();
         let mut changed = false;
         for child in self.living.iter_mut().flatten() {
@@ -172,6 +185,9 @@ impl Children {
             child.ticks_since_beat =
                 if beats == child.beats { child.ticks_since_beat.saturating_add(1) } else { 0 };
             child.beats = beats;
+            if beats > 0 {
+                child.patience_ticks = slack.patience(FROZEN_TICKS);
+            }
             changed |= child.is_frozen() != was_frozen;
             child.flush();
         }
@@ -218,7 +234,7 @@ impl Child {
     }
 
     fn is_frozen(&self) -> bool {
-        self.ticks_since_beat >= FROZEN_TICKS
+        self.ticks_since_beat >= self.patience_ticks
     }
 
     fn flush(&mut self) {
