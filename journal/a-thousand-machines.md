@@ -10,7 +10,7 @@ on all but 100 a second, and a leader starts one handshake for each turn of its 
 **The second lost its leader at the first plan.** The scheduler's counts showed agents that had run for 0.2 s and waited
 for 16: the rehearsal had about three cores, and the leader was one thread among a thousand. That is an artefact of one
 box, so a large local cluster now runs its machines at a lower priority than its masters. On the overloaded box the leader
-then held its term, but starved agents were given up and rejoined. Figures below are from an idle one.
+then held its term, but starved agents were given up and rejoined. The figures are from an idle one.
 
 **Found by reading, and changed without a measurement of each:**
 
@@ -26,5 +26,11 @@ then held its term, but starved agents were given up and rejoined. Figures below
 
 **Tuning became the storm.** Among 480 machines some are always late, and each verdict set off a search: two new plans in
 12 calm seconds. Searches now rest for five times their length, and for 15 or 30 s in a large cluster.
+
+**On the idle box, 4,800 tasks never came up.** Tasks froze and restarted about 2,000 times a second. I took it for a limit
+on processes, but 3,000 tasks did the same, and 1,920 did not. The counts fit this: the box starts about 1,000 processes a
+second, so a task's first beat came later than the 3 s that mean "frozen", and each restart kept the queue as long. A task
+now has 8 s for its first beat, doubled after each miss. The diagnosis is from the counts alone, and the fix has not been run
+on that box.
 
 The figures are in docs/scaling.md.

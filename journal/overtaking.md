@@ -26,4 +26,18 @@ answered until a newer manifest is in the store.
 **What is left.** An epoch is still the whole workspace's, so another session's failed step restarts an evaluation. A
 reader in the trainer's own session holds it back, since a session's order is a promise.
 
-**Evidence.** SIMULATED
+**Evidence.** The simulator's existing seeds passed at the first try, which proved little: with the pins of seated
+readers removed, 4,000 of them still passed. Their steps are too quick to read late. So there are now seeds with slow
+readers and slow writers (`stepwise simulate --slow-steps`). Seeds that fail when one rule is removed:
+
+| Rule removed | Of 4,000 older seeds | Of 500 with slow steps |
+|---|---|---|
+| A writer waits for an earlier writer that reads what it writes | 53 | 97 |
+| An overtaken reader is seated | 51 | 226 |
+| A seated reader's versions are pinned | 0 | 94 |
+| An open ticket is not folded | 4 | 8 |
+| A snapshot pins the version below an overtaken writer | 1 | 3 |
+
+One of the first 10,000 of these seeds (4000002188) found an older fault. A lethal step's leftover work killed a slow task
+while an innocent step was on trial alone, and that step was convicted. Now a death convicts only if the task has run
+nothing else since it last restarted.

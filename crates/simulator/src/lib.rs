@@ -21,7 +21,9 @@ mod world;
 
 pub use checks::Violation;
 pub use run::Outcome;
-pub use scenario::{FIRST_SEED_WITH_COPIES, FIRST_SEED_WITH_OLD_DISKS, FIRST_SEED_WITH_SLEEPERS, FIRST_SEED_WITH_SLOW_STEPS};
+pub use scenario::{
+    FIRST_SEED_WITH_COPIES, FIRST_SEED_WITH_OLD_DISKS, FIRST_SEED_WITH_SLEEPERS, FIRST_SEED_WITH_SLOW_STEPS,
+};
 pub use sweep::{Summary, replay, sweep};
 
 /// A value as the other end of a connection, or a reader of the disk, would have it.

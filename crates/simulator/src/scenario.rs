@@ -77,6 +77,9 @@ pub struct Pace {
 
 impl Scenario {
     pub fn draw(seed: u64, random: &mut Random) -> Self {
+        if seed >= FIRST_SEED_WITH_SLOW_STEPS {
+            return Self::draw_with_slow_steps(random);
+        }
         if seed >= FIRST_SEED_WITH_SLEEPERS {
             return Self::draw_sleepers(random);
         }
@@ -87,9 +90,6 @@ impl Scenario {
         }
         if seed < FIRST_SEED_WITH_COPIES {
             return Self::draw_plain(0.0, random);
-        }
-        if seed >= FIRST_SEED_WITH_SLOW_STEPS {
-            return Self::draw_with_slow_steps(random);
         }
         let copies = random.one_of([Copies::Some, Copies::Enough]);
         let copied = if copies == Copies::Enough { 1.0 } else { random.one_of([0.0, 0.5, 1.0, 1.0]) };

@@ -1,7 +1,8 @@
 //! A short run of the simulator. `stepwise simulate` makes long ones.
 
 use stepwise_simulator::{
-    FIRST_SEED_WITH_COPIES, FIRST_SEED_WITH_OLD_DISKS, FIRST_SEED_WITH_SLEEPERS, FIRST_SEED_WITH_SLOW_STEPS, replay, sweep,
+    FIRST_SEED_WITH_COPIES, FIRST_SEED_WITH_OLD_DISKS, FIRST_SEED_WITH_SLEEPERS, FIRST_SEED_WITH_SLOW_STEPS,
+    replay, sweep,
 };
 
 #[test]

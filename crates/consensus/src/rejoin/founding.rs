@@ -90,8 +90,8 @@ fn describe(survey: &Survey, plan: &Plan<'_>) -> Result<Founding> {
 /// Goes on with the masters that answer, on the operator's word that the others are gone.
 /// Returns whether the log was kept, which it is only if no word was needed after all.
 pub(crate) async fn resume<M: Machine>(node: &Node<M>) -> Result<bool> {
+    let mut found_now = survey_once_leaderless(node).await?;
     let began = Instant::now();
-    let mut found_now = leaderless_survey(node).await?;
     while began.elapsed() < RESUME_DELAY {
         tokio::time::sleep(Duration::from_millis(250)).await;
         found_now = leaderless_survey(node).await?;
@@ -108,6 +108,17 @@ pub(crate) async fn resume<M: Machine>(node: &Node<M>) -> Result<bool> {
     let own = own.ok_or_else(|| Error::refused("the masters have resumed by themselves"))?;
     found(node, &survey, &rules::forced_founding(&survey, own, &node.config.peers)).await?;
     Ok(false)
+}
+
+/// A leader whose followers have only just stopped does not know it yet.
+async fn survey_once_leaderless<M: Machine>(node: &Node<M>) -> Result<Survey> {
+    let began = Instant::now();
+    loop {
+        match leaderless_survey(node).await {
+            Err(_) if began.elapsed() < RESUME_DELAY => tokio::time::sleep(Duration::from_millis(250)).await,
+            outcome => return outcome,
+        }
+    }
 }
 
 async fn leaderless_survey<M: Machine>(node: &Node<M>) -> Result<Survey> {
