@@ -1,6 +1,6 @@
 //! Ends the epoch when anything goes wrong, and finds the steps that kill their tasks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stepwise_graph::NodeId;
@@ -46,6 +46,11 @@ pub(super) struct Suspects {
     victim: Option<TaskId>,
     /// Whether another workspace's step was running there too, and may have been the cause.
     has_alibi: bool,
+    /// The request launched last, and the tasks that have restarted with no other launched since. Any other task may
+    /// die of work left over from an earlier epoch, so only one of these convicts.
+    launched: Option<KeyHash>,
+    fresh: BTreeSet<TaskId>,
+    victim_was_fresh: bool,
 }
 
 impl Fault {
@@ -69,6 +74,12 @@ impl Suspects {
     fn longest_trial(&self, key: KeyHash, patience: Duration) -> Duration {
         let crashes = self.crashes.get(&key).copied().unwrap_or(0);
         patience * (1 << crashes.saturating_sub(CRASHES_TO_SUSPECT).min(16))
+    }
+
+    pub fn note_launch(&mut self, key: KeyHash) {
+        if self.launched.replace(key) != Some(key) {
+            self.fresh.clear();
+        }
     }
 
     pub fn acquit(&mut self, key: KeyHash) {
@@ -111,10 +122,13 @@ impl Workspace {
                 self.order.flights().any(|flight| flight.route.has(one) && flight.route.has(other))
             }
         };
-        if let Fault::TaskCrashed(task) = fault
-            && self.is_hit_by(fault)
-        {
-            (self.order.suspects.victim, self.order.suspects.has_alibi) = (Some(task), is_shared);
+        if let Fault::TaskCrashed(task) = fault {
+            let (is_hit, suspects) = (self.is_hit_by(fault), &mut self.order.suspects);
+            let was_fresh = !suspects.fresh.insert(task);
+            if is_hit && (was_fresh || suspects.victim.is_none()) {
+                (suspects.victim, suspects.victim_was_fresh, suspects.has_alibi) =
+                    (Some(task), was_fresh, is_shared);
+            }
         }
         self.plans.suffer(fault);
         self.shards.interrupt(cx, fault);
@@ -214,6 +228,7 @@ impl Workspace {
                 && flight.route.uses(task)
                 && self.order.suspects.accuse(step.key) >= CRASHES_TO_CONVICT
                 && cx.trial == Some(self.id)
+                && self.order.suspects.victim_was_fresh
                 && !self.order.suspects.has_alibi
             {
                 let message = format!("the task {} died each time that this step ran", cx.task_name(task));

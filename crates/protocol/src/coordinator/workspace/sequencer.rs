@@ -135,6 +135,7 @@ impl Workspace {
         let item = self.next_of(id);
         let flight = self.launch(cx, item.step().expect("it was a step"), route, priority);
         outranked.inspect(|&width| cx.precedence.launched(flight.key, width, cx.now));
+        self.order.suspects.note_launch(key);
         self.order.push(Slot { item, flight: Some(flight) });
         Turn::Taken
     }
