@@ -75,3 +75,6 @@ were checked again.
   from the end of the burst, which is when the client accepts it.
 - Two doctored records (a client never told of a rollback, and a reversed history) broke the tree itself, and so were
   refused under the wrong rule.
+- That came back with a record that had two losses of the masters' log between two restores. Once it was doctored so
+  that no one was told, the tree broke, and `told` was never tried. That rule's first half needs no tree, and now runs
+  without one.

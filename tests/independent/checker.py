@@ -66,6 +66,7 @@ class Checker:
             self.real_time()
             self.told_of_losses()
             self.losses_are_true()
+        self.aware_of_losses()
         return dict(self.violations)
 
     def answers(self) -> None:
@@ -247,22 +248,27 @@ class Checker:
         """A call sees all that was answered before it began: all of its generation, and all that stands."""
         placed = [call for call in self.calls if "state" in call]
         deepest: dict[int | str, dict] = {}
-        newest = 0
         for ended, call in timeline(placed):
             state, generation = call["state"], call["generation"]
             if ended:
-                newest = max(newest, generation)
                 for group in [generation, *(["stands"] if self.stands(state) else [])]:
                     if group not in deepest or deepest[group]["state"].depth < state.depth:
                         deepest[group] = call
                 continue
-            if generation < newest and call["op"] != "history":
-                self.flag("told", f"it succeeded unaware of generation {newest}", call)
             if call["op"] != "step" or self.is_new(call):
                 for before in filter(None, [deepest.get(generation), deepest.get("stands")]):
                     if not before["state"].leads_to(state):
                         self.flag("real time", "the second misses what the first saw", before, call)
                         break
+
+    def aware_of_losses(self) -> None:
+        """No call succeeds in a generation that is over. It needs no tree, which untold losses may break."""
+        newest = 0
+        for ended, call in timeline([call for call in self.calls if "state" in call or "log" in call]):
+            if ended:
+                newest = max(newest, call["generation"])
+            elif call["generation"] < newest and call["op"] != "history":
+                self.flag("told", f"it succeeded unaware of generation {newest}", call)
 
     def told_of_losses(self) -> None:
         """A run's steps stay under all that it sees later, until it is told that they are lost."""
