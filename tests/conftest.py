@@ -4,3 +4,10 @@ import signal
 
 # A shell starts background jobs with Ctrl-C ignored. Tests that press it need it, here and in children.
 signal.signal(signal.SIGINT, signal.default_int_handler)
+
+# Each takes minutes. They start first, so that none is left running alone at the end.
+SLOWEST = ("test_chaos", "test_random_graphs", "test_independent", "test_failures", "test_benchmarks")
+
+
+def pytest_collection_modifyitems(items):
+    items.sort(key=lambda item: item.path.stem not in SLOWEST)
