@@ -1,16 +1,13 @@
-"""Takes a shard's home away in four ways, and prints each pause. A program, as `one_way_cut.py` is."""
+"""Takes a shard's home away in four ways, and prints each pause."""
 
 import signal
-import sys
 import time
-from pathlib import Path
 
 import numpy as np
-from one_way_cut import CANNOT_CUT
+from private_network import main
 
 import stepwise as sw
 from stepwise.chaos.cluster import Cluster, Node
-from stepwise.chaos.network import enter_private_network, open_network
 
 
 def run(cluster: Cluster) -> None:
@@ -48,11 +45,4 @@ def run(cluster: Cluster) -> None:
 
 
 if __name__ == "__main__":
-    enter_private_network()
-    if not (network := open_network()).can_cut:
-        sys.exit(CANNOT_CUT)
-    cluster = Cluster(Path(sys.argv[1]), network, masters=1, shard_grace=45)
-    try:
-        run(cluster)
-    finally:
-        cluster.close()
+    main(run, shard_grace=45)

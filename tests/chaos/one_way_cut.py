@@ -1,13 +1,9 @@
-"""Cuts the link from one worker to another. It is a program, because it enters a private network."""
+"""Cuts the link from one worker to another."""
 
-import sys
-from pathlib import Path
+from private_network import main
 
 import stepwise as sw
 from stepwise.chaos.cluster import Cluster
-from stepwise.chaos.network import enter_private_network, open_network
-
-CANNOT_CUT = 77
 
 
 def run(cluster: Cluster) -> None:
@@ -32,11 +28,4 @@ def run(cluster: Cluster) -> None:
 
 
 if __name__ == "__main__":
-    enter_private_network()
-    if not (network := open_network()).can_cut:
-        sys.exit(CANNOT_CUT)
-    cluster = Cluster(Path(sys.argv[1]), network, masters=1, shard_grace=5)
-    try:
-        run(cluster)
-    finally:
-        cluster.close()
+    main(run, shard_grace=5)

@@ -8,7 +8,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from one_way_cut import CANNOT_CUT
+from private_network import CANNOT_CUT
 
 from stepwise._local import executable
 
@@ -17,6 +17,13 @@ def chaos(flags: str) -> dict:
     done = subprocess.run([executable(), "chaos", "--json", *flags.split()], capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
     return json.loads(done.stdout.splitlines()[-1])
+
+
+def in_private_network(program: str, folder: Path) -> None:
+    done = subprocess.run([sys.executable, Path(__file__).with_name(program), folder / "cluster"])
+    if done.returncode == CANNOT_CUT:
+        pytest.skip("network namespaces are not allowed here")
+    assert done.returncode == 0
 
 
 def test_the_promises_hold_under_faults():
@@ -34,10 +41,7 @@ def test_masters_that_keep_their_disks_lose_no_step():
 
 
 def test_a_link_cut_one_way_fails_the_steps_that_cross_it(tmp_path):
-    done = subprocess.run([sys.executable, Path(__file__).with_name("one_way_cut.py"), tmp_path / "cluster"])
-    if done.returncode == CANNOT_CUT:
-        pytest.skip("network namespaces are not allowed here")
-    assert done.returncode == 0
+    in_private_network("one_way_cut.py", tmp_path)
 
 
 def test_second_copies_lose_no_step_through_failovers_rebuilds_and_moves():
@@ -48,7 +52,4 @@ def test_second_copies_lose_no_step_through_failovers_rebuilds_and_moves():
 
 
 def test_a_shard_fails_over_from_a_home_that_is_killed_frozen_or_cut_off(tmp_path):
-    done = subprocess.run([sys.executable, Path(__file__).with_name("lost_holder.py"), tmp_path / "cluster"])
-    if done.returncode == CANNOT_CUT:
-        pytest.skip("network namespaces are not allowed here")
-    assert done.returncode == 0
+    in_private_network("lost_holder.py", tmp_path)

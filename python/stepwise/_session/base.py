@@ -67,7 +67,7 @@ class Session(ABC):
 
     def read(self, variable: Variable | str, rows: Any = None) -> np.ndarray:
         """A variable's value after the session's earlier steps: all of it, or `rows` (ids or a slice)."""
-        name = _name(variable)
+        name = name_of(variable)
 
         def read(snapshot: Snapshot) -> np.ndarray:
             info = _find(snapshot.variables, name)
@@ -122,7 +122,7 @@ class Session(ABC):
         Its optimizer state goes with it: the variables named `NAME/...` that have the same rows and shards.
         The workspace is saved and loaded again, so stop its other sessions' steps first.
         """
-        self._reshard(self._shard_counts({_name(variable): shards}))
+        self._reshard(self._shard_counts({name_of(variable): shards}))
         self._await_loads(progress)
 
     def export(
@@ -140,11 +140,11 @@ class Session(ABC):
         if isinstance(variables, str | Variable):
             variables = [variables]
         if variables is not None and not isinstance(variables, Mapping):
-            variables = {_name(variable): variable for variable in variables}
+            variables = {name_of(variable): variable for variable in variables}
 
         def write(snapshot: Snapshot) -> None:
             wanted = {info.name: info.name for info in snapshot.variables} if variables is None else variables
-            chosen = {key: _find(snapshot.variables, _name(variable)) for key, variable in wanted.items()}
+            chosen = {key: _find(snapshot.variables, name_of(variable)) for key, variable in wanted.items()}
             export.write(path, chosen, snapshot, progress)
 
         self._with_snapshot(write)
@@ -171,7 +171,7 @@ class Session(ABC):
 
     def drop(self, variable: Variable | str) -> None:
         """Removes a variable from the workspace, after the session's earlier steps."""
-        self._drop(_name(variable))
+        self._drop(name_of(variable))
 
     @abstractmethod
     def drop_workspace(self) -> None:
@@ -257,7 +257,7 @@ class Session(ABC):
     def _drop(self, name: str) -> None: ...
 
 
-def _name(variable: Variable | str) -> str:
+def name_of(variable: Variable | str) -> str:
     if not isinstance(variable, Variable | str):
         raise TypeError(
             f"{variable!r} is not a variable or its name. To compute a tensor, fetch it in a step"

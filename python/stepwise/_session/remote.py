@@ -14,7 +14,7 @@ import numpy as np
 
 from stepwise import _core
 from stepwise._graph.variable import Variable
-from stepwise._session.base import Session, T
+from stepwise._session.base import Session, T, name_of
 from stepwise._session.connection import Addresses, Call, Connection, Folder
 from stepwise._session.progress import bytes_bar
 from stepwise._session.records import Checkpoint, Commit, Explanation, Result, VariableInfo
@@ -68,7 +68,7 @@ class RemoteSession(Session):
         `to` is a task or a machine; by default, the emptiest task on a machine that has no copy.
         Variables named `<variable>/...`, as an optimizer's state is, go too if they share the shard's home.
         """
-        name = variable if isinstance(variable, str) else variable.name
+        name = name_of(variable)
 
         def homes() -> dict[str, str]:
             return {info.name: info.homes[shard] for info in self.variables() if 0 <= shard < len(info.homes)}

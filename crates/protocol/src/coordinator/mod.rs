@@ -3,7 +3,7 @@
 //! Inputs only take note of what happened. [`Coordinator::effects`] then moves each workspace that they
 //! stirred as far as it can go, so a burst of reports costs one record and a burst of faults one epoch.
 //!
-//! The code that keeps each of the design's rules is marked with a comment that starts `Rule:`.
+//! The code that keeps each of the protocol's rules is marked with a comment that starts `Rule:`.
 
 mod agents;
 mod allowances;

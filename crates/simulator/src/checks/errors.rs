@@ -1,4 +1,4 @@
-//! Clients meet only the errors that the design allows for, and none of the cluster's making in calm weather.
+//! Clients meet only the errors that the promises allow for, and none of the cluster's making in calm weather.
 
 use stepwise_protocol::client::Error;
 
