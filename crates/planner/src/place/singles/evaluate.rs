@@ -11,6 +11,8 @@ pub(super) struct Score {
     period: f64,
     /// The period, and a little of all that could become the period. A maximum alone is flat almost everywhere.
     smoothed: f64,
+    /// The tasks that have any work.
+    pub tasks: usize,
 }
 
 impl Score {
@@ -72,7 +74,7 @@ impl<'a> Evaluator<'a> {
         let (problem, costs) = (self.problem, self.problem.costs);
         self.spots.clear();
         self.spots.extend((0..problem.jobs.len()).map(|job| problem.spot(job, assignment)));
-        self.tally_work();
+        let tasks = self.tally_work();
         let busiest = self.busy.iter().copied().fold(0.0, f64::max);
         let shared = self.busiest_cores();
         let (chain, last_update) = self.simulate(true);
@@ -84,7 +86,7 @@ impl<'a> Evaluator<'a> {
             if chain >= period { Some((1, last_update)) } else { (pipelined >= period).then_some((0, last)) };
         let nearly_busiest = self.busy.iter().map(|busy| busy.powi(4)).sum::<f64>().sqrt().sqrt();
         let smoothed = period + 0.2 * (nearly_busiest + chain) + 0.3 * (pipelined + shared);
-        Score { excess_bytes: self.excess_bytes(assignment), period, smoothed }
+        Score { excess_bytes: self.excess_bytes(assignment), period, smoothed, tasks }
     }
 
     /// The units that make the last assignment as slow as it is.
@@ -124,7 +126,8 @@ impl<'a> Evaluator<'a> {
         self.problem.busy.len() + machine
     }
 
-    fn tally_work(&mut self) {
+    /// Gives the number of tasks that have any.
+    fn tally_work(&mut self) -> usize {
         let problem = self.problem;
         self.busy.clone_from(&problem.busy);
         self.busy.resize(self.agent(problem.machines), problem.agent_busy);
@@ -144,6 +147,18 @@ impl<'a> Evaluator<'a> {
                 }
             }
         }
+        let mut tasks = 0;
+        for task in 0..problem.busy.len() {
+            if self.busy[task] > 0.0 {
+                // For its launch, and its word that it has staged.
+                let agent = self.agent(problem.machine_of[task]);
+                [task, agent]
+                    .into_iter()
+                    .for_each(|process| self.busy[process] += problem.costs.message_seconds);
+                tasks += 1;
+            }
+        }
+        tasks
     }
 
     /// A product leaves its task once, crosses to a machine once, and enters a task once.

@@ -112,9 +112,14 @@ fn best_in_steady_state(problem: &Problem) -> Vec<Assignment> {
         tried.push((evaluator.score(&assignment), assignment));
     }
     tried.sort_by(|(a, _), (b, _)| a.compare(b));
+    // Earliest finish wakes an idle task for any trifle. Of those that are about as good, the most compact go on.
+    let leader = tried[0].0;
+    let fewest =
+        tried.iter().filter(|(score, _)| !leader.clearly_beats(score)).map(|(score, _)| score.tasks).min();
+    tried.retain(|(score, _)| score.tasks <= 2 * fewest.unwrap_or(leader.tasks));
     let refined = refine::refine(problem, &mut evaluator, tried[0].1.clone(), &levels);
     let best = evaluator.score(&refined);
-    if !best.clearly_beats(&plain_score) {
+    if !best.clearly_beats(&plain_score) && plain_score.tasks <= best.tasks {
         return vec![plain];
     }
     let mut finalists = vec![refined];
