@@ -1,8 +1,8 @@
 //! One client's or agent's connection to the coordinator.
 //!
 //! The coordinator never waits for a link. What it sends is encoded at once and counted in bytes: a client
-//! that falls behind is not read from and its steps wait, and any peer that falls too far behind, or stops,
-//! is dropped.
+//! that falls behind is not read from and its steps wait, and one that falls too far behind is dropped. So is
+//! any peer that stops.
 
 use std::time::Duration;
 
@@ -17,7 +17,8 @@ use tokio::time::{Instant, timeout};
 
 /// A client's next request is not read while this much waits to be written to it.
 const BACKLOG_BYTES: usize = 16 << 20;
-/// A peer is dropped if this much is already waiting when there is more for it.
+/// A client is dropped if this much is already waiting when there is more for it. An agent never is: what waits for
+/// it is bounded by the feeds and plans that the coordinator has admitted, and would only be sent again.
 const MAX_BACKLOG_BYTES: usize = frame::MAX_MESSAGE_BYTES;
 /// A peer is dropped if it takes none of what is waiting for this long.
 const STALL: Duration = Duration::from_secs(30);
@@ -35,8 +36,8 @@ pub(crate) enum Outbox {
 /// What differs between the two kinds of link, named by what the master sends on it.
 pub(crate) trait Outgoing: Serialize + Sized {
     type Incoming: DeserializeOwned;
-    /// An agent's reports are always read, or a busy machine would seem dead.
-    const HOLDS_BACK_READS: bool;
+    /// Only clients are held back. An agent's reports are always read, or a busy machine would seem dead.
+    const IS_CLIENT: bool;
 
     fn input(id: ConnectionId, message: Self::Incoming) -> Input;
     /// What to send in place of a message that is too large.
@@ -45,7 +46,7 @@ pub(crate) trait Outgoing: Serialize + Sized {
 
 impl Outgoing for Answer {
     type Incoming = (CallId, Request);
-    const HOLDS_BACK_READS: bool = true;
+    const IS_CLIENT: bool = true;
 
     fn input(id: ConnectionId, (call, request): Self::Incoming) -> Input {
         Input::Request(id, call, request)
@@ -62,7 +63,7 @@ impl Outgoing for Answer {
 
 impl Outgoing for Command {
     type Incoming = Report;
-    const HOLDS_BACK_READS: bool = false;
+    const IS_CLIENT: bool = false;
 
     fn input(id: ConnectionId, report: Report) -> Input {
         Input::Report(id, report)
@@ -85,7 +86,7 @@ pub(crate) async fn carry<T: Outgoing>(
     let (backlogged, held_back) = watch::channel(false);
     let ended = tokio::select! {
         ended = write(sender, outbox, backlogged) => ended,
-        ended = tell_of_backlog(id, &inputs, held_back.clone()), if T::HOLDS_BACK_READS => ended,
+        ended = tell_of_backlog(id, &inputs, held_back.clone()), if T::IS_CLIENT => ended,
         ended = read::<T>(id, receiver, &inputs, held_back) => ended,
     };
     match ended {
@@ -114,7 +115,7 @@ async fn read<T: Outgoing>(
     mut held_back: watch::Receiver<bool>,
 ) -> Result<(), Error> {
     loop {
-        if T::HOLDS_BACK_READS {
+        if T::IS_CLIENT {
             held_back.wait_for(|held_back| !held_back).await.map_err(|_| Error::Closed)?;
         }
         let message = receiver.recv_or_progress().await?;
@@ -161,7 +162,7 @@ async fn write<T: Outgoing>(
 }
 
 fn queue<T: Outgoing>(sender: &mut Sender<T>, message: T) -> Result<(), Error> {
-    if sender.queued_bytes() > MAX_BACKLOG_BYTES {
+    if T::IS_CLIENT && sender.queued_bytes() > MAX_BACKLOG_BYTES {
         return Err(Error::TooLarge(sender.queued_bytes()));
     }
     sender.queue(&message).or_else(|error| match message.excuse(&error) {
@@ -229,6 +230,20 @@ mod tests {
         assert!(matches!(ends.inbox.recv().await, Some(Input::Backlogged(_, true))));
         assert!(matches!(ends.inbox.recv().await, Some(Input::Disconnected(_))));
         assert!(began.elapsed() >= STALL);
+    }
+
+    #[tokio::test]
+    async fn an_agent_is_not_dropped_for_the_feeds_that_wait_for_it() {
+        let mut listener = Listener::bind("127.0.0.1:0", Security::Plain, false).await.unwrap();
+        let address = listener.local_addr().to_string();
+        let (_agent, master) =
+            tokio::join!(connect(&address, Service::Agent, &Security::Plain), listener.accept());
+        let (mut sender, _reports) = master.split::<Command, Report>();
+        // These pages are never touched, and so take no memory.
+        let mut feeds = vec![0; MAX_BACKLOG_BYTES + 4096];
+        feeds.truncate(MAX_BACKLOG_BYTES + 1);
+        sender.queue_frames(feeds);
+        assert!(queue(&mut sender, Command::Pong).is_ok());
     }
 
     #[tokio::test]
