@@ -192,3 +192,16 @@ fn a_dropped_workspace_leaves_only_a_tombstone_and_never_comes_back() {
     assert_eq!(world.run(&mut fresh, "b"), Ok(1));
     assert!(matches!(world.open(&mut client), Err(Error::Invalid(_))));
 }
+
+#[test]
+fn resharding_puts_no_shard_on_a_compute_task_while_the_parameter_tasks_are_away() {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    world.run(&mut client, "a").unwrap();
+    world.call(&mut client, Request::Save).unwrap();
+    let reshard = Request::Reshard(vec![("v".into(), 4)]);
+    (0..2).for_each(|machine| world.disconnect(machine));
+    assert!(matches!(world.call(&mut client, reshard.clone()), Err(Error::Unavailable(_))));
+    (0..2).for_each(|machine| world.join(machine));
+    assert_eq!(world.call(&mut client, reshard), Ok(Reply::Done));
+}

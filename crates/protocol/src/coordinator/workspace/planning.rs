@@ -340,7 +340,7 @@ impl Refusal {
 
 /// With no parameter task up, new shards would go to compute tasks, and stay there. So that happens only in a
 /// cluster that has none, once no more machines are arriving.
-fn await_parameter_tasks(cx: &Context) -> Result<(), Wait> {
+pub(super) fn await_parameter_tasks(cx: &Context) -> Result<(), Wait> {
     let tasks = cx.whole_cluster().tasks;
     let holders = || tasks.iter().filter(|task| task.spec.kind == TaskKind::Parameter && !task.spare);
     if holders().any(|task| cx.outage(task.id).is_none()) {

@@ -7,10 +7,12 @@ use stepwise_graph::Variable;
 use stepwise_planner::{Cluster, Homes, place_shards};
 
 use super::Workspace;
+use super::planning::await_parameter_tasks;
 use crate::VariableId;
 use crate::client::{Error, Reply, SessionId};
 use crate::coordinator::context::Context;
 use crate::coordinator::outbox::Caller;
+use crate::coordinator::wait::Wait;
 use crate::ledger::catalog::Declaration;
 use crate::ledger::change::Edit;
 use crate::ledger::workspace::Book;
@@ -31,6 +33,9 @@ impl Workspace {
             if book.head != book.saved_step() {
                 let why = "steps have committed since the last checkpoint, and resharding would undo them";
                 return Err(Error::Checkpoint(why.into()));
+            }
+            if let Err(Wait::Trouble(_, why)) = await_parameter_tasks(cx) {
+                return Err(Error::Unavailable(why));
             }
             let base = book.base;
             moves.into_iter().for_each(|(id, homes)| cx.edit(self.id, Edit::Reshard(id, homes)));
