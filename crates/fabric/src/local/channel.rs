@@ -85,7 +85,7 @@ impl Channel {
         if bytes.len() < LEAST_SHARED_BYTES {
             return None;
         }
-        if let Some(offset) = segment.offset_of(bytes) {
+        if let Some(offset) = segment.offset_of(bytes).filter(|&offset| segment.may_lend(offset)) {
             return Some((offset, None));
         }
         let mut copy = Tensor::over(tensor.dtype(), tensor.shape(), self.pool.allocate(bytes.len())?).ok()?;
@@ -245,5 +245,21 @@ mod tests {
         drop(received);
         assert_eq!(pass(&mut agent, &mut task), None);
         assert!(task.lent.is_empty() && !agent.is_borrowing());
+    }
+
+    #[test]
+    fn what_a_task_passed_on_outlives_its_death() {
+        let segment = Segment::create(2).unwrap();
+        let mut task = Channel::new(RegionPool::new(Segment::open(segment.layout(), 1).unwrap()));
+        let mut agent = Channel::new(RegionPool::new(segment));
+        let sent = Parcel::of_lengths(1, &[100_000]);
+        agent.queue(sent.clone());
+        let borrowed = pass(&mut agent, &mut task).unwrap();
+        task.queue(borrowed);
+        let passed_on = pass(&mut task, &mut agent).unwrap();
+        agent.take_back();
+        // This takes the block that the task had borrowed.
+        agent.queue(Parcel(2, vec![Tensor::zeros(DType::I32, &[100_000]).unwrap()]));
+        assert!(passed_on == sent);
     }
 }

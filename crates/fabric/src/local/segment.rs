@@ -111,6 +111,12 @@ impl Segment {
         bytes.as_ptr().addr().checked_sub(self.map.as_ptr().addr()).filter(|&offset| offset < self.map.len())
     }
 
+    /// Only the agent lends what it has borrowed. A task's loans are taken back when it dies, so anything that it had
+    /// lent onward would be overwritten while others were still reading it.
+    pub(super) fn may_lend(&self, offset: usize) -> bool {
+        self.own == 0 || self.arena().contains(&offset)
+    }
+
     pub(super) fn contains(&self, offset: usize, bytes: usize) -> bool {
         offset.checked_add(bytes).is_some_and(|end| end <= self.map.len())
     }
