@@ -58,7 +58,7 @@ pub enum Report {
     /// The first message on a connection.
     Join(Join),
     /// Answers a [`Command::Welcome`] to a cluster that the agent already knew: the term in which it first
-    /// joined, its epoch in each workspace, and the last step that it has heard to be committed. A log that has
+    /// joined, its epoch in each workspace, and the last ticket that it has heard to be committed. A log that has
     /// less has been rewound.
     Progress(Term, Vec<StepKey>),
     /// Answers a [`Command::Welcome`] whose term is older than one that the agent has seen, and then it hangs

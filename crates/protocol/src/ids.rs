@@ -55,14 +55,14 @@ id! {
 
 /// One value of a variable: the step that wrote it, or the point at which it was loaded.
 ///
-/// A step number is used again after an abort, but never in the same epoch. So a version names one value
+/// A ticket is used again after an abort, but never in the same epoch. So a version names one value
 /// for good, and a shard that slept through epochs cannot mistake an aborted write for a committed one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Version {
     /// The epoch in which it was written or loaded.
     pub epoch: Epoch,
     /// The ticket of the step that wrote it. For a load, the highest that had committed.
-    pub step: StepId,
+    pub ticket: StepId,
 }
 
 /// One attempt at a step. Every launch and transfer carries it.
@@ -72,14 +72,14 @@ pub struct StepKey {
     pub workspace: WorkspaceId,
     /// The epoch that launched it.
     pub epoch: Epoch,
-    /// Its ticket.
-    pub step: StepId,
+    /// Its place in the order of launch.
+    pub ticket: StepId,
 }
 
 impl StepKey {
     /// The version of whatever this attempt writes.
     pub fn version(self) -> Version {
-        Version { epoch: self.epoch, step: self.step }
+        Version { epoch: self.epoch, ticket: self.ticket }
     }
 }
 

@@ -32,7 +32,7 @@ pub struct Watermark {
     pub committed: StepId,
     /// The tickets of steps that later ones have overtaken.
     pub open: Vec<StepId>,
-    /// Shards keep their state as of each of these steps, for a save or a long read. A pin must be in every
+    /// Shards keep their state as of each of these tickets, for a save, a read or a seat. A pin must be in every
     /// watermark that passes it, until it is no longer needed.
     pub pins: Vec<StepId>,
 }

@@ -264,7 +264,7 @@ impl Agent {
         self.executor.is_ready()
     }
 
-    /// Runs some of its own program for the oldest step that can run.
+    /// Runs some of its own program for the step whose turn it is.
     pub fn advance(&mut self) {
         let mut events = Vec::new();
         self.executor.advance(&mut Shards::new(), &mut events);

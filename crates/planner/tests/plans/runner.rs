@@ -93,7 +93,7 @@ impl<'a> Runner<'a> {
 
     fn launch(&mut self, feeds: &[Tensor]) {
         self.launched += 1;
-        let key = StepKey { workspace: WORKSPACE, epoch: EPOCH, step: StepId(self.launched) };
+        let key = StepKey { workspace: WORKSPACE, epoch: EPOCH, ticket: StepId(self.launched) };
         let launch = Launch {
             priority: Default::default(),
             key,

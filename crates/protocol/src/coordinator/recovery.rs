@@ -82,7 +82,7 @@ impl Coordinator {
     pub(super) fn compare_progress(&mut self, progress: &[StepKey]) {
         let ledger = &self.cx.ledger;
         let is_news = |key: &StepKey| match ledger.workspaces.get(&key.workspace) {
-            Some(state) => key.epoch > state.epoch || key.step > state.ticket,
+            Some(state) => key.epoch > state.epoch || key.ticket > state.ticket,
             None => key.workspace >= ledger.next_workspace,
         };
         if progress.iter().any(is_news) {

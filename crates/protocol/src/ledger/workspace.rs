@@ -286,7 +286,7 @@ impl WorkspaceState {
     }
 
     fn load_version(&self) -> Version {
-        Version { epoch: self.epoch, step: self.ticket }
+        Version { epoch: self.epoch, ticket: self.ticket }
     }
 
     fn append(&mut self, request: &Request) -> StepId {
@@ -305,7 +305,7 @@ impl WorkspaceState {
         for id in commit.writes.iter() {
             let entry =
                 self.book.catalog.get_mut(id).expect("a drop ends the epoch of the variable's writers");
-            entry.version = Version { epoch: self.epoch, step: commit.ticket };
+            entry.version = Version { epoch: self.epoch, ticket: commit.ticket };
         }
         self.sessions.edit(commit.session, &SessionEdit::Passed(commit.call), self.book.generation());
         if !commit.kept.is_empty() {

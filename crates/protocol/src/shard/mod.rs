@@ -158,8 +158,8 @@ impl Shard {
     /// Forgets the versions that `watermark` has passed, except the pinned ones.
     pub fn fold(&mut self, watermark: &Watermark) {
         // Watermarks can overtake each other. One that has not passed a snapshot may predate its pin.
-        self.snapshots.retain(|kept| !watermark.has_passed(kept.steps.end) || kept.is_pinned(watermark));
-        while let Some(write) = self.writes.pop_front_if(|write| watermark.has_passed(write.after.step)) {
+        self.snapshots.retain(|kept| !watermark.has_passed(kept.tickets.end) || kept.is_pinned(watermark));
+        while let Some(write) = self.writes.pop_front_if(|write| watermark.has_passed(write.after.ticket)) {
             let snapshot = Snapshot::new(write.before, write.after);
             if snapshot.is_pinned(watermark) {
                 self.snapshots.push(snapshot);

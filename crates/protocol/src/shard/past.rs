@@ -54,8 +54,8 @@ impl Overwritten {
 /// long save costs memory for the rows changed and not for the steps run.
 pub(super) struct Snapshot {
     pub(super) version: Version,
-    /// The steps as of which the shard was at this version.
-    pub(super) steps: Range<StepId>,
+    /// The tickets as of which the shard was at this version.
+    pub(super) tickets: Range<StepId>,
     whole: Option<Tensor>,
     /// Positions in `bytes`. These rows lie over `whole`.
     rows: FxHashMap<usize, usize>,
@@ -66,7 +66,7 @@ impl Snapshot {
     pub(super) fn new(version: Version, next: Version) -> Self {
         Self {
             version,
-            steps: version.step..next.step,
+            tickets: version.ticket..next.ticket,
             whole: None,
             rows: FxHashMap::default(),
             bytes: vec![],
@@ -74,7 +74,7 @@ impl Snapshot {
     }
 
     pub(super) fn is_pinned(&self, watermark: &Watermark) -> bool {
-        watermark.pins.iter().any(|pin| self.steps.contains(pin))
+        watermark.pins.iter().any(|pin| self.tickets.contains(pin))
     }
 
     /// Takes what it still lacks from a write that is being folded.

@@ -79,7 +79,7 @@ proptest! {
         let (mut copy, mut cursor) = (vec![-1; ROWS], 0);
         shard.open_stream(StreamId(1));
         for step in moves {
-            let next = Version { epoch, step: StepId(versions.len() as u64) };
+            let next = Version { epoch, ticket: StepId(versions.len() as u64) };
             let committed = mark.committed.index();
             match step {
                 Move::Write(updates) => {
@@ -92,7 +92,7 @@ proptest! {
                     let mut inputs = [ids([0]), vector(&[7]), ids([ROWS]), vector(&[7])];
                     prop_assert!(shard.stage(next, &[UpdateKind::ScatterAdd; 2], &mut inputs).is_err());
                 }
-                Move::Commit => mark.committed = mark.committed.next().min(versions.last().unwrap().0.step),
+                Move::Commit => mark.committed = mark.committed.next().min(versions.last().unwrap().0.ticket),
                 Move::Abort => {
                     let aborted = versions.split_off(committed + 1);
                     prop_assert!(shard.rewind(versions[committed].0));
@@ -124,7 +124,7 @@ proptest! {
             }
             shard.fold(&mark);
             for (version, value) in &versions {
-                let needed = version.step >= mark.committed || mark.pins.contains(&version.step);
+                let needed = version.ticket >= mark.committed || mark.pins.contains(&version.ticket);
                 prop_assert_eq!(shard.read(*version), needed.then(|| vector(value)));
                 let rows = shard.read_rows(*version, &ids([4, 0, 4, 1])).map(Result::unwrap);
                 prop_assert_eq!(rows, needed.then(|| vector(&[4, 0, 4, 1].map(|row| value[row]))));

@@ -5,19 +5,19 @@ use stepwise_graph::ops::{Outputs, ReadBatch};
 use stepwise_protocol::step::Failure;
 use stepwise_tensor::Tensor;
 
-use super::{Event, Executor, Ticket};
+use super::{Event, Executor, RunId};
 
 /// One instruction of one step, which waits for its batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BatchId {
-    pub(super) ticket: Ticket,
+    pub(super) run_id: RunId,
     pub(super) instruction: u32,
 }
 
 impl BatchId {
     /// A number that no other launch in this process has.
     pub fn launch(self) -> u64 {
-        self.ticket
+        self.run_id
     }
 }
 
@@ -35,23 +35,23 @@ pub struct BatchRequest {
 impl Executor {
     /// Whether the step that asked for a batch is still running.
     pub fn awaits(&self, id: BatchId) -> bool {
-        self.runs.contains_key(&id.ticket)
+        self.runs.contains_key(&id.run_id)
     }
 
     /// Answers an [`Event::ReadBatch`], once.
     pub fn batch_read(&mut self, id: BatchId, outcome: Result<Outputs>) -> Option<Event> {
-        let (table, run) = self.runs.get_mut(&id.ticket)?;
+        let (table, run) = self.runs.get_mut(&id.run_id)?;
         let instruction = &table.instructions[id.instruction as usize];
         match outcome {
             Ok(outputs) => {
                 run.finish(table, &instruction.outputs, outputs);
-                self.ready.insert(id.ticket);
+                self.ready.insert(id.run_id);
                 None
             }
             Err(error) => {
                 let is_transient = matches!(error, DataError::Unreachable { .. });
                 let failure = Failure { is_transient, ..Failure::new(instruction.node, error) };
-                Some(self.end(id.ticket, Some(failure)))
+                Some(self.end(id.run_id, Some(failure)))
             }
         }
     }

@@ -8,11 +8,11 @@ use stepwise_protocol::TraceId;
 use stepwise_protocol::step::Failure;
 
 use super::recorder::Ran;
-use super::{Event, Executor, Ticket, describe};
+use super::{Event, Executor, RunId, describe};
 
 /// An instruction that has begun and not ended.
 pub(super) struct Loop {
-    pub ticket: Ticket,
+    pub run_id: RunId,
     pub instruction: u32,
     pub execution: Execution,
     /// If its step is being traced: the trace, the bytes of its inputs, and when it began.
@@ -23,14 +23,14 @@ impl Executor {
     /// Runs a slice of the loop that has waited longest.
     pub(super) fn advance_loop(&mut self, events: &mut Vec<Event>) {
         let Some(mut turn) = self.loops.pop_front() else { return };
-        let (table, run) = self.runs.get_mut(&turn.ticket).expect("a loop ends with its run");
+        let (table, run) = self.runs.get_mut(&turn.run_id).expect("a loop ends with its run");
         let instruction = &table.instructions[turn.instruction as usize];
         let slice = catch_unwind(AssertUnwindSafe(|| turn.execution.resume()));
         match slice.unwrap_or_else(|panic| Err(describe(&instruction.action, panic))) {
             Ok(None) => self.loops.push_back(turn),
             Ok(Some(outputs)) => {
                 run.finish(table, &instruction.outputs, outputs);
-                self.ready.insert(turn.ticket);
+                self.ready.insert(turn.run_id);
                 if let Some((trace, bytes, start)) = turn.traced {
                     let (key, index, needed, written) = (run.key, turn.instruction, None, None);
                     self.recorder
@@ -39,7 +39,7 @@ impl Executor {
             }
             Err(error) => {
                 let failure = Failure::new(instruction.node, error);
-                events.push(self.end(turn.ticket, Some(failure)));
+                events.push(self.end(turn.run_id, Some(failure)));
             }
         }
     }

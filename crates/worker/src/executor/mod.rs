@@ -48,15 +48,15 @@ pub enum Event {
     ReadBatch(BatchRequest),
 }
 
-/// The order in which launches arrived.
-type Ticket = u64;
+/// Numbers the launches in the order that they arrived here.
+type RunId = u64;
 
 /// How far a workspace has come.
 #[derive(Clone, Copy)]
 struct Standing {
     epoch: Epoch,
     committed: StepId,
-    /// No step up to this one is running. Steps that were overtaken lie between it and `committed`.
+    /// No step up to this ticket is running. Steps that were overtaken lie between it and `committed`.
     floor: StepId,
     /// False from losing the leader until a leader names the epoch again.
     open: bool,
@@ -75,19 +75,19 @@ const UNTIMED_INSTRUCTIONS: usize = 16;
 pub struct Executor {
     tables: BTreeMap<PlanId, Arc<Table>>,
     standings: BTreeMap<WorkspaceId, Standing>,
-    tickets: BTreeMap<StepKey, Ticket>,
-    runs: BTreeMap<Ticket, (Arc<Table>, Run)>,
+    run_ids: BTreeMap<StepKey, RunId>,
+    runs: BTreeMap<RunId, (Arc<Table>, Run)>,
     /// The runs that may have something to do.
-    ready: BTreeSet<Ticket>,
+    ready: BTreeSet<RunId>,
     /// Transfers that overtook their launch.
     early: BTreeMap<StepKey, Vec<Transfer>>,
     /// The instructions that wait for each version.
-    blocked: BTreeMap<ShardVersion, Vec<(Ticket, u32)>>,
+    blocked: BTreeMap<ShardVersion, Vec<(RunId, u32)>>,
     /// The loops under way, in the order of their turns.
     loops: VecDeque<Loop>,
     /// Whether the last turn was a loop's.
     looped_last: bool,
-    next_ticket: Ticket,
+    last_run_id: RunId,
     schedule: Schedule,
     recorder: Recorder,
 }
@@ -109,10 +109,10 @@ impl Executor {
         self.standings.iter().map(|(&workspace, standing)| (workspace, standing.epoch))
     }
 
-    /// Each workspace's epoch, and the last step known in it to have committed.
+    /// Each workspace's epoch, and the last ticket known in it to have committed.
     pub fn progress(&self) -> Vec<StepKey> {
         let key =
-            |(&workspace, at): (_, &Standing)| StepKey { workspace, epoch: at.epoch, step: at.committed };
+            |(&workspace, at): (_, &Standing)| StepKey { workspace, epoch: at.epoch, ticket: at.committed };
         self.standings.iter().map(key).collect()
     }
 
@@ -177,7 +177,7 @@ impl Executor {
     pub fn launch(&mut self, launch: &Launch, feeds: Vec<Tensor>) -> bool {
         let key = launch.key;
         let current = self.commit(key.workspace, key.epoch, &launch.watermark);
-        let new = current && is_live(&self.standings, key) && !self.tickets.contains_key(&key);
+        let new = current && is_live(&self.standings, key) && !self.run_ids.contains_key(&key);
         let Some(table) = self.tables.get(&launch.plan).filter(|_| new) else { return false };
         let claim = self.schedule.claim(launch.plan, launch.priority, self.recorder.now());
         let mut run = Run::new(table, launch, claim, feeds);
@@ -186,21 +186,21 @@ impl Executor {
             .into_iter()
             .flatten()
             .for_each(|transfer| run.receive(table, transfer, &mut self.recorder));
-        self.next_ticket += 1;
-        self.tickets.insert(key, self.next_ticket);
-        self.runs.insert(self.next_ticket, (table.clone(), run));
-        self.ready.insert(self.next_ticket);
+        self.last_run_id += 1;
+        self.run_ids.insert(key, self.last_run_id);
+        self.runs.insert(self.last_run_id, (table.clone(), run));
+        self.ready.insert(self.last_run_id);
         true
     }
 
     /// Hands over a transfer.
     ///
-    /// Rule: a transfer is matched by epoch as well as step. One from the past leaves nothing behind.
+    /// Rule: a transfer is matched by epoch as well as ticket. One from the past leaves nothing behind.
     pub fn deliver(&mut self, transfer: Transfer) {
-        if let Some(&ticket) = self.tickets.get(&transfer.key) {
-            let (table, run) = self.runs.get_mut(&ticket).expect("every ticket has a run");
+        if let Some(&run_id) = self.run_ids.get(&transfer.key) {
+            let (table, run) = self.runs.get_mut(&run_id).expect("every id has a run");
             run.receive(table, transfer, &mut self.recorder);
-            self.ready.insert(ticket);
+            self.ready.insert(run_id);
         } else if is_live(&self.standings, transfer.key) {
             self.early.entry(transfer.key).or_default().push(transfer);
         }
@@ -208,10 +208,10 @@ impl Executor {
 
     /// Wakes the instructions that wait for a version which the shard now has.
     pub fn version_arrived(&mut self, workspace: WorkspaceId, shard: ShardId, version: Version) {
-        for (ticket, instruction) in self.blocked.remove(&(workspace, shard, version)).into_iter().flatten() {
-            if let Some((_, run)) = self.runs.get_mut(&ticket) {
+        for (run_id, instruction) in self.blocked.remove(&(workspace, shard, version)).into_iter().flatten() {
+            if let Some((_, run)) = self.runs.get_mut(&run_id) {
                 run.make_ready(instruction);
-                self.ready.insert(ticket);
+                self.ready.insert(run_id);
             }
         }
     }
@@ -234,12 +234,12 @@ impl Executor {
         if self.looped_last {
             return self.advance_loop(events);
         }
-        let oldest = self.runs.first_key_value().map(|(&ticket, _)| ticket);
+        let oldest = self.runs.first_key_value().map(|(&run_id, _)| run_id);
         let events_before = events.len();
         for _ in 0..MOST_STEPS_TOGETHER {
-            let Some(ticket) = self.take_ready() else { return };
-            self.advance_run(ticket, shards, events, events_before);
-            if Some(ticket) == oldest || self.ready.contains(&ticket) {
+            let Some(run_id) = self.take_ready() else { return };
+            self.advance_run(run_id, shards, events, events_before);
+            if Some(run_id) == oldest || self.ready.contains(&run_id) {
                 return;
             }
         }
@@ -247,25 +247,25 @@ impl Executor {
 
     fn advance_run(
         &mut self,
-        ticket: Ticket,
+        run_id: RunId,
         shards: &mut Shards,
         events: &mut Vec<Event>,
         events_before: usize,
     ) {
-        let (table, run) = self.runs.get_mut(&ticket).expect("a ready ticket has a run");
+        let (table, run) = self.runs.get_mut(&run_id).expect("a ready id has a run");
         let (mut inputs, mut written) = (Vec::new(), Vec::new());
         let (mut failure, began) = (None, self.recorder.now());
         while let Some(index) = run.next_ready() {
             let instruction = &table.instructions[index as usize];
             let action = &instruction.action;
             if let Some(version) = run.awaited(table, action, shards) {
-                self.blocked.entry(version).or_default().push((ticket, index));
+                self.blocked.entry(version).or_default().push((run_id, index));
                 continue;
             }
             let may_be_long = events.len() > events_before && !matches!(action, Action::Send { .. });
             if may_be_long && run.input_bytes(instruction) >= LONG_INSTRUCTION_BYTES {
                 run.make_ready(index);
-                self.ready.insert(ticket);
+                self.ready.insert(run_id);
                 break;
             }
             let traced = run.trace.map(|trace| (trace, run.input_bytes(instruction), self.recorder.now()));
@@ -274,11 +274,11 @@ impl Executor {
                 && pure.loops()
             {
                 let execution = Execution::new(pure.clone(), std::mem::take(&mut inputs));
-                self.loops.push_back(Loop { ticket, instruction: index, execution, traced });
+                self.loops.push_back(Loop { run_id, instruction: index, execution, traced });
                 continue;
             }
             if let Action::Compute(Pure::ReadBatch(read)) = action {
-                let (id, inputs) = (BatchId { ticket, instruction: index }, std::mem::take(&mut inputs));
+                let (id, inputs) = (BatchId { run_id, instruction: index }, std::mem::take(&mut inputs));
                 events.push(Event::ReadBatch(BatchRequest { id, read: read.clone(), inputs }));
                 continue;
             }
@@ -301,33 +301,33 @@ impl Executor {
                 self.recorder.record(trace, Ran { key, index, instruction, start, bytes, needed, written });
             }
             if is_timed && run.claim.used + (self.recorder.now() - began) >= SLICE {
-                self.ready.insert(ticket);
+                self.ready.insert(run_id);
                 break;
             }
         }
         self.schedule.charge(&mut run.claim, began, self.recorder.now());
         if failure.is_some() || run.left == 0 {
-            events.push(self.end(ticket, failure));
+            events.push(self.end(run_id, failure));
         }
         written
             .into_iter()
             .for_each(|(workspace, shard, version)| self.version_arrived(workspace, shard, version));
     }
 
-    fn take_ready(&mut self) -> Option<Ticket> {
+    fn take_ready(&mut self) -> Option<RunId> {
         if self.ready.len() < 2 {
             return self.ready.pop_first();
         }
         let first =
-            *self.ready.iter().min_by_key(|&ticket| self.schedule.rank(&self.runs[ticket].1.claim))?;
+            *self.ready.iter().min_by_key(|&run_id| self.schedule.rank(&self.runs[run_id].1.claim))?;
         self.ready.take(&first)
     }
 
-    fn end(&mut self, ticket: Ticket, failure: Option<Failure>) -> Event {
-        let (_, mut run) = self.runs.remove(&ticket).expect("it was running");
-        self.tickets.remove(&run.key);
-        self.ready.remove(&ticket);
-        self.loops.retain(|turn| turn.ticket != ticket);
+    fn end(&mut self, run_id: RunId, failure: Option<Failure>) -> Event {
+        let (_, mut run) = self.runs.remove(&run_id).expect("it was running");
+        self.run_ids.remove(&run.key);
+        self.ready.remove(&run_id);
+        self.loops.retain(|turn| turn.run_id != run_id);
         run.fetches.sort_by_key(|(position, _)| *position);
         match failure {
             Some(failure) => Event::Failed(run.key, failure),
@@ -337,17 +337,17 @@ impl Executor {
 
     fn drop_stale(&mut self) {
         self.early.retain(|&key, _| is_live(&self.standings, key));
-        self.tickets.retain(|&key, _| is_live(&self.standings, key));
-        self.runs.retain(|_, (_, run)| self.tickets.contains_key(&run.key));
-        self.ready.retain(|ticket| self.runs.contains_key(ticket));
-        self.loops.retain(|turn| self.runs.contains_key(&turn.ticket));
-        self.blocked.retain(|_, waiting| waiting.iter().any(|(ticket, _)| self.runs.contains_key(ticket)));
+        self.run_ids.retain(|&key, _| is_live(&self.standings, key));
+        self.runs.retain(|_, (_, run)| self.run_ids.contains_key(&run.key));
+        self.ready.retain(|run_id| self.runs.contains_key(run_id));
+        self.loops.retain(|turn| self.runs.contains_key(&turn.run_id));
+        self.blocked.retain(|_, waiting| waiting.iter().any(|(run_id, _)| self.runs.contains_key(run_id)));
     }
 }
 
 /// The leader launches nothing in an epoch until every machine has entered it, so a later one cannot occur.
 fn is_live(standings: &BTreeMap<WorkspaceId, Standing>, key: StepKey) -> bool {
-    standings.get(&key.workspace).is_some_and(|at| at.open && at.epoch == key.epoch && at.floor < key.step)
+    standings.get(&key.workspace).is_some_and(|at| at.open && at.epoch == key.epoch && at.floor < key.ticket)
 }
 
 fn describe(action: &Action, panic: Box<dyn std::any::Any + Send>) -> TensorError {

@@ -82,7 +82,7 @@ impl Recording {
             self.labels.len() - 1
         });
         let (position, label, bytes) = (self.spans.len() as u32, label as u32, bytes as u64);
-        self.spans.push(Span { step: key.step.0, node: *node, label, start, end, bytes, cause, sent });
+        self.spans.push(Span { step: key.ticket.0, node: *node, label, start, end, bytes, cause, sent });
         self.fillers.extend(outputs.iter().map(|&slot| ((key, slot), position)));
         self.writers.extend(written.map(|version| (version, position)));
     }

@@ -127,7 +127,7 @@ impl Task {
         self.executor.is_ready()
     }
 
-    /// Runs some of the oldest step that can run.
+    /// Runs some of the step whose turn it is.
     pub fn advance(&mut self) {
         let mut events = Vec::new();
         self.executor.advance(&mut self.shards, &mut events);

@@ -58,7 +58,7 @@ fn a_step_overtakes_one_that_it_shares_nothing_with_and_no_other() {
     world.submit(&mut quick, "d");
     let watermark = launch_of(&mut world).watermark;
     assert_eq!(
-        launches.iter().map(|it| watermark.has_passed(it.key.step)).collect::<Vec<_>>(),
+        launches.iter().map(|it| watermark.has_passed(it.key.ticket)).collect::<Vec<_>>(),
         [false, false, true]
     );
     world.stage(&launches[0]);
@@ -77,7 +77,7 @@ fn a_reader_that_is_overtaken_keeps_its_place_and_its_versions() {
     for step in 2..40 {
         let call = world.submit(&mut trainer, &step.to_string());
         let launch = launch_of(&mut world);
-        assert!(step == 2 || launch.watermark.pins == [held.key.step]);
+        assert!(step == 2 || launch.watermark.pins == [held.key.ticket]);
         world.stage(&launch);
         assert_eq!(world.reply(&trainer, call).map(number), Some(Ok(step)));
     }

@@ -326,7 +326,7 @@ impl World {
         }
         let root =
             self.agents.iter().position(|agent| agent.connection.is_some() && !agent.is_silent).unwrap();
-        self.queue_report(root, Report::Staged(launch.key, vec![Tensor::scalar(launch.key.step.0 as i64)]));
+        self.queue_report(root, Report::Staged(launch.key, vec![Tensor::scalar(launch.key.ticket.0 as i64)]));
     }
 
     fn settle(&mut self) {
@@ -460,7 +460,7 @@ impl World {
                     Rows::Range(rows) => rows.map(|row| row as i64).collect(),
                     Rows::Listed(ids) => ids.values::<i64>().to_vec(),
                 };
-                let values: Vec<_> = ids.iter().map(|id| 100 * version.step.0 as i64 + id).collect();
+                let values: Vec<_> = ids.iter().map(|id| 100 * version.ticket.0 as i64 + id).collect();
                 Ok(ChoreOutput::Rows(Tensor::from_slice(&[values.len()], &values).unwrap()))
             }
         };

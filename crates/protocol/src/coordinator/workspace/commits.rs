@@ -20,7 +20,7 @@ impl Workspace {
 
     /// Notes that an attempt is staged everywhere, or has failed.
     pub fn finished(&mut self, key: StepKey, outcome: Result<Vec<Tensor>, Failure>) {
-        // Rule: a transfer is matched by epoch as well as step. So is a report.
+        // Rule: a transfer is matched by epoch as well as ticket. So is a report.
         let mut flights = self.order.slots.iter_mut().filter_map(|slot| slot.flight.as_mut());
         if let Some(flight) = flights.find(|flight| flight.key == key) {
             flight.outcome.get_or_insert(outcome);
@@ -80,7 +80,7 @@ impl Workspace {
         let Item { session, caller, job: Job::Step(step), .. } = item else { unreachable!("only steps fly") };
         let kept = if weight(&fetches) <= KEPT_BYTES_A_STEP { fetches.clone() } else { Vec::new() };
         let (Flight { key, seat, .. }, writes) = (&flight, flight.route.writes.clone());
-        let (call, ticket, seat, request) = (caller.call, key.step, *seat, step.request);
+        let (call, ticket, seat, request) = (caller.call, key.ticket, *seat, step.request);
         cx.edit(self.id, Edit::Commit(Commit { session, call, ticket, seat, request, writes, kept }));
         let number = seat.unwrap_or(cx.book(self.id).committed);
         self.keys.commit(step.key, number);

@@ -166,7 +166,7 @@ impl Workspace {
         worn_out.into_iter().for_each(|session| self.fail_queued_steps(cx, session, &error));
     }
 
-    /// Fails the step that was first in the order for the cluster's reasons, and so its session's later ones too.
+    /// Fails a step that was due for the cluster's reasons, and so its session's later ones too.
     pub(super) fn fail_for_now(&mut self, cx: &mut Context, item: Item, failure: Failure) {
         let why = blame(&item.step().expect("only steps fail").compiled.step, failure);
         let session = item.session;

@@ -178,11 +178,11 @@ impl Order {
     /// What shards may forget, given the other pins that are held.
     pub fn watermark(&self, pins: impl Iterator<Item = StepId>) -> Watermark {
         let running =
-            self.flights().map(|flight| flight.key.step).take_while(|&ticket| ticket <= self.durable);
+            self.flights().map(|flight| flight.key.ticket).take_while(|&ticket| ticket <= self.durable);
         let recorded =
             self.recorded.iter().map(|&(_, ticket)| ticket).filter(|&ticket| ticket < self.durable);
         // Rule: a reader that has been overtaken still reads the versions that it was launched with.
-        let seated = self.flights().filter(|flight| flight.seat.is_some()).map(|flight| flight.key.step);
+        let seated = self.flights().filter(|flight| flight.seat.is_some()).map(|flight| flight.key.ticket);
         let mut pins: Vec<_> = pins.chain(seated).collect();
         pins.sort_unstable();
         pins.dedup();
@@ -193,7 +193,7 @@ impl Order {
     /// still as it was before that step.
     pub fn pins_of_present(&self, state: &WorkspaceState) -> Vec<StepId> {
         let writers = self.flights().filter(|flight| !flight.route.writes.is_empty());
-        let overtaken = writers.map(|flight| flight.key.step).filter(|&ticket| ticket < state.ticket);
+        let overtaken = writers.map(|flight| flight.key.ticket).filter(|&ticket| ticket < state.ticket);
         overtaken.map(|ticket| StepId(ticket.0 - 1)).chain([state.ticket]).collect()
     }
 

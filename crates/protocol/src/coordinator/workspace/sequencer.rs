@@ -82,7 +82,7 @@ impl Workspace {
         }
     }
 
-    /// The steps as of which a save or a read needs the shards.
+    /// The tickets as of which a save or a read needs the shards.
     pub(super) fn pins(&self) -> impl Iterator<Item = StepId> {
         self.reads.pins().chain(self.saves.iter().flat_map(|save| save.cut.pins.iter().copied()))
     }
@@ -210,13 +210,13 @@ impl Workspace {
         priority: Priority,
     ) -> Flight {
         let state = cx.state(self.id);
-        let key = StepKey { workspace: self.id, epoch: state.epoch, step: self.order.take_ticket(state) };
+        let key = StepKey { workspace: self.id, epoch: state.epoch, ticket: self.order.take_ticket(state) };
         // Rule: a read names the version it needs.
         let version =
             |id| self.order.tentative.get(id).copied().unwrap_or_else(|| state.book.catalog[id].version);
         let versions = route.variables.iter().map(version).collect();
         self.order.tentative.extend(route.writes.iter().map(|&id| (id, key.version())));
-        let trace = self.mark_for_trace(key.step, &step.compiled.step, &route);
+        let trace = self.mark_for_trace(key.ticket, &step.compiled.step, &route);
         let launch = Launch { key, plan: route.plan, versions, watermark: self.watermark(), priority, trace };
         cx.command_at_once(route.root, Command::Launch(launch, step.feeds.clone()));
         Flight { key, route, launched: cx.now, outcome: None, seat: None }

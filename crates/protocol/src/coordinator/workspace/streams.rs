@@ -26,7 +26,7 @@ pub(super) struct Streams {
     open: BTreeMap<ShardId, Stream>,
     phase: Phase,
     retry_at: Duration,
-    /// The last step before the newest copies were made. They cannot answer for an earlier pin.
+    /// The last ticket before the newest copies were made. They cannot answer for an earlier pin.
     pub sealed_at: StepId,
 }
 

@@ -84,7 +84,7 @@ impl Workspace {
     }
 
     /// The trace that a launch belongs to, if any.
-    pub(super) fn mark_for_trace(&mut self, id: StepId, step: &Step, route: &Route) -> Option<TraceId> {
+    pub(super) fn mark_for_trace(&mut self, ticket: StepId, step: &Step, route: &Route) -> Option<TraceId> {
         let tracing = self.tracing.as_mut().filter(|tracing| tracing.launches > 0 && !tracing.gathering)?;
         let (origins, stride) = match tracing.purpose {
             Purpose::Request(_) => (step.graph.nodes().iter().map(|node| node.origin.clone()).collect(), 1),
@@ -94,7 +94,7 @@ impl Workspace {
         tracing.launches -= 1;
         let is_sampled = |place: &Place| (u64::from(place.machine().0) + tracing.id.0).is_multiple_of(stride);
         tracing.places.extend(route.places().filter(is_sampled));
-        tracing.trace.steps.insert(id.0, origins);
+        tracing.trace.steps.insert(ticket.0, origins);
         Some(tracing.id)
     }
 
@@ -118,7 +118,7 @@ impl Workspace {
             return self.tracing = None;
         }
         let overdue = cx.now - tracing.since >= PATIENCE;
-        let is_traced = |flight: &Flight| tracing.trace.steps.contains_key(&flight.key.step.0);
+        let is_traced = |flight: &Flight| tracing.trace.steps.contains_key(&flight.key.ticket.0);
         let all_over = tracing.launches == 0 && !self.order.flights().any(is_traced);
         if !tracing.gathering && (all_over || overdue) {
             (tracing.gathering, tracing.since) = (true, cx.now);
