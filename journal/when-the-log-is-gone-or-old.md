@@ -19,7 +19,7 @@ taken at a checkpoint no loss would be reported at all. So there are now three w
 
 **No witness.** Those three missed an image less than 10 s older than a stop of every agent and client. The
 independent check showed it: five acknowledged steps went in silence, and their numbers were used again. So the burden
-of proof is now reversed (`workspace/witness.rs`). When the masters start again from their disks, with no running quorum
+of proof is now reversed (`workspace/faults/witness.rs`). When the masters start again from their disks, with no running quorum
 to learn from, each workspace is in doubt and opens no session until one of these holds:
 
 | | What follows |

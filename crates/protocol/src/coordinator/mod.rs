@@ -3,6 +3,11 @@
 //! Inputs only take note of what happened. [`Coordinator::effects`] then moves each workspace that they
 //! stirred as far as it can go, so a burst of reports costs one record and a burst of faults one epoch.
 //!
+//! `clients` and `agents` take in what arrives, and pass most of it to a `workspace`. Whatever is decided changes the
+//! ledger in the `context`, and whatever is said waits in the `outbox` until that change is durable. The rest
+//! concerns the cluster as a whole: its `members`, its speed (`gauges`), who may use how much (`allowances`,
+//! `precedence`), and the store (`recovery`, `burial`).
+//!
 //! The code that keeps each of the protocol's rules is marked with a comment that starts `Rule:`.
 
 mod agents;

@@ -1,11 +1,8 @@
 //! One workspace while its leader lasts.
 //!
-//! A step arrives in `admission`, waits in its session's queue (`sessions`), and is launched by the `sequencer`
-//! once `plans` and `shards` say that the workers are ready for it. `order` says when it may join the `commits`. `epochs` and `rollback`
-//! deal with faults. `reads` and `saves` run as `errands` beside the steps, and `publisher` writes manifests.
-//! `copies` decides which tasks hold each shard, `streams` makes new copies, and `moves` answers requests for them.
-//! `witness` finds out whether masters that resumed from their disks have lost any steps.
-//! `tuning` measures the plans that run, and replaces those that were wrong.
+//! Start with `steps`, which is a step's whole way. It is launched once `plans` and `shards` say that the workers
+//! are ready for it. `faults` takes work back, `snapshots` reads and saves beside the steps, and `monitoring` shows
+//! them. Each folder keeps its own part of [`Workspace`], and [`Workspace::advance`] gives each its turn.
 
 /// Logs an event of a workspace, with its name, its epoch and its last committed step.
 macro_rules! log_in {
@@ -15,54 +12,23 @@ macro_rules! log_in {
     }};
 }
 
-mod admission;
-mod cancel;
-mod commits;
-mod compiled;
-mod copies;
-mod epochs;
-mod errands;
-mod initializers;
-mod keys;
-mod marks;
-mod moves;
-mod order;
-mod planning;
+mod faults;
+mod monitoring;
 mod plans;
-mod publisher;
-mod reads;
-mod reshard;
-mod rollback;
-mod saves;
-mod sequencer;
-mod sessions;
 mod shards;
-mod streams;
-mod traces;
-mod tuning;
-mod vitals;
-mod witness;
+mod snapshots;
+mod steps;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use self::copies::Copies;
-pub(super) use self::epochs::Fault;
-use self::errands::Errands;
-use self::initializers::Uploads;
-use self::keys::Keys;
-use self::moves::Moves;
-use self::order::Order;
-use self::plans::Plans;
-use self::publisher::Publisher;
-use self::reads::Reads;
-use self::saves::Save;
-use self::sessions::Session;
-use self::shards::Shards;
-use self::streams::Streams;
-use self::traces::Tracing;
-use self::vitals::Meter;
-use self::witness::Witness;
+pub(super) use self::faults::Fault;
+use self::faults::Witness;
+use self::monitoring::{Meter, Tracing};
+use self::plans::{Plans, Uploads};
+use self::shards::{Copies, Moves, Shards, Streams};
+use self::snapshots::{Errands, Publisher, Reads, Save};
+use self::steps::{Keys, Order, Session};
 use super::context::Context;
 use super::io::{StoreCallId, StoreOutput};
 use super::outbox::Caller;

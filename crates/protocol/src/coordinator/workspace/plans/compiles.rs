@@ -1,0 +1,104 @@
+//! Clients' requests to compile a step, and to explain its plan.
+
+use std::sync::Arc;
+
+use stepwise_graph::Step;
+use stepwise_planner::Placer;
+
+use super::compiled::Compiled;
+use super::installs::{PlanEntry, Plans};
+use crate::client::{CompiledId, Error, Reply, SessionId};
+use crate::coordinator::context::Context;
+use crate::coordinator::io::ConnectionId;
+use crate::coordinator::outbox::Caller;
+use crate::coordinator::wait::Patience;
+use crate::coordinator::workspace::Workspace;
+
+const COMPILED_A_SESSION: usize = 4096;
+
+#[derive(Debug)]
+pub struct Compiling {
+    caller: Caller,
+    compiled: Arc<Compiled>,
+    patience: Patience,
+}
+
+impl Plans {
+    /// Whether an earlier request on this connection may yet create variables.
+    pub fn is_compiling_before(&self, caller: Caller) -> bool {
+        let mut callers = self.compiles.iter().map(|compiling| compiling.caller);
+        callers.any(|other| other.connection == caller.connection && other.call < caller.call)
+    }
+
+    pub fn forget_compiles(&mut self, connection: ConnectionId) {
+        self.compiles.retain(|compiling| compiling.caller.connection != connection);
+    }
+
+    pub fn abandon_compiles(&mut self) -> Vec<Caller> {
+        self.compiles.drain(..).map(|compiling| compiling.caller).collect()
+    }
+}
+
+impl Workspace {
+    /// The step can be submitted from now on, even if it cannot be planned, so that a retry of a request
+    /// that has committed gets its outcome whatever state the workers are in.
+    pub fn compile(
+        &mut self,
+        cx: &mut Context,
+        session: SessionId,
+        caller: Caller,
+        id: CompiledId,
+        step: Step,
+        placer: Placer,
+    ) -> Result<(), Error> {
+        self.check_access(cx, session)?;
+        let session = self.sessions.get_mut(&session).expect("the session is open");
+        if session.compiled.len().max(self.plans.compiles.len()) >= COMPILED_A_SESSION {
+            return Err(Error::Overloaded("too many steps are compiled; release some".into()));
+        }
+        let compiled = Compiled::new(step, placer).map_err(Error::Graph)?;
+        let entry = self
+            .plans
+            .entries
+            .entry(compiled.fingerprint)
+            .or_insert_with(|| PlanEntry::new(compiled, cx.now));
+        entry.refusal = None;
+        let compiled = entry.compiled.clone();
+        session.compiled.insert(id, compiled.clone());
+        self.plans.compiles.push(Compiling { caller, compiled, patience: Patience::new(cx.now) });
+        Ok(())
+    }
+
+    pub fn advance_compiles(&mut self, cx: &mut Context) {
+        for mut compiling in std::mem::take(&mut self.plans.compiles) {
+            let fingerprint = compiling.compiled.fingerprint;
+            let progress = self.lay_out(cx, fingerprint).inspect_err(|wait| self.note_wait(cx, wait));
+            match progress.map_err(|wait| compiling.patience.bear(wait, cx)) {
+                Ok(()) => {
+                    // Installing starts now, and its outcome is the first step's business.
+                    let _ = self.prepare(cx, fingerprint);
+                    let explanation = self.plans.entry(fingerprint).explain().expect("it is laid out");
+                    cx.out.reply(compiling.caller, Ok(Reply::Compiled(explanation)));
+                }
+                Err(Some(error)) => cx.out.refuse(compiling.caller, error),
+                Err(None) => self.plans.compiles.push(compiling),
+            }
+        }
+    }
+
+    pub fn explain(
+        &mut self,
+        cx: &mut Context,
+        session: SessionId,
+        caller: Caller,
+        id: CompiledId,
+    ) -> Result<(), Error> {
+        self.check_access(cx, session)?;
+        let compiled = self.sessions[&session].compiled.get(&id);
+        let explanation = compiled.and_then(|compiled| self.plans.entry(compiled.fingerprint).explain());
+        let explanation =
+            explanation.ok_or_else(|| Error::Invalid("the step has no plan just now".into()))?;
+        cx.out.reply(caller, Ok(Reply::Compiled(explanation)));
+        Ok(())
+    }
+}

@@ -1,0 +1,313 @@
+//! Keeps each compiled step's plan installed on the machines that run it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use stepwise_planner::{Homes, MachineId, MachinePlan, Place, Plan, TaskId};
+
+use super::compiled::{Compiled, Fingerprint};
+use super::compiles::Compiling;
+use super::planning::{Planning, Refusal};
+use super::tuning::{Effort, Tuning};
+use crate::client::Explanation;
+use crate::control::{Command, Install};
+use crate::coordinator::context::Context;
+use crate::coordinator::precedence::Footprint;
+use crate::coordinator::wait::Wait;
+use crate::coordinator::workspace::Workspace;
+use crate::coordinator::workspace::faults::Fault;
+use crate::ledger::workspace::Book;
+use crate::{PlanId, VariableId};
+
+/// How long a plan outlives its last user, who may only be reconnecting.
+const LINGER: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Default)]
+pub struct Plans {
+    pub entries: BTreeMap<Fingerprint, PlanEntry>,
+    /// Requests to compile that are not yet answered.
+    pub compiles: Vec<Compiling>,
+    /// The planner works on one step at a time, so that each plan sees the load and variables of the last.
+    pub planning: Option<Planning>,
+    /// Whether a trace is being analysed.
+    pub is_reviewing: bool,
+    pub effort: Effort,
+    /// Installed, but not to be launched again.
+    retired: Vec<Arc<Route>>,
+}
+
+#[derive(Debug)]
+pub struct PlanEntry {
+    /// Sessions and their steps hold the other references.
+    pub compiled: Arc<Compiled>,
+    pub layout: Option<Layout>,
+    pub refusal: Option<Refusal>,
+    pub tuning: Tuning,
+    installation: Option<Installation>,
+    wanted_at: Duration,
+}
+
+/// A plan, and what it was made for.
+#[derive(Debug)]
+pub struct Layout {
+    pub plan: Plan,
+    pub variables: Vec<VariableId>,
+    pub homes: Vec<Homes>,
+    /// How far the cluster had grown.
+    pub growth: u64,
+}
+
+#[derive(Debug)]
+struct Installation {
+    route: Arc<Route>,
+    unanswered: BTreeSet<MachineId>,
+    /// Whether its machines and shards are known to be ready in this epoch.
+    ready: bool,
+}
+
+/// What the sequencer needs of an installed plan.
+#[derive(Debug)]
+pub struct Route {
+    pub plan: PlanId,
+    pub root: MachineId,
+    pub variables: Vec<VariableId>,
+    pub writes: Arc<[VariableId]>,
+    /// How many of its steps there is memory for.
+    pub most_in_flight: u32,
+    /// Both ascend.
+    machines: Vec<MachineId>,
+    tasks: Vec<TaskId>,
+}
+
+impl Route {
+    pub fn has(&self, machine: MachineId) -> bool {
+        self.machines.binary_search(&machine).is_ok()
+    }
+
+    pub fn uses(&self, task: TaskId) -> bool {
+        self.tasks.binary_search(&task).is_ok()
+    }
+
+    pub fn footprint(&self) -> Footprint<'_> {
+        Footprint { plan: self.plan, machines: &self.machines, tasks: self.tasks.len() }
+    }
+
+    pub fn places(&self) -> impl Iterator<Item = Place> {
+        self.machines.iter().copied().map(Place::Agent).chain(self.tasks.iter().copied().map(Place::Task))
+    }
+
+    fn uninstall(&self, cx: &mut Context) {
+        cx.installs.remove(&self.plan);
+        self.machines.iter().for_each(|&machine| cx.command(machine, Command::Uninstall(self.plan)));
+        for task in &self.tasks {
+            cx.plans_on.entry(*task).and_modify(|plans| *plans -= 1);
+        }
+    }
+}
+
+impl Layout {
+    pub fn tasks(&self) -> impl Iterator<Item = TaskId> {
+        let machines = self.plan.machines.iter();
+        machines.flat_map(|(&machine, part)| part.tasks.keys().map(move |&index| TaskId { machine, index }))
+    }
+
+    fn matches(&self, book: &Book) -> bool {
+        let mut variables = self.variables.iter().zip(self.homes.iter().zip(&self.plan.standbys));
+        variables.all(|(id, held)| {
+            book.catalog.get(id).is_some_and(|entry| (&entry.homes, &entry.standbys) == held)
+        })
+    }
+
+    /// Whether everything that it uses is up and connected.
+    pub fn is_usable(&self, cx: &Context) -> bool {
+        let is_linked = |(&machine, part): (&MachineId, &MachinePlan)| {
+            cx.members.connection(machine).is_some()
+                && !part.peers.iter().any(|&peer| cx.members.is_cut(machine, peer))
+        };
+        self.plan.machines.iter().all(is_linked) && self.tasks().all(|task| cx.outage(task).is_none())
+    }
+}
+
+impl PlanEntry {
+    pub fn new(compiled: Compiled, now: Duration) -> Self {
+        let tuning = Tuning::default();
+        Self {
+            compiled: Arc::new(compiled),
+            tuning,
+            layout: None,
+            refusal: None,
+            installation: None,
+            wanted_at: now,
+        }
+    }
+
+    pub fn route(&self) -> Option<&Arc<Route>> {
+        self.installation.as_ref().map(|installation| &installation.route)
+    }
+
+    pub fn explain(&self) -> Option<Explanation> {
+        let layout = self.layout.as_ref()?;
+        let Plan { operations, machines, forecast, description, .. } = &layout.plan;
+        let (headline, details) = description.split_once('\n').unwrap_or((description, ""));
+        let measured = self
+            .tuning
+            .pace
+            .seconds
+            .map(|seconds| format!("Measured lately: {:.3} ms a step.\n", seconds * 1e3));
+        Some(Explanation {
+            text: format!("{headline}\n{}{}\n{details}", measured.unwrap_or_default(), forecast.text),
+            operations: *operations,
+            tasks: layout.tasks().count() as u32,
+            machines: machines.len() as u32,
+            predicted_seconds: forecast.seconds,
+        })
+    }
+
+    /// Every installation has an id of its own, so no answer about an earlier one can be taken for its.
+    fn install(&mut self, cx: &mut Context) -> &mut Installation {
+        let layout = self.layout.as_ref().expect("a step is laid out before it is installed");
+        let route = Route {
+            plan: PlanId(cx.fresh_id()),
+            root: layout.plan.root,
+            variables: layout.variables.clone(),
+            writes: self.compiled.writes.iter().map(|variable| layout.variables[variable.index()]).collect(),
+            most_in_flight: layout.plan.model.most_in_flight(),
+            machines: layout.plan.machines.keys().copied().collect(),
+            tasks: layout.tasks().collect(),
+        };
+        for (&machine, part) in &layout.plan.machines {
+            let address = |&peer: &MachineId| (peer, cx.members.machines[peer.index()].address.clone());
+            let addresses = part.peers.iter().map(address).collect();
+            let install =
+                Install { id: route.plan, variables: route.variables.clone(), plan: part.clone(), addresses };
+            cx.command(machine, Command::Install(Box::new(install)));
+        }
+        route.tasks.iter().for_each(|&task| *cx.plans_on.entry(task).or_default() += 1);
+        cx.plans_installed += 1;
+        let unanswered = route.machines.iter().copied().collect();
+        self.installation.insert(Installation { route: Arc::new(route), unanswered, ready: false })
+    }
+}
+
+impl Plans {
+    pub fn entry(&mut self, fingerprint: Fingerprint) -> &mut PlanEntry {
+        self.entries.get_mut(&fingerprint).expect("a plan is kept while anything refers to it")
+    }
+
+    /// A step's entry, if this installation is still the one that runs it.
+    pub fn running(&mut self, fingerprint: Fingerprint, plan: PlanId) -> Option<&mut PlanEntry> {
+        self.entries
+            .get_mut(&fingerprint)
+            .filter(|entry| entry.route().is_some_and(|route| route.plan == plan))
+    }
+
+    pub fn retire(&mut self, fingerprint: Fingerprint) {
+        let installation = self.entry(fingerprint).installation.take();
+        self.retired.extend(installation.map(|installation| installation.route));
+    }
+
+    pub fn doubt_readiness(&mut self) {
+        let installations = self.entries.values_mut().filter_map(|entry| entry.installation.as_mut());
+        installations.for_each(|installation| installation.ready = false);
+    }
+
+    /// Retires the installations that a fault has spoilt. Their layouts may do again once it is over.
+    pub fn suffer(&mut self, fault: Fault) {
+        for entry in self.entries.values_mut() {
+            let (Some(layout), Some(route)) = (&entry.layout, entry.route()) else { continue };
+            let is_spoilt = match fault {
+                Fault::MachineLost(machine) => route.has(machine),
+                Fault::TaskCrashed(task) | Fault::TaskStopped(task) => route.uses(task),
+                Fault::Cut(one, other) => {
+                    layout.plan.machines.get(&one).is_some_and(|p| p.peers.contains(&other))
+                }
+                Fault::LinkBroke(..) => false,
+            };
+            if is_spoilt {
+                self.retired.extend(entry.installation.take().map(|installation| installation.route));
+            }
+        }
+    }
+
+    /// Forgets the plans whose variables have been dropped or moved.
+    pub fn check_variables(&mut self, book: &Book) {
+        for entry in self.entries.values_mut() {
+            (entry.refusal, entry.tuning.trial) = (None, None);
+            if entry.layout.as_ref().is_some_and(|layout| !layout.matches(book)) {
+                entry.layout = None;
+                self.retired.extend(entry.installation.take().map(|installation| installation.route));
+            }
+        }
+    }
+
+    pub fn uninstall_all(&mut self, cx: &mut Context) {
+        let routes = self.entries.values().filter_map(PlanEntry::route).chain(&self.retired);
+        routes.for_each(|route| route.uninstall(cx));
+    }
+
+    /// Uninstalls the retired plans that no running step holds.
+    pub fn uninstall_retired(&mut self, cx: &mut Context) {
+        self.retired
+            .extract_if(.., |route| Arc::strong_count(route) == 1)
+            .for_each(|route| route.uninstall(cx));
+    }
+}
+
+impl Workspace {
+    /// Does whatever is next towards being able to launch a step, and says how to once it can be.
+    pub fn prepare(&mut self, cx: &mut Context, fingerprint: Fingerprint) -> Result<Arc<Route>, Wait> {
+        if let Some(Installation { route, ready: true, .. }) = &self.plans.entry(fingerprint).installation {
+            let route = route.clone();
+            self.improve(cx, fingerprint);
+            return Ok(route);
+        }
+        self.lay_out(cx, fingerprint)?;
+        let entry = self.plans.entry(fingerprint);
+        let installation = match &mut entry.installation {
+            Some(installation) => installation,
+            None => entry.install(cx),
+        };
+        let (route, is_installed) = (installation.route.clone(), installation.unanswered.is_empty());
+        cx.installs.insert(route.plan, self.id);
+        route.machines.iter().for_each(|&machine| self.enter(cx, machine));
+        Wait::gravest(route.variables.iter().map(|&variable| self.check_variable(cx, variable)))?;
+        if !is_installed || !route.machines.iter().all(|&machine| self.shards.has_entered(machine)) {
+            return Err(Wait::Busy);
+        }
+        self.plans.entry(fingerprint).installation.as_mut().expect("it was just installed").ready = true;
+        Ok(route)
+    }
+
+    pub fn installed(&mut self, machine: MachineId, plan: PlanId) {
+        let mut installations =
+            self.plans.entries.values_mut().filter_map(|entry| entry.installation.as_mut());
+        if let Some(installation) = installations.find(|installation| installation.route.plan == plan) {
+            installation.unanswered.remove(&machine);
+        }
+    }
+
+    /// Plans again the steps that use a draining machine, even those that no one is running just now.
+    pub fn leave_draining_machines(&mut self, cx: &mut Context) {
+        let lingers = |entry: &PlanEntry| {
+            entry.route().is_some_and(|route| route.machines.iter().any(|&machine| cx.is_draining(machine)))
+        };
+        let lingering: Vec<_> =
+            self.plans.entries.iter().filter(|(_, entry)| lingers(entry)).map(|(&id, _)| id).collect();
+        lingering.into_iter().for_each(|fingerprint| self.improve(cx, fingerprint));
+    }
+
+    pub fn tidy_plans(&mut self, cx: &mut Context) {
+        let Plans { entries, retired, .. } = &mut self.plans;
+        entries.retain(|_, entry| {
+            if Arc::strong_count(&entry.compiled) > 1 {
+                entry.wanted_at = cx.now;
+            }
+            let is_wanted = cx.now - entry.wanted_at < LINGER;
+            retired.extend(entry.installation.take_if(|_| !is_wanted).map(|installation| installation.route));
+            is_wanted
+        });
+        self.plans.uninstall_retired(cx);
+        self.uploads.keep_only(|fingerprint| self.plans.entries.contains_key(&fingerprint));
+    }
+}

@@ -1,0 +1,305 @@
+//! Has a step planned: binds its variables to the catalog, calls the planner, and creates the new variables.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use stepwise_graph::{Step, TaskKind};
+use stepwise_planner::{Forecast, Homes, Plan, Standbys, TaskId};
+
+use super::compiled::{Compiled, Fingerprint};
+use super::installs::{Layout, PlanEntry};
+use crate::client::Error;
+use crate::coordinator::context::Context;
+use crate::coordinator::io::Effect;
+use crate::coordinator::job::{PlanJob, Search, Unplanned};
+use crate::coordinator::members::shard_bytes;
+use crate::coordinator::wait::Wait;
+use crate::coordinator::workspace::Workspace;
+use crate::ledger::catalog::Declaration;
+use crate::ledger::change::Edit;
+use crate::{ShardId, VariableId};
+
+/// How long the planner's refusal stands as the answer, unless the cluster grows.
+const REFUSAL_STANDS: Duration = Duration::from_secs(1);
+/// Until no machine has joined for this long, more are expected: no refusal is final, and no plan is redone.
+const SETTLING: Duration = Duration::from_secs(1);
+
+/// Each of a step's variables that exists.
+type Bindings = Vec<Option<(VariableId, Homes, Standbys)>>;
+
+/// What the planner is working on.
+#[derive(Debug)]
+pub struct Planning {
+    compiled: Arc<Compiled>,
+    bindings: Bindings,
+    /// For the variables that do not exist.
+    declarations: Vec<Declaration>,
+    growth: u64,
+    /// The memory that shards took on each task.
+    used: BTreeMap<TaskId, u64>,
+}
+
+#[derive(Debug)]
+pub struct Refusal {
+    why: Unplanned,
+    at: Duration,
+    growth: u64,
+}
+
+impl Workspace {
+    /// Checks that a step has a plan that can be used now, and otherwise sees to getting one.
+    pub(super) fn lay_out(&mut self, cx: &mut Context, fingerprint: Fingerprint) -> Result<(), Wait> {
+        let entry = self.plans.entry(fingerprint);
+        if entry.route().is_some() || entry.layout.as_ref().is_some_and(|layout| layout.is_usable(cx)) {
+            return Ok(());
+        }
+        self.plan(cx, fingerprint, false)?;
+        Err(Wait::Busy)
+    }
+
+    /// Plans a step again once the cluster has grown, or more is known of it. Its old plan runs meanwhile.
+    pub(super) fn improve(&mut self, cx: &mut Context, fingerprint: Fingerprint) {
+        let (is_free, is_rested) = (self.plans.planning.is_none(), self.plans.effort.is_rested(cx.now));
+        let entry = self.plans.entry(fingerprint);
+        let Some(layout) = entry.layout.as_ref().filter(|_| is_free && cx.quiet() >= SETTLING) else {
+            return;
+        };
+        let has_grown = layout.growth != cx.members.growth;
+        if has_grown
+            || (is_rested && entry.tuning.wants_search(cx, entry.compiled.placer, &layout.plan.forecast))
+        {
+            let _ = self.plan(cx, fingerprint, !has_grown);
+        }
+    }
+
+    pub fn planned(
+        &mut self,
+        cx: &mut Context,
+        outcome: Result<(Plan, Vec<Homes>), Unplanned>,
+        incumbent: Option<Forecast>,
+    ) {
+        let Some(planning) = self.plans.planning.take() else { return };
+        self.plans.effort.end_search(cx);
+        // If the catalog has changed meanwhile, whoever still wants a plan asks again.
+        if self.bind(cx, &planning.compiled.step).ok().as_ref() != Some(&planning.bindings) {
+            return;
+        }
+        let (compiled, growth) = (planning.compiled.clone(), planning.growth);
+        let entry = self.plans.entry(compiled.fingerprint);
+        let (plan, homes) = match outcome {
+            Ok(planned) => planned,
+            Err(why) => return entry.refuse(Refusal { why, at: cx.now, growth }),
+        };
+        if incumbent.as_ref().is_some_and(|forecast| entry.keeps_its_plan(cx, forecast, &plan.forecast))
+            || !self.create_variables(cx, planning, &homes, &plan.standbys)
+        {
+            return;
+        }
+        let book = cx.book(self.id);
+        let id_of = |name| book.variable(name).expect("it was bound or created").0;
+        let variables =
+            compiled.step.graph.variables().iter().map(|variable| id_of(&variable.name)).collect();
+        self.adopt(compiled.fingerprint, Layout { plan, variables, homes, growth }, incumbent.is_some());
+    }
+
+    /// Creates a step's new variables where its plan has them. False if there is no longer room for them.
+    fn create_variables(
+        &mut self,
+        cx: &mut Context,
+        Planning { compiled, bindings, declarations, used, .. }: Planning,
+        homes: &[Homes],
+        standbys: &[Standbys],
+    ) -> bool {
+        let is_within_quota = cx.check_quota(self.id, &declarations).is_ok();
+        let held = bindings.iter().zip(homes.iter().zip(standbys)).filter(|(bound, _)| bound.is_none());
+        let new: Vec<_> = declarations.into_iter().zip(held.map(|(_, held)| held)).collect();
+        if !is_within_quota || !fit(cx, &used, &new) {
+            return false;
+        }
+        for (declaration, (homes, standbys)) in new {
+            self.create_variable(cx, declaration, homes, standbys);
+        }
+        for (variable, bound) in compiled.step.graph.variables().iter().zip(&bindings) {
+            if let Some((id, ..)) = *bound
+                && cx.book(self.id).catalog[&id].copies < variable.copies
+            {
+                cx.edit(self.id, Edit::Copies(id, variable.copies));
+            }
+        }
+        true
+    }
+
+    /// Makes this a step's plan. If it was chosen only for its speed, the old one is kept to fall back on.
+    fn adopt(&mut self, fingerprint: Fingerprint, layout: Layout, is_for_speed: bool) {
+        let entry = self.plans.entry(fingerprint);
+        let is_same =
+            |old: &Layout| old.plan.root == layout.plan.root && old.plan.machines == layout.plan.machines;
+        let is_same = entry.layout.as_ref().is_some_and(is_same);
+        let old = entry.layout.replace(layout);
+        (entry.refusal, entry.tuning.trial) = (None, None);
+        if !is_same {
+            old.filter(|_| is_for_speed).into_iter().for_each(|old| entry.tuning.begin_trial(old));
+            self.plans.retire(fingerprint);
+        }
+    }
+
+    /// Sets the planner to work on a step, if it can be.
+    fn plan(&mut self, cx: &mut Context, fingerprint: Fingerprint, must_gain: bool) -> Result<(), Wait> {
+        let compiled = self.plans.entry(fingerprint).compiled.clone();
+        let bindings = self.bind(cx, &compiled.step)?;
+        if let Some(refusal) = &self.plans.entry(fingerprint).refusal {
+            refusal.check(cx)?;
+        }
+        let is_settled = cx.members.assembled && cx.members.wave.is_none() && self.copies.are_settled();
+        if !is_settled || self.plans.planning.is_some() {
+            return Err(Wait::Busy);
+        }
+        if bindings.contains(&None) {
+            await_parameter_tasks(cx)?;
+        }
+        let new = (0..).zip(&bindings).filter(|(_, bound)| bound.is_none());
+        let declarations: Vec<_> = new.map(|(index, _)| self.declare(cx, &compiled, index)).collect();
+        let declarations: Vec<_> = declarations.into_iter().collect::<Result<_, _>>()?;
+        cx.check_quota(self.id, &declarations).map_err(|error| Wait::Hopeless(Error::Placement(error)))?;
+        self.plans.uninstall_retired(cx);
+        // A step's old plan is no rival to its new one.
+        let own = self.plans.entry(fingerprint).route().cloned();
+        let is_own = |task| own.as_ref().is_some_and(|route| route.uses(task));
+        let entry = self.plans.entry(fingerprint);
+        entry.tuning.begin_search(cx);
+        let search = Search {
+            costs: entry.tuning.costs(cx),
+            incumbent: entry.layout.as_ref().filter(|_| must_gain).map(|layout| layout.plan.model.clone()),
+            step: compiled.step.clone(),
+            placer: compiled.placer,
+            homes: bindings.iter().map(|bound| bound.as_ref().map(|it| it.1.clone())).collect(),
+            standbys: bindings
+                .iter()
+                .map(|bound| bound.as_ref().map_or_else(Vec::new, |it| it.2.clone()))
+                .collect(),
+            cluster: cx.loaded(cx.cluster(), is_own),
+            whole: cx.loaded(cx.whole_cluster(), is_own),
+        };
+        cx.out.at_once(Effect::Plan(Box::new(PlanJob::search(self.id, search))));
+        let (growth, used) = (cx.members.growth, shard_bytes(&cx.ledger));
+        self.plans.effort.begin(cx.now);
+        self.plans.planning = Some(Planning { compiled, bindings, declarations, growth, used });
+        Ok(())
+    }
+
+    fn bind(&self, cx: &Context, step: &Step) -> Result<Bindings, Wait> {
+        let catalog = cx.book(self.id).catalog.iter();
+        let by_name: BTreeMap<_, _> = catalog.map(|(&id, entry)| (entry.name(), (id, entry))).collect();
+        let variables = step.graph.variables();
+        let found: Vec<_> = variables.iter().map(|variable| by_name.get(variable.name.as_str())).collect();
+        Wait::gravest(variables.iter().zip(&found).map(|(variable, found)| {
+            let Some((_, entry)) = found else { return Ok(()) };
+            let existing = &entry.declaration.variable;
+            if !variable.same_declaration(existing) {
+                return Err(Wait::Hopeless(Error::Graph(variable.redeclared(existing))));
+            }
+            Wait::gravest(entry.holdings().map(|(shard, task)| cx.reach(entry.name(), shard, task)))
+        }))?;
+        Ok(found
+            .into_iter()
+            .map(|found| found.map(|(id, entry)| (*id, entry.homes.clone(), entry.standbys.clone())))
+            .collect())
+    }
+
+    fn create_variable(
+        &mut self,
+        cx: &mut Context,
+        declaration: Declaration,
+        homes: &Homes,
+        standbys: &Standbys,
+    ) {
+        let variable = cx.book(self.id).next_variable;
+        cx.edit(self.id, Edit::CreateVariable(Arc::new(declaration), homes.clone()));
+        for (index, (&home, standbys)) in (0..).zip(homes.iter().zip(standbys)) {
+            let (shard, holders) = (ShardId { variable, index }, [&[home], &standbys[..]].concat());
+            holders.iter().for_each(|&task| self.shards.want(shard, task));
+            if !standbys.is_empty() {
+                cx.edit(self.id, Edit::Holders(shard, holders));
+            }
+        }
+        self.publisher.note_change();
+    }
+}
+
+impl PlanEntry {
+    /// Any old plan will have to do.
+    fn refuse(&mut self, refusal: Refusal) {
+        if let Some(layout) = &mut self.layout {
+            layout.growth = refusal.growth;
+            self.tuning.end_search(&layout.plan.forecast);
+        }
+        self.refusal = Some(refusal);
+    }
+
+    /// Whether the plan that it has still works, and a new one promises too little over it.
+    fn keeps_its_plan(&mut self, cx: &Context, old: &Forecast, new: &Forecast) -> bool {
+        let Some(layout) = self.layout.as_mut().filter(|layout| layout.is_usable(cx)) else { return false };
+        let changes = self.tuning.is_worth_a_change(cx, old, new);
+        tracing::info!(old = old.seconds, new = new.seconds, changes, "planned a step again");
+        layout.plan.forecast = old.clone();
+        self.tuning.end_search(if changes { new } else { old });
+        !changes
+    }
+}
+
+impl Refusal {
+    /// Passes if the planner should be asked again.
+    fn check(&self, cx: &Context) -> Result<(), Wait> {
+        if self.growth != cx.members.growth || cx.now - self.at >= REFUSAL_STANDS {
+            Ok(())
+        } else if self.why.for_now {
+            Err(Wait::Trouble(
+                self.at,
+                format!("the step cannot run on the machines that are up: {}", self.why.error),
+            ))
+        } else if cx.quiet() < SETTLING {
+            Err(Wait::Busy)
+        } else {
+            Err(Wait::Hopeless(Error::Placement(self.why.error.clone())))
+        }
+    }
+}
+
+/// With no parameter task up, new shards would go to compute tasks, and stay there. So that happens only in a
+/// cluster that has none, once no more machines are arriving.
+pub fn await_parameter_tasks(cx: &Context) -> Result<(), Wait> {
+    let tasks = cx.whole_cluster().tasks;
+    let holders = || tasks.iter().filter(|task| task.spec.kind == TaskKind::Parameter && !task.spare);
+    if holders().any(|task| cx.outage(task.id).is_none()) {
+        Ok(())
+    } else if let Some(task) = holders().next() {
+        Err(Wait::Trouble(
+            cx.now,
+            format!("{} cannot be reached, nor any other parameter task", task.spec.name),
+        ))
+    } else if cx.quiet() < SETTLING {
+        Err(Wait::Busy)
+    } else {
+        Ok(())
+    }
+}
+
+/// Whether new variables' homes are still up, and still have room if other workspaces have taken any of it.
+fn fit(cx: &Context, used: &BTreeMap<TaskId, u64>, new: &[(Declaration, (&Homes, &Standbys))]) -> bool {
+    let mut needed = BTreeMap::<TaskId, u64>::new();
+    for (declaration, (homes, standbys)) in new {
+        for (shard, (home, standbys)) in (0..).zip(homes.iter().zip(*standbys)) {
+            for task in standbys.iter().chain([home]) {
+                *needed.entry(*task).or_default() += declaration.shard_bytes(shard);
+            }
+        }
+    }
+    needed.keys().all(|&home| cx.outage(home).is_none())
+        && cx.whole_cluster().tasks.iter().all(|task| {
+            let is_as_planned = task.used_bytes <= used.get(&task.id).copied().unwrap_or(0);
+            needed
+                .get(&task.id)
+                .is_none_or(|bytes| is_as_planned || task.used_bytes + bytes <= task.spec.memory_bytes)
+        })
+}

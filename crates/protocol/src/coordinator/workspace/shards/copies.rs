@@ -1,0 +1,255 @@
+//! Decides which tasks hold each shard: fails over, asks for new copies, hands over, and drops what is surplus.
+//!
+//! A shard's *holders* are its home, which steps read, and its standbys, which repeat every write. Each change to
+//! them is a record in the log, made while no step that uses the shard can commit.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use stepwise_graph::TaskKind;
+use stepwise_planner::{Cluster, MachineId, TaskId, Vacancy, place_copies, standby_beside};
+
+use crate::ShardId;
+use crate::coordinator::context::Context;
+use crate::coordinator::members::Outage;
+use crate::coordinator::workspace::Workspace;
+use crate::ledger::catalog::Entry;
+use crate::ledger::change::Edit;
+use crate::ledger::workspace::Book;
+
+const REVIEW_EVERY: Duration = Duration::from_millis(100);
+/// How long a machine may be out of touch before its copies are dead, if there are others.
+const FAILOVER_GRACE: Duration = Duration::from_secs(1);
+/// How long the reports of one fault take to come in, at most.
+const REPORTS_TAKE: Duration = Duration::from_millis(500);
+/// No copy is placed while machines are still arriving.
+const QUIET: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub struct Copies {
+    reviewed_at: Duration,
+    /// When holders changed, if more changes may follow from the roll call. Planning waits for those.
+    unsettled_since: Option<Duration>,
+    /// The shards that failed over, onto tasks that have work of their own.
+    displaced: BTreeSet<ShardId>,
+}
+
+impl Copies {
+    pub fn are_settled(&self) -> bool {
+        self.unsettled_since.is_none()
+    }
+}
+
+impl Workspace {
+    pub fn review_copies(&mut self, cx: &mut Context) {
+        let is_due = match self.copies.unsettled_since {
+            Some(since) => cx.now - since >= REPORTS_TAKE || self.shards.has_heard_all(cx),
+            None => cx.now - self.copies.reviewed_at >= REVIEW_EVERY,
+        };
+        if !is_due {
+            return;
+        }
+        (self.copies.reviewed_at, self.copies.unsettled_since) = (cx.now, None);
+        self.forget_hopeless_destinations(cx);
+        if cx.members.assembled && cx.quiet() >= QUIET && self.streams.can_open(cx.now) {
+            self.recruit(cx);
+        }
+        let mut changes = Vec::new();
+        for (shard, entry) in shards(cx.book(self.id)).filter(|(at, it)| it.holders(at.index).count() > 1) {
+            let holders: Vec<_> = entry.holders(shard.index).collect();
+            let better =
+                self.survivors(cx, shard, &holders).or_else(|| self.tidied(cx, shard, entry, &holders));
+            changes.extend(better.filter(|better| *better != holders).map(|better| (shard, better)));
+        }
+        if !changes.is_empty() {
+            tracing::info!(
+                workspace = cx.book(self.id).name,
+                shards = changes.len(),
+                "changing shards' holders"
+            );
+            changes.into_iter().for_each(|(shard, holders)| self.set_holders(cx, shard, holders));
+            self.follow_holders(cx);
+            self.end_epoch(cx);
+        }
+    }
+
+    /// Records a shard's holders, the home first. [`Self::follow_holders`] must come next.
+    pub(super) fn set_holders(&mut self, cx: &mut Context, shard: ShardId, holders: Vec<TaskId>) {
+        let before: Vec<_> = cx.book(self.id).catalog[&shard.variable].holders(shard.index).collect();
+        for &dropped in before.iter().filter(|task| !holders.contains(task)) {
+            self.shards.forget(shard, dropped);
+            if cx.is_draining(dropped.machine) {
+                // Plans that still compute there need not any longer.
+                cx.members.growth += 1;
+            }
+        }
+        if self.moves.destinations.get(&shard) == Some(&holders[0]) {
+            self.moves.destinations.remove(&shard);
+        } else if holders[0] != before[0] {
+            self.copies.displaced.insert(shard);
+        }
+        cx.edit(self.id, Edit::Holders(shard, holders));
+    }
+
+    pub(super) fn follow_holders(&mut self, cx: &Context) {
+        self.plans.check_variables(cx.book(self.id));
+        self.copies.unsettled_since = Some(cx.now);
+    }
+
+    /// Gives a standby to each shard that lacks one, just before a rollback has them all loaded.
+    pub(super) fn name_standbys(&mut self, cx: &mut Context) {
+        let book = cx.book(self.id);
+        let alone = shards(book).filter(|(shard, it)| it.copies > 1 && it.holders(shard.index).count() == 1);
+        let (shards, vacancies): (Vec<_>, Vec<_>) =
+            alone.map(|(shard, _)| (shard, vacancy(book, shard))).unzip();
+        let tasks = place_copies(&vacancies, &cx.hosts());
+        let homes: Vec<_> = vacancies.iter().map(|vacancy| vacancy.holders[0]).collect();
+        for ((shard, home), task) in shards.into_iter().zip(homes).zip(tasks) {
+            cx.edit(self.id, Edit::Holders(shard, [home].into_iter().chain(task).collect()));
+        }
+    }
+
+    /// The holders that are left, if some are dead. None is given up unless one that stays is known to be sound.
+    fn survivors(&self, cx: &Context, shard: ShardId, holders: &[TaskId]) -> Option<Vec<TaskId>> {
+        let sound = holders.iter().filter(|&&task| self.is_sound(cx, shard, task));
+        let best = sound.map(|task| task.machine).min_by_key(|&machine| cx.is_stranded(machine))?;
+        let is_cut_off = |machine| {
+            (cx.is_stranded(machine) && !cx.is_stranded(best))
+                || (cx.members.is_cut(machine, best) && !has_relay(cx, machine, best))
+        };
+        let is_dead = |task: TaskId| {
+            is_cut_off(task.machine) || has_lapsed(cx, task) || self.shards.has_failed(shard, task)
+        };
+        let left: Vec<_> = holders.iter().copied().filter(|&task| !is_dead(task)).collect();
+        (left.len() < holders.len()).then_some(left)
+    }
+
+    /// The holders as they should be once a new copy is in place: with the right one at home, and none to spare.
+    fn tidied(&self, cx: &Context, shard: ShardId, entry: &Entry, holders: &[TaskId]) -> Option<Vec<TaskId>> {
+        if self.streams.has(shard) || !holders.iter().all(|&task| self.is_sound(cx, shard, task)) {
+            return None;
+        }
+        let home = match self.moves.destinations.get(&shard) {
+            Some(destination) => *holders.iter().find(|&task| task == destination)?,
+            None if !cx.is_draining(holders[0].machine) => holders[0],
+            None => {
+                let lasting = holders.iter().filter(|task| !cx.is_draining(task.machine));
+                *lasting.min_by_key(|&&task| !cx.is_for_shards(task))?
+            }
+        };
+        // The old home is the first to go, after those that are being drained.
+        let mut others: Vec<_> = holders.iter().copied().filter(|&task| task != home).collect();
+        others.sort_by_key(|&task| (cx.is_draining(task.machine), task == holders[0]));
+        let mut kept = vec![home];
+        if self.pins().any(|pin| pin < self.streams.sealed_at) {
+            // A save or a read may need a version that only the older copies have.
+            return Some([kept, others].concat());
+        }
+        for task in others {
+            if kept.len() < entry.copies as usize && kept.iter().all(|other| other.machine != task.machine) {
+                kept.push(task);
+            }
+        }
+        Some(kept)
+    }
+
+    /// Opens a stream for each shard that has too few copies, or is to go where it has none.
+    fn recruit(&mut self, cx: &mut Context) {
+        let book = cx.book(self.id);
+        let (mut streams, mut short) = (Vec::new(), Vec::new());
+        for (shard, entry) in shards(book) {
+            let destination = self.moves.destinations.get(&shard).copied();
+            let destination =
+                destination.filter(|&task| entry.holders(shard.index).all(|holder| holder != task));
+            let is_short = lasting_copies(cx, entry, shard.index) < entry.copies as usize;
+            let home = entry.homes[shard.index as usize];
+            if (is_short || destination.is_some())
+                && !self.streams.has(shard)
+                && self.is_sound(cx, shard, home)
+            {
+                match destination {
+                    Some(task) => streams.push((shard, task)),
+                    None => short.push(shard),
+                }
+            }
+        }
+        if !short.is_empty() {
+            let homes: BTreeSet<_> = book.catalog.values().flat_map(|entry| &entry.homes).collect();
+            let vacancies: Vec<_> = short.iter().map(|&shard| vacancy(book, shard)).collect();
+            let tasks = place_copies(&vacancies, &cx.hosts());
+            for ((shard, vacancy), task) in short.into_iter().zip(&vacancies).zip(tasks) {
+                let Some(task) = task else { continue };
+                let relieves = self.copies.displaced.contains(&shard) && !homes.contains(&task);
+                if cx.is_for_shards(task) && (relieves || cx.is_draining(vacancy.holders[0].machine)) {
+                    self.moves.destinations.entry(shard).or_insert(task);
+                }
+                streams.push((shard, task));
+            }
+        }
+        streams.into_iter().for_each(|(shard, task)| self.open_stream(cx, shard, task));
+    }
+
+    fn is_sound(&self, cx: &Context, shard: ShardId, task: TaskId) -> bool {
+        self.shards.is_held(shard, task) && cx.outage(task).is_none()
+    }
+}
+
+impl Context {
+    /// The tasks that may take a new copy.
+    pub(super) fn hosts(&self) -> Cluster {
+        let mut cluster = self.cluster();
+        cluster.tasks.retain(|task| self.can_host(task.id));
+        cluster
+    }
+
+    /// A compute task should hold nothing that matters, so it becomes a home only for want of any other.
+    pub(super) fn is_for_shards(&self, task: TaskId) -> bool {
+        self.ledger.machines[task.machine.index()].tasks[usize::from(task.index)].kind == TaskKind::Parameter
+    }
+
+    pub(super) fn can_host(&self, task: TaskId) -> bool {
+        let is_cut = self.members.cut_from(task.machine).next().is_some();
+        self.outage(task).is_none() && !self.is_draining(task.machine) && !is_cut
+    }
+}
+
+pub(super) fn vacancy(book: &Book, shard: ShardId) -> Vacancy<'_> {
+    let entry = &book.catalog[&shard.variable];
+    let holders: Vec<_> = entry.holders(shard.index).collect();
+    let others = book.catalog.values().map(|other| (&other.homes, &other.standbys));
+    let beside = (holders.len() == 1).then(|| standby_beside(&entry.homes, shard.index, others)).flatten();
+    Vacancy { variable: &entry.declaration.variable, shard: shard.index, holders, beside }
+}
+
+fn shards(book: &Book) -> impl Iterator<Item = (ShardId, &Entry)> {
+    let catalog = book.catalog.iter();
+    catalog.flat_map(|(&variable, entry)| {
+        entry.shards().map(move |(index, _)| (ShardId { variable, index }, entry))
+    })
+}
+
+/// On how many machines that are not being drained a shard has a copy.
+fn lasting_copies(cx: &Context, entry: &Entry, shard: u32) -> usize {
+    let machines: BTreeSet<MachineId> = entry.holders(shard).map(|task| task.machine).collect();
+    machines.into_iter().filter(|&machine| !cx.is_draining(machine)).count()
+}
+
+/// Whether a plan could go round a cut by way of a third machine.
+fn has_relay(cx: &Context, one: MachineId, other: MachineId) -> bool {
+    let joins = |relay| [one, other].iter().all(|&end| end != relay && !cx.members.is_cut(end, relay));
+    cx.cluster().tasks.iter().any(|task| joins(task.id.machine))
+}
+
+/// Whether a task has been away for too long to wait for, when another has a copy.
+fn has_lapsed(cx: &Context, task: TaskId) -> bool {
+    let grace = FAILOVER_GRACE * cx.slack().factor();
+    match cx.outage(task) {
+        None => false,
+        Some(Outage::Gone) => true,
+        Some(Outage::Unseen) => cx.members.assembled && cx.now >= grace,
+        // A task that its agent calls frozen has been so for seconds already.
+        Some(Outage::Since(since)) => {
+            cx.members.connection(task.machine).is_some() || cx.now - since >= grace
+        }
+    }
+}

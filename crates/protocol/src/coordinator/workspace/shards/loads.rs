@@ -1,0 +1,149 @@
+//! Loads the shards that are missing, and says when a step or a chore can use them.
+
+use std::time::Duration;
+
+use stepwise_planner::TaskId;
+
+use super::states::{Holding, State};
+use crate::client::Error;
+use crate::control::{Chore, ChoreError, ChoreOrder, Command};
+use crate::coordinator::context::Context;
+use crate::coordinator::wait::Wait;
+use crate::coordinator::workspace::Workspace;
+use crate::{ChoreId, ShardId, VariableId, Version};
+
+/// How long a failed load stands as the answer before it is tried again.
+const RELOAD_AFTER: Duration = Duration::from_secs(1);
+
+impl Workspace {
+    pub fn load_progressed(&mut self, chore: ChoreId, thousandths: u16) {
+        if let Some(copy) = self.shards.loads.get(&chore)
+            && let Some(State::Loading(done)) = self.shards.states.get_mut(copy)
+        {
+            *done = thousandths.min(999);
+        }
+    }
+
+    /// What is left of the loads that can go ahead. One that has failed, or whose task is away, is not counted.
+    pub fn loading_bytes(&self, cx: &Context) -> u64 {
+        let left = |(&(shard, task), state): (&Holding, &State)| {
+            let entry = cx.book(self.id).catalog.get(&shard.variable).filter(|entry| entry.is_pristine())?;
+            let done = match state {
+                _ if task != entry.homes[shard.index as usize] || cx.outage(task).is_some() => return None,
+                State::Unknown | State::Missing => 0,
+                State::Loading(done) => u64::from(*done),
+                _ => return None,
+            };
+            Some(entry.declaration.shard_bytes(shard.index).saturating_mul(1000 - done).div_ceil(1000))
+        };
+        self.shards.states.iter().filter_map(left).sum()
+    }
+
+    pub fn load_shards(&mut self, cx: &mut Context) {
+        if !std::mem::take(&mut self.shards.any_missing) {
+            return;
+        }
+        let missing = self.shards.states.iter().filter(|(_, state)| **state == State::Missing);
+        for copy in missing.map(|(&copy, _)| copy).collect::<Vec<_>>() {
+            self.load(cx, copy);
+        }
+    }
+
+    /// Checks that every copy of every shard of a variable is held.
+    pub fn check_variable(&mut self, cx: &mut Context, variable: VariableId) -> Result<(), Wait> {
+        let shards = cx.book(self.id).catalog[&variable].homes.len() as u32;
+        let shards = (0..shards).map(|index| ShardId { variable, index });
+        Wait::gravest(
+            shards.flat_map(|shard| [self.check_shard(cx, shard).map(drop), self.check_standbys(cx, shard)]),
+        )
+    }
+
+    /// A standby that is not held soon will be, or will be declared dead.
+    pub(super) fn check_standbys(&self, cx: &Context, shard: ShardId) -> Result<(), Wait> {
+        let entry = &cx.book(self.id).catalog[&shard.variable];
+        Wait::gravest(entry.holders(shard.index).skip(1).map(|task| {
+            cx.reach(entry.name(), shard.index, task)?;
+            if self.shards.is_held(shard, task) { Ok(()) } else { Err(Wait::Busy) }
+        }))
+    }
+
+    /// The task that holds a shard, if one does.
+    pub(super) fn check_shard(&mut self, cx: &mut Context, shard: ShardId) -> Result<TaskId, Wait> {
+        let Some(entry) = cx.book(self.id).catalog.get(&shard.variable) else {
+            return Err(Wait::Hopeless(Error::Invalid("the variable has been dropped".into())));
+        };
+        let home = entry.homes[shard.index as usize];
+        cx.reach(entry.name(), shard.index, home)?;
+        match &self.shards.states[&(shard, home)] {
+            State::Held => Ok(home),
+            State::Failed(error, at) if cx.now - *at < RELOAD_AFTER => {
+                let why = format!("shard {} of '{}' cannot be loaded: {error}", shard.index, entry.name());
+                Err(match error {
+                    ChoreError::Damaged(_) => Wait::Hopeless(Error::Checkpoint(why)),
+                    ChoreError::Invalid(_) => {
+                        Wait::Hopeless(Error::Placement(entry.declaration.variable.blame(why)))
+                    }
+                    ChoreError::Store(_) | ChoreError::Gone => Wait::Trouble(*at, why),
+                })
+            }
+            State::Failed(..) => {
+                self.load(cx, (shard, home));
+                Err(Wait::Busy)
+            }
+            _ => Err(Wait::Busy),
+        }
+    }
+
+    /// The task to ask for a pinned version: the home, unless its copy is younger than that.
+    pub fn find_version(
+        &mut self,
+        cx: &mut Context,
+        shard: ShardId,
+        version: Version,
+    ) -> Result<TaskId, Wait> {
+        let home = self.check_shard(cx, shard)?;
+        let is_old_enough = |&task: &TaskId| self.shards.made_at.get(&(shard, task)) <= Some(&version);
+        let task = cx.book(self.id).catalog[&shard.variable].holders(shard.index).find(is_old_enough);
+        match task {
+            Some(task) if task != home => self.check_standbys(cx, shard).map(|()| task),
+            _ => Ok(home),
+        }
+    }
+
+    pub fn give_chore(
+        &mut self,
+        cx: &mut Context,
+        home: TaskId,
+        (shard, version): (ShardId, Version),
+        chore: impl FnOnce(ChoreId) -> Chore,
+    ) -> ChoreId {
+        self.enter(cx, home.machine);
+        self.shards.holders.insert(home.machine);
+        let (id, workspace) = (ChoreId(cx.fresh_id()), self.id);
+        cx.chores.insert(id, workspace);
+        let order = ChoreOrder { id, task: home.index, workspace, shard, version, chore: chore(id) };
+        cx.command(home.machine, Command::Chore(order));
+        id
+    }
+
+    fn load(&mut self, cx: &mut Context, (shard, task): Holding) {
+        let book = cx.book(self.id);
+        let entry = &book.catalog[&shard.variable];
+        assert!(entry.is_pristine(), "loading a variable that has been written would undo steps in silence");
+        if cx.outage(task).is_some() {
+            self.shards.any_missing = true;
+            return;
+        }
+        let variable = &entry.declaration.variable;
+        let saved = book.base().and_then(|base| base.variables.get(&shard.variable));
+        let load = Chore::Load {
+            dtype: variable.dtype,
+            shape: variable.shape.clone(),
+            rows: variable.sharding().range(shard.index),
+            source: entry.declaration.source(saved, shard.index),
+        };
+        let chore = self.give_chore(cx, task, (shard, entry.version), |_| load);
+        self.shards.loads.insert(chore, (shard, task));
+        self.shards.states.insert((shard, task), State::Loading(0));
+    }
+}

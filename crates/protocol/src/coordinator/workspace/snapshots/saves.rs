@@ -1,0 +1,154 @@
+//! Writes checkpoints while training goes on: parts, then the log record, then the manifest, then the answer.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::errands::{Cut, ErrandId, Leg};
+use crate::client::{Error, Reply, SessionId};
+use crate::control::{Chore, ChoreOutput};
+use crate::coordinator::context::Context;
+use crate::coordinator::outbox::Caller;
+use crate::coordinator::wait::Patience;
+use crate::coordinator::workspace::Workspace;
+use crate::ledger::catalog::{Chain, SavedState, SavedVariable, bytes_of};
+use crate::ledger::change::Edit;
+use crate::ledger::manifest::{Serial, parts_of};
+use crate::ledger::workspace::Book;
+use crate::{ShardId, VariableId};
+
+/// Each waiting save holds a pin, which costs the shards memory.
+const SAVES_WAITING: usize = 64;
+
+#[derive(Debug)]
+pub struct Save {
+    session: SessionId,
+    pub caller: Caller,
+    pub cut: Cut,
+    patience: Patience,
+    /// Once it has begun: the serial number that names its parts, and their writing.
+    pub writing: Option<(Serial, ErrandId)>,
+}
+
+impl Workspace {
+    pub fn save(&mut self, cx: &mut Context, session: SessionId, caller: Caller) -> Result<(), Error> {
+        self.check_losses(cx, session)?;
+        if self.saves.len() >= SAVES_WAITING {
+            return Err(Error::Overloaded("too many saves are waiting".into()));
+        }
+        let (cut, patience) = (Cut::of(cx.state(self.id), &self.order), Patience::new(cx.now));
+        self.saves.push_back(Save { session, caller, cut, patience, writing: None });
+        Ok(())
+    }
+
+    /// Saves go one at a time, so the base checkpoint is a save's parent from its start to its end.
+    pub fn advance_saves(&mut self, cx: &mut Context) {
+        while let Some(save) = self.saves.front_mut() {
+            let (serial, errand) = *save.writing.get_or_insert_with(|| {
+                cx.edit(self.id, Edit::Serial);
+                let book = cx.book(self.id);
+                (book.serial, self.errands.start(cx, legs(book, &save.cut), save.patience))
+            });
+            let Some(outcome) = self.run_errand(cx, errand) else { return };
+            let Save { caller, cut, .. } = self.saves.pop_front().expect("it was just run");
+            self.publisher.note_litter();
+            match outcome.and_then(|legs| checkpoint(cx.book(self.id), serial, &cut, legs)) {
+                Ok(state) => self.record_checkpoint(cx, caller, state),
+                Err(Error::Invalid(why)) => cx.out.refuse(caller, Error::Checkpoint(why)),
+                Err(error) => {
+                    log_in!(warn, cx.state(self.id), %error, "a save failed");
+                    cx.out.refuse(caller, error);
+                }
+            }
+        }
+    }
+
+    /// Follows a rollback. A save of the very state that it brought back starts again.
+    pub fn void_saves(&mut self, cx: &mut Context, is_loss: bool) {
+        for mut save in std::mem::take(&mut self.saves) {
+            if !is_loss && save.cut.renew(cx.state(self.id), &self.order) {
+                self.saves.push_back(Save { writing: None, ..save });
+            } else if self.session_on(save.session, save.caller.connection).is_some() {
+                let voided = || Error::Checkpoint("the workspace rolled back during the save".into());
+                cx.out.refuse(save.caller, self.check_losses(cx, save.session).err().unwrap_or_else(voided));
+            }
+        }
+    }
+
+    fn record_checkpoint(&mut self, cx: &mut Context, caller: Caller, state: SavedState) {
+        // Saving nothing new must not push older checkpoints out.
+        let same = cx.book(self.id).base().filter(|base| {
+            base.step == state.step && state.bytes == 0 && base.variables.keys().eq(state.variables.keys())
+        });
+        let summary = same.map_or(&state, |base| base).summary();
+        self.meter.saved_at = Some(cx.now);
+        log_in!(
+            info,
+            cx.state(self.id),
+            checkpoint = summary.id,
+            bytes = summary.bytes,
+            "wrote a checkpoint"
+        );
+        if same.is_none() {
+            cx.edit(self.id, Edit::Saved { state: Arc::new(state), keep: cx.settings.checkpoints_kept });
+        }
+        self.publisher.reply_when_published(cx, self.id, caller, Reply::Saved(summary));
+    }
+}
+
+/// The chains that the base checkpoint has for a variable.
+fn chains(book: &Book, variable: VariableId) -> &[Chain] {
+    book.base().and_then(|base| base.variables.get(&variable)).map_or(&[], |saved| &saved.chains)
+}
+
+/// A shard's own chain. It has none if the variable has been resharded since they were written.
+fn parent(book: &Book, shard: ShardId) -> Option<&Chain> {
+    let chains = chains(book, shard.variable);
+    chains.get(shard.index as usize).filter(|_| chains.len() == book.catalog[&shard.variable].homes.len())
+}
+
+/// A shard that has not changed writes nothing, but must be loaded: that shows its old parts to be sound.
+fn legs(book: &Book, cut: &Cut) -> Vec<Leg> {
+    let mut legs = Vec::new();
+    for (&variable, &version) in &cut.versions {
+        let entry = &book.catalog[&variable];
+        for (index, _) in entry.shards() {
+            let shard = ShardId { variable, index };
+            let chore = (version != entry.saved).then(|| Chore::Save {
+                prefix: format!("{}{}/{variable}-{index}-", parts_of(&book.folder), book.serial),
+                since: parent(book, shard).filter(|chain| !chain.is_spent()).map(|_| entry.saved),
+            });
+            legs.push(Leg { shard, version, chore, output: None });
+        }
+    }
+    legs
+}
+
+fn checkpoint(book: &Book, serial: Serial, cut: &Cut, legs: Vec<Leg>) -> Result<SavedState, Error> {
+    let (mut variables, mut bytes) = (BTreeMap::new(), 0);
+    for Leg { shard, version, chore, output } in legs {
+        if let Some(ChoreOutput::Saved { parts, .. }) = &output {
+            bytes += bytes_of(parts);
+        }
+        let added = match (chore, output, parent(book, shard)) {
+            // A variable that has not changed keeps all its chains, however many shards wrote them.
+            (None, ..) if shard.index == 0 => chains(book, shard.variable).to_vec(),
+            (None, ..) => Vec::new(),
+            (_, Some(ChoreOutput::Saved { parts, complete: true }), _) => vec![Chain::full(parts)],
+            (
+                Some(Chore::Save { since: Some(_), .. }),
+                Some(ChoreOutput::Saved { parts, .. }),
+                Some(parent),
+            ) => vec![parent.extended(parts)],
+            _ => return Err(Error::Checkpoint("a shard saved less than it was asked to".into())),
+        };
+        let entry = &book.catalog[&shard.variable];
+        let saved = variables.entry(shard.variable).or_insert_with(|| SavedVariable {
+            declaration: entry.declaration.clone(),
+            homes: entry.homes.clone(),
+            version,
+            chains: Vec::new(),
+        });
+        saved.chains.extend(added);
+    }
+    Ok(SavedState { serial, step: cut.head, bytes, variables })
+}

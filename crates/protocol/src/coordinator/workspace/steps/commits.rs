@@ -1,0 +1,105 @@
+//! Settles the slots that are due: commits steps, fails them, and performs marks.
+
+use stepwise_graph::GraphError;
+use stepwise_tensor::Tensor;
+
+use super::order::{Due, Flight, Slot};
+use super::sessions::{Item, Job};
+use crate::StepKey;
+use crate::client::{Error, Reply};
+use crate::coordinator::context::Context;
+use crate::coordinator::workspace::Workspace;
+use crate::ledger::change::{Commit, Edit, SessionEdit};
+use crate::ledger::workspace::{KEPT_BYTES_A_STEP, weight};
+use crate::step::Failure;
+
+impl Workspace {
+    pub fn awaits_log(&self) -> bool {
+        self.order.undurable() > 0
+    }
+
+    /// Notes that an attempt is staged everywhere, or has failed.
+    pub fn finished(&mut self, key: StepKey, outcome: Result<Vec<Tensor>, Failure>) {
+        // Rule: a transfer is matched by epoch as well as ticket. So is a report.
+        let mut flights = self.order.slots.iter_mut().filter_map(|slot| slot.flight.as_mut());
+        if let Some(flight) = flights.find(|flight| flight.key == key) {
+            flight.outcome.get_or_insert(outcome);
+        }
+    }
+
+    /// Settles every slot that is due.
+    pub fn commit(&mut self, cx: &mut Context) {
+        while self.dropped_by.is_none()
+            && let Some(Due { at, readers }) = self.order.next_due(|mark| self.can_perform(mark))
+        {
+            readers.into_iter().for_each(|reader| self.seat(cx, reader));
+            let Slot { item, flight } = self.order.remove(at);
+            let Some(mut flight) = flight else {
+                self.perform(cx, item);
+                continue;
+            };
+            cx.precedence.landed(flight.key, cx.now);
+            match flight.outcome.take().expect("it is due") {
+                Ok(fetches) => {
+                    let fingerprint = item.step().expect("only steps fly").compiled.fingerprint;
+                    self.time_step(cx, fingerprint, flight.route.plan, flight.launched);
+                    self.commit_step(cx, item, flight, fetches);
+                }
+                Err(failure) if failure.is_transient => self.fail_for_now(cx, item, failure),
+                // Only now is the fault known to be its own: until now its inputs were tentative.
+                Err(failure) => {
+                    let step = &item.step().expect("only steps fly").compiled.step;
+                    let error = blame(step, failure);
+                    self.fail_step(cx, item, error);
+                    self.end_epoch(cx);
+                }
+            }
+            cx.trial.take_if(|workspace| *workspace == self.id);
+        }
+        self.order.note_durable(|position| cx.out.is_durable(position));
+    }
+
+    /// Fails a step by its own fault. The caller ends the epoch.
+    pub fn fail_step(&mut self, cx: &mut Context, item: Item, error: GraphError) {
+        log_in!(info, cx.state(self.id), %error, "a step failed");
+        self.discharge(&item);
+        cx.edit(self.id, Edit::Session(item.session, SessionEdit::Failed(item.caller.call, error.clone())));
+        cx.out.reply_after_log(item.caller, Err(Error::StepFailed(error)));
+    }
+
+    fn seat(&mut self, cx: &mut Context, at: usize) {
+        let Slot { item, flight: Some(flight) } = &mut self.order.slots[at] else {
+            unreachable!("it is a reader")
+        };
+        cx.edit(self.id, Edit::Seat(item.step().expect("only steps fly").request.clone()));
+        flight.seat = Some(cx.book(self.id).committed);
+    }
+
+    fn commit_step(&mut self, cx: &mut Context, item: Item, flight: Flight, fetches: Vec<Tensor>) {
+        self.discharge(&item);
+        let Item { session, caller, job: Job::Step(step), .. } = item else { unreachable!("only steps fly") };
+        let kept = if weight(&fetches) <= KEPT_BYTES_A_STEP { fetches.clone() } else { Vec::new() };
+        let (Flight { key, seat, .. }, writes) = (&flight, flight.route.writes.clone());
+        let (call, ticket, seat, request) = (caller.call, key.ticket, *seat, step.request);
+        cx.edit(self.id, Edit::Commit(Commit { session, call, ticket, seat, request, writes, kept }));
+        let number = seat.unwrap_or(cx.book(self.id).committed);
+        self.keys.commit(step.key, number);
+        self.order.suspects.acquit(step.key);
+        self.order.note_recorded(cx.out.position(), ticket);
+        self.meter.latency.record(cx.now - step.arrived);
+        let reply = Reply::Committed(number, fetches);
+        if cx.state(self.id).is_unpublished(number) {
+            self.publisher.reply_when_published(cx, self.id, caller, reply);
+        } else {
+            cx.out.reply_after_log(caller, Ok(reply));
+        }
+    }
+}
+
+pub fn blame(step: &stepwise_graph::Step, Failure { node, message, .. }: Failure) -> GraphError {
+    if node.index() < step.graph.nodes().len() {
+        step.graph.blame(node, message)
+    } else {
+        GraphError { operation: "the step".into(), origin: Default::default(), message }
+    }
+}

@@ -1,0 +1,230 @@
+//! Gives sessions their turns, and launches their steps.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::keys::KeyHash;
+use super::order::{Flight, Slot};
+use super::sessions::{Item, Submitted};
+use crate::client::{Error, Priority, SessionId};
+use crate::control::Command;
+use crate::coordinator::context::Context;
+use crate::coordinator::wait::Wait;
+use crate::coordinator::workspace::Workspace;
+use crate::coordinator::workspace::plans::Route;
+use crate::step::{Launch, Watermark};
+use crate::{StepId, StepKey};
+
+/// How many windows of commits may be on their way to the log, for each session. Shards keep them all, to undo.
+const WINDOWS_AHEAD_OF_LOG: usize = 3;
+/// However many sessions there are, neither those nor the running steps take more windows than this.
+const MOST_WINDOWS: usize = 32;
+/// How often the watermark goes to every shard, for those that no launch reaches.
+const SPREAD_EVERY: Duration = Duration::from_secs(1);
+
+/// What came of a session's turn.
+enum Turn {
+    Taken,
+    Passed,
+    /// Its step must run alone, so no other may start.
+    Held,
+}
+
+impl Workspace {
+    /// Has workspaces of lower priority give way, for as long as this one is busy.
+    pub fn claim_precedence(&self, cx: &mut Context) {
+        if let Some(flight) = self.order.slots.back().and_then(|slot| slot.flight.as_ref()) {
+            cx.precedence.note_busy(self.id, cx.priority(self.id), flight.route.footprint(), cx.now);
+        }
+    }
+
+    /// Gives each waiting session a turn. Says whether any took it.
+    pub fn take_turns(&mut self, cx: &mut Context) -> bool {
+        let mut taken = false;
+        // Those that pass keep their places, so the first of them gets the next free slot.
+        let mut at = 0;
+        for _ in 0..self.turns.len() {
+            let Some(&id) = self.turns.get(at).filter(|_| self.dropped_by.is_none()) else { break };
+            match self.take_turn(cx, id) {
+                Turn::Passed => at += 1,
+                Turn::Held => break,
+                Turn::Taken => {
+                    taken = true;
+                    self.turns.retain(|&session| session != id);
+                    if !self.sessions[&id].queue.is_empty() {
+                        self.turns.push_back(id);
+                    }
+                }
+            }
+        }
+        taken
+    }
+
+    /// Tells every shard what it may forget, when that has changed.
+    pub fn spread_watermark(&mut self, cx: &mut Context) {
+        let watermark = self.watermark();
+        if watermark != self.order.spread && cx.now - self.order.spread_at >= SPREAD_EVERY {
+            let epoch = cx.state(self.id).epoch;
+            let mut reached_all = true;
+            // Launches carry it, so while steps flow this costs the leader no message.
+            let lately = self.order.flights().last().filter(|flight| cx.now - flight.launched < SPREAD_EVERY);
+            for machine in self.shards.holders() {
+                if self.shards.has_entered(machine) && !lately.is_some_and(|flight| flight.route.has(machine))
+                {
+                    cx.command_at_once(machine, Command::Advance(self.id, epoch, watermark.clone()));
+                } else {
+                    reached_all = false;
+                }
+            }
+            self.order.spread_at = cx.now;
+            if reached_all {
+                self.order.spread = watermark;
+            }
+        }
+    }
+
+    /// The tickets as of which a save or a read needs the shards.
+    pub fn pins(&self) -> impl Iterator<Item = StepId> {
+        self.reads.pins().chain(self.saves.iter().flat_map(|save| save.cut.pins.iter().copied()))
+    }
+
+    /// A pin is taken when its step is the last to have committed, so no watermark passes it before.
+    fn watermark(&self) -> Watermark {
+        self.order.watermark(self.pins())
+    }
+
+    fn take_turn(&mut self, cx: &mut Context, id: SessionId) -> Turn {
+        let Some(item) = self.sessions[&id].queue.front() else { return Turn::Taken };
+        let Some(step) = item.step() else { return self.place_mark(cx, id) };
+        if self.sessions[&id].is_behind {
+            return Turn::Passed;
+        }
+        if let Some(outcome) = self.first_outcome(cx, step) {
+            let item = self.next_of(id);
+            self.discharge(&item);
+            cx.out.reply(item.caller, outcome);
+            return Turn::Taken;
+        }
+        let (key, fingerprint) = (step.key, step.compiled.fingerprint);
+        let stored = self.check_store(cx).and_then(|()| self.check_run(cx, id));
+        let prepared = stored.and_then(|()| self.prepare(cx, fingerprint));
+        let route = match prepared.and_then(|route| self.wake(cx).map(|()| route)) {
+            Ok(route) => route,
+            Err(wait) => return self.bear(cx, id, wait),
+        };
+        if !self.has_room(cx, id) || self.has_enough_of(&route) || self.is_running(key) {
+            return Turn::Passed;
+        }
+        let priority = cx.priority(self.id);
+        let outranked = cx.precedence.outranked(priority, route.footprint());
+        if outranked.is_some() && (self.order.running_of(id) > 0 || !cx.precedence.admits(self.id, cx.now)) {
+            return Turn::Passed;
+        }
+        if self.needs_trial(cx, key) {
+            if self.order.running > 0 || cx.trial.is_some() {
+                return Turn::Held;
+            }
+            cx.trial = Some(self.id);
+        }
+        let item = self.next_of(id);
+        let flight = self.launch(cx, item.step().expect("it was a step"), route, priority);
+        outranked.inspect(|&width| cx.precedence.launched(flight.key, width, cx.now));
+        self.order.suspects.note_launch(key);
+        self.order.push(Slot { item, flight: Some(flight) });
+        Turn::Taken
+    }
+
+    fn place_mark(&mut self, cx: &mut Context, id: SessionId) -> Turn {
+        let front = self.sessions[&id].queue.front().expect("the mark is there");
+        let can_perform = self.can_perform(front);
+        if self.plans.is_compiling_before(front.caller) {
+            Turn::Passed
+        } else if self.order.has_any_of(id) {
+            let item = self.next_of(id);
+            self.order.push(Slot { item, flight: None });
+            Turn::Taken
+        } else if can_perform {
+            // With nothing of its own session's to wait for, it goes ahead of the steps that are running.
+            let item = self.next_of(id);
+            self.perform(cx, item);
+            Turn::Taken
+        } else {
+            Turn::Passed
+        }
+    }
+
+    fn bear(&mut self, cx: &mut Context, id: SessionId, wait: Wait) -> Turn {
+        self.note_wait(cx, &wait);
+        let item = self.sessions.get_mut(&id).and_then(|session| session.queue.front_mut());
+        match item.expect("a step is waiting").patience.bear(wait, cx) {
+            None => return Turn::Passed,
+            Some(error @ (Error::Unavailable(_) | Error::Checkpoint(_))) => {
+                self.fail_queued_steps(cx, id, &error)
+            }
+            Some(error) => {
+                let item = self.next_of(id);
+                self.discharge(&item);
+                let verdict = self.verdict(cx, item.step().expect("it was a step"), error);
+                cx.out.reply(item.caller, verdict);
+            }
+        }
+        Turn::Taken
+    }
+
+    fn next_of(&mut self, id: SessionId) -> Item {
+        self.sessions.get_mut(&id).and_then(|session| session.queue.pop_front()).expect("it has its turn")
+    }
+
+    /// The highest number that the running steps and one more could take.
+    pub fn next_step(&self, cx: &Context) -> StepId {
+        StepId(cx.book(self.id).committed.0 + self.order.running as u64 + 1)
+    }
+
+    /// Whether there is no memory for another step of this plan.
+    fn has_enough_of(&self, route: &Route) -> bool {
+        let running = self.order.flights().filter(|flight| flight.route.plan == route.plan);
+        running.count() >= route.most_in_flight as usize
+    }
+
+    /// A retry waits for the attempt in flight, and then finds its outcome.
+    fn is_running(&self, key: KeyHash) -> bool {
+        let mut running = self.order.slots.iter().filter_map(|slot| slot.item.step());
+        self.keys.attempts(key) > 1 && running.any(|step| step.key == key)
+    }
+
+    /// Each session has a share of its own, so that another's long steps cannot keep it waiting.
+    fn has_room(&self, cx: &Context, session: SessionId) -> bool {
+        let (order, window) = (&self.order, cx.settings.in_flight);
+        let own = order.running_of(session);
+        let share = (2 * window / (order.sessions_running() + usize::from(own == 0))).max(1);
+        let slack = if order.filling { 1 } else { window.div_ceil(4) };
+        cx.trial != Some(self.id)
+            && !self.streams.hold_steps()
+            && own + slack <= window
+            && (own < share || order.running + slack <= 2 * window)
+            && order.running < MOST_WINDOWS * window
+            && order.undurable() < window * MOST_WINDOWS.min(WINDOWS_AHEAD_OF_LOG * self.sessions.len())
+    }
+
+    /// A launch need not wait for the log: its machines have acknowledged the epoch, which they heard of only
+    /// once it was durable, and so is its watermark.
+    fn launch(
+        &mut self,
+        cx: &mut Context,
+        step: &Submitted,
+        route: Arc<Route>,
+        priority: Priority,
+    ) -> Flight {
+        let state = cx.state(self.id);
+        let key = StepKey { workspace: self.id, epoch: state.epoch, ticket: self.order.take_ticket(state) };
+        // Rule: a read names the version it needs.
+        let version =
+            |id| self.order.tentative.get(id).copied().unwrap_or_else(|| state.book.catalog[id].version);
+        let versions = route.variables.iter().map(version).collect();
+        self.order.tentative.extend(route.writes.iter().map(|&id| (id, key.version())));
+        let trace = self.mark_for_trace(key.ticket, &step.compiled.step, &route);
+        let launch = Launch { key, plan: route.plan, versions, watermark: self.watermark(), priority, trace };
+        cx.command_at_once(route.root, Command::Launch(launch, step.feeds.clone()));
+        Flight { key, route, launched: cx.now, outcome: None, seat: None }
+    }
+}
