@@ -135,6 +135,14 @@ fn with_most_disks_gone_the_last_is_not_passed_off_as_whole() {
 }
 
 #[test]
+fn the_operators_word_is_taken_while_the_last_member_still_believes_that_it_leads() {
+    let mut cluster = Cluster::start(3);
+    let leader = cluster.leader();
+    (0..3).filter(|member| *member != leader).for_each(|member| cluster.kill(member));
+    assert!(!block_on(cluster.admin().resume()).unwrap());
+}
+
+#[test]
 fn the_operators_word_starts_a_new_lineage_which_the_missing_then_join() {
     let mut cluster = Cluster::start(3);
     assert!(block_on(cluster.admin().resume()).unwrap_err().to_string().contains("is running"));
