@@ -37,4 +37,6 @@ because it assembled its own report. They now share one.
   restarting, and the error does say "Connection refused".
 - `save_every=30` is 30 steps and `save_every=30.0` is 30 seconds. It is documented, but easy to miss.
 - `np.exp(tensor)` and `np.mean(tensor)` fail in NumPy's words, without pointing to `sw.exp` and `sw.mean`.
+- `stepwise up` on a folder from a build with another log format waits its full 180 s before it points to the logs.
+  There a master used to say only "Hit the end of buffer"; it now names the likely cause.
 - `bench --faults` on too few machines says so only when the fault is due, not at the start.

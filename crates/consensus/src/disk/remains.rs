@@ -68,14 +68,19 @@ impl Remains {
     /// The state after every entry. Like a new leader, a founder cannot tell which of the last ones
     /// committed, and so commits them all.
     pub fn state<M: Machine>(&self) -> io::Result<M> {
-        let mut state = postcard::from_bytes(&self.snapshot).map_err(damaged)?;
+        let mut state = postcard::from_bytes(&self.snapshot).map_err(foreign)?;
         for entry in &self.entries {
             if let EntryPayload::Normal(batch) = &entry.payload {
-                batch.apply_to(&mut state)?;
+                batch.apply_to(&mut state).map_err(foreign)?;
             }
         }
         Ok(state)
     }
+}
+
+/// For bytes that passed their checksum, and still make no sense.
+fn foreign(error: impl std::fmt::Display) -> io::Error {
+    damaged(format!("another release seems to have written its log ({error}); see Upgrading in the runbook"))
 }
 
 fn voters(membership: &Membership) -> Vec<BTreeSet<String>> {
