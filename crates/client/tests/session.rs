@@ -17,6 +17,7 @@ struct World {
     leader: &'static str,
     frozen: Vec<&'static str>,
     compile_outcome: Outcome,
+    open_refusal: Option<Error>,
     links: BTreeMap<LinkId, String>,
     /// What leaders have been sent, pings aside.
     seen: Vec<(LinkId, CallId, Request)>,
@@ -36,6 +37,7 @@ impl World {
             leader: "a",
             frozen: vec![],
             compile_outcome: Ok(Reply::Done),
+            open_refusal: None,
             links: BTreeMap::new(),
             seen: vec![],
             outcomes: BTreeMap::new(),
@@ -67,6 +69,7 @@ impl World {
             _ if master != self.leader => Some(Err(Error::NotLeader(Some(self.leader.into())))),
             Request::Ping => Some(Ok(Reply::Done)),
             Request::Compile(..) => Some(self.compile_outcome.clone()),
+            Request::Open(_) if self.open_refusal.is_some() => self.open_refusal.clone().map(Err),
             Request::Open(_) => {
                 let masters = ["a", "b", "c"].map(String::from).into();
                 Some(Ok(Reply::Opened { generation: Generation(0), masters }))
@@ -211,6 +214,17 @@ fn one_leader_after_another_does_not_renew_a_steps_patience() {
     }
     world.pass(1);
     assert_eq!(world.outcomes[&step], unknown("x"));
+}
+
+#[test]
+fn giving_up_names_the_leaders_refusal_and_not_the_followers_redirects() {
+    let mut world = World::new();
+    world.leader = "c";
+    world.open_refusal = Some(Error::Unavailable("the checkpoint store failed".into()));
+    let call = world.call(Request::Pin);
+    world.pass(26);
+    let reason = "the session could not be opened in 25s: the checkpoint store failed";
+    assert_eq!(world.outcomes[&call], Err(Error::Unavailable(reason.into())));
 }
 
 #[test]

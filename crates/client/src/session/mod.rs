@@ -65,6 +65,8 @@ pub struct Session {
     vouched_at: Duration,
     /// The latest thing that went wrong, to explain giving up.
     trouble: String,
+    /// Why a leader last would not open the session. That explains more than the followers' redirects after it.
+    refusal: Option<String>,
     outputs: VecDeque<Output>,
 }
 
@@ -82,6 +84,7 @@ impl Session {
             calls: Calls::new(),
             vouched_at: Duration::ZERO,
             trouble: String::new(),
+            refusal: None,
             outputs: VecDeque::new(),
         }
     }
@@ -137,6 +140,7 @@ impl Session {
     /// Ends every call and link, as when the session is closed.
     pub fn give_up(&mut self, reason: String) {
         self.drop_link();
+        self.refusal = None;
         self.search.stop(&mut self.outputs);
         self.calls.abandon_all(&Error::OutcomeUnknown(String::new()), &Error::Unavailable(reason));
     }
@@ -148,6 +152,9 @@ impl Session {
         if waited >= self.limits.patience {
             if self.link.as_ref().is_some_and(|link| link.open && now < link.silent_since + SEARCH_AFTER) {
                 return self.give_up(format!("the cluster met one fault after another for {waited:.0?}"));
+            }
+            if let Some(refusal) = &self.refusal {
+                return self.give_up(format!("the session could not be opened in {waited:.0?}: {refusal}"));
             }
             let (masters, trouble) = (self.search.addresses(), &self.trouble);
             let trouble = if trouble.is_empty() { String::new() } else { format!(" ({trouble})") };
@@ -284,9 +291,10 @@ impl Session {
                 masters.into_iter().for_each(|address| self.search.learn(address));
                 self.link.iter_mut().for_each(|link| link.open = true);
                 self.trouble.clear();
+                self.refusal = None;
             }
             Err(Error::Unavailable(reason) | Error::Overloaded(reason)) => {
-                self.trouble = reason;
+                self.refusal = Some(reason);
                 self.drop_link();
             }
             other => {
