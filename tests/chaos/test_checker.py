@@ -217,3 +217,17 @@ def test_doctored_records_are_caught(recorded, tmp_path, name):
     doctor(doctored := Records(folder))
     doctored.write()
     assert rule in check(folder)["violations_by_rule"]
+
+
+@pytest.mark.parametrize(("waited", "is_late"), [(10, False), (31, True)])
+def test_a_killed_client_waits_until_it_is_killed_and_no_longer(tmp_path, waited, is_late):
+    (workspace := tmp_path / "workspace").mkdir()
+    records.write_shape(workspace, Shape(2, 2))
+    now = time.monotonic()
+    for client, at in [("killed", now - waited), (records.AUDITOR, now + 60)]:
+        call = {"event": "call", "at": at, "id": 0, "what": "open"}
+        records.next_life(workspace, client).write_text(f'{json.dumps(call)}\n{{"event": "cut sh')
+    records.note_killed(workspace, "killed")
+    report = check(tmp_path)
+    assert ("bounded" in report["violations_by_rule"]) == is_late
+    assert any("killed never finished" in violation for violation in report["first_violations"])

@@ -75,9 +75,10 @@ class Load:
 
     def close(self) -> None:
         while self._processes:
-            _, process = self._processes.popitem()
+            (workspace, name), process = self._processes.popitem()
             process.kill()
             process.wait()
+            records.note_killed(workspace, name)
 
     def start_client(self, workspace: Path, name: str) -> None:
         arguments = [self._addresses, str(workspace), name, str(self._seed)]

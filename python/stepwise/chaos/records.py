@@ -74,7 +74,7 @@ class Call:
     variable: str | None = None
     end: float | None = None
     given_up: float | None = None
-    """When its client crashed, if that came first."""
+    """When its client crashed or was killed, if that came first."""
     error: str | None = None
     message: str = ""
     step: int | None = None
@@ -111,6 +111,15 @@ def next_life(workspace: Path, client: str) -> Path:
     return workspace / f"{client}.{len(lives(workspace, client)):04}.jsonl"
 
 
+def note_killed(workspace: Path, client: str) -> None:
+    """Writes down, for a client that has just been killed from outside, that its calls wait no longer."""
+    for life in lives(workspace, client)[-1:]:
+        events = read_events(life)
+        if events and events[-1]["event"] not in ("crash", "finished"):
+            os.truncate(life, life.read_bytes().rfind(b"\n") + 1)
+            Recorder(life).write("killed")
+
+
 def read_calls(life: Path) -> list[Call]:
     """One session's calls, in the order made."""
     client, number = life.stem.split(".")
@@ -121,7 +130,7 @@ def read_calls(life: Path) -> list[Call]:
             calls[fields["id"]] = Call(client, int(number), start=at, **fields)
         elif event == "outcome":
             vars(calls[fields["id"]]).update(fields, end=at)
-        elif event == "crash":
+        elif event in ("crash", "killed"):
             for call in calls.values():
                 call.given_up = at
     return list(calls.values())
