@@ -159,6 +159,45 @@ def test_a_frozen_s3_server_fails_only_the_save(seaweed):
     saving_fails_and_training_goes_on(seaweed.url("frozen"), frozen(), "does not answer")
 
 
+def test_s3_is_used_whatever_the_nodes_clocks_say(seaweed, tmp_path, monkeypatch):
+    def set_clocks(hours: int) -> None:
+        (tmp_path / "draft").symlink_to(str(3600 * hours))
+        (tmp_path / "draft").replace(tmp_path / "offset")
+
+    library, source = tmp_path / "wrong_clock.so", Path(__file__).with_name("wrong_clock.c")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+    monkeypatch.setenv("LD_PRELOAD", str(library))
+    monkeypatch.setenv("CLOCK_OFFSET", str(tmp_path / "offset"))
+    with (
+        sw.local(3, 3, 3, store=seaweed.url("skewed")) as cluster,
+        cluster.session("night", "run") as session,
+    ):
+        trainer = Trainer(session)
+        for start, hours in [(0, 0), (10, 30), (20, -7), (30, 0)]:
+            set_clocks(hours)
+            trainer.run(start, start + 10)
+            session.save()
+
+    set_clocks(-23)
+    with (
+        sw.local(2, 2, 2, data=tmp_path / "data", store=seaweed.url("skewed")) as cluster,
+        cluster.session("night", "run") as session,
+    ):
+        with pytest.raises(sw.StepsLost) as lost:
+            session.read("counter")
+        session.acknowledge(lost.value)
+        assert state(session) == state_after(40)
+    assert any("clock differs" in log.read_text() for log in (tmp_path / "data/logs").iterdir())
+
+
+def test_connecting_names_a_store_that_refuses(seaweed):
+    with (
+        sw.local(1, 1, masters=3, store=seaweed.url("refused", secret="wrong")) as cluster,
+        pytest.raises(sw.Unavailable, match=r"could not be opened in 2\ds: the checkpoint store failed.*403"),
+    ):
+        cluster.session()
+
+
 def test_what_a_dead_writer_left_behind_is_swept_away(tmp_path):
     with sw.local(3, 3, store=tmp_path) as cluster, cluster.session() as session:
         trainer = Trainer(session)

@@ -17,6 +17,7 @@ use stepwise_tensor::Tensor;
 use tokio::time::{sleep, timeout};
 use url::Url;
 
+use crate::skew;
 use crate::store::{Created, Fetched, Mode, buffer};
 
 /// A request may take long on a busy link, so a slow one is not failed until the server ignores a probe too.
@@ -64,7 +65,7 @@ impl Bucket {
         // Fails only if the process has chosen a provider already.
         #[allow(deprecated)]
         let _ = rustls::crypto::ring::default_provider().install_default();
-        let client = PrefixStore::new(self.settings.clone().build()?, self.prefix.clone());
+        let client = PrefixStore::new(skew::build(self.settings.clone())?, self.prefix.clone());
         Ok(self.client.get_or_init(|| client))
     }
 

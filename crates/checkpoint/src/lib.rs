@@ -10,6 +10,7 @@ mod error;
 mod export;
 mod folder;
 mod format;
+mod skew;
 mod store;
 
 pub use bucket::Bucket;
