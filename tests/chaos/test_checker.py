@@ -13,6 +13,7 @@ import pytest
 import stepwise as sw
 from stepwise.chaos import records
 from stepwise.chaos.check import check
+from stepwise.chaos.check.rules import most_masters_down
 from stepwise.chaos.load import Load
 from stepwise.chaos.workload import Shape, kind_of, must_fail
 
@@ -231,3 +232,9 @@ def test_a_killed_client_waits_until_it_is_killed_and_no_longer(tmp_path, waited
     report = check(tmp_path)
     assert ("bounded" in report["violations_by_rule"]) == is_late
     assert any("killed never finished" in violation for violation in report["first_violations"])
+
+
+def test_masters_killed_in_different_storms_excuse_no_inexact_loss():
+    first, second = ({"event": "fault", "at": at, "seconds": 1, "killed_masters": 1 / 3} for at in (0, 20))
+    assert most_masters_down([first, second]) > 0.5
+    assert most_masters_down([first, {"event": "calm", "at": 15}, second]) < 0.5

@@ -10,7 +10,7 @@ from collections.abc import Iterator
 import stepwise as sw
 from stepwise.chaos.check.evidence import Evidence, Violation
 from stepwise.chaos.check.timeline import Moment, Timeline
-from stepwise.chaos.records import AUDITOR, Call
+from stepwise.chaos.records import AUDITOR, Call, Event
 from stepwise.chaos.workload import must_fail
 
 BOUND_SECONDS = 30
@@ -21,6 +21,8 @@ MAY_ALSO_GET = {
     "save": ("CheckpointError",),
     "restore": ("CheckpointError",),
 }
+CATCH_UP_SECONDS = 5
+
 Violations = Iterator[Violation]
 
 
@@ -74,9 +76,21 @@ def losses_have_causes(evidence: Evidence, _: Timeline) -> Violations:
         if not _was_asked_for(loss, evidence) and not any(fault["may_lose_steps"] for fault in faults):
             yield Violation("losses", f"no fault accounts for {loss}")
         # Masters that start again from their disks cannot know that those are whole.
-        has_resumed = sum(fault.get("killed_masters", 0) for fault in faults) >= 0.5
+        has_resumed = most_masters_down([event for event in evidence.events if event["at"] < told]) >= 0.5
         if not loss.exact and not has_resumed and not any(fault["spoiled_disks"] for fault in faults):
             yield Violation("losses", f"no master lost its disk, and yet {loss}")
+
+
+def most_masters_down(events: list[Event]) -> float:
+    """The largest share killed in one storm, counting any that may still be catching up from the last."""
+    most, down = 0.0, []
+    for event in events:
+        if event["event"] == "calm":
+            down = [it for it in down if it["at"] + it["seconds"] + CATCH_UP_SECONDS > event["at"]]
+        elif event.get("killed_masters"):
+            down.append(event)
+            most = max(most, sum(it["killed_masters"] for it in down))
+    return most
 
 
 def calls_take_effect_in_order(evidence: Evidence, timeline: Timeline) -> Violations:
