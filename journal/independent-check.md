@@ -4,9 +4,9 @@
 other tests. Clients in separate processes record every call and answer. A checker then needs only the record.
 
 ```
-python -m tests.independent run FOLDER --seconds 300 --seed 2      # a local cluster, its faults, and the check
-python -m tests.independent record FOLDER --connect ADDRESSES --credentials DIR     # faults from outside
-python -m tests.independent check FOLDER
+PYTHONPATH=tests python -m independent run FOLDER --seconds 300 --seed 2      # a local cluster, its faults, and the check
+PYTHONPATH=tests python -m independent record FOLDER --connect ADDRESSES --credentials DIR     # faults from outside
+PYTHONPATH=tests python -m independent check FOLDER
 ```
 
 Each step writes its ticket into a sharded log and fetches it, so an answer shows which steps came before it

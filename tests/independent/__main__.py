@@ -1,4 +1,4 @@
-"""python -m tests.independent {run,record,check} FOLDER"""
+"""PYTHONPATH=tests python -m independent {run,record,check} FOLDER"""
 
 import argparse
 import json
@@ -13,7 +13,7 @@ from .workload import Size
 
 
 def parse() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(prog="python -m tests.independent")
+    parser = argparse.ArgumentParser(prog="python -m independent")
     commands = parser.add_subparsers(dest="command", required=True)
     run = commands.add_parser("run", help="start a local cluster, record it under faults, and check")
     remote = commands.add_parser("record", help="only record, on a cluster whose faults come from outside")

@@ -1,0 +1,135 @@
+"""Holds a record to the promises. Each rule yields what breaks it."""
+
+from collections import Counter
+from collections.abc import Iterator
+from itertools import pairwise
+
+from ..workload import Size
+from .workload import Oracle, examples
+
+BOUND = 30
+PASSING = ("Unavailable", "OutcomeUnknown")
+SPANS = ("work", "fault", "drain", "visit")
+"""Not single calls, so no bound applies."""
+
+
+class Checker:
+    def __init__(self, size: Size, calls: list[dict]) -> None:
+        self.size, self.calls = size, calls
+        self.steps = sorted(self.answered("step"), key=lambda call: call["step"])
+        self.writes = [call for call in self.steps if call["kind"] == "write"]
+
+    def named(self, op: str) -> list[dict]:
+        return [call for call in self.calls if call["op"] == op]
+
+    def answered(self, op: str) -> list[dict]:
+        return [call for call in self.named(op) if call.get("outcome") == "ok"]
+
+    def no_step_lost(self) -> Iterator:
+        for call in self.calls:
+            if call["client"] != "neighbour" and (call.get("outcome") == "StepsLost" or call.get("all")):
+                yield call
+
+    def serial(self) -> Iterator:
+        """By `result.step`, with slow readers at their numbers, and nothing else applied."""
+        oracle = Oracle(self.size)
+        for call in self.steps:
+            if (wanted := getattr(oracle, call["kind"])(call)) != call["fetched"]:
+                yield call, wanted
+                return
+        yield from (call for call in self.answered("read") if call["value"] != oracle.book.tolist())
+
+    def once(self) -> Iterator:
+        """History has the steps that were answered, each once, and none that was cancelled."""
+        answered = [[call["step"], call["key"]] for call in self.steps]
+        for call in self.answered("history"):
+            if call["history"] != answered:
+                yield set(map(tuple, call["history"])) ^ set(map(tuple, answered))
+        yield from (pair for pair in pairwise(answered) if pair[0][0] == pair[1][0])
+
+    def order(self) -> Iterator:
+        """The order agrees with real time, and with the order in which each session sent its steps."""
+        sent = {call["key"]: call["start"] for call in reversed(self.named("step"))}
+        saves = [{**call, "step": call["step"] + 0.5} for call in self.answered("save")]
+        latest_start, latest_sent = 0, {}
+        for call in sorted(self.steps + saves, key=lambda call: call["step"]):
+            start = sent.get(call.get("key"), call["start"])
+            if call["end"] < latest_start or start < latest_sent.get(call["client"], 0):
+                yield call
+            if call["op"] == "step":
+                latest_start, latest_sent[call["client"]] = max(latest_start, start), start
+
+    def each_example_once(self) -> Iterator:
+        total = examples(self.size)
+        length = -(-total // (2 * self.size.replicas))
+        for first in range(0, len(self.writes) - length + 1, length):
+            ids = [it for call in self.writes[first : first + length] for it in call["fetched"]["ids"]]
+            if sorted(ids) != list(range(total)):
+                yield f"epoch {first // length}"
+
+    def blameless(self) -> Iterator:
+        """The first user sees an error only for a step that it cancelled, or while a node is down."""
+        faults = [(call["start"], call.get("end", float("inf"))) for call in self.named("fault")]
+        for call in self.calls:
+            outcome = call.get("outcome", "ok")
+            if call["client"] == "neighbour" or outcome == "ok":
+                continue
+            excused = outcome in PASSING and any(a < call["end"] and call["start"] < b for a, b in faults)
+            if not excused and not (outcome == "Cancelled" and call.get("cancel")):
+                yield call
+
+    def bounded(self) -> Iterator:
+        for call in self.calls:
+            is_late = "end" not in call or (call["op"] not in SPANS and call["end"] - call["start"] > BOUND)
+            if is_late or not call.get("typed", True):
+                yield call
+
+    def quota(self) -> Iterator:
+        yield from (
+            it for it in self.named("exceed") if it.get("outcome") not in ("PlacementError", *PASSING)
+        )
+
+    def resharding(self) -> Iterator:
+        yield from (call for call in self.answered("resharded") if call["found"] != call["wanted"])
+
+    def drains(self) -> Iterator:
+        yield from (call for call in self.answered("drain") if not call["emptied"])
+
+    def summary(self) -> dict:
+        """Enough to see that each rule had something to judge."""
+        single = [call for call in self.calls if call["op"] not in SPANS and "end" in call]
+        slow = [call for call in self.steps if call["kind"] != "write"]
+        overtaken = Counter(
+            call["kind"]
+            for call in slow
+            if sum(call["start"] < it["start"] and it["end"] < call["end"] for it in self.writes) > 2
+        )
+        return {
+            "steps": Counter(call["kind"] for call in self.steps),
+            "overtaken": overtaken,
+            "epochs": sum(len(call["fetched"]["ids"]) for call in self.writes) // examples(self.size),
+            "cancelled_too_late": sum(call["cancel"] for call in self.steps),
+            "faults": Counter(call["kind"] for call in self.named("fault")),
+            **{op: len(self.answered(op)) for op in ("save", "drain", "resharded")},
+            "errors": Counter(f"{it['op']} {it['outcome']}" for it in single if it["outcome"] != "ok"),
+            "longest_wait": round(max(call["end"] - call["start"] for call in single), 1),
+        }
+
+
+RULES = (
+    Checker.no_step_lost,
+    Checker.serial,
+    Checker.once,
+    Checker.order,
+    Checker.each_example_once,
+    Checker.blameless,
+    Checker.bounded,
+    Checker.quota,
+    Checker.resharding,
+    Checker.drains,
+)
+
+
+def check(size: Size, calls: list[dict]) -> tuple[dict[str, list], dict]:
+    checker = Checker(size, calls)
+    return {rule.__name__: found for rule in RULES if (found := list(rule(checker)))}, checker.summary()
