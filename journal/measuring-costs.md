@@ -25,6 +25,13 @@ probes left just as it woke. And most *steps* ran in the gaps between stops, so 
 and the next review took the slow pace as normal. Probes now go at uneven times and count from when they were due, and
 a drop in pace is reviewed up to ten times. The same tests then took 2 and 4 s.
 
+**False alarms.** Calm runs of `irregular --placer round_robin` banned healthy machines. We guessed that their agents
+were busy, and excused those that use far more processor time than the rest. That was mostly wrong: on a loaded box,
+four runs at once still banned seven, nearly all in the first seconds and at 2 to 8% of a core. Probes were late while
+plans were installed and links dialled, and every agent probed the same peer at the same moment, the lowest first.
+Staggering them, and asking that late probes *left* over a second as well, brought it to three. A machine's first
+second of probes now does not count either, which brought it to none.
+
 A machine with no work shows nothing of its speed, so a ban simply runs out: after 30 s, doubling with each relapse.
 
 **Not done.** Shards do not leave a slow machine by themselves. A machine's pace is one figure, so one slow task takes

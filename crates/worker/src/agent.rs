@@ -104,7 +104,8 @@ impl Agent {
 
     /// Probes one of its peers. This is due about ten times a second, and is told how late it comes.
     pub fn probe(&mut self, overdue: Duration) {
-        let probe = self.prober.probe(&self.peers(), self.executor.now(), overdue.as_nanos() as u64);
+        let probe =
+            self.prober.probe(self.id(), &self.peers(), self.executor.now(), overdue.as_nanos() as u64);
         self.outputs.extend(probe.map(|(peer, message)| AgentOutput::Peer(peer, message)));
     }
 

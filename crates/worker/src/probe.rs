@@ -34,14 +34,16 @@ pub(crate) struct Prober {
 }
 
 impl Prober {
-    /// A probe for the next peer in turn.
+    /// A probe for the next peer in turn. Each machine starts at a place of its own: if all probed the same peer at
+    /// once, one bad moment of that peer's, such as its first dialling, would outweigh all else that is known of it.
     pub fn probe(
         &mut self,
+        own: MachineId,
         peers: &BTreeSet<MachineId>,
         now: i64,
         overdue_nanos: u64,
     ) -> Option<(MachineId, PeerMessage)> {
-        let turn = self.sent.checked_rem(peers.len() as u64)?;
+        let turn = (self.sent + u64::from(own.0)).checked_rem(peers.len() as u64)?;
         let mut peer = *peers.iter().nth(turn as usize)?;
         self.sent += 1;
         let mut ballast = Vec::new();
@@ -66,5 +68,17 @@ impl Prober {
         {
             self.round_trips.push(RoundTrip { peer, bytes, nanos, overdue_nanos });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn machines_that_start_together_probe_different_peers() {
+        let peers = BTreeSet::from_iter((0..8).map(MachineId));
+        let first = |own| Some(Prober::default().probe(MachineId(own), &peers, 0, 0)?.0);
+        assert_eq!(BTreeSet::from_iter((8..16).filter_map(first)), peers);
     }
 }

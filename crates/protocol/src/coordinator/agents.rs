@@ -213,6 +213,7 @@ impl Coordinator {
         }
         cx.pong(id);
         cx.gauges.hear(id, &health.round_trips, cx.now);
+        cx.gauges.hear_load(id, health.agent_nanos, cx.now);
         cx.members.machines[id.index()].has_testified = true;
         cx.members.machines[id.index()].heard_at_step = cx.gauges.steps;
         if !health.round_trips.is_empty() {

@@ -12,12 +12,18 @@ use crate::control::RoundTrip;
 /// How far back round trips count, and how often they are looked over.
 const MEMORY: Duration = Duration::from_secs(2);
 const JUDGE_EVERY: Duration = Duration::from_millis(500);
+/// A machine that has just been given work is installing its plan and dialling its peers, and probes wait for both.
+const WARM_UP: Duration = Duration::from_secs(1);
 const FEWEST_TRIPS: usize = 8;
 /// A round trip is late if it takes this much more than a few times the usual one.
 const LEAST_LAG_SECONDS: f64 = 0.01;
 const LAG_FACTOR: f64 = 4.0;
 /// The share of a slow machine's round trips that are late.
 const LATE_SHARE: f64 = 0.55;
+/// Probes queue behind an agent's work. So one that uses this share of a core, and this many times what most do, is
+/// late because of its plan. An agent that is held up does no more than its peers, and traces show a weak processor.
+const BUSY_SHARE: f64 = 0.06;
+const BUSY_FACTOR: f64 = 1.5;
 /// A machine that has no work shows nothing of its speed, so it gets another chance after this long. The time
 /// doubles with each chance that it wastes.
 const FIRST_BAN: Duration = Duration::from_secs(30);
@@ -38,6 +44,10 @@ pub(super) struct Gauges {
     /// Probes are rarer by this much, so they count for as much longer.
     pub slack: Slack,
     trips: VecDeque<Trip>,
+    /// Recent readings of each agent's processor time, with when they came.
+    loads: BTreeMap<MachineId, VecDeque<(Duration, u64)>>,
+    /// Since when each machine in `trips` has been there.
+    in_use: BTreeMap<MachineId, Duration>,
     judged_at: Duration,
     round_trip_seconds: Option<f64>,
     /// The bytes and the seconds of the latest round trips with ballast.
@@ -55,6 +65,13 @@ struct Trip {
     overdue_seconds: f64,
 }
 
+impl Trip {
+    /// When it should have left, give or take a heartbeat.
+    fn due_seconds(&self) -> f64 {
+        self.heard.as_secs_f64() - self.overdue_seconds
+    }
+}
+
 #[derive(Debug)]
 struct Ban {
     lag_seconds: f64,
@@ -67,6 +84,8 @@ impl Gauges {
             let seconds = trip.nanos as f64 / 1e9;
             if trip.bytes == 0 {
                 let overdue_seconds = seconds + trip.overdue_nanos as f64 / 1e9;
+                self.in_use.entry(machine).or_insert(now);
+                self.in_use.entry(trip.peer).or_insert(now);
                 self.trips.push_back(Trip {
                     ends: [machine, trip.peer],
                     heard: now,
@@ -80,6 +99,10 @@ impl Gauges {
         }
     }
 
+    pub fn hear_load(&mut self, machine: MachineId, agent_nanos: u64, now: Duration) {
+        self.loads.entry(machine).or_default().push_back((now, agent_nanos));
+    }
+
     pub fn is_slow(&self, machine: MachineId) -> bool {
         self.slow.contains_key(&machine)
     }
@@ -87,7 +110,7 @@ impl Gauges {
     /// Has plans avoid a machine for a while.
     pub fn ban(&mut self, machine: MachineId, lag_seconds: f64, now: Duration) {
         if !self.is_slow(machine) {
-            tracing::warn!(%machine, lag_seconds, "a machine is slow");
+            tracing::warn!(%machine, lag_seconds, load = self.load(machine), "a machine is slow");
             let offences = self.offences.entry(machine).or_default();
             let until = now + FIRST_BAN * (1 << MOST_DOUBLINGS.min(*offences));
             *offences += 1;
@@ -103,6 +126,12 @@ impl Gauges {
         self.judged_at = now;
         self.verdicts += self.slow.extract_if(.., |_, ban| ban.until <= now).count() as u64;
         while self.trips.pop_front_if(|trip| now - trip.heard > MEMORY * self.slack.factor()).is_some() {}
+        let ends: BTreeSet<_> = self.trips.iter().flat_map(|trip| trip.ends).collect();
+        self.in_use.retain(|machine, _| ends.contains(machine));
+        self.loads.retain(|_, readings| {
+            readings.retain(|&(heard, _)| now - heard <= MEMORY * self.slack.factor());
+            !readings.is_empty()
+        });
         if self.trips.len() >= FEWEST_TRIPS {
             // The slower ones queued behind work, which a forecast works out for itself.
             self.round_trip_seconds = quantile(self.trips.iter().map(|trip| trip.seconds).collect(), 0.25);
@@ -110,24 +139,63 @@ impl Gauges {
         }
     }
 
-    /// A slow machine makes its peers look slow too, so only the one that is late with the most peers is named.
+    /// The share of a core that a machine's agent has lately used.
+    fn load(&self, machine: MachineId) -> Option<f64> {
+        let readings = self.loads.get(&machine)?;
+        let (&(from, before), &(to, after)) = (readings.front()?, readings.back()?);
+        (to > from).then(|| after.saturating_sub(before) as f64 / (to - from).as_nanos() as f64)
+    }
+
+    /// Those whose agents have far more to do than most others that are in use.
+    fn busy_machines(&self) -> BTreeSet<MachineId> {
+        let shares: Vec<_> = self.in_use.keys().filter_map(|&id| Some((id, self.load(id)?))).collect();
+        let usual = quantile(shares.iter().map(|&(_, share)| share).collect(), 0.5).unwrap_or(0.0);
+        let least = BUSY_SHARE.max(BUSY_FACTOR * usual);
+        shares.into_iter().filter(|&(_, share)| share >= least).map(|(machine, _)| machine).collect()
+    }
+
+    /// A late machine makes its peers look late too, so only the one that is late with the most peers is named. If
+    /// that one is merely busy, the others are judged again without it and its like.
     fn find_slow_machine(&self) -> Option<(MachineId, f64)> {
+        let mut suspects = self.suspects(&BTreeSet::new());
+        let (&(worst, _), mut excused) = (suspects.last()?, self.busy_machines());
+        if excused.contains(&worst) {
+            excused.retain(|&busy| suspects.iter().any(|&(machine, _)| machine == busy));
+            tracing::debug!(?excused, "machines are late because they are busy");
+            suspects = self.suspects(&excused);
+        }
+        suspects.pop()
+    }
+
+    /// The machines whose trips are mostly late, with their lags. The last is late with the most peers.
+    fn suspects(&self, excused: &BTreeSet<MachineId>) -> Vec<(MachineId, f64)> {
         let mut by_machine: BTreeMap<MachineId, Vec<&Trip>> = BTreeMap::new();
-        for trip in self.trips.iter().filter(|trip| !trip.ends.iter().any(|&end| self.is_slow(end))) {
+        let counts = |trip: &Trip, end: &MachineId| {
+            let warm_at = self.in_use[end] + WARM_UP * self.slack.factor();
+            !self.is_slow(*end) && !excused.contains(end) && trip.due_seconds() >= warm_at.as_secs_f64()
+        };
+        for trip in self.trips.iter().filter(|trip| trip.ends.iter().all(|end| counts(trip, end))) {
             trip.ends.iter().for_each(|&end| by_machine.entry(end).or_default().push(trip));
         }
         let time_of =
             |trips: &[&Trip], share| quantile(trips.iter().map(|trip| trip.overdue_seconds).collect(), share);
-        let usual = quantile(by_machine.values().filter_map(|trips| time_of(trips, 0.5)).collect(), 0.4)?;
+        let usual = quantile(by_machine.values().filter_map(|trips| time_of(trips, 0.5)).collect(), 0.4)
+            .unwrap_or(0.0);
         let suspects = by_machine.iter().filter_map(|(&machine, trips)| {
             let is_late = |trip: &&Trip| trip.overdue_seconds > LAG_FACTOR * usual + LEAST_LAG_SECONDS;
             let late: Vec<&Trip> = trips.iter().copied().filter(is_late).collect();
-            let has_lasted = late.last()?.heard - late.first()?.heard >= MEMORY * self.slack.factor() / 2;
+            // Probes that one pause held up left at different times and come back together, or the other way round.
+            let back = late.last()?.heard - late.first()?.heard;
+            let left = late.iter().map(|trip| trip.due_seconds());
+            let out = left.clone().reduce(f64::max)? - left.reduce(f64::min)?;
+            let has_lasted = out.min(back.as_secs_f64()) >= (MEMORY * self.slack.factor() / 2).as_secs_f64();
             let ends: BTreeSet<_> = late.iter().flat_map(|trip| trip.ends).collect();
             (has_lasted && late.len() >= FEWEST_TRIPS && late.len() as f64 >= LATE_SHARE * trips.len() as f64)
                 .then_some((ends.len(), machine, time_of(&late, 0.5)? - usual))
         });
-        suspects.max_by_key(|&(peers, ..)| peers).map(|(_, machine, lag)| (machine, lag))
+        let mut suspects = Vec::from_iter(suspects);
+        suspects.sort_by_key(|&(peers, ..)| peers);
+        suspects.into_iter().map(|(_, machine, lag)| (machine, lag)).collect()
     }
 
     fn wire_bytes_per_second(&self) -> Option<f64> {
@@ -195,6 +263,46 @@ mod tests {
         assert_eq!(Vec::from_iter(gauges.slow.keys()), [&MachineId(3)]);
         gauges.tick(2 * FIRST_BAN);
         assert!(gauges.slow.is_empty() && gauges.verdicts == 2);
+    }
+
+    #[test]
+    fn a_late_machine_is_banned_only_if_it_is_no_busier_than_the_rest() {
+        for (percent, others_percent, bans) in [(60, 5, 0), (20, 20, 1), (3, 1, 1)] {
+            let mut gauges = Gauges::default();
+            for now in (1..=30).map(|tenths| Duration::from_millis(100 * tenths)) {
+                for (from, to) in LINKS {
+                    let nanos = if from == 3 || to == 3 { 51_000_000 } else { 1_000_000 };
+                    let trip = RoundTrip { peer: MachineId(to), bytes: 0, nanos, overdue_nanos: 0 };
+                    gauges.hear(MachineId(from), &[trip], now);
+                }
+                for machine in 0..5 {
+                    let percent = if machine == 3 { percent } else { others_percent };
+                    gauges.hear_load(MachineId(machine), now.as_nanos() as u64 * percent / 100, now);
+                }
+                gauges.tick(now);
+            }
+            assert_eq!(gauges.slow.len(), bans, "at {percent}% of a core");
+        }
+    }
+
+    #[test]
+    fn probes_that_left_together_show_only_one_bad_moment() {
+        let mut gauges = watch(&LINKS, |_, _| false);
+        let left = Duration::from_secs(3);
+        for from in 10..70 {
+            let took = Duration::from_millis(25 * u64::from(from));
+            let trip =
+                RoundTrip { peer: MachineId(9), bytes: 0, nanos: took.as_nanos() as u64, overdue_nanos: 0 };
+            let prompt = RoundTrip { peer: MachineId(0), nanos: 1_000_000, ..trip };
+            gauges.hear(MachineId(from), &[trip, prompt, prompt], left + took);
+            gauges.tick(left + took);
+        }
+        assert!(gauges.slow.is_empty());
+    }
+
+    #[test]
+    fn a_slow_start_is_forgiven() {
+        assert!(watch(&LINKS, |machine, now| machine == 3 && now.as_millis() < 1900).slow.is_empty());
     }
 
     #[test]
