@@ -31,6 +31,8 @@ four runs at once still banned seven, nearly all in the first seconds and at 2 t
 plans were installed and links dialled, and every agent probed the same peer at the same moment, the lowest first.
 Staggering them, and asking that late probes *left* over a second as well, brought it to three. A machine's first
 second of probes now does not count either, which brought it to none.
+Traces can still raise one: with `--family random`, the same machine was late by 70 to 190 ms in three loaded runs, and
+was banned in two. Allowing each task its expected work as a margin did not help, and was dropped.
 
 A machine with no work shows nothing of its speed, so a ban simply runs out: after 30 s, doubling with each relapse.
 
