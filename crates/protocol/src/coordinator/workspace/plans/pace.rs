@@ -15,6 +15,9 @@ pub(super) const DRIFT: f64 = 1.4;
 /// When the pace drops, each spell is reviewed until it recovers, up to this many. A trace is short, and easily misses
 /// a machine that only stalls now and then.
 const LOOKS_AT_A_SLOWDOWN: u32 = 10;
+/// A pace this many times slower than the plan's best never becomes the norm: if the looks find nothing, they begin
+/// again.
+const COLLAPSE: f64 = 4.0;
 
 /// How one installation of a plan is doing.
 #[derive(Debug, Default)]
@@ -92,9 +95,9 @@ impl Pace {
         let is_slower = |then: f64| self.seconds.is_some_and(|now| now > DRIFT * then);
         self.slowdown
             .take_if(|slowdown| slowdown.looks >= LOOKS_AT_A_SLOWDOWN || !is_slower(slowdown.seconds));
-        if let Some(seconds) =
-            self.reviewed_seconds.filter(|&then| self.slowdown.is_none() && is_slower(then))
-        {
+        let dropped = self.reviewed_seconds.filter(|&then| is_slower(then));
+        let collapsed = self.best_seconds.filter(|&best| self.seconds > Some(COLLAPSE * best));
+        if let (None, Some(seconds)) = (&self.slowdown, dropped.or(collapsed)) {
             self.slowdown = Some(Slowdown { seconds, looks: 0, late: Vec::new() });
         }
         Some(std::mem::take(&mut self.spell))
