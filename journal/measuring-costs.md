@@ -39,3 +39,7 @@ A machine with no work shows nothing of its speed, so a ban simply runs out: aft
 **Not done.** Shards do not leave a slow machine by themselves. A machine's pace is one figure, so one slow task takes
 its neighbours with it. Work on the host from outside the cluster is not modelled: on a box at three times its cores'
 load, `layered` was predicted at 10 ms and ran at 50. The model of wires has not met a real network.
+
+Once, at a load average above 130, a task that was stopped 95% of the time kept its work for 90 s, at 26 ms a step. We
+had no logs, but reading showed a hole: after ten looks that find nothing, the slow pace became the norm, and later
+sightings were thrown away. The looks now begin again while a plan is four times slower than its best.
