@@ -47,4 +47,5 @@ before the values, so that both stay aligned. A file system that refuses `O_DIRE
 
 Resharding was first sketched as a change of its own, with new versions, pins and reads to get right. It is instead
 a rollback that loses nothing, since that already reloads every shard from parts named by their rows. The price is
-that all of the workspace is loaded again.
+that all of the workspace is loaded again. At first it rested on an ordinary save, so a damaged older part in a chain
+cost the live shards, which were the only good copy. Now it saves in full first.

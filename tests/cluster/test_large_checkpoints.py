@@ -103,6 +103,23 @@ def test_resharding_survives_the_loss_of_the_log_and_fits_a_smaller_cluster(tmp_
         assert state(session) == state_after(20)
 
 
+@pytest.mark.parametrize("unsaved", [0, 5])
+def test_resharding_needs_no_older_part(tmp_path, unsaved):
+    with sw.local(3, 3, store=tmp_path) as cluster, cluster.session() as session:
+        trainer = Trainer(session)
+        for stop in (5, 10):
+            trainer.run(stop - 5, stop)
+            session.save()
+        for part in tmp_path.rglob("*.safetensors"):
+            part.write_bytes(part.read_bytes()[:-1])
+        trainer.run(10, 10 + unsaved)
+        session.reshard("table", 2)
+        assert state(session) == state_after(10 + unsaved)
+        Trainer(session, shards=2).run(10 + unsaved, 20)
+        session.restore(session.save())
+        assert state(session) == state_after(20)
+
+
 def test_other_shards_are_refused_with_the_way_to_get_them(session):
     Trainer(session).run(0, 1)
     with pytest.raises(sw.GraphError, match=r'session.reshard\("table", 4\)'):

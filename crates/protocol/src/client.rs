@@ -59,10 +59,13 @@ pub enum Request {
     Unpin(SnapshotId),
     /// Answered by [`Reply::Saved`], once the checkpoint is durable.
     Save,
+    /// Like `Save`, but writes every shard whole from memory, so that the checkpoint rests on no older part.
+    SaveInFull,
     /// Goes back to a checkpoint, by its id. Answered by [`Reply::Losses`], with the one that this caused.
     Restore(String),
     /// Divides each named variable into that many shards, by loading the workspace again from its checkpoint.
     /// Refused with [`Error::Checkpoint`] unless every step is in that checkpoint, so it never loses one.
+    /// It gives up the live shards, so send `SaveInFull` first unless they have only just been restored.
     Reshard(Vec<(String, u32)>),
     /// Accepts every loss up to this generation, for the session and its run.
     Acknowledge(Generation),

@@ -112,7 +112,7 @@ class Session(ABC):
         loss = self._restore(checkpoint if isinstance(checkpoint, str) else checkpoint.id)
         self.acknowledge(loss)
         if counts:
-            self._reshard(counts)
+            self._reshard(counts, is_restored=True)
         self._await_loads(progress)
         return loss
 
@@ -120,7 +120,7 @@ class Session(ABC):
         """Divides a variable into this many shards, keeping its value. Graphs must then declare it so.
 
         Its optimizer state goes with it: the variables named `NAME/...` that have the same rows and shards.
-        The workspace is saved and loaded again, so stop its other sessions' steps first.
+        The workspace is saved in full and loaded again, so stop its other sessions' steps first.
         """
         self._reshard(self._shard_counts({name_of(variable): shards}))
         self._await_loads(progress)
@@ -244,7 +244,7 @@ class Session(ABC):
         """Calls `use` on the workspace after the session's earlier steps; and again, if that is cut short."""
 
     @abstractmethod
-    def _reshard(self, counts: dict[str, int]) -> None: ...
+    def _reshard(self, counts: dict[str, int], is_restored: bool = False) -> None: ...
 
     @abstractmethod
     def _await_loads(self, progress: bool | None, until: Callable[[], bool] = bool) -> None:

@@ -143,13 +143,16 @@ class RemoteSession(Session):
     def _drop(self, name: str) -> None:
         self._connection.call({"DropVariable": name})
 
-    def _reshard(self, counts: dict[str, int]) -> None:
+    def _reshard(self, counts: dict[str, int], is_restored: bool = False) -> None:
         request = {"Reshard": list(counts.items())}
-        try:
-            self._connection.call(request)
-        except CheckpointError:
-            self.save()
-            self._connection.call(request)
+        if is_restored:
+            with contextlib.suppress(CheckpointError):
+                self._connection.call(request)
+                return
+        # The live shards are about to go, and they may be the only good copy of what an older part holds.
+        if any(counts.get(info.name) not in (None, len(info.homes)) for info in self.variables()):
+            self._connection.call("SaveInFull")
+        self._connection.call(request)
 
     def _await_loads(self, progress: bool | None, until: Callable[[], bool] = bool) -> None:
         pause, (total, left) = 0.005, self._loading()

@@ -197,7 +197,7 @@ class SerialSession(Session):
         with self._turn() as interpreter:
             return use(_Held(interpreter))
 
-    def _reshard(self, counts: dict[str, int]) -> None:
+    def _reshard(self, counts: dict[str, int], is_restored: bool = False) -> None:
         with self._turn() as interpreter:
             changed = interpreter.copy()
             for name, shards in counts.items():

@@ -19,9 +19,19 @@ use crate::{ShardId, VariableId};
 /// Each waiting save holds a pin, which costs the shards memory.
 const SAVES_WAITING: usize = 64;
 
+/// How much of each shard a save writes.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Extent {
+    /// What the base checkpoint lacks.
+    Changes,
+    /// All of it, since parts written earlier may have been damaged since.
+    Whole,
+}
+
 #[derive(Debug)]
 pub struct Save {
     session: SessionId,
+    extent: Extent,
     pub caller: Caller,
     pub cut: Cut,
     patience: Patience,
@@ -30,13 +40,19 @@ pub struct Save {
 }
 
 impl Workspace {
-    pub fn save(&mut self, cx: &mut Context, session: SessionId, caller: Caller) -> Result<(), Error> {
+    pub fn save(
+        &mut self,
+        cx: &mut Context,
+        session: SessionId,
+        caller: Caller,
+        extent: Extent,
+    ) -> Result<(), Error> {
         self.check_losses(cx, session)?;
         if self.saves.len() >= SAVES_WAITING {
             return Err(Error::Overloaded("too many saves are waiting".into()));
         }
         let (cut, patience) = (Cut::of(cx.state(self.id), &self.order), Patience::new(cx.now));
-        self.saves.push_back(Save { session, caller, cut, patience, writing: None });
+        self.saves.push_back(Save { session, extent, caller, cut, patience, writing: None });
         Ok(())
     }
 
@@ -46,7 +62,7 @@ impl Workspace {
             let (serial, errand) = *save.writing.get_or_insert_with(|| {
                 cx.edit(self.id, Edit::Serial);
                 let book = cx.book(self.id);
-                (book.serial, self.errands.start(cx, legs(book, &save.cut), save.patience))
+                (book.serial, self.errands.start(cx, legs(book, &save.cut, save.extent), save.patience))
             });
             let Some(outcome) = self.run_errand(cx, errand) else { return };
             let Save { caller, cut, .. } = self.saves.pop_front().expect("it was just run");
@@ -106,16 +122,18 @@ fn parent(book: &Book, shard: ShardId) -> Option<&Chain> {
     chains.get(shard.index as usize).filter(|_| chains.len() == book.catalog[&shard.variable].homes.len())
 }
 
-/// A shard that has not changed writes nothing, but must be loaded: that shows its old parts to be sound.
-fn legs(book: &Book, cut: &Cut) -> Vec<Leg> {
-    let mut legs = Vec::new();
+/// A shard that has not changed writes nothing, but must be loaded: its old parts were sound then.
+fn legs(book: &Book, cut: &Cut, extent: Extent) -> Vec<Leg> {
+    let (mut legs, is_whole) = (Vec::new(), extent == Extent::Whole);
     for (&variable, &version) in &cut.versions {
         let entry = &book.catalog[&variable];
         for (index, _) in entry.shards() {
             let shard = ShardId { variable, index };
-            let chore = (version != entry.saved).then(|| Chore::Save {
+            let chore = (is_whole || version != entry.saved).then(|| Chore::Save {
                 prefix: format!("{}{}/{variable}-{index}-", parts_of(&book.folder), book.serial),
-                since: parent(book, shard).filter(|chain| !chain.is_spent()).map(|_| entry.saved),
+                since: parent(book, shard)
+                    .filter(|chain| !is_whole && !chain.is_spent())
+                    .map(|_| entry.saved),
             });
             legs.push(Leg { shard, version, chore, output: None });
         }

@@ -6,6 +6,7 @@ use crate::coordinator::clients::NAME_BYTES;
 use crate::coordinator::context::Context;
 use crate::coordinator::outbox::Caller;
 use crate::coordinator::workspace::Workspace;
+use crate::coordinator::workspace::snapshots::Extent;
 use crate::ledger::change::{Edit, SessionEdit};
 use crate::{Generation, StepId};
 
@@ -47,7 +48,8 @@ impl Workspace {
             }
             Request::Variables => Reply::Variables(self.variables(cx)),
             Request::Pin => self.pin(cx, session, caller)?,
-            Request::Save => return self.save(cx, session, caller).map(|()| None),
+            Request::Save => return self.save(cx, session, caller, Extent::Changes).map(|()| None),
+            Request::SaveInFull => return self.save(cx, session, caller, Extent::Whole).map(|()| None),
             Request::Restore(checkpoint) => return self.restore(cx, session, caller, &checkpoint),
             Request::Reshard(counts) => return self.reshard(cx, session, caller, &counts).map(|()| None),
             Request::DropVariable(name) => return self.drop_variable(cx, session, caller, &name),
