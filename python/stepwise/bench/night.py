@@ -88,9 +88,11 @@ class _Night:
         """The processes of the middle one of the machines whose tasks, all of this kind, are in use."""
 
         def suits(machine: dict[str, Any]) -> bool:
-            return machine["up"] and machine["in_use"] and all(t["kind"] == kind for t in machine["tasks"])
+            return machine["up"] and not machine["spare"] and all(t["kind"] == kind for t in machine["tasks"])
 
         machines = sorted(filter(suits, self._cluster.status()["machines"]), key=lambda it: it["name"])
+        # None is in use while training waits for a rollback, and the fault must come all the same.
+        machines = [machine for machine in machines if machine["in_use"]] or machines
         if not machines:
             raise sw.PlacementError(f"the bad night needs more machines of {kind} tasks")
         machine = machines[len(machines) // 2]

@@ -5,6 +5,7 @@ mod children;
 mod data;
 mod host;
 mod leader;
+mod pace;
 mod store;
 mod task;
 

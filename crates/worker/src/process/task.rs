@@ -13,6 +13,7 @@ use stepwise_fabric::local::{Channel, Layout, RegionPool, Segment};
 use stepwise_transport::frame;
 
 use super::data::DataReader;
+use super::pace::Pace;
 use super::store::{Outcome, StoreThread};
 use super::{TICK, WorkerError};
 use crate::{Task, TaskOutput};
@@ -46,8 +47,19 @@ pub fn run_task() -> Result<(), WorkerError> {
     let (task, store, channel) =
         (Task::default().with_clock(super::clock), StoreThread::default(), Channel::new(pool));
     let data = DataReader::new(stepwise_data::Roots::default().allow(&setup.read_roots)?)?;
-    let error =
-        TaskProcess { task, store, data, channel, input, output, segment, setup, owed: Duration::ZERO }.run();
+    let error = TaskProcess {
+        task,
+        store,
+        data,
+        channel,
+        input,
+        output,
+        segment,
+        setup,
+        owed: Duration::ZERO,
+        pace: Pace::default(),
+    }
+    .run();
     match error.kind() {
         io::ErrorKind::UnexpectedEof | io::ErrorKind::BrokenPipe => Ok(()),
         _ => Err(error.into()),
@@ -95,6 +107,7 @@ struct TaskProcess {
     setup: Setup,
     /// What a slow task has yet to wait, to be as slow as it was told to be.
     owed: Duration,
+    pace: Pace,
 }
 
 impl TaskProcess {
@@ -114,8 +127,10 @@ impl TaskProcess {
             self.account(started.elapsed());
         }
         self.speak()?;
-        if self.task.has_chores() {
+        if self.task.has_chores() && self.pace.rest().is_zero() {
+            let started = Instant::now();
             self.task.advance_chores();
+            self.pace.sliced(started, self.task.is_only_saving(), self.task.has_steps());
             self.speak()?;
         }
         Ok(())
@@ -124,13 +139,14 @@ impl TaskProcess {
     /// Takes whatever has come, and waits for it only if there is nothing else to do.
     fn listen(&mut self) -> io::Result<()> {
         let busy = self.task.is_ready() || self.task.has_chores();
+        let rest = if self.task.is_ready() { Duration::ZERO } else { self.pace.rest() };
         let mut readable = true;
         // An idle task that expects nothing of its threads saves a system call, and blocks in the read.
         if busy || self.store.bell().is_some() || self.data.bell().is_some() {
             let sources =
                 [Some(self.input.as_fd()), self.store.bell(), self.data.bell()].into_iter().flatten();
             let mut sources: Vec<_> = sources.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)).collect();
-            match poll(&mut sources, busy.then_some(&Timespec::default())) {
+            match poll(&mut sources, busy.then_some(&Timespec::try_from(rest).unwrap_or_default())) {
                 Ok(_) | Err(rustix::io::Errno::INTR) => readable = !sources[0].revents().is_empty(),
                 Err(error) => return Err(error.into()),
             }

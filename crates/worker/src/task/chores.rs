@@ -160,6 +160,10 @@ impl Chores {
         self.first_ready().is_some()
     }
 
+    pub(super) fn are_all_saves(&self) -> bool {
+        !self.jobs.is_empty() && self.jobs.iter().all(|job| matches!(job.work, Work::Save(_)))
+    }
+
     fn first_ready(&self) -> Option<usize> {
         let (mut saves, mut bytes) = (0, 0);
         self.jobs.iter().position(|job| match &job.work {

@@ -149,6 +149,16 @@ impl Task {
         self.chores.is_ready()
     }
 
+    /// Whether it has chores, and no step is waiting for any of them.
+    pub fn is_only_saving(&self) -> bool {
+        self.chores.are_all_saves()
+    }
+
+    /// Whether any step is in flight here.
+    pub fn has_steps(&self) -> bool {
+        !self.executor.is_empty()
+    }
+
     /// Does a slice of a chore, short enough that no step notices.
     pub fn advance_chores(&mut self) {
         if let Some((workspace, shard, version)) = self.chores.advance(&mut self.shards, &mut self.outputs) {
