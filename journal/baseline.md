@@ -5,6 +5,7 @@ start to finish, with three masters, checkpoints and TLS, and with nothing yet t
 
 | Where | Job | Steps a minute | First step | Memory | Verified |
 |---|---|---|---|---|---|
+| One box of 32 cores | 480 tasks, 35 s, one checkpoint | 2,726, 2,332, 2,893 | 0.6 to 2.3 s | 8.8 GiB | yes, over 150 steps |
 | 6 machines of 4 cores, with 3 more for masters and 2 for S3 | 8 + 40 tasks, 35 s, one checkpoint | 2,596 (p50 356 ms, p99 659 ms) | 0.8 s | | yes |
 
 On the same 6 machines the hand-wired relay made 1,738 steps a minute, and its fused variant 2,375 (one run each).

@@ -1,0 +1,52 @@
+# The journal
+
+One file for each key decision: the problem and how we knew, the options with their numbers, the choice, what failed,
+and the wrong guesses. Designs that lost are in the history; each entry names their commits.
+
+## Meaning
+
+- [Building graphs](graph-building.md), and what a control edge means
+- [The same bits from every kernel](deterministic-kernels.md), and [matrix products](matrix-products.md)
+- [Control flow and cancelling](control-flow.md)
+- [A batch as a function of its position](data-order.md)
+- [Importing ONNX](onnx-import.md)
+
+## Order and commit
+
+- [Versions of a shard: undo, not redo](shard-versions.md)
+- [The coordinator runs ahead of its log](coordinator-ahead-of-the-log.md)
+- [History and keys](history-as-a-tree.md)
+- [Steps that overtake each other](overtaking.md), and [priorities](priorities.md)
+- [The client's retries](client-retries.md)
+
+## Failures
+
+- [A master never trusts its own disk](masters-rejoin.md)
+- [When the masters' log is gone, or old](when-the-log-is-gone-or-old.md)
+- [A hot standby, or only the changed rows](second-copies.md)
+- [Making a new copy of a shard that is being trained](streaming-a-shard.md)
+- [Writing checkpoints past the page cache](checkpoint-writes.md)
+
+## Speed
+
+- [The baseline](baseline.md), and [the benchmark's data](benchmark-data.md)
+- [Tracing a step](tracing.md)
+- [Where the main job's time goes on one box](main-job-on-one-box.md)
+- [Agents run programs too](agents-run-programs.md)
+- [Lending tensors inside a machine](shared-memory.md)
+- [Bundling transfers](bundling-transfers.md)
+- [Placing single operations](placing-single-operations.md)
+- [Measuring costs, and planning again](measuring-costs.md)
+- [A thousand machines](a-thousand-machines.md)
+
+## Running it
+
+- [Local clusters](local-clusters.md), and [launchers](launchers.md)
+- [The dashboard](watching.md)
+- [A first use, from the README alone](first-use.md)
+
+## Checking it
+
+- [The simulator](simulation.md)
+- [Chaos](chaos.md)
+- [The first independent check](independent-check.md), and [the second](lossless-check.md)
