@@ -165,13 +165,13 @@ impl Load {
 /// A page's first touch costs more than the copy, and one thread's worth of it is slower than a good disk.
 fn copy_into_new_pages(to: &mut [u8], from: &[u8]) {
     const THREAD_BYTES: usize = 4 << 20;
-    let helpers = (from.len() / THREAD_BYTES).saturating_sub(1).min(7);
+    let threads = (from.len() / THREAD_BYTES).saturating_sub(1).min(7);
     let stretches = Mutex::new(to.chunks_mut(THREAD_BYTES).zip(from.chunks(THREAD_BYTES)));
     let next = || stretches.lock().expect("nothing panics while it is held").next();
     let copy = || std::iter::from_fn(next).for_each(|(to, from)| to.copy_from_slice(from));
     std::thread::scope(|scope| {
         // If no thread can be had, this one does it all.
-        (0..helpers).for_each(|_| drop(std::thread::Builder::new().spawn_scoped(scope, copy)));
+        (0..threads).for_each(|_| drop(std::thread::Builder::new().spawn_scoped(scope, copy)));
         copy();
     });
 }
