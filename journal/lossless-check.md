@@ -26,3 +26,10 @@ is never tried again under its key.
 - Chaos excused an inexact loss once half the masters had been killed *over the whole run*, so two single kills minutes
   apart were enough. They must now fall in one storm, or within 5 s of its start.
 - A mistake of our own: the operator asked for the workspace's health as a user who may not see it.
+- **No violation in the engine**, with 8, 24 or 480 tasks. Probes by hand found none either: a cancel of a key that another
+  session has joined says `OutcomeUnknown`; 300 attempts to reshard beside a busy session lost none of its 1,824 steps;
+  and a user's 4 TB tensor on a shared parameter task fails that step alone.
+- A wrong guess: at 480 tasks the rate once fell from 176 steps a second to 4 as the leader was frozen. In two repeats it was
+  as low before the freeze, and higher after. The box's load average was 130 to 240, which is the likely cause.
+- Not followed up: after the masters' disks are wiped or rewound, the leader logs "a task froze" for hundreds of sound tasks.
+- The first check replays 400 replicas through `sw.serial()`, so at 480 tasks its verdict takes minutes.
