@@ -9,6 +9,7 @@ nav:
   - Overview: index.md
   - Learn: [tutorial.md, from-tensorflow.md, data.md, onnx.md]
   - Operate: [launching.md, plain-machines.md, checkpoints.md, monitoring.md, runbook.md, sharing.md, scaling.md]
+  - Measured: [performance.md, placement.md, real-machines.md, bad-night.md]
 
 validation:
   links: {anchors: warn}
