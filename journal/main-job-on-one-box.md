@@ -52,6 +52,20 @@ send to many peers now shares the sending among up to four threads.
 | One thread | 804, 1,470, 1,432 |
 | Shared | 1,804, 1,810, 1,818 |
 
+## The pause at a checkpoint
+
+Commits stopped for a third of a second at each save. We guessed that 80 tasks copying at once were taking the cores, and
+made a save begin with 4% of its task's time. The longest pause in runs of 13 s with one save, `2de58dd` against `13e70ab`:
+
+| Store | At full speed | Held back |
+|---|---|---|
+| In memory | 174, 103, 83 ms | 60, 57, 57 ms |
+| On the box's one disk | 186, 366, 345 ms | 330, 332, 307 ms |
+
+So the guess explained only the smaller part. The rest goes with the disk. Probably the masters' log waits behind 8 GB of
+parts, since on one box they share it, but we have not shown that. Holding back costs memory, because the pinned version
+is kept for longer: 11.2 to 11.3 GiB against 10.6 to 11.1.
+
 ## The hot shard
 
 With 90% of ids on one *key*, duplicates vanish on each machine and the job is quicker than usual. With 90% in one
