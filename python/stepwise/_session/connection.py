@@ -23,7 +23,7 @@ class BadAddresses(InvalidRequest, ValueError):
 
 
 class Call(Cancellable):
-    """A call under way. Only a step can be cancelled."""
+    """A call under way."""
 
     def __init__(self, connection: Connection, finish: Callable[[Any], Any] = lambda value: value) -> None:
         super().__init__()
@@ -31,6 +31,20 @@ class Call(Cancellable):
         self._connection = connection
         self._finish = finish
         self._failed_as: int | None = None
+
+    def _settle(self, call: int, value: Any, error: BaseException | None) -> None:
+        if error is None:
+            self.set_result(self._finish(value))
+        else:
+            self._failed_as = call
+            self.set_exception(error)
+
+
+class StepCall(Call):
+    """A step under way. If it fails for the cluster's reasons, so do later ones until that is looked at.
+
+    No other call may stand in for it: a program that has seen a save fail does not yet know of its steps.
+    """
 
     def result(self, timeout: float | None = None) -> Any:
         self.exception(timeout)
@@ -42,13 +56,6 @@ class Call(Cancellable):
             # Only now may later steps go ahead: the program knows, and can put its retries first.
             self._connection.native.notice(self._failed_as)
         return error
-
-    def _settle(self, call: int, value: Any, error: BaseException | None) -> None:
-        if error is None:
-            self.set_result(self._finish(value))
-        else:
-            self._failed_as = call
-            self.set_exception(error)
 
 
 class Connection:

@@ -15,7 +15,7 @@ import numpy as np
 from stepwise import _core
 from stepwise._graph.variable import Variable
 from stepwise._session.base import Session, T, name_of
-from stepwise._session.connection import Addresses, Call, Connection, Folder
+from stepwise._session.connection import Addresses, Call, Connection, Folder, StepCall
 from stepwise._session.progress import bytes_bar
 from stepwise._session.records import Checkpoint, Commit, Explanation, Result, VariableInfo
 from stepwise._session.snapshot import Rows, Snapshot
@@ -132,7 +132,7 @@ class RemoteSession(Session):
     def _submit(
         self, handle: int, key: str, feeds: _core.Feeds, finish: Callable[[Committed], Result]
     ) -> Future[Result]:
-        call = Call(self._connection, finish)
+        call = StepCall(self._connection, finish)
         number = self._native.submit(call, handle, key, feeds)
         call._ask_to_stop = functools.partial(self._native.cancel, number)
         return call
@@ -184,7 +184,7 @@ class RemoteSession(Session):
                 pinned.add_done_callback(self._unpin)
 
     def _unpin(self, pinned: Future) -> None:
-        if Future.exception(pinned) is None:
+        if pinned.exception() is None:
             self._native.unpin(pinned.result()[0])
 
 
