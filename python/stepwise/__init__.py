@@ -2,7 +2,8 @@
 
 from stepwise import data, init, launch, layers, metrics, nn, optim, random, schedules
 from stepwise._core import __version__
-from stepwise._fit.loop import FitReport, fit
+from stepwise._fit.fit import fit
+from stepwise._fit.report import FitReport
 from stepwise._graph.conditions import when
 from stepwise._graph.control import cond, scan, while_loop
 from stepwise._graph.dtypes import bool_, float32, float64, int32, int64

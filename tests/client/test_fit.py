@@ -1,10 +1,14 @@
 """`sw.fit` runs each batch once and in order, so every run ends with the same number."""
 
+import concurrent.futures
+import contextlib
 import os
+import shutil
 import signal
 
 import numpy as np
 import pytest
+from waiting import eventually
 
 import stepwise as sw
 
@@ -116,3 +120,156 @@ def test_a_night_of_failures_ends_with_the_same_bits():
         )
         assert report.lost_steps > 0
         assert session.read("state").tolist() == expected(500)
+
+
+@contextlib.contextmanager
+def shards_frozen(cluster):
+    """Stops whole machines, since an agent would restart a frozen task and so lose its shards."""
+    nodes = cluster.nodes()
+    machines = {node.machine for node in nodes if node.role == "parameter"}
+    pids = [node.pid for node in nodes if node.machine in machines]
+    try:
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+
+def test_a_failed_save_does_not_let_new_batches_overtake_failed_ones(monkeypatch):
+    with (
+        sw.local(2, 1, machines=2, shard_grace=600) as cluster,
+        cluster.session() as session,
+        contextlib.ExitStack() as outage,
+    ):
+        saves, start_save = [], session.start_save
+        monkeypatch.setattr(session, "start_save", lambda: saves.append(start_save()) or saves[-1])
+
+        def freeze():
+            session.read("state")
+            outage.enter_context(shards_frozen(cluster))
+
+        def thaw():
+            concurrent.futures.wait(saves)
+            outage.close()
+            eventually(lambda: all(machine["up"] for machine in cluster.status()["machines"]))
+
+        # Batches 0 to 4 commit. The next three and a save fail, while the loop is still looking at batch 0.
+        freeze_at = once(5, freeze)
+        with pytest.warns(RuntimeWarning, match="a checkpoint failed"):
+            sw.fit(
+                hasher(session),
+                lambda index: freeze_at(index, None) or {"x": index},
+                in_flight=8,
+                save_every=8,
+                steps=20,
+                on_result=once(0, thaw),
+            )
+        assert session.read("state").tolist() == expected(20)
+
+
+def test_it_shows_the_shards_loading_after_a_rollback(cluster, capsys):
+    with (
+        cluster.session("loading") as session,
+        cluster.session("loading") as operator,
+        contextlib.ExitStack() as outage,
+        concurrent.futures.ThreadPoolExecutor(1) as thread,
+    ):
+        step, checkpoint = hasher(session), operator.save()
+
+        def thaw_once_shown():
+            with outage:
+                eventually(lambda: "Loading" in capsys.readouterr().err)
+
+        def roll_back():
+            session.read("state")
+            outage.enter_context(shards_frozen(cluster))
+            operator._restore(checkpoint.id)
+            shown.append(thread.submit(thaw_once_shown))
+
+        shown = []
+        sw.fit(step, SOURCES["sequence"](), save_every=None, on_result=once(20, roll_back), progress=True)
+        shown[0].result()
+        assert session.read("state").tolist() == expected()
+
+
+def test_a_loop_inside_another_needs_a_name(session):
+    step, count = hasher(session), sw.Graph().variable("count", (), "int64")
+    evaluate = session.compile(updates=count.add(1))
+    with pytest.raises(ValueError, match="still running"):
+        sw.fit(step, refilled(), on_result=once(50, lambda: sw.fit(evaluate, 10)))
+    sw.fit(step, refilled(), on_result=once(100, lambda: sw.fit(evaluate, 10, name="evaluation")))
+    assert session.read(count) == 10 and session.read("state").tolist() == expected()
+
+
+def test_other_and_shorter_work_is_not_taken_for_a_loop_that_raised(session):
+    step, count = hasher(session), sw.Graph().variable("count", (), "int64")
+    with pytest.raises(ZeroDivisionError):
+        sw.fit(step, refilled(), on_result=once(50, lambda: 1 / 0))
+    with pytest.raises(sw.KeyConflict, match="a name of its own"):
+        sw.fit(session.compile(updates=count.add(1)), 10)
+    sw.fit(step, refilled())
+    assert session.read("state").tolist() == expected()
+
+
+def test_it_counts_what_stands_when_told_to_stop_sooner(session):
+    sw.fit(hasher(session), refilled(), steps=70, name="night")
+    report = sw.fit(hasher(session), refilled(), steps=50, name="night")
+    assert (report.resumed_from, report.steps) == (70, 70)
+
+
+def unavailable():
+    raise sw.Unavailable("for a moment")
+
+
+def test_a_generator_that_raises_is_not_taken_to_have_ended(session):
+    def mined():
+        yield from refilled(50)
+        unavailable()
+
+    with pytest.raises(RuntimeError, match="iterator of batches raised"):
+        sw.fit(hasher(session), mined())
+    assert sw.fit(hasher(session), refilled()).resumed_from == 50
+    assert session.read("state").tolist() == expected()
+
+
+def test_a_batch_that_could_not_be_prepared_is_not_skipped(session, monkeypatch):
+    step = hasher(session)
+    fail, prepare = once(50, unavailable), step._prepare
+    monkeypatch.setattr(step, "_prepare", lambda feeds: fail(int(feeds["x"]), None) or prepare(feeds))
+    assert sw.fit(step, refilled()).retries == 1
+    assert session.read("state").tolist() == expected()
+
+
+def test_a_callback_that_meets_a_failure_is_called_again(session):
+    seen, fail = [], once(50, unavailable)
+    sw.fit(hasher(session), refilled(), on_result=lambda index, _: fail(index, None) or seen.append(index))
+    assert seen == list(range(COUNT))
+
+
+def test_a_callback_that_keeps_meeting_another_sessions_loss_ends_the_loop(session):
+    def evaluate(*_):
+        raise sw.StepsLost("elsewhere", [sw.Loss(1, 0, [], [], True, "elsewhere")])
+
+    with pytest.raises(sw.StepsLost, match="elsewhere"):
+        sw.fit(hasher(session), refilled(), on_result=evaluate, patience=0.2)
+
+
+def test_lost_steps_are_counted_when_the_masters_log_is_gone():
+    with sw.local(2, 1, machines=2) as cluster, cluster.session(run="night") as session:
+
+        def wipe():
+            session.read("state")
+            (master,) = cluster.nodes("master")
+            os.kill(master.pid, signal.SIGKILL)
+            eventually(lambda: cluster.nodes("master")[0].pid is None)
+            shutil.rmtree(master.data)
+            cluster.restart(master)
+
+        faults = [once(40, session.save), once(120, wipe)]
+        report = sw.fit(
+            hasher(session), refilled(), 1, save_every=None, on_result=lambda *r: [f(*r) for f in faults]
+        )
+        assert [loss.exact for loss in report.losses] == [False] and report.lost_steps == 80
+        assert session.read("state").tolist() == expected()

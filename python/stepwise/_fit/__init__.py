@@ -1,1 +1,1 @@
-"""The training loop: `loop` drives it, `batches` feeds it, and `saves` keeps checkpoints coming."""
+"""The training loop: `fit` sets up a `loop`, which `batches` feeds, `saves` protects and `display` shows."""

@@ -11,6 +11,7 @@ from typing import Any
 from stepwise._session.base import NoSuchVariable
 from stepwise._session.step import CompiledStep, Work
 from stepwise.data import Dataset
+from stepwise.errors import Error
 
 # An iterator's batches are kept until a checkpoint holds them. At the first size a save is called for early,
 # and at the second the loop waits for it.
@@ -38,9 +39,9 @@ class Batches:
     def forget(self, before: int) -> None:
         """Lets go of batches that no rollback can ask for."""
 
-    def count_done(self, count: Callable[[], int]) -> int:
-        """How many batches have committed, which `count` finds out from the history."""
-        return count()
+    def count_done(self, committed: Callable[[], list[int]]) -> int:
+        """How many batches have committed with no gap. `committed` finds their indices in the history."""
+        return _nth_missing(committed(), 0)
 
 
 class Epochs(Batches):
@@ -50,15 +51,16 @@ class Epochs(Batches):
         super().__init__(step, lambda _: {}, None)
         self._dataset = dataset
 
-    def count_done(self, count: Callable[[], int]) -> int:
+    def count_done(self, committed: Callable[[], list[int]]) -> int:
         # Other loops may have moved the position. And a crashed one's last steps may still be committing.
         while True:
-            position, done = self._position(), count()
+            position, indices = self._position(), committed()
             if position == self._position():
                 break
         if self._dataset.steps is not None:
-            self.length = done + max(0, self._dataset.steps - position)
-        return done
+            # Steps that committed behind a failed one have had their batches, and will not take another.
+            self.length = _nth_missing(indices, max(0, self._dataset.steps - position))
+        return _nth_missing(indices, 0)
 
     def _position(self) -> int:
         try:
@@ -73,23 +75,44 @@ class Buffered(Batches):
     def __init__(self, step: CompiledStep, batches: Iterable[Any]) -> None:
         self._step, self._iterator = step, iter(batches)
         self._kept: deque[Work] = deque()
+        # Feeds wait here until they are prepared, which can fail for a while if it takes a new plan.
+        self._drawn: list[Any] = []
         self.length = len(batches) if isinstance(batches, Sized) else None
 
     def get(self, index: int) -> Work | None:
-        if index < self.first + len(self._kept):
-            return self._kept[index - self.first]
-        # The batches that a resumed run skips are kept like any others, since they may not be saved.
-        for feeds in itertools.islice(self._iterator, index + 1 - self.first - len(self._kept)):
-            self._kept.append(work := self._step._prepare(feeds))
-            self.kept_bytes += work.feeds.nbytes + _OVERHEAD_BYTES
-            while self.kept_bytes > FULL_BYTES and self.first + len(self._kept) <= index:
+        while self.first + len(self._kept) <= index:
+            # The batches that a resumed run skips are kept like any others, since they may not be saved.
+            while self.kept_bytes > FULL_BYTES and self.first + len(self._kept) < index:
                 self.forget(self.first + 1)
-        return self._kept[-1] if index < self.first + len(self._kept) else None
+            self._drawn = self._drawn or self._draw()
+            if not self._drawn:
+                return None
+            self._kept.append(work := self._step._prepare(self._drawn[0]))
+            self._drawn.clear()
+            self.kept_bytes += work.feeds.nbytes + _OVERHEAD_BYTES
+        return self._kept[index - self.first]
+
+    def _draw(self) -> list[Any]:
+        """The next feeds, or none at the end."""
+        try:
+            return list(itertools.islice(self._iterator, 1))
+        except Error as error:
+            # This must not be retried: a generator that has raised would then seem to have run out.
+            raise RuntimeError("the iterator of batches raised: resume with a new one") from error
 
     def forget(self, before: int) -> None:
         while self.first < before and self._kept:
             self.kept_bytes -= self._kept.popleft().feeds.nbytes + _OVERHEAD_BYTES
             self.first += 1
+
+
+def _nth_missing(indices: list[int], n: int) -> int:
+    """Of the natural numbers that are not among `indices`, the one that has `n` before it."""
+    for index in sorted(indices):
+        if index > n:
+            break
+        n += 1
+    return n
 
 
 def by_index(step: CompiledStep, batches: Any) -> Batches:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import datetime
 import math
 import numbers
@@ -19,8 +20,8 @@ Period = int | float | datetime.timedelta | None
 class Saver:
     """Starts a save whenever one is due, one at a time."""
 
-    def __init__(self, session: Session, every: Period) -> None:
-        self._session = session
+    def __init__(self, session: Session, every: Period, at_the_end: bool) -> None:
+        self._session, self._at_the_end = session, at_the_end
         self._every_steps = self._every_seconds = math.inf
         if isinstance(every, numbers.Integral):
             self._every_steps = every
@@ -32,7 +33,8 @@ class Saver:
             raise ValueError(f"save_every must be positive, not {every!r}")
         self._under_way: tuple[Future[Checkpoint], int] | None = None
         self._last_index, self._last_time = 0, time.monotonic()
-        self.checkpoints: list[Checkpoint] = []
+        self.count = 0
+        self.last: Checkpoint | None = None
         self.failing = False
         """Whether the last save failed."""
         self.safe = 0
@@ -48,25 +50,30 @@ class Saver:
             self._last_index, self._last_time = submitted, time.monotonic()
 
     def collect(self, wait: bool) -> None:
-        """Takes the outcome of the save under way. If it failed, training goes on."""
+        """Takes the outcome of the save under way. If it failed, but for a rollback, training goes on."""
         if self._under_way is None or not (wait or self._under_way[0].done()):
             return
         (future, committed), self._under_way = self._under_way, None
         try:
-            self.checkpoints.append(future.result())
+            self._keep(future.result())
             self.safe, self.failing = committed, False
         except StepsLost:
-            pass  # The steps are told too, and the loop deals with it there.
+            raise
         except Error as error:
             self.failing = True
             warnings.warn(f"a checkpoint failed, and training goes on: {error}", RuntimeWarning, stacklevel=1)
 
     def rewind(self, index: int) -> None:
         """Counts from here, after a rollback or on resuming."""
-        self.collect(wait=True)
+        with contextlib.suppress(StepsLost):  # The loop has dealt with that already.
+            self.collect(wait=True)
         self._last_index, self.safe = index, min(self.safe, index)
 
     def finish(self) -> None:
-        """Saves all that has been done, or raises."""
+        """Waits for the save under way. If one was asked for at the end, makes that, or raises."""
         self.collect(wait=True)
-        self.checkpoints.append(self._session.save())
+        if self._at_the_end:
+            self._keep(self._session.save())
+
+    def _keep(self, checkpoint: Checkpoint) -> None:
+        self.count, self.last = self.count + 1, checkpoint

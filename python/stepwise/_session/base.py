@@ -47,7 +47,6 @@ class Session(ABC):
     def __init__(self, workspace: str, run: str | None) -> None:
         self._token = secrets.token_hex(5)
         self._made_up_keys = itertools.count()
-        self._finished_fits = 0
         self.workspace = workspace
         """The name of its workspace."""
         self.run: str = _RunName(f"unnamed-{self._token}" if run is None else run)

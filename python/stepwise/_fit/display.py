@@ -1,0 +1,53 @@
+"""What a loop shows of itself: a progress bar, and scalars for TensorBoard."""
+
+from __future__ import annotations
+
+import itertools
+import math
+import os
+
+from tqdm.auto import tqdm
+
+from stepwise._fit.events import EventFile
+from stepwise._session.records import Result
+
+SCALARS_ON_THE_BAR = 4
+
+
+class Display:
+    """Either part may be off. By default the bar shows on a terminal."""
+
+    def __init__(self, progress: bool | None, logdir: str | os.PathLike[str] | None) -> None:
+        self._events = None if logdir is None else EventFile(logdir)
+        self._bar = tqdm(unit="step", dynamic_ncols=True, disable=None if progress is None else not progress)
+
+    @property
+    def has_bar(self) -> bool:
+        return not self._bar.disable
+
+    def restart(self, index: int, total: float) -> None:
+        """The next batch is this one, and whatever was shown of it or of later ones is void."""
+        self._bar.total = None if total == math.inf else total
+        self._bar.n = self._bar.last_print_n = index
+        if self._events is not None:
+            self._events.restart(index)
+
+    def advance(self, index: int, result: Result | None) -> None:
+        """A batch has committed. Its result is None if that has expired."""
+        if self._events is not None and result is not None:
+            self._events.scalars(index, _scalars(result))
+        if self._bar.update() and result is not None:
+            self._bar.set_postfix(dict(itertools.islice(_scalars(result).items(), SCALARS_ON_THE_BAR)))
+
+    def say(self, message: str) -> None:
+        if self.has_bar:
+            self._bar.write(message, file=self._bar.fp)
+
+    def close(self) -> None:
+        if self._events is not None:
+            self._events.close()
+        self._bar.close()
+
+
+def _scalars(result: Result) -> dict[str, float]:
+    return {str(key): value.item() for key, value in result.items() if value.ndim == 0}

@@ -1,0 +1,115 @@
+"""`sw.fit`: its arguments, and the name that its keys go under."""
+
+from __future__ import annotations
+
+import contextlib
+import math
+import os
+import threading
+import time
+import weakref
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+from typing import Any
+
+from stepwise._fit.batches import by_index
+from stepwise._fit.display import Display
+from stepwise._fit.loop import Loop
+from stepwise._fit.report import FitReport
+from stepwise._fit.saves import Period, Saver
+from stepwise._session.base import Session
+from stepwise._session.records import Result
+from stepwise._session.step import CompiledStep
+
+
+def fit(
+    step: CompiledStep,
+    batches: Any,
+    in_flight: int = 16,
+    save_every: Period = 30.0,
+    *,
+    steps: int | None = None,
+    seconds: float | None = None,
+    on_result: Callable[[int, Result], object] | None = None,
+    progress: bool | None = None,
+    logdir: str | os.PathLike[str] | None = None,
+    name: str | None = None,
+    final_save: bool = True,
+    patience: float = 600.0,
+) -> FitReport:
+    """Runs `step` on each batch in order, and saves. Failures cost time, and change no bit.
+
+    Steps that the cluster could not take are retried, and steps lost in a rollback are run again. If the
+    program itself crashes, run it again on a session of the same named run: it carries on where it stopped.
+    A step that fails by its own fault raises `StepFailed`, once the steps in flight behind it have ended.
+    Those may have committed; on resuming, the failed batch then runs after them.
+
+    Args:
+        step: What to run.
+        batches: A sequence or an iterable of feeds; a function from the index to its feeds, or to None at the
+            end; or a count, for a step that takes no feeds. An index must always give the same feeds. An
+            iterable's are kept in memory until a checkpoint holds them. Or the `sw.data` dataset that the
+            step reads, to go on until its epochs have ended.
+        in_flight: How many steps are under way at once.
+        save_every: An int counts steps, a float or a timedelta is seconds, and None saves only at the end.
+        steps: Stops after this many batches.
+        seconds: Starts no new batch after this long.
+        on_result: Called with each batch's index and result, in order; and again if it is run again, or if
+            the call itself raised an error that the loop retries. A result that has expired is left out.
+        progress: Whether to show a progress bar. By default it shows on a terminal.
+        logdir: A folder for TensorBoard. Every scalar that the step fetches is written there, by its index.
+        name: Sets this loop's keys, `RUN/NAME/INDEX`, apart from those of others in the run. By default a
+            session's loops are numbered, and one that raised is resumed by the next. Loops that run at once
+            on one session, as from `on_result`, need a name each.
+        final_save: Whether to save at the end.
+        patience: Gives up, raising the last error, after this many seconds of nothing but failures.
+    """
+    if not isinstance(step, CompiledStep):
+        raise TypeError(f"fit takes a step from session.compile(fetch, updates), not {step!r}")
+    if in_flight < 1:
+        raise ValueError(f"in_flight must be at least 1, not {in_flight}")
+    source, saver = by_index(step, batches), Saver(step.session, save_every, final_save)
+    with _claimed(step.session, name) as name, contextlib.closing(Display(progress, logdir)) as display:
+        loop = Loop(
+            step,
+            source,
+            saver,
+            display,
+            prefix=f"{step.session.run}/{name}/",
+            in_flight=in_flight,
+            on_result=on_result,
+            patience=patience,
+            end=math.inf if steps is None else steps,
+            deadline=math.inf if seconds is None else time.monotonic() + seconds,
+        )
+        return loop.run()
+
+
+@dataclass
+class _Names:
+    """Of one session's loops."""
+
+    unnamed_finished: int = 0
+    running: set[str] = field(default_factory=set)
+
+
+_names: weakref.WeakKeyDictionary[Session, _Names] = weakref.WeakKeyDictionary()
+_names_lock = threading.Lock()
+
+
+@contextlib.contextmanager
+def _claimed(session: Session, given: str | None) -> Iterator[str]:
+    """Of two loops under one name, each would take the other's batches for its own, and skip them."""
+    with _names_lock:
+        names = _names.setdefault(session, _Names())
+        name = f"fit{names.unnamed_finished}" if given is None else given
+        if name in names.running:
+            raise ValueError(
+                f"the loop {name!r} is still running on this session: give this one another name"
+            )
+        names.running.add(name)
+    try:
+        yield name
+        names.unnamed_finished += given is None
+    finally:
+        names.running.discard(name)

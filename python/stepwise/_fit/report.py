@@ -1,0 +1,30 @@
+"""What `sw.fit` hands back."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass, field
+
+from stepwise._session.records import Checkpoint, Result
+from stepwise.errors import Loss
+
+
+@dataclass
+class FitReport:
+    """How a call of `sw.fit` went."""
+
+    steps: int = 0
+    """The batches that stand committed, counting any from before it resumed."""
+    resumed_from: int = 0
+    """How many of them were there when it began."""
+    lost_steps: int = 0
+    """Its steps that rollbacks undid, and that it ran again."""
+    losses: list[Loss] = field(default_factory=list)
+    """The rollbacks that it met."""
+    retries: int = 0
+    """How often it had to wait for the cluster and submit again."""
+    saves: int = 0
+    """The checkpoints that it saved."""
+    checkpoint: Checkpoint | None = None
+    """The last of them."""
+    last: Result | None = None
+    """The last result that it saw."""
