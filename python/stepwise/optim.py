@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from typing import Any, SupportsFloat
 
 import stepwise as sw
+from stepwise._graph import replicas
 from stepwise._graph.origin import graph_error
 
 __all__ = [
@@ -116,6 +117,11 @@ class Optimizer:
 
     def apply_gradients(self, pairs: Iterable[tuple[sw.Tensor | sw.SparseRows, sw.Variable]]) -> sw.Update:
         """The step for (gradient, variable) pairs, for when the gradients need clipping or scaling first."""
+        if replicas.current.get() is not None:
+            # There every replica would add the whole step, and count one for itself.
+            raise graph_error(
+                "optimizer", "it cannot update inside sw.replicate: return the loss, and minimize that"
+            )
         updates = []
         for gradient, variable in pairs:
             if not isinstance(variable, sw.Variable):

@@ -95,3 +95,9 @@ def test_clipped_gradients_and_a_fed_rate():
     with sw.serial() as session:
         session.compile(updates=update).run({"rate": 0.5})
         np.testing.assert_allclose(session.read(table), [[1, 1], [1, 1], [0.7, 0.6]], rtol=1e-6)
+
+
+def test_an_optimizer_inside_a_replica_is_refused_since_each_would_take_the_whole_step():
+    w = sw.Graph().variable("w", (), init=1)
+    with pytest.raises(sw.GraphError, match=r"inside sw\.replicate"):
+        sw.replicate(lambda: sw.optim.Adam(0.1).minimize(sw.all_mean(w * w)), 4)()
