@@ -118,6 +118,19 @@ def test_weights_can_be_frozen_renamed_and_indexed_from_the_end():
         assert tuned.weights(session)["scale"] == -2 and tuned.weights(session)["shift"] == [1]
 
 
+def test_a_model_with_no_graph_gives_the_weights_that_another_trained(tmp_path):
+    proto = parse(
+        "m (float[1] x) => (float[1] y) { y = Mul(x, w) }", w=np.ones(1, "float32"), unused=np.ones(2)
+    )
+    loss = sw.onnx.load(proto)(sw.Graph().constant([3], "float32")).sum()
+    with sw.serial() as session:
+        session.compile(updates=sw.optim.SGD(1).minimize(loss)).run()
+        exporter = sw.onnx.load(proto)
+        exporter.save_weights(session, tmp_path / "weights")
+        for weights in (exporter.weights(session), load_file(tmp_path / "weights")):
+            assert {name: x.tolist() for name, x in weights.items()} == {"w": [-2], "unused": [1, 1]}
+
+
 def test_dropout_needs_a_counter_and_differs_by_step_and_by_node():
     proto = parse(
         "m (float[N] x) => (float[N] a, float[N] b) { a = Dropout(x, ratio, on) b = Dropout(x, ratio, on) }",

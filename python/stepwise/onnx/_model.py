@@ -121,17 +121,20 @@ class Model:
         return as_tensor(outputs[0]) if len(outputs) == 1 else tuple(map(as_tensor, outputs))
 
     def weights(self, session: sw.Session) -> dict[str, np.ndarray]:
-        """The weights as they are now, under their original names. Each is read by itself."""
-        return {
-            name: session.read(self.variables[name]) if self.variables else self._arrays[name]
-            for name in self._weights
-        }
+        """The workspace's weights as they are now, under their original names. Each is read by itself."""
+        return {name: session.read(variable) for name, variable in self._declared().items()}
 
     def save_weights(self, session: sw.Session, path: str | os.PathLike[str]) -> None:
-        """Writes `weights` as a safetensors file, which PyTorch's `load_state_dict` can take."""
-        from safetensors.numpy import save_file
+        """Writes the weights, all as of one step, as a safetensors file for PyTorch's `load_state_dict`."""
+        variables = self._declared()
+        for variable in variables.values():
+            # Reading no rows creates a weight that no step has used.
+            session.read(variable, [] if variable.ndim else None)
+        session.export(path, variables)
 
-        save_file(self.weights(session), os.fspath(path))
+    def _declared(self) -> dict[str, sw.Variable]:
+        """A model that was loaded only to export what another program trained has no graph."""
+        return self.variables or self._variables_in(sw.Graph())
 
     def _rehearse(self) -> set[str]:
         """What a trace in a scratch graph finds lacking. Inputs stand for the weights, to spare a copy."""
@@ -146,13 +149,17 @@ class Model:
         Tracer(self._proto, None if self._counter is None else 0, problems).trace(values)
         return set(map(str, problems))
 
-    def _declare(self, graph: sw.Graph | None) -> None:
-        self.graph = graph
+    def _variables_in(self, graph: sw.Graph | None) -> dict[str, sw.Variable]:
+        variables = {}
         for name in self._weights:
             x, shards = self._arrays[name], self._shards.get(name, 1)
-            self.variables[name] = graph.variable(
+            variables[name] = graph.variable(
                 self._prefix + name, x.shape, x.dtype, x, shards, name in self._trainable
             )
+        return variables
+
+    def _declare(self, graph: sw.Graph | None) -> None:
+        self.graph, self.variables = graph, self._variables_in(graph)
 
 
 def initializers(proto: ModelProto) -> dict[str, Value]:
