@@ -8,6 +8,7 @@ and of the leader's load count the crowd's share too.
 from __future__ import annotations
 
 import dataclasses
+import math
 import multiprocessing
 import random
 import time
@@ -164,7 +165,9 @@ def _small_jobs(
             1000 * np.percentile([time for visit in visits for time in visit.latencies] or [0], share), 2
         )
 
-    steps = np.bincount([visit.user for visit in beside], [1 + len(visit.latencies) for visit in beside])
+    served = [visit for visit in beside if not math.isnan(visit.seconds_to_first_step)]
+    steps = np.zeros(len(solitary), int)
+    np.add.at(steps, [visit.user for visit in served], [1 + len(visit.latencies) for visit in served])
     waits = [(visit.user, max([visit.seconds_to_first_step, *visit.latencies])) for visit in beside]
     errors = [visit.error for visit in solitary + together + beside if visit.error]
     return {

@@ -19,7 +19,7 @@ from stepwise.bench.null import null
 from stepwise.bench.options import Options
 from stepwise.bench.site import Site, open_site
 from stepwise.bench.swarm import swarm
-from stepwise.bench.training import train
+from stepwise.bench.training import STEPS_BEFORE_TRACE, train
 from stepwise.bench.watch import watching
 
 BENCHMARKS: dict[str, Callable[[Options, Tasks], list[Client]]] = {
@@ -51,8 +51,9 @@ def run(options: Options) -> dict[str, Any]:
 def verify_record(path: str, progress: bool | None = None) -> dict[str, Any]:
     """Checks a run that was recorded. It needs no cluster, but memory for all the variables."""
     recorded = recording.Recording(path)
-    differences = recorded.differences(BENCHMARKS[recorded.options.name], progress)
-    shown = list(itertools.islice(differences, DIFFERENCES_SHOWN))
+    with files.with_folder(recorded.options) as options:
+        clients = BENCHMARKS[options.name](options, recorded.tasks)
+        shown = list(itertools.islice(recorded.differences(clients, progress), DIFFERENCES_SHOWN))
     return {
         "benchmark": recorded.options.name,
         "steps": len(recorded.steps),
@@ -70,7 +71,8 @@ def measure(site: Site, options: Options) -> dict[str, Any]:
         record = train(site, clients)
     found = meter.read(record)
     if options.name == "irregular":
-        found["family"] = options.family
+        # Its graphs keep one copy of each variable, whatever the options say.
+        found |= {"family": options.family, "copies": 1}
     if options.faults:
         found |= figures.night(record, options.time_limit)
     if options.watch:
@@ -80,6 +82,8 @@ def measure(site: Site, options: Options) -> dict[str, Any]:
     if options.trace and record.trace:
         record.trace.result().save(options.trace)
         print(record.trace.result(), file=sys.stderr)
+    elif options.trace:
+        print(f"nothing was traced: that begins after {STEPS_BEFORE_TRACE} steps", file=sys.stderr)
     # The clients have been told of every rollback, and have run its steps again.
     for loss in site.session.losses()[-1:]:
         site.session.acknowledge(loss)

@@ -6,20 +6,19 @@ import dataclasses
 import hashlib
 import json
 import math
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
 import numpy as np
-from tqdm.auto import tqdm
 
 import stepwise as sw
 from stepwise.bench.job import Client, Tasks
 from stepwise.bench.options import Options
 from stepwise.bench.training import Record, parse_key
-from stepwise.bench.verify import CHUNK_BYTES, order_differences
+from stepwise.bench.verify import chunks, order_differences, replay
 
-PRIVATE_OPTIONS = {"connect", "credentials", "data", "store", "record", "trace"}
+PRIVATE_OPTIONS = {"connect", "credentials", "data", "store", "input_folder", "record", "trace"}
 
 
 def write(path: str, session: sw.Session, options: Options, tasks: Tasks, record: Record) -> None:
@@ -49,21 +48,21 @@ class Recording:
 
     def __init__(self, path: str) -> None:
         self._fields = json.loads(Path(path).read_text())
-        self.options, self.tasks = Options(**self._fields["options"]), Tasks(**self._fields["tasks"])
+        settings = {
+            key: value for key, value in self._fields["options"].items() if key not in PRIVATE_OPTIONS
+        }
+        self.options, self.tasks = Options(**settings), Tasks(**self._fields["tasks"])
         self.steps: list[list[Any]] = self._fields["steps"]
 
-    def differences(
-        self, build: Callable[[Options, Tasks], Sequence[Client]], progress: bool | None
-    ) -> Iterator[str]:
+    def differences(self, clients: Sequence[Client], progress: bool | None) -> Iterator[str]:
         """Replays the order through the serial interpreter, and tells how the run differed."""
         yield from self._fields["flaws"]
-        clients = build(self.options, self.tasks)
         with sw.serial() as serial:
-            steps = [serial.compile(fetch=client.fetch, updates=client.updates) for client in clients]
-            hidden = None if progress is None else not progress
-            for number, client, index, fetches in tqdm(self.steps, "Replaying", unit="step", disable=hidden):
-                make = clients[client].feeds
-                if _fetches_hash(steps[client].run(make and make(index))) != fetches:
+            order = [(client, index) for _, client, index, _ in self.steps]
+            for (number, *_, fetches), result in zip(
+                self.steps, replay(serial, clients, order, progress), strict=True
+            ):
+                if _fetches_hash(result) != fetches:
                     yield f"step {number} fetched other values than the serial run"
             held, expected = self._fields["variables"], _variable_hashes(serial, self.options.record_mb)
         for name in sorted(held.keys() | expected.keys()):
@@ -87,12 +86,9 @@ def _variable_hashes(session: sw.Session, most_mb: float) -> dict[str, dict[str,
     hashes = {}
     for variable in session.variables():
         name, shape = variable.name, variable.shape
-        row_bytes = max(1, math.prod(shape[1:]) * variable.dtype.itemsize)
         stride = max(1, math.ceil(math.prod(shape) * variable.dtype.itemsize / (most_mb * 1e6)))
-        length = stride * max(1, CHUNK_BYTES // row_bytes)
-        chunks = [slice(at, at + length, stride) for at in range(0, shape[0], length)] if shape else [None]
         digest = hashlib.sha256(f"{variable.dtype} {shape}".encode())
-        for rows in chunks:
+        for rows in chunks(variable.dtype, shape, stride):
             digest.update(np.ascontiguousarray(session.read(name, rows)).data)
         hashes[name] = {"stride": stride, "sha256": digest.hexdigest()}
     return hashes

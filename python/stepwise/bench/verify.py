@@ -24,13 +24,9 @@ def differences(
     yield from order_differences(history, record)
     seen = {result.key: result for _, result in record.seen}
     with sw.serial() as serial:
-        steps = [serial.compile(fetch=client.fetch, updates=client.updates) for client in clients]
-        for number, key in tqdm(
-            history, "Replaying", unit="step", disable=None if progress is None else not progress
-        ):
-            client, index = parse_key(key)
-            make = clients[client].feeds
-            expected, got = steps[client].run(make and make(index)), seen.get(key)
+        results = replay(serial, clients, [parse_key(key) for _, key in history], progress)
+        for (number, key), expected in zip(history, results, strict=True):
+            got = seen.get(key)
             if got is None or got.step != number:
                 yield f"step {number} committed, but its client saw {got}"
                 continue
@@ -40,18 +36,30 @@ def differences(
         yield from _variable_differences(session, serial)
 
 
+def replay(
+    serial: sw.Session, clients: Sequence[Client], order: Sequence[tuple[int, int]], progress: bool | None
+) -> Iterator[sw.Result]:
+    """Runs steps, each given by its client and its index among that client's."""
+    steps = [serial.compile(fetch=client.fetch, updates=client.updates) for client in clients]
+    hidden = None if progress is None else not progress
+    for client, index in tqdm(order, "Replaying", unit="step", disable=hidden):
+        make = clients[client].feeds
+        yield steps[client].run(make and make(index))
+
+
 def final_hash(session: sw.Session) -> str:
     """Stands for every bit of every variable, so that two runs of as many steps can be compared."""
     digest = hashlib.sha256()
     for variable in sorted(session.variables(), key=lambda variable: variable.name):
-        for rows in _chunks(variable.dtype, variable.shape):
+        for rows in chunks(variable.dtype, variable.shape):
             digest.update(session.read(variable.name, rows).tobytes())
     return digest.hexdigest()[:32]
 
 
-def _chunks(dtype: np.dtype, shape: Sequence[int]) -> list[slice | None]:
-    length = max(1, CHUNK_BYTES // max(1, math.prod(shape[1:]) * dtype.itemsize))
-    return [slice(start, start + length) for start in range(0, shape[0], length)] if shape else [None]
+def chunks(dtype: np.dtype, shape: Sequence[int], stride: int = 1) -> list[slice | None]:
+    """Every `stride`th row of a variable, in pieces that are small enough to read."""
+    length = stride * max(1, CHUNK_BYTES // max(1, math.prod(shape[1:]) * dtype.itemsize))
+    return [slice(start, start + length, stride) for start in range(0, shape[0], length)] if shape else [None]
 
 
 def order_differences(history: Sequence[tuple[int, str]], record: Record) -> Iterator[str]:
@@ -68,7 +76,7 @@ def _variable_differences(session: sw.Session, serial: sw.Session) -> Iterator[s
         yield f"the cluster has the variables {held}, and the serial run {expected}"
         return
     for name, (dtype, shape) in expected.items():
-        for rows in _chunks(dtype, shape):
+        for rows in chunks(dtype, shape):
             if not _identical(session.read(name, rows), serial.read(name, rows)):
                 yield f"variable {name!r} differs" + (f" in rows {rows.start} to {rows.stop}" if rows else "")
 
