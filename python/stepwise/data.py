@@ -6,6 +6,7 @@ with the step, and through any failure each example is trained on exactly once a
 
 from __future__ import annotations
 
+import contextvars
 import dataclasses
 import hashlib
 import json
@@ -105,9 +106,9 @@ def hash_ids(values: Any, buckets: int) -> np.ndarray:
         return (as_int(value, "hash_ids", "a value", range(-(2**63), 2**64)) % 2**64).to_bytes(8, "little")
 
     values = np.asarray(values, object)
-    return np.array(_core.buckets_of(list(map(encoded, values.flat)), buckets), np.int64).reshape(
-        values.shape
-    )
+    buckets = as_int(buckets, "hash_ids", "buckets", range(1, 2**63))
+    ids = _core.buckets_of(list(map(encoded, values.flat)), buckets)
+    return np.array(ids, np.int64).reshape(values.shape)
 
 
 def parquet(
@@ -199,7 +200,8 @@ class Dataset:
             raise self._error("each dataset needs a name of its own")
         self.position: Variable = graph.variable(f"{name}/position", (), "int64", trainable=False)
         """How many batches have been taken. It suits a schedule, or a random operation's counter."""
-        self._advance = self.position.add(1)
+        # A new context is outside `sw.replicate`, where every replica would add one.
+        self._advance = contextvars.Context().run(self.position.add, 1)
 
     def __repr__(self) -> str:
         return f"<Dataset {self.name!r}: {self.rows:,} rows in {len(self._files)} files of {self._folder}>"

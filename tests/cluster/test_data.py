@@ -18,7 +18,7 @@ from seaweed import ACCESS_KEY, BUCKET, SECRET_KEY, Seaweed
 from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 
 import stepwise as sw
-from stepwise.bench import Options, run
+from stepwise.bench import Options, run, verify_record
 
 
 @pytest.fixture(scope="module")
@@ -277,6 +277,24 @@ def test_a_fit_ends_with_the_data_wherever_it_begins(session, folder):
     assert state(session) == calm_state(folder)
 
 
+def test_steps_that_committed_behind_a_failed_one_do_not_shorten_the_epoch(session, folder):
+    g = sw.Graph()
+    data = sw.data.parquet(g, "data", write(folder), COLUMNS, 64)
+    step = session.compile(data.batch()["row"])
+    # As a loop leaves them when its fourth step alone has failed.
+    for index in (0, 1, 2, 4, 5, 6):
+        step.run(key=f"{session.run}/night/{index}")
+    sw.fit(step, data, name="night")
+    assert session.read(data.position) == data.steps
+
+
+def test_a_dataset_that_is_made_inside_a_replica_moves_on_by_one(session, folder):
+    g = sw.Graph()
+    rows = sw.replicate(lambda: sw.data.parquet(g, "data", write(folder), COLUMNS, 64).batch()["row"], 4)()
+    session.compile(rows).run()
+    assert session.read("data/position") == 1
+
+
 def test_s3_is_read_with_the_operators_credentials_and_a_frozen_server_holds_up_no_one_else(tmp_path):
     server, local = Seaweed(tmp_path / "seaweed"), write(tmp_path / "data")
     try:
@@ -308,9 +326,11 @@ def test_s3_is_read_with_the_operators_credentials_and_a_frozen_server_holds_up_
         server.stop()
 
 
-def test_the_benchmark_reads_parquet():
+def test_the_benchmark_reads_parquet(tmp_path):
     size = {"parameter_tasks": 2, "compute_tasks": 3, "masters": 1, "shard_mb": 1}
-    assert run(Options(input="parquet", steps=600, verify=True, **size))["verified"]
+    record = str(tmp_path / "run.json")
+    assert run(Options(input="parquet", steps=600, verify=True, record=record, **size))["verified"]
+    assert verify_record(record)["verified"]
 
 
 def test_the_movielens_example_matches_pytorch():
