@@ -1,5 +1,6 @@
 """Making a record, and reading one back."""
 
+import bz2
 import dataclasses
 import json
 import multiprocessing
@@ -54,7 +55,7 @@ def record(job: Job, meanwhile: Callable[[], None], intruder: str | None = None)
 
 def new_job(folder: Path, addresses: str, credentials: str | None, size: Size, seed: int) -> Job:
     folder.mkdir(parents=True, exist_ok=True)
-    if any(folder.glob("*.jsonl")):
+    if any(folder.glob("*.jsonl*")):
         raise FileExistsError(f"{folder} already holds a record")
     return Job(folder, addresses, f"audit-{uuid.uuid4().hex[:8]}", credentials, size, seed)
 
@@ -85,8 +86,9 @@ def record_locally(
 def load(folder: Path) -> tuple[Size, list[dict]]:
     """Every call, each client's in the order made. One that was never answered has no `outcome`."""
     calls: dict[tuple[str, int], dict] = {}
-    for path in sorted(folder.glob("*.jsonl")):
-        for line in path.read_text().split("\n")[:-1]:
+    for path in sorted([*folder.glob("*.jsonl"), *folder.glob("*.jsonl.bz2")]):
+        client, data = path.name.partition(".")[0], path.read_bytes()
+        for line in (bz2.decompress(data) if path.suffix == ".bz2" else data).split(b"\n")[:-1]:
             fields = json.loads(line)
-            calls.setdefault((path.stem, fields["id"]), {"client": path.stem}).update(fields)
+            calls.setdefault((client, fields["id"]), {"client": client}).update(fields)
     return Size(**json.loads((folder / "size.json").read_text())), list(calls.values())

@@ -4,12 +4,14 @@ from collections import Counter
 from collections.abc import Iterator
 from itertools import pairwise
 
-from ..workload import Size
-from .workload import Oracle, examples
+import numpy as np
+
+from ..workload import Size, digest
+from .workload import Oracle, diary_entry, diary_rows, examples
 
 BOUND = 30
 PASSING = ("Unavailable", "OutcomeUnknown")
-SPANS = ("work", "fault", "drain", "visit")
+SPANS = ("work", "fault", "drain", "visit", "sight", "mended", "restore")
 """Not single calls, so no bound applies."""
 
 
@@ -18,6 +20,7 @@ class Checker:
         self.size, self.calls = size, calls
         self.steps = sorted(self.answered("step"), key=lambda call: call["step"])
         self.writes = [call for call in self.steps if call["kind"] == "write"]
+        self.examples = examples(size, all(call["from_files"] for call in self.named("source")))
 
     def named(self, op: str) -> list[dict]:
         return [call for call in self.calls if call["op"] == op]
@@ -27,7 +30,8 @@ class Checker:
 
     def no_step_lost(self) -> Iterator:
         for call in self.calls:
-            if call["client"] != "neighbour" and (call.get("outcome") == "StepsLost" or call.get("all")):
+            is_loss = call.get("outcome") == "StepsLost" or call.get("all")
+            if is_loss and call["client"] not in ("neighbour", "keeper"):
                 yield call
 
     def serial(self) -> Iterator:
@@ -60,7 +64,7 @@ class Checker:
                 latest_start, latest_sent[call["client"]] = max(latest_start, start), start
 
     def each_example_once(self) -> Iterator:
-        total = examples(self.size)
+        total = self.examples
         length = -(-total // (2 * self.size.replicas))
         for first in range(0, len(self.writes) - length + 1, length):
             ids = [it for call in self.writes[first : first + length] for it in call["fetched"]["ids"]]
@@ -73,6 +77,8 @@ class Checker:
         for call in self.calls:
             outcome = call.get("outcome", "ok")
             if call["client"] == "neighbour" or outcome == "ok":
+                continue
+            if call["client"] == "keeper" and outcome == "StepsLost":
                 continue
             excused = outcome in PASSING and any(a < call["end"] and call["start"] < b for a, b in faults)
             if not excused and not (outcome == "Cancelled" and call.get("cancel")):
@@ -95,9 +101,41 @@ class Checker:
     def drains(self) -> Iterator:
         yield from (call for call in self.answered("drain") if not call["emptied"])
 
+    def saved(self) -> Iterator:
+        """A checkpoint holds what was written before it, and nothing later."""
+        diary, entries = np.zeros(diary_rows(self.size), np.int64), 0
+        for call in self.answered("restored"):
+            while entries < call["entries"]:
+                entries += 1
+                diary[diary_entry(self.size, entries)] = entries
+            if call["digest"] != digest(diary):
+                yield call
+
+    def carries_on(self) -> Iterator:
+        """Losing one machine is a pause: writes go on without it, and its copies are made again."""
+        working = [call for call in self.named("work") if call["client"] == "operator"]
+        times = [call[edge] for call in working for edge in ("start", "end") if edge in call]
+        for before, after in pairwise(sorted(times + [call["end"] for call in self.writes])):
+            if after - before > BOUND:
+                yield f"no write committed for {after - before:.1f} s from {before:.1f}"
+        yield from (call for call in self.answered("mended") if not call["whole"])
+
+    def complete(self) -> Iterator:
+        """A record that lacks these would pass other rules for want of anything to judge."""
+        for op in ("step", "history", "losses", "read", "reshard"):
+            if not self.answered(op):
+                yield f"no {op} was answered"
+
+    def seen_from_outside(self) -> dict:
+        sights = [call for call in self.answered("sight") if call["client"] == "watcher"]
+        lost = [it for a, b in pairwise(sights) for it in a["holders"] if it in b["down"]]
+        changes = sum(a["leader"] != b["leader"] for a, b in pairwise(sights))
+        return {"holders_lost": lost, "leader_changes": changes} if sights else {}
+
     def summary(self) -> dict:
         """Enough to see that each rule had something to judge."""
         single = [call for call in self.calls if call["op"] not in SPANS and "end" in call]
+        ends = sorted(call["end"] for call in self.writes)
         slow = [call for call in self.steps if call["kind"] != "write"]
         overtaken = Counter(
             call["kind"]
@@ -107,12 +145,14 @@ class Checker:
         return {
             "steps": Counter(call["kind"] for call in self.steps),
             "overtaken": overtaken,
-            "epochs": sum(len(call["fetched"]["ids"]) for call in self.writes) // examples(self.size),
+            "epochs": sum(len(call["fetched"]["ids"]) for call in self.writes) // self.examples,
             "cancelled_too_late": sum(call["cancel"] for call in self.steps),
             "faults": Counter(call["kind"] for call in self.named("fault")),
-            **{op: len(self.answered(op)) for op in ("save", "drain", "resharded")},
+            **{op: len(self.answered(op)) for op in ("save", "restored", "drain", "resharded")},
+            **self.seen_from_outside(),
             "errors": Counter(f"{it['op']} {it['outcome']}" for it in single if it["outcome"] != "ok"),
             "longest_wait": round(max(call["end"] - call["start"] for call in single), 1),
+            "longest_pause": round(max((b - a for a, b in pairwise(ends)), default=0), 1),
         }
 
 
@@ -127,7 +167,27 @@ RULES = (
     Checker.quota,
     Checker.resharding,
     Checker.drains,
+    Checker.saved,
+    Checker.carries_on,
+    Checker.complete,
 )
+
+
+def narrow(calls: list[dict], faults: list[tuple[float, float]]) -> list[dict]:
+    """Excuses errors only from the start of each fault until all copies were seen after its end.
+
+    The times are Unix times. Without them, a record from outside counts as one fault after its calm.
+    """
+    (clock,) = (call for call in calls if call["op"] == "clock")
+    ahead = clock["unix"] - clock["end"]
+    whole = [call for call in calls if call["op"] in ("sight", "mended") and call.get("whole")]
+    calls = [call for call in calls if call["op"] != "fault"]
+    for start, end in faults:
+        mended = min((call["end"] for call in whole if call["start"] > end - ahead), default=float("inf"))
+        calls.append(
+            {"client": "operator", "op": "fault", "kind": "declared", "start": start - ahead, "end": mended}
+        )
+    return calls
 
 
 def check(size: Size, calls: list[dict]) -> tuple[dict[str, list], dict]:

@@ -6,6 +6,7 @@ import random
 import time
 from collections.abc import Callable
 from concurrent.futures import Future
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -13,7 +14,8 @@ import numpy as np
 import stepwise as sw
 
 from ..clients import Job, Recorder
-from .workload import FOR_EVER, build
+from ..workload import digest
+from .workload import FOR_EVER, LONGEST_BURST, build, diary_entry, diary_rows
 
 QUOTA = 3_000_000
 PASSING = (sw.Unavailable, sw.OutcomeUnknown)
@@ -54,11 +56,11 @@ def show_value(value: np.ndarray) -> dict:
 class Trainer(Caller):
     """One session of the user whose steps must all be kept. It runs steps of one kind."""
 
-    def __init__(self, job: Job, name: str, kind: str) -> None:
+    def __init__(self, job: Job, name: str, kind: str, files: Path | str | None) -> None:
         super().__init__(job, name)
         self.kind, self.keys = kind, (f"{name}-{n}" for n in itertools.count())
         self.session = self.connect(job.workspace)
-        fetch, updates = build(kind, job.size, job.folder / "files")
+        fetch, updates = build(kind, job.size, files)
         self.step = self.insist("compile", lambda: self.session.compile(fetch, updates))
         self.next_cancel = time.monotonic() + 1
 
@@ -74,7 +76,8 @@ class Trainer(Caller):
         return request, call, self.step.submit(feeds, key=request["key"])
 
     def act(self) -> None:
-        requests = [self.request() for _ in range(self.rng.randint(1, 12) if self.kind == "write" else 1)]
+        burst = self.rng.randint(1, LONGEST_BURST) if self.kind == "write" else 1
+        requests = [self.request() for _ in range(burst)]
         if time.monotonic() > self.next_cancel:
             # A cancel restarts the other sessions' slow steps, so it must be rare enough for those to end.
             self.next_cancel = time.monotonic() + self.rng.uniform(2, 8)
@@ -107,6 +110,52 @@ class Trainer(Caller):
         self.insist("read", lambda: session.read("book"), show_value)
         self.insist("reshard", lambda: session.reshard("book", self.job.size.shards - 1, progress=False))
         self.insist("read", lambda: session.read("book"), show_value)
+
+
+class Keeper(Caller):
+    """Saves increments of a table with two copies, and goes back to them to see what they hold.
+
+    An increment must have the rows that changed under a shard's former home. It has a workspace of its own,
+    where a rollback is no violation: for a while after each restore, copies may be missing.
+    """
+
+    def __init__(self, job: Job) -> None:
+        super().__init__(job, "keeper")
+        self.session, g = self.connect(f"{job.workspace}-kept"), sw.Graph(copies=2)
+        diary = g.variable("diary", (diary_rows(job.size),), "int64", 0, shards=job.size.shards)
+        rows, number = g.input("rows", (job.size.shards,), "int64"), g.input("number", (), "int64")
+        update = diary.scatter_assign(rows, rows * 0 + number)
+        self.step = self.insist("compile", lambda: self.session.compile(updates=[update]))
+        self.saved, self.entries = self.insist("keep", self.session.save), 0
+
+    def act(self) -> None:
+        try:
+            for _ in range(self.rng.randint(1, 3)):
+                self.write(self.entries + 5)
+                self.saved, self.entries = self.insist("keep", self.session.save), self.entries + 5
+            self.write(self.entries + 1)
+            self.go_back()
+        except sw.StepsLost as lost:
+            self.recover(lost)
+
+    def write(self, last: int) -> None:
+        for number in range(self.entries + 1, last + 1):
+            feeds = {"rows": diary_entry(self.job.size, number), "number": np.int64(number)}
+            self.insist("note", lambda feeds=feeds: self.step.run(feeds))
+            time.sleep(0.1)
+
+    def go_back(self) -> None:
+        self.insist("restore", lambda: self.session.restore(self.saved, progress=False))
+        show = lambda diary: {"digest": digest(diary)}  # noqa: E731
+        self.insist("restored", lambda: self.session.read("diary"), show, entries=self.entries)
+
+    def recover(self, lost: sw.StepsLost | None) -> None:
+        while lost:
+            try:
+                self.insist("acknowledge", lambda lost=lost: self.session.acknowledge(lost))
+                lost = self.go_back()
+            except sw.StepsLost as again:
+                lost = again
 
 
 class Neighbour(Caller):

@@ -1,22 +1,25 @@
-"""Making a record on a local cluster."""
+"""Making a record, and doing so on a local cluster."""
 
+import contextlib
 import dataclasses
 import json
 import threading
+from collections.abc import Iterator
 from pathlib import Path
 
 import stepwise as sw
 
+from ..clients import Job
 from ..record import PATIENCE, new_job
 from ..workload import Size
-from .clients import QUOTA, Neighbour, Trainer
+from .clients import QUOTA, Caller, Keeper, Neighbour, Trainer
 from .faults import Operator
-from .workload import write_files
+from .workload import WRITERS, write_files
 
-KINDS = ("write", "write", "look", "aside")
+KINDS = ("write",) * WRITERS + ("look", "aside")
 
 
-def work(client: Trainer | Neighbour, stop: threading.Event) -> None:
+def work(client: Caller, stop: threading.Event) -> None:
     def until_stopped() -> None:
         while not stop.is_set():
             client.act()
@@ -24,9 +27,35 @@ def work(client: Trainer | Neighbour, stop: threading.Event) -> None:
     client.call("work", until_stopped)
 
 
+class Users:
+    """The clients, which are the same whoever makes the faults."""
+
+    def __init__(self, ada: Job, eve: Job, files: Path | str | None) -> None:
+        (ada.folder / "size.json").write_text(json.dumps(dataclasses.asdict(ada.size)))
+        self.trainers = [Trainer(ada, f"{kind}{index}", kind, files) for index, kind in enumerate(KINDS)]
+        self.trainers[0].call("source", lambda: None, from_files=bool(files))
+        self.clients = [*self.trainers, Keeper(ada), Neighbour(eve)]
+
+    @contextlib.contextmanager
+    def working(self, *others: Caller) -> Iterator[None]:
+        stop = threading.Event()
+        clients = [*self.clients, *others]
+        threads = [threading.Thread(target=work, args=(client, stop), daemon=True) for client in clients]
+        for thread in threads:
+            thread.start()
+        try:
+            yield
+        finally:
+            stop.set()
+        for thread in threads:
+            thread.join(PATIENCE)
+
+    def survey(self) -> None:
+        self.trainers[0].call("work", self.trainers[0].survey)
+
+
 def record(folder: Path, size: Size, seed: int, seconds: float, machines: int) -> None:
     job = new_job(folder, "", None, size, seed)
-    (folder / "size.json").write_text(json.dumps(dataclasses.asdict(size)))
     write_files(folder / "files", size)
     with sw.local(
         size.shards, size.replicas, machines, 3, folder / "cluster", tls=True, read_roots=folder / "files"
@@ -36,14 +65,7 @@ def record(folder: Path, size: Size, seed: int, seconds: float, machines: int) -
             for user in ("ada", "eve")
         )
         cluster.allow(user="eve", memory=QUOTA)
-        trainers = [Trainer(ada, f"{kind}{index}", kind) for index, kind in enumerate(KINDS)]
-        operator, stop = Operator(ada, cluster), threading.Event()
-        clients = [*trainers, Neighbour(eve)]
-        threads = [threading.Thread(target=work, args=(client, stop), daemon=True) for client in clients]
-        for thread in threads:
-            thread.start()
-        operator.call("work", lambda: operator.run(seconds))
-        stop.set()
-        for thread in threads:
-            thread.join(PATIENCE)
-        trainers[0].call("work", trainers[0].survey)
+        users, operator = Users(ada, eve, folder / "files"), Operator(ada, cluster)
+        with users.working():
+            operator.call("work", lambda: operator.run(seconds))
+        users.survey()

@@ -39,6 +39,12 @@ def spoil(rule: str, it: Checker) -> None:
             it.answered("resharded")[0]["found"][1] += 1
         case "drains":
             it.answered("drain")[0]["emptied"] = False
+        case "saved":
+            it.answered("restored")[-1]["entries"] += 1
+        case "carries_on":
+            it.writes[-1]["end"] += 1000
+        case "complete":
+            it.answered("history")[0]["outcome"] = "Unavailable"
 
 
 def test_no_step_is_lost_and_every_rule_can_fail(recorded):

@@ -7,8 +7,6 @@ after it was launched. An *aside* is a slow step that writes a variable of its o
 from pathlib import Path
 
 import numpy as np
-import pyarrow as pa
-import pyarrow.parquet as pq
 
 import stepwise as sw
 
@@ -16,15 +14,23 @@ from ..workload import Size
 
 PRIME = 1_000_003
 FOR_EVER = 2**62
+WRITERS = 2
+LONGEST_BURST = 12
+EPOCH_STEPS = 12
 
 
-def examples(size: Size) -> int:
-    """Not a whole number of batches, so that some are short."""
-    return 2 * size.replicas * 11 + 5
+def examples(size: Size, from_files: bool = True) -> int:
+    """In files, not a whole number of batches, so that some are short."""
+    batch = 2 * size.replicas
+    return batch * 11 + 5 if from_files else batch * EPOCH_STEPS
 
 
 def write_files(folder: Path, size: Size) -> None:
-    folder.mkdir()
+    # A machine that only records needs no pyarrow.
+    import pyarrow as pa
+    import pyarrow.parquet as pq
+
+    folder.mkdir(parents=True)
     for index, ids in enumerate(np.array_split(np.arange(examples(size)), 3)):
         pq.write_table(pa.table({"id": ids}), folder / f"{index}.parquet", row_group_size=37)
 
@@ -34,7 +40,18 @@ def spin(turns: sw.Tensor) -> sw.Tensor:
     return sw.while_loop(lambda left: left > 0, lambda left: left - 1, turns)
 
 
-def build(kind: str, size: Size, files: Path) -> tuple[dict[str, sw.Tensor], list[sw.Update]]:
+class Counted:
+    """Stands in for the dataset where there are no files: each epoch is another permutation of the ids."""
+
+    def __init__(self, g: sw.Graph, size: Size) -> None:
+        self.position, self.size = g.variable("position", (), "int64", 0), size
+
+    def batch(self) -> dict[str, sw.Tensor]:
+        places = (self.position * self.size.replicas + sw.replica_index()) * 2 + np.arange(2)
+        return {"id": (places * PRIME + self.position // EPOCH_STEPS) % examples(self.size, False)}
+
+
+def build(kind: str, size: Size, files: Path | str | None) -> tuple[dict[str, sw.Tensor], list[sw.Update]]:
     g = sw.Graph(copies=2)
     book = g.variable("book", (size.rows,), "int64", 1, shards=size.shards)
     count = g.variable("count", (), "int64", 0)
@@ -45,9 +62,12 @@ def build(kind: str, size: Size, files: Path) -> tuple[dict[str, sw.Tensor], lis
     if kind == "aside":
         aside = g.variable("aside", (), "int64", 0)
         return {"aside": aside + 0}, [aside.assign((aside * 31 + salt + late) % PRIME)]
-    data = sw.data.parquet(
-        g, "data", files, {"id": "int64"}, 2 * size.replicas, seed=1, epochs=None, window=8
-    )
+    if files:
+        # Each machine of a real cluster may have its own copy of the files.
+        order = {"seed": 1, "epochs": None, "window": 8, "compare_times": isinstance(files, Path)}
+        data = sw.data.parquet(g, "data", files, {"id": "int64"}, 2 * size.replicas, **order)
+    else:
+        data = Counted(g, size)
 
     def tower() -> tuple[sw.Tensor, sw.Tensor]:
         ids = data.batch()["id"]
@@ -56,7 +76,18 @@ def build(kind: str, size: Size, files: Path) -> tuple[dict[str, sw.Tensor], lis
     ids, got = sw.replicate(tower, size.replicas)()
     # The table does not wait for the loop, so a step that is cancelled has often staged it already.
     updates = [book.scatter_add(ids % size.rows, (got.sum() * salt + got) % PRIME), count.add(late + 1)]
+    updates += [] if files else [data.position.add(1)]
     return {"count": count + 0, "position": data.position + 0, "ids": ids, "sum": got.sum()}, updates
+
+
+def diary_rows(size: Size) -> int:
+    """So many that a save after the first is an increment."""
+    return 1024 * size.shards
+
+
+def diary_entry(size: Size, number: int) -> np.ndarray:
+    """The rows, one in each shard, that the keeper's step of this number sets to its number."""
+    return np.arange(size.shards) * 1024 + number * 37 % 1024
 
 
 class Oracle:
