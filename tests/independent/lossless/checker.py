@@ -128,8 +128,10 @@ class Checker:
 
     def seen_from_outside(self) -> dict:
         sights = [call for call in self.answered("sight") if call["client"] == "watcher"]
-        lost = [it for a, b in pairwise(sights) for it in a["holders"] if it in b["down"]]
-        changes = sum(a["leader"] != b["leader"] for a, b in pairwise(sights))
+        # To a new leader, every machine is down until it has called.
+        steady = [(a, b) for a, b in pairwise(sights) if a["leader"] == b["leader"]]
+        lost = [it for a, b in steady for it in a["holders"] if it in b["down"]]
+        changes = len(sights) - 1 - len(steady)
         return {"holders_lost": lost, "leader_changes": changes} if sights else {}
 
     def summary(self) -> dict:
