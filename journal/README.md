@@ -26,6 +26,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [A hot standby, or only the changed rows](second-copies.md)
 - [Making a new copy of a shard that is being trained](streaming-a-shard.md)
 - [Writing checkpoints past the page cache](checkpoint-writes.md)
+- [Resharding, and export](resharding-and-export.md)
 
 ## Speed
 

@@ -45,7 +45,4 @@ before the values, so that both stay aligned. A file system that refuses `O_DIRE
   That took 0.33 GB/s to about 0.45. Chunks from 256 KB to 4 MB made no clear difference. What is left is about a
   second of CPU a GB in each of the agent, the leader and the client.
 
-Resharding was first sketched as a change of its own, with new versions, pins and reads to get right. It is instead
-a rollback that loses nothing, since that already reloads every shard from parts named by their rows. The price is
-that all of the workspace is loaded again. At first it rested on an ordinary save, so a damaged older part in a chain
-cost the live shards, which were the only good copy. Now it saves in full first.
+Resharding and export have [an entry of their own](resharding-and-export.md).

@@ -1,12 +1,14 @@
 """What checkpoints need at scale: compaction, progress, other numbers of shards, and export."""
 
 import math
+import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
 import pytest
-from probes import bits, state
+from probes import bits, send, state
 from safetensors.numpy import load_file
 from trainer import Trainer, state_after
 from waiting import eventually
@@ -118,6 +120,29 @@ def test_resharding_needs_no_older_part(tmp_path, unsaved):
         Trainer(session, shards=2).run(10 + unsaved, 20)
         session.restore(session.save())
         assert state(session) == state_after(20)
+
+
+@pytest.mark.parametrize("harm", [Path.unlink, lambda part: part.write_bytes(part.read_bytes()[:-1])])
+def test_a_store_that_spoils_the_fresh_save_costs_the_reshard_and_no_step(tmp_path, harm):
+    with sw.local(3, 3, store=tmp_path) as cluster, cluster.session() as session:
+        trainer = Trainer(session)
+        trainer.run(0, 10)
+        homes = {info.name: info.homes for info in session.variables()}["table"]
+        # The save cannot end while one shard is paused, so another's part is spoilt before anything reads it.
+        send(cluster, homes[-1], signal.SIGSTOP)
+        with ThreadPoolExecutor(1) as pool:
+            resharding = pool.submit(session.reshard, "table", 2)
+            eventually(lambda: list(tmp_path.rglob("0-0-*.safetensors")))
+            harm(next(tmp_path.rglob("0-0-*.safetensors")))
+            send(cluster, homes[-1], signal.SIGCONT)
+            error = resharding.exception()
+        assert state(session) == state_after(10)
+        assert isinstance(error, sw.CheckpointError)
+        assert shards(session) == {"table": 3, "table/adagrad": 3}
+        assert session.checkpoints() == []
+        trainer.run(10, 15)
+        session.reshard("table", 2)
+        assert state(session) == state_after(15)
 
 
 def test_other_shards_are_refused_with_the_way_to_get_them(session):

@@ -1,4 +1,7 @@
-"""Random graphs under random placements, from several clients at once, equal the serial run bit for bit."""
+"""Random graphs under random placements, from several clients at once, equal the serial run bit for bit.
+
+A case's number is its seed. `STEPWISE_RANDOM_GRAPHS=1000` runs that many, and `=500:1000` that range of them.
+"""
 
 import os
 from collections import deque
@@ -10,7 +13,7 @@ from random_graphs import RandomGraph
 
 import stepwise as sw
 
-CASES = int(os.environ.get("STEPWISE_RANDOM_GRAPHS", 60))
+CASES = range(*map(int, os.environ.get("STEPWISE_RANDOM_GRAPHS", "60").split(":")))
 CLIENTS, STEPS, IN_FLIGHT = 3, 40, 16
 PLACERS = ["cost", "greedy", "round_robin"]
 
@@ -19,6 +22,17 @@ PLACERS = ["cost", "greedy", "round_robin"]
 def cluster(request):
     with sw.local(4, 7, machines=request.param) as cluster:
         yield cluster
+
+
+@pytest.fixture(autouse=True)
+def evidence(cluster, case):
+    """Prints what pytest shows after a failure. The seed fixes the graphs, but not the plans or the order."""
+    logs = {log: log.stat().st_size for log in sorted((cluster.data / "logs").iterdir())}
+    yield
+    print(f"To run it again: STEPWISE_RANDOM_GRAPHS={case}:{case + 1} pytest {__file__}")
+    print(f"The load average was {os.getloadavg()[0]:.0f}, on {os.cpu_count()} cores.")
+    for log, start in logs.items():
+        print(f"{log.name}:\n{log.read_bytes()[start:].decode(errors='replace')}")
 
 
 def is_bad(case: int, index: int) -> bool:
@@ -30,6 +44,7 @@ def drive(cluster, case: int, client: int, graph: RandomGraph) -> list[Future]:
         step = session.compile(
             graph.fetch, graph.updates, placer=PLACERS[(case // 2 + client) % len(PLACERS)]
         )
+        print(f"Client {client}'s first plan:\n{step.explain()}")
         futures, window = [], deque()
         for index in range(STEPS):
             if len(window) == IN_FLIGHT:
@@ -39,7 +54,7 @@ def drive(cluster, case: int, client: int, graph: RandomGraph) -> list[Future]:
         return futures
 
 
-@pytest.mark.parametrize("case", range(CASES))
+@pytest.mark.parametrize("case", CASES)
 def test_equals_the_serial_run(cluster, case):
     tasks = [[node.name for node in cluster.nodes(role)] for role in ("parameter", "compute")]
     graphs = [RandomGraph(case, client, *tasks) for client in range(CLIENTS)]
@@ -48,10 +63,13 @@ def test_equals_the_serial_run(cluster, case):
 
     with cluster.session(f"case-{case}") as session, sw.serial() as serial:
         order = [(number, *map(int, key.split("/"))) for number, key in session.history()]
+        print(f"The order, as (number, client, step): {order}")
         for client in range(CLIENTS):
             errors = [future.exception() for future in futures[client]]
             for index, error in enumerate(errors):
-                assert isinstance(error, sw.StepFailed) if is_bad(case, index) else error is None, error
+                assert isinstance(error, sw.StepFailed) if is_bad(case, index) else error is None, (
+                    f"client {client}, step {index}: {error!r}"
+                )
             good = [index for index, error in enumerate(errors) if error is None]
             assert [index for _, owner, index in order if owner == client] == good
 

@@ -59,13 +59,13 @@ pub enum Request {
     Unpin(SnapshotId),
     /// Answered by [`Reply::Saved`], once the checkpoint is durable.
     Save,
-    /// Like `Save`, but writes every shard whole from memory, so that the checkpoint rests on no older part.
-    SaveInFull,
     /// Goes back to a checkpoint, by its id. Answered by [`Reply::Losses`], with the one that this caused.
     Restore(String),
-    /// Divides each named variable into that many shards, by loading the workspace again from its checkpoint.
-    /// Refused with [`Error::Checkpoint`] unless every step is in that checkpoint, so it never loses one.
-    /// It gives up the live shards, so send `SaveInFull` first unless they have only just been restored.
+    /// Like `Restore`, and divides each named variable into that many shards.
+    RestoreOnto(String, Vec<(String, u32)>),
+    /// Divides each named variable into that many shards. It saves in full, and gives up the old shards only once
+    /// the new ones have loaded from that save. If they cannot, or a step writes one of the variables meanwhile,
+    /// it is refused with [`Error::Checkpoint`] and nothing has changed.
     Reshard(Vec<(String, u32)>),
     /// Accepts every loss up to this generation, for the session and its run.
     Acknowledge(Generation),

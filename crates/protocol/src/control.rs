@@ -236,16 +236,10 @@ pub struct ChoreOrder {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Chore {
     /// Makes the shard, unless the task already holds this version or a later one.
-    Load {
-        /// The variable's type.
-        dtype: DType,
-        /// The variable's whole shape.
-        shape: Vec<usize>,
-        /// The shard's rows.
-        rows: Range<usize>,
-        /// Where their values come from.
-        source: Source,
-    },
+    Load(Recipe),
+    /// Makes the shard, and sets it aside. Its version is of the present epoch. If the next epoch that the task
+    /// enters names that version, it replaces any shard with the same id. Otherwise it is thrown away.
+    LoadSuccessor(Recipe),
     /// Writes the shard to the store, as parts whose names start with `prefix`.
     Save {
         /// The start of each part's name.
@@ -259,6 +253,19 @@ pub enum Chore {
     Copy(Pass),
     /// Forgets a stream, at either end. It is not answered.
     CloseStream(StreamId),
+}
+
+/// How to make a shard.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Recipe {
+    /// The variable's type.
+    pub dtype: DType,
+    /// The variable's whole shape.
+    pub shape: Vec<usize>,
+    /// The shard's rows.
+    pub rows: Range<usize>,
+    /// Where their values come from.
+    pub source: Source,
 }
 
 /// One sweep over a shard, toward a new copy of it.

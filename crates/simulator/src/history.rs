@@ -44,7 +44,10 @@ pub enum Ask {
     DropScratch,
     Move(Move),
     Drain(String, bool),
-    Restore(Checkpoint),
+    /// With the variables that are to have other numbers of shards.
+    Restore(Checkpoint, Vec<(String, u32)>),
+    Reshard(Vec<(String, u32)>),
+    Variables,
     Acknowledge(Generation),
     History(StepId),
     Losses,

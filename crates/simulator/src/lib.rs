@@ -22,7 +22,8 @@ mod world;
 pub use checks::Violation;
 pub use run::Outcome;
 pub use scenario::{
-    FIRST_SEED_WITH_COPIES, FIRST_SEED_WITH_OLD_DISKS, FIRST_SEED_WITH_SLEEPERS, FIRST_SEED_WITH_SLOW_STEPS,
+    FIRST_SEED_WITH_COPIES, FIRST_SEED_WITH_OLD_DISKS, FIRST_SEED_WITH_RESHARDS, FIRST_SEED_WITH_SLEEPERS,
+    FIRST_SEED_WITH_SLOW_STEPS,
 };
 pub use sweep::{Summary, replay, sweep};
 

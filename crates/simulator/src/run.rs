@@ -25,6 +25,8 @@ pub struct Outcome {
     pub faults: u64,
     /// The rollbacks that clients were told of.
     pub rollbacks: u64,
+    /// The reshards that succeeded.
+    pub reshards: u64,
     /// The longest that a call waited for its outcome.
     pub longest_wait: Duration,
     /// The time that passed in the simulation.
@@ -48,6 +50,7 @@ pub fn run(seed: u64, traced: bool) -> Outcome {
         steps: checks::count_steps(&history),
         faults: nemesis.struck.len() as u64,
         rollbacks: checks::count_rollbacks(&history),
+        reshards: checks::count_reshards(&history),
         longest_wait: waits.max().unwrap_or_default(),
         simulated: world.env.now(),
         violation,

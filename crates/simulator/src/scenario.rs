@@ -8,10 +8,10 @@ use stepwise_graph::TaskKind;
 use stepwise_planner::TaskSpec;
 use stepwise_protocol::coordinator::Settings;
 
-use crate::faults::{FAULTS, Fault, LATER_FAULTS, STRAND, SURVIVABLE};
+use crate::faults::{FAULTS, Fault, Harm, LATER_FAULTS, SPOILT, STRAND, SURVIVABLE};
 use crate::programs::Workspace;
 use crate::random::Random;
-use crate::workloads::{Habits, SHUFFLE, Script, WORKLOADS};
+use crate::workloads::{Habits, RESHARD, RESHARD_AND_RESTORE, SHUFFLE, Script, WORKLOADS};
 
 /// From here on, seeds have second copies, moves and drains.
 pub const FIRST_SEED_WITH_COPIES: u64 = 1_000_000_000;
@@ -21,6 +21,8 @@ pub const FIRST_SEED_WITH_OLD_DISKS: u64 = 2_000_000_000;
 pub const FIRST_SEED_WITH_SLEEPERS: u64 = 3_000_000_000;
 /// From here on, seeds have many clients in one workspace, and slow steps for the others to overtake.
 pub const FIRST_SEED_WITH_SLOW_STEPS: u64 = 4_000_000_000;
+/// From here on, variables are resharded.
+pub const FIRST_SEED_WITH_RESHARDS: u64 = 10_000_000_000;
 /// With copies, this many machines are never drained or destroyed, so that there is somewhere to put them.
 pub const STEADFAST_MACHINES: usize = 2;
 
@@ -77,6 +79,9 @@ pub struct Pace {
 
 impl Scenario {
     pub fn draw(seed: u64, random: &mut Random) -> Self {
+        if seed >= FIRST_SEED_WITH_RESHARDS {
+            return Self::draw_with_reshards(random);
+        }
         if seed >= FIRST_SEED_WITH_SLOW_STEPS {
             return Self::draw_with_slow_steps(random);
         }
@@ -106,6 +111,28 @@ impl Scenario {
         if copies == Copies::Enough {
             scenario.faults = SURVIVABLE.iter().copied().filter(|_| random.chance(0.5)).collect();
         }
+        scenario
+    }
+
+    /// Adds resharding to one of the other kinds. In some the store cannot be trusted, and no fault needs it to be.
+    fn draw_with_reshards(random: &mut Random) -> Self {
+        let copied = FIRST_SEED_WITH_COPIES;
+        let kind =
+            random.one_of([0, 0, copied, copied, FIRST_SEED_WITH_OLD_DISKS, FIRST_SEED_WITH_SLOW_STEPS]);
+        let mut scenario = Self::draw(kind, random);
+        let is_spoilt = !scenario.has_old_disks && random.chance(0.4);
+        if is_spoilt {
+            scenario.clients.retain(|client| !client.restores());
+            scenario.faults.retain(|fault| fault.harm == Harm::Time);
+            scenario.faults.extend(vec![SPOILT; 1 + scenario.faults.len() / 2]);
+        }
+        for index in 0..random.one_of([1, 1, 2]) {
+            let workload = if is_spoilt { RESHARD } else { random.one_of([RESHARD, RESHARD_AND_RESTORE]) };
+            let (run, habits) = (format!("divider-{index}"), Habits::draw(scenario.storm, None, random));
+            let workspace = scenario.workspaces[0].clone();
+            scenario.clients.push(Script { workload, workspace, run, habits });
+        }
+        scenario.clients.iter_mut().for_each(Script::expect_reshards);
         scenario
     }
 

@@ -18,6 +18,8 @@ pub struct Summary {
     pub faults: u64,
     /// The rollbacks that clients were told of.
     pub rollbacks: u64,
+    /// The reshards that succeeded.
+    pub reshards: u64,
     /// The longest that any call waited for its outcome.
     pub longest_wait: Duration,
     /// The time that passed in all the simulations.
@@ -33,6 +35,7 @@ impl Summary {
         self.steps += outcome.steps;
         self.faults += outcome.faults;
         self.rollbacks += outcome.rollbacks;
+        self.reshards += outcome.reshards;
         self.longest_wait = self.longest_wait.max(outcome.longest_wait);
         self.simulated += outcome.simulated;
         self.violations.extend(outcome.violation.map(|violation| (seed, violation)));

@@ -108,10 +108,8 @@ class Session(ABC):
         if not isinstance(checkpoint, Checkpoint | str):
             raise TypeError(f"restore takes one of session.checkpoints(), or its id, not {checkpoint!r}")
         counts = self._shard_counts(shards) if shards else None
-        loss = self._restore(checkpoint if isinstance(checkpoint, str) else checkpoint.id)
+        loss = self._restore(checkpoint if isinstance(checkpoint, str) else checkpoint.id, counts)
         self.acknowledge(loss)
-        if counts:
-            self._reshard(counts, is_restored=True)
         self._await_loads(progress)
         return loss
 
@@ -119,10 +117,11 @@ class Session(ABC):
         """Divides a variable into this many shards, keeping its value. Graphs must then declare it so.
 
         Its optimizer state goes with it: the variables named `NAME/...` that have the same rows and shards.
-        The workspace is saved in full and loaded again, so stop its other sessions' steps first.
+        The workspace is saved in full, and the new shards are loaded from that before the old ones go, so
+        there must be room for both. If they cannot be loaded, or another session writes the variable
+        meanwhile, it raises `CheckpointError` and nothing has changed.
         """
-        self._reshard(self._shard_counts({name_of(variable): shards}))
-        self._await_loads(progress)
+        self._reshard(self._shard_counts({name_of(variable): shards}), progress)
 
     def export(
         self,
@@ -243,14 +242,14 @@ class Session(ABC):
         """Calls `use` on the workspace after the session's earlier steps; and again, if that is cut short."""
 
     @abstractmethod
-    def _reshard(self, counts: dict[str, int], is_restored: bool = False) -> None: ...
+    def _reshard(self, counts: dict[str, int], progress: bool | None) -> None: ...
 
     @abstractmethod
     def _await_loads(self, progress: bool | None, until: Callable[[], bool] = bool) -> None:
         """Waits while any shard is being loaded, or `until` that says to stop."""
 
     @abstractmethod
-    def _restore(self, checkpoint_id: str) -> Loss: ...
+    def _restore(self, checkpoint_id: str, counts: dict[str, int] | None = None) -> Loss: ...
 
     @abstractmethod
     def _drop(self, name: str) -> None: ...

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import concurrent.futures
 import contextlib
 import functools
 import time
@@ -21,7 +22,7 @@ from stepwise._session.records import Checkpoint, Commit, Explanation, Result, V
 from stepwise._session.snapshot import Rows, Snapshot
 from stepwise._session.step import Committed
 from stepwise._session.trace import Trace
-from stepwise.errors import CheckpointError, Error, InvalidRequest, Loss, StepsLost
+from stepwise.errors import Error, InvalidRequest, Loss, StepsLost
 
 CHUNKS_IN_FLIGHT = 16
 LOADING_POLL_SECONDS = 0.1
@@ -137,22 +138,18 @@ class RemoteSession(Session):
         call._ask_to_stop = functools.partial(self._native.cancel, number)
         return call
 
-    def _restore(self, checkpoint_id: str) -> Loss:
-        return Loss.from_wire(self._connection.call({"Restore": checkpoint_id})[-1])
+    def _restore(self, checkpoint_id: str, counts: dict[str, int] | None = None) -> Loss:
+        onto = {"RestoreOnto": [checkpoint_id, list(counts.items())]} if counts else None
+        return Loss.from_wire(self._connection.call(onto or {"Restore": checkpoint_id})[-1])
 
     def _drop(self, name: str) -> None:
         self._connection.call({"DropVariable": name})
 
-    def _reshard(self, counts: dict[str, int], is_restored: bool = False) -> None:
-        request = {"Reshard": list(counts.items())}
-        if is_restored:
-            with contextlib.suppress(CheckpointError):
-                self._connection.call(request)
-                return
-        # The live shards are about to go, and they may be the only good copy of what an older part holds.
-        if any(counts.get(info.name) not in (None, len(info.homes)) for info in self.variables()):
-            self._connection.call("SaveInFull")
-        self._connection.call(request)
+    def _reshard(self, counts: dict[str, int], progress: bool | None) -> None:
+        call = self._connection.start({"Reshard": list(counts.items())})
+        while concurrent.futures.wait([call], LOADING_POLL_SECONDS).not_done:
+            self._await_loads(progress, until=call.done)
+        call.result()
 
     def _await_loads(self, progress: bool | None, until: Callable[[], bool] = bool) -> None:
         pause, (total, left) = 0.005, self._loading()

@@ -197,28 +197,26 @@ class SerialSession(Session):
         with self._turn() as interpreter:
             return use(_Held(interpreter))
 
-    def _reshard(self, counts: dict[str, int], is_restored: bool = False) -> None:
+    def _reshard(self, counts: dict[str, int], progress: bool | None) -> None:
         with self._turn() as interpreter:
-            changed = interpreter.copy()
-            for name, shards in counts.items():
-                changed.reshard(name, shards)
-            self._interpreter = changed
+            self._interpreter = _resharded(interpreter, counts)
 
     def _await_loads(self, progress: bool | None, until: Callable[[], bool] = bool) -> None:
         pass
 
-    def _restore(self, checkpoint_id: str) -> Loss:
-        with self._turn():
+    def _restore(self, checkpoint_id: str, counts: dict[str, int] | None = None) -> Loss:
+        with self._turn() as interpreter:
             if checkpoint_id not in self._saved:
                 raise CheckpointError(f"there is no checkpoint {checkpoint_id!r}, or it is no longer kept")
             checkpoint, variables, keys = self._saved[checkpoint_id]
+            now = {info.name: info for info in _variables(_resharded(interpreter, counts or {}))}
             undone = {key: done.step for key, done in self._keys.items() if keys.get(key) is not done}
             reason = f"checkpoint {checkpoint.id} was restored"
             loss = Loss(
                 len(self._losses) + 1, checkpoint.step, list(undone.values()), list(undone), True, reason
             )
             self._losses.append(loss)
-            now, restored = {info.name: info for info in _variables(self._interpreter)}, variables.copy()
+            restored = variables.copy()
             for info in _variables(restored):
                 if info.name in now and now[info.name].shape == info.shape:
                     restored.reshard(info.name, len(now[info.name].homes))
@@ -229,6 +227,13 @@ class SerialSession(Session):
         with self._turn() as interpreter:
             if not interpreter.drop_variable(name):
                 raise NoSuchVariable(f"the workspace has no variable {name!r}")
+
+
+def _resharded(interpreter: _core.Interpreter, counts: dict[str, int]) -> _core.Interpreter:
+    changed = interpreter.copy()
+    for name, shards in counts.items():
+        changed.reshard(name, shards)
+    return changed
 
 
 class _Held(Snapshot):

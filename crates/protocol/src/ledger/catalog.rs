@@ -10,7 +10,7 @@ use stepwise_planner::{Homes, Standbys, TaskId};
 
 use super::manifest::Serial;
 use crate::client::Checkpoint;
-use crate::control::Source;
+use crate::control::{Recipe, Source};
 use crate::{Part, StepId, VariableId, Version};
 
 /// What a variable was created as.
@@ -36,6 +36,14 @@ pub(crate) struct Entry {
     pub loaded: Version,
     /// The version whose value the base checkpoint holds, or the initializer if that lacks the variable.
     pub saved: Version,
+}
+
+/// The holders that a variable is to have, with another number of shards.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Division {
+    pub variable: VariableId,
+    pub homes: Homes,
+    pub standbys: Standbys,
 }
 
 /// A checkpoint.
@@ -80,9 +88,11 @@ impl Declaration {
         self.variable.sharding().range(shard).len() as u64 * self.row_bytes()
     }
 
-    /// Where a shard's values are, given how the variable was last saved.
-    pub fn source(&self, saved: Option<&SavedVariable>, shard: u32) -> Source {
-        self.source_of_rows(saved, self.variable.sharding().range(shard))
+    /// How to make a shard, given how the variable was last saved.
+    pub fn recipe(&self, saved: Option<&SavedVariable>, shard: u32) -> Recipe {
+        let (variable, rows) = (&self.variable, self.variable.sharding().range(shard));
+        let source = self.source_of_rows(saved, rows.clone());
+        Recipe { dtype: variable.dtype, shape: variable.shape.clone(), rows, source }
     }
 
     /// Parts are chosen by their rows, so it does not matter how many shards wrote them.
@@ -128,6 +138,11 @@ impl Entry {
 
     pub fn missing_copies(&self) -> u32 {
         self.standbys.iter().map(|standbys| self.copies.saturating_sub(1 + standbys.len() as u32)).sum()
+    }
+
+    pub fn divide(&mut self, Division { homes, standbys, .. }: &Division) {
+        Arc::make_mut(&mut self.declaration).variable.shards = homes.len() as u32;
+        (self.homes, self.standbys) = (homes.clone(), standbys.clone());
     }
 
     /// Gives shards new homes, when all their copies are gone.

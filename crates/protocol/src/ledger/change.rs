@@ -7,13 +7,13 @@ use stepwise_graph::GraphError;
 use stepwise_planner::{Homes, MachineId, TaskId};
 use stepwise_tensor::Tensor;
 
-use super::catalog::{Declaration, SavedState};
+use super::catalog::{Declaration, Division, SavedState};
 use super::history::{Request, Stretch};
 use super::manifest::Serial;
 use super::workspace::{Activity, Book};
 use super::{MachineEntry, Presence};
 use crate::client::{Allowance, CallId, SessionId, Subject};
-use crate::{ClusterId, Generation, ShardId, StepId, Term, VariableId, WorkspaceId};
+use crate::{ClusterId, Generation, ShardId, StepId, Term, VariableId, Version, WorkspaceId};
 
 /// One decision about the cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -67,8 +67,8 @@ pub(crate) enum Edit {
     /// How many copies a variable's shards should have.
     Copies(VariableId, u32),
     DropVariable(VariableId),
-    /// The variable now has one shard for each of these homes. A rollback follows, which loads them.
-    Reshard(VariableId, Homes),
+    /// The variable is now divided among these tasks. Its value is the base checkpoint's, under this version.
+    Reshard(Division, Version),
     Share(Vec<String>),
     BeginRun(String),
     Acknowledge(String, Generation),

@@ -246,11 +246,10 @@ impl WorkspaceState {
                 book.catalog.entry(*id).and_modify(|entry| entry.copies = *copies);
             }
             Edit::DropVariable(id) => drop(book.catalog.remove(id)),
-            Edit::Reshard(id, homes) => {
-                let entry = book.catalog.get_mut(id).expect("only a variable that exists is resharded");
-                Arc::make_mut(&mut entry.declaration).variable.shards = homes.len() as u32;
-                entry.homes.clone_from(homes);
-                entry.standbys = vec![Vec::new(); homes.len()];
+            Edit::Reshard(division, version) => {
+                let entry = book.catalog.get_mut(&division.variable).expect("only what exists is resharded");
+                entry.divide(division);
+                (entry.version, entry.loaded, entry.saved) = (*version, *version, *version);
             }
             Edit::Share(users) => book.shared.clone_from(users),
             Edit::BeginRun(name) => {

@@ -49,7 +49,7 @@ fn reported(call: &Call) -> &[Loss] {
 
 fn check_report(evidence: &Evidence, call: &Call) -> Verdict {
     let (losses, told) = (evidence.losses, reported(call));
-    let is_restore = matches!((&call.ask, call.reply()), (Ask::Restore(_), Some(_)));
+    let is_restore = matches!((&call.ask, call.reply()), (Ask::Restore(..), Some(_)));
     // An old disk may lack the record of a loss and no step. The same loss then happens again, in other words.
     let is_rewound = evidence.faults.iter().any(Fault::rewinds_log);
     let is_same = |one: &Loss, other: &Loss| {
@@ -66,7 +66,7 @@ fn check_report(evidence: &Evidence, call: &Call) -> Verdict {
             call.run
         );
     }
-    if let (Ask::Restore(checkpoint), true) = (&call.ask, is_restore) {
+    if let (Ask::Restore(checkpoint, _), true) = (&call.ask, is_restore) {
         let restored = told.last().map(|loss| loss.restored_step);
         require!(restored == Some(checkpoint.step), "losses", "{call} restored {restored:?}");
     }
@@ -85,8 +85,10 @@ fn check_report(evidence: &Evidence, call: &Call) -> Verdict {
 
 /// A call that began after anybody had heard of a loss must not succeed in ignorance of it.
 fn check_freshness(evidence: &Evidence, call: &Call) -> Verdict {
-    let is_guarded =
-        matches!(call.ask, Ask::Submit(_) | Ask::Pin | Ask::Read { .. } | Ask::Save | Ask::Restore(_));
+    let is_guarded = matches!(
+        call.ask,
+        Ask::Submit(_) | Ask::Pin | Ask::Read { .. } | Ask::Save | Ask::Reshard(_) | Ask::Restore(..)
+    );
     let next = evidence.losses.get(evidence.era(call)).filter(|_| is_guarded && call.reply().is_some());
     let Some(next) = next else { return Ok(()) };
     let knew = |other: &&&Call| {

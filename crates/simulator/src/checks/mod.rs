@@ -19,7 +19,7 @@ use stepwise_protocol::client::{Error, Reply};
 
 use self::evidence::Evidence;
 use crate::faults::Fault;
-use crate::history::Call;
+use crate::history::{Ask, Call};
 use crate::programs::Workspace;
 
 type Verdict = Result<(), Violation>;
@@ -72,6 +72,10 @@ pub fn check(workspace: &Workspace, history: &[Call], faults: &[Fault], has_resu
 pub fn count_steps(history: &[Call]) -> u64 {
     let steps = history.iter().filter_map(|call| Some((&call.workspace, call.step()?)));
     steps.collect::<BTreeSet<_>>().len() as u64
+}
+
+pub fn count_reshards(history: &[Call]) -> u64 {
+    history.iter().filter(|call| matches!(call.ask, Ask::Reshard(_)) && call.reply().is_some()).count() as u64
 }
 
 pub fn count_rollbacks(history: &[Call]) -> u64 {

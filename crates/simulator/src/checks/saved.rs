@@ -38,7 +38,7 @@ pub fn check(evidence: &Evidence) -> Verdict {
 fn is_deliberate(evidence: &Evidence, era: usize) -> bool {
     let loss = &evidence.losses[era];
     evidence.calls.iter().any(|call| {
-        matches!(&call.ask, Ask::Restore(checkpoint) if checkpoint.step == loss.restored_step)
+        matches!(&call.ask, Ask::Restore(checkpoint, _) if checkpoint.step == loss.restored_step)
             && evidence.era(call) == era
             && loss.exact
     })

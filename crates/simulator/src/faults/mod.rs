@@ -10,6 +10,7 @@ mod tasks;
 use std::time::Duration;
 
 pub use self::network::STRAND;
+pub use self::store::SPOILT;
 pub use self::tasks::POISON;
 use crate::Violation;
 use crate::checks::copies::could_lose_a_machine;

@@ -22,6 +22,16 @@ pub const SLOW: Fault =
 pub const DAMAGED: Fault =
     Fault { name: "damage parts", harm: Harm::Time, strike: |world, _| trouble(world, Trouble::Damaged) };
 
+/// No backup helps, so this costs only time while nothing needs loading from a checkpoint.
+pub const SPOILT: Fault = Fault {
+    name: "spoil parts for good",
+    harm: Harm::Time,
+    strike: |world, random| {
+        world.env.store.spoil_parts(|| random.chance(0.5));
+        trouble(world, Trouble::Spoiling)
+    },
+};
+
 fn trouble(world: &mut World, trouble: Trouble) -> Option<Blow> {
     if world.env.store.troubles.contains(&trouble) {
         return None;

@@ -12,13 +12,16 @@ mod towers;
 
 use stepwise_graph::{Initializer, Origin, Step, Variable};
 use stepwise_planner::Placer;
+use stepwise_protocol::client::VariableInfo;
 use stepwise_tensor::{DType, Tensor};
 
 use self::builder::Builder;
 use crate::over_the_wire;
 use crate::random::Random;
 
-const PROGRAMS: [fn(Builder, &mut Random) -> Program; 6] =
+type Build = fn(Builder, &mut Random) -> Program;
+
+const PROGRAMS: [Build; 6] =
     [ring::build, towers::build, exchange::build, tally::build, scribble::build, observe::build];
 
 /// The length of a row.
@@ -44,6 +47,8 @@ pub struct Workspace {
     pub name: String,
     pub variables: Vec<Variable>,
     pub programs: Vec<(Program, Placer)>,
+    /// What made each program, so that it can be made again for other numbers of shards.
+    recipes: Vec<(Build, Random)>,
     rows: usize,
     /// The share of steps that name a row which does not exist.
     bad_feeds: f64,
@@ -103,9 +108,11 @@ impl Workspace {
         for variable in variables.iter_mut().filter(|_| copied > 0.0 && random.chance(copied)) {
             variable.copies = 2;
         }
-        let program = |first: bool, random: &mut Random| {
+        let mut recipes = Vec::new();
+        let mut program = |first: bool, random: &mut Random| {
             // The first always writes.
             let build = PROGRAMS[random.within(0..=PROGRAMS.len() - 1 - usize::from(first))];
+            recipes.push((build, random.clone()));
             let mut program = build(Builder::new(&variables), random);
             program.step = over_the_wire(&program.step);
             let (anywhere, elsewhere) = (Placer::Random(random.bits()), Placer::Random(random.bits()));
@@ -116,6 +123,7 @@ impl Workspace {
             name,
             variables,
             programs,
+            recipes,
             rows,
             bad_feeds: random.one_of([0.0, 0.02, 0.1]),
             lethal_feeds: random.one_of([0.0, 0.0, 0.03]),
@@ -126,13 +134,31 @@ impl Workspace {
 
     /// Gives each run one program, and makes half of those slow.
     pub fn with_slow_steps(mut self, random: &mut Random) -> Self {
+        self.recipes.clear();
+        let mut make = |build: Build, random: &mut Random| {
+            self.recipes.push((build, random.clone()));
+            build(Builder::new(&self.variables), random)
+        };
         let slow = [dawdle::evaluate, dawdle::linger]
-            .map(|build| (build(Builder::new(&self.variables), random), Placer::Random(random.bits())));
-        let quick = [PROGRAMS[0], random.one_of(PROGRAMS)]
-            .map(|build| (build(Builder::new(&self.variables), random), Placer::Cost));
+            .map(|build| (make(build, random), Placer::Random(random.bits())));
+        let quick = [PROGRAMS[0], random.one_of(PROGRAMS)].map(|build| (make(build, random), Placer::Cost));
         self.programs = slow.into_iter().chain(quick).collect();
         self.programs.iter_mut().for_each(|(program, _)| program.step = over_the_wire(&program.step));
         Self { runs_specialize: true, ..self }
+    }
+
+    /// A program's step, declaring as many shards as the `existing` variables have.
+    pub fn step(&self, program: usize, existing: &[VariableInfo]) -> Step {
+        if existing.is_empty() {
+            return self.programs[program].0.step.clone();
+        }
+        let mut variables = self.variables.clone();
+        for variable in &mut variables {
+            let info = existing.iter().find(|info| info.name == variable.name);
+            variable.shards = info.map_or(variable.shards, |info| info.homes.len() as u32);
+        }
+        let (build, mut random) = self.recipes[program].clone();
+        build(Builder::new(&variables), &mut random).step
     }
 
     pub fn work(&self, run: &str, index: usize) -> Work {

@@ -37,6 +37,8 @@ pub struct Desk {
     random: Random,
     generation: Option<Generation>,
     compiled: BTreeMap<usize, CompiledId>,
+    /// As last listed. Steps declare the numbers of shards that these have.
+    variables: Vec<VariableInfo>,
     pending: BTreeMap<CallId, Ticket>,
     /// The steps that have failed without the workload's having looked yet.
     unnoticed: BTreeMap<Ticket, CallId>,
@@ -88,7 +90,10 @@ impl Desk {
             Ask::Move(request) => Request::Move(request.clone()),
             Ask::Drain(machine, draining) => Request::Drain(machine.clone(), *draining),
             Ask::Save => Request::Save,
-            Ask::Restore(checkpoint) => Request::Restore(checkpoint.id.clone()),
+            Ask::Restore(checkpoint, counts) if counts.is_empty() => Request::Restore(checkpoint.id.clone()),
+            Ask::Restore(checkpoint, counts) => Request::RestoreOnto(checkpoint.id.clone(), counts.clone()),
+            Ask::Reshard(counts) => Request::Reshard(counts.clone()),
+            Ask::Variables => Request::Variables,
             Ask::Acknowledge(generation) => Request::Acknowledge(*generation),
             Ask::History(after) => Request::History(*after),
             Ask::Losses => Request::Losses,
@@ -118,6 +123,7 @@ impl Caller {
             random,
             generation: None,
             compiled: BTreeMap::new(),
+            variables: Vec::new(),
             pending: BTreeMap::new(),
             unnoticed: BTreeMap::new(),
         };
@@ -140,8 +146,8 @@ impl Caller {
         let (desk, Script { workspace, run, .. }) = (&mut *self.desk(), &self.script);
         let id = match &ask {
             &Ask::Compile(program) => {
-                let (program, placer) = &workspace.programs[program];
-                desk.session.compile(desk.now, program.step.clone(), *placer).0
+                let step = workspace.step(program, &desk.variables);
+                desk.session.compile(desk.now, step, workspace.programs[program].1).0
             }
             Ask::Submit(work) | Ask::Misuse(work) => desk.session.submit(
                 desk.now,
@@ -198,6 +204,12 @@ impl Caller {
             let unnoticed: Vec<_> = self.desk().unnoticed.keys().copied().collect();
             for ticket in pending.into_iter().chain(unnoticed) {
                 let _ = self.wait(ticket).await;
+            }
+            if let Error::Graph(_) = error
+                && let Ok(Reply::Variables(variables)) = self.call(Ask::Variables).await
+            {
+                let mut desk = self.desk();
+                (desk.variables, desk.compiled) = (variables, BTreeMap::new());
             }
             if let Error::StepsLost(losses) = error {
                 let generation = losses.last().map(|loss| loss.generation).unwrap_or_default();

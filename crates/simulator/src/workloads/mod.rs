@@ -3,6 +3,7 @@
 mod audit;
 mod caller;
 mod fit;
+mod reshard;
 mod rewind;
 mod shuffle;
 mod tidy;
@@ -13,6 +14,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 pub use self::caller::Caller;
+pub use self::reshard::{RESHARD, RESHARD_AND_RESTORE};
 pub use self::shuffle::SHUFFLE;
 use crate::programs::Workspace;
 use crate::random::Random;
@@ -69,6 +71,15 @@ impl Habits {
 }
 
 impl Script {
+    /// A step that is refused for its numbers of shards fails alone, so a client that keeps its order waits for each.
+    pub fn expect_reshards(&mut self) {
+        self.habits.in_flight = 1;
+    }
+
+    pub fn restores(&self) -> bool {
+        self.workload.name == rewind::REWIND.name
+    }
+
     /// The client that comes last, and asks for the workspace's own account of itself.
     pub fn audit(workspace: Rc<Workspace>) -> Self {
         Self { workload: audit::AUDIT, run: "audit".into(), workspace, habits: Habits::default() }

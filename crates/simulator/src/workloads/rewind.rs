@@ -16,7 +16,7 @@ async fn rewind(caller: Caller) {
             if let Reply::Checkpoints(checkpoints) = caller.call(Ask::Checkpoints).await?
                 && let Some(checkpoint) = random.pick(&checkpoints).filter(|_| random.chance(0.5))
             {
-                caller.call(Ask::Restore(checkpoint)).await?;
+                caller.call(Ask::Restore(checkpoint, Vec::new())).await?;
             }
         }
         Ok(())

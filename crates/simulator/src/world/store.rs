@@ -25,6 +25,8 @@ pub enum Trouble {
     Slow,
     /// Some parts do not read back as they were written.
     Damaged,
+    /// Some of the parts that are saved now never will.
+    Spoiling,
 }
 
 enum Object {
@@ -41,7 +43,14 @@ pub struct Store {
 
 const FAILURE: &str = "the store did not answer";
 
+/// Where saves go. The parts elsewhere are first values.
+const SAVED: &str = "/parts/";
+
 impl Store {
+    pub fn spoil_parts(&mut self, mut is_chosen: impl FnMut() -> bool) {
+        self.objects.retain(|path, _| !(path.contains(SAVED) && is_chosen()));
+    }
+
     fn perform(&mut self, call: StoreCall) -> Result<StoreOutput, String> {
         Ok(match call {
             StoreCall::Create(..) | StoreCall::WritePart(..) if self.troubles.contains(&Trouble::Full) => {
@@ -83,7 +92,12 @@ impl Store {
             _ => self.parts_written,
         };
         let part = Part { path: path.clone(), span, bytes: piece.values.bytes().len() as u64, checksum };
-        self.objects.insert(path, Object::Part(part.clone(), piece));
+        let is_spoilt =
+            self.troubles.contains(&Trouble::Spoiling) && path.contains(SAVED) && checksum % 3 == 0;
+        self.objects.insert(
+            path,
+            if is_spoilt { Object::Bytes(Vec::new()) } else { Object::Part(part.clone(), piece) },
+        );
         part
     }
 

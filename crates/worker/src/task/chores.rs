@@ -5,7 +5,7 @@ use std::task::Poll;
 
 use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder, ChoreOutput};
 use stepwise_protocol::shard::Shard;
-use stepwise_protocol::{ChoreId, Part, Piece, Rows, ShardId, Version, WorkspaceId};
+use stepwise_protocol::{ChoreId, Epoch, Part, Piece, Rows, ShardId, Version, WorkspaceId};
 use stepwise_tensor::{Tensor, TensorError};
 
 use super::TaskOutput;
@@ -30,8 +30,14 @@ pub struct PartId {
 }
 
 enum Work {
-    Load(Load),
+    Load(Load, Destination),
     Save(Save),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Destination {
+    InUse,
+    Successor,
 }
 
 struct Job {
@@ -47,6 +53,8 @@ struct Job {
 pub(super) struct Chores {
     jobs: VecDeque<Job>,
     last_job: u64,
+    /// What [`Chore::LoadSuccessor`] has made. They outlive a leader, since the log may already count on them.
+    successors: Shards,
 }
 
 pub(super) fn invalid(error: TensorError) -> ChoreError {
@@ -74,18 +82,23 @@ impl Chores {
     pub(super) fn begin(&mut self, order: ChoreOrder, shards: &mut Shards, outputs: &mut Vec<TaskOutput>) {
         let ChoreOrder { id, workspace, shard, version, chore, .. } = order;
         let key = (workspace, shard);
-        let same_load =
-            |job: &&mut Job| matches!(job.work, Work::Load(_)) && (job.shard, job.version) == (key, version);
+        let same_load = |job: &&mut Job| {
+            matches!(job.work, Work::Load(_, Destination::InUse))
+                && (job.shard, job.version) == (key, version)
+        };
         let work = match chore {
             Chore::Copy(_) | Chore::CloseStream(_) => unreachable!("streams need no queue"),
             Chore::Read(rows) => return answer(&[id], &read(shards.get(&key), version, rows), outputs),
-            Chore::Load { .. } if shards.get(&key).is_some_and(|held| held.head() >= version) => {
+            Chore::Load(_) if shards.get(&key).is_some_and(|held| held.head() >= version) => {
                 return answer(&[id], &Ok(ChoreOutput::Loaded), outputs);
             }
-            Chore::Load { dtype, shape, rows, source } => match self.jobs.iter_mut().find(same_load) {
+            Chore::Load(recipe) => match self.jobs.iter_mut().find(same_load) {
                 Some(job) => return job.chores.push(id),
-                None => Load::new(dtype, shape, rows, source).map(Work::Load),
+                None => Load::new(recipe).map(|load| Work::Load(load, Destination::InUse)),
             },
+            Chore::LoadSuccessor(recipe) => {
+                Load::new(recipe).map(|load| Work::Load(load, Destination::Successor))
+            }
             Chore::Save { prefix, since } => {
                 self.abandon_saves(key);
                 let held = shards.get_mut(&key).filter(|held| held.holds(version)).ok_or(ChoreError::Gone);
@@ -116,11 +129,26 @@ impl Chores {
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.jobs.is_empty()
+        self.jobs.is_empty() && self.successors.is_empty()
     }
 
     pub(super) fn clear(&mut self) {
         self.jobs.clear();
+    }
+
+    /// Puts to use the successors from earlier epochs that are named in `versions`, and drops the others.
+    pub(super) fn settle_successors(
+        &mut self,
+        (workspace, epoch): (WorkspaceId, Epoch),
+        versions: &BTreeMap<ShardId, Version>,
+        shards: &mut Shards,
+    ) {
+        let is_over = |owner, version: Version| owner == workspace && version.epoch < epoch;
+        self.jobs.retain(|job| {
+            !matches!(job.work, Work::Load(_, Destination::Successor)) || !is_over(job.shard.0, job.version)
+        });
+        let settled = self.successors.extract_if(.., |(owner, _), shard| is_over(*owner, shard.head()));
+        shards.extend(settled.filter(|((_, id), shard)| versions.get(id) == Some(&shard.head())));
     }
 
     /// Gives up the workspace's loads of anything but these versions.
@@ -131,8 +159,9 @@ impl Chores {
         outputs: &mut Vec<TaskOutput>,
     ) {
         self.jobs.retain(|Job { chores, shard: (owner, shard), version, work, .. }| {
-            let keep =
-                *owner != workspace || !matches!(work, Work::Load(_)) || versions.get(shard) == Some(version);
+            let keep = *owner != workspace
+                || !matches!(work, Work::Load(_, Destination::InUse))
+                || versions.get(shard) == Some(version);
             if !keep {
                 answer(chores, &Err(ChoreError::Gone), outputs);
             }
@@ -149,7 +178,7 @@ impl Chores {
     }
 
     pub(super) fn part_read(&mut self, id: PartId, outcome: Result<Piece, ChoreError>) {
-        if let Some(Job { work: Work::Load(load), .. }) =
+        if let Some(Job { work: Work::Load(load, _), .. }) =
             self.jobs.iter_mut().find(|job| job.number == id.job)
         {
             load.arrived(id.position, outcome);
@@ -167,7 +196,7 @@ impl Chores {
     fn first_ready(&self) -> Option<usize> {
         let (mut saves, mut bytes) = (0, 0);
         self.jobs.iter().position(|job| match &job.work {
-            Work::Load(load) => load.is_ready(),
+            Work::Load(load, _) => load.is_ready(),
             Work::Save(save) => {
                 (saves, bytes) = (saves + 1, bytes + save.piece_bytes);
                 (saves == 1 || saves <= MOST_SAVES_AT_ONCE && bytes <= SMALL_SAVES_BYTES) && save.is_ready()
@@ -185,7 +214,8 @@ impl Chores {
         let Job { number, chores, shard, version, work } = &mut self.jobs[position];
         let progress = match work {
             Work::Save(save) => save.advance(*number, shards.get(shard), *version, outputs),
-            Work::Load(load) => load.advance(*number, outputs).map_ok(|(first_row, value)| {
+            Work::Load(load, destination) => load.advance(*number, outputs).map_ok(|(first_row, value)| {
+                let shards = if *destination == Destination::InUse { shards } else { &mut self.successors };
                 if shards.get(shard).is_none_or(|held| held.head() < *version) {
                     shards.insert(*shard, Shard::new(first_row, value, *version));
                 }
@@ -193,7 +223,7 @@ impl Chores {
             }),
         };
         let Poll::Ready(outcome) = progress else {
-            if let Work::Load(load) = work
+            if let Work::Load(load, _) = work
                 && let Some(done) = load.take_news()
             {
                 outputs.extend(chores.iter().map(|&chore| TaskOutput::Agent(FromTask::Loading(chore, done))));
@@ -202,6 +232,7 @@ impl Chores {
         };
         let job = self.jobs.remove(position)?;
         answer(&job.chores, &outcome, outputs);
-        (outcome == Ok(ChoreOutput::Loaded)).then_some((job.shard.0, job.shard.1, job.version))
+        let is_in_use = matches!(job.work, Work::Load(_, Destination::InUse)) && outcome.is_ok();
+        is_in_use.then_some((job.shard.0, job.shard.1, job.version))
     }
 }

@@ -5,9 +5,9 @@ use std::ops::Range;
 use std::sync::Mutex;
 use std::task::Poll;
 
-use stepwise_protocol::control::{ChoreError, Source};
+use stepwise_protocol::control::{ChoreError, Recipe, Source};
 use stepwise_protocol::{Part, Piece, Rows};
-use stepwise_tensor::{DType, Tensor};
+use stepwise_tensor::Tensor;
 
 use super::TaskOutput;
 use super::chores::{PartId, SLICE_BYTES, invalid};
@@ -34,10 +34,7 @@ pub(super) struct Load {
 
 impl Load {
     pub(super) fn new(
-        dtype: DType,
-        whole_shape: Vec<usize>,
-        rows: Range<usize>,
-        mut source: Source,
+        Recipe { dtype, shape: whole_shape, rows, mut source }: Recipe,
     ) -> Result<Self, ChoreError> {
         let mut shape = whole_shape.clone();
         shape.first_mut().into_iter().for_each(|length| *length = rows.len());

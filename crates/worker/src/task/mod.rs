@@ -186,6 +186,7 @@ impl Task {
             return;
         }
         let versions: std::collections::BTreeMap<_, _> = wanted.iter().copied().collect();
+        self.chores.settle_successors((workspace, epoch), &versions, &mut self.shards);
         self.shards.retain(|(owner, id), shard| match versions.get(id) {
             _ if *owner != workspace => true,
             // Within an epoch nothing is undone, and launches may have overtaken this message.

@@ -5,7 +5,7 @@ use stepwise_tensor::Tensor;
 
 use super::world::{Client, PARAMETER, World, adding, seconds};
 use crate::client::{Checkpoint, CompiledId, Error, Loss, Reply, Request};
-use crate::control::{Chore, Report, Source};
+use crate::control::{Chore, Recipe, Report, Source};
 use crate::{Epoch, Ledger, StepId, StepKey, WorkspaceId};
 
 fn save(world: &mut World, client: &mut Client) -> Checkpoint {
@@ -169,7 +169,8 @@ fn a_large_initializer_stays_out_of_the_log_and_each_shard_gets_its_own_rows() {
     let step = adding("large", Tensor::from_slice(&[100_000], &vec![7i64; 100_000]).unwrap(), 100_000);
     world.call(&mut client, Request::Compile(CompiledId(1), Box::new(step), Placer::Cost)).unwrap();
     assert!(postcard::to_stdvec(&world.ledger).unwrap().len() < 10_000);
-    let Chore::Load { rows, source: Source::Parts(parts), .. } = &world.chores.last().unwrap().chore else {
+    let Chore::Load(Recipe { rows, source: Source::Parts(parts), .. }) = &world.chores.last().unwrap().chore
+    else {
         panic!("it was not loaded from the store")
     };
     assert_eq!(parts.iter().map(|part| &part.span).collect::<Vec<_>>(), [rows]);

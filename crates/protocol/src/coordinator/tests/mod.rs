@@ -4,5 +4,6 @@ mod checkpoints;
 mod faults;
 mod long_steps;
 mod order;
+mod resharding;
 mod sharing;
 mod world;

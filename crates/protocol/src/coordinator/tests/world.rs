@@ -11,7 +11,8 @@ use stepwise_tensor::{DType, Tensor};
 
 use crate::client::{CallId, CompiledId, Error, Open, Reply, Request, SessionId, Submit};
 use crate::control::{
-    Chore, ChoreError, ChoreOrder, ChoreOutput, Command, Health, Join, NewEpoch, Report, Source, TaskHealth,
+    Chore, ChoreError, ChoreOrder, ChoreOutput, Command, Health, Join, NewEpoch, Recipe, Report, Source,
+    TaskHealth,
 };
 use crate::coordinator::{
     ConnectionId, Coordinator, Effect, Input, Leadership, Settings, StoreCall, StoreOutput, TICK,
@@ -434,12 +435,17 @@ impl World {
         self.chores.push(order.clone());
         let ChoreOrder { id, shard, version, chore, .. } = order;
         let outcome = match chore {
-            Chore::Load { source: Source::Parts(ref parts), .. }
+            Chore::Load(Recipe { source: Source::Parts(ref parts), .. })
+            | Chore::LoadSuccessor(Recipe { source: Source::Parts(ref parts), .. })
                 if let Some(part) = parts.iter().find(|part| !self.store.contains_key(&part.path)) =>
             {
                 Err(ChoreError::Damaged(format!("{} is missing", part.path)))
             }
-            Chore::Load { .. } => {
+            Chore::LoadSuccessor(_) => {
+                self.agents[machine].versions.entry(shard).or_default().insert(version);
+                Ok(ChoreOutput::Loaded)
+            }
+            Chore::Load(_) => {
                 self.agents[machine].versions.insert(shard, [version].into());
                 Ok(ChoreOutput::Loaded)
             }

@@ -26,7 +26,7 @@ pub(super) use self::faults::Fault;
 use self::faults::Witness;
 use self::monitoring::{Meter, Tracing};
 use self::plans::{Plans, Uploads};
-use self::shards::{Copies, Moves, Shards, Streams};
+use self::shards::{Copies, Moves, Shards, Streams, Successors};
 use self::snapshots::{Errands, Publisher, Reads, Save};
 use self::steps::{Keys, Order, Session};
 use super::context::Context;
@@ -56,6 +56,8 @@ pub(super) struct Workspace {
     reads: Reads,
     /// Only the first is being written.
     saves: VecDeque<Save>,
+    /// The new shards that are loading from it, if it is for a reshard.
+    successors: Option<Successors>,
     publisher: Publisher,
     meter: Meter,
     witness: Witness,
@@ -84,6 +86,7 @@ impl Workspace {
             errands: Errands::default(),
             reads: Reads::default(),
             saves: VecDeque::new(),
+            successors: None,
             meter: Meter::default(),
             publisher: Publisher::new(cx.now),
             witness: Witness::default(),
@@ -146,6 +149,9 @@ impl Workspace {
         chore: ChoreId,
         outcome: Result<ChoreOutput, ChoreError>,
     ) {
+        if let Some(successors) = self.successors.as_mut().filter(|successors| successors.awaits(chore)) {
+            return successors.load_ended(chore, outcome.err());
+        }
         match self.shards.loads.remove(&chore) {
             Some(copy) => self.shards.load_ended(copy, outcome.err(), cx.now),
             None if self.streams.awaits(chore) => self.streams.pass_ended(chore, outcome.err()),
@@ -166,6 +172,7 @@ impl Workspace {
         let error = Error::Invalid("the workspace has been dropped".into());
         self.abort(cx);
         self.close_streams(cx);
+        self.dismiss_successors(cx);
         let mut callers = self.plans.abandon_compiles();
         callers.extend(self.sessions.values().flat_map(|session| &session.queue).map(|item| item.caller));
         callers.extend(self.saves.iter().map(|save| save.caller));

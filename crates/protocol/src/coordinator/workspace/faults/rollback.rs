@@ -74,6 +74,7 @@ impl Workspace {
         // Rule: a rollback voids the checkpoints under way.
         self.errands.clear(cx);
         self.close_streams(cx);
+        self.dismiss_successors(cx);
         self.void_saves(cx, is_loss);
         self.void_reads(cx, is_loss);
         if is_loss {

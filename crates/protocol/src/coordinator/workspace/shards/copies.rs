@@ -96,19 +96,6 @@ impl Workspace {
         self.copies.unsettled_since = Some(cx.now);
     }
 
-    /// Gives a standby to each shard that lacks one, just before a rollback has them all loaded.
-    pub(super) fn name_standbys(&mut self, cx: &mut Context) {
-        let book = cx.book(self.id);
-        let alone = shards(book).filter(|(shard, it)| it.copies > 1 && it.holders(shard.index).count() == 1);
-        let (shards, vacancies): (Vec<_>, Vec<_>) =
-            alone.map(|(shard, _)| (shard, vacancy(book, shard))).unzip();
-        let tasks = place_copies(&vacancies, &cx.hosts());
-        let homes: Vec<_> = vacancies.iter().map(|vacancy| vacancy.holders[0]).collect();
-        for ((shard, home), task) in shards.into_iter().zip(homes).zip(tasks) {
-            cx.edit(self.id, Edit::Holders(shard, [home].into_iter().chain(task).collect()));
-        }
-    }
-
     /// The holders that are left, if some are dead. None is given up unless one that stays is known to be sound.
     fn survivors(&self, cx: &Context, shard: ShardId, holders: &[TaskId]) -> Option<Vec<TaskId>> {
         let sound = holders.iter().filter(|&&task| self.is_sound(cx, shard, task));

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use stepwise_planner::TaskId;
 
+use super::Successors;
 use super::states::{Holding, State};
 use crate::client::Error;
 use crate::control::{Chore, ChoreError, ChoreOrder, Command};
@@ -22,6 +23,7 @@ impl Workspace {
         {
             *done = thousandths.min(999);
         }
+        self.successors.iter_mut().for_each(|successors| successors.load_progressed(chore, thousandths));
     }
 
     /// What is left of the loads that can go ahead. One that has failed, or whose task is away, is not counted.
@@ -36,7 +38,8 @@ impl Workspace {
             };
             Some(entry.declaration.shard_bytes(shard.index).saturating_mul(1000 - done).div_ceil(1000))
         };
-        self.shards.states.iter().filter_map(left).sum()
+        let successors = self.successors.as_ref().map(Successors::loading_bytes);
+        self.shards.states.iter().filter_map(left).chain(successors).sum()
     }
 
     pub fn load_shards(&mut self, cx: &mut Context) {
@@ -134,14 +137,8 @@ impl Workspace {
             self.shards.any_missing = true;
             return;
         }
-        let variable = &entry.declaration.variable;
         let saved = book.base().and_then(|base| base.variables.get(&shard.variable));
-        let load = Chore::Load {
-            dtype: variable.dtype,
-            shape: variable.shape.clone(),
-            rows: variable.sharding().range(shard.index),
-            source: entry.declaration.source(saved, shard.index),
-        };
+        let load = Chore::Load(entry.declaration.recipe(saved, shard.index));
         let chore = self.give_chore(cx, task, (shard, entry.version), |_| load);
         self.shards.loads.insert(chore, (shard, task));
         self.shards.states.insert((shard, task), State::Loading(0));

@@ -1,21 +1,72 @@
 //! Changes how many shards a variable has.
 //!
-//! Parts are named by their rows, so a checkpoint loads onto any number of shards. Resharding is therefore a
-//! rollback that loses nothing, and has no states or failures of its own.
+//! Parts are named by their rows, so a save loads onto any number of shards. A reshard saves, has tasks load the new
+//! shards from that save beside the old ones, and only then records both the checkpoint and the change. Until that
+//! record the log knows nothing of it, so whatever goes wrong leaves the old shards as they were.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use stepwise_graph::Variable;
-use stepwise_planner::{Cluster, Homes, place_shards};
+use stepwise_planner::TaskId;
 
-use crate::VariableId;
+use super::divisions::{OldShards, changes, divide};
 use crate::client::{Error, Reply, SessionId};
+use crate::control::{Chore, ChoreError};
 use crate::coordinator::context::Context;
 use crate::coordinator::outbox::Caller;
 use crate::coordinator::wait::Wait;
 use crate::coordinator::workspace::Workspace;
 use crate::coordinator::workspace::plans::await_parameter_tasks;
-use crate::ledger::catalog::Declaration;
+use crate::coordinator::workspace::snapshots::Purpose;
+use crate::ledger::catalog::{Division, SavedState};
 use crate::ledger::change::Edit;
-use crate::ledger::workspace::Book;
+use crate::{ChoreId, Epoch, ShardId, StreamId, VariableId, Version};
+
+/// The new shards of a reshard, before they take the old ones' place. Tasks keep them for one epoch.
+#[derive(Debug)]
+pub struct Successors {
+    epoch: Epoch,
+    divisions: Vec<Division>,
+    /// Those that have not ended.
+    loads: BTreeMap<ChoreId, Load>,
+    /// Their entries in [`Context::incoming`].
+    reservations: Vec<StreamId>,
+    failure: Option<ChoreError>,
+}
+
+#[derive(Debug)]
+struct Load {
+    task: TaskId,
+    bytes: u64,
+    thousandths: u16,
+}
+
+impl Successors {
+    pub fn awaits(&self, chore: ChoreId) -> bool {
+        self.loads.contains_key(&chore)
+    }
+
+    pub fn load_progressed(&mut self, chore: ChoreId, thousandths: u16) {
+        self.loads.entry(chore).and_modify(|load| load.thousandths = thousandths.min(999));
+    }
+
+    pub fn load_ended(&mut self, chore: ChoreId, failure: Option<ChoreError>) {
+        self.loads.remove(&chore);
+        self.failure = self.failure.take().or(failure);
+    }
+
+    pub fn loading_bytes(&self) -> u64 {
+        let left = |load: &Load| load.bytes.saturating_mul(u64::from(1000 - load.thousandths)).div_ceil(1000);
+        self.loads.values().map(left).sum()
+    }
+
+    /// Only steps write later tickets in this epoch, and no rollback began it, so the version names nothing else.
+    /// It keeps the old ticket, by which saves and reads have pinned the value.
+    fn version(&self, old: Version) -> Version {
+        Version { epoch: self.epoch, ..old }
+    }
+}
 
 impl Workspace {
     /// Repeating it changes nothing, so it need not be remembered.
@@ -24,68 +75,169 @@ impl Workspace {
         cx: &mut Context,
         session: SessionId,
         caller: Caller,
-        counts: &[(String, u32)],
+        counts: Vec<(String, u32)>,
     ) -> Result<(), Error> {
         self.check_losses(cx, session)?;
-        let book = cx.book(self.id);
-        let moves = new_homes(book, counts, cx.cluster())?;
-        if !moves.is_empty() {
-            if book.head != book.saved_step() {
-                let why = "steps have committed since the last checkpoint, and resharding would undo them";
-                return Err(Error::Checkpoint(why.into()));
-            }
-            if let Err(Wait::Trouble(_, why)) = await_parameter_tasks(cx) {
-                return Err(Error::Unavailable(why));
-            }
-            let base = book.base;
-            moves.into_iter().for_each(|(id, homes)| cx.edit(self.id, Edit::Reshard(id, homes)));
-            self.name_standbys(cx);
-            self.roll_back(cx, base, None);
+        let changed = changes(cx.book(self.id), &counts)?;
+        if changed.is_empty() {
+            self.publisher.reply_when_published(cx, self.id, caller, Reply::Done);
+            return Ok(());
         }
-        self.publisher.reply_when_published(cx, self.id, caller, Reply::Done);
+        // What cannot fit is refused before anything is written.
+        self.lay_out_shards(cx, &changed, OldShards::Kept)?;
+        self.save(cx, session, caller, Purpose::Reshard(counts))
+    }
+
+    /// Changes the counts at once. The rollback to `checkpoint` must come next: it gives up the old shards anyway.
+    pub fn divide_for_restore(
+        &mut self,
+        cx: &mut Context,
+        checkpoint: &SavedState,
+        counts: &[(String, u32)],
+    ) -> Result<(), Error> {
+        for (id, saved) in &checkpoint.variables {
+            let name = &saved.declaration.variable.name;
+            if counts.iter().any(|(asked, _)| asked == name) && !cx.book(self.id).catalog.contains_key(id) {
+                let why =
+                    format!("'{name}' has been dropped since that checkpoint; restore first, then reshard");
+                return Err(Error::Invalid(why));
+            }
+        }
+        let changed = changes(cx.book(self.id), counts)?;
+        for division in self.lay_out_shards(cx, &changed, OldShards::Dropped)? {
+            cx.edit(self.id, Edit::Reshard(division, Version::default()));
+        }
         Ok(())
     }
-}
 
-/// Homes for the variables whose counts differ. Those that shared their tasks go on doing so if they can.
-fn new_homes(
-    book: &Book,
-    counts: &[(String, u32)],
-    mut cluster: Cluster,
-) -> Result<Vec<(VariableId, Homes)>, Error> {
-    let mut changed = Vec::new();
-    for (name, shards) in counts {
-        let (id, entry) =
-            book.variable(name).ok_or_else(|| Error::Invalid(format!("there is no variable '{name}'")))?;
-        let variable = Variable { shards: *shards, ..entry.declaration.variable.clone() };
-        variable.check().map_err(Error::Graph)?;
-        if *shards != entry.declaration.variable.shards && changed.iter().all(|(other, _)| *other != id) {
-            charge(&mut cluster, &entry.declaration, &entry.homes, u64::saturating_sub);
-            changed.push((id, Declaration { variable, first_value: None }));
+    /// Goes on with the reshard that the first save was `written` for. Gives its outcome once it has one.
+    pub fn advance_reshard(
+        &mut self,
+        cx: &mut Context,
+        written: Arc<SavedState>,
+        counts: &[(String, u32)],
+    ) -> Option<Result<(), Error>> {
+        self.end_broken_epoch(cx);
+        let Err(wait) = self.load_successors(cx, &written, counts) else {
+            self.record_checkpoint(cx, written);
+            self.promote_successors(cx);
+            return Some(Ok(()));
+        };
+        self.note_wait(cx, &wait);
+        let error = self.saves[0].patience.bear(wait, cx)?;
+        if self.dismiss_successors(cx).is_some() {
+            self.end_epoch(cx);
+        }
+        Some(Err(error))
+    }
+
+    /// Stops waiting for the new shards. Their tasks let them go when the epoch ends.
+    pub fn dismiss_successors(&mut self, cx: &mut Context) -> Option<Successors> {
+        let successors = self.successors.take()?;
+        successors.loads.keys().for_each(|chore| _ = cx.chores.remove(chore));
+        successors.reservations.iter().for_each(|id| _ = cx.incoming.remove(id));
+        Some(successors)
+    }
+
+    /// Succeeds once every copy of every new shard holds its variable's present value.
+    ///
+    /// Rule: the old shards are given up only when the new ones have loaded.
+    fn load_successors(
+        &mut self,
+        cx: &mut Context,
+        written: &SavedState,
+        counts: &[(String, u32)],
+    ) -> Result<(), Wait> {
+        let state = cx.state(self.id);
+        let changed = changes(&state.book, counts).map_err(Wait::Hopeless)?;
+        for (id, variable) in &changed {
+            if written.variables.get(id).is_none_or(|saved| saved.version != state.book.catalog[id].version) {
+                let why = format!("a step wrote '{}' while it was being resharded", variable.name);
+                return Err(Wait::Hopeless(Error::Checkpoint(why)));
+            }
+        }
+        let Some(successors) = &self.successors else {
+            let divisions = self.lay_out_shards(cx, &changed, OldShards::Kept).map_err(Wait::Hopeless)?;
+            self.begin_loading(cx, written, divisions);
+            return if changed.is_empty() { Ok(()) } else { Err(Wait::Busy) };
+        };
+        if successors.epoch != state.epoch {
+            self.dismiss_successors(cx);
+            Err(Wait::Trouble(cx.now, "the reshard was interrupted by one failure after another".into()))
+        } else if let Some(error) = &successors.failure {
+            let why = format!("the new shards could not be loaded, so the old ones stay: {error}");
+            Err(Wait::Hopeless(Error::Checkpoint(why)))
+        } else if let Some(load) = successors.loads.values().find(|load| cx.outage(load.task).is_some()) {
+            Err(Wait::Trouble(cx.now, format!("{} cannot be reached", cx.task_name(load.task))))
+        } else if successors.loads.is_empty() {
+            Ok(())
+        } else {
+            Err(Wait::Busy)
         }
     }
-    let mut moves = Vec::<(VariableId, Homes)>::new();
-    for (id, declaration) in changed {
-        if cluster.tasks.is_empty() {
-            return Err(Error::Unavailable("no task is up to hold the shards".into()));
-        }
-        let unplaced = vec![None; declaration.variable.shards as usize];
-        let beside = moves.iter().find(|(other, homes)| {
-            homes.len() == unplaced.len() && book.catalog[other].homes == book.catalog[&id].homes
-        });
-        let homes =
-            place_shards(&declaration.variable, &unplaced, beside.map(|(_, homes)| &homes[..]), &cluster)
-                .map_err(Error::Placement)?;
-        charge(&mut cluster, &declaration, &homes, u64::saturating_add);
-        moves.push((id, homes));
-    }
-    Ok(moves)
-}
 
-fn charge(cluster: &mut Cluster, declaration: &Declaration, homes: &Homes, apply: fn(u64, u64) -> u64) {
-    for (shard, home) in (0..).zip(homes) {
-        if let Some(task) = cluster.tasks.iter_mut().find(|task| task.id == *home) {
-            task.used_bytes = apply(task.used_bytes, declaration.shard_bytes(shard));
+    fn lay_out_shards(
+        &self,
+        cx: &Context,
+        changed: &[(VariableId, Variable)],
+        old_shards: OldShards,
+    ) -> Result<Vec<Division>, Error> {
+        if changed.is_empty() {
+            return Ok(Vec::new());
         }
+        if let Err(Wait::Trouble(_, why)) = await_parameter_tasks(cx) {
+            return Err(Error::Unavailable(why));
+        }
+        let book = cx.book(self.id);
+        divide(cx, book, changed, old_shards).map_err(|error| match error {
+            Error::Placement(_) if divide(cx, book, changed, OldShards::Dropped).is_ok() => {
+                Error::Placement(changed[0].1.blame(
+                    "there is no room for its new shards beside the old ones. Add tasks, or give up the old ones \
+                     first with `session.restore(session.save(), shards=...)`",
+                ))
+            }
+            error => error,
+        })
+    }
+
+    fn begin_loading(&mut self, cx: &mut Context, written: &SavedState, divisions: Vec<Division>) {
+        self.end_epoch(cx);
+        let (epoch, (loads, reservations, failure)) = (cx.state(self.id).epoch, Default::default());
+        let mut successors = Successors { epoch, divisions: divisions.clone(), loads, reservations, failure };
+        for division in &divisions {
+            let (variable, mut entry) =
+                (division.variable, cx.book(self.id).catalog[&division.variable].clone());
+            entry.divide(division);
+            for (index, task) in entry.holdings() {
+                let recipe = entry.declaration.recipe(written.variables.get(&variable), index);
+                let shard = (ShardId { variable, index }, successors.version(entry.version));
+                let chore = self.give_chore(cx, task, shard, |_| Chore::LoadSuccessor(recipe));
+                let (bytes, id) = (
+                    entry.declaration.shard_bytes(index),
+                    StreamId(cx.leadership.seed.wrapping_add(chore.0)),
+                );
+                successors.loads.insert(chore, Load { task, bytes, thousandths: 0 });
+                successors.reservations.push(id);
+                cx.incoming.insert(id, (task, bytes));
+            }
+        }
+        self.successors = Some(successors);
+    }
+
+    /// The next epoch names the new shards and not the old. One whose task has lost it meanwhile is loaded again.
+    fn promote_successors(&mut self, cx: &mut Context) {
+        let successors = self.dismiss_successors(cx).expect("they have loaded");
+        self.close_streams(cx);
+        for division in &successors.divisions {
+            let (variable, entry) = (division.variable, &cx.book(self.id).catalog[&division.variable]);
+            let (old, new) = (entry.version, successors.version(entry.version));
+            entry.holdings().for_each(|(index, task)| self.shards.forget(ShardId { variable, index }, task));
+            cx.edit(self.id, Edit::Reshard(division.clone(), new));
+            self.redirect_reads(cx, variable, old, new);
+            // Those behind this one are of the same value, since nothing has written it.
+            self.saves.iter_mut().for_each(|save| _ = save.cut.follow(variable, old, new));
+        }
+        self.plans.check_variables(cx.book(self.id));
+        self.end_epoch(cx);
     }
 }

@@ -72,6 +72,11 @@ impl Cut {
         renewed.versions.retain(|id, _| self.versions.contains_key(id));
         std::mem::replace(self, renewed).head == state.book.head
     }
+
+    /// Follows a reshard, which gave a value a new version. Says whether the state that this cut names is still there.
+    pub fn follow(&mut self, variable: VariableId, old: Version, new: Version) -> bool {
+        self.versions.get_mut(&variable).is_none_or(|version| std::mem::replace(version, new) == old)
+    }
 }
 
 impl Errands {

@@ -11,4 +11,4 @@ mod saves;
 pub(super) use self::errands::Errands;
 pub(super) use self::publisher::Publisher;
 pub(super) use self::reads::Reads;
-pub(super) use self::saves::{Extent, Save};
+pub(super) use self::saves::{Purpose, Save};

@@ -15,7 +15,7 @@ use crate::coordinator::outbox::Caller;
 use crate::coordinator::wait::Patience;
 use crate::coordinator::workspace::Workspace;
 use crate::ledger::catalog::Entry;
-use crate::{Rows, ShardId, StepId, VariableId};
+use crate::{Rows, ShardId, StepId, VariableId, Version};
 
 const SNAPSHOTS: usize = 256;
 const READS: usize = 1024;
@@ -154,6 +154,22 @@ impl Workspace {
         self.reads.snapshots.retain(|_, snapshot| snapshot.connection != connection);
         let reads = self.reads.under_way.extract_if(.., |read| read.caller.connection == connection);
         reads.filter_map(|read| read.errand).for_each(|errand| self.errands.cancel(cx, errand));
+    }
+
+    /// Follows a reshard. The new shards have no past, so only reads of the variable's present value go on.
+    pub fn redirect_reads(&mut self, cx: &mut Context, variable: VariableId, old: Version, new: Version) {
+        self.reads.snapshots.retain(|_, snapshot| snapshot.cut.follow(variable, old, new));
+        self.reads.under_way.retain_mut(|read| {
+            if read.variable != variable {
+                return true;
+            }
+            read.errand.take().inspect(|&errand| self.errands.cancel(cx, errand));
+            let goes_on = read.cut.follow(variable, old, new);
+            if !goes_on {
+                cx.out.refuse(read.caller, snapshot_gone());
+            }
+            goes_on
+        });
     }
 
     /// Follows a rollback. Reads of the very state that it brought back go on.

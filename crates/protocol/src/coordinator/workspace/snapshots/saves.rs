@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::errands::{Cut, ErrandId, Leg};
-use crate::client::{Error, Reply, SessionId};
+use crate::client::{Checkpoint, Error, Reply, SessionId};
 use crate::control::{Chore, ChoreOutput};
 use crate::coordinator::context::Context;
 use crate::coordinator::outbox::Caller;
@@ -19,24 +19,25 @@ use crate::{ShardId, VariableId};
 /// Each waiting save holds a pin, which costs the shards memory.
 const SAVES_WAITING: usize = 64;
 
-/// How much of each shard a save writes.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Extent {
-    /// What the base checkpoint lacks.
-    Changes,
-    /// All of it, since parts written earlier may have been damaged since.
-    Whole,
+#[derive(Debug)]
+pub enum Purpose {
+    /// It writes only what the base checkpoint lacks.
+    Checkpoint,
+    /// The named variables are to have that many shards. It writes everything, and so rests on no older part.
+    Reshard(Vec<(String, u32)>),
 }
 
 #[derive(Debug)]
 pub struct Save {
     session: SessionId,
-    extent: Extent,
+    purpose: Purpose,
     pub caller: Caller,
     pub cut: Cut,
-    patience: Patience,
+    pub patience: Patience,
     /// Once it has begun: the serial number that names its parts, and their writing.
     pub writing: Option<(Serial, ErrandId)>,
+    /// What it wrote, while a reshard loads from that. It is no checkpoint until it has been read back.
+    written: Option<Arc<SavedState>>,
 }
 
 impl Workspace {
@@ -45,31 +46,24 @@ impl Workspace {
         cx: &mut Context,
         session: SessionId,
         caller: Caller,
-        extent: Extent,
+        purpose: Purpose,
     ) -> Result<(), Error> {
         self.check_losses(cx, session)?;
         if self.saves.len() >= SAVES_WAITING {
             return Err(Error::Overloaded("too many saves are waiting".into()));
         }
         let (cut, patience) = (Cut::of(cx.state(self.id), &self.order), Patience::new(cx.now));
-        self.saves.push_back(Save { session, extent, caller, cut, patience, writing: None });
+        self.saves.push_back(Save { session, purpose, caller, cut, patience, writing: None, written: None });
         Ok(())
     }
 
     /// Saves go one at a time, so the base checkpoint is a save's parent from its start to its end.
     pub fn advance_saves(&mut self, cx: &mut Context) {
-        while let Some(save) = self.saves.front_mut() {
-            let (serial, errand) = *save.writing.get_or_insert_with(|| {
-                cx.edit(self.id, Edit::Serial);
-                let book = cx.book(self.id);
-                (book.serial, self.errands.start(cx, legs(book, &save.cut, save.extent), save.patience))
-            });
-            let Some(outcome) = self.run_errand(cx, errand) else { return };
-            let Save { caller, cut, .. } = self.saves.pop_front().expect("it was just run");
+        while let Some(outcome) = self.advance_first_save(cx) {
+            let Save { caller, .. } = self.saves.pop_front().expect("it was just run");
             self.publisher.note_litter();
-            match outcome.and_then(|legs| checkpoint(cx.book(self.id), serial, &cut, legs)) {
-                Ok(state) => self.record_checkpoint(cx, caller, state),
-                Err(Error::Invalid(why)) => cx.out.refuse(caller, Error::Checkpoint(why)),
+            match outcome {
+                Ok(reply) => self.publisher.reply_when_published(cx, self.id, caller, reply),
                 Err(error) => {
                     log_in!(warn, cx.state(self.id), %error, "a save failed");
                     cx.out.refuse(caller, error);
@@ -78,11 +72,44 @@ impl Workspace {
         }
     }
 
+    /// Gives the answer once there is one.
+    fn advance_first_save(&mut self, cx: &mut Context) -> Option<Result<Reply, Error>> {
+        let state = match self.write_parts(cx)? {
+            Ok(state) => state,
+            Err(Error::Invalid(why)) => return Some(Err(Error::Checkpoint(why))),
+            Err(error) => return Some(Err(error)),
+        };
+        let save = &mut self.saves[0];
+        let Purpose::Reshard(counts) = &save.purpose else {
+            return Some(Ok(Reply::Saved(self.record_checkpoint(cx, state))));
+        };
+        let counts = counts.clone();
+        save.written = Some(state.clone());
+        Some(self.advance_reshard(cx, state, &counts)?.map(|()| Reply::Done))
+    }
+
+    fn write_parts(&mut self, cx: &mut Context) -> Option<Result<Arc<SavedState>, Error>> {
+        let save = self.saves.front_mut()?;
+        if let Some(state) = &save.written {
+            return Some(Ok(state.clone()));
+        }
+        let (serial, errand) = *save.writing.get_or_insert_with(|| {
+            cx.edit(self.id, Edit::Serial);
+            let (book, is_whole) = (cx.book(self.id), matches!(save.purpose, Purpose::Reshard(_)));
+            (book.serial, self.errands.start(cx, legs(book, &save.cut, is_whole), save.patience))
+        });
+        let legs = self.run_errand(cx, errand)?;
+        Some(
+            legs.and_then(|legs| checkpoint(cx.book(self.id), serial, &self.saves[0].cut, legs))
+                .map(Arc::new),
+        )
+    }
+
     /// Follows a rollback. A save of the very state that it brought back starts again.
     pub fn void_saves(&mut self, cx: &mut Context, is_loss: bool) {
         for mut save in std::mem::take(&mut self.saves) {
             if !is_loss && save.cut.renew(cx.state(self.id), &self.order) {
-                self.saves.push_back(Save { writing: None, ..save });
+                self.saves.push_back(Save { writing: None, written: None, ..save });
             } else if self.session_on(save.session, save.caller.connection).is_some() {
                 let voided = || Error::Checkpoint("the workspace rolled back during the save".into());
                 cx.out.refuse(save.caller, self.check_losses(cx, save.session).err().unwrap_or_else(voided));
@@ -90,12 +117,12 @@ impl Workspace {
         }
     }
 
-    fn record_checkpoint(&mut self, cx: &mut Context, caller: Caller, state: SavedState) {
+    pub fn record_checkpoint(&mut self, cx: &mut Context, state: Arc<SavedState>) -> Checkpoint {
         // Saving nothing new must not push older checkpoints out.
         let same = cx.book(self.id).base().filter(|base| {
             base.step == state.step && state.bytes == 0 && base.variables.keys().eq(state.variables.keys())
         });
-        let summary = same.map_or(&state, |base| base).summary();
+        let summary = same.unwrap_or(&state).summary();
         self.meter.saved_at = Some(cx.now);
         log_in!(
             info,
@@ -105,9 +132,9 @@ impl Workspace {
             "wrote a checkpoint"
         );
         if same.is_none() {
-            cx.edit(self.id, Edit::Saved { state: Arc::new(state), keep: cx.settings.checkpoints_kept });
+            cx.edit(self.id, Edit::Saved { state, keep: cx.settings.checkpoints_kept });
         }
-        self.publisher.reply_when_published(cx, self.id, caller, Reply::Saved(summary));
+        summary
     }
 }
 
@@ -123,8 +150,8 @@ fn parent(book: &Book, shard: ShardId) -> Option<&Chain> {
 }
 
 /// A shard that has not changed writes nothing, but must be loaded: its old parts were sound then.
-fn legs(book: &Book, cut: &Cut, extent: Extent) -> Vec<Leg> {
-    let (mut legs, is_whole) = (Vec::new(), extent == Extent::Whole);
+fn legs(book: &Book, cut: &Cut, is_whole: bool) -> Vec<Leg> {
+    let mut legs = Vec::new();
     for (&variable, &version) in &cut.versions {
         let entry = &book.catalog[&variable];
         for (index, _) in entry.shards() {

@@ -6,7 +6,7 @@ use crate::coordinator::clients::NAME_BYTES;
 use crate::coordinator::context::Context;
 use crate::coordinator::outbox::Caller;
 use crate::coordinator::workspace::Workspace;
-use crate::coordinator::workspace::snapshots::Extent;
+use crate::coordinator::workspace::snapshots::Purpose;
 use crate::ledger::change::{Edit, SessionEdit};
 use crate::{Generation, StepId};
 
@@ -48,10 +48,10 @@ impl Workspace {
             }
             Request::Variables => Reply::Variables(self.variables(cx)),
             Request::Pin => self.pin(cx, session, caller)?,
-            Request::Save => return self.save(cx, session, caller, Extent::Changes).map(|()| None),
-            Request::SaveInFull => return self.save(cx, session, caller, Extent::Whole).map(|()| None),
-            Request::Restore(checkpoint) => return self.restore(cx, session, caller, &checkpoint),
-            Request::Reshard(counts) => return self.reshard(cx, session, caller, &counts).map(|()| None),
+            Request::Save => return self.save(cx, session, caller, Purpose::Checkpoint).map(|()| None),
+            Request::Restore(checkpoint) => return self.restore(cx, session, caller, &checkpoint, &[]),
+            Request::RestoreOnto(id, counts) => return self.restore(cx, session, caller, &id, &counts),
+            Request::Reshard(counts) => return self.reshard(cx, session, caller, counts).map(|()| None),
             Request::DropVariable(name) => return self.drop_variable(cx, session, caller, &name),
             Request::Share(users) => return self.share(cx, session, caller, users),
             Request::EndRun => {
@@ -77,7 +77,14 @@ impl Workspace {
         steps.map(|(step, request)| (step, request.key.to_string())).collect()
     }
 
-    fn restore(&mut self, cx: &mut Context, session: SessionId, caller: Caller, id: &str) -> Outcome {
+    fn restore(
+        &mut self,
+        cx: &mut Context,
+        session: SessionId,
+        caller: Caller,
+        id: &str,
+        counts: &[(String, u32)],
+    ) -> Outcome {
         let generation = match self.already_did(cx, session, caller)? {
             Some(generation) => generation,
             None => {
@@ -87,6 +94,8 @@ impl Workspace {
                         "there is no checkpoint '{id}', or it is no longer kept"
                     )));
                 };
+                let state = state.clone();
+                self.divide_for_restore(cx, &state, counts)?;
                 self.roll_back(cx, Some(state.serial), Some(format!("the checkpoint '{id}' was restored")));
                 cx.edit(self.id, Edit::Session(session, SessionEdit::Did(caller.call)));
                 cx.book(self.id).generation()
