@@ -6,4 +6,5 @@ mod long_steps;
 mod order;
 mod resharding;
 mod sharing;
+mod starvation;
 mod world;

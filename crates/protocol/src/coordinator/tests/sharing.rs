@@ -9,11 +9,11 @@ use crate::client::{Allowance, CompiledId, Error, Priority, Reply, Request, Subj
 use crate::step::Launch;
 use crate::{Epoch, StepId};
 
-fn adding_to(name: &str) -> Step {
+pub fn adding_to(name: &str) -> Step {
     adding(name, Tensor::scalar(0i64), 4)
 }
 
-fn reading_v() -> Step {
+pub fn reading_v() -> Step {
     let mut graph = Graph::default();
     let variable = graph.declare(adding_to("v").graph.variables()[0].clone()).unwrap();
     let input = Op::Input { name: "x".into(), ty: TensorType::fixed(DType::I64, &[]) };
@@ -25,7 +25,7 @@ fn compile(world: &mut World, client: &mut Client, step: Step) -> Result<Reply, 
     world.call(client, Request::Compile(CompiledId(0), Box::new(step), Placer::Cost))
 }
 
-fn client_of(world: &mut World, workspace: &str, user: Option<&str>, step: Step) -> Client {
+pub fn client_of(world: &mut World, workspace: &str, user: Option<&str>, step: Step) -> Client {
     let mut client = world.stranger(UNNAMED_RUN, user);
     client.open.workspace = workspace.into();
     world.open(&mut client).unwrap();

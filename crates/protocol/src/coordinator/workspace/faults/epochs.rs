@@ -1,12 +1,14 @@
 //! Ends the epoch when anything goes wrong.
 
+use std::time::Duration;
+
 use stepwise_planner::{MachineId, TaskId};
 
 use crate::client::Error;
 use crate::coordinator::context::Context;
 use crate::coordinator::wait::Patience;
 use crate::coordinator::workspace::Workspace;
-use crate::coordinator::workspace::steps::{Item, Slot, blame};
+use crate::coordinator::workspace::steps::{Item, Job, Slot, blame};
 use crate::ledger::change::Edit;
 use crate::step::Failure;
 
@@ -125,8 +127,17 @@ impl Workspace {
 
     /// Takes back what is in the order. The caller records the end of the epoch.
     pub fn abort(&mut self, cx: &mut Context) {
-        for Slot { item, flight } in self.order.abort().into_iter().rev() {
-            flight.inspect(|flight| cx.precedence.landed(flight.key, cx.now));
+        for session in self.sessions.values_mut() {
+            if let Some(Item { job: Job::Step(step), .. }) = session.queue.front_mut() {
+                step.setbacks.note_restart(Duration::ZERO, cx.now);
+            }
+        }
+        for Slot { mut item, flight } in self.order.abort().into_iter().rev() {
+            if let Some(flight) = flight {
+                cx.precedence.landed(flight.key, cx.now);
+                let Job::Step(step) = &mut item.job else { continue };
+                step.setbacks.note_restart(cx.now - flight.launched, cx.now);
+            }
             match self.sessions.get_mut(&item.session) {
                 Some(session) if session.connection == item.caller.connection => {
                     self.turns.retain(|&session| session != item.session);
@@ -137,6 +148,7 @@ impl Workspace {
             }
         }
         self.order.suspects.victim = None;
+        self.order.wrecks.note_cleared(cx.now);
         self.plans.doubt_readiness();
         cx.trial.take_if(|workspace| *workspace == self.id);
     }

@@ -1,14 +1,16 @@
 //! What a failure undoes.
 //!
 //! Any fault ends the epoch, which drops only uncommitted work (`epochs`), and `suspects` finds the steps that cause
-//! them. The loss of a shard's last copy is a `rollback` to a checkpoint. `witness` finds out whether masters that
-//! resumed from their disks have lost any steps.
+//! them. `wrecks` says when a failed or cancelled step ends it. The loss of a shard's last copy is a `rollback` to a
+//! checkpoint. `witness` finds out whether masters that resumed from their disks have lost any steps.
 
 mod epochs;
 mod rollback;
 mod suspects;
 mod witness;
+mod wrecks;
 
 pub(in crate::coordinator) use self::epochs::Fault;
 pub(super) use self::suspects::Suspects;
 pub(super) use self::witness::Witness;
+pub(super) use self::wrecks::{Setbacks, Wrecks};

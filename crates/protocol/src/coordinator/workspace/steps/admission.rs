@@ -115,7 +115,8 @@ impl Workspace {
         compiled.step.check_feeds(&feeds).map_err(Error::StepFailed)?;
         let run = cx.book(self.id).run_id(&session.run);
         let request = Request { run, key: key.into(), work: compiled.work(&feeds) };
-        Ok(Submitted { key: KeyHash::of(&request), compiled, request, feeds, streak, arrived: cx.now })
+        let (key, setbacks) = (KeyHash::of(&request), Default::default());
+        Ok(Submitted { key, compiled, request, feeds, streak, arrived: cx.now, setbacks })
     }
 
     /// Whether a request's step stood before the first loss that its session has yet to hear of. If not, a restore

@@ -33,33 +33,42 @@ impl Workspace {
             && let Some(Due { at, readers }) = self.order.next_due(|mark| self.can_perform(mark))
         {
             readers.into_iter().for_each(|reader| self.seat(cx, reader));
-            let Slot { item, flight } = self.order.remove(at);
-            let Some(mut flight) = flight else {
-                self.perform(cx, item);
-                continue;
-            };
-            cx.precedence.landed(flight.key, cx.now);
-            match flight.outcome.take().expect("it is due") {
-                Ok(fetches) => {
-                    let fingerprint = item.step().expect("only steps fly").compiled.fingerprint;
-                    self.time_step(cx, fingerprint, flight.route.plan, flight.launched);
-                    self.commit_step(cx, item, flight, fetches);
-                }
-                Err(failure) if failure.is_transient => self.fail_for_now(cx, item, failure),
-                // Only now is the fault known to be its own: until now its inputs were tentative.
-                Err(failure) => {
-                    let step = &item.step().expect("only steps fly").compiled.step;
-                    let error = blame(step, failure);
-                    self.fail_step(cx, item, error);
-                    self.end_epoch(cx);
-                }
-            }
-            cx.trial.take_if(|workspace| *workspace == self.id);
+            self.settle(cx, at);
         }
+        self.clear_wrecks(cx);
         self.order.note_durable(|position| cx.out.is_durable(position));
     }
 
-    /// Fails a step by its own fault. The caller ends the epoch.
+    fn settle(&mut self, cx: &mut Context, at: usize) {
+        let Some(flight) = &mut self.order.slots[at].flight else {
+            let mark = self.order.remove(at).item;
+            return self.perform(cx, mark);
+        };
+        cx.precedence.landed(flight.key, cx.now);
+        match flight.outcome.take().expect("it is due") {
+            Ok(fetches) => {
+                let Slot { item, flight: Some(flight) } = self.order.remove(at) else {
+                    unreachable!("it flew")
+                };
+                let fingerprint = item.step().expect("only steps fly").compiled.fingerprint;
+                self.time_step(cx, fingerprint, flight.route.plan, flight.launched);
+                self.commit_step(cx, item, flight, fetches);
+            }
+            Err(failure) if failure.is_transient => {
+                let item = self.order.remove(at).item;
+                self.fail_for_now(cx, item, failure);
+            }
+            // Only now is the fault known to be its own: until now its inputs were tentative.
+            Err(failure) => {
+                let item = self.wreck(cx, at);
+                let error = blame(&item.step().expect("only steps fly").compiled.step, failure);
+                self.fail_step(cx, item, error);
+            }
+        }
+        cx.trial.take_if(|workspace| *workspace == self.id);
+    }
+
+    /// Fails a step by its own fault. The caller ends the epoch, or leaves a wreck.
     pub fn fail_step(&mut self, cx: &mut Context, item: Item, error: GraphError) {
         log_in!(info, cx.state(self.id), %error, "a step failed");
         self.discharge(&item);

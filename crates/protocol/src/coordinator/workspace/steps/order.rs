@@ -18,7 +18,7 @@ use stepwise_tensor::Tensor;
 
 use super::sessions::Item;
 use crate::client::SessionId;
-use crate::coordinator::workspace::faults::Suspects;
+use crate::coordinator::workspace::faults::{Suspects, Wrecks};
 use crate::coordinator::workspace::plans::Route;
 use crate::ledger::workspace::WorkspaceState;
 use crate::step::{Failure, Watermark};
@@ -41,6 +41,7 @@ pub struct Order {
     /// Whether something has happened that ends the epoch.
     pub broken: bool,
     pub suspects: Suspects,
+    pub wrecks: Wrecks,
     /// The steps that are queued or running, and their feeds.
     pub pending_steps: usize,
     pub pending_bytes: usize,
@@ -182,7 +183,8 @@ impl Order {
         let recorded =
             self.recorded.iter().map(|&(_, ticket)| ticket).filter(|&ticket| ticket < self.durable);
         // Rule: a reader that has been overtaken still reads the versions that it was launched with.
-        let seated = self.flights().filter(|flight| flight.seat.is_some()).map(|flight| flight.key.ticket);
+        let seated = self.slots.iter().filter(|slot| slot.is_out_of_the_way());
+        let seated = seated.filter_map(|slot| Some(slot.flight.as_ref()?.key.ticket));
         let mut pins: Vec<_> = pins.chain(seated).collect();
         pins.sort_unstable();
         pins.dedup();
@@ -204,7 +206,8 @@ impl Order {
     /// machine of the plan.
     pub fn next_due(&self, can_perform: impl Fn(&Item) -> bool) -> Option<Due> {
         let is_over = |slot: &Slot| {
-            slot.flight.as_ref().map_or_else(|| can_perform(&slot.item), |flight| flight.outcome.is_some())
+            let has_outcome = |flight: &Flight| flight.outcome.is_some() && !slot.item.is_wreck();
+            slot.flight.as_ref().map_or_else(|| can_perform(&slot.item), has_outcome)
         };
         let first = self.slots.front()?;
         if is_over(first) {
@@ -241,6 +244,16 @@ impl Order {
     }
 }
 
+impl Slot {
+    /// Whether it is a reader that needs no number before a writer takes one: it has a seat, or will never commit.
+    fn is_out_of_the_way(&self) -> bool {
+        let flight = self.flight.as_ref();
+        flight.is_some_and(|flight| {
+            flight.seat.is_some() || (self.item.is_wreck() && flight.route.writes.is_empty())
+        })
+    }
+}
+
 impl Ahead {
     /// Rule: a step overtakes another only if neither writes what the other uses.
     fn allows(&self, route: &Route) -> bool {
@@ -248,10 +261,10 @@ impl Ahead {
             && !route.writes.iter().any(|variable| self.used.contains(variable))
     }
 
-    fn add(&mut self, at: usize, Slot { item, flight }: &Slot, is_clear: bool) {
+    fn add(&mut self, at: usize, slot @ Slot { item, flight }: &Slot, is_clear: bool) {
         self.sessions.insert(item.session);
         match flight {
-            Some(Flight { seat: Some(_), .. }) => {}
+            _ if slot.is_out_of_the_way() => {}
             Some(Flight { route, .. })
                 if route.writes.is_empty() && is_clear && !self.unnumbered.contains(&item.session) =>
             {

@@ -26,7 +26,7 @@ const SPREAD_EVERY: Duration = Duration::from_secs(1);
 enum Turn {
     Taken,
     Passed,
-    /// Its step must run alone, so no other may start.
+    /// Its step must run alone or go first, so no other may start.
     Held,
 }
 
@@ -106,10 +106,12 @@ impl Workspace {
             return Turn::Taken;
         }
         let (key, fingerprint) = (step.key, step.compiled.fingerprint);
+        let goes_first = step.setbacks.has_head_start(cx.now);
         let stored = self.check_store(cx).and_then(|()| self.check_run(cx, id));
         let prepared = stored.and_then(|()| self.prepare(cx, fingerprint));
         let route = match prepared.and_then(|route| self.wake(cx).map(|()| route)) {
             Ok(route) => route,
+            Err(Wait::Busy) if goes_first => return Turn::Held,
             Err(wait) => return self.bear(cx, id, wait),
         };
         if !self.has_room(cx, id) || self.has_enough_of(&route) || self.is_running(key) {

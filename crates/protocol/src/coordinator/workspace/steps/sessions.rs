@@ -14,6 +14,7 @@ use crate::coordinator::io::ConnectionId;
 use crate::coordinator::outbox::Caller;
 use crate::coordinator::wait::Patience;
 use crate::coordinator::workspace::Workspace;
+use crate::coordinator::workspace::faults::Setbacks;
 use crate::coordinator::workspace::plans::Compiled;
 use crate::ledger::change::{Edit, SessionEdit};
 use crate::ledger::history;
@@ -48,6 +49,8 @@ pub enum Job {
     Step(Submitted),
     /// Anything else. It has no number, and happens between two commits.
     Mark(Request),
+    /// What a failed or cancelled step leaves in its slot, until the epoch ends. It is never queued.
+    Wreck,
 }
 
 #[derive(Debug)]
@@ -59,14 +62,19 @@ pub struct Submitted {
     pub feeds: Vec<Tensor>,
     pub streak: u64,
     pub arrived: Duration,
+    pub setbacks: Setbacks,
 }
 
 impl Item {
     pub fn step(&self) -> Option<&Submitted> {
         match &self.job {
             Job::Step(step) => Some(step),
-            Job::Mark(_) => None,
+            Job::Mark(_) | Job::Wreck => None,
         }
+    }
+
+    pub fn is_wreck(&self) -> bool {
+        matches!(self.job, Job::Wreck)
     }
 }
 
