@@ -144,3 +144,19 @@ fn a_cut_is_planned_round_if_it_can_be_and_fails_the_step_if_not() {
     (world.agents[PARAMETER].unreachable, client.streak) = (Vec::new(), 1);
     assert_eq!(world.run(&mut client, "c"), Ok(3));
 }
+
+#[test]
+fn a_variable_dropped_while_it_loads_is_not_loaded_again_when_its_machine_is_lost() {
+    let mut world = World::new();
+    world.agents[PARAMETER].is_silent = true;
+    let (compiler, mut dropper) = (world.client("run"), world.stranger("dropper", None));
+    world.pass(seconds(2));
+    world.open(&mut dropper).unwrap();
+    world.input(Input::Disconnected(compiler.connection));
+    assert_eq!(world.call(&mut dropper, Request::DropVariable("v".into())), Ok(Reply::Done));
+    let loads = world.chores.len();
+    world.disconnect(PARAMETER);
+    world.agents[PARAMETER].is_silent = false;
+    world.join(PARAMETER);
+    assert_eq!(world.chores.len(), loads);
+}

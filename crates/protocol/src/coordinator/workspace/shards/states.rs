@@ -135,6 +135,7 @@ impl Shards {
             *state != State::Held
                 && entry.is_some_and(|entry| entry.holders(shard.index).any(|it| it == *task))
         });
+        self.loads.retain(|_, copy| self.states.contains_key(copy));
         for (&variable, entry) in &book.catalog {
             for (index, task) in entry.holdings() {
                 self.states.entry((ShardId { variable, index }, task)).or_insert(State::Unknown);
