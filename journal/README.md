@@ -17,6 +17,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [The coordinator runs ahead of its log](coordinator-ahead-of-the-log.md)
 - [History and keys](history-as-a-tree.md)
 - [Steps that overtake each other](overtaking.md), and [priorities](priorities.md)
+- [A long step among failing ones](sheltering-long-steps.md)
 - [The client's retries](client-retries.md)
 
 ## Failures

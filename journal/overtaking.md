@@ -23,8 +23,8 @@ lack a step that a client had seen, below the restored one. Making saves wait fo
 ten-minute export would stop checkpoints. Instead the set of empty seats is in the manifest, and such a reader is not
 answered until a newer manifest is in the store.
 
-**What is left.** An epoch is still the whole workspace's, so another session's failed step restarts an evaluation. A
-reader in the trainer's own session holds it back, since a session's order is a promise.
+**What is left.** An epoch is still the whole workspace's, so another session's failed step restarts an evaluation, though
+[not for ever](sheltering-long-steps.md). A reader in the trainer's own session holds it back, since a session's order is a promise.
 
 **Evidence.** The simulator's existing seeds passed at the first try, which proved little: with the pins of seated
 readers removed, 4,000 of them still passed. Their steps are too quick to read late. So there are now seeds with slow

@@ -219,13 +219,17 @@ def test_a_long_evaluation_finishes_however_often_other_steps_come_to_nothing(cl
     name = f"besieged-{error.__name__}"
     with cluster.session(name) as slow, cluster.session(name) as pest:
         evaluate, endless, g = spinner(slow), spinner(pest, writes="other"), sw.Graph()
-        failing = pest.compile(updates=g.variable("count", (), "int64").add(sw.check(g.input("ok", (), "bool"), "no", 1)))
+        failing = pest.compile(
+            updates=g.variable("count", (), "int64").add(sw.check(g.input("ok", (), "bool"), "no", 1))
+        )
         # It is made longer until it has been restarted many times over.
         for n in (4**power for power in itertools.count(6)):
             evaluation, setbacks = evaluate.submit({"n": n}), 0
             while not evaluation.done():
                 with pytest.raises(error):
-                    failing.run({"ok": False}) if error is sw.StepFailed else endless.run({"n": FOREVER}, timeout=0.01)
+                    failing.run({"ok": False}) if error is sw.StepFailed else endless.run(
+                        {"n": FOREVER}, timeout=0.01
+                    )
                 setbacks += 1
                 assert setbacks < 2000, "the evaluation is starved"
             assert evaluation.result().value.tolist() == [0] * 4
