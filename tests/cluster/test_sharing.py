@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -222,17 +223,16 @@ def test_a_long_evaluation_finishes_however_often_other_steps_come_to_nothing(cl
         failing = pest.compile(
             updates=g.variable("count", (), "int64").add(sw.check(g.input("ok", (), "bool"), "no", 1))
         )
-        # It is made longer until it has been restarted many times over.
-        for n in (4**power for power in itertools.count(6)):
-            evaluation, setbacks = evaluate.submit({"n": n}), 0
-            while not evaluation.done():
-                with pytest.raises(error):
-                    failing.run({"ok": False}) if error is sw.StepFailed else endless.run(
-                        {"n": FOREVER}, timeout=0.01
-                    )
-                setbacks += 1
-                assert setbacks < 2000, "the evaluation is starved"
-            assert evaluation.result().value.tolist() == [0] * 4
-            if setbacks > 12:
-                break
+        # Far longer than the time between two failures.
+        lengths = (2**power for power in itertools.count(12))
+        n = next(n for n in lengths if min(evaluate.run({"n": n}).seconds for _ in range(2)) > 0.3)
+        evaluation, began = evaluate.submit({"n": n}), time.monotonic()
+        while not evaluation.done():
+            assert time.monotonic() - began < 90, "the evaluation is starved"
+            with pytest.raises(error):
+                if error is sw.StepFailed:
+                    failing.run({"ok": False})
+                else:
+                    endless.run({"n": FOREVER}, timeout=0.01)
+        assert evaluation.result().value.tolist() == [0] * 4
         assert pest.read("count") == pest.read("other").sum() == 0
