@@ -80,3 +80,20 @@ pub const REWIND_TERMS: Fault = Fault {
         blow
     },
 };
+
+/// The machines carry on, and the disks lack only their last few records.
+pub const REWIND_A_LITTLE: Fault = Fault {
+    name: "rewind every master a little",
+    harm: Harm::Log,
+    strike: |world, random| {
+        let (last, reach) = (world.env.log.images().len().checked_sub(1)?, random.one_of([1, 2, 8, 32]));
+        let mut nodes = world.env.log.masters();
+        if random.chance(0.7) {
+            // A session that comes back would give the rewind away.
+            nodes.extend(world.nodes(|role| matches!(role, Role::Client(_))));
+        }
+        let blow = Blow::crash(nodes, world, random);
+        world.env.log.rewind(random.within(last.saturating_sub(reach)..=last));
+        blow
+    },
+};

@@ -49,8 +49,13 @@ pub const FAULTS: &[Fault] = &[
 ];
 
 /// Only in the seeds with old disks.
-pub const LATER_FAULTS: &[Fault] =
-    &[masters::STOP_AND_REWIND, masters::STOP_AND_REWIND, masters::REWIND_TERMS, clients::BACKLOG];
+pub const LATER_FAULTS: &[Fault] = &[
+    masters::STOP_AND_REWIND,
+    masters::STOP_AND_REWIND,
+    masters::REWIND_TERMS,
+    masters::REWIND_A_LITTLE,
+    clients::BACKLOG,
+];
 
 /// Those that harm one machine at most.
 pub const SURVIVABLE: &[Fault] = &[
@@ -98,7 +103,8 @@ pub struct Fault {
 
 impl Fault {
     pub fn rewinds_log(&self) -> bool {
-        [masters::STOP_AND_REWIND.name, masters::REWIND_TERMS.name].contains(&self.name)
+        [masters::STOP_AND_REWIND.name, masters::REWIND_TERMS.name, masters::REWIND_A_LITTLE.name]
+            .contains(&self.name)
     }
 }
 

@@ -167,13 +167,8 @@ impl Env {
         });
     }
 
-    /// Steps that end a rest while the store is away have no witness, and no promise is made about an image from
-    /// before them.
     fn take_image(&mut self) {
         let Some(images) = &mut self.log.images else { return };
-        if self.log.ledger.is_waking() && !self.store.troubles.is_empty() {
-            images.clear();
-        }
         images.push((self.log.reign.term, self.log.ledger.clone()));
     }
 

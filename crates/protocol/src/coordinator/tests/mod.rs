@@ -3,6 +3,7 @@
 mod checkpoints;
 mod faults;
 mod long_steps;
+mod old_disks;
 mod order;
 mod resharding;
 mod sharing;

@@ -30,10 +30,14 @@ pub type Outcome = Result<Reply, Error>;
 pub struct Agent {
     pub connection: Option<ConnectionId>,
     pub is_silent: bool,
+    pub is_deaf: bool,
     pub unreachable: Vec<MachineId>,
     /// Those of its newest plan.
     pub peers: Vec<MachineId>,
     life: u64,
+    /// The life of the agent itself, and whether a leader has welcomed it.
+    boots: u64,
+    is_member: bool,
     versions: BTreeMap<ShardId, BTreeSet<Version>>,
 }
 
@@ -43,6 +47,7 @@ pub struct World {
     pub settings: Settings,
     pub now: Duration,
     last_id: u64,
+    founding: u64,
     pub agents: Vec<Agent>,
     pub store: BTreeMap<String, Vec<u8>>,
     pub store_is_down: bool,
@@ -106,6 +111,7 @@ impl World {
             settings: Settings::default(),
             now: Duration::ZERO,
             last_id: 0,
+            founding: 0,
             agents: (0..3).map(|_| Agent::default()).collect(),
             store: BTreeMap::new(),
             store_is_down: false,
@@ -125,7 +131,8 @@ impl World {
         let is_first = self.last_id == 0;
         let snapshot = postcard::to_stdvec(&self.ledger).unwrap();
         let (ledger, term) = (postcard::from_bytes(&snapshot).unwrap(), self.fresh_id());
-        self.coordinator = Coordinator::new(ledger, leadership(term), self.settings.clone(), self.now);
+        let leadership = Leadership { founding: self.founding, ..leadership(term) };
+        self.coordinator = Coordinator::new(ledger, leadership, self.settings.clone(), self.now);
         self.inputs.clear();
         self.stalled = None;
         self.launches.iter_mut().for_each(VecDeque::clear);
@@ -133,6 +140,18 @@ impl World {
         machines.retain(|&machine| self.agents[machine].connection.take().is_some() || is_first);
         machines.into_iter().for_each(|machine| self.send_join(machine));
         self.settle();
+    }
+
+    /// All the masters start again, from disks that hold this.
+    pub fn resume(&mut self, disks: Ledger) {
+        (self.ledger, self.founding) = (disks, self.founding + 1);
+        self.elect();
+    }
+
+    /// The machine forgets everything. Only the next leader hears of it.
+    pub fn reboot(&mut self, machine: usize) {
+        let Agent { connection, boots, life, .. } = self.agents[machine];
+        self.agents[machine] = Agent { connection, boots: boots + 1, life: life + 1, ..Agent::default() };
     }
 
     pub fn join(&mut self, machine: usize) {
@@ -299,7 +318,7 @@ impl World {
         let join = Join {
             host: Default::default(),
             name: format!("machine-{machine}"),
-            incarnation: Incarnation(0),
+            incarnation: Incarnation(self.agents[machine].boots),
             address: String::new(),
             spare: false,
             tasks: vec![TaskSpec {
@@ -400,6 +419,7 @@ impl World {
 
     fn obey(&mut self, machine: usize, command: Command) {
         match command {
+            _ if self.agents[machine].is_deaf => {}
             Command::Enter(NewEpoch { workspace, epoch, shards }) => {
                 let agent = &mut self.agents[machine];
                 let is_wanted = |id: &ShardId, versions: &mut BTreeSet<Version>| {
@@ -414,6 +434,11 @@ impl World {
                     machine,
                     Report::Holding { task: 0, incarnation, workspace, epoch, missing },
                 );
+            }
+            Command::Welcome(_) => {
+                if std::mem::replace(&mut self.agents[machine].is_member, true) {
+                    self.queue_report(machine, Report::Progress(Term(0), Vec::new()));
+                }
             }
             Command::Install(install) => {
                 self.queue_report(machine, Report::Installed(install.id));
