@@ -13,8 +13,8 @@ use stepwise_tensor::{DType, Tensor};
 
 use crate::step::{Failure, Launch, Watermark};
 use crate::{
-    ChoreId, ClusterId, Epoch, Incarnation, Part, PlanId, Rows, ShardId, StepKey, StreamId, Term, TraceId,
-    VariableId, Version, WorkspaceId,
+    ChoreId, ClusterId, Epoch, Incarnation, Part, PlanId, Rows, ShardId, StepKey, StreamId, Tally, Term,
+    TraceId, VariableId, Version, WorkspaceId,
 };
 
 /// From the leader to an agent.
@@ -42,6 +42,8 @@ pub enum Command {
     Launch(Launch, Vec<Tensor>),
     /// Moves the watermark of the given epoch when no launch is there to carry it.
     Advance(WorkspaceId, Epoch, Watermark),
+    /// Has the agent remember a durable tally for as long as it lives. Answered by [`Report::Witnessed`].
+    Witness(WorkspaceId, Tally),
     /// Gives a chore to a task. Answered by [`Report::Chore`], unless the task dies first.
     Chore(ChoreOrder),
     /// Kills this life of a task, which the leader has given up on, and starts another.
@@ -57,10 +59,12 @@ pub enum Command {
 pub enum Report {
     /// The first message on a connection.
     Join(Join),
-    /// Answers a [`Command::Welcome`] to a cluster that the agent already knew: the term in which it first
-    /// joined, its epoch in each workspace, and the last ticket that it has heard to be committed. A log that has
+    /// Answers a [`Command::Welcome`] to a cluster that the agent already knew: its epoch in each workspace with
+    /// the last ticket that it has heard to be committed, and the tallies that it has witnessed. A log that has
     /// less has been rewound.
-    Progress(Term, Vec<StepKey>),
+    Progress(Vec<StepKey>, Vec<(WorkspaceId, Tally)>),
+    /// The agent will remember this tally.
+    Witnessed(WorkspaceId, Tally),
     /// Answers a [`Command::Welcome`] whose term is older than one that the agent has seen, and then it hangs
     /// up. A leader that can still commit after hearing this has had its log rewound.
     Superseded,

@@ -10,6 +10,11 @@ id! {
     Term(u64)
 }
 id! {
+    /// How many steps a workspace has committed and variables it has dropped. No rollback lowers it, so a log with a
+    /// lower one than any that was durable has been rewound.
+    Tally(u64)
+}
+id! {
     /// One life of an agent's or a task's process: random.
     Incarnation(u64)
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use stepwise_planner::{EdgeId, MachineId, Place, TaskId};
 use stepwise_protocol::control::{Command, Host, Install, NewEpoch, Report, RoundTrip, Welcome};
 use stepwise_protocol::step::{Launch, Transfer};
-use stepwise_protocol::{Incarnation, PlanId, StepKey, Term, TraceId, WorkspaceId};
+use stepwise_protocol::{Epoch, Incarnation, PlanId, StepKey, Tally, Term, TraceId, WorkspaceId};
 use stepwise_tensor::{Tensor, TensorError};
 
 use crate::executor::{Clock, Event, Executor, Shards, starts_by_itself};
@@ -59,8 +59,8 @@ struct TaskState {
 pub struct Agent {
     /// From the last leader to accept this machine.
     welcome: Option<Welcome>,
-    /// The term in which it first joined that leader's cluster.
-    member_since: Term,
+    /// The highest that it has been told of in that leader's cluster.
+    tallies: BTreeMap<WorkspaceId, Tally>,
     tasks: Vec<TaskState>,
     parts: BTreeMap<PlanId, Part>,
     staging: BTreeMap<StepKey, Staging>,
@@ -77,7 +77,7 @@ impl Agent {
         let (parts, staging, executor, prober, layby) = Default::default();
         Self {
             welcome: None,
-            member_since: Term(0),
+            tallies: BTreeMap::new(),
             tasks,
             parts,
             staging,
@@ -143,14 +143,15 @@ impl Agent {
             Some(last) if last.cluster != welcome.cluster => {
                 // Ids and versions start again in another cluster, so nothing held here means anything.
                 self.executor.forget_epochs();
-                self.member_since = welcome.term;
+                self.tallies.clear();
                 self.outputs.extend(self.task_indices().map(AgentOutput::Restart));
             }
             Some(_) => {
-                let progress = Report::Progress(self.member_since, self.executor.progress());
+                let tallies = self.tallies.clone().into_iter().collect();
+                let progress = Report::Progress(self.executor.progress(), tallies);
                 self.outputs.push(AgentOutput::Leader(progress));
             }
-            None => self.member_since = welcome.term,
+            None => {}
         }
         self.tell_tasks(AgentOutput::TaskLater, &ToTask::Store(welcome.store.clone()));
         self.welcome = Some(welcome);
@@ -184,7 +185,17 @@ impl Agent {
     /// Obeys the leader. Commands that concern only the connection or the process are the caller's.
     pub fn command(&mut self, command: Command) {
         match command {
-            Command::Enter(epoch) => self.enter(epoch),
+            Command::Enter(epoch) => {
+                if epoch.epoch == Epoch(u64::MAX) {
+                    self.tallies.remove(&epoch.workspace);
+                }
+                self.enter(epoch)
+            }
+            Command::Witness(workspace, tally) => {
+                let highest = self.tallies.entry(workspace).or_default();
+                *highest = tally.max(*highest);
+                self.outputs.push(AgentOutput::Leader(Report::Witnessed(workspace, tally)));
+            }
             Command::Install(install) => self.install(*install),
             Command::Uninstall(plan) => {
                 self.executor.uninstall(plan);

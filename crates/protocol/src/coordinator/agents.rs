@@ -31,9 +31,12 @@ impl Coordinator {
         self.cx.members.machines[machine.index()].heard = Some(self.cx.now);
         match report {
             Report::Join(_) => self.lose(machine),
-            Report::Progress(since, progress) => {
-                self.cx.members.machines[machine.index()].member_since = Some(since);
-                self.compare_progress(&progress);
+            Report::Progress(progress, tallies) => {
+                self.cx.members.machines[machine.index()].remembers = true;
+                self.compare_progress(&progress, &tallies);
+            }
+            Report::Witnessed(id, tally) => {
+                self.visit(id, |workspace, cx| workspace.witnessed(cx, machine, tally))
             }
             // A leader that really was deposed can commit nothing, so for it this comes to nothing.
             Report::Superseded => self.distrust_log("a machine's term"),

@@ -1,5 +1,6 @@
 //! Clients' connections, and the opening of sessions.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::Coordinator;
@@ -8,7 +9,7 @@ use super::outbox::Caller;
 use super::recovery::has_unpublished_leap;
 use super::workspace::Workspace;
 use crate::WorkspaceId;
-use crate::client::{Error, Open, Reply, Request, SessionId};
+use crate::client::{CallId, Error, Open, Reply, Request, SessionId};
 use crate::ledger::change::Change;
 use crate::ledger::manifest::{folder_stem, new_folder};
 use crate::ledger::workspace::Book;
@@ -24,6 +25,8 @@ const ROLL_CALL_WAIT: Duration = Duration::from_secs(5);
 pub(super) struct Client {
     pub user: Option<String>,
     pub binding: Binding,
+    /// Its unanswered calls that are about the cluster, and so need no witness.
+    pub asides: BTreeSet<CallId>,
 }
 
 #[derive(Debug)]
@@ -37,6 +40,9 @@ pub(super) enum Binding {
 impl Coordinator {
     pub(super) fn request(&mut self, caller: Caller, request: Request) {
         let Some(client) = self.clients.get_mut(&caller.connection) else { return };
+        if matches!(request, Request::Ping | Request::Status | Request::Drain(..) | Request::Allow(..)) {
+            client.asides.insert(caller.call);
+        }
         match (request, &client.binding) {
             (Request::Ping, Binding::Session(id, _))
                 if self.workspaces.get(id).is_some_and(|workspace| workspace.is_troubled(&self.cx)) =>
@@ -94,6 +100,37 @@ impl Coordinator {
         }
     }
 
+    /// Keeps back what a session may not hear yet, and adds what it now may. Every reply passes through here, since a
+    /// retry, a read or a list of losses tells of a step as surely as its own answer does.
+    pub(super) fn withhold_replies(&mut self, mut effects: Vec<Effect>) -> Vec<Effect> {
+        let replies = effects.extract_if(.., |effect| {
+            let Effect::Reply(connection, call, _) = effect else { return false };
+            let Some(client) = self.clients.get_mut(connection) else { return true };
+            !client.asides.remove(call)
+                && matches!(client.binding, Binding::Session(id, _) if self.workspaces.contains_key(&id))
+        });
+        for reply in replies.collect::<Vec<_>>() {
+            if let Effect::Reply(connection, ..) = reply
+                && let Some(&Client { binding: Binding::Session(id, _), .. }) = self.clients.get(&connection)
+            {
+                let workspace = self.workspaces.get_mut(&id).expect("it was just found");
+                workspace.withhold(&self.cx, connection, reply);
+                self.withholding.insert(id);
+            }
+        }
+        let mut overdue = BTreeSet::new();
+        self.withholding.retain(|id| {
+            let workspace = self.workspaces.get_mut(id);
+            workspace.is_some_and(|workspace| workspace.release(&self.cx, &mut effects, &mut overdue))
+        });
+        // As when a leader dies, the client will ask again for whatever it still wants.
+        for connection in overdue {
+            effects.push(Effect::Close(connection));
+            self.client_left(connection);
+        }
+        effects
+    }
+
     /// Answers each `Open` that need wait no longer.
     pub(super) fn open_sessions(&mut self) {
         for connection in std::mem::take(&mut self.opening) {
@@ -144,7 +181,7 @@ impl Coordinator {
         if !self.cx.book(id).admits(user.as_deref()) {
             return Err(Error::Denied(format!("the workspace '{}' is not shared with you", open.workspace)));
         }
-        if self.cx.state(id).doubted_since.is_some() {
+        if self.cx.state(id).is_doubted {
             return self.await_witness(waited);
         }
         if has_unpublished_leap(self.cx.state(id)) {

@@ -9,8 +9,9 @@ use super::context::Context;
 use super::io::ConnectionId;
 use super::wait::Wait;
 use crate::control::{Health, Host};
+use crate::ledger::workspace::Witness;
 use crate::ledger::{MachineEntry, Presence};
-use crate::{Incarnation, Ledger, Slack, Term};
+use crate::{Incarnation, Ledger, Slack};
 
 /// The pause that ends a wave of losses, for each step of slack beyond the first.
 const WAVE_GAP: Duration = Duration::from_millis(250);
@@ -49,8 +50,8 @@ pub(super) struct Machine {
     pub health: Health,
     /// Whether it has sent a heartbeat on this connection, and so any progress that it had to report.
     pub has_testified: bool,
-    /// The term in which its agent first joined this cluster, if it had before this connection.
-    pub member_since: Option<Term>,
+    /// Whether it knew the cluster before this connection, and has said how far that had come.
+    pub remembers: bool,
     /// The cluster's count of steps when it last said how it was.
     pub heard_at_step: u64,
     /// When it last said that some other machine had answered it.
@@ -75,6 +76,16 @@ pub(super) enum Outage {
 impl Members {
     pub fn connection(&self, machine: MachineId) -> Option<ConnectionId> {
         self.machines.get(machine.index())?.connection
+    }
+
+    /// The life of a machine's agent, if it is connected.
+    pub fn witness(&self, machine: MachineId) -> Option<Witness> {
+        self.connection(machine)?;
+        Some(Witness { machine, incarnation: self.machines[machine.index()].incarnation })
+    }
+
+    pub fn is_present(&self, witness: Witness) -> bool {
+        self.witness(witness.machine) == Some(witness)
     }
 
     pub fn cut_from(&self, machine: MachineId) -> impl Iterator<Item = MachineId> {

@@ -66,6 +66,8 @@ pub struct Coordinator {
     clients: BTreeMap<ConnectionId, Client>,
     /// The clients whose `Open` is not yet answered.
     opening: BTreeSet<ConnectionId>,
+    /// The workspaces with replies that wait for their witnesses.
+    withholding: BTreeSet<WorkspaceId>,
     recovery: Recovery,
     burials: Burials,
     /// Whether it only waits for the log to record that it cannot be trusted.
@@ -85,7 +87,7 @@ impl Coordinator {
             Change::Found(ClusterId(cx.leadership.seed))
         });
         if cx.ledger.founding != cx.leadership.founding {
-            cx.record(Change::Resumed { founding: cx.leadership.founding, term: cx.leadership.term });
+            cx.record(Change::Resumed { founding: cx.leadership.founding });
         }
         cx.members.machines.resize_with(cx.ledger.machines.len(), Machine::default);
         let mut coordinator = Self {
@@ -94,6 +96,7 @@ impl Coordinator {
             stirred: BTreeSet::new(),
             clients: BTreeMap::new(),
             opening: BTreeSet::new(),
+            withholding: BTreeSet::new(),
             recovery: Recovery::starting_at(Duration::ZERO),
             burials: Burials::default(),
             is_resigning: false,
@@ -112,7 +115,8 @@ impl Coordinator {
         }
         match input {
             Input::ClientConnected(connection, user) => {
-                self.clients.insert(connection, Client { user, binding: Binding::None });
+                self.clients
+                    .insert(connection, Client { user, binding: Binding::None, asides: BTreeSet::new() });
             }
             Input::Request(connection, call, request) => self.request(Caller { connection, call }, request),
             Input::Backlogged(connection, is_behind) => self.backlogged(connection, is_behind),
@@ -148,7 +152,8 @@ impl Coordinator {
             self.open_sessions();
             self.advance_workspaces();
         }
-        self.cx.out.take(self.cx.now)
+        let effects = self.cx.out.take(self.cx.now);
+        self.withhold_replies(effects)
     }
 
     fn advance_workspaces(&mut self) {

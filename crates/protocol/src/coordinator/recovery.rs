@@ -13,7 +13,7 @@ use crate::ledger::change::{Change, Edit, RollBack};
 use crate::ledger::history::Stretch;
 use crate::ledger::manifest::{self, MANIFESTS, Manifest, Serial, TOMBSTONE};
 use crate::ledger::workspace::WorkspaceState;
-use crate::{Generation, Ledger, StepKey};
+use crate::{Generation, Ledger, StepKey, Tally, WorkspaceId};
 
 /// How soon a failed store is tried again.
 pub(super) const STORE_RETRY: Duration = Duration::from_secs(1);
@@ -79,13 +79,16 @@ impl Coordinator {
     }
 
     /// An agent hears only of what is durable. So it knows more than the ledger only if that was rewound.
-    pub(super) fn compare_progress(&mut self, progress: &[StepKey]) {
+    pub(super) fn compare_progress(&mut self, progress: &[StepKey], tallies: &[(WorkspaceId, Tally)]) {
         let ledger = &self.cx.ledger;
         let is_news = |key: &StepKey| match ledger.workspaces.get(&key.workspace) {
             Some(state) => key.epoch > state.epoch || key.ticket > state.ticket,
             None => key.workspace >= ledger.next_workspace,
         };
-        if progress.iter().any(is_news) {
+        let is_higher = |(id, tally): &(WorkspaceId, Tally)| {
+            ledger.workspaces.get(id).is_some_and(|state| state.tally < *tally)
+        };
+        if progress.iter().any(is_news) || tallies.iter().any(is_higher) {
             self.distrust_log("a machine");
         }
     }

@@ -1,5 +1,6 @@
 //! The decisions that go in the log.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -10,10 +11,10 @@ use stepwise_tensor::Tensor;
 use super::catalog::{Declaration, Division, SavedState};
 use super::history::{Request, Stretch};
 use super::manifest::Serial;
-use super::workspace::{Activity, Book};
+use super::workspace::{Activity, Book, Witness};
 use super::{MachineEntry, Presence};
 use crate::client::{Allowance, CallId, SessionId, Subject};
-use crate::{ClusterId, Generation, ShardId, StepId, Term, VariableId, Version, WorkspaceId};
+use crate::{ClusterId, Generation, ShardId, StepId, Tally, VariableId, Version, WorkspaceId};
 
 /// One decision about the cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -27,7 +28,6 @@ pub(crate) enum Change {
     /// The masters have started again from disks that may be old, which puts every workspace in doubt.
     Resumed {
         founding: u64,
-        term: Term,
     },
     AddMachine(MachineEntry),
     Machine {
@@ -87,9 +87,12 @@ pub(crate) enum Edit {
     Published {
         serial: Serial,
         reserved: StepId,
+        tally: Tally,
     },
     RollBack(RollBack),
     Activity(Activity),
+    /// These are the witnesses now, and any other is dismissed.
+    Witnesses(BTreeSet<Witness>),
     /// A witness has shown that the log lacks none of its steps.
     Vouched,
 }

@@ -130,11 +130,6 @@ impl Ledger {
         })
     }
 
-    /// Whether any workspace has left a rest, and the store has yet to show it.
-    pub fn is_waking(&self) -> bool {
-        self.workspaces.values().any(|state| matches!(state.activity, workspace::Activity::Waking(_)))
-    }
-
     /// Applies the log's next record. One that was not written against this very state changes nothing.
     pub fn apply(&mut self, record: &Record) -> Applied {
         let accepted = record.follows == self.tip;
@@ -153,10 +148,10 @@ impl Ledger {
                 self.incoming = History::default();
                 self.workspaces.values_mut().for_each(WorkspaceState::begin_epoch);
             }
-            Change::Resumed { founding, term } => {
+            Change::Resumed { founding } => {
                 self.founding = *founding;
                 for state in self.workspaces.values_mut() {
-                    state.doubted_since.get_or_insert(*term);
+                    state.is_doubted = true;
                 }
             }
             Change::AddMachine(machine) => self.machines.push(machine.clone()),

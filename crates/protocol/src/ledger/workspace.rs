@@ -13,7 +13,7 @@ use super::history::{History, Request, RunId};
 use super::manifest::{RESERVED_STEPS, Serial};
 use super::sessions::Sessions;
 use crate::client::{Loss, UNNAMED_RUN};
-use crate::{Epoch, Generation, StepId, Term, VariableId, Version};
+use crate::{Epoch, Generation, Incarnation, StepId, Tally, VariableId, Version};
 
 /// The most that one step's fetches may weigh and still be kept with its key: 64 KiB, and their overhead.
 pub(crate) const KEPT_BYTES_A_STEP: usize = 68 << 10;
@@ -35,10 +35,24 @@ pub(crate) struct WorkspaceState {
     /// No step may take a number above this, since recovery from the store would use it again.
     pub reserved: StepId,
     pub activity: Activity,
-    /// The term in which the masters resumed, until it is known whether their disks lacked any of its steps.
-    pub doubted_since: Option<Term>,
+    /// Whether the masters have resumed, and it is not yet known if their disks lacked any of its steps.
+    pub is_doubted: bool,
+    pub tally: Tally,
+    /// The tally when the newest manifest was begun.
+    pub published_tally: Tally,
+    /// Each hears of a step before any client does, unless the store has.
+    pub witnesses: BTreeSet<Witness>,
+    /// Those that an old disk could still take for witnesses, until there is a manifest newer than this.
+    pub dismissed: BTreeMap<Witness, Serial>,
     fetches: VecDeque<(StepId, Arc<[Tensor]>)>,
     fetch_bytes: usize,
+}
+
+/// One life of an agent, whose memory no old disk can undo.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Witness {
+    pub machine: MachineId,
+    pub incarnation: Incarnation,
 }
 
 /// Whether steps could commit without the store's showing it.
@@ -176,7 +190,11 @@ impl WorkspaceState {
             published: None,
             reserved: StepId(0),
             activity: Activity::Resting,
-            doubted_since: None,
+            is_doubted: false,
+            tally: Tally(0),
+            published_tally: Tally(0),
+            witnesses: BTreeSet::new(),
+            dismissed: BTreeMap::new(),
             fetches: VecDeque::new(),
             fetch_bytes: 0,
         }
@@ -245,7 +263,10 @@ impl WorkspaceState {
             Edit::Copies(id, copies) => {
                 book.catalog.entry(*id).and_modify(|entry| entry.copies = *copies);
             }
-            Edit::DropVariable(id) => drop(book.catalog.remove(id)),
+            Edit::DropVariable(id) => {
+                book.catalog.remove(id);
+                self.tally = self.tally.next();
+            }
             Edit::Reshard(division, version) => {
                 let entry = book.catalog.get_mut(&division.variable).expect("only what exists is resharded");
                 entry.divide(division);
@@ -271,8 +292,9 @@ impl WorkspaceState {
             Edit::Serial => book.serial.count += 1,
             Edit::Saved { state, keep } => self.add_checkpoint(state, *keep),
             Edit::Archived(step) => book.archives.push(*step),
-            Edit::Published { serial, reserved } => {
-                (self.published, self.reserved) = (Some(*serial), *reserved);
+            Edit::Published { serial, reserved, tally } => {
+                (self.published, self.reserved, self.published_tally) = (Some(*serial), *reserved, *tally);
+                self.dismissed.retain(|_, after| *after >= *serial);
                 if matches!(self.activity, Activity::Waking(after) if after < *serial) {
                     self.activity = Activity::Busy;
                 }
@@ -280,7 +302,12 @@ impl WorkspaceState {
             }
             Edit::RollBack(rollback) => self.roll_back(rollback),
             Edit::Activity(activity) => self.activity = *activity,
-            Edit::Vouched => self.doubted_since = None,
+            Edit::Witnesses(witnesses) => {
+                self.dismissed.extend(self.witnesses.iter().map(|&witness| (witness, book.serial)));
+                self.dismissed.retain(|witness, _| !witnesses.contains(witness));
+                self.witnesses.clone_from(witnesses);
+            }
+            Edit::Vouched => self.is_doubted = false,
         }
     }
 
@@ -300,7 +327,7 @@ impl WorkspaceState {
         if self.book.empty_seats.remove(&step) && step <= self.book.saved_step() {
             self.filled_late.insert(step, self.book.serial);
         }
-        self.ticket = self.ticket.max(commit.ticket);
+        (self.ticket, self.tally) = (self.ticket.max(commit.ticket), self.tally.next());
         for id in commit.writes.iter() {
             let entry =
                 self.book.catalog.get_mut(id).expect("a drop ends the epoch of the variable's writers");
@@ -331,7 +358,7 @@ impl WorkspaceState {
 
     fn roll_back(&mut self, rollback: &RollBack) {
         if !rollback.exact {
-            if self.doubted_since.take().is_some() {
+            if std::mem::take(&mut self.is_doubted) {
                 // The log may have begun a manifest, and lost the record of what that reserved.
                 self.book.committed.0 += RESERVED_STEPS;
             }

@@ -109,7 +109,7 @@ fn a_rewound_log_is_shown_up_by_the_store_or_a_machine_or_a_session() {
         world.elect();
         if witness == "machine" {
             let progress = StepKey { workspace: WorkspaceId(0), epoch: Epoch(1), ticket: StepId(3) };
-            world.report(PARAMETER, Report::Progress(crate::Term(1), vec![progress]));
+            world.report(PARAMETER, Report::Progress(vec![progress], Vec::new()));
         }
         world.reconnect(&mut client);
         let loss = meet_loss(&mut world, &mut client);

@@ -18,7 +18,10 @@ use crate::coordinator::{
     ConnectionId, Coordinator, Effect, Input, Leadership, Settings, StoreCall, StoreOutput, TICK,
 };
 use crate::step::Launch;
-use crate::{Generation, Incarnation, Ledger, Part, Record, Rows, ShardId, StepId, Term, Version};
+use crate::{
+    ClusterId, Generation, Incarnation, Ledger, Part, Record, Rows, ShardId, StepId, Tally, Term, Version,
+    WorkspaceId,
+};
 
 /// The machines: one parameter task on each of the first two, and one compute task on the third.
 pub const PARAMETER: usize = 0;
@@ -35,9 +38,10 @@ pub struct Agent {
     /// Those of its newest plan.
     pub peers: Vec<MachineId>,
     life: u64,
-    /// The life of the agent itself, and whether a leader has welcomed it.
+    /// The life of the agent itself, and the cluster that last welcomed it.
     boots: u64,
-    is_member: bool,
+    cluster: Option<ClusterId>,
+    tallies: BTreeMap<WorkspaceId, Tally>,
     versions: BTreeMap<ShardId, BTreeSet<Version>>,
 }
 
@@ -435,10 +439,18 @@ impl World {
                     Report::Holding { task: 0, incarnation, workspace, epoch, missing },
                 );
             }
-            Command::Welcome(_) => {
-                if std::mem::replace(&mut self.agents[machine].is_member, true) {
-                    self.queue_report(machine, Report::Progress(Term(0), Vec::new()));
+            Command::Welcome(welcome) => {
+                let agent = &mut self.agents[machine];
+                if agent.cluster.replace(welcome.cluster) == Some(welcome.cluster) {
+                    let tallies = agent.tallies.clone().into_iter().collect();
+                    self.queue_report(machine, Report::Progress(Vec::new(), tallies));
+                } else {
+                    agent.tallies.clear();
                 }
+            }
+            Command::Witness(workspace, tally) => {
+                self.agents[machine].tallies.insert(workspace, tally);
+                self.queue_report(machine, Report::Witnessed(workspace, tally));
             }
             Command::Install(install) => {
                 self.queue_report(machine, Report::Installed(install.id));

@@ -23,7 +23,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 pub(super) use self::faults::Fault;
-use self::faults::Witness;
+use self::faults::{Doubt, Witnesses};
 use self::monitoring::{Meter, Tracing};
 use self::plans::{Plans, Uploads};
 use self::shards::{Copies, Moves, Shards, Streams, Successors};
@@ -60,7 +60,8 @@ pub(super) struct Workspace {
     successors: Option<Successors>,
     publisher: Publisher,
     meter: Meter,
-    witness: Witness,
+    doubt: Doubt,
+    witnesses: Witnesses,
     tracing: Option<Tracing>,
     /// When a fault last ended an epoch or held a request up.
     troubled_at: Option<Duration>,
@@ -89,7 +90,8 @@ impl Workspace {
             successors: None,
             meter: Meter::default(),
             publisher: Publisher::new(cx.now),
-            witness: Witness::default(),
+            doubt: Doubt::default(),
+            witnesses: Witnesses::new(state),
             tracing: None,
             troubled_at: None,
             dropped_by: None,
@@ -115,7 +117,8 @@ impl Workspace {
             self.answer_moves(cx);
             self.advance_reads(cx);
             self.advance_saves(cx);
-            self.rest_if_idle(cx);
+            self.inform_witnesses(cx);
+            self.rest_if_saved(cx);
             self.publish(cx);
             self.advance_trace(cx);
         }
@@ -131,6 +134,7 @@ impl Workspace {
         self.tidy_plans(cx);
         self.leave_draining_machines(cx);
         self.spread_watermark(cx);
+        self.appoint_witnesses(cx);
     }
 
     pub fn is_troubled(&self, cx: &Context) -> bool {

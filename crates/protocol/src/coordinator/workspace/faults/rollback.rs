@@ -1,6 +1,6 @@
 //! Goes back to a checkpoint, when a shard is lost or a client asks to.
 
-use super::witness::UNVOUCHED;
+use super::doubt::UNVOUCHED;
 use crate::Generation;
 use crate::client::{Error, Open};
 use crate::coordinator::context::Context;
@@ -13,7 +13,7 @@ use crate::ledger::manifest::Serial;
 impl Workspace {
     /// Rolls back because the last copy of a shard is gone.
     pub fn lose_shard(&mut self, cx: &mut Context, reason: String) {
-        if cx.state(self.id).doubted_since.is_some() {
+        if cx.state(self.id).is_doubted {
             return self.roll_back_blindly(cx, UNVOUCHED);
         }
         // A step that killed the task is charged with it first.

@@ -25,7 +25,7 @@ impl Workspace {
             return;
         }
         // A new generation would hide from the survey that the store is ahead.
-        if !cx.surveyed && cx.state(self.id).doubted_since.is_some() {
+        if !cx.surveyed && cx.state(self.id).is_doubted {
             return;
         }
         self.shards.watched_at = cx.now;

@@ -80,8 +80,8 @@ impl Workspace {
             self.follow_holders(cx);
         }
         if let Some(reason) = lost {
-            if cx.state(self.id).doubted_since.is_some() {
-                return self.witness.note_missing_shard();
+            if cx.state(self.id).is_doubted {
+                return self.doubt.note_missing_shard();
             }
             self.lose_shard(cx, reason);
         }

@@ -13,7 +13,7 @@ use crate::coordinator::workspace::Workspace;
 use crate::ledger::change::Edit;
 use crate::ledger::manifest::{self, Manifest, RESERVED_STEPS, Serial};
 use crate::ledger::workspace::{Activity, Book, WorkspaceState};
-use crate::{StepId, WorkspaceId};
+use crate::{StepId, Tally, WorkspaceId};
 
 /// Changes that no one waits for are gathered for this long.
 const GATHER: Duration = Duration::from_secs(1);
@@ -51,7 +51,7 @@ struct Waiter {
 #[derive(Debug)]
 enum Writing {
     History(StepId),
-    Manifest { serial: Serial, reserved: StepId, parts: Option<Sweep> },
+    Manifest { serial: Serial, reserved: StepId, tally: Tally, parts: Option<Sweep> },
 }
 
 /// What may go from a folder: whatever has an older serial number than `before`, and is not `needed`.
@@ -122,6 +122,7 @@ impl Workspace {
     }
 
     pub fn publish(&mut self, cx: &mut Context) {
+        let is_witness_wanted = self.needs_store_as_witness(cx);
         let publisher = &mut self.publisher;
         let (now, patience) = (cx.now, cx.settings.patience);
         for waiter in publisher.waiters.extract_if(.., |waiter| now - waiter.since >= 2 * patience) {
@@ -132,6 +133,7 @@ impl Workspace {
         }
         let state = cx.state(self.id);
         let is_urgent = std::mem::take(&mut publisher.awaited)
+            || is_witness_wanted
             || !publisher.waiters.is_empty()
             || !is_generation_published(state)
             || matches!(state.activity, Activity::Waking(_))
@@ -163,8 +165,8 @@ impl Workspace {
         match (writing, outcome) {
             // A file of history that is already there is an earlier try's, with the same contents.
             (Writing::History(last), Ok(_)) => cx.edit(self.id, Edit::Archived(last)),
-            (Writing::Manifest { serial, reserved, parts }, Ok(StoreOutput::Created(true))) => {
-                cx.edit(self.id, Edit::Published { serial, reserved });
+            (Writing::Manifest { serial, reserved, tally, parts }, Ok(StoreOutput::Created(true))) => {
+                cx.edit(self.id, Edit::Published { serial, reserved, tally });
                 for waiter in publisher.waiters.extract_if(.., |waiter| waiter.after < serial) {
                     cx.out.reply_after_log(waiter.caller, Ok(waiter.reply));
                 }
@@ -182,7 +184,6 @@ impl Workspace {
                 publisher.retry_at = cx.now + STORE_RETRY;
                 // If the name was only taken, perhaps by the store's own retry, the next serial number will do.
                 if outcome.is_err() {
-                    self.witness.note_store_failure(cx.now);
                     for waiter in publisher.waiters.drain(..) {
                         waiter.give_up(cx, self.id);
                     }
@@ -200,7 +201,7 @@ impl Workspace {
         (self.publisher.changed, self.publisher.begun_at) = (false, cx.now);
         let path = manifest::manifest_path(&book.folder, serial);
         let create = StoreCall::Create(path, manifest::seal(&Manifest { book, reserved }));
-        (create, Writing::Manifest { serial, reserved, parts })
+        (create, Writing::Manifest { serial, reserved, tally: cx.state(self.id).tally, parts })
     }
 }
 

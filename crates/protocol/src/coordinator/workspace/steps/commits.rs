@@ -15,7 +15,7 @@ use crate::step::Failure;
 
 impl Workspace {
     pub fn awaits_log(&self) -> bool {
-        self.order.undurable() > 0
+        self.order.undurable() > 0 || self.witnesses.awaits_log()
     }
 
     /// Notes that an attempt is staged everywhere, or has failed.
@@ -30,7 +30,7 @@ impl Workspace {
     /// Settles every slot that is due.
     pub fn commit(&mut self, cx: &mut Context) {
         while self.dropped_by.is_none()
-            && let Some(Due { at, readers }) = self.order.next_due(|mark| self.can_perform(mark))
+            && let Some(Due { at, readers }) = self.order.next_due(|mark| self.can_perform(cx, mark))
         {
             readers.into_iter().for_each(|reader| self.seat(cx, reader));
             self.settle(cx, at);
@@ -95,6 +95,7 @@ impl Workspace {
         self.keys.commit(step.key, number);
         self.order.suspects.acquit(step.key);
         self.order.note_recorded(cx.out.position(), ticket);
+        self.witnesses.note_recorded(cx.out.position(), cx.state(self.id).tally);
         self.meter.latency.record(cx.now - step.arrived);
         let reply = Reply::Committed(number, fetches);
         if cx.state(self.id).is_unpublished(number) {

@@ -17,9 +17,13 @@ const USERS_SHARED_WITH: usize = 4096;
 type Outcome = Result<Option<Reply>, Error>;
 
 impl Workspace {
-    /// A variable cannot be dropped from under a save.
-    pub(super) fn can_perform(&self, mark: &Item) -> bool {
-        self.saves.is_empty() || !matches!(mark.job, Job::Mark(Request::DropVariable(_)))
+    /// A variable cannot be dropped from under a save, nor the workspace from under the answers to its steps.
+    pub(super) fn can_perform(&self, cx: &Context, mark: &Item) -> bool {
+        match mark.job {
+            Job::Mark(Request::DropVariable(_)) => self.saves.is_empty(),
+            Job::Mark(Request::DropWorkspace) => self.is_all_told(cx),
+            _ => true,
+        }
     }
 
     pub(super) fn perform(&mut self, cx: &mut Context, Item { session, caller, job, .. }: Item) {
@@ -113,6 +117,7 @@ impl Workspace {
                 return Err(Error::Invalid(format!("there is no variable '{name}'")));
             };
             cx.edit(self.id, Edit::DropVariable(variable));
+            self.witnesses.note_recorded(cx.out.position(), cx.state(self.id).tally);
             cx.edit(self.id, Edit::Session(session, SessionEdit::Did(caller.call)));
             self.plans.check_variables(cx.book(self.id));
             self.publisher.note_change();

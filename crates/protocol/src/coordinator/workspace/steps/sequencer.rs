@@ -109,7 +109,9 @@ impl Workspace {
         let goes_first = step.setbacks.has_head_start(cx.now);
         let stored = self.check_store(cx).and_then(|()| self.check_run(cx, id));
         let prepared = stored.and_then(|()| self.prepare(cx, fingerprint));
-        let route = match prepared.and_then(|route| self.wake(cx).map(|()| route)) {
+        let route = match prepared
+            .and_then(|route| self.wake(cx).and_then(|()| self.check_witnesses(cx)).map(|()| route))
+        {
             Ok(route) => route,
             Err(Wait::Busy) if goes_first => return Turn::Held,
             Err(wait) => return self.bear(cx, id, wait),
@@ -138,7 +140,7 @@ impl Workspace {
 
     fn place_mark(&mut self, cx: &mut Context, id: SessionId) -> Turn {
         let front = self.sessions[&id].queue.front().expect("the mark is there");
-        let can_perform = self.can_perform(front);
+        let can_perform = self.can_perform(cx, front);
         if self.plans.is_compiling_before(front.caller) {
             Turn::Passed
         } else if self.order.has_any_of(id) {

@@ -1,0 +1,194 @@
+//! Tells no client of a step until something that old disks cannot undo knows of it.
+//!
+//! The log names up to two agents as a workspace's witnesses. Each hears its tally whenever more of that is durable,
+//! and replies wait until *all* have answered, so *any* that outlives the masters can say whether their disks lack a
+//! step that a client knows of. A manifest begun after the step does as well, and stands in for a witness that is away.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use stepwise_planner::MachineId;
+
+use crate::Tally;
+use crate::control::Command;
+use crate::coordinator::context::Context;
+use crate::coordinator::io::{ConnectionId, Effect};
+use crate::coordinator::wait::Wait;
+use crate::coordinator::workspace::Workspace;
+use crate::ledger::change::Edit;
+use crate::ledger::workspace::{Activity, Witness, WorkspaceState};
+
+/// With two, a workspace that can lose a machine can lose it together with the masters.
+const WITNESSES: usize = 2;
+/// A reply that has waited this long for a witness turns to the store, and no more steps start.
+const LATE: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub struct Witnesses {
+    /// The highest tally known to be durable. For each since, its record's position.
+    durable: Tally,
+    recorded: VecDeque<(u64, Tally)>,
+    /// What each was last told, and on which connection.
+    told: BTreeMap<Witness, (ConnectionId, Tally)>,
+    answered: BTreeMap<Witness, Tally>,
+    /// In the order that they are to be sent.
+    withheld: VecDeque<Withheld>,
+}
+
+/// A reply that may tell of any step up to `tally`.
+#[derive(Debug)]
+struct Withheld {
+    connection: ConnectionId,
+    reply: Effect,
+    tally: Tally,
+    since: Duration,
+}
+
+impl Witnesses {
+    pub fn new(state: &WorkspaceState) -> Self {
+        Self { durable: state.tally, ..Self::default() }
+    }
+
+    /// Notes that this tally will be durable with the record at this position.
+    pub fn note_recorded(&mut self, position: u64, tally: Tally) {
+        self.recorded.push_back((position, tally));
+    }
+
+    pub fn awaits_log(&self) -> bool {
+        !self.recorded.is_empty()
+    }
+
+    fn durable(&mut self, cx: &Context) -> Tally {
+        while let Some((_, tally)) = self.recorded.pop_front_if(|(at, _)| cx.out.is_durable(*at)) {
+            self.durable = tally;
+        }
+        self.durable
+    }
+
+    /// The highest tally that any old disk would be found to lack.
+    fn proven(&self, state: &WorkspaceState) -> Tally {
+        let answers = sworn(state).map(|witness| self.answered.get(&witness).copied().unwrap_or_default());
+        // A log that is resting asks no machine.
+        let by_machines = answers.min().filter(|_| state.activity == Activity::Busy);
+        by_machines.unwrap_or_default().max(state.published_tally)
+    }
+
+    fn late_since(&self, cx: &Context) -> Option<Duration> {
+        self.withheld.front().map(|first| first.since).filter(|&since| cx.now - since >= LATE)
+    }
+}
+
+/// Every agent that some disk may name as a witness, without the store's showing that disk to be old.
+fn sworn(state: &WorkspaceState) -> impl Iterator<Item = Witness> {
+    state.witnesses.iter().chain(state.dismissed.keys()).copied()
+}
+
+impl Workspace {
+    /// Prefers machines that hold its shards: when those are gone, there is a rollback anyway.
+    pub fn appoint_witnesses(&mut self, cx: &mut Context) {
+        let (state, members) = (cx.state(self.id), &cx.members);
+        if state.activity == Activity::Resting || state.is_doubted || !members.assembled {
+            return;
+        }
+        let holders = state.book.machines();
+        let (present, away): (Vec<Witness>, Vec<_>) =
+            state.witnesses.iter().partition(|&&it| members.is_present(it));
+        let holds = |witness: &Witness| holders.contains(&witness.machine);
+        let candidates = (present.iter().copied().filter(holds))
+            .chain(holders.iter().filter_map(|&machine| members.witness(machine)))
+            .chain(away.iter().copied().filter(|it| holds(it) && members.witness(it.machine).is_none()));
+        let mut chosen = BTreeSet::new();
+        for candidate in candidates {
+            if chosen.len() < WITNESSES {
+                chosen.insert(candidate);
+            }
+        }
+        if chosen.is_empty() {
+            let others = members.by_connection.values().filter_map(|&machine| members.witness(machine));
+            chosen.extend(present.into_iter().chain(others).next());
+        }
+        if !chosen.is_empty() && chosen != state.witnesses {
+            // They will then be told when the workspace is dropped.
+            chosen.iter().for_each(|witness| self.enter(cx, witness.machine));
+            cx.edit(self.id, Edit::Witnesses(chosen));
+            self.publisher.note_change();
+        }
+    }
+
+    pub fn inform_witnesses(&mut self, cx: &mut Context) {
+        let (tally, state) = (self.witnesses.durable(cx), cx.state(self.id));
+        if self.witnesses.proven(state) < tally {
+            let listeners: Vec<_> = sworn(state).filter(|&witness| cx.members.is_present(witness)).collect();
+            for witness in listeners {
+                let machine = &cx.members.machines[witness.machine.index()];
+                let news = (machine.connection.expect("it is present"), tally);
+                if cx.out.is_durable(machine.welcomed)
+                    && self.witnesses.told.insert(witness, news) != Some(news)
+                {
+                    cx.command_at_once(witness.machine, Command::Witness(self.id, tally));
+                }
+            }
+        }
+        if self.witnesses.late_since(cx).is_some() {
+            self.troubled_at = Some(cx.now);
+        }
+    }
+
+    pub fn witnessed(&mut self, cx: &Context, machine: MachineId, tally: Tally) {
+        let Witnesses { told, answered, .. } = &mut self.witnesses;
+        answered.extend(cx.members.witness(machine).map(|witness| (witness, tally)));
+        let is_sworn = |witness: &Witness| sworn(cx.state(self.id)).any(|other| other == *witness);
+        answered.retain(|witness, _| is_sworn(witness));
+        told.retain(|witness, _| is_sworn(witness));
+    }
+
+    /// Whether a manifest should stand in for the machines.
+    pub fn needs_store_as_witness(&self, cx: &Context) -> bool {
+        let state = cx.state(self.id);
+        self.witnesses.proven(state) < self.witnesses.durable
+            && (state.activity != Activity::Busy
+                || state.witnesses.is_empty()
+                || sworn(state).any(|witness| !cx.members.is_present(witness))
+                || self.witnesses.late_since(cx).is_some())
+    }
+
+    /// Checks that a step's answer would not just pile up behind others.
+    pub fn check_witnesses(&self, cx: &Context) -> Result<(), Wait> {
+        let Some(since) = self.witnesses.late_since(cx) else { return Ok(()) };
+        Err(Wait::Trouble(since, format!("a machine cannot be reached, and {}", cx.store_trouble())))
+    }
+
+    /// Whether no reply waits for a witness, or will have to.
+    pub fn is_all_told(&self, cx: &Context) -> bool {
+        let state = cx.state(self.id);
+        self.witnesses.proven(state) == state.tally && self.witnesses.withheld.is_empty()
+    }
+
+    /// Takes a reply that has left the outbox, and so tells only of what is durable.
+    pub fn withhold(&mut self, cx: &Context, connection: ConnectionId, reply: Effect) {
+        let tally = self.witnesses.durable(cx);
+        self.witnesses.withheld.push_back(Withheld { connection, reply, tally, since: cx.now });
+    }
+
+    /// Gives the replies that may now be sent, and the connections of those that have waited too long. Says whether
+    /// any are left.
+    pub fn release(
+        &mut self,
+        cx: &Context,
+        replies: &mut Vec<Effect>,
+        overdue: &mut BTreeSet<ConnectionId>,
+    ) -> bool {
+        let (proven, withheld) = (self.witnesses.proven(cx.state(self.id)), &mut self.witnesses.withheld);
+        while let Some(first) = withheld.pop_front_if(|first| first.tally <= proven) {
+            replies.push(first.reply);
+        }
+        while let Some(first) =
+            withheld.front().filter(|first| cx.now - first.since >= 2 * cx.settings.patience)
+        {
+            let connection = first.connection;
+            withheld.retain(|other| other.connection != connection);
+            overdue.insert(connection);
+        }
+        !withheld.is_empty()
+    }
+}
