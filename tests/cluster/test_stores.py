@@ -147,6 +147,19 @@ def test_an_absent_folder_fails_only_the_save(tmp_path):
     saving_fails_and_training_goes_on(tmp_path / "store", absent(), "folder is not there")
 
 
+def test_the_first_step_after_a_save_needs_the_store(tmp_path):
+    with sw.local(1, 1, store=tmp_path / "store") as cluster, cluster.session() as session:
+        count = sw.Graph().variable("count", (), "int64", 0)
+        step = session.compile({"count": count + 1}, [count.add(1)])
+        step.run()
+        session.save()
+        (tmp_path / "store").rename(tmp_path / "away")
+        with pytest.raises(sw.Unavailable, match="folder is not there"):
+            step.run()
+        (tmp_path / "away").rename(tmp_path / "store")
+        assert step.run()["count"] == 2
+
+
 def test_a_frozen_s3_server_fails_only_the_save(seaweed):
     @contextlib.contextmanager
     def frozen():

@@ -33,7 +33,7 @@ impl Coordinator {
             Report::Join(_) => self.lose(machine),
             Report::Progress(progress, tallies) => {
                 self.cx.members.machines[machine.index()].remembers = true;
-                self.compare_progress(&progress, &tallies);
+                self.compare_progress(machine, &progress, &tallies);
             }
             Report::Witnessed(id, tally) => {
                 self.visit(id, |workspace, cx| workspace.witnessed(cx, machine, tally))
@@ -148,6 +148,7 @@ impl Coordinator {
         cx.members.machines[id.index()] = Machine {
             connection: Some(connection),
             incarnation: join.incarnation,
+            is_new: cx.members.met.insert((join.name.clone(), join.incarnation)),
             address: join.address,
             host: join.host,
             welcomed: cx.out.position(),

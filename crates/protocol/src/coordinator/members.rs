@@ -1,6 +1,6 @@
 //! Which machines and tasks there are, and how they are.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stepwise_planner::{Cluster, MachineId, Task, TaskId};
@@ -25,6 +25,8 @@ pub(super) struct Members {
     /// By machine id.
     pub machines: Vec<Machine>,
     pub by_connection: BTreeMap<ConnectionId, MachineId>,
+    /// Every life of an agent that has joined, by name.
+    pub met: BTreeSet<(String, Incarnation)>,
     /// Pairs of machines that cannot reach each other, the lower first, and when that was last reported.
     pub cuts: BTreeMap<(MachineId, MachineId), Duration>,
     /// Grows whenever a task becomes usable.
@@ -50,6 +52,8 @@ pub(super) struct Machine {
     pub health: Health,
     /// Whether it has sent a heartbeat on this connection, and so any progress that it had to report.
     pub has_testified: bool,
+    /// Whether this is its first connection, so that all it knows is from earlier terms.
+    pub is_new: bool,
     /// Whether it knew the cluster before this connection, and has said how far that had come.
     pub remembers: bool,
     /// The cluster's count of steps when it last said how it was.

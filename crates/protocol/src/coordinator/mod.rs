@@ -46,7 +46,7 @@ use self::outbox::Caller;
 use self::recovery::Recovery;
 use self::workspace::Workspace;
 use crate::ledger::change::Change;
-use crate::{ClusterId, Ledger, WorkspaceId};
+use crate::{ClusterId, Epoch, Ledger, WorkspaceId};
 
 /// How often a coordinator wants an [`Input::Tick`].
 pub const TICK: Duration = Duration::from_millis(50);
@@ -68,6 +68,8 @@ pub struct Coordinator {
     opening: BTreeSet<ConnectionId>,
     /// The workspaces with replies that wait for their witnesses.
     withholding: BTreeSet<WorkspaceId>,
+    /// Each workspace's epoch at the end of the last term.
+    inherited: BTreeMap<WorkspaceId, Epoch>,
     recovery: Recovery,
     burials: Burials,
     /// Whether it only waits for the log to record that it cannot be trusted.
@@ -80,6 +82,7 @@ impl Coordinator {
     /// Starts from a copy of the ledger, taken once every record of earlier terms has been applied. `now` is
     /// the time since any fixed moment, on a monotonic clock.
     pub fn new(ledger: Ledger, leadership: Leadership, settings: Settings, now: Duration) -> Self {
+        let inherited = ledger.workspaces.iter().map(|(&id, state)| (id, state.epoch)).collect();
         let mut cx = Context::new(ledger, leadership, settings);
         cx.record(if cx.ledger.recovered {
             Change::Term
@@ -97,6 +100,7 @@ impl Coordinator {
             clients: BTreeMap::new(),
             opening: BTreeSet::new(),
             withholding: BTreeSet::new(),
+            inherited,
             recovery: Recovery::starting_at(Duration::ZERO),
             burials: Burials::default(),
             is_resigning: false,

@@ -79,10 +79,18 @@ impl Coordinator {
     }
 
     /// An agent hears only of what is durable. So it knows more than the ledger only if that was rewound.
-    pub(super) fn compare_progress(&mut self, progress: &[StepKey], tallies: &[(WorkspaceId, Tally)]) {
+    pub(super) fn compare_progress(
+        &mut self,
+        machine: MachineId,
+        progress: &[StepKey],
+        tallies: &[(WorkspaceId, Tally)],
+    ) {
         let ledger = &self.cx.ledger;
+        // The epochs that this leader has begun may be the very ones that the log had lost.
+        let is_new = self.cx.members.machines[machine.index()].is_new;
+        let is_reused = |key: &StepKey| is_new && Some(&key.epoch) > self.inherited.get(&key.workspace);
         let is_news = |key: &StepKey| match ledger.workspaces.get(&key.workspace) {
-            Some(state) => key.epoch > state.epoch || key.ticket > state.ticket,
+            Some(state) => key.epoch > state.epoch || is_reused(key) || key.ticket > state.ticket,
             None => key.workspace >= ledger.next_workspace,
         };
         let is_higher = |(id, tally): &(WorkspaceId, Tally)| {

@@ -2,6 +2,8 @@
 
 use super::world::{Client, PARAMETER, World, number, seconds};
 use crate::client::{Error, Reply, Request};
+use crate::control::Report;
+use crate::{StepId, StepKey, WorkspaceId};
 
 /// A world where "a" is saved as step 1, and so at rest.
 fn resting() -> (World, Client) {
@@ -107,4 +109,15 @@ fn a_dropped_variable_does_not_come_back_in_silence() {
         world.resume(old);
         expect_loss(&mut world, client.open.seen.0);
     }
+}
+
+#[test]
+fn an_epoch_that_the_disks_lack_is_not_begun_a_second_time() {
+    let (mut world, client) = busy();
+    let workspace = WorkspaceId(0);
+    let lost =
+        StepKey { workspace, epoch: world.ledger.workspaces[&workspace].epoch.next(), ticket: StepId(0) };
+    world.resume(world.ledger.clone());
+    world.report(PARAMETER, Report::Progress(vec![lost], Vec::new()));
+    expect_loss(&mut world, client.open.seen.0);
 }
