@@ -14,38 +14,55 @@ taken at a checkpoint no loss would be reported at all. So there are now three w
 | Witness | What it shows | What follows |
 |---|---|---|
 | The store | A manifest newer than the ledger. One is written each term, and every 10 s while steps commit | A new cluster, from the store |
-| An agent | An epoch or a watermark beyond the ledger's | The same |
+| An agent | An epoch, a watermark or a tally beyond the ledger's | The same |
 | A returning session | A step number or generation beyond the ledger's | That workspace alone rolls back, so no user can disturb another's |
 
 **No witness.** Those three missed an image less than 10 s older than a stop of every agent and client. The
 independent check showed it: five acknowledged steps went in silence, and their numbers were used again. So the burden
-of proof is now reversed (`workspace/faults/witness.rs`). When the masters start again from their disks, with no running quorum
-to learn from, each workspace is in doubt and opens no session until one of these holds:
+of proof is now reversed (`workspace/faults/doubt.rs`). When the masters start again from their disks, with no running quorum
+to learn from, each workspace is in doubt and opens no session until the store is known to have no newer manifest, and then:
 
 | | What follows |
 |---|---|
-| A machine that holds one of its shards has outlived the masters, and knows nothing that the log lacks | It goes on |
-| The log says that it was *resting*, and the store has no newer manifest | It goes on. Any loss is exact |
+| One of the *witnesses* that the log names has outlived the masters, and knows nothing that the log lacks | It goes on |
+| The log says that it was *resting* | It goes on. Any loss is exact |
 | Neither | It rolls back past all reserved numbers. The loss lists what the log knows, and is not exact |
 
-A workspace rests as soon as all is saved and no step waits, or else after 5 s without a step. Resting is only a record in
-the log. The step that ends it waits for one manifest, so a loop that never pauses for 5 s pays nothing. Always reporting
-an inexact loss would have been simpler, but a stop just after a save would then have looked like a loss.
+A workspace rests when all is saved, no step waits and the store works. Resting is only a record in the log. The step that
+ends it waits for one manifest. Always reporting an inexact loss would have been simpler, but a stop just after a save would
+then have looked like a loss.
 
 The simulator's seeds from 2,000,000,000 on rewind all the masters. They and seed 3215 found a flaw in the first version:
 two recoveries could leap to the same generation, if the store had not taken the first one's manifest. A session now
 opens only once it has.
 
-Still unprotected, by reasoning. Each needs most masters on old disks, loses nothing saved, and is caught if the session
-that saw the steps is the first to return:
+**The last two gaps.** That version left two cases open, and the simulator left them out. Put in, they failed within 20
+seeds (a step number used twice), as did five of the tests in `coordinator/tests/old_disks.rs`.
 
-- The step that ends a rest waits 2 s at most, since an absent store must not stop training. If everything stops before
-  the store is back, and the disks are from that rest, the steps since go unreported.
-- Machines hear of a commit up to a second after its client. If they outlive the masters, and the disks are only that much
-  too old, the same holds of those last steps.
+*Machines heard of a commit up to a second after its client.* They could then speak for disks that lacked it. Doubting the log
+whenever a machine has staged more than it committed is sound, but after any restart under load that is so with good disks
+too. So now machines hear first (`workspace/faults/witnesses.rs`):
 
-A resting workspace's old disk may also lack what no manifest has yet (a second's worth, while the store works): a run may be told of a
-loss again, or find a dropped variable back.
+- The log names up to two lives of agents as the workspace's witnesses, shard holders if it can. Each is sent the *tally*, a
+  count of commits and dropped variables, whenever more of it is durable. Tickets would not do: an overtaken step commits
+  without raising the highest.
+- Every reply to a session waits until all the witnesses have answered, since a retry or a read tells of a step too. So any
+  one can speak afterwards, and `copies=2` still survives losing a machine together with the masters. It costs a reply one
+  round trip to an agent: the median of a tiny blocking step went from 1.15-1.24 ms to 1.16-1.49 ms (three alternate
+  runs, on a very busy box). Launches do not wait for it.
+- A manifest stands in for a witness that is away. A dismissed one counts until there is a newer manifest, or an old disk
+  could name it and be believed. This is why doubt never ends before the store has been read.
+
+*The step that ended a rest waited 2 s at most for the store.* No design can have all three of: no loss reported after a stop
+just after a save, steps after that save with no store, and no silent loss. The disks and the store would be the same in both
+stories. The second had to go: that step now fails with `Unavailable`. To keep this rare, a workspace with unsaved steps no
+longer rests (it did after 5 s), nor one whose save failed. The price is an inexact loss if everything stops while it is idle.
+
+Rewinding by a few records under living machines also found a hang, seed 2000001588. The disks lacked only the start of an
+epoch, and the new leader's first epoch took the same number. A machine's epoch is now compared with the one that the leader
+inherited.
+
+An old disk may still lack a run's acknowledgement of a loss. The run is then told again.
 
 **Deleting.** A deposed leader may still be sweeping the store. What it may delete is fixed when its manifest is
 begun, and excludes every later serial number. A dropped workspace leaves a tombstone for good: otherwise that
