@@ -54,6 +54,7 @@ def dropout(x: sw.Tensor, rate: float, *, seed: int, counter: Any) -> sw.Tensor:
     """Zeroes each element with probability `rate`, and scales the rest to keep the mean.
 
     The choice is a function of `seed` and `counter`, as in `sw.random`, so a step that is retried repeats it.
+    So does each round of a loop, unless `counter` is a list that holds the round's index too.
     """
     if not 0 <= rate < 1:
         raise sw.GraphError(f"dropout: the rate must be at least 0 and under 1, not {rate!r}", "dropout")

@@ -35,9 +35,10 @@ class StreamingAUC:
         return f"StreamingAUC({self.counts.name!r}, bins={len(self.counts)})"
 
     def update(self, labels: Any, probabilities: Any) -> sw.Update:
-        """Counts a batch."""
-        bins = len(self.counts)
-        ranks = (sw.ravel(probabilities) * bins).astype("int64").clip(0, bins - 1)
+        """Counts a batch. A probability below 0 or over 1, as a logit may be, fails the step."""
+        bins, flat = len(self.counts), sw.ravel(probabilities)
+        flat = sw.check(~((flat < 0) | (flat > 1)), "a probability is below 0 or over 1", flat)
+        ranks = (flat * bins).astype("int64").clip(0, bins - 1)
         return self.counts.add(_histogram(sw.ravel(labels) > 0.5, ranks, bins))
 
     def result(self) -> sw.Tensor:

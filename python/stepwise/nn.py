@@ -26,36 +26,11 @@ from stepwise.layers import (
 )
 
 __all__ = [
-    "Dropout",
-    "Embedding",
-    "EmbeddingBag",
-    "LayerNorm",
-    "Linear",
-    "MultiHeadAttention",
-    "attention",
-    "cross_entropy",
-    "dropout",
-    "elu",
-    "embedding_bag",
-    "gelu",
-    "huber",
-    "layer_norm",
-    "leaky_relu",
-    "log_sigmoid",
-    "log_softmax",
-    "logsumexp",
-    "mean_squared_error",
-    "one_hot",
-    "relu",
-    "sigmoid",
-    "sigmoid_cross_entropy",
-    "silu",
-    "softmax",
-    "softmax_cross_entropy",
-    "softplus",
-    "sparse_softmax_cross_entropy",
-    "squared_error",
-    "tanh",
+    "Dropout", "Embedding", "EmbeddingBag", "LayerNorm", "Linear", "MultiHeadAttention", "attention",
+    "cross_entropy", "dropout", "elu", "embedding_bag", "gelu", "huber", "layer_norm", "leaky_relu",
+    "log_sigmoid", "log_softmax", "logsumexp", "mean_squared_error", "one_hot", "relu", "sigmoid",
+    "sigmoid_cross_entropy", "silu", "softmax", "softmax_cross_entropy", "softplus",
+    "sparse_softmax_cross_entropy", "squared_error", "tanh",
 ]  # fmt: skip
 
 
@@ -141,8 +116,9 @@ def huber(predictions: Like, targets: Like, delta: float = 1.0) -> Tensor:
 
 
 def _pair(loss: str, predictions: Like, targets: Like) -> tuple[Tensor, Tensor]:
-    """Both in the predictions' type. A column against a row would broadcast, and is never what was meant."""
+    """Both in the predictions' type. A column of targets would broadcast, and is never what was meant."""
     (predictions,), targets = promoted(loss, predictions, floating=True), tensor(targets, loss)
-    if predictions.ndim != targets.ndim:
+    lengths = zip(predictions.shape, targets.shape, strict=False)
+    if predictions.ndim != targets.ndim or any(None not in (a, b) and a != b for a, b in lengths):
         raise graph_error(loss, f"shapes {predictions.shape} and {targets.shape} differ")
     return predictions, targets.astype(predictions.dtype)

@@ -14,16 +14,9 @@ from stepwise._graph import replicas
 from stepwise._graph.origin import graph_error
 
 __all__ = [
-    "SGD",
-    "Adagrad",
-    "Adam",
-    "AdamW",
-    "Optimizer",
-    "RowAdagrad",
-    "Rows",
-    "clip_by_global_norm",
+    "SGD", "Adagrad", "Adam", "AdamW", "Optimizer", "RowAdagrad", "Rows", "clip_by_global_norm",
     "global_norm",
-]
+]  # fmt: skip
 
 
 @dataclass(frozen=True)
@@ -105,18 +98,19 @@ class Optimizer:
             variables = [v for v in loss.graph.variables.values() if v.trainable and v.dtype.kind == "f"]
         variables = [variables] if isinstance(variables, sw.Variable) else list(dict.fromkeys(variables))
         gradients = sw.grad_or_none(loss, variables)
-        pairs = zip(
-            gradients if clip_norm is None else clip_by_global_norm(gradients, clip_norm),
-            variables,
-            strict=True,
-        )
-        pairs = [(gradient, variable) for gradient, variable in pairs if gradient is not None]
-        if not pairs:
+        if all(gradient is None for gradient in gradients):
             raise graph_error("minimize", "the loss has no gradient with respect to any of the variables")
-        return self.apply_gradients(pairs)
+        if clip_norm is not None:
+            gradients = clip_by_global_norm(gradients, clip_norm)
+        return self.apply_gradients(zip(gradients, variables, strict=True))
 
-    def apply_gradients(self, pairs: Iterable[tuple[sw.Tensor | sw.SparseRows, sw.Variable]]) -> sw.Update:
-        """The step for (gradient, variable) pairs, for when the gradients need clipping or scaling first."""
+    def apply_gradients(
+        self, pairs: Iterable[tuple[sw.Tensor | sw.SparseRows | None, sw.Variable]]
+    ) -> sw.Update:
+        """The step for (gradient, variable) pairs, for when the gradients need clipping or scaling first.
+
+        A variable whose gradient is None is left alone.
+        """
         if replicas.current.get() is not None:
             # There every replica would add the whole step, and count one for itself.
             raise graph_error(
@@ -126,6 +120,8 @@ class Optimizer:
         for gradient, variable in pairs:
             if not isinstance(variable, sw.Variable):
                 raise graph_error("apply_gradients", f"{variable!r} is not a variable")
+            if gradient is None:
+                continue
             sparse = isinstance(gradient, sw.SparseRows)
             rows, values = (Rows(gradient.ids), gradient.values) if sparse else (Rows(None), gradient)
             values = sw.asarray(values, variable.dtype)

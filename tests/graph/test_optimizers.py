@@ -101,3 +101,13 @@ def test_an_optimizer_inside_a_replica_is_refused_since_each_would_take_the_whol
     w = sw.Graph().variable("w", (), init=1)
     with pytest.raises(sw.GraphError, match=r"inside sw\.replicate"):
         sw.replicate(lambda: sw.optim.Adam(0.1).minimize(sw.all_mean(w * w)), 4)()
+
+
+def test_a_variable_with_no_gradient_is_left_alone():
+    g = sw.Graph()
+    used, idle = (g.variable(name, (), init=1) for name in ("used", "idle"))
+    gradients = sw.optim.clip_by_global_norm(sw.grad_or_none(3 * used, [used, idle]), 1)
+    update = sw.optim.SGD(0.5, weight_decay=1).apply_gradients(zip(gradients, [used, idle], strict=True))
+    with sw.serial() as session:
+        session.compile(updates=update).run()
+        assert (session.read(used), session.read(idle)) == (0, 1)

@@ -136,3 +136,20 @@ def test_arrays_come_in_and_go_out_by_dlpack():
     )
     with pytest.raises(sw.StepFailed, match="input 'x'"):
         evaluate(y, {"x": Foreign(np.zeros((2, 3), "datetime64[s]"))})
+
+
+@pytest.mark.parametrize("loss", [sw.nn.softmax_cross_entropy, sw.nn.squared_error, sw.nn.huber])
+def test_a_column_of_labels_is_not_stretched_across_the_classes(loss):
+    g = sw.Graph()
+    with pytest.raises(sw.GraphError, match="differ"):
+        loss(g.input("logits", (None, 3)), g.input("labels", (None, 1), "int64"))
+
+
+def test_a_streaming_auc_refuses_logits():
+    update = sw.metrics.StreamingAUC(sw.Graph(), "auc").update([0, 1], [2.0, 5.0])
+    with sw.serial() as session, pytest.raises(sw.StepFailed, match="over 1"):
+        session.compile(updates=update).run()
+
+
+def test_the_norm_of_integers_does_not_wrap_around():
+    assert evaluate(sw.norm(np.array([3 << 20, 4 << 20], "int32"))) == 5 << 20

@@ -82,6 +82,7 @@ def std(x: Like, axis: Axes = None, ddof: int = 0, keepdims: bool = False) -> Te
 
 def norm(x: Like, axis: Axes = None, keepdims: bool = False) -> Tensor:
     """The Euclidean length along some axes, or along all."""
+    (x,) = promoted("norm", x, floating=True)
     return sqrt(sum(square(x), axis, keepdims=keepdims))
 
 
