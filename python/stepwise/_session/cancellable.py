@@ -50,7 +50,7 @@ class Background(Cancellable):
         if self._claim.acquire(blocking=False):
             try:
                 self.set_result(work(self._stop))
-            except Exception as error:
+            except BaseException as error:  # A native panic is no `Exception`, and must not hang the caller.
                 self.set_exception(error)
 
     def _withdraw(self) -> None:

@@ -92,7 +92,7 @@ def _client(place: tuple, number: int, options: Options) -> tuple[float, np.ndar
     try:
         session = sw.connect(address, workspace, credentials=credentials)
         step = session.compile(counter, [counter.add(1)])
-    except sw.Error:
+    except BaseException:
         _start.abort()
         raise
     with session:
