@@ -107,12 +107,7 @@ def test_a_stale_copy_that_wakes_does_not_stand_in_for_the_live_ones():
                 os.kill(node.pid, signal.SIGCONT)
         for machine in machines:
             cluster.restart(machine, wait=True)
-        with pytest.raises(sw.StepsLost) as lost:
-            trainer.run(20, 21)
-        assert (lost.value.restored_step, lost.value.keys) == (checkpoint.step, list(map(str, range(10, 20))))
-        session.acknowledge(lost.value)
-        trainer.run(10, 30)
-        assert state(session) == state_after(30)
+        trainer.replays_lost_batches(checkpoint, range(10, 20))
 
 
 def test_a_variable_gains_a_copy_when_a_later_graph_asks_for_one():

@@ -102,12 +102,7 @@ def test_a_parameter_machine_that_restarts_rolls_back_to_the_checkpoint():
         agent = machine_of(cluster, "parameter-1")[0].name
         send(cluster, agent, signal.SIGKILL)
         cluster.restart(agent, wait=True)
-        with pytest.raises(sw.StepsLost) as lost:
-            trainer.run(15, 16)
-        assert (lost.value.restored_step, lost.value.keys) == (checkpoint.step, list(map(str, range(10, 15))))
-        session.acknowledge(lost.value)
-        trainer.run(10, 30)
-        assert state(session) == state_after(30)
+        trainer.replays_lost_batches(checkpoint, range(10, 15))
 
 
 def test_a_compiled_step_comes_to_use_a_machine_that_joins():

@@ -5,6 +5,7 @@ from __future__ import annotations
 from typing import Any
 
 import numpy as np
+import pytest
 from probes import state
 
 import stepwise as sw
@@ -29,6 +30,16 @@ class Trainer:
 
     def run(self, start: int, stop: int) -> list[sw.Result]:
         return [future.result() for future in self.submit(start, stop)]
+
+    def replays_lost_batches(self, checkpoint: sw.Checkpoint, lost: range) -> None:
+        """The next batch must be told that just these were undone, and running them again must mend it."""
+        session = self.step.session
+        with pytest.raises(sw.StepsLost) as told:
+            self.run(lost.stop, lost.stop + 1)
+        assert (told.value.restored_step, told.value.keys) == (checkpoint.step, list(map(str, lost)))
+        session.acknowledge(told.value)
+        self.run(lost.start, 30)
+        assert state(session) == state_after(30)
 
 
 def state_after(batches: int, **model: int) -> dict[str, Any]:
