@@ -26,6 +26,10 @@ So a streak ends when the *program* looks at one of its failures (`Future.result
 Until then new steps fail at once, unsent. The price is that a program which ignores a failed future sees its next step
 fail once, truthfully, as not applied.
 
+At first, looking at *any* failed call ended the streak. `sw.fit` looks at its save as soon as that is done, which may be
+before it reaches the steps that failed with it; its next batch then overtook their retries. This was found by reading, and
+`test_a_failed_save_does_not_let_new_batches_overtake_failed_ones` showed the wrong bits. Now only a step's failure counts.
+
 The first version also refused to resend the rest of a broken streak to a new leader, and held steps back until their plan was
 compiled again. Both were dropped: the masters' log remembers broken streaks, and the leader takes a step as soon as it has
 the graph, so it can give a true answer where the client could only say `OutcomeUnknown`.
