@@ -18,7 +18,7 @@ import numpy as np
 
 from stepwise import _core
 from stepwise._graph import dtypes, replicas
-from stepwise._graph.arguments import as_int
+from stepwise._graph.arguments import as_int, as_seed
 from stepwise._graph.graph import Graph
 from stepwise._graph.origin import graph_error
 from stepwise._graph.tensor import Tensor, emit_all
@@ -156,7 +156,7 @@ def parquet(
         as_int(batch_size, operation, "batch_size", range(1, 2**32)),
         bool(drop_remainder),
         as_int(window, operation, "the window", range(1, 2**32)),
-        None if seed is None else as_int(seed, operation, "the seed", range(-(2**63), 2**64)) % 2**64,
+        None if seed is None else as_seed(seed, operation),
     )
     epochs = None if epochs is None else as_int(epochs, operation, "epochs", range(1, 2**32))
     wanted = {key: kind if isinstance(kind, Column) else column(kind) for key, kind in columns.items()}

@@ -11,7 +11,7 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from stepwise._graph.arguments import as_int
+from stepwise._graph.arguments import as_seed
 from stepwise._graph.nodes import encode
 
 __all__ = ["Initializer", "constant", "glorot_uniform", "he_normal", "normal", "ones", "uniform", "zeros"]
@@ -28,11 +28,11 @@ class Initializer:
     def encode(self, name: str, shape: tuple[int, ...]) -> str:
         """The JSON of the native initializer for one variable."""
         named = int.from_bytes(hashlib.sha256(name.encode()).digest()[:8], "little")
-        seed = named if self.seed is None else as_int(self.seed, "init", "seed", range(-(2**63), 2**64))
+        seed = named if self.seed is None else as_seed(self.seed, "init")
         parameters = {key: float(value) for key, value in self.parameters(shape).items()}
         if not all(map(math.isfinite, parameters.values())):
             raise ValueError(f"{parameters} are not all finite")
-        return encode({self.distribution: {**parameters, "seed": seed % 2**64}})
+        return encode({self.distribution: {**parameters, "seed": seed}})
 
 
 def uniform(low: float = 0.0, high: float = 1.0, seed: int | None = None) -> Initializer:

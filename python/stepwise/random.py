@@ -10,7 +10,7 @@ from __future__ import annotations
 from typing import Any
 
 from stepwise._graph import dtypes, replicas
-from stepwise._graph.arguments import as_int, as_tuple
+from stepwise._graph.arguments import as_int, as_seed, as_tuple
 from stepwise._graph.tensor import Tensor
 from stepwise._ops.base import Like, ShapeLike, gaps, pure, tensor
 
@@ -24,7 +24,7 @@ def _draw(
     keys = [] if counter is None else [tensor(key, name) for key in as_tuple(counter)]
     if replicas.current.get() is not None:
         keys.append(replicas.replica_index())
-    seed = as_int(seed, name, "the seed", range(-(2**63), 2**64)) % 2**64
+    seed = as_seed(seed, name)
     return pure(
         name, *lengths, *keys, seed=seed, dtype=dtypes.as_dtype(dtype, name).name, shape=fixed, **attributes
     )

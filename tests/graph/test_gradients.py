@@ -5,7 +5,7 @@ import pytest
 from harness import assert_same, check_gradient, evaluate, finite_differences, sample, scalar_of
 
 import stepwise as sw
-from stepwise._step import build_step
+from stepwise._session.built import build_step
 
 ONE = [
     sw.negative, sw.abs, sw.square, sw.exp, sw.expm1, sw.sin, sw.cos, sw.tanh, sw.erf, sw.sigmoid,

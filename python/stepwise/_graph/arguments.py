@@ -24,6 +24,11 @@ def as_int(value: Any, operation: str, what: str, allowed: range = _INT64) -> in
     return number
 
 
+def as_seed(value: Any, operation: str) -> int:
+    """Any 64-bit integer, signed or not, as an unsigned one."""
+    return as_int(value, operation, "the seed", range(-(2**63), 2**64)) % 2**64
+
+
 def as_tuple(values: Any) -> tuple[Any, ...]:
     """Several values, where one may also be given bare."""
     return tuple(values) if isinstance(values, Iterable) and getattr(values, "ndim", 1) else (values,)

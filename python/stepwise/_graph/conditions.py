@@ -7,6 +7,7 @@ from contextlib import contextmanager
 from contextvars import ContextVar
 
 from stepwise._graph import dtypes
+from stepwise._graph.nodes import setting
 from stepwise._graph.origin import graph_error
 from stepwise._graph.tensor import Tensor
 from stepwise._ops.base import Like, cast, pure, tensor
@@ -27,11 +28,8 @@ def when(condition: Like) -> Iterator[None]:
             update = optimizer.minimize(loss)
     """
     condition, outer = as_condition(condition, "when"), current.get()
-    token = current.set(condition if outer is None else outer & condition)
-    try:
+    with setting(current, condition if outer is None else outer & condition):
         yield
-    finally:
-        current.reset(token)
 
 
 def as_condition(value: Like, operation: str) -> Tensor:

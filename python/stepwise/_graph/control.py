@@ -8,16 +8,14 @@ reads the whole variable, and gives it a dense gradient: look a large table's ro
 from __future__ import annotations
 
 import itertools
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
-from contextvars import ContextVar
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
 
 from stepwise._graph import conditions, dtypes, trees
 from stepwise._graph.conditions import as_condition, when
-from stepwise._graph.nodes import PARAMETER, Nodes, Scope, encode, host, watchers
+from stepwise._graph.nodes import PARAMETER, Nodes, Scope, encode, host, native_type, setting, watchers
 from stepwise._graph.origin import graph_error, user_line
 from stepwise._graph.tensor import Shape, Tensor, emit, emit_all
 from stepwise._graph.update import Update, group
@@ -35,7 +33,7 @@ def cond(pred: Like, true_fn: Callable[..., Any], false_fn: Callable[..., Any], 
     as under `sw.when`. What an update or `sw.all_sum` needs is computed whichever branch is taken.
     """
     pred, starts = as_condition(pred, "cond"), {}
-    with _setting(watchers, (*watchers.get(), starts)):
+    with setting(watchers, (*watchers.get(), starts)):
         with when(pred):
             first = true_fn(*operands)
         with when(~pred):
@@ -70,7 +68,7 @@ def while_loop(cond_fn: Callable[[Any], Like], body_fn: Callable[[Any], Any], in
     A loop that never ends holds up only the commits that must follow it, until its step is cancelled.
     """
     carry = _Carry("while_loop", init)
-    with _setting(conditions.in_loop, True):
+    with setting(conditions.in_loop, True):
         while not carry.settles(body_fn(carry.begin()), may_grow=True):
             pass
         holds = as_condition(cond_fn(trees.rebuild(init, carry.stand_ins.tensors)), "while_loop")
@@ -95,7 +93,7 @@ def scan(
     if not sequences or not all(x.ndim for x in sequences):
         raise graph_error("scan", "it needs a length, or sequences that each have a first axis")
     carry, rows = _Carry("scan", init), _StandIns([(x.dtype, x.shape[1:]) for x in sequences], sequences)
-    with _setting(conditions.in_loop, True):
+    with setting(conditions.in_loop, True):
         while True:
             pair = f(carry.begin(), trees.rebuild(xs, rows.tensors))
             if not isinstance(pair, tuple | list) or len(pair) != 2:
@@ -112,10 +110,7 @@ class _StandIns:
     """The inputs that a loop's function is traced on."""
 
     def __init__(self, types: Sequence[Type], beside: Sequence[Any]) -> None:
-        def native(dtype: np.dtype, shape: Shape) -> dict[str, Any]:
-            return {"dtype": dtype.name, "dims": ["Unknown" if n is None else {"Known": n} for n in shape]}
-
-        self.declared = [(f"{PARAMETER} {next(_names)}", native(*ty)) for ty in types]
+        self.declared = [(f"{PARAMETER} {next(_names)}", native_type(*ty)) for ty in types]
         self.tensors = [
             emit(encode({"Input": {"name": name, "ty": ty}}), nodes=host(beside))
             for name, ty in self.declared
@@ -193,18 +188,5 @@ def _emit(
     values = [[nodes.value(x) for x in body] for body in results]
     op, captures, after = nodes.native.outline(encode(kind), encode(parameters), first, values, user_line())
     captured = [Tensor(nodes, nodes.native.describe(node), output) for node, output in captures]
-    outer = nodes.scope
-    nodes.scope = (outer or Scope())._replace(after=tuple({*after, *(outer or Scope()).after}))
-    try:
+    with nodes.scoped(after=tuple({*after, *(nodes.scope or Scope()).after})):
         return emit_all(op, leading + captured, nodes)
-    finally:
-        nodes.scope = outer
-
-
-@contextmanager
-def _setting(variable: ContextVar, value: Any) -> Iterator[None]:
-    token = variable.set(value)
-    try:
-        yield
-    finally:
-        variable.reset(token)

@@ -8,11 +8,12 @@ from typing import Any
 
 from stepwise._graph import dtypes
 from stepwise._graph.arguments import as_int, as_lengths
-from stepwise._graph.nodes import Nodes, Scope, ambient, encode
+from stepwise._graph.nodes import Nodes, Scope, ambient, encode, native_type, setting
 from stepwise._graph.origin import graph_error, user_line
 from stepwise._graph.tensor import Tensor, emit
 from stepwise._graph.update import effect_nodes, flatten_effects
 from stepwise._graph.variable import Variable
+from stepwise._ops.base import constant
 from stepwise.init import Initializer
 
 
@@ -38,18 +39,15 @@ class Graph:
         operation = f"input {name!r}"
         if not isinstance(name, str) or name in self.inputs:
             raise graph_error(operation, "each input needs a string of its own for a name")
-        dims = ["Unknown" if n is None else {"Known": n} for n in as_lengths(shape, operation, free=True)]
-        ty = {"dtype": dtypes.as_dtype(dtype, operation).name, "dims": dims}
+        shape = as_lengths(shape, operation, free=True)
+        ty = native_type(dtypes.as_dtype(dtype, operation), shape)
         self.inputs[name] = emit(encode({"Input": {"name": name, "ty": ty}}), nodes=self._nodes)
         return self.inputs[name]
 
     def constant(self, value: Any, dtype: Any = None) -> Tensor:
         """A fixed tensor. Arrays and numbers become constants by themselves wherever they meet a tensor."""
-        try:
-            array = dtypes.to_array(value, None if dtype is None else dtypes.as_dtype(dtype, "constant"))
-        except ValueError as error:
-            raise graph_error("constant", str(error)) from None
-        return emit(array, nodes=self._nodes)
+        dtype = None if dtype is None else dtypes.as_dtype(dtype, "constant")
+        return constant(value, dtype, "constant", self._nodes)
 
     def variable(
         self,
@@ -131,11 +129,5 @@ class Graph:
 
     @contextmanager
     def _scoped(self, **changes: Any) -> Iterator[None]:
-        outer = self._nodes.scope
-        self._nodes.scope = (outer or Scope())._replace(**changes)
-        token = ambient.set(self._nodes)
-        try:
+        with self._nodes.scoped(**changes), setting(ambient, self._nodes):
             yield
-        finally:
-            ambient.reset(token)
-            self._nodes.scope = outer

@@ -8,7 +8,8 @@ into each real graph that it later meets.
 from __future__ import annotations
 
 import json
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from contextvars import ContextVar
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -34,6 +35,21 @@ PARAMETER = "\0parameter"
 """How the name begins of an input that stands for a loop's argument while the loop is traced."""
 watchers: ContextVar[tuple[dict[Nodes, int], ...]] = ContextVar("watchers", default=())
 """For each branch that is being traced, its first node in each graph. It cannot know which it is in."""
+
+
+def native_type(dtype: np.dtype, shape: Sequence[int | None]) -> dict[str, Any]:
+    """A tensor's type, ready for `encode`."""
+    return {"dtype": dtype.name, "dims": ["Unknown" if n is None else {"Known": n} for n in shape]}
+
+
+@contextmanager
+def setting(variable: ContextVar, value: Any) -> Iterator[None]:
+    """Gives a context variable a value for the length of a block."""
+    token = variable.set(value)
+    try:
+        yield
+    finally:
+        variable.reset(token)
 
 
 class Scope(NamedTuple):
@@ -67,6 +83,16 @@ class Nodes:
         if self.graph is None:
             self._draft.append((op.copy() if isinstance(op, np.ndarray) else op, inputs, origin))
         return described
+
+    @contextmanager
+    def scoped(self, **changes: Any) -> Iterator[None]:
+        """Changes some fields of the scope for the length of a block."""
+        outer = self.scope
+        self.scope = (outer or Scope())._replace(**changes)
+        try:
+            yield
+        finally:
+            self.scope = outer
 
     def value(self, tensor: Tensor) -> Value:
         """The tensor's place among these nodes. A draft is brought in first."""

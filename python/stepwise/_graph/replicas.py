@@ -9,7 +9,7 @@ from typing import Any
 
 from stepwise._graph import trees
 from stepwise._graph.arguments import as_int
-from stepwise._graph.nodes import encode
+from stepwise._graph.nodes import encode, setting
 from stepwise._graph.origin import graph_error
 from stepwise._graph.tensor import Tensor, emit
 from stepwise._graph.update import Update
@@ -40,11 +40,8 @@ def replicate(f: Callable[..., Any], n: int) -> Callable[..., Any]:
         if current.get() is not None:
             raise graph_error("replicate", "replicas cannot be nested")
         args, kwargs = _map(lambda x: emit(split, [tensor(x, "replicate")]), (args, kwargs))
-        token = current.set(n)
-        try:
+        with setting(current, n):
             return _map(all_gather, f(*args, **kwargs))
-        finally:
-            current.reset(token)
 
     return replicated
 

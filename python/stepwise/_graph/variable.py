@@ -12,6 +12,7 @@ from stepwise._graph.nodes import Described, Nodes, encode
 from stepwise._graph.origin import graph_error
 from stepwise._graph.tensor import Tensor, emit, emit_all
 from stepwise._graph.update import Update
+from stepwise._ops.base import constant
 
 
 class Variable(Tensor):
@@ -99,10 +100,7 @@ class Variable(Tensor):
         return rows if isinstance(rows, Tensor) else self._constant(rows, dtypes.int64, verb)
 
     def _constant(self, value: Any, dtype: np.dtype, verb: str) -> Tensor:
-        try:
-            return emit(dtypes.to_array(value, dtype), nodes=self._nodes)
-        except ValueError as error:
-            raise graph_error(f"{verb} {self.name!r}", str(error)) from None
+        return constant(value, dtype, f"{verb} {self.name!r}", self._nodes)
 
     def _value(self, value: Any, verb: str) -> Tensor:
         """Converts as NumPy's `+=` does: to another precision, but not from floats to integers."""

@@ -144,13 +144,17 @@ def flip(x: Like, axis: Axes = None) -> Tensor:
     return x
 
 
-def tile(x: Like, reps: int | Sequence[int]) -> Tensor:
+def tile(x: Like, reps: ShapeLike) -> Tensor:
     """Repeats the whole tensor along each axis."""
-    x, counts = tensor(x, "tile"), as_lengths(reps, "tile")
+    x = tensor(x, "tile")
+    counts = tuple(n if isinstance(n, Tensor) else as_lengths(n, "tile")[0] for n in as_tuple(reps))
     x = expand_dims(x, range(len(counts) - x.ndim))
     pairs = list(zip((1,) * (x.ndim - len(counts)) + counts, shape(x), strict=True))
     stretched = broadcast_to(expand_dims(x, range(0, 2 * x.ndim, 2)), [n for pair in pairs for n in pair])
-    return reshape(stretched, [length if count == 1 else count * length for count, length in pairs])
+    return reshape(
+        stretched,
+        [length if isinstance(count, int) and count == 1 else count * length for count, length in pairs],
+    )
 
 
 def pad(x: Like, pad_width: Any) -> Tensor:

@@ -1,1 +1,1 @@
-"""Sessions: what they all do (`base`, `step`), and the two kinds (`remote`, `serial`)."""
+"""Sessions: what they all do (`base`, `step`, `built`), and the two kinds (`remote`, `serial`)."""

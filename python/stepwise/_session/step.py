@@ -13,9 +13,9 @@ import numpy as np
 from stepwise import _core
 from stepwise._graph.tensor import Tensor
 from stepwise._graph.update import flatten_effects
+from stepwise._session.built import BuiltStep, build_step
 from stepwise._session.cancellable import wait_or_cancel
 from stepwise._session.records import Explanation, Form, Result
-from stepwise._step import BuiltStep, build_step
 from stepwise.errors import Error
 
 if TYPE_CHECKING:

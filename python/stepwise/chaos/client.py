@@ -7,7 +7,6 @@ a rollback undid. Now and then it kills itself, and its next life carries on fro
 from __future__ import annotations
 
 import dataclasses
-import heapq
 import os
 import random
 import signal
@@ -15,75 +14,22 @@ import sys
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from concurrent.futures import Future
 from pathlib import Path
 from typing import Any, TypeVar
 
 import stepwise as sw
 from stepwise.chaos import records
-from stepwise.chaos.records import Call, Event, Recorder
-from stepwise.chaos.workload import READABLE, Workload, digest, key_of, split_key
+from stepwise.chaos.backlog import Backlog
+from stepwise.chaos.records import Event, Recorder, describe_array
+from stepwise.chaos.workload import READABLE, Workload, digest, key_of
 
 T = TypeVar("T")
 MEAN_LIFE_SECONDS = 25
 MEAN_SECONDS_BETWEEN = {"read": 0.5, "repeat": 1, "save": 4, "restore": 90, "pause": 0.02}
 PAUSE_SECONDS = 0.02
 RETRY_SECONDS = 0.1
-
-
-class Backlog:
-    """Which of a client's requests, known by their indices, are yet to be settled."""
-
-    def __init__(self, earlier: Iterable[Call]) -> None:
-        self.generation = 0
-        self.committed: dict[int, int] = {}
-        self._doubtful: set[int] = set()
-        self._open: set[int] = set()
-        self._issued = 0
-        for call in earlier:
-            if call.what == "step":
-                index = split_key(call.key)[1]
-                self.begin(index)
-                self.end(index, call.step, call.error if call.end else "OutcomeUnknown")
-            elif call.what == "acknowledge":
-                self.undo(call.losses)
-        self.rewind()
-
-    @property
-    def is_new(self) -> bool:
-        return self._issued == 0
-
-    def rewind(self) -> None:
-        """Starts again from the oldest open request."""
-        self._due = sorted(self._open)
-
-    def take(self, new: bool) -> int | None:
-        if self._due:
-            return heapq.heappop(self._due)
-        return self._issued if new else None
-
-    def begin(self, index: int) -> None:
-        self._issued = max(self._issued, index + 1)
-        self._open.add(index)
-
-    def end(self, index: int, step: int | None, error: str | None) -> None:
-        if step is not None:
-            self.committed[index] = step
-            self._open.discard(index)
-        elif error not in records.NOT_APPLIED:
-            self._doubtful.add(index)
-        # A retry would hide that a refused request had been applied after all, so some are never retried.
-        elif error == "StepFailed" or (index % 2 and index not in self._doubtful):
-            self._open.discard(index)
-
-    def undo(self, losses: list[Event]) -> None:
-        for loss in losses:
-            if loss["generation"] > self.generation:
-                self.generation = loss["generation"]
-                for index in [i for i, step in self.committed.items() if step > loss["restored_step"]]:
-                    del self.committed[index]
-                    self._open.add(index)
 
 
 class Client:
@@ -218,7 +164,7 @@ class Client:
     def _call(
         self, what: str, act: Callable[[], T], describe: Callable[[T], Event] = lambda _: {}, **fields: Any
     ) -> T:
-        return record(self._recorder, what, act, describe, generation=self._backlog.generation, **fields)
+        return self._recorder.call(what, act, describe, generation=self._backlog.generation, **fields)
 
     def _start(
         self, what: str, start: Callable[[], Future], describe: Callable[[Any], Event], **fields: Any
@@ -249,24 +195,6 @@ class _RecordingCompiler:
 
     def compile(self, *arguments: Any) -> sw.CompiledStep:
         return self.call("compile", lambda: self.session.compile(*arguments))
-
-
-def record(
-    recorder: Recorder, what: str, act: Callable[[], T], describe: Callable[[T], Event], **fields: Any
-) -> T:
-    """Makes a blocking call, and writes it down."""
-    call = recorder.begin(what, **fields)
-    try:
-        value = act()
-    except sw.Error as error:
-        recorder.fail(call, error)
-        raise
-    recorder.succeed(call, **describe(value))
-    return value
-
-
-def describe_array(values: Any) -> Event:
-    return {"digest": digest([values])}
 
 
 def _describe_result(result: sw.Result) -> Event:

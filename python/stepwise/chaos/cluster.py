@@ -12,7 +12,7 @@ import time
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from stepwise._local import executable
+from stepwise._local import executable, run_command
 from stepwise._session.connection import Connection
 from stepwise.chaos.network import Loopback, Routed
 from stepwise.errors import Error, LaunchError
@@ -105,9 +105,7 @@ class Cluster:
         self.network, self._folder = network, folder
         (folder / "logs").mkdir(parents=True)
         secrets = folder / "credentials"
-        subprocess.run(
-            [executable(), "credentials", secrets, f"--user={USER}"], check=True, capture_output=True
-        )
+        run_command("credentials", secrets, f"--user={USER}")
         self.credentials = secrets / "users" / USER
         self.node_credentials = secrets / "node"
         self.client_host = network.add_host()

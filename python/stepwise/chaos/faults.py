@@ -9,57 +9,16 @@ from __future__ import annotations
 import contextlib
 import itertools
 import os
-import random
 import signal
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from stepwise._session.connection import Connection
-from stepwise.chaos.cluster import Cluster, Node
+from stepwise.chaos.cluster import Node
+from stepwise.chaos.strike import Strike
 from stepwise.errors import Unavailable
 
 Course = Iterator[float]
-
-
-@dataclass
-class Strike:
-    """One occurrence of a fault: what it may use, and what it tells the records before its first yield."""
-
-    cluster: Cluster
-    dice: random.Random
-    longest_seconds: float
-    targets: list[str] = field(default_factory=list)
-    may_lose_steps: bool = False
-    """Whether it could excuse a rollback."""
-    spoiled_disks: int = 0
-    killed_masters: float = 0
-    """As a share of them all."""
-
-    def aim(self, nodes: Sequence[Node]) -> Sequence[Node]:
-        self.targets += [node.name for node in nodes]
-        self.may_lose_steps |= any(node.parameter_tasks for node in nodes)
-        return nodes
-
-    def machine(self) -> Node:
-        return self.aim([self.dice.choice(self.cluster.machines)])[0]
-
-    def master(self) -> Node:
-        return self.aim([self.dice.choice(self.cluster.masters)])[0]
-
-    def leader(self) -> Node:
-        """Any master, if none leads."""
-        fallback = self.dice.choice(self.cluster.masters)
-        return self.aim([self.cluster.leader() or fallback])[0]
-
-    def most_masters(self) -> Sequence[Node]:
-        masters = self.cluster.masters
-        return self.aim(self.dice.sample(masters, self.dice.randint(len(masters) // 2 + 1, len(masters))))
-
-    def seconds(self) -> float:
-        """Mostly about as long as it takes to detect a failure; sometimes a blink, or past every patience."""
-        limit = self.dice.choices((0.5, 6, 16, 40), weights=(4, 12, 3, 1))[0]
-        return self.dice.uniform(limit / 6, limit) * min(1, self.longest_seconds / limit)
 
 
 class Fault(NamedTuple):

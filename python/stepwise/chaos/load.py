@@ -15,8 +15,7 @@ from pathlib import Path
 
 import stepwise as sw
 from stepwise.chaos import records
-from stepwise.chaos.client import describe_array, record
-from stepwise.chaos.records import Recorder
+from stepwise.chaos.records import Recorder, describe_array
 from stepwise.chaos.workload import Shape
 
 FINISH_SECONDS = 150
@@ -121,6 +120,6 @@ def _audit(session: sw.Session, recorder: Recorder) -> None:
     history = session.history()
     for name in (variable.name for variable in session.variables()):
         fields = {"variable": name, "generation": generation}
-        record(recorder, "read", lambda name=name: session.read(name), describe_array, **fields)
+        recorder.call("read", lambda name=name: session.read(name), describe_array, **fields)
     described = [dataclasses.asdict(loss) for loss in losses]
     recorder.succeed(recorder.begin("audit", generation=generation), history=history, losses=described)

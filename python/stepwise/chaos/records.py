@@ -17,13 +17,15 @@ import itertools
 import json
 import os
 import time
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import stepwise as sw
-from stepwise.chaos.workload import Shape
+from stepwise.chaos.workload import Shape, digest
 
+T = TypeVar("T")
 Event = dict[str, Any]
 FAULTS = "faults.jsonl"
 STOP = "stop"
@@ -42,6 +44,17 @@ class Recorder:
     def write(self, event: str, **fields: Any) -> None:
         line = json.dumps({"event": event, "at": time.monotonic(), **fields})
         os.write(self._file, f"{line}\n".encode())
+
+    def call(self, what: str, act: Callable[[], T], describe: Callable[[T], Event], **fields: Any) -> T:
+        """Makes a blocking call, and writes it down."""
+        call = self.begin(what, **fields)
+        try:
+            value = act()
+        except sw.Error as error:
+            self.fail(call, error)
+            raise
+        self.succeed(call, **describe(value))
+        return value
 
     def begin(self, what: str, **fields: Any) -> int:
         self.write("call", id=(call := next(self._calls)), what=what, **fields)
@@ -95,6 +108,10 @@ class Call:
     def __str__(self) -> str:
         subject = self.key or self.variable
         return f"{self.client}.{self.life}'s call {self.id} ({self.what}{f' {subject}' if subject else ''})"
+
+
+def describe_array(values: Any) -> Event:
+    return {"digest": digest([values])}
 
 
 def read_events(path: Path) -> list[Event]:

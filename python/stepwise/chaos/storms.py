@@ -9,9 +9,10 @@ import time
 from collections.abc import Callable, Sequence
 
 from stepwise.chaos.cluster import Cluster
-from stepwise.chaos.faults import FAULTS, MOVES, ON_NO_MACHINE, ON_ONE_MACHINE, Course, Strike
+from stepwise.chaos.faults import FAULTS, MOVES, ON_NO_MACHINE, ON_ONE_MACHINE, Course
 from stepwise.chaos.load import Load
 from stepwise.chaos.records import Recorder
+from stepwise.chaos.strike import Strike
 
 STORM_SIZES = (1, 2, 3, 4, 6, 8)
 MEAN_GAP_SECONDS = 1.2

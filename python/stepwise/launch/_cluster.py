@@ -17,13 +17,13 @@ from concurrent.futures import TimeoutError
 from pathlib import Path
 from typing import Any
 
-from stepwise._local import executable
+from stepwise._local import executable, run_command
 from stepwise._session.connection import Connection
 from stepwise._session.remote import RemoteSession, connect
 from stepwise.errors import Error, LaunchError
 from stepwise.launch._manager import Manager, Place, Request, Slot
 from stepwise.launch._nodes import LOG, Node, listen_host
-from stepwise.launch._plan import Machine, Plan, run_command
+from stepwise.launch._plan import Machine, Plan
 
 POLL_SECONDS = 0.1
 WATCH_SECONDS = 0.5

@@ -4,22 +4,12 @@ from __future__ import annotations
 
 import json
 import os
-import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from stepwise._local import executable
+from stepwise._local import run_command
 from stepwise._session.connection import Folder
-from stepwise.errors import LaunchError
-
-
-def run_command(*arguments: str | Path) -> str:
-    """Runs `stepwise`, and returns what it prints."""
-    done = subprocess.run([executable(), *arguments], capture_output=True, text=True)
-    if done.returncode:
-        raise LaunchError(done.stderr.strip())
-    return done.stdout
 
 
 @dataclass(frozen=True)

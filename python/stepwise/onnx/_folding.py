@@ -20,30 +20,12 @@ _LARGEST_FOLDED = 4096
 _LARGEST_PARTIAL = 64
 # For each, how many of its first inputs it only moves elements of. None is all.
 _MOVES = {
-    "Concat": None,
-    "Expand": 1,
-    "Gather": 1,
-    "Reshape": 1,
-    "Slice": 1,
-    "Split": 1,
-    "Squeeze": 1,
+    "Concat": None, "Expand": 1, "Gather": 1, "Reshape": 1, "Slice": 1, "Split": 1, "Squeeze": 1,
     "Unsqueeze": 1,
-}
+}  # fmt: skip
 _ELEMENTWISE = {
-    "Abs",
-    "Add",
-    "Cast",
-    "Div",
-    "Equal",
-    "Less",
-    "Max",
-    "Min",
-    "Mod",
-    "Mul",
-    "Neg",
-    "Sub",
-    "Where",
-}
+    "Abs", "Add", "Cast", "Div", "Equal", "Less", "Max", "Min", "Mod", "Mul", "Neg", "Sub", "Where",
+}  # fmt: skip
 
 
 class Folder:

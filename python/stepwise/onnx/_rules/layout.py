@@ -117,13 +117,7 @@ def expand(x: Tensor, shape: Lengths) -> Tensor:
 
 @rule("Tile")
 def tile(x: Tensor, repeats: Lengths) -> Tensor:
-    if all(isinstance(count, int) for count in repeats):
-        return sw.tile(x, repeats)
-    pairs = list(zip(repeats, sw.shape(x), strict=True))
-    stretched = sw.broadcast_to(
-        sw.expand_dims(x, range(0, 2 * x.ndim, 2)), [n for pair in pairs for n in pair]
-    )
-    return sw.reshape(stretched, [count * length for count, length in pairs])
+    return sw.tile(x, repeats)
 
 
 @rule("Slice")

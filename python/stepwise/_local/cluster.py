@@ -1,51 +1,29 @@
-"""`sw.local`: real processes on this machine, run by `stepwise up` and steered through its pipes."""
+"""`sw.local`: real processes on this machine."""
 
 from __future__ import annotations
 
 import contextlib
 import dataclasses
-import json
 import os
-import shutil
-import subprocess
-import sysconfig
-import tempfile
-import threading
 import time
 import weakref
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any
 
+from stepwise._local.command import run_command
+from stepwise._local.nodes import Node, Role, described, with_tasks
+from stepwise._local.supervisor import Supervisor
 from stepwise._session.allowances import Priority, allow
 from stepwise._session.connection import Connection, Folder
 from stepwise._session.maintenance import drain
 from stepwise._session.remote import RemoteSession, connect
 from stepwise.errors import LaunchError, Unavailable
 
-Role = Literal["master", "agent", "parameter", "compute"]
 Memory = int | str | Sequence[int | str] | None
 Speed = float | Sequence[float] | None
 
 JOIN_PATIENCE_SECONDS = 120
-
-
-@dataclasses.dataclass(frozen=True)
-class Node:
-    """One process of a local cluster."""
-
-    role: Role
-    name: str
-    machine: str
-    """A task's is its agent's name. A master counts as a machine of its own."""
-    pid: int | None
-    """As of when it was listed. None if it is known not to be running."""
-    log: Path
-    address: str | None = None
-    """Where a master or an agent listens."""
-    data: Path | None = None
-    """A master's folder. No other node keeps anything on disk."""
-    spare: bool = False
 
 
 def local(
@@ -108,36 +86,13 @@ def _flag_value(value: Any) -> str:
     return ",".join(map(str, value)) if isinstance(value, list | tuple) else str(value)
 
 
-def executable() -> Path:
-    """The native `stepwise` command that was installed with this package."""
-    folders = [
-        sysconfig.get_path("scripts"),
-        sysconfig.get_path("scripts", "posix_user"),
-        *os.get_exec_path(),
-    ]
-    if found := shutil.which("stepwise", path=os.pathsep.join(folders)):
-        return Path(found)
-    raise LaunchError("the `stepwise` executable is not installed; run `pip install .` again")
-
-
 class LocalCluster:
     """A cluster on this machine. Make one with `sw.local`."""
 
     def __init__(self, flags: list[str], data: Folder | None) -> None:
-        temporary = tempfile.mkdtemp(prefix="stepwise-") if data is None else None
-        command = [executable(), "up", "--controlled", "--json", f"--data={temporary or data}", *flags]
-        command += ["--temporary"] if temporary else []
-        # In a session of its own, Ctrl-C interrupts the program without taking its cluster away.
-        pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
-        self._supervisor = subprocess.Popen(command, text=True, start_new_session=True, **pipes)
-        self._stop = weakref.finalize(self, _stop, self._supervisor, temporary, os.getpid())
-        self._lock, self._unanswered = threading.Lock(), 0
+        self._supervisor = Supervisor(flags, data)
         self._sessions: weakref.WeakSet[RemoteSession] = weakref.WeakSet()
-        try:
-            description = self._hear()
-        except BaseException:
-            self._stop()
-            raise
+        description = self._supervisor.description
         self.address: str = description["address"]
         """The masters' addresses, as `sw.connect` takes them."""
         self.credentials = description["credentials"] and Path(description["credentials"])
@@ -146,6 +101,7 @@ class LocalCluster:
         """Its folder."""
         self.store: str = description["store"]
         """Where its checkpoints go."""
+        self._node_credentials = self.credentials and self.data / "credentials" / "node"
         self._connection = Connection(self.address, None, self.credentials)
         self._last_status = self.status()
 
@@ -166,10 +122,7 @@ class LocalCluster:
             raise LaunchError("only a cluster under TLS tells users apart; start it with tls=True")
         folder = self.credentials.with_name(user)
         if not folder.exists():
-            command = [executable(), "credentials", self.data / "credentials", f"--user={user}"]
-            made = subprocess.run(command, capture_output=True, text=True, check=False)
-            if made.returncode != 0:
-                raise LaunchError(made.stderr.strip())
+            run_command("credentials", self.data / "credentials", f"--user={user}")
         return folder
 
     def allow(
@@ -181,10 +134,8 @@ class LocalCluster:
         priority: Priority | None = None,
     ) -> None:
         """Sets a quota and a priority, as the cluster's operator. See `sw.allow`."""
-        node = self.credentials and self.data / "credentials" / "node"
-        allow(
-            self.address, user=user, workspace=workspace, memory=memory, priority=priority, credentials=node
-        )
+        limits = {"memory": memory, "priority": priority}
+        allow(self.address, user=user, workspace=workspace, **limits, credentials=self._node_credentials)
 
     def status(self) -> dict[str, Any]:
         """The cluster as its leader sees it, as `stepwise status --json` gives it."""
@@ -193,11 +144,11 @@ class LocalCluster:
 
     def nodes(self, role: Role | None = None) -> list[Node]:
         """Every process, or those of one role. With no leader, tasks are as they last were."""
-        nodes = [_node(fields) for fields in self._order("describe")["nodes"]]
+        nodes = self._masters_and_agents()
         if role != "master":
             with contextlib.suppress(TimeoutError, Unavailable):
                 self._last_status = self._connection.start("Status").result(timeout=3)
-            nodes = _with_tasks(nodes, self._last_status)
+            nodes = with_tasks(nodes, self._last_status)
         return [node for node in nodes if role in (None, node.role)]
 
     def leader(self) -> Node:
@@ -212,27 +163,26 @@ class LocalCluster:
         their agent restarts them.
         """
         name = node if isinstance(node, str) else node.name
-        self._order({"restart": name})
+        self._supervisor.order({"restart": name})
         if wait and name not in {master.name for master in self.nodes("master")}:
             self._wait_for(name)
 
     def add_machine(self, parameter_tasks: int = 0, compute_tasks: int = 0, spare: bool = False) -> Node:
         """Starts one more machine, and returns its agent once its tasks are up."""
         counts = {"parameter_tasks": parameter_tasks, "compute_tasks": compute_tasks}
-        return self._wait_for(self._order({"add_machine": {**counts, "spare": spare}}))
+        return self._wait_for(self._supervisor.order({"add_machine": {**counts, "spare": spare}}))
 
     def drain(self, machine: Node | str, *, undo: bool = False, wait: float = 3600) -> bool:
         """Takes every shard and all work off a machine. See `sw.drain`."""
         name = machine if isinstance(machine, str) else machine.machine
-        credentials = self.credentials and self.data / "credentials" / "node"
-        return drain(self.address, name, undo=undo, wait=wait, credentials=credentials)
+        return drain(self.address, name, undo=undo, wait=wait, credentials=self._node_credentials)
 
     def close(self) -> None:
         """Ends its sessions and every one of its processes. What was not saved is lost."""
         for session in list(self._sessions):
             session.close(wait=False)
         self._connection.close(wait=False)
-        self._stop()
+        self._supervisor.stop()
 
     def __enter__(self) -> LocalCluster:
         return self
@@ -243,12 +193,13 @@ class LocalCluster:
     def __repr__(self) -> str:
         return f"<LocalCluster at {self.address}, in {self.data}>"
 
+    def _masters_and_agents(self) -> list[Node]:
+        return [described(fields) for fields in self._supervisor.order("describe")["nodes"]]
+
     def _wait_for(self, name: str) -> Node:
         deadline = time.monotonic() + JOIN_PATIENCE_SECONDS
         while True:
-            agent = next(
-                _node(fields) for fields in self._order("describe")["nodes"] if fields["name"] == name
-            )
+            agent = next(node for node in self._masters_and_agents() if node.name == name)
             if agent.pid is None or time.monotonic() > deadline:
                 raise LaunchError(f"{name} did not come up:\n{agent.log.read_text()[-2000:]}")
             for machine in self.status()["machines"]:
@@ -259,49 +210,3 @@ class LocalCluster:
                 ):
                     return dataclasses.replace(agent, spare=machine["spare"])
             time.sleep(0.02)
-
-    def _order(self, order: Any) -> Any:
-        with self._lock:
-            if self._supervisor.poll() is not None:
-                raise LaunchError("the cluster has stopped")
-            print(json.dumps(order), file=self._supervisor.stdin, flush=True)
-            # Ctrl-C may have left an earlier order's answer unread.
-            self._unanswered += 1
-            while self._unanswered:
-                answer = self._hear()
-                self._unanswered -= 1
-        if "error" in answer:
-            raise LaunchError(answer["error"])
-        return answer["ok"]
-
-    def _hear(self) -> dict[str, Any]:
-        if line := self._supervisor.stdout.readline():
-            return json.loads(line)
-        raise LaunchError(self._supervisor.stderr.read().strip() or "the cluster has stopped")
-
-
-def _node(fields: dict[str, Any]) -> Node:
-    paths = {"log": Path(fields["log"]), "data": fields["data"] and Path(fields["data"])}
-    return Node(**{**fields, **paths}, machine=fields["name"])
-
-
-def _with_tasks(nodes: list[Node], status: dict[str, Any]) -> list[Node]:
-    machines = {machine["name"]: machine for machine in status["machines"]}
-    listed = []
-    for node in nodes:
-        machine = machines.get(node.name, {"spare": False, "tasks": []})
-        listed.append(dataclasses.replace(node, spare=machine["spare"]))
-        for task in machine["tasks"]:
-            # A task ends with the agent that started it, and its id may since have gone to another process.
-            pid = task["pid"] or None if machine["pid"] == node.pid else None
-            listed.append(Node(task["kind"], task["name"], node.name, pid, node.log, spare=machine["spare"]))
-    return listed
-
-
-def _stop(supervisor: subprocess.Popen, temporary: str | None, owner: int) -> None:
-    if os.getpid() != owner:
-        return  # A forked child is exiting, and the cluster is still its parent's.
-    with supervisor:
-        supervisor.terminate()
-    if temporary is not None:  # It removes the folder itself, unless it was killed.
-        shutil.rmtree(temporary, ignore_errors=True)
