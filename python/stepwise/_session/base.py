@@ -201,7 +201,7 @@ class Session(ABC):
 
     def _key(self, key: str | None) -> str:
         if key is None:
-            return f"{self._token}-{next(self._made_up_keys):x}"
+            return f"{self._token}-{next(self._made_up_keys)}"
         if not isinstance(key, str):
             raise TypeError(f"a key must be a str, not {type(key).__name__}")
         return key

@@ -10,8 +10,8 @@ use super::Coordinator;
 use super::io::{Effect, StoreCall, StoreCallId, StoreOutput};
 use super::workspace::Workspace;
 use crate::ledger::change::{Change, Edit, RollBack};
-use crate::ledger::history::Stretch;
 use crate::ledger::manifest::{self, MANIFESTS, Manifest, Serial, TOMBSTONE};
+use crate::ledger::packed::Packed;
 use crate::ledger::workspace::WorkspaceState;
 use crate::{Generation, Ledger, StepKey, Tally, WorkspaceId};
 
@@ -32,7 +32,7 @@ pub(super) struct Recovery {
     folders: Vec<(String, Serial)>,
     manifest: Option<Manifest>,
     unread: Vec<String>,
-    stretches: Vec<Stretch>,
+    stretches: Vec<Packed>,
     /// The path of each call that is outstanding.
     calls: BTreeMap<StoreCallId, String>,
 }
@@ -58,9 +58,8 @@ impl Coordinator {
             Ok(StoreOutput::Got(Some(bytes))) if self.recovery.manifest.is_none() => {
                 self.read_manifest(bytes)
             }
-            Ok(StoreOutput::Got(Some(bytes))) => {
-                manifest::decode_history(bytes).map(|stretches| self.recovery.stretches.extend(stretches))
-            }
+            Ok(StoreOutput::Got(Some(bytes))) => manifest::decode_history(bytes)
+                .map(|stretches| self.recovery.stretches.extend(stretches.iter().map(Packed::new))),
             Ok(StoreOutput::Got(None)) if self.recovery.manifest.is_some() => Err("it is missing"),
             // The store failed, or a newer manifest has replaced the one that was listed.
             _ => return self.recovery = Recovery::starting_at(self.cx.now + STORE_RETRY),
@@ -171,7 +170,7 @@ impl Coordinator {
         tracing::warn!(workspace = book.name, step = %book.saved_step(), "recovering from the store");
         let mut steps = 0;
         for stretch in std::mem::take(&mut self.recovery.stretches) {
-            steps += stretch.requests.len();
+            steps += stretch.steps;
             self.cx.record(Change::Incoming(Arc::new(stretch)));
             if steps >= 16_384 {
                 self.cx.out.cut_record();

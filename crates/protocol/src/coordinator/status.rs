@@ -70,7 +70,6 @@ impl Coordinator {
         let open = self.cx.ledger.workspaces.iter().filter(|(_, state)| state.book.admits(user));
         let statuses = open.map(|(id, state)| {
             let book = &state.book;
-            let lost = book.losses.iter().map(|loss| state.undone(loss).count() as u64);
             WorkspaceStatus {
                 name: book.name.clone(),
                 owner: book.owner.clone().unwrap_or_default(),
@@ -80,7 +79,7 @@ impl Coordinator {
                 plans: self.cx.installs.values().filter(|owner| *owner == id).count() as u32,
                 pending: self.workspaces[id].pending_steps() as u32,
                 checkpoint: book.base().map(|base| base.summary()),
-                lost_steps: lost.sum(),
+                lost_steps: state.lost_steps(),
                 bytes: book.bytes(),
                 loading_bytes: self.workspaces[id].loading_bytes(&self.cx),
                 missing_copies: book.catalog.values().map(|entry| entry.missing_copies()).sum(),

@@ -9,8 +9,9 @@ use stepwise_planner::{Homes, MachineId, TaskId};
 use stepwise_tensor::Tensor;
 
 use super::catalog::{Declaration, Division, SavedState};
-use super::history::{Request, Stretch};
+use super::history::Request;
 use super::manifest::Serial;
+use super::packed::Packed;
 use super::workspace::{Activity, Book, Witness};
 use super::{MachineEntry, Presence};
 use crate::client::{Allowance, CallId, SessionId, Subject};
@@ -37,7 +38,7 @@ pub(crate) enum Change {
     },
     Drain(MachineId, bool),
     /// Some history for the next workspace to be added.
-    Incoming(Arc<Stretch>),
+    Incoming(Arc<Packed>),
     AddWorkspace(Box<Book>),
     Damaged {
         folder: String,

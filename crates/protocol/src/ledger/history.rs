@@ -5,10 +5,12 @@
 //! whole table of keys.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::packed::Packed;
 use crate::StepId;
 
 stepwise_tensor::id! {
@@ -23,7 +25,7 @@ impl RunId {
     }
 }
 
-/// Bounds what is copied when a step is added to a ledger that has been cloned.
+/// Bounds what is kept unpacked, and what is read to find one step.
 const STRETCH_STEPS: usize = 4096;
 
 /// What a committed step was asked for as.
@@ -44,17 +46,28 @@ pub(crate) struct Stretch {
     pub requests: Vec<Request>,
 }
 
-/// The part of a stretch that leads to some step.
-#[derive(Clone, Copy)]
-struct Span<'a> {
-    first: StepId,
-    requests: &'a [Request],
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct History {
     /// By first step.
-    stretches: BTreeMap<StepId, Arc<Stretch>>,
+    packed: BTreeMap<StepId, Arc<Packed>>,
+    /// The one that steps are being added to. It comes after all the others.
+    open: Option<Arc<Stretch>>,
+}
+
+/// Some steps of one stretch.
+#[derive(Clone)]
+struct Span<'a> {
+    /// The stretch's.
+    first: StepId,
+    previous: StepId,
+    form: Form<'a>,
+    offsets: Range<usize>,
+}
+
+#[derive(Clone, Copy)]
+enum Form<'a> {
+    Packed(&'a Packed),
+    Open(&'a [Request]),
 }
 
 impl Stretch {
@@ -74,69 +87,123 @@ impl Stretch {
 }
 
 impl<'a> Span<'a> {
-    fn steps_from(self, skipped: usize) -> impl Iterator<Item = (StepId, &'a Request)> {
-        let requests = self.requests.iter().enumerate().skip(skipped);
-        requests.map(move |(offset, request)| (StepId(self.first.0 + offset as u64), request))
+    fn of_packed(packed: &'a Arc<Packed>) -> Self {
+        Self {
+            first: packed.first,
+            previous: packed.previous,
+            form: Form::Packed(packed),
+            offsets: 0..packed.steps,
+        }
+    }
+
+    fn of_open(open: &'a Arc<Stretch>) -> Self {
+        let Stretch { first, previous, ref requests } = **open;
+        Self { first, previous, form: Form::Open(requests), offsets: 0..requests.len() }
+    }
+
+    /// Those of its steps that are numbered in `after + 1..=last`, if there are any.
+    fn within(self, after: StepId, last: StepId) -> Option<Self> {
+        let count_to = |step: StepId| step.0.saturating_add(1).saturating_sub(self.first.0) as usize;
+        let offsets = self.offsets.start.max(count_to(after))..self.offsets.end.min(count_to(last));
+        (!offsets.is_empty()).then_some(Self { offsets, ..self })
+    }
+
+    fn numbers(&self) -> Range<u64> {
+        self.first.0 + self.offsets.start as u64..self.first.0 + self.offsets.end as u64
+    }
+
+    fn steps(self) -> impl Iterator<Item = (StepId, Request)> + use<'a> {
+        let numbers = self.numbers().map(StepId);
+        let requests: Box<dyn Iterator<Item = Request>> = match self.form {
+            Form::Packed(packed) => Box::new(packed.requests(self.offsets)),
+            Form::Open(requests) => Box::new(requests[self.offsets].iter().cloned()),
+        };
+        numbers.zip(requests)
     }
 }
 
 impl History {
     pub fn push(&mut self, step: StepId, previous: StepId, request: Request) {
-        match self.stretches.values_mut().next_back() {
+        match &mut self.open {
             Some(open)
                 if open.end() == step.0 && previous.next() == step && open.requests.len() < STRETCH_STEPS =>
             {
                 Arc::make_mut(open).requests.push(request);
             }
-            _ => self.insert(Arc::new(Stretch { first: step, previous, requests: vec![request] })),
+            open => {
+                let next = Stretch { first: step, previous, requests: vec![request] };
+                if let Some(finished) = open.replace(Arc::new(next)) {
+                    self.insert(Arc::new(Packed::new(&finished)));
+                }
+            }
         }
     }
 
-    pub fn insert(&mut self, stretch: Arc<Stretch>) {
-        self.stretches.insert(stretch.first, stretch);
+    pub fn insert(&mut self, stretch: Arc<Packed>) {
+        self.packed.insert(stretch.first, stretch);
     }
 
-    pub fn get(&self, step: StepId) -> Option<&Request> {
-        let stretch = self.stretch_of(step)?;
-        stretch.requests.get((step.0 - stretch.first.0) as usize)
+    pub fn get(&self, step: StepId) -> Option<Request> {
+        self.between(step, step).next().map(|(_, request)| request)
+    }
+
+    /// The first step of the stretch that holds this one. Within a stretch, each step leads to the next.
+    pub fn start_of(&self, step: StepId) -> Option<StepId> {
+        self.stretch_of(step).map(|stretch| stretch.first)
+    }
+
+    /// The steps numbered in `first..=last`, which are in one stretch.
+    pub fn between(&self, first: StepId, last: StepId) -> impl Iterator<Item = (StepId, Request)> {
+        let span = self.stretch_of(first).and_then(|stretch| stretch.within(StepId(first.0 - 1), last));
+        span.into_iter().flat_map(Span::steps)
     }
 
     /// The steps that lead to `head` and are numbered above `after`, in order.
-    pub fn steps(&self, after: StepId, head: StepId) -> impl Iterator<Item = (StepId, &Request)> {
-        let skipped = move |span: Span| after.0.saturating_add(1).saturating_sub(span.first.0) as usize;
-        self.lineage(head).into_iter().flat_map(move |span| span.steps_from(skipped(span)))
+    pub fn steps(&self, after: StepId, head: StepId) -> impl Iterator<Item = (StepId, Request)> {
+        self.lineage(head).into_iter().filter_map(move |span| span.within(after, head)).flat_map(Span::steps)
     }
 
     /// The steps that lead to `from` but not to `to`, in order.
-    pub fn undone(&self, from: StepId, to: StepId) -> impl Iterator<Item = (StepId, &Request)> {
-        let kept: BTreeMap<_, _> = self.lineage(to).iter().map(|s| (s.first, s.requests.len())).collect();
-        let spans = self.lineage(from).into_iter();
-        spans.flat_map(move |span| span.steps_from(kept.get(&span.first).copied().unwrap_or(0)))
+    pub fn undone(&self, from: StepId, to: StepId) -> impl Iterator<Item = (StepId, Request)> {
+        self.undone_spans(from, to).flat_map(Span::steps)
+    }
+
+    /// Their numbers, without the work of unpacking them.
+    pub fn undone_numbers(&self, from: StepId, to: StepId) -> impl Iterator<Item = StepId> {
+        self.undone_spans(from, to).flat_map(|span| span.numbers().map(StepId))
     }
 
     /// Copies of all the steps numbered in `after + 1..=last`, whether or not they still stand.
     pub fn extract(&self, after: StepId, last: StepId) -> impl Iterator<Item = Stretch> {
-        let stretches = self.stretches.range(..=last).map(|(_, stretch)| stretch);
-        stretches.filter(move |stretch| stretch.last() > after).map(move |stretch| {
-            let first = stretch.first.max(after.next());
-            let previous = if first == stretch.first { stretch.previous } else { after };
-            let offset = |step: StepId| (step.0 - stretch.first.0) as usize;
-            let requests = stretch.requests[offset(first)..=offset(stretch.last().min(last))].to_vec();
-            Stretch { first, previous, requests }
+        let stretches = self.packed.values().map(Span::of_packed).chain(self.open.iter().map(Span::of_open));
+        stretches.filter_map(move |stretch| stretch.within(after, last)).map(move |span| {
+            let first = StepId(span.numbers().start);
+            let previous = if first == span.first { span.previous } else { after };
+            Stretch { first, previous, requests: span.steps().map(|(_, request)| request).collect() }
         })
     }
 
-    fn stretch_of(&self, step: StepId) -> Option<&Stretch> {
-        let (_, stretch) = self.stretches.range(..=step).next_back()?;
-        (step.0 < stretch.end()).then_some(stretch)
+    fn undone_spans(&self, from: StepId, to: StepId) -> impl Iterator<Item = Span<'_>> {
+        let last_of = |span: &Span| (span.first, StepId(span.numbers().end - 1));
+        let kept: BTreeMap<_, _> = self.lineage(to).iter().map(last_of).collect();
+        self.lineage(from).into_iter().filter_map(move |span| {
+            let after = kept.get(&span.first).copied().unwrap_or_default();
+            span.within(after, from)
+        })
+    }
+
+    fn stretch_of(&self, step: StepId) -> Option<Span<'_>> {
+        let open = self.open.as_ref().filter(|open| open.first <= step).map(Span::of_open);
+        let stretch =
+            open.or_else(|| self.packed.range(..=step).next_back().map(|(_, it)| Span::of_packed(it)));
+        stretch.filter(|stretch| stretch.numbers().contains(&step.0))
     }
 
     fn lineage(&self, mut head: StepId) -> Vec<Span<'_>> {
         let mut spans = Vec::new();
-        while let Some(stretch) = self.stretch_of(head) {
-            let requests = &stretch.requests[..=(head.0 - stretch.first.0) as usize];
-            spans.push(Span { first: stretch.first, requests });
-            head = stretch.previous;
+        while let Some(span) = self.stretch_of(head).and_then(|stretch| stretch.within(StepId(0), head)) {
+            head = span.previous;
+            spans.push(span);
         }
         spans.reverse();
         spans

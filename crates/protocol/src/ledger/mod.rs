@@ -7,6 +7,7 @@ pub(crate) mod catalog;
 pub(crate) mod change;
 pub(crate) mod history;
 pub(crate) mod manifest;
+pub(crate) mod packed;
 pub mod saved;
 pub(crate) mod sessions;
 pub(crate) mod workspace;

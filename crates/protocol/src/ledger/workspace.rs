@@ -44,7 +44,8 @@ pub(crate) struct WorkspaceState {
     pub witnesses: BTreeSet<Witness>,
     /// Those that an old disk could still take for witnesses, until there is a manifest newer than this.
     pub dismissed: BTreeMap<Witness, Serial>,
-    fetches: VecDeque<(StepId, Arc<[Tensor]>)>,
+    /// Serialized, since a tensor takes many times the size of the one number that it usually holds.
+    fetches: VecDeque<(StepId, Arc<[u8]>)>,
     fetch_bytes: usize,
 }
 
@@ -118,6 +119,10 @@ pub(crate) struct LossEntry {
 /// The memory that tensors take, counting the small ones fairly.
 pub(crate) fn weight(tensors: &[Tensor]) -> usize {
     tensors.iter().map(|tensor| tensor.bytes().len() + 256).sum()
+}
+
+fn decode_fetches(bytes: &[u8]) -> Vec<Tensor> {
+    postcard::from_bytes(bytes).expect("they were serialized here")
 }
 
 impl Book {
@@ -201,13 +206,19 @@ impl WorkspaceState {
     }
 
     /// The steps that stand and are numbered above `after`, in order.
-    pub fn steps(&self, after: StepId) -> impl Iterator<Item = (StepId, &Request)> {
-        self.history.steps(after, self.book.head).filter(|(step, _)| !self.book.empty_seats.contains(step))
+    pub fn steps(&self, after: StepId) -> impl Iterator<Item = (StepId, Request)> {
+        self.history.steps(after, self.book.head).filter(|(step, _)| self.is_step(*step))
     }
 
-    /// The steps that a loss undid, in order.
-    pub fn undone(&self, loss: &LossEntry) -> impl Iterator<Item = (StepId, &Request)> {
-        self.history.undone(loss.from, loss.to).filter(|(step, _)| !self.book.empty_seats.contains(step))
+    /// Whether a number in the history is more than an empty seat.
+    pub fn is_step(&self, number: StepId) -> bool {
+        !self.book.empty_seats.contains(&number)
+    }
+
+    /// How many steps all its losses have undone.
+    pub fn lost_steps(&self) -> u64 {
+        let lost = self.book.losses.iter().flat_map(|loss| self.history.undone_numbers(loss.from, loss.to));
+        lost.filter(|&step| self.is_step(step)).count() as u64
     }
 
     /// Whether recovery from the store would bring back a checkpoint that comes after this step, and yet lack it.
@@ -215,17 +226,20 @@ impl WorkspaceState {
         self.filled_late.contains_key(&step)
     }
 
-    pub fn kept_fetches(&self, step: StepId) -> Option<&[Tensor]> {
+    pub fn kept_fetches(&self, step: StepId) -> Option<Vec<Tensor>> {
         let found = self.fetches.binary_search_by_key(&step, |(step, _)| *step).ok()?;
-        Some(&self.fetches[found].1)
+        Some(decode_fetches(&self.fetches[found].1))
     }
 
     pub fn losses_since(&self, acknowledged: Generation) -> Vec<Loss> {
         let losses = self.book.losses.iter().filter(|loss| loss.generation > acknowledged);
+        let undone = |loss: &LossEntry| {
+            self.history.undone(loss.from, loss.to).filter(|(step, _)| self.is_step(*step))
+        };
         let describe = |loss: &LossEntry| Loss {
             generation: loss.generation,
             restored_step: loss.to,
-            steps: self.undone(loss).map(|(step, r)| (step, r.key.to_string())).collect(),
+            steps: undone(loss).map(|(step, request)| (step, request.key.into())).collect(),
             exact: loss.exact,
             reason: loss.reason.clone(),
         };
@@ -337,12 +351,13 @@ impl WorkspaceState {
         if !commit.kept.is_empty() {
             self.fetch_bytes += weight(&commit.kept);
             let at = self.fetches.partition_point(|(other, _)| *other < step);
-            self.fetches.insert(at, (step, commit.kept.as_slice().into()));
+            let bytes = postcard::to_stdvec(&commit.kept).expect("tensors always serialize");
+            self.fetches.insert(at, (step, bytes.into()));
         }
         while self.fetch_bytes > KEPT_BYTES
             && let Some((_, oldest)) = self.fetches.pop_front()
         {
-            self.fetch_bytes -= weight(&oldest);
+            self.fetch_bytes -= weight(&decode_fetches(&oldest));
         }
     }
 

@@ -8,4 +8,5 @@ mod order;
 mod resharding;
 mod sharing;
 mod starvation;
+mod upkeep;
 mod world;

@@ -59,8 +59,9 @@ impl Workspace {
     ///
     /// Rule: a committed request is not run again.
     pub(super) fn first_outcome(&self, cx: &Context, retry: &Submitted) -> Option<Result<Reply, Error>> {
-        let (step, state) = (self.keys.committed(retry.key)?, cx.state(self.id));
-        Some(if state.history.get(step) != Some(&retry.request) {
+        let state = cx.state(self.id);
+        let (step, request) = self.keys.committed(state, retry.key, &retry.request)?;
+        Some(if request != retry.request {
             Err(Error::KeyConflict(retry.request.key.to_string()))
         } else if state.is_unpublished(step) {
             Err(Error::OutcomeUnknown(retry.request.key.to_string()))
@@ -68,7 +69,7 @@ impl Workspace {
             Ok(Reply::Committed(step, Vec::new()))
         } else {
             let kept = state.kept_fetches(step).ok_or(Error::ResultExpired(step));
-            kept.map(|fetches| Reply::Committed(step, fetches.to_vec()))
+            kept.map(|fetches| Reply::Committed(step, fetches))
         })
     }
 
@@ -124,7 +125,7 @@ impl Workspace {
     fn committed_before_loss(&self, cx: &Context, session: SessionId, retry: &Submitted) -> bool {
         let (state, acknowledged) = (cx.state(self.id), self.sessions[&session].acknowledged);
         let loss = state.book.losses.iter().find(|loss| loss.generation > acknowledged);
-        self.keys.committed(retry.key).zip(loss).is_some_and(|(step, loss)| {
+        self.keys.committed(state, retry.key, &retry.request).zip(loss).is_some_and(|((step, _), loss)| {
             state.history.steps(StepId(step.0 - 1), loss.from).next().is_some_and(|(next, _)| next == step)
         })
     }

@@ -92,7 +92,7 @@ impl Workspace {
         let (call, ticket, seat, request) = (caller.call, key.ticket, *seat, step.request);
         cx.edit(self.id, Edit::Commit(Commit { session, call, ticket, seat, request, writes, kept }));
         let number = seat.unwrap_or(cx.book(self.id).committed);
-        self.keys.commit(step.key, number);
+        self.keys.commit(cx.state(self.id), step.key, number);
         self.order.suspects.acquit(step.key);
         self.order.note_recorded(cx.out.position(), ticket);
         self.witnesses.note_recorded(cx.out.position(), cx.state(self.id).tally);

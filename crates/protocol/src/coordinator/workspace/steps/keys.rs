@@ -1,30 +1,46 @@
 //! Finds requests by their keys. The ledger's history is the record; this is only an index over it.
+//!
+//! Keys that count upwards share one entry for each stretch of history, so the index hardly grows with the steps.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, HashMap};
 
 use twox_hash::XxHash3_128;
 
 use crate::StepId;
 use crate::ledger::history::Request;
+use crate::ledger::packed::split_key;
 use crate::ledger::workspace::WorkspaceState;
 
-/// A hash of a key and its run.
+/// A key and its run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct KeyHash(u128);
+pub struct KeyHash {
+    /// A hash of all but its number.
+    stem: [u8; 16],
+    number: u64,
+}
 
-/// Neither map is ever walked, so nothing depends on its order.
+/// Keys with consecutive numbers, whose steps are in one stretch and in the same order.
+#[derive(Debug)]
+struct Series {
+    last_number: u64,
+    first_step: StepId,
+    last_step: StepId,
+}
+
 #[derive(Debug, Default)]
 pub struct Keys {
-    /// The steps that stand.
-    committed: HashMap<KeyHash, StepId>,
-    /// How many attempts at each request are queued or running.
+    /// The steps that stand, by the first key of each series.
+    committed: BTreeMap<KeyHash, Series>,
+    /// How many attempts at each request are queued or running. It is never walked, so nothing depends on its order.
     pending: HashMap<KeyHash, u32>,
 }
 
 impl KeyHash {
     pub fn of(request: &Request) -> Self {
-        Self(XxHash3_128::oneshot(&[&request.run.0.to_le_bytes(), request.key.as_bytes()].concat()))
+        let (stem, number) = split_key(&request.key);
+        let stem = XxHash3_128::oneshot(&[&request.run.0.to_le_bytes(), stem.as_bytes()].concat());
+        Self { stem: stem.to_le_bytes(), number }
     }
 }
 
@@ -37,16 +53,41 @@ impl Keys {
 
     /// Follows a rollback, which frees the keys of the steps that it undid.
     pub fn reindex(&mut self, state: &WorkspaceState) {
-        let steps = state.steps(StepId(0));
-        self.committed = steps.map(|(step, request)| (KeyHash::of(request), step)).collect();
+        self.committed.clear();
+        state.steps(StepId(0)).for_each(|(step, request)| self.commit(state, KeyHash::of(&request), step));
     }
 
-    pub fn committed(&self, key: KeyHash) -> Option<StepId> {
-        self.committed.get(&key).copied()
+    /// The step that has used up a request's key, and what it was asked for as.
+    pub fn committed(
+        &self,
+        state: &WorkspaceState,
+        key: KeyHash,
+        retry: &Request,
+    ) -> Option<(StepId, Request)> {
+        let (first, series) = self.committed.range(..=key).next_back()?;
+        if first.stem != key.stem || series.last_number < key.number {
+            return None;
+        }
+        // The series' other keys take a step each. If no one else's came between, that leaves just one to look at.
+        let earliest = StepId(series.first_step.0 + (key.number - first.number));
+        let latest = StepId(series.last_step.0 - (series.last_number - key.number));
+        let is_it = |(step, it): &(StepId, Request)| {
+            (it.run, &it.key) == (retry.run, &retry.key) && state.is_step(*step)
+        };
+        Some(state.history.between(earliest, latest).find(is_it).expect("the index follows the history"))
     }
 
-    pub fn commit(&mut self, key: KeyHash, step: StepId) {
-        self.committed.insert(key, step);
+    /// Notes a step that is in the history by now.
+    pub fn commit(&mut self, state: &WorkspaceState, key: KeyHash, step: StepId) {
+        if let Some((first, series)) = self.committed.range_mut(..key).next_back()
+            && (first.stem, series.last_number + 1) == (key.stem, key.number)
+            && series.last_step < step
+            && state.history.start_of(step) <= Some(series.first_step)
+        {
+            (series.last_number, series.last_step) = (key.number, step);
+        } else {
+            self.committed.insert(key, Series { last_number: key.number, first_step: step, last_step: step });
+        }
     }
 
     pub fn attempts(&self, key: KeyHash) -> u32 {
@@ -63,6 +104,30 @@ impl Keys {
             if *attempts.get() == 0 {
                 attempts.remove();
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ledger::history::{History, RunId};
+    use crate::ledger::workspace::Book;
+
+    #[test]
+    fn keys_that_count_share_entries_and_are_each_found() {
+        let request = |step: u64| {
+            let key = format!("client-{}/batch-{}.parquet", step % 7, step / 7).into();
+            Request { run: RunId(0), key, work: [step as u8; 16] }
+        };
+        let mut history = History::default();
+        (1..=20_000).for_each(|step| history.push(StepId(step), StepId(step - 1), request(step)));
+        let state = WorkspaceState::new(Book { head: StepId(20_000), ..Book::default() }, history);
+        let keys = Keys::new(&state);
+        assert!(keys.committed.len() < 100, "{}", keys.committed.len());
+        for step in (0..20_100).step_by(13) {
+            let found = keys.committed(&state, KeyHash::of(&request(step)), &request(step));
+            assert_eq!(found, (1..=20_000).contains(&step).then(|| (StepId(step), request(step))));
         }
     }
 }

@@ -78,7 +78,7 @@ impl Workspace {
 
     fn history_page(&self, cx: &Context, after: StepId) -> Vec<(StepId, String)> {
         let steps = cx.state(self.id).steps(after).take(HISTORY_PAGE);
-        steps.map(|(step, request)| (step, request.key.to_string())).collect()
+        steps.map(|(step, request)| (step, request.key.into())).collect()
     }
 
     fn restore(
