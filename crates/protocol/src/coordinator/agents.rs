@@ -165,6 +165,7 @@ impl Coordinator {
         told.into_iter().for_each(|machine| cx.command(machine, Command::Relax(cx.slack())));
         self.note_growth();
         self.review_tasks(id, join.health);
+        self.cx.end_absences();
         self.reenter(id, &join.workspaces);
         self.check_assembly();
     }
@@ -256,6 +257,7 @@ impl Coordinator {
             }
             if thawed {
                 self.note_growth();
+                self.cx.end_absences();
             }
         }
         self.cx.members.machines[id.index()].health = health;

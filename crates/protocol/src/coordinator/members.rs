@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use stepwise_planner::{Cluster, MachineId, Task, TaskId};
 
+use super::absences::Absences;
 use super::context::Context;
 use super::io::ConnectionId;
 use super::wait::Wait;
@@ -37,6 +38,7 @@ pub(super) struct Members {
     pub assembled: bool,
     /// When the first and the last machine were lost, of those that are going together.
     pub wave: Option<(Duration, Duration)>,
+    pub absences: Absences,
 }
 
 #[derive(Debug, Default)]

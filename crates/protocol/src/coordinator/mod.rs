@@ -5,11 +5,12 @@
 //!
 //! `clients` and `agents` take in what arrives, and pass most of it to a `workspace`. Whatever is decided changes the
 //! ledger in the `context`, and whatever is said waits in the `outbox` until that change is durable. The rest
-//! concerns the cluster as a whole: its `members`, its speed (`gauges`), who may use how much (`allowances`,
+//! concerns the cluster as a whole: its `members` and their `absences`, its speed (`gauges`), who may use how much (`allowances`,
 //! `precedence`), and the store (`recovery`, `burial`).
 //!
 //! The code that keeps each of the protocol's rules is marked with a comment that starts `Rule:`.
 
+mod absences;
 mod agents;
 mod allowances;
 mod burial;
@@ -92,6 +93,7 @@ impl Coordinator {
         if cx.ledger.founding != cx.leadership.founding {
             cx.record(Change::Resumed { founding: cx.leadership.founding });
         }
+        cx.inherit_absences();
         cx.members.machines.resize_with(cx.ledger.machines.len(), Machine::default);
         let mut coordinator = Self {
             workspaces: cx.ledger.workspaces.keys().map(|&id| (id, Workspace::new(&cx, id))).collect(),
@@ -173,6 +175,7 @@ impl Coordinator {
 
     fn tick(&mut self) {
         self.watch_agents();
+        self.cx.count_absences();
         self.cx.gauges.slack = self.cx.slack();
         self.cx.gauges.tick(self.cx.now);
         self.cx.precedence.tick(self.cx.now);

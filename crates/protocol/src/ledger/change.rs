@@ -1,7 +1,8 @@
 //! The decisions that go in the log.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stepwise_graph::GraphError;
@@ -37,6 +38,10 @@ pub(crate) enum Change {
         presence: Presence,
     },
     Drain(MachineId, bool),
+    /// Replaces the list of the shards' holders that are out of reach.
+    Absences(BTreeMap<TaskId, Duration>),
+    /// Takes some off it.
+    Returned(BTreeSet<TaskId>),
     /// Some history for the next workspace to be added.
     Incoming(Arc<Packed>),
     AddWorkspace(Box<Book>),

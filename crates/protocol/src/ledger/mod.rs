@@ -13,9 +13,10 @@ pub(crate) mod sessions;
 pub(crate) mod workspace;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stepwise_planner::TaskSpec;
+use stepwise_planner::{TaskId, TaskSpec};
 
 use self::change::Change;
 use self::history::History;
@@ -35,6 +36,8 @@ pub struct Ledger {
     pub(crate) founding: u64,
     /// By machine id.
     pub(crate) machines: Vec<MachineEntry>,
+    /// The tasks that hold shards and are out of reach, and for at least how long they have been.
+    pub(crate) absences: BTreeMap<TaskId, Duration>,
     pub(crate) workspaces: BTreeMap<WorkspaceId, WorkspaceState>,
     pub(crate) next_workspace: WorkspaceId,
     pub(crate) allowances: BTreeMap<Subject, Allowance>,
@@ -151,6 +154,8 @@ impl Ledger {
             }
             Change::Resumed { founding } => {
                 self.founding = *founding;
+                // The disks may be old, and the tasks may have come back since.
+                self.absences.clear();
                 for state in self.workspaces.values_mut() {
                     state.is_doubted = true;
                 }
@@ -161,6 +166,8 @@ impl Ledger {
                 (machine.spare, machine.presence) = (*spare, *presence);
             }
             Change::Drain(id, draining) => self.machines[id.index()].draining = *draining,
+            Change::Absences(absences) => self.absences.clone_from(absences),
+            Change::Returned(tasks) => self.absences.retain(|task, _| !tasks.contains(task)),
             Change::Incoming(stretch) => self.incoming.insert(stretch.clone()),
             Change::AddWorkspace(book) => {
                 self.damaged.remove(&book.folder);

@@ -2,7 +2,7 @@
 
 use stepwise_planner::MachineId;
 
-use super::world::{COMPUTE, PARAMETER, World, number, seconds};
+use super::world::{COMPUTE, Client, PARAMETER, World, number, seconds};
 use crate::StepId;
 use crate::client::{Error, Reply, Request};
 use crate::coordinator::Input;
@@ -159,4 +159,58 @@ fn a_variable_dropped_while_it_loads_is_not_loaded_again_when_its_machine_is_los
     world.agents[PARAMETER].is_silent = false;
     world.join(PARAMETER);
     assert_eq!(world.chores.len(), loads);
+}
+
+/// The shard's machine has been away for 30 of its 45 seconds, under two leaders, and a third has just been elected.
+fn late_in_a_grace() -> (World, Client) {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    world.run(&mut client, "a").unwrap();
+    world.disconnect(PARAMETER);
+    for _ in 0..2 {
+        world.pass(seconds(15));
+        world.elect();
+    }
+    world.open(&mut client).unwrap();
+    (world, client)
+}
+
+fn has_lost_steps(world: &mut World, client: &mut Client) -> bool {
+    world.call(client, Request::Losses) != Ok(Reply::Losses(Vec::new()))
+}
+
+#[test]
+fn a_new_leader_goes_on_with_a_shards_grace() {
+    let (mut world, mut client) = late_in_a_grace();
+    world.pass(seconds(14));
+    assert!(!has_lost_steps(&mut world, &mut client));
+    world.pass(seconds(4));
+    assert!(has_lost_steps(&mut world, &mut client));
+}
+
+#[test]
+fn a_machine_has_time_to_find_a_new_leader_however_little_grace_is_left() {
+    let (mut world, mut client) = late_in_a_grace();
+    world.pass(seconds(14));
+    world.elect();
+    world.open(&mut client).unwrap();
+    world.pass(seconds(5));
+    world.join(PARAMETER);
+    world.pass(seconds(60));
+    assert!(!has_lost_steps(&mut world, &mut client));
+}
+
+#[test]
+fn a_shard_that_came_back_has_its_whole_grace_again() {
+    for is_same_leader in [true, false] {
+        let (mut world, mut client) = late_in_a_grace();
+        world.join(PARAMETER);
+        world.disconnect(PARAMETER);
+        if !is_same_leader {
+            world.elect();
+            world.open(&mut client).unwrap();
+        }
+        world.pass(seconds(44));
+        assert!(!has_lost_steps(&mut world, &mut client));
+    }
 }

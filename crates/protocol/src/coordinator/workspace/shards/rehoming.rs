@@ -15,8 +15,9 @@ use crate::{ShardId, VariableId};
 const WATCH_EVERY: Duration = Duration::from_millis(250);
 /// Machines come in waves. No task is given up, and no shard is placed, until the last wave is over.
 const QUIET: Duration = Duration::from_secs(2);
-/// The grace for a machine that has missed the start of the term, when going on without it loses nothing.
-const PAINLESS_GRACE: Duration = Duration::from_secs(6);
+/// The grace for a machine that has missed the start of the term, when going on without it loses nothing, or it has
+/// had its grace from earlier leaders.
+const LEAST_GRACE: Duration = Duration::from_secs(6);
 
 impl Workspace {
     /// Gives up on tasks that have been away too long, if there is room for their shards elsewhere.
@@ -85,11 +86,12 @@ fn is_demotion(cx: &Context, old: TaskId, new: TaskId) -> bool {
 
 fn is_given_up(cx: &Context, task: TaskId, is_painless: bool) -> bool {
     let grace = cx.settings.shard_grace;
+    let is_overdue = cx.absence(task) >= Some(grace);
     match cx.outage(task) {
         None => false,
         Some(Outage::Gone) => true,
-        Some(Outage::Unseen) => cx.now >= if is_painless { PAINLESS_GRACE.min(grace) } else { grace },
-        Some(Outage::Since(since)) => cx.now - since >= grace,
+        Some(Outage::Unseen) => cx.now >= LEAST_GRACE.min(grace) && (is_painless || is_overdue),
+        Some(Outage::Since(_)) => is_overdue,
     }
 }
 
