@@ -229,3 +229,17 @@ def test_the_last_master_goes_on_from_the_store_on_the_operators_word() -> None:
             cluster.restart(master)
         await_three_voters(cluster)
         counter.run(20)
+
+
+def test_tasks_that_restart_for_a_new_cluster_are_not_taken_for_frozen() -> None:
+    with sw.local(2, 4) as cluster:
+        counter = Counter(cluster.session())
+        counter.run(20)
+        counter.session.save()
+        counter.run(20)
+        master = kill(cluster, cluster.leader().name)
+        shutil.rmtree(master.data)
+        cluster.restart(master)
+        expect_rollback_to(counter, 20)
+        log = master.log.read_text()
+        assert "a task restarted" in log and "a task froze" not in log

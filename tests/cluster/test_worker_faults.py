@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 import time
 
 import pytest
@@ -10,6 +11,7 @@ from trainer import Trainer, state_after
 from waiting import eventually
 
 import stepwise as sw
+from stepwise._local import executable
 
 
 def machine_of(cluster, task):
@@ -120,3 +122,18 @@ def test_a_compiled_step_comes_to_use_a_machine_that_joins():
             return any(task["busy_seconds"] > 0 for task in joined["tasks"])
 
         eventually(is_used)
+
+
+def test_a_machine_that_is_known_by_a_name_is_found():
+    with sw.local(2, 0) as cluster, cluster.session() as session:
+        flags = [f"--join={cluster.address}", "--name=named", "--compute-tasks=1", "--advertise=localhost"]
+        with subprocess.Popen([executable(), "agent", *flags]) as agent:
+            try:
+                eventually(lambda: len(cluster.status()["machines"]) == 2)
+                g = sw.Graph()
+                count = g.variable("count", (), "int64", init=20)
+                with g.place(task="named-compute-0"):
+                    doubled = count * 2
+                assert session.compile(doubled).run().value == 40
+            finally:
+                agent.kill()

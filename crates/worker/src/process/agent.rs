@@ -2,7 +2,7 @@
 //! [`Agent`], and writes to each of them at most once a turn.
 
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -17,6 +17,7 @@ use tokio::sync::{mpsc, watch};
 use super::children::Children;
 use super::host;
 use super::leader::{self, LeaderEvent};
+use super::names::{self, Resolver};
 use super::{AgentConfig, TICK, WorkerError, new_incarnation};
 use crate::{Agent, AgentOutput, PeerMessage};
 
@@ -40,6 +41,7 @@ struct AgentProcess {
     poll: Poll,
     children: Children,
     mesh: Mesh<PeerMessage>,
+    resolver: Resolver,
     leader_token: Token,
     leader_events: mpsc::Receiver<LeaderEvent>,
     /// `None` while there is no leader.
@@ -73,7 +75,8 @@ impl AgentProcess {
                 "a machine has at most 65,535 tasks, each of positive speed".into(),
             ));
         }
-        let listen = resolve(&listen)?;
+        let listen =
+            names::look_up(&listen).map_err(|error| WorkerError::Config(format!("{listen}: {error}")))?;
         security.check_exposure(listen, insecure)?;
         // Found out here, and not by each task as it starts.
         stepwise_data::Roots::default().allow(&read_roots)?;
@@ -97,6 +100,7 @@ impl AgentProcess {
             workspaces: vec![],
         });
         let waker = Arc::new(Waker::new(poll.registry(), leader_token)?);
+        let resolver = Resolver::new(waker.clone());
         let leader_events = leader::start(masters, security, join.subscribe(), waker)?;
         let (agent, next_tick) = (Agent::new(lives).with_clock(super::clock).on_host(host), Instant::now());
         Ok(Self {
@@ -104,6 +108,7 @@ impl AgentProcess {
             poll,
             children,
             mesh,
+            resolver,
             leader_token,
             leader_events,
             reports: None,
@@ -130,7 +135,7 @@ impl AgentProcess {
                 && let Some(task) =
                     self.children.ready(event, |task, message| self.agent.task_said(task, message))
             {
-                self.restart(task);
+                self.restart(&[task]);
             }
         }
         while let Ok(event) = self.leader_events.try_recv() {
@@ -148,6 +153,7 @@ impl AgentProcess {
             self.next_probe =
                 now + (TICK / 2 + TICK * (super::clock() / 1000 % 97) as u32 / 97) * self.slack.factor();
         }
+        self.locate_peers();
         self.hear_peers();
         self.agent.advance();
         if self.held_until.take_if(|until| now >= *until).is_some() {
@@ -193,9 +199,8 @@ impl AgentProcess {
     fn obey(&mut self, command: Command) {
         if let Command::Install(install) = &command {
             for (peer, address) in &install.addresses {
-                match resolve(address) {
-                    Ok(address) => self.mesh.locate(peer.0, address),
-                    Err(error) => tracing::warn!(%peer, %error, "cannot find a peer"),
+                if let Some(address) = self.resolver.seek(*peer, address) {
+                    self.mesh.locate(peer.0, address);
                 }
             }
         }
@@ -207,6 +212,14 @@ impl AgentProcess {
             self.join.send_modify(|join| join.workspaces = self.agent.workspaces());
         }
         if changes_plans {
+            self.want_peers();
+        }
+    }
+
+    fn locate_peers(&mut self) {
+        let found = self.resolver.found();
+        if !found.is_empty() {
+            found.into_iter().for_each(|(peer, address)| self.mesh.locate(peer.0, address));
             self.want_peers();
         }
     }
@@ -240,7 +253,9 @@ impl AgentProcess {
         }
         self.mesh.flush();
         self.children.flush();
-        doomed.into_iter().for_each(|task| self.restart(task));
+        if !doomed.is_empty() {
+            self.restart(&doomed);
+        }
     }
 
     fn report(&self, report: Report) {
@@ -250,13 +265,16 @@ impl AgentProcess {
         }
     }
 
-    /// Replaces a task. What was meant for the old one must not reach the new.
-    fn restart(&mut self, task: u16) {
-        self.children.kill(task);
+    /// Replaces tasks. What was meant for an old one must not reach the new. The leader hears only once all have
+    /// started, since it would take one that is missing for frozen.
+    fn restart(&mut self, tasks: &[u16]) {
+        tasks.iter().for_each(|&task| self.children.kill(task));
         self.speak();
-        match self.children.start(task) {
-            Ok(incarnation) => self.agent.task_started(task, incarnation),
-            Err(error) => tracing::warn!(task, %error, "cannot start a task yet"),
+        for task in self.children.vacancies().into_iter().filter(|task| tasks.contains(task)) {
+            match self.children.start(task) {
+                Ok(incarnation) => self.agent.task_started(task, incarnation),
+                Err(error) => tracing::warn!(task, %error, "cannot start a task yet"),
+            }
         }
         self.heartbeat();
     }
@@ -269,8 +287,10 @@ impl AgentProcess {
         let known =
             self.mesh.unreachable().map(MachineId).eq(self.join.borrow().health.unreachable.iter().copied());
         if self.ticks.is_multiple_of(HEARTBEAT_TICKS * u64::from(self.slack.factor())) {
-            self.children.vacancies().into_iter().for_each(|task| self.restart(task));
-            self.heartbeat();
+            match &self.children.vacancies()[..] {
+                [] => self.heartbeat(),
+                vacancies => self.restart(vacancies),
+            }
         } else if froze || !known {
             self.heartbeat();
         }
@@ -300,14 +320,6 @@ fn health(children: &Children, mesh: &Mesh<PeerMessage>) -> Health {
         task_nanos,
         round_trips: Vec::new(),
     }
-}
-
-fn resolve(address: &str) -> Result<SocketAddr, WorkerError> {
-    let found =
-        address.to_socket_addrs().map_err(|error| WorkerError::Config(format!("{address}: {error}")))?;
-    found
-        .min_by_key(SocketAddr::is_ipv6)
-        .ok_or_else(|| WorkerError::Config(format!("{address} has no address")))
 }
 
 fn advertised(advertise: Option<String>, bound: SocketAddr) -> Result<String, WorkerError> {

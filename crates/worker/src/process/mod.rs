@@ -5,6 +5,7 @@ mod children;
 mod data;
 mod host;
 mod leader;
+mod names;
 mod pace;
 mod store;
 mod task;
