@@ -4,7 +4,7 @@
 //! manifests/FOLDER/SERIAL                  the newest describes the workspace
 //! manifests/FOLDER/dropped                 a tombstone, kept for good
 //! workspaces/FOLDER/history/FIRST-LAST     steps and their keys, each written once
-//! workspaces/FOLDER/initializers/...       first values too large for the log
+//! workspaces/FOLDER/initializers/SERIAL/   first values too large for the log
 //! workspaces/FOLDER/parts/SERIAL/...       what one save wrote
 //! ```
 
@@ -82,6 +82,10 @@ pub(crate) fn data_of(folder: &str) -> String {
 
 pub(crate) fn parts_of(folder: &str) -> String {
     format!("{}parts/", data_of(folder))
+}
+
+pub(crate) fn initializers_of(folder: &str) -> String {
+    format!("{}initializers/", data_of(folder))
 }
 
 pub(crate) fn history_path(folder: &str, after: StepId, last: StepId) -> String {

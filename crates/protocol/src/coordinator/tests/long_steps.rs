@@ -1,10 +1,15 @@
 //! A step may never end. Whatever waits for it must not hold up other sessions for good.
 
+use std::sync::Arc;
+
+use stepwise_graph::ops::{Cell, Column, DataFile, Dataset, ReadBatch};
+use stepwise_graph::{NodeId, Op, Pure, Step};
 use stepwise_planner::Placer;
-use stepwise_tensor::Tensor;
+use stepwise_tensor::{DType, Tensor};
 
 use super::world::{COMPUTE, Client, PARAMETER, World, adding, number, seconds};
 use crate::client::{CompiledId, Error, Move, Reply, Request};
+use crate::coordinator::Input;
 use crate::step::Launch;
 
 /// A session whose step has a variable of its own.
@@ -86,4 +91,40 @@ fn a_step_that_takes_long_to_kill_its_task_is_still_found() {
         world.restart_task(PARAMETER);
     }
     assert!(matches!(world.wait(&client, call), Err(Error::StepFailed(_))));
+}
+
+/// Reads a batch, and adds to "v".
+fn reading_data() -> Step {
+    let file = DataFile { name: "0.parquet".into(), rows: 1, footer: 0, stamp: None };
+    let column =
+        Column { name: "x".into(), dtype: DType::I64, cell: Cell::Scalar, buckets: None, default: None };
+    let dataset = Arc::new(Dataset {
+        folder: "/data".into(),
+        files: vec![file],
+        columns: vec![column],
+        lanes: 1,
+        batch_rows: 1,
+        drop_remainder: false,
+        window_rows: 1,
+        seed: None,
+    });
+    let Step { mut graph, fetches, .. } = adding("v", Tensor::scalar(0i64), 4);
+    let mut add = |op, inputs: &[_]| graph.add(op, inputs, Default::default()).unwrap();
+    let batch = add(Op::Pure(Pure::ReadBatch(ReadBatch { dataset })), &[fetches[0]; 2]).into();
+    let is_update = |node: &NodeId| matches!(graph.nodes()[node.index()].op, Op::Update(..));
+    let updates: Vec<_> = (0..graph.nodes().len() as u32).map(NodeId).filter(is_update).collect();
+    Step::prune(&graph, &[], &[batch], &updates).unwrap()
+}
+
+#[test]
+fn a_read_of_data_that_hangs_ends_with_its_session() {
+    let mut world = World::new();
+    let (mut reader, mut heir) = (world.client("reader"), world.client("heir"));
+    world.call(&mut reader, Request::Compile(CompiledId(0), Box::new(reading_data()), Placer::Cost)).unwrap();
+    world.take_launches();
+    world.submit(&mut reader, "hung");
+    world.pass(seconds(1));
+    assert_eq!(world.launches.take().unwrap().len(), 1);
+    world.input(Input::Disconnected(reader.connection));
+    assert_eq!(world.run(&mut heir, "a"), Ok(1));
 }

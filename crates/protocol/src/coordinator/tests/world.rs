@@ -78,19 +78,15 @@ pub struct Client {
 
 /// Adds a feed to a variable of two shards, and fetches the feed.
 pub fn adding(name: &str, init: Tensor, rows: usize) -> Step {
+    adding_with_copies(name, init, rows, 1)
+}
+
+pub fn adding_with_copies(name: &str, init: Tensor, rows: usize, copies: u32) -> Step {
     let mut graph = Graph::default();
     let (constraint, origin) = Default::default();
     let (dtype, init) = (DType::I64, Initializer::Value(init));
-    let variable = Variable {
-        name: name.into(),
-        dtype,
-        shape: vec![rows],
-        shards: 2,
-        copies: 1,
-        init,
-        constraint,
-        origin,
-    };
+    let variable =
+        Variable { name: name.into(), dtype, shape: vec![rows], shards: 2, copies, init, constraint, origin };
     let variable = graph.declare(variable).unwrap();
     let input = Op::Input { name: "x".into(), ty: TensorType::fixed(dtype, &[]) };
     let x = graph.add(input, &[], Default::default()).unwrap().into();
@@ -299,6 +295,11 @@ impl World {
     pub fn history(&mut self, client: &mut Client) -> Vec<String> {
         let Ok(Reply::History(steps)) = self.call(client, Request::History(StepId(0))) else { panic!() };
         steps.into_iter().map(|(_, key)| key).collect()
+    }
+
+    /// All that the leader remembers.
+    pub fn dump(&self) -> String {
+        format!("{:?}", self.coordinator)
     }
 
     fn fresh_id(&mut self) -> u64 {

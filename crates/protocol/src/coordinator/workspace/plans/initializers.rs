@@ -13,7 +13,7 @@ use crate::coordinator::recovery::STORE_RETRY;
 use crate::coordinator::wait::Wait;
 use crate::coordinator::workspace::Workspace;
 use crate::ledger::catalog::Declaration;
-use crate::ledger::manifest::data_of;
+use crate::ledger::manifest::initializers_of;
 use crate::{Part, Piece, Rows};
 
 /// The largest first value that goes in the log, and so in every manifest.
@@ -33,7 +33,8 @@ pub struct Uploads {
 #[derive(Debug, Default)]
 struct Upload {
     parts: Vec<Part>,
-    writing: bool,
+    /// The path of the part that is on its way.
+    writing: Option<String>,
     failed_at: Option<Duration>,
 }
 
@@ -46,15 +47,25 @@ impl Uploads {
         let Some(upload) = self.calls.remove(&call).and_then(|key| self.uploads.get_mut(&key)) else {
             return;
         };
-        upload.writing = false;
+        upload.writing = None;
         match outcome {
             Ok(StoreOutput::Written(part)) => upload.parts.push(part),
             _ => upload.failed_at = Some(now),
         }
     }
 
-    pub fn keep_only(&mut self, is_wanted: impl Fn(Fingerprint) -> bool) {
-        self.uploads.retain(|(fingerprint, _), upload| upload.writing || is_wanted(*fingerprint));
+    /// What a variable may yet be created from.
+    pub fn paths(&self) -> impl Iterator<Item = &String> {
+        self.uploads
+            .values()
+            .flat_map(|upload| upload.parts.iter().map(|part| &part.path).chain(&upload.writing))
+    }
+
+    /// Says whether it forgot any.
+    pub fn keep_only(&mut self, is_wanted: impl Fn(Fingerprint) -> bool) -> bool {
+        let before = self.uploads.len();
+        self.uploads.retain(|(fingerprint, _), upload| upload.writing.is_some() || is_wanted(*fingerprint));
+        self.uploads.len() < before
     }
 }
 
@@ -96,14 +107,16 @@ impl Workspace {
         if let Some(failed_at) = upload.failed_at.filter(|&at| cx.now - at < STORE_RETRY) {
             return Err(Wait::Trouble(failed_at, cx.store_trouble()));
         }
-        if !std::mem::replace(&mut upload.writing, true) {
+        if upload.writing.is_none() {
             let sharding = variable.sharding();
             let shard_end = sharding.range(sharding.shard_of(start)).end;
             let rows = start..shard_end.min(start + (PART_BYTES / value.row_bytes()).max(1));
             // The fingerprint covers the value, so whoever else writes this name writes the same bytes.
-            let (Fingerprint(step), index) = key;
+            // The serial number keeps it from any sweep that has been settled already.
+            let ((Fingerprint(step), index), book) = (key, cx.book(self.id));
             let path =
-                format!("{}initializers/{step:032x}-{index}-{start}", data_of(&cx.book(self.id).folder));
+                format!("{}{}/{step:032x}-{index}-{start}", initializers_of(&book.folder), book.serial);
+            upload.writing = Some(path.clone());
             let piece = Piece { values: value.slice_rows(rows.clone()), rows: Rows::Range(rows) };
             self.uploads.calls.insert(cx.store(Some(self.id), StoreCall::WritePart(path, piece)), key);
         }

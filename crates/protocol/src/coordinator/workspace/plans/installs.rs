@@ -308,6 +308,9 @@ impl Workspace {
             is_wanted
         });
         self.plans.uninstall_retired(cx);
-        self.uploads.keep_only(|fingerprint| self.plans.entries.contains_key(&fingerprint));
+        if self.uploads.keep_only(|fingerprint| self.plans.entries.contains_key(&fingerprint)) {
+            self.publisher.note_litter();
+            self.publisher.note_change();
+        }
     }
 }

@@ -51,6 +51,7 @@ impl Workspace {
         }
         (self.copies.reviewed_at, self.copies.unsettled_since) = (cx.now, None);
         self.forget_hopeless_destinations(cx);
+        self.copies.displaced.retain(|shard| cx.book(self.id).catalog.contains_key(&shard.variable));
         if cx.members.assembled && cx.quiet() >= QUIET && self.streams.can_open(cx.now) {
             self.recruit(cx);
         }
@@ -85,6 +86,7 @@ impl Workspace {
         }
         if self.moves.destinations.get(&shard) == Some(&holders[0]) {
             self.moves.destinations.remove(&shard);
+            self.copies.displaced.remove(&shard);
         } else if holders[0] != before[0] {
             self.copies.displaced.insert(shard);
         }

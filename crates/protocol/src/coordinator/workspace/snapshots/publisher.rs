@@ -51,7 +51,7 @@ struct Waiter {
 #[derive(Debug)]
 enum Writing {
     History(StepId),
-    Manifest { serial: Serial, reserved: StepId, tally: Tally, parts: Option<Sweep> },
+    Manifest { serial: Serial, reserved: StepId, tally: Tally, parts: Vec<Sweep> },
 }
 
 /// What may go from a folder: whatever has an older serial number than `before`, and is not `needed`.
@@ -197,7 +197,10 @@ impl Workspace {
         let book = cx.book(self.id).clone();
         let (serial, reserved) = (book.serial, StepId(book.committed.0 + RESERVED_STEPS));
         let saving = self.saves.front().and_then(|save| save.writing).map(|(serial, _)| serial);
-        let parts = std::mem::take(&mut self.publisher.littered).then(|| Sweep::of_parts(&book, saving));
+        let parts = match std::mem::take(&mut self.publisher.littered) {
+            true => vec![Sweep::of_parts(&book, saving), Sweep::of_initializers(&book, self.uploads.paths())],
+            false => Vec::new(),
+        };
         (self.publisher.changed, self.publisher.begun_at) = (false, cx.now);
         let path = manifest::manifest_path(&book.folder, serial);
         let create = StoreCall::Create(path, manifest::seal(&Manifest { book, reserved }));
@@ -221,6 +224,16 @@ impl Sweep {
         let saved = book.checkpoints.iter().flat_map(|state| state.variables.values());
         let needed = saved.flat_map(|saved| saved.parts()).map(|part| part.path.clone()).collect();
         Self { folder: manifest::parts_of(&book.folder), before: saving.unwrap_or(book.serial), needed }
+    }
+
+    /// A rollback brings a dropped variable back, so a checkpoint keeps its first value too.
+    fn of_initializers<'a>(book: &'a Book, uploads: impl Iterator<Item = &'a String>) -> Self {
+        let saved =
+            book.checkpoints.iter().flat_map(|state| state.variables.values()).map(|it| &it.declaration);
+        let declarations = book.catalog.values().map(|entry| &entry.declaration).chain(saved);
+        let parts = declarations.flat_map(|declaration| declaration.first_value.iter().flatten());
+        let needed = parts.map(|part| &part.path).chain(uploads).cloned().collect();
+        Self { folder: manifest::initializers_of(&book.folder), before: book.serial, needed }
     }
 
     fn remove(&self, cx: &mut Context, workspace: WorkspaceId, mut paths: Vec<String>) {

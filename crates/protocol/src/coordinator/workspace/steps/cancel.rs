@@ -31,9 +31,10 @@ impl Workspace {
     }
 
     /// Drops a closed session's running steps if one of them may never end, since no one is left to cancel it.
-    pub(super) fn cancel_orphaned_loops(&mut self, cx: &Context, id: SessionId) {
-        let may_never_end =
-            |item: &Item| item.session == id && item.step().is_some_and(|it| it.compiled.step.loops());
+    pub(super) fn cancel_orphans(&mut self, cx: &Context, id: SessionId) {
+        let may_never_end = |item: &Item| {
+            item.session == id && item.step().is_some_and(|it| it.compiled.step.may_never_end())
+        };
         // The session's later steps are stuck behind the wreck, and go with the epoch.
         if let Some(at) = self.order.slots.iter().position(|slot| may_never_end(&slot.item)) {
             let item = self.wreck(cx, at);

@@ -121,6 +121,7 @@ impl Workspace {
             cx.edit(self.id, Edit::Session(session, SessionEdit::Did(caller.call)));
             self.plans.check_variables(cx.book(self.id));
             self.publisher.note_change();
+            self.publisher.note_litter();
             self.end_epoch(cx);
         }
         Ok(Some(Reply::Done))

@@ -130,7 +130,7 @@ impl Workspace {
             self.turns.retain(|&session| session != id);
             self.plans.forget_compiles(connection);
             self.forget_reads(cx, connection);
-            self.cancel_orphaned_loops(cx, id);
+            self.cancel_orphans(cx, id);
         }
     }
 
