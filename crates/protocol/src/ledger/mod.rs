@@ -5,6 +5,7 @@
 
 pub(crate) mod catalog;
 pub(crate) mod change;
+pub(crate) mod fetches;
 pub(crate) mod history;
 pub(crate) mod manifest;
 pub(crate) mod packed;

@@ -1,6 +1,6 @@
 //! One workspace in the ledger.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -9,6 +9,7 @@ use stepwise_tensor::Tensor;
 
 use super::catalog::{Entry, SavedState};
 use super::change::{Commit, Edit, RollBack, SessionEdit};
+use super::fetches::KeptFetches;
 use super::history::{History, Request, RunId};
 use super::manifest::{RESERVED_STEPS, Serial};
 use super::sessions::Sessions;
@@ -17,8 +18,6 @@ use crate::{Epoch, Generation, Incarnation, StepId, Tally, VariableId, Version};
 
 /// The most that one step's fetches may weigh and still be kept with its key: 64 KiB, and their overhead.
 pub(crate) const KEPT_BYTES_A_STEP: usize = 68 << 10;
-/// What a workspace's kept fetches may weigh in all. The oldest make room.
-const KEPT_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct WorkspaceState {
@@ -44,9 +43,7 @@ pub(crate) struct WorkspaceState {
     pub witnesses: BTreeSet<Witness>,
     /// Those that an old disk could still take for witnesses, until there is a manifest newer than this.
     pub dismissed: BTreeMap<Witness, Serial>,
-    /// Serialized, since a tensor takes many times the size of the one number that it usually holds.
-    fetches: VecDeque<(StepId, Arc<[u8]>)>,
-    fetch_bytes: usize,
+    pub fetches: KeptFetches,
 }
 
 /// One life of an agent, whose memory no old disk can undo.
@@ -119,10 +116,6 @@ pub(crate) struct LossEntry {
 /// The memory that tensors take, counting the small ones fairly.
 pub(crate) fn weight(tensors: &[Tensor]) -> usize {
     tensors.iter().map(|tensor| tensor.bytes().len() + 256).sum()
-}
-
-fn decode_fetches(bytes: &[u8]) -> Vec<Tensor> {
-    postcard::from_bytes(bytes).expect("they were serialized here")
 }
 
 impl Book {
@@ -200,8 +193,7 @@ impl WorkspaceState {
             published_tally: Tally(0),
             witnesses: BTreeSet::new(),
             dismissed: BTreeMap::new(),
-            fetches: VecDeque::new(),
-            fetch_bytes: 0,
+            fetches: KeptFetches::default(),
         }
     }
 
@@ -224,11 +216,6 @@ impl WorkspaceState {
     /// Whether recovery from the store would bring back a checkpoint that comes after this step, and yet lack it.
     pub fn is_unpublished(&self, step: StepId) -> bool {
         self.filled_late.contains_key(&step)
-    }
-
-    pub fn kept_fetches(&self, step: StepId) -> Option<Vec<Tensor>> {
-        let found = self.fetches.binary_search_by_key(&step, |(step, _)| *step).ok()?;
-        Some(decode_fetches(&self.fetches[found].1))
     }
 
     pub fn losses_since(&self, acknowledged: Generation) -> Vec<Loss> {
@@ -349,15 +336,7 @@ impl WorkspaceState {
         }
         self.sessions.edit(commit.session, &SessionEdit::Passed(commit.call), self.book.generation());
         if !commit.kept.is_empty() {
-            self.fetch_bytes += weight(&commit.kept);
-            let at = self.fetches.partition_point(|(other, _)| *other < step);
-            let bytes = postcard::to_stdvec(&commit.kept).expect("tensors always serialize");
-            self.fetches.insert(at, (step, bytes.into()));
-        }
-        while self.fetch_bytes > KEPT_BYTES
-            && let Some((_, oldest)) = self.fetches.pop_front()
-        {
-            self.fetch_bytes -= weight(&decode_fetches(&oldest));
+            self.fetches.keep(step, &commit.kept);
         }
     }
 

@@ -68,7 +68,7 @@ impl Workspace {
         } else if retry.compiled.step.fetches.is_empty() {
             Ok(Reply::Committed(step, Vec::new()))
         } else {
-            let kept = state.kept_fetches(step).ok_or(Error::ResultExpired(step));
+            let kept = state.fetches.get(step).ok_or(Error::ResultExpired(step));
             kept.map(|fetches| Reply::Committed(step, fetches))
         })
     }
