@@ -63,13 +63,9 @@ impl<M: Cargo> Link<M> {
     }
 
     /// Reads once. True if there may be more.
-    pub(super) fn read(
-        &mut self,
-        scratch: &mut [u8],
-        traffic: &mut Traffic,
-        packets: &mut Vec<Packet<M>>,
-    ) -> io::Result<bool> {
-        let read = self.stream.read(scratch, |mut bytes| {
+    pub(super) fn read(&mut self, traffic: &mut Traffic, packets: &mut Vec<Packet<M>>) -> io::Result<bool> {
+        let before = traffic.received;
+        let more = self.stream.read(traffic, |mut bytes| {
             while let Some(packet) = self.decoder.next(&mut bytes)? {
                 // A real peer's messages can share a read with its hello. A false one is closed after it.
                 self.decoder.trusting |= self.peer.is_some() && matches!(packet, Packet::Hello(_));
@@ -77,10 +73,9 @@ impl<M: Cargo> Link<M> {
             }
             Ok(())
         })?;
-        traffic.received += read as u64;
-        if read > 0 && self.greeted {
+        if traffic.received > before && self.greeted {
             self.ticks_since_read = 0;
         }
-        Ok(read == scratch.len())
+        Ok(more)
     }
 }

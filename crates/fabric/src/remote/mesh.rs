@@ -10,12 +10,13 @@ use std::net::SocketAddr;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token};
 use rustc_hash::FxHashMap;
-use stepwise_transport::{PROTOCOL_VERSION, Security, Tls};
+use stepwise_transport::{PROTOCOL_VERSION, Security};
 
 use super::crew;
 use super::frame::Outbox;
 use super::link::{Hello, Link, Packet};
 use super::stream::{Stream, Traffic};
+use super::tls::Credentials;
 use crate::{Cargo, malformed};
 
 /// A machine's number in its cluster.
@@ -61,7 +62,7 @@ pub struct Mesh<M> {
     /// The listener's token. Those of links are all greater.
     first_token: Token,
     last_token: Token,
-    security: Security,
+    credentials: Option<Credentials>,
     /// The cluster, and this machine's id in it.
     identity: Option<(u64, PeerId)>,
     peers: BTreeMap<PeerId, Peer>,
@@ -69,7 +70,6 @@ pub struct Mesh<M> {
     unflushed: Vec<Token>,
     events: Vec<MeshEvent<M>>,
     traffic: Traffic,
-    scratch: Vec<u8>,
     /// What the times between pings, and of silence, are multiplied by.
     slack: u32,
 }
@@ -89,14 +89,13 @@ impl<M: Cargo> Mesh<M> {
             listener,
             first_token,
             last_token: first_token,
-            security,
+            credentials: security.tls().map(Credentials::new),
             identity: None,
             peers: BTreeMap::new(),
             links: FxHashMap::default(),
             unflushed: Vec::new(),
             events: Vec::new(),
             traffic: Traffic::default(),
-            scratch: vec![0; 256 << 10],
             slack: 1,
         })
     }
@@ -268,7 +267,7 @@ impl<M: Cargo> Mesh<M> {
 
     /// TLS already detects damage.
     fn checksums(&self) -> bool {
-        self.security.tls().is_none()
+        self.credentials.is_none()
     }
 
     fn hello(&self, to: PeerId) -> Option<Hello> {
@@ -278,13 +277,7 @@ impl<M: Cargo> Mesh<M> {
     fn dial(&mut self, id: PeerId) {
         let Some(hello) = self.hello(id).filter(|hello| hello.from < id) else { return };
         let Some(Peer { address: Some(address), link: None, .. }) = self.peers.get(&id) else { return };
-        let tls = self
-            .security
-            .tls()
-            .map(|tls| rustls::ClientConnection::new(tls.client.clone(), Tls::server_name()));
-        let tls = tls.transpose().map_err(malformed);
-        match TcpStream::connect(*address).and_then(|socket| self.add(socket, tls?.map(Into::into), Some(id)))
-        {
+        match TcpStream::connect(*address).and_then(|socket| self.add(socket, Some(id))) {
             Ok(token) => {
                 let checksum = self.checksums();
                 self.links
@@ -303,21 +296,15 @@ impl<M: Cargo> Mesh<M> {
             if self.links.len() >= self.peers.len() + MOST_STRANGERS {
                 continue;
             }
-            let tls = self.security.tls().map(|tls| rustls::ServerConnection::new(tls.server.clone()));
-            let tls = tls.transpose().map_err(malformed);
-            if let Err(error) = tls.and_then(|tls| self.add(socket, tls.map(Into::into), None)) {
+            if let Err(error) = self.add(socket, None) {
                 tracing::debug!(%from, %error, "could not accept");
             }
         }
     }
 
-    fn add(
-        &mut self,
-        socket: TcpStream,
-        tls: Option<rustls::Connection>,
-        peer: Option<PeerId>,
-    ) -> io::Result<Token> {
-        let mut stream = Stream::new(socket, tls)?;
+    /// `peer` is the one that was dialled.
+    fn add(&mut self, socket: TcpStream, peer: Option<PeerId>) -> io::Result<Token> {
+        let mut stream = Stream::new(socket, self.credentials.as_ref(), peer.is_some())?;
         self.last_token.0 += 1;
         self.registry.register(
             &mut stream.socket,
@@ -336,7 +323,7 @@ impl<M: Cargo> Mesh<M> {
     fn read(&mut self, token: Token) -> io::Result<()> {
         let mut packets = Vec::new();
         while let Some(link) = self.links.get_mut(&token) {
-            let more = link.read(&mut self.scratch, &mut self.traffic, &mut packets)?;
+            let more = link.read(&mut self.traffic, &mut packets)?;
             let mut from = link.peer.filter(|_| link.greeted);
             for packet in packets.drain(..) {
                 match (packet, from) {
@@ -367,9 +354,6 @@ impl<M: Cargo> Mesh<M> {
         let expected = Hello { from: theirs.to, to: id, ..theirs };
         if self.hello(id) != Some(expected) || link.peer.is_some_and(|dialled| dialled != id) {
             return Err(malformed("the peer belongs to another cluster, or wants another machine"));
-        }
-        if !link.stream.is_from_node() {
-            return Err(malformed("the peer is not a node"));
         }
         if let Some(old) = self.peers.get(&id).and_then(|peer| peer.link).filter(|&old| old != token) {
             self.close(old, &io::ErrorKind::ConnectionReset.into());

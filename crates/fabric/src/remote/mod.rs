@@ -8,5 +8,6 @@ mod frame;
 mod link;
 mod mesh;
 mod stream;
+mod tls;
 
 pub use mesh::{Address, Mesh, MeshEvent, PeerId};

@@ -1,12 +1,12 @@
 //! A non-blocking socket, in the clear or under TLS.
 
-use std::io::{self, BufRead, Read, Write};
+use std::cell::RefCell;
+use std::io::{self, Read, Write};
 
 use mio::net::TcpStream;
-use stepwise_transport::Peer;
 
 use super::frame::Outbox;
-use crate::malformed;
+use super::tls::{Credentials, MOST_RECORD_BYTES, Session};
 
 /// Bytes on the sockets, as the network sees them.
 #[derive(Clone, Copy, Default)]
@@ -15,79 +15,96 @@ pub(super) struct Traffic {
     pub(super) received: u64,
 }
 
-pub(super) struct Stream {
-    pub(super) socket: TcpStream,
-    tls: Option<Box<rustls::Connection>>,
+thread_local! {
+    /// All of a thread's links read and seal in this one place, so that it stays in the second-level cache.
+    static BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; 16 * MOST_RECORD_BYTES]);
 }
 
-/// Encrypted and waiting for the socket, at most. It stays in the second-level cache.
-const MOST_SEALED_BYTES: usize = 256 << 10;
+pub(super) struct Stream {
+    pub(super) socket: TcpStream,
+    tls: Option<Session>,
+    /// Records that the socket has not taken yet.
+    unsent: Vec<u8>,
+}
 
 impl Stream {
-    pub(super) fn new(socket: TcpStream, mut tls: Option<rustls::Connection>) -> io::Result<Self> {
+    pub(super) fn new(socket: TcpStream, credentials: Option<&Credentials>, dials: bool) -> io::Result<Self> {
         socket.set_nodelay(true)?;
-        if let Some(tls) = &mut tls {
-            tls.set_buffer_limit(Some(MOST_SEALED_BYTES));
-        }
-        Ok(Self { socket, tls: tls.map(Box::new) })
-    }
-
-    /// Whether the other end has shown a node's certificate, or none is needed.
-    pub(super) fn is_from_node(&self) -> bool {
-        self.tls
-            .as_ref()
-            .is_none_or(|tls| matches!(Peer::from_certificates(tls.peer_certificates()), Ok(Peer::Node)))
+        let mut unsent = Vec::new();
+        let tls = credentials.map(|credentials| credentials.start(dials, &mut unsent)).transpose()?;
+        Ok(Self { socket, tls, unsent })
     }
 
     /// Sends from `outbox` until it is empty or the socket is full.
     pub(super) fn write(&mut self, outbox: &mut Outbox, traffic: &mut Traffic) -> io::Result<()> {
-        loop {
-            let written = match &mut self.tls {
-                Some(tls) if tls.wants_write() => tls.write_tls(&mut self.socket),
-                _ if outbox.is_empty() => return Ok(()),
-                Some(tls) if tls.is_handshaking() => return Ok(()),
-                Some(tls) => {
-                    outbox.consume(tls.writer().write_vectored(&outbox.slices())?);
-                    continue;
-                }
-                None => self.socket.write_vectored(&outbox.slices()).inspect(|&bytes| outbox.consume(bytes)),
-            };
-            match written {
-                Ok(bytes) => traffic.sent += bytes as u64,
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
-                Err(error) => return Err(error),
+        let Some(tls) = &mut self.tls else {
+            while !outbox.is_empty()
+                && let Some(bytes) = unless_blocked(|| self.socket.write_vectored(&outbox.slices()))?
+            {
+                outbox.consume(bytes);
+                traffic.sent += bytes as u64;
+            }
+            return Ok(());
+        };
+        if !self.unsent.is_empty() {
+            match offer(&mut self.socket, &self.unsent, traffic)?.len() {
+                0 => self.unsent = Vec::new(),
+                left => drop(self.unsent.drain(..self.unsent.len() - left)),
             }
         }
+        BUFFER.with_borrow_mut(|buffer| {
+            while self.unsent.is_empty()
+                && let length @ 1.. = tls.seal(outbox, buffer)?
+            {
+                self.unsent = offer(&mut self.socket, &buffer[..length], traffic)?.to_vec();
+            }
+            Ok(())
+        })
     }
 
-    /// Reads once into `scratch`, and gives what that yields to `sink`. Returns the bytes read.
+    /// Reads once, and gives what that yields to `sink`. True if there may be more.
     pub(super) fn read(
         &mut self,
-        scratch: &mut [u8],
+        traffic: &mut Traffic,
         mut sink: impl FnMut(&[u8]) -> io::Result<()>,
-    ) -> io::Result<usize> {
-        let read = match self.socket.read(scratch) {
-            Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(0),
-            other => other?,
-        };
-        let mut bytes = &scratch[..read];
-        let Some(tls) = &mut self.tls else { return sink(bytes).map(|()| read) };
-        while !bytes.is_empty() {
-            if tls.read_tls(&mut bytes)? == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
+    ) -> io::Result<bool> {
+        BUFFER.with_borrow_mut(|buffer| {
+            let partial = self.tls.as_ref().map_or(&[][..], Session::partial);
+            let (start, room) = buffer.split_at_mut(partial.len());
+            start.copy_from_slice(partial);
+            let read = match unless_blocked(|| self.socket.read(room))? {
+                None => return Ok(false),
+                Some(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+                Some(read) => read,
+            };
+            traffic.received += read as u64;
+            let end = partial.len() + read;
+            match &mut self.tls {
+                Some(tls) => tls.open(&mut buffer[..end], &mut self.unsent, sink)?,
+                None => sink(&buffer[..end])?,
             }
-            let mut waiting = tls.process_new_packets().map_err(malformed)?.plaintext_bytes_to_read();
-            let mut reader = tls.reader();
-            while waiting > 0 {
-                let plain = reader.fill_buf()?;
-                let length = plain.len();
-                sink(plain)?;
-                reader.consume(length);
-                waiting -= length;
-            }
+            Ok(end == buffer.len())
+        })
+    }
+}
+
+/// Writes until the socket is full, and gives what is left.
+fn offer<'a>(socket: &mut TcpStream, mut bytes: &'a [u8], traffic: &mut Traffic) -> io::Result<&'a [u8]> {
+    while !bytes.is_empty()
+        && let Some(written) = unless_blocked(|| socket.write(bytes))?
+    {
+        bytes = &bytes[written..];
+        traffic.sent += written as u64;
+    }
+    Ok(bytes)
+}
+
+fn unless_blocked(mut call: impl FnMut() -> io::Result<usize>) -> io::Result<Option<usize>> {
+    loop {
+        match call() {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(None),
+            outcome => return outcome.map(Some),
         }
-        Ok(read)
     }
 }
