@@ -20,12 +20,15 @@ struct Map<'a> {
     starts: &'a [u32],
     /// `[source, position]`, in that order for each id.
     mentions: &'a [[u32; 2]],
+    /// The other way round: `[target, position]` for each id of each source in turn.
+    picks: &'a [[u32; 2]],
 }
 
 impl<'a> Map<'a> {
     fn to_tensor(&self) -> Result<Tensor> {
         let lengths = [self.shapes, self.counts, self.starts].map(|part| part.len() as u32);
-        let parts = [&lengths, self.shapes, self.counts, self.starts, self.mentions.as_flattened()];
+        let [mentions, picks] = [self.mentions, self.picks].map(<[_]>::as_flattened);
+        let parts = [&lengths, self.shapes, self.counts, self.starts, mentions, picks];
         let mut tensor = Tensor::scratch(DType::I32, &[parts.iter().map(|part| part.len()).sum()])?;
         let mut rest: &mut [u32] = bytemuck::cast_slice_mut(tensor.bytes_mut());
         for part in parts {
@@ -39,7 +42,8 @@ impl<'a> Map<'a> {
         let (shapes, rest) = rest.split_at(lengths[0] as usize);
         let (counts, rest) = rest.split_at(lengths[1] as usize);
         let (starts, rest) = rest.split_at(lengths[2] as usize);
-        Self { shapes, counts, starts, mentions: rest.as_chunks().0 }
+        let (mentions, picks) = rest.split_at(rest.len() / 2);
+        Self { shapes, counts, starts, mentions: mentions.as_chunks().0, picks: picks.as_chunks().0 }
     }
 
     fn source_shapes(&self) -> Vec<Shape> {
@@ -108,18 +112,16 @@ pub(crate) fn route(routing: &Routing, sources: &[Tensor]) -> Result<Vec<Tensor>
     let mut places = Vec::with_capacity(distinct.ids.len());
     for &id in &distinct.ids {
         let target = target_of(routing, id)?;
-        counts[target] += 1;
-        places.push(target as u32);
+        places.push([target as u32, bump(&mut counts[target])]);
     }
     let mut ids = Tensor::scratch(DType::I64, &[places.len()])?;
-    let (sorted, mut next) = (ids.values_mut::<i64>(), offsets(counts.iter().copied()));
-    for (place, &id) in places.iter_mut().zip(&distinct.ids) {
-        *place = bump(&mut next[*place as usize]);
-        sorted[*place as usize] = id;
-    }
+    let (sorted, bases) = (ids.values_mut::<i64>(), offsets(counts.iter().copied()));
+    let rank = |[target, position]: [u32; 2]| bases[target as usize] + position;
+    places.iter().zip(&distinct.ids).for_each(|(&place, &id)| sorted[rank(place) as usize] = id);
+    let picks: Vec<[u32; 2]> = mentioned.iter().map(|&id| places[id as usize]).collect();
     let mut times = vec![0; places.len()];
-    for id in &mut mentioned {
-        *id = places[*id as usize];
+    for (id, &pick) in mentioned.iter_mut().zip(&picks) {
+        *id = rank(pick);
         times[*id as usize] += 1;
     }
     let starts = offsets(times);
@@ -132,7 +134,8 @@ pub(crate) fn route(routing: &Routing, sources: &[Tensor]) -> Result<Vec<Tensor>
 
     let shapes = sources.iter().flat_map(|ids| [ids.shape().len()].into_iter().chain(ids.shape().to_vec()));
     let shapes: Vec<u32> = shapes.map(|length| length as u32).collect();
-    let map = Map { shapes: &shapes, counts: &counts, starts: &starts, mentions: &mentions }.to_tensor()?;
+    let map = Map { shapes: &shapes, counts: &counts, starts: &starts, mentions: &mentions, picks: &picks }
+        .to_tensor()?;
     Ok([map].into_iter().chain(cut(&ids, counts.iter().map(|&count| count as usize))).collect())
 }
 
@@ -148,34 +151,28 @@ pub(crate) fn stitch(map: &Tensor, targets: &[Tensor]) -> Result<Vec<Tensor>> {
     }
     let shapes = map.source_shapes();
     let lengths = || shapes.iter().map(|shape| shape.iter().product::<usize>());
-    let bases = offsets(lengths().map(|length| length as u32));
     let mut all = Tensor::scratch(first.dtype(), &[&[map.mentions.len()], first.row_shape()].concat())?;
     let out = all.bytes_mut();
     vectorized(
         #[inline(always)]
-        || spread_rows(&map, &bases, targets, out),
+        || pick_rows(map.picks, targets, out),
     );
     let shaped = |(rows, ids): (Tensor, &Shape)| rows.reshaped(&[ids, first.row_shape()].concat());
     cut(&all, lengths()).zip(&shapes).map(shaped).collect()
 }
 
 #[inline(always)]
-fn spread_rows(map: &Map, bases: &[u32], targets: &[Tensor], out: &mut [u8]) {
-    /// The rows go to scattered places that other cores read last, so each is a miss.
-    const AHEAD: usize = 8;
+fn pick_rows(picks: &[[u32; 2]], targets: &[Tensor], out: &mut [u8]) {
+    /// The rows may have been written by other cores.
+    const AHEAD: usize = 16;
     let width = targets[0].row_bytes();
-    let start = |[source, position]: [u32; 2]| (bases[source as usize] + position) as usize * width;
-    let (mut ends, mut at) = (map.starts[1..].iter(), 0);
-    for target in targets {
-        for (row, &end) in target.bytes().chunks_exact(width.max(1)).zip(&mut ends) {
-            while at < end as usize {
-                if let Some(&later) = map.mentions.get(at + AHEAD) {
-                    prefetch(&out[start(later)..][..width]);
-                }
-                copy_row(&mut out[start(map.mentions[at])..][..width], row);
-                at += 1;
-            }
+    let targets: Vec<&[u8]> = targets.iter().map(Tensor::bytes).collect();
+    let row = |[target, position]: [u32; 2]| &targets[target as usize][position as usize * width..][..width];
+    for (at, (out, &pick)) in out.chunks_exact_mut(width.max(1)).zip(picks).enumerate() {
+        if let Some(&later) = picks.get(at + AHEAD) {
+            prefetch(row(later));
         }
+        copy_row(out, row(pick));
     }
 }
 
@@ -204,7 +201,7 @@ fn sum_mentions<T: Addend>(map: &Map, leaves: &[u32], sources: &[Tensor], sums: 
     let width = sums.row_shape().iter().product();
     let sources: Vec<&[T]> = sources.iter().map(Tensor::values).collect();
     let row = |[source, position]: [u32; 2]| &sources[source as usize][position as usize * width..][..width];
-    let (mut coming, mut tree) = (map.mentions.get(AHEAD..).unwrap_or_default().iter(), Tree::default());
+    let (mut coming, mut tree) = (map.mentions.get(AHEAD..).unwrap_or_default().iter(), Tree::new());
     for (distinct, sum) in sums.values_mut::<T>().chunks_exact_mut(width.max(1)).enumerate() {
         let mentions = map.mentions_of(distinct);
         for &later in coming.by_ref().take(mentions.len().min(AHEAD)) {
@@ -213,9 +210,6 @@ fn sum_mentions<T: Addend>(map: &Map, leaves: &[u32], sources: &[Tensor], sums: 
         if let Some(skipped) = mentions.len().checked_sub(AHEAD + 1) {
             coming.nth(skipped);
         }
-        match *mentions {
-            [only] => copy_row(sum, row(only)),
-            _ => tree.sum(sum, mentions.iter().map(|&mention| (leaves[mention[0] as usize], row(mention)))),
-        }
+        tree.sum(sum, mentions.iter().map(|&mention| (leaves[mention[0] as usize], row(mention))));
     }
 }

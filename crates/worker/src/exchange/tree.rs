@@ -1,67 +1,93 @@
 //! Sums in the one order that the graph allows: along the binary tree over replica indices.
 
+use smallvec::SmallVec;
 use stepwise_graph::ops::Matmul;
 use stepwise_tensor::kernels::{self, Product};
-use stepwise_tensor::sum::{self, Addend};
+use stepwise_tensor::sum::Addend;
 use stepwise_tensor::{Result, Tensor, copy_row, prefetch, vectorized, with_addend};
 
 use super::mismatch;
 
-/// The partial sums along the right edge of the tree, kept between sums to save allocating.
-#[derive(Default)]
+/// So many columns are summed at a time, in registers.
+const COLUMNS: usize = 32;
+
+/// Room for the partial sums along the left of the path to a leaf.
 pub(super) struct Tree<T> {
-    /// For each partial sum after the first, the height at which it joins the one to its left.
-    heights: Vec<u32>,
-    /// Those sums, end to end.
-    partials: Vec<T>,
+    partials: [[T; COLUMNS]; u32::BITS as usize],
+    /// The height at which each joins what is to its right.
+    heights: [u32; u32::BITS as usize],
 }
 
 impl<T: Addend> Tree<T> {
+    pub(super) fn new() -> Self {
+        Self { partials: bytemuck::Zeroable::zeroed(), heights: Default::default() }
+    }
+
     /// Sums `(leaf, term)` pairs, given in order of leaf, into `out`. Terms of one leaf add in sequence.
     #[inline(always)]
-    pub(super) fn sum<'a>(&mut self, out: &mut [T], terms: impl Iterator<Item = (u32, &'a [T])>) {
-        let mut terms = terms.peekable();
-        let Some((mut previous, first)) = terms.next() else { return };
-        copy_row(out, first);
-        while let Some((leaf, term)) = terms.next() {
-            let height = joining_height(previous, leaf);
-            while self.heights.last().is_some_and(|&last| last < height) {
-                self.join_last(out);
-            }
-            // A term must wait only if it belongs with the next one before it belongs with the last.
-            if terms.peek().is_some_and(|&(next, _)| joining_height(leaf, next) < height) {
-                self.heights.push(height);
-                self.partials.extend_from_slice(term);
-            } else {
-                sum::add_row(last_or(&mut self.partials, out), term);
-            }
-            previous = leaf;
+    pub(super) fn sum<'a>(
+        &mut self,
+        out: &mut [T],
+        terms: impl ExactSizeIterator<Item = (u32, &'a [T])> + Clone,
+    ) {
+        if terms.len() < 2 {
+            return terms.for_each(|(_, only)| copy_row(out, only));
         }
-        while !self.heights.is_empty() {
-            self.join_last(out);
+        let done = self.sum_columns::<COLUMNS>(out, 0, &terms);
+        if done < out.len() {
+            let done = self.sum_columns::<8>(out, done, &terms);
+            self.sum_columns::<1>(out, done, &terms);
         }
     }
 
+    /// Fills `out` from `start`, for as long as `N` columns are left. Says where it stopped.
     #[inline(always)]
-    fn join_last(&mut self, out: &mut [T]) {
-        let start = self.partials.len() - out.len();
-        let (earlier, last) = self.partials.split_at_mut(start);
-        sum::add_row(last_or(earlier, out), last);
-        self.partials.truncate(start);
-        self.heights.pop();
+    fn sum_columns<'a, const N: usize>(
+        &mut self,
+        out: &mut [T],
+        mut start: usize,
+        terms: &(impl Iterator<Item = (u32, &'a [T])> + Clone),
+    ) -> usize {
+        while let Some(block) = out[start..].first_chunk_mut::<N>() {
+            let mut terms = terms.clone();
+            let Some((mut previous, first)) = terms.next() else { break };
+            let (mut sum, mut depth) = (columns::<T, N>(first, start), 0);
+            for (leaf, term) in terms {
+                let height = u32::BITS - (previous ^ leaf).leading_zeros();
+                if height == 0 {
+                    sum = add(sum, columns(term, start));
+                    continue;
+                }
+                while depth > 0 && self.heights[depth - 1] < height {
+                    depth -= 1;
+                    sum = add(columns(&self.partials[depth], 0), sum);
+                }
+                self.partials[depth][..N].copy_from_slice(&sum);
+                self.heights[depth] = height;
+                (sum, previous, depth) = (columns(term, start), leaf, depth + 1);
+            }
+            for partial in self.partials[..depth].iter().rev() {
+                sum = add(columns(partial, 0), sum);
+            }
+            // Once is enough, since whatever is added to a NaN gives a NaN.
+            block.iter_mut().zip(sum).for_each(|(out, sum)| *out = sum.canonical());
+            start += N;
+        }
+        start
     }
-}
-
-fn joining_height(left: u32, right: u32) -> u32 {
-    u32::BITS - (left ^ right).leading_zeros()
 }
 
 #[inline(always)]
-fn last_or<'a, T>(partials: &'a mut [T], first: &'a mut [T]) -> &'a mut [T] {
-    match partials.len().checked_sub(first.len()) {
-        Some(start) => &mut partials[start..],
-        None => first,
+fn columns<T: Copy, const N: usize>(row: &[T], start: usize) -> [T; N] {
+    *row[start..].first_chunk().expect("the terms are as long as their sum")
+}
+
+#[inline(always)]
+fn add<T: Addend, const N: usize>(mut left: [T; N], right: [T; N]) -> [T; N] {
+    for column in 0..N {
+        left[column] = left[column].plus(right[column]);
     }
+    left
 }
 
 /// The sum of whole tensors, each standing for the subtree that starts at its leaf.
@@ -77,7 +103,10 @@ pub(crate) fn tree_sum(leaves: &[u32], terms: &[Tensor]) -> Result<Tensor> {
         return Ok(first.clone());
     }
     let mut total = Tensor::scratch(first.dtype(), first.shape())?;
-    with_addend!(first.dtype(), T => vectorized(#[inline(always)] || sum_in_blocks::<T>(leaves, terms, total.values_mut())));
+    with_addend!(first.dtype(), T => {
+        let terms: Vec<&[T]> = terms.iter().map(Tensor::values).collect();
+        sum_slices(&mut Tree::new(), leaves, &terms, total.values_mut());
+    });
     Ok(total)
 }
 
@@ -102,32 +131,25 @@ pub(crate) fn sum_of_products(matmul: &Matmul, leaves: &[u32], factors: &[Tensor
     let block_rows = BLOCK_BYTES.div_ceil(row_bytes).next_multiple_of(TILE_ROWS);
     let mut terms = Tensor::scratch(dtype, &[products.len(), block_rows, shape[1]])?;
     factors.iter().flat_map(|factor| factor.bytes().chunks(256)).for_each(prefetch);
-    for (block, top) in total.bytes_mut().chunks_mut(block_rows * row_bytes).zip((0..).step_by(block_rows)) {
-        let rows = top..top + block.len() / row_bytes;
-        let mut spaces = products.iter().zip(terms.bytes_mut().chunks_exact_mut(block.len()));
-        spaces.try_for_each(|(product, term)| product.rows(rows.clone(), term))?;
-        with_addend!(dtype, T => sum_block::<T>(leaves, terms.values(), bytemuck::cast_slice_mut(block)));
-    }
+    with_addend!(dtype, T => {
+        let mut tree = Tree::<T>::new();
+        for (block, top) in total.bytes_mut().chunks_mut(block_rows * row_bytes).zip((0..).step_by(block_rows)) {
+            let rows = top..top + block.len() / row_bytes;
+            let mut spaces = products.iter().zip(terms.bytes_mut().chunks_exact_mut(block.len()));
+            spaces.try_for_each(|(product, term)| product.rows(rows.clone(), term))?;
+            let block: &mut [T] = bytemuck::cast_slice_mut(block);
+            let made: SmallVec<[&[T]; 16]> = terms.values().chunks_exact(block.len()).take(leaves.len()).collect();
+            sum_slices(&mut tree, leaves, &made, block);
+        }
+    });
     Ok(total)
 }
 
-fn sum_block<T: Addend>(leaves: &[u32], terms: &[T], sum: &mut [T]) {
-    let terms = leaves.iter().copied().zip(terms.chunks_exact(sum.len()));
+fn sum_slices<T: Addend>(tree: &mut Tree<T>, leaves: &[u32], terms: &[&[T]], sum: &mut [T]) {
     vectorized(
         #[inline(always)]
-        || Tree::default().sum(sum, terms),
+        || tree.sum(sum, leaves.iter().copied().zip(terms.iter().copied())),
     );
-}
-
-#[inline(always)]
-fn sum_in_blocks<T: Addend>(leaves: &[u32], terms: &[Tensor], total: &mut [T]) {
-    /// Small enough that the partial sums stay in the first-level cache.
-    const BLOCK: usize = 1024;
-    let mut tree = Tree::default();
-    for (index, block) in total.chunks_mut(BLOCK).enumerate() {
-        let span = index * BLOCK..index * BLOCK + block.len();
-        tree.sum(block, leaves.iter().zip(terms).map(|(&leaf, term)| (leaf, &term.values()[span.clone()])));
-    }
 }
 
 #[cfg(test)]
@@ -146,11 +168,15 @@ mod tests {
 
     proptest! {
         #[test]
-        fn follows_the_tree(mut terms in prop::collection::vec((0..32u32, [-1e6..1e6f32]), 1..50)) {
+        fn follows_the_tree(mut terms in prop::collection::vec((0..32u32, [-1e6..1e6f32]), 1..50), width in 1..80usize) {
             terms.sort_by_key(|term| term.0);
-            let mut out = [f32::NAN];
-            Tree::default().sum(&mut out, terms.iter().map(|(leaf, term)| (*leaf, &term[..])));
-            prop_assert_eq!(Some(out[0].to_bits()), by_definition(&terms, 0, 32).map(f32::to_bits));
+            // Each column is scaled by its own power of two, which changes no rounding.
+            let scaled = |x: f32| Vec::from_iter((0..width).map(|column| x * 2f32.powi(column as i32)));
+            let rows: Vec<_> = terms.iter().map(|&(leaf, [term])| (leaf, scaled(term))).collect();
+            let mut out = vec![f32::NAN; width];
+            Tree::new().sum(&mut out, rows.iter().map(|(leaf, row)| (*leaf, &row[..])));
+            let expected = scaled(by_definition(&terms, 0, 32).unwrap());
+            prop_assert!(out.iter().map(|x| x.to_bits()).eq(expected.iter().map(|x| x.to_bits())));
         }
     }
 }
