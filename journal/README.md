@@ -52,4 +52,5 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 
 - [The simulator](simulation.md)
 - [Chaos](chaos.md)
+- [A failure that did not come back](a-failure-unseen.md)
 - [The first independent check](independent-check.md), and [the second](lossless-check.md)

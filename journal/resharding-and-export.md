@@ -44,6 +44,10 @@ spoils parts for good, and no other fault calls for a load, so any reliance on t
 25,000 seeds had 91,208 reshards and 131,811 faults, and no violation. Its trainers keep one step in flight each, since
 a step refused for its number of shards fails alone and later ones would pass it.
 
+`scripts/remove-rules` shows that those seeds have teeth. Of 2,000, 200 fail if a failed load is ignored, and 785 if a
+write during the reshard is. Only one fails if a new leader makes tasks drop their successors, so that rule is thinly
+covered.
+
 ## Export
 
 There are two ways, since they have different sources. `stepwise export` reads a checkpoint from the store and needs no
