@@ -15,10 +15,12 @@ use commands::{
     allow, completion, credentials, export, inspect, launch, maintain, masters, nodes, python, simulate, up,
     watch, workspaces,
 };
+use mimalloc::MiMalloc;
+use stepwise_worker::WorkerHeap;
 
 /// A step makes some 100,000 small allocations across a cluster, most of them with cold caches.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: WorkerHeap<MiMalloc> = WorkerHeap(MiMalloc);
 
 const EXAMPLES: &str = "\
 Examples:

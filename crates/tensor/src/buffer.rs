@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering, fence};
 use std::sync::{Arc, OnceLock};
 
+use crate::managed::Managed;
 use crate::{Element, Result, TensorError};
 
 /// Bytes that something else manages, aligned to at least 8.
@@ -39,7 +40,7 @@ const MAPPED_BYTES: usize = 4 << 20;
 pub(crate) enum Buffer {
     Inline([u64; INLINE_WORDS]),
     Heap(Box<[u64]>),
-    Managed(Box<dyn Memory>),
+    Managed(Managed),
 }
 
 impl Buffer {
@@ -58,7 +59,7 @@ impl Buffer {
         }
         let poolable = bytes <= LIMIT_BYTES.load(Ordering::Relaxed);
         match POOL.get().filter(|_| poolable).and_then(|pool| pool.allocate(bytes)) {
-            Some(memory) => Ok(Self::Managed(memory)),
+            Some(memory) => Ok(Self::Managed(Managed::new(memory))),
             None => Self::private(bytes),
         }
     }
@@ -76,7 +77,7 @@ impl Buffer {
             // Only a hint: a kernel without huge pages gives small ones.
             #[cfg(target_os = "linux")]
             let _ = pages.advise(memmap2::Advice::HugePage);
-            Ok(Self::Managed(Box::new(pages)))
+            Ok(Self::Managed(Managed::new(Box::new(pages))))
         }
     }
 

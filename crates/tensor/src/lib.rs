@@ -8,6 +8,7 @@ mod dtype;
 mod error;
 mod id;
 pub mod kernels;
+mod managed;
 mod rows;
 pub mod sum;
 mod tensor;

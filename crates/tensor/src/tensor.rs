@@ -2,6 +2,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crate::buffer::Buffer;
+use crate::managed::Managed;
 use crate::{DType, Element, Memory, Result, TensorError};
 
 /// The length of each axis.
@@ -117,7 +118,7 @@ impl Tensor {
         if held.len() < bytes || held.as_ptr().align_offset(dtype.size()) != 0 {
             return Err(misfit(held.len(), dtype, shape));
         }
-        let buffer = Arc::new(Buffer::Managed(memory));
+        let buffer = Arc::new(Buffer::Managed(Managed::new(memory)));
         Ok(Self { dtype, shape: to_shape(shape), span: 0..bytes, buffer })
     }
 

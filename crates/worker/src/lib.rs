@@ -15,5 +15,5 @@ mod task;
 pub use agent::{Agent, AgentOutput};
 pub use executor::{Clock, Event, Executor, Shards};
 pub use message::{FromTask, PeerMessage, StreamMessage, ToTask};
-pub use process::{AgentConfig, WorkerError, run_agent, run_task};
+pub use process::{AgentConfig, WorkerError, WorkerHeap, run_agent, run_task};
 pub use task::{PartId, Task, TaskOutput};

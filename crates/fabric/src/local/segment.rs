@@ -8,16 +8,19 @@ use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use memmap2::{MmapOptions, MmapRaw};
 use rustix::fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create};
 use rustix::mm::{MprotectFlags, mprotect};
 use serde::{Deserialize, Serialize};
+
+use super::mapping::{HUGE_PAGE_BYTES, Mapping};
 
 /// Address space only: a page exists once it is written.
 const MOST_SEGMENT_BYTES: usize = 16 << 40;
 const MOST_REGION_BYTES: usize = 64 << 30;
 /// The start of each region holds its owner's [`Pulse`].
-const PULSE_BYTES: usize = 64 << 10;
+const PULSE_BYTES: usize = 4 << 10;
+/// Then comes its nook, and then its tensors.
+const NOOK_BYTES: usize = (512 << 10) - PULSE_BYTES;
 
 /// What a child process needs in order to open its parent's segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,7 +44,7 @@ pub struct Pulse {
 /// It has no name in any file system, so it goes when the last of its processes does, however they end.
 pub struct Segment {
     file: File,
-    map: MmapRaw,
+    map: Mapping,
     layout: Layout,
     own: usize,
 }
@@ -63,7 +66,8 @@ impl Segment {
     }
 
     fn map(file: File, layout: Layout, own: usize) -> io::Result<Arc<Self>> {
-        let map = MmapOptions::new().len(layout.regions * layout.region_bytes).map_raw_read_only(&file)?;
+        let bytes = layout.regions * layout.region_bytes;
+        let map = Mapping::new(&file, bytes)?;
         let segment = Self { file, map, layout, own };
         let (start, writable) = (segment.region(own).start, MprotectFlags::READ | MprotectFlags::WRITE);
         // SAFETY: `region` checks that the range is inside the mapping, and no reference into it exists yet.
@@ -83,6 +87,17 @@ impl Segment {
         unsafe { &*self.map.as_ptr().add(self.region(region).start).cast() }
     }
 
+    /// Some of the caller's region for its own use, on the same huge page as its first tensors. This keeps the
+    /// segment mapped for good.
+    ///
+    /// # Safety
+    /// It may be called only once for a region.
+    pub unsafe fn take_nook(self: &Arc<Self>) -> &'static mut [u8] {
+        let (segment, end): (&'static Self, _) = (Box::leak(Box::new(self.clone())), self.arena().start);
+        // SAFETY: the nook is writable and no part of the arena, and the caller takes it only once.
+        unsafe { segment.bytes_mut(&(end - NOOK_BYTES..end)) }
+    }
+
     /// Gives a dead process's region back to the system. Nothing in it may still be on loan.
     pub fn clear(&self, region: usize) {
         self.discard(self.region(region));
@@ -96,7 +111,18 @@ impl Segment {
     /// The part of the caller's region that tensors may use.
     pub(super) fn arena(&self) -> Range<usize> {
         let own = self.region(self.own);
-        own.start + PULSE_BYTES..own.end
+        own.start + PULSE_BYTES + NOOK_BYTES..own.end
+    }
+
+    /// Asks for the huge page that starts at `offset`. If the system has none, the small ones stay.
+    pub(super) fn enlarge_page(&self, offset: usize) {
+        assert!(self.arena().contains(&(offset + HUGE_PAGE_BYTES - 1)));
+        // The system will not make a huge page out of nothing at all.
+        let _ = fallocate(&self.file, FallocateFlags::KEEP_SIZE, offset as u64, 1);
+        // SAFETY: the range is mapped, and this advice changes no contents.
+        unsafe {
+            libc::madvise(self.map.as_mut_ptr().add(offset).cast(), HUGE_PAGE_BYTES, libc::MADV_COLLAPSE)
+        };
     }
 
     pub(super) fn discard(&self, span: Range<usize>) {
@@ -129,7 +155,7 @@ impl Segment {
     }
 
     /// # Safety
-    /// `span` must be inside [`Self::arena`], and nothing else may use it while the result lives.
+    /// `span` must be inside the caller's region, and nothing else may use it while the result lives.
     #[allow(clippy::mut_from_ref)]
     pub(super) unsafe fn bytes_mut(&self, span: &Range<usize>) -> &mut [u8] {
         // SAFETY: as the caller promises.

@@ -3,6 +3,7 @@
 mod agent;
 mod children;
 mod data;
+mod heap;
 mod host;
 mod leader;
 mod names;
@@ -12,6 +13,7 @@ mod task;
 
 use std::time::Duration;
 
+pub use self::heap::WorkerHeap;
 pub use agent::run_agent;
 use stepwise_planner::TaskSpec;
 use stepwise_protocol::Incarnation;
