@@ -14,16 +14,11 @@ impl Tensor {
     }
 }
 
-/// Starts bringing the beginning of a row into the cache. The hardware follows on from there.
+/// Starts bringing the beginning of a row into the second-level cache, which can await more lines at once than the
+/// first. The hardware follows on from there.
 #[inline(always)]
-#[allow(unsafe_code, unused_variables)]
 pub fn prefetch(row: &[u8]) {
-    #[cfg(target_arch = "x86_64")]
-    for line in row.chunks(64).take(4) {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        // SAFETY: every x86-64 processor has the instruction, and it is only a hint.
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(line.as_ptr().cast()) };
-    }
+    row.chunks(64).take(4).for_each(|line| prefetch_far(line.as_ptr()));
 }
 
 /// Copies a row. The usual widths of embeddings take a few vector moves and no call.
@@ -52,7 +47,7 @@ fn halves<const HALF: usize>(to: &mut [u8], from: &[u8]) {
 #[allow(unsafe_code, unused_variables)]
 pub(crate) fn prefetch_far<T>(address: *const T) {
     #[cfg(target_arch = "x86_64")]
-    // SAFETY: as for `prefetch`.
+    // SAFETY: every x86-64 processor has the instruction, and it is only a hint.
     unsafe {
         std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(address.cast());
     }

@@ -123,7 +123,7 @@ impl Snapshot {
 /// Copies `rows` of `value` into `out`.
 pub(super) fn gather(value: &Tensor, rows: &[usize], out: &mut [u8]) {
     /// Enough misses in flight to hide the memory's latency.
-    const AHEAD: usize = 16;
+    const AHEAD: usize = 32;
     let (held, width) = (value.bytes(), value.row_bytes());
     vectorized(
         #[inline(always)]

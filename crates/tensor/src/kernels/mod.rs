@@ -37,7 +37,7 @@ pub use elementwise::{cast, select};
 pub use index::{arange, gather, one_hot, repeat, scatter, segment_sum, take_along_axis};
 pub use isa::{Isa, vectorized};
 pub use layout::{Stride, broadcast_to, concat, pad, slice, transpose, unslice};
-pub use matmul::{Product, check_factors, matmul};
+pub use matmul::{check_factors, matmul, sum_of_products};
 pub use nn::{log_softmax, sigmoid_cross_entropy, softmax};
 pub use number::Number;
 pub use order::{argmax, argmin, argsort, unique};

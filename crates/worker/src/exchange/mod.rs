@@ -1,14 +1,16 @@
 //! The kernels that carry rows and sums between replicas and shards.
 
+mod products;
 mod route;
 mod rows;
 mod tree;
 
+pub(crate) use products::sum_of_products;
 pub(crate) use route::{combine, route, stitch};
 pub(crate) use rows::{collect, concat, deal, divide, divide_by};
 use stepwise_planner::Routing;
 use stepwise_tensor::{Result, Tensor, TensorError};
-pub(crate) use tree::{sum_of_products, tree_sum};
+pub(crate) use tree::tree_sum;
 
 fn mismatch(message: impl Into<String>) -> TensorError {
     TensorError::Mismatch(message.into())

@@ -1,10 +1,7 @@
 //! Sums in the one order that the graph allows: along the binary tree over replica indices.
 
-use smallvec::SmallVec;
-use stepwise_graph::ops::Matmul;
-use stepwise_tensor::kernels::{self, Product};
 use stepwise_tensor::sum::Addend;
-use stepwise_tensor::{Result, Tensor, copy_row, prefetch, vectorized, with_addend};
+use stepwise_tensor::{Result, Tensor, copy_row, vectorized, with_addend};
 
 use super::mismatch;
 
@@ -106,41 +103,6 @@ pub(crate) fn tree_sum(leaves: &[u32], terms: &[Tensor]) -> Result<Tensor> {
     with_addend!(first.dtype(), T => {
         let terms: Vec<&[T]> = terms.iter().map(Tensor::values).collect();
         sum_slices(&mut Tree::new(), leaves, &terms, total.values_mut());
-    });
-    Ok(total)
-}
-
-/// Like [`tree_sum`], for terms that are each the product of two of `factors`. They are made a few rows at a time
-/// and added at once, so that no term ever leaves the cache.
-pub(crate) fn sum_of_products(matmul: &Matmul, leaves: &[u32], factors: &[Tensor]) -> Result<Tensor> {
-    /// One term's share of the first-level cache, and the height of the kernel's tiles.
-    const BLOCK_BYTES: usize = 6 << 10;
-    const TILE_ROWS: usize = 6;
-    let (pairs, (flip_a, flip_b)) = (factors.as_chunks().0, (matmul.transpose_a, matmul.transpose_b));
-    let products: Option<Vec<_>> = pairs.iter().map(|[a, b]| Product::new(a, flip_a, b, flip_b)).collect();
-    let are_alike =
-        |all: &Vec<Product>| all.len() == leaves.len() && all.iter().all(|it| it.shape() == all[0].shape());
-    let products = products.filter(are_alike).unwrap_or_default();
-    let Some(first) = products.first() else {
-        let terms = pairs.iter().map(|[a, b]| kernels::matmul(a, flip_a, b, flip_b));
-        return tree_sum(leaves, &terms.collect::<Result<Vec<_>>>()?);
-    };
-    let (dtype, shape) = first.shape();
-    let mut total = Tensor::scratch(dtype, &shape)?;
-    let row_bytes = total.row_bytes();
-    let block_rows = BLOCK_BYTES.div_ceil(row_bytes).next_multiple_of(TILE_ROWS);
-    let mut terms = Tensor::scratch(dtype, &[products.len(), block_rows, shape[1]])?;
-    factors.iter().flat_map(|factor| factor.bytes().chunks(256)).for_each(prefetch);
-    with_addend!(dtype, T => {
-        let mut tree = Tree::<T>::new();
-        for (block, top) in total.bytes_mut().chunks_mut(block_rows * row_bytes).zip((0..).step_by(block_rows)) {
-            let rows = top..top + block.len() / row_bytes;
-            let mut spaces = products.iter().zip(terms.bytes_mut().chunks_exact_mut(block.len()));
-            spaces.try_for_each(|(product, term)| product.rows(rows.clone(), term))?;
-            let block: &mut [T] = bytemuck::cast_slice_mut(block);
-            let made: SmallVec<[&[T]; 16]> = terms.values().chunks_exact(block.len()).take(leaves.len()).collect();
-            sum_slices(&mut tree, leaves, &made, block);
-        }
     });
     Ok(total)
 }

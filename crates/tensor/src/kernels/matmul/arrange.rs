@@ -5,18 +5,22 @@
 use std::arch::x86_64::{__m256, __m256d, __m512, __m512d};
 
 use super::lanes::{Lanes, Portable};
+use super::sums::{self, Term};
 use super::tiles::{self, Matrix};
 use crate::kernels::{Isa, Number};
 use crate::{Result, Tensor};
 
 /// What transposing one vector costs, in multiply-adds.
 const TRANSPOSE_COST: usize = 12;
+/// A flipped product is made about this much at a time, and transposed while it is in the first-level cache.
+const FLIPPED_ELEMENTS: usize = 1024;
 
 /// The tiles for one type, compiled for an instruction set that this processor has.
 pub(super) struct Tiles<T> {
     width: usize,
     product: unsafe fn(&mut [T], Matrix<'_, T>, Matrix<'_, T>),
-    transpose: unsafe fn(&mut [T], Matrix<'_, T>),
+    transpose: unsafe fn(&mut [T], usize, Matrix<'_, T>),
+    sum: unsafe fn(&mut [T], &[Term<'_, T>]),
 }
 
 /// An element type that matrices can be made of.
@@ -37,16 +41,22 @@ macro_rules! tiled {
                             unsafe { tiles::product::<$lanes>(output, a, b) }
                         }
                         #[target_feature(enable = $features)]
-                        fn transpose(output: &mut [$type], x: Matrix<'_, $type>) {
+                        fn transpose(output: &mut [$type], stride: usize, x: Matrix<'_, $type>) {
                             // SAFETY: as above.
-                            unsafe { tiles::transpose::<$lanes>(output, x) }
+                            unsafe { tiles::transpose::<$lanes>(output, stride, x) }
                         }
-                        Tiles { width: <$lanes>::WIDTH, product, transpose }
+                        #[target_feature(enable = $features)]
+                        fn sum(output: &mut [$type], terms: &[Term<'_, $type>]) {
+                            // SAFETY: as above.
+                            unsafe { sums::sum::<$lanes>(output, terms) }
+                        }
+                        Tiles { width: <$lanes>::WIDTH, product, transpose, sum }
                     })*
                     _ => Tiles {
                         width: Portable::<Self>::WIDTH,
                         product: tiles::product::<Portable<Self>>,
                         transpose: tiles::transpose::<Portable<Self>>,
+                        sum: sums::sum::<Portable<Self>>,
                     },
                 }
             }
@@ -68,24 +78,46 @@ impl<T: Number> Tiles<T> {
         if self.cost(a, b) <= flipped_cost {
             return self.directly(output, a, b);
         }
-        let mut flipped = Tensor::scratch(T::DTYPE, &[columns, rows])?;
-        self.directly(flipped.values_mut(), b.transposed(), a.transposed())?;
-        // SAFETY: `Isa::current` names only sets that the processor has.
-        unsafe { (self.transpose)(output, Matrix::dense(flipped.values(), columns, rows)) };
+        let (left, right) = (b.transposed(), a.transposed());
+        let dense = self.densified(right)?;
+        let right = dense.as_ref().map_or(right, Matrix::of);
+        let band = (FLIPPED_ELEMENTS / rows).max(1).next_multiple_of(self.width).min(columns);
+        let mut flipped = Tensor::scratch(T::DTYPE, &[band, rows])?;
+        for start in (0..columns).step_by(band) {
+            let height = band.min(columns - start);
+            let (flipped, some) =
+                (&mut flipped.values_mut()[..height * rows], left.some_rows(start..start + height));
+            // SAFETY: `Isa::current` names only sets that the processor has.
+            unsafe {
+                (self.product)(flipped, some, right);
+                (self.transpose)(&mut output[start..], columns, Matrix::dense(flipped, height, rows));
+            }
+        }
         Ok(())
     }
 
-    fn directly(&self, output: &mut [T], a: Matrix<'_, T>, b: Matrix<'_, T>) -> Result<()> {
-        if b.has_dense_rows() {
-            // SAFETY: `Isa::current` names only sets that the processor has.
-            unsafe { (self.product)(output, a, b) };
-            return Ok(());
+    /// Writes the sum of some products, whose right factors must have dense rows.
+    pub fn sum(&self, output: &mut [T], terms: &[Term<'_, T>]) {
+        // SAFETY: `Isa::current` names only sets that the processor has.
+        unsafe { (self.sum)(output, terms) };
+    }
+
+    /// A copy of `x`, if its rows are not dense already.
+    pub fn densified(&self, x: Matrix<'_, T>) -> Result<Option<Tensor>> {
+        if x.has_dense_rows() {
+            return Ok(None);
         }
-        let [depth, columns] = b.shape();
-        let mut dense = Tensor::scratch(T::DTYPE, &[depth, columns])?;
-        // SAFETY: as above.
-        unsafe { (self.transpose)(dense.values_mut(), b.transposed()) };
-        self.directly(output, a, Matrix::dense(dense.values(), depth, columns))
+        let mut dense = Tensor::scratch(T::DTYPE, &x.shape())?;
+        // SAFETY: `Isa::current` names only sets that the processor has.
+        unsafe { (self.transpose)(dense.values_mut(), x.shape()[1], x.transposed()) };
+        Ok(Some(dense))
+    }
+
+    fn directly(&self, output: &mut [T], a: Matrix<'_, T>, b: Matrix<'_, T>) -> Result<()> {
+        let dense = self.densified(b)?;
+        // SAFETY: `Isa::current` names only sets that the processor has.
+        unsafe { (self.product)(output, a, dense.as_ref().map_or(b, Matrix::of)) };
+        Ok(())
     }
 
     fn cost(&self, a: Matrix<'_, T>, b: Matrix<'_, T>) -> f64 {

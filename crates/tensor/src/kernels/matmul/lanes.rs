@@ -20,6 +20,7 @@ pub(super) trait Lanes: Copy {
     unsafe fn load(from: *const Self::Element, count: usize) -> Self;
     /// Makes NaNs canonical on the way.
     unsafe fn store(self, to: *mut Self::Element, count: usize);
+    unsafe fn plus(self, other: Self) -> Self;
     unsafe fn times_plus(self, factor: Self, addend: Self) -> Self;
     /// The lanes of both, taken in turn.
     unsafe fn interleave(self, other: Self) -> [Self; 2];
@@ -55,6 +56,11 @@ impl<T: Number> Lanes for Portable<T> {
     }
 
     #[inline(always)]
+    unsafe fn plus(self, other: Self) -> Self {
+        Self(std::array::from_fn(|lane| self.0[lane].plus(other.0[lane])))
+    }
+
+    #[inline(always)]
     unsafe fn times_plus(self, factor: Self, addend: Self) -> Self {
         Self(std::array::from_fn(|lane| self.0[lane].times_plus(factor.0[lane], addend.0[lane])))
     }
@@ -74,7 +80,7 @@ mod x86 {
 
     macro_rules! lanes {
         (
-            $vector:ty = [$element:ty; $width:literal], $splat:ident, $fma:ident, $load:ident, $store:ident,
+            $vector:ty = [$element:ty; $width:literal], $splat:ident, $add:ident, $fma:ident, $load:ident, $store:ident,
             |$pointer:ident, $count:ident, $value:ident| $load_part:expr, $store_part:expr,
             |$a:ident, $b:ident| $interleave:expr
         ) => {
@@ -107,6 +113,12 @@ mod x86 {
                 }
 
                 #[inline(always)]
+                unsafe fn plus(self, other: Self) -> Self {
+                    // SAFETY: the caller vouches for the instruction set.
+                    unsafe { $add(self, other) }
+                }
+
+                #[inline(always)]
                 unsafe fn times_plus(self, factor: Self, addend: Self) -> Self {
                     // SAFETY: the caller vouches for the instruction set.
                     unsafe { $fma(self, factor, addend) }
@@ -131,6 +143,7 @@ mod x86 {
     lanes!(
         __m256 = [f32; 8],
         _mm256_set1_ps,
+        _mm256_add_ps,
         _mm256_fmadd_ps,
         _mm256_loadu_ps,
         _mm256_storeu_ps,
@@ -144,6 +157,7 @@ mod x86 {
     lanes!(
         __m256d = [f64; 4],
         _mm256_set1_pd,
+        _mm256_add_pd,
         _mm256_fmadd_pd,
         _mm256_loadu_pd,
         _mm256_storeu_pd,
@@ -157,6 +171,7 @@ mod x86 {
     lanes!(
         __m512 = [f32; 16],
         _mm512_set1_ps,
+        _mm512_add_ps,
         _mm512_fmadd_ps,
         _mm512_loadu_ps,
         _mm512_storeu_ps,
@@ -171,6 +186,7 @@ mod x86 {
     lanes!(
         __m512d = [f64; 8],
         _mm512_set1_pd,
+        _mm512_add_pd,
         _mm512_fmadd_pd,
         _mm512_loadu_pd,
         _mm512_storeu_pd,

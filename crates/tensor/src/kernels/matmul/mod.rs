@@ -6,9 +6,11 @@
 
 mod arrange;
 mod lanes;
+mod sums;
 mod tiles;
 
 use self::arrange::Tiled;
+use self::sums::Term;
 use self::tiles::Matrix;
 use super::checks::check_same_type;
 use super::walk::{Walk, broadcast};
@@ -73,34 +75,40 @@ pub fn matmul(a: &Tensor, transpose_a: bool, b: &Tensor, transpose_b: bool) -> R
     })
 }
 
-/// The product of two matrices, made a few rows at a time. The bits are those of [`matmul`].
-pub struct Product<'a> {
-    left: Factor<'a>,
-    right: Factor<'a>,
-}
-
-impl<'a> Product<'a> {
-    /// `None` unless both are matrices of one type of number, with elements, that can be multiplied.
-    pub fn new(a: &'a Tensor, transpose_a: bool, b: &'a Tensor, transpose_b: bool) -> Option<Self> {
-        let (left, right) = (Factor::new(a, transpose_a, false), Factor::new(b, transpose_b, true));
-        let are_matrices = [a, b].iter().all(|x| x.shape().len() == 2 && !x.is_empty());
-        let fit =
-            check_factors((a.dtype(), 2), (b.dtype(), 2)).is_ok() && left.shape()[1] == right.shape()[0];
-        (are_matrices && fit).then_some(Self { left, right })
+/// The sum of the products of `pairs`, without ever storing one. Each has the bits that [`matmul`] gives it. They
+/// are taken in turn, and `joins` says of each how many of the latest unjoined sums are then added to it.
+///
+/// `None` unless they are all matrices with elements, whose products have one type and shape.
+pub fn sum_of_products(
+    pairs: &[[Tensor; 2]],
+    [transpose_a, transpose_b]: [bool; 2],
+    joins: &[u32],
+) -> Result<Option<Tensor>> {
+    let factors =
+        pairs.iter().map(|[a, b]| [Factor::new(a, transpose_a, false), Factor::new(b, transpose_b, true)]);
+    let factors: Vec<_> = factors.collect();
+    let Some([first_a, first_b]) = factors.first() else { return Ok(None) };
+    let (dtype, rows, columns) = (first_a.tensor.dtype(), first_a.shape()[0], first_b.shape()[1]);
+    let is_matrix = |x: &Tensor| x.dtype() == dtype && x.shape().len() == 2 && !x.is_empty();
+    let fit =
+        |[a, b]: &[Factor; 2]| [a.shape(), b.shape()] == [[rows, b.shape()[0]], [a.shape()[1], columns]];
+    if !pairs.as_flattened().iter().all(is_matrix) || !factors.iter().all(fit) {
+        return Ok(None);
     }
-
-    /// Its type, and its rows and columns.
-    pub fn shape(&self) -> (DType, [usize; 2]) {
-        (self.left.tensor.dtype(), [self.left.shape()[0], self.right.shape()[1]])
-    }
-
-    /// Writes some of its rows.
-    pub fn rows(&self, rows: std::ops::Range<usize>, output: &mut [u8]) -> Result<()> {
-        for_type!(numbers, self.left.tensor.dtype(), |T| {
-            let left = self.left.matrix::<T>(0).some_rows(rows);
-            T::tiles().multiply(bytemuck::cast_slice_mut(output), left, self.right.matrix(0))
-        })
-    }
+    ensure!(joins.len() == pairs.len() && sums::leaves_one_sum(joins), "the joins do not make one sum");
+    let mut output = Tensor::scratch(dtype, &[rows, columns])?;
+    for_type!(numbers, dtype, |T| {
+        let tiles = T::tiles();
+        let copies: Vec<_> =
+            factors.iter().map(|[_, b]| tiles.densified(b.matrix(0))).collect::<Result<_>>()?;
+        let terms = factors.iter().zip(&copies).zip(joins).map(|(([a, b], copy), &joins)| Term {
+            a: a.matrix(0),
+            b: copy.as_ref().map_or(b.matrix(0), Matrix::of),
+            joins,
+        });
+        tiles.sum(output.values_mut(), &terms.collect::<Vec<_>>());
+        Ok(Some(output))
+    })
 }
 
 fn multiply_stacks<T: Tiled>(

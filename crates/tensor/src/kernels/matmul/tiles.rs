@@ -2,7 +2,10 @@
 //! packing them first costs as much as the arithmetic.
 #![allow(unsafe_code)]
 
+use std::hint::black_box;
+
 use super::lanes::Lanes;
+use crate::Tensor;
 use crate::kernels::Number;
 use crate::rows::prefetch_far;
 
@@ -21,7 +24,11 @@ pub(super) struct Matrix<'a, T> {
     column_stride: usize,
 }
 
-impl<'a, T: Copy> Matrix<'a, T> {
+impl<'a, T: Number> Matrix<'a, T> {
+    pub fn of(tensor: &'a Tensor) -> Self {
+        Self::dense(tensor.values(), tensor.shape()[0], tensor.shape()[1])
+    }
+
     pub fn dense(values: &'a [T], rows: usize, columns: usize) -> Self {
         assert!(
             rows > 0 && columns > 0 && rows.checked_mul(columns).is_some_and(|size| size <= values.len())
@@ -43,20 +50,31 @@ impl<'a, T: Copy> Matrix<'a, T> {
         [self.rows, self.columns]
     }
 
+    /// Where an element is, and the strides from there to the next row and the next column.
+    #[inline(always)]
+    pub fn at(&self, row: usize, column: usize) -> (*const T, [usize; 2]) {
+        let offset = row * self.row_stride + column * self.column_stride;
+        (self.values.as_ptr().wrapping_add(offset), [self.row_stride, self.column_stride])
+    }
+
     pub fn has_dense_rows(self) -> bool {
         self.column_stride == 1 || self.columns == 1
     }
 }
 
-/// Writes the transpose of `x`, densely, a square of vectors at a time.
+/// Writes the transpose of `x`, with `stride` between its rows, a square of vectors at a time.
 ///
 /// # Safety
 ///
 /// The processor must have `V`'s instruction set.
 #[inline(always)]
 #[allow(clippy::needless_range_loop, reason = "constant indices are what keep the square in registers")]
-pub(super) unsafe fn transpose<V: Lanes>(output: &mut [V::Element], x: Matrix<'_, V::Element>) {
-    assert!(output.len() == x.rows * x.columns && x.has_dense_rows());
+pub(super) unsafe fn transpose<V: Lanes>(
+    output: &mut [V::Element],
+    stride: usize,
+    x: Matrix<'_, V::Element>,
+) {
+    assert!(output.len() >= (x.columns - 1) * stride + x.rows && x.has_dense_rows());
     for top in (0..x.rows).step_by(V::WIDTH) {
         for left in (0..x.columns).step_by(V::WIDTH) {
             let (rows, columns) = (V::WIDTH.min(x.rows - top), V::WIDTH.min(x.columns - left));
@@ -77,7 +95,7 @@ pub(super) unsafe fn transpose<V: Lanes>(output: &mut [V::Element], x: Matrix<'_
                 }
                 for column in 0..V::WIDTH {
                     if column < columns {
-                        square[column].store(output.as_mut_ptr().add((left + column) * x.rows + top), rows);
+                        square[column].store(output.as_mut_ptr().add((left + column) * stride + top), rows);
                     }
                 }
             }
@@ -101,8 +119,6 @@ struct Panel<T> {
     last_lanes: usize,
     /// Whether an earlier block has left its sums in the output.
     resumes: bool,
-    /// Whether another block follows.
-    continues: bool,
 }
 
 /// Writes `a × b`, densely. The rows of `b` must be dense.
@@ -135,7 +151,6 @@ pub(super) unsafe fn product<V: Lanes>(
                 depth: DEPTH_BLOCK.min(b.rows - step),
                 last_lanes: columns - (vectors - 1) * V::WIDTH,
                 resumes: step > 0,
-                continues: step + DEPTH_BLOCK < b.rows,
             };
             // SAFETY: the panel lies within the three matrices, whose shapes were checked above.
             unsafe {
@@ -185,8 +200,7 @@ unsafe fn tile<V: Lanes, const ROWS: usize, const VECTORS: usize>(
     let offset = |row: usize, vector: usize| (first + row) * panel.output_row_stride + vector * V::WIDTH;
     // SAFETY: every access is to a row, step and lane inside the extent that the caller vouches for.
     unsafe {
-        let zero = V::splat(V::Element::ZERO);
-        let mut sums = [[zero; VECTORS]; ROWS];
+        let mut sums = [[V::splat(V::Element::ZERO); VECTORS]; ROWS];
         if panel.resumes {
             for row in 0..ROWS {
                 for vector in 0..VECTORS {
@@ -194,25 +208,34 @@ unsafe fn tile<V: Lanes, const ROWS: usize, const VECTORS: usize>(
                 }
             }
         }
-        for step in 0..panel.depth {
-            let mut b = [zero; VECTORS];
-            for vector in 0..VECTORS {
-                b[vector] =
-                    V::load(panel.b.add(step * panel.b_row_stride + vector * V::WIDTH), lanes(vector));
-                // Weights come from another core. The next block's can arrive while this one's are in use.
-                if VECTORS == 4 && panel.continues {
-                    prefetch_far(
-                        panel.b.wrapping_add((step + DEPTH_BLOCK) * panel.b_row_stride + vector * V::WIDTH),
-                    );
+        // Hidden from the compiler, which would otherwise work each row out from the one before, in every step.
+        let rows: [_; ROWS] =
+            black_box(std::array::from_fn(|row| panel.a.add((first + row) * panel.a_row_stride)));
+        // Weights come from another core. Each tile fetches half of the next block while this one is in use.
+        let ahead = DEPTH_BLOCK * panel.b_row_stride + first / ROWS % 2 * 2 * V::WIDTH;
+        macro_rules! take_step {
+            ($step:expr, $a_stride:expr, $last_lanes:expr) => {
+                let b = panel.b.add($step * panel.b_row_stride);
+                if VECTORS == 4 {
+                    prefetch_far(b.wrapping_add(ahead));
+                    prefetch_far(b.wrapping_add(ahead + V::WIDTH));
                 }
-            }
-            for row in 0..ROWS {
-                let a =
-                    V::splat(*panel.a.add((first + row) * panel.a_row_stride + step * panel.a_column_stride));
-                for vector in 0..VECTORS {
-                    sums[row][vector] = a.times_plus(b[vector], sums[row][vector]);
+                multiply_add(&mut sums, |row| *rows[row].add($step * $a_stride), b, $last_lanes);
+            };
+        }
+        let mut step = 0;
+        // The usual case has a loop of its own, with no masks, and unrolled if a step is only a few instructions.
+        if panel.last_lanes == V::WIDTH && panel.a_column_stride == 1 {
+            let together = if VECTORS == 1 { 4 } else { 1 };
+            while step + together <= panel.depth {
+                for next in 0..together {
+                    take_step!(step + next, 1, V::WIDTH);
                 }
+                step += together;
             }
+        }
+        for step in step..panel.depth {
+            take_step!(step, panel.a_column_stride, panel.last_lanes);
         }
         for row in 0..ROWS {
             for vector in 0..VECTORS {
@@ -221,4 +244,33 @@ unsafe fn tile<V: Lanes, const ROWS: usize, const VECTORS: usize>(
         }
     }
     ROWS
+}
+
+/// Adds to `sums` the outer product of the column `a` and the row at `b`.
+///
+/// # Safety
+///
+/// The processor must have `V`'s instruction set, and `b` must be valid for all but the last vector's spare lanes.
+#[inline(always)]
+#[allow(clippy::needless_range_loop, reason = "constant indices are what keep the sums in registers")]
+pub(super) unsafe fn multiply_add<V: Lanes, const ROWS: usize, const VECTORS: usize>(
+    sums: &mut [[V; VECTORS]; ROWS],
+    a: impl Fn(usize) -> V::Element,
+    b: *const V::Element,
+    last_lanes: usize,
+) {
+    // SAFETY: as the caller promises.
+    unsafe {
+        let mut right = [V::splat(V::Element::ZERO); VECTORS];
+        for vector in 0..VECTORS {
+            let lanes = if vector + 1 == VECTORS { last_lanes } else { V::WIDTH };
+            right[vector] = V::load(b.add(vector * V::WIDTH), lanes);
+        }
+        for row in 0..ROWS {
+            let left = V::splat(a(row));
+            for vector in 0..VECTORS {
+                sums[row][vector] = left.times_plus(right[vector], sums[row][vector]);
+            }
+        }
+    }
 }
