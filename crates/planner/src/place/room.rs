@@ -85,6 +85,17 @@ impl<'a> Room<'a> {
         choices
     }
 
+    /// [`Self::choices`] for a shard. Compute tasks hold nothing that matters, unless they are named or there are no
+    /// others: a slow machine gets better, and a shard stays where it is put.
+    pub fn holders(&self, allowed: &Allowed) -> Vec<Vec<usize>> {
+        let holds = |&task: &usize| self.cluster.tasks[task].spec.kind == TaskKind::Parameter;
+        if allowed.is_named || !allowed.tasks.iter().any(holds) {
+            return self.choices(allowed, None);
+        }
+        let tasks = allowed.tasks.iter().copied().filter(holds).collect();
+        self.choices(&Allowed { tasks, is_named: false }, None)
+    }
+
     /// The first of [`Self::choices`] in which some tasks have `bytes` free, and only those tasks.
     pub fn with_memory(
         &self,

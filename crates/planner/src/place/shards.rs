@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use stepwise_graph::{GraphError, TaskKind, Variable};
+use stepwise_graph::{GraphError, Variable};
 
 use super::Room;
 use super::constraints::Allowed;
@@ -58,16 +58,11 @@ pub(super) fn fill(
     }
     let missing: Vec<usize> = (0..homes.len()).filter(|&shard| homes[shard].is_none()).collect();
     let bytes = missing.first().map_or(0, |&largest| shard_bytes(variables, largest));
-    let mut choices = room.choices(allowed, Some(TaskKind::Parameter));
-    // Compute tasks hold nothing that matters, unless there are no others.
-    let holds = |&task: &usize| room.cluster.tasks[task].spec.kind == TaskKind::Parameter;
-    if !allowed.is_named && choices[0].iter().any(holds) {
-        choices.retain(|tasks| tasks.iter().all(holds));
-    }
+    let choices = room.holders(allowed);
     let Some(chosen) = choices.iter().find_map(|tasks| choose(room, tasks, &homes, missing.len(), bytes))
     else {
         room.free_bytes = free_before;
-        let tasks = choices.last().expect("some task is allowed");
+        let tasks = choices.last().map_or(&[][..], Vec::as_slice);
         return Err(variables[0].blame(no_room(room, tasks, missing.len(), bytes)));
     };
     for (shard, task) in missing.into_iter().zip(chosen) {

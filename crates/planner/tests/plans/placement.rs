@@ -238,6 +238,18 @@ fn a_slow_machine_shows_in_the_old_plans_forecast_and_is_left_out_of_the_new() {
     assert!(new.forecast.seconds < 0.01 && !new.machines.contains_key(&MachineId(2)));
 }
 
+#[test]
+fn new_shards_go_to_parameter_tasks_even_if_their_machines_or_all_are_slow() {
+    for machines in [1, 5] {
+        let costs =
+            Costs { lags: (0..machines).map(|id| (MachineId(id), 0.05)).collect(), ..Costs::default() };
+        for step in [SMALL.step(), irregular(100, 4, true)] {
+            let (_, homes) = plan_with(&step, &cluster(2, 8, 2), Placer::Cost, &costs).unwrap();
+            assert!(homes.iter().flatten().all(|home| home.machine == MachineId(0)));
+        }
+    }
+}
+
 /// Run with `cargo test --release -p stepwise-planner -- --ignored --nocapture`.
 #[test]
 #[ignore = "a benchmark"]

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use stepwise_graph::{GraphError, Node, NodeId, Op, TaskKind, VariableRef};
+use stepwise_graph::{GraphError, Node, NodeId, Op, VariableRef};
 
 use super::Setting;
 use super::problem::{Job, Problem, Product, Site, Spot, Unit};
@@ -103,8 +103,7 @@ impl Builder<'_, '_> {
             self.problem.free_bytes[home] += shard_bytes(&[declared], 0);
             self.units.insert(Anchor::Variable(variable), self.problem.units.len());
         }
-        let holders =
-            || self.room.choices(&self.constraints.anywhere, Some(TaskKind::Parameter)).swap_remove(0).into();
+        let holders = || self.room.holders(&self.constraints.anywhere).swap_remove(0).into();
         let tasks = self.holders.get_or_insert_with(holders).clone();
         self.problem.units.push(Unit { tasks, bytes, variables: family.to_vec(), jobs: SmallVec::new() });
     }
