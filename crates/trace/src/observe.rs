@@ -14,9 +14,8 @@ fn seconds(from: i64, to: i64) -> f64 {
 impl Trace {
     /// Reduces the trace to what the planner can learn from.
     pub fn observe(&self) -> Observation {
-        let mut seen = Observation::default();
+        let mut seen = Observation { steps: self.steps.len() as u32, ..Observation::default() };
         self.timelines.iter().for_each(|(_, timeline)| seen.timings.extend(timings(timeline)));
-        let mut stalled: BTreeMap<_, f64> = BTreeMap::new();
         for (receive, send) in BTreeMap::from_iter(self.senders()) {
             let Place::Task(task) = self.place(receive) else { continue };
             let (sent, received) = (self.span(send).end, self.span(receive).start);
@@ -25,10 +24,8 @@ impl Trace {
             if idle_since <= sent {
                 seen.wake_seconds.push(seconds(sent, received));
             }
-            *stalled.entry(task).or_default() +=
-                seconds(sent.max(idle_since), received) / self.steps.len().max(1) as f64;
+            seen.stalls.entry(task).or_default().push(seconds(sent.max(idle_since), received));
         }
-        seen.stalled_seconds = stalled.into_iter().collect();
         seen
     }
 }

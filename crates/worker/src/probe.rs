@@ -13,7 +13,7 @@ use crate::PeerMessage;
 const BALLAST_BYTES: usize = 512 << 10;
 /// Ballast holds up the steps behind it, so it goes with a few probes near the start of each so many.
 const BALLAST_EVERY: u64 = 3000;
-const BALLASTED: [u64; 4] = [6, 10, 14, 18];
+const BALLASTED: [u64; 8] = [6, 10, 14, 18, 26, 38, 60, 100];
 const MOST_UNREPORTED: usize = 64;
 
 /// Says when a probe left, by its sender's clock.
@@ -49,7 +49,8 @@ impl Prober {
         let mut ballast = Vec::new();
         if BALLASTED.contains(&(self.sent % BALLAST_EVERY)) {
             self.distant.retain(|peer| peers.contains(peer));
-            if let Some(&distant) = self.distant.last() {
+            // Ballast that all sent to one peer would show that peer's link shared among them.
+            if let Some(&distant) = self.distant.range(peer..).chain(&self.distant).next() {
                 peer = distant;
                 ballast.extend(Tensor::zeros(DType::F32, &[BALLAST_BYTES / 4]));
             }

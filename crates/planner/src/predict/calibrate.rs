@@ -5,13 +5,11 @@ use std::collections::BTreeMap;
 use rustc_hash::FxHashMap;
 use stepwise_graph::NodeId;
 
+use super::lateness::late_machines;
 use super::{Kind, Model, Priced};
 use crate::costs::Timings;
 use crate::{Cluster, Costs, MachineId, Place, TaskId};
 
-/// A machine is late if its tasks lose this much a step, beyond a few times what those of most machines do.
-const LEAST_LAG_SECONDS: f64 = 0.01;
-const LAG_FACTOR: f64 = 4.0;
 /// Few rounds, so that what the measurements cannot tell apart keeps its usual proportions.
 const FITTING_ROUNDS: usize = 12;
 
@@ -22,8 +20,10 @@ pub struct Observation {
     pub timings: Vec<Timing>,
     /// The time from send to receive of each message between an agent and an idle task.
     pub wake_seconds: Vec<f64>,
-    /// For each task, the time in a step for which a message waited while the task ran nothing.
-    pub stalled_seconds: Vec<(TaskId, f64)>,
+    /// For each task, how long each of its messages waited while it ran nothing that was traced.
+    pub stalls: BTreeMap<TaskId, Vec<f64>>,
+    /// The steps that were traced.
+    pub steps: u32,
     /// The processor time that each machine spent on a step. Empty if other work had a part in that.
     pub spent: BTreeMap<MachineId, Spent>,
 }
@@ -62,7 +62,7 @@ pub struct Calibration {
 }
 
 /// A timing, and its estimate.
-type Sample<'a> = (&'a Timing, f64);
+pub(super) type Sample<'a> = (&'a Timing, f64);
 
 impl Model {
     /// Fits the costs of instructions, messages and frames.
@@ -83,7 +83,7 @@ impl Model {
         if let Some(wake) = quantile(seen.wake_seconds.clone(), 0.25) {
             costs.message_latency_seconds = (wake - costs.message_seconds).clamp(2e-6, 1e-3);
         }
-        let late = late_machines(&samples, &seen.stalled_seconds, cluster, &costs.timings);
+        let late = late_machines(&samples, seen, cluster, &costs.timings);
         Calibration { costs, late }
     }
 
@@ -165,29 +165,6 @@ fn fit_timings(samples: &[Sample], before: &Timings) -> Timings {
     }
     by_name.into_iter().for_each(|(name, (took, estimated))| timings.note(name, None, took / estimated));
     timings
-}
-
-fn late_machines(
-    samples: &[Sample],
-    stalled: &[(TaskId, f64)],
-    cluster: &Cluster,
-    timings: &Timings,
-) -> Vec<(MachineId, f64)> {
-    let mut lost: BTreeMap<Place, f64> =
-        stalled.iter().map(|&(task, seconds)| (Place::Task(task), seconds)).collect();
-    for (timing, estimate) in samples {
-        // A task that is held back sleeps between instructions, and so seems stalled.
-        let speed = cluster.task(timing.place).map_or(1.0, |task| task.spec.speed.min(1.0));
-        *lost.entry(timing.place).or_default() +=
-            timing.mean_seconds - estimate * timings.factor(&timing.name, timing.node) / speed;
-    }
-    let mut machines: BTreeMap<MachineId, f64> = BTreeMap::new();
-    for (place, seconds) in lost {
-        let worst = machines.entry(place.machine()).or_default();
-        *worst = worst.max(seconds);
-    }
-    let usual = quantile(machines.values().copied().collect(), 0.5).unwrap_or(0.0);
-    machines.into_iter().filter(|&(_, seconds)| seconds > LAG_FACTOR * usual + LEAST_LAG_SECONDS).collect()
 }
 
 /// The value that this share of the others lie below.

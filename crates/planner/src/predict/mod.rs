@@ -2,6 +2,7 @@
 //! priced again whenever more is known of the cluster.
 
 mod calibrate;
+mod lateness;
 mod model;
 mod steady;
 

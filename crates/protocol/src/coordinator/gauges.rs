@@ -134,7 +134,7 @@ impl Gauges {
         });
         if self.trips.len() >= FEWEST_TRIPS {
             // The slower ones queued behind work, which a forecast works out for itself.
-            self.round_trip_seconds = quantile(self.trips.iter().map(|trip| trip.seconds).collect(), 0.25);
+            self.round_trip_seconds = quantile(self.trips.iter().map(|trip| trip.seconds).collect(), 0.1);
             self.find_slow_machine().into_iter().for_each(|(machine, lag)| self.ban(machine, lag, now));
         }
     }
@@ -201,7 +201,8 @@ impl Gauges {
     fn wire_bytes_per_second(&self) -> Option<f64> {
         let empty = self.round_trip_seconds?;
         let rates = self.ballasted.iter().map(|(bytes, seconds)| bytes / (seconds - empty).max(1e-6));
-        quantile(rates.collect(), 0.75)
+        // Most shared a link with steps, or met a window that had not opened yet.
+        quantile(rates.collect(), 0.95)
     }
 }
 

@@ -114,6 +114,10 @@ impl Tuning {
     }
 }
 
+fn slow_machines(cx: &Context, layout: &Layout) -> usize {
+    layout.plan.machines.keys().filter(|&&machine| cx.gauges.is_slow(machine)).count()
+}
+
 impl Workspace {
     /// Counts a step that has just committed.
     pub fn time_step(
@@ -140,6 +144,8 @@ impl Workspace {
             && let Some((old, old_seconds)) = tuning.trial.take()
             && tuning.pace.best_seconds.is_some_and(|seconds| seconds > TRIAL_MARGIN * old_seconds)
             && old.is_usable(cx)
+            // A machine that stops now and then can show a good spell, and nothing would move the work off it again.
+            && slow_machines(cx, &old) <= entry.layout.as_ref().map_or(0, |new| slow_machines(cx, new))
         {
             tracing::info!(
                 old_seconds,
