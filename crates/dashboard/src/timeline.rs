@@ -35,7 +35,7 @@ pub fn view(mut trace: Trace) -> Option<View> {
     let origin = stops.first()?.departure();
     let duration = stops.last()?.end - origin;
     let grain = duration / (SPANS / trace.timelines.len()).max(1) as i64;
-    let lane = |(name, Timeline { place, labels, spans }): (String, Timeline)| {
+    let lane = |(name, Timeline { place, labels, spans, .. }): (String, Timeline)| {
         let spans = spans.iter().map(|it| (it.start - origin, it.end - origin, it.label, it.step == step));
         let spans = coarsen(spans.filter(|&(start, end, ..)| end >= 0 && start <= duration), grain);
         Lane { name, is_agent: matches!(place, Place::Agent(_)), labels, spans }

@@ -184,6 +184,11 @@ impl Graph {
         &self.variables[id.index()]
     }
 
+    /// Says where a variable's shards have been cut, which changes nothing that the graph computes.
+    pub fn set_cuts(&mut self, id: VariableRef, cuts: crate::Cuts) {
+        self.variables[id.index()].cuts = cuts;
+    }
+
     /// Every node, each after all that it depends on.
     pub fn nodes(&self) -> &[Node] {
         &self.nodes

@@ -1,10 +1,8 @@
-use std::ops::Range;
-
 use serde::{Deserialize, Serialize};
 use stepwise_tensor::{DType, Tensor};
 
 use crate::limits::{MAX_NAME_BYTES, MAX_SHARDS};
-use crate::{Constraint, GraphError, Initializer, Origin, TensorType};
+use crate::{Constraint, Cuts, GraphError, Initializer, Origin, Sharding, TensorType};
 
 stepwise_tensor::id! {
     /// A variable's position among those that one graph declares.
@@ -22,6 +20,8 @@ pub struct Variable {
     pub shape: Vec<usize>,
     /// How many ranges of rows it is kept as. A scalar has one.
     pub shards: u32,
+    /// Where the engine has divided those shards further, to spread a hot one. A client declares none.
+    pub cuts: Cuts,
     /// On how many machines each shard is kept: 1 or 2.
     pub copies: u32,
     /// Its first value.
@@ -35,7 +35,7 @@ pub struct Variable {
 impl Variable {
     /// How its rows are divided. A scalar counts as one row.
     pub fn sharding(&self) -> Sharding {
-        Sharding { rows: self.shape.first().copied().unwrap_or(1), shards: self.shards }
+        Sharding::even(self.shape.first().copied().unwrap_or(1), self.shards).with_cuts(self.cuts.clone())
     }
 
     /// The type of its whole value.
@@ -89,7 +89,8 @@ impl Variable {
             return Err(self.blame(format!("a name is 1 to {MAX_NAME_BYTES} bytes of printable text")));
         }
         Tensor::bytes_for(self.dtype, &self.shape).map_err(|error| self.blame(error))?;
-        let most = self.sharding().rows.clamp(1, MAX_SHARDS as usize);
+        let rows = self.shape.first().copied().unwrap_or(1);
+        let most = rows.clamp(1, MAX_SHARDS as usize);
         if !(1..=most).contains(&(self.shards as usize)) {
             return Err(self.blame(format!(
                 "{} can have 1 to {most} shards, not {}",
@@ -97,37 +98,12 @@ impl Variable {
                 self.shards
             )));
         }
+        if !Sharding::even(rows, self.shards).allows(&self.cuts) {
+            return Err(self.blame("its shards cannot be cut at those rows"));
+        }
         if !(1..=2).contains(&self.copies) {
             return Err(self.blame(format!("it can have 1 or 2 copies, not {}", self.copies)));
         }
         self.init.check(self.dtype, &self.shape).map_err(|error| self.blame(error))
-    }
-}
-
-/// Rows divided into contiguous ranges, as `numpy.array_split` divides them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Sharding {
-    /// The rows in all.
-    pub rows: usize,
-    /// The number of ranges, at least one.
-    pub shards: u32,
-}
-
-impl Sharding {
-    /// The rows of one shard.
-    pub fn range(self, shard: u32) -> Range<usize> {
-        let (least, longer) = (self.rows / self.shards as usize, self.rows % self.shards as usize);
-        let start = |shard: usize| shard * least + shard.min(longer);
-        start(shard as usize)..start(shard as usize + 1)
-    }
-
-    /// The shard that holds a row, which must be in range.
-    #[inline]
-    pub fn shard_of(self, row: usize) -> u32 {
-        let (least, longer) = (self.rows / self.shards as usize, self.rows % self.shards as usize);
-        match row.checked_sub(longer * (least + 1)) {
-            None => (row / (least + 1)) as u32,
-            Some(rest) => (longer + rest / least) as u32,
-        }
     }
 }

@@ -32,6 +32,7 @@ impl Builder {
 
     fn table(&mut self, name: &str) -> (VariableRef, Value) {
         let variable = Variable {
+            cuts: Default::default(),
             copies: 1,
             name: name.into(),
             dtype: DType::F32,

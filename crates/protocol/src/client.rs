@@ -325,6 +325,10 @@ pub struct VariableInfo {
     pub dtype: stepwise_tensor::DType,
     /// Its whole shape.
     pub shape: Vec<usize>,
+    /// How many shards a graph must declare it with. It has more if a hot one has been cut.
+    pub shards: u32,
+    /// Where each shard begins.
+    pub first_rows: Vec<usize>,
     /// The name of the task that holds each shard.
     pub homes: Vec<String>,
     /// For each shard, the names of the tasks that have further copies.

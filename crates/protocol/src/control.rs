@@ -201,9 +201,20 @@ pub struct NewEpoch {
     /// The epoch. An older one than the machine is in is ignored. The same one aborts nothing, and only
     /// asks again what is held.
     pub epoch: Epoch,
-    /// Every shard of the workspace that has a copy on this machine: its task, and its last committed version.
-    /// Later versions are undone. A shard that is not listed, or that lacks its version, is thrown away.
-    pub shards: Vec<(u16, ShardId, Version)>,
+    /// Every shard of the workspace that has a copy on this machine, with its task. Later versions are undone.
+    /// Rows that are not listed, or that lack their version, are thrown away.
+    pub shards: Vec<(u16, Charge)>,
+}
+
+/// A shard that a task should hold. If it holds the same rows divided in another way, it divides them again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Charge {
+    /// The shard.
+    pub shard: ShardId,
+    /// Its rows.
+    pub rows: Range<usize>,
+    /// Its last committed version.
+    pub version: Version,
 }
 
 /// A machine's part of a plan, and what its references mean.

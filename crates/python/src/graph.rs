@@ -115,8 +115,8 @@ impl PyGraph {
         };
         let (dtype, shape) = (parse(&format!("{:?}", ty.0), origin)?, ty.1);
         let Context { constraint, origin, .. } = context(scope, origin)?;
-        let (shards, copies) = kept_as;
-        let variable = Variable { name, dtype, shape, shards, copies, init, constraint, origin };
+        let ((shards, copies), cuts) = (kept_as, Default::default());
+        let variable = Variable { name, dtype, shape, shards, cuts, copies, init, constraint, origin };
         Ok(self.graph.declare(variable).map_err(graph_error)?.0)
     }
 

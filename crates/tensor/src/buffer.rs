@@ -35,7 +35,7 @@ pub fn limit_tensor_bytes(bytes: usize) {
 
 const INLINE_WORDS: usize = 3;
 /// From here up, huge pages pay: rows of a table are read at random.
-const MAPPED_BYTES: usize = 4 << 20;
+pub(crate) const MAPPED_BYTES: usize = 4 << 20;
 
 pub(crate) enum Buffer {
     Inline([u64; INLINE_WORDS]),

@@ -9,6 +9,7 @@ mod error;
 mod id;
 pub mod kernels;
 mod managed;
+mod portions;
 mod rows;
 pub mod sum;
 mod tensor;

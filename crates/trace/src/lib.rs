@@ -33,6 +33,19 @@ pub struct Timeline {
     pub labels: Vec<String>,
     /// In order of time.
     pub spans: Vec<Span>,
+    /// Its reads and writes of rows by their ids.
+    pub touches: Vec<Touch>,
+}
+
+/// Some rows of one shard, which one instruction read or wrote.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Touch {
+    /// The variable's id in its workspace.
+    pub variable: u32,
+    /// How many rows.
+    pub rows: u64,
+    /// The ids of an even sample of them, and of one at least.
+    pub sample: Vec<usize>,
 }
 
 /// One instruction in one step.

@@ -349,8 +349,10 @@ impl Agent {
         }
         self.staging.retain(|key, _| key.workspace != workspace || key.epoch == epoch);
         let mut held = vec![Vec::new(); self.tasks.len()];
-        for (task, shard, version) in shards {
-            held.get_mut(usize::from(task)).into_iter().for_each(|held| held.push((shard, version)));
+        for (task, charge) in shards {
+            if let Some(held) = held.get_mut(usize::from(task)) {
+                held.push(charge);
+            }
         }
         let enter = |(task, held)| AgentOutput::Task(task, ToTask::Enter(workspace, epoch, held));
         self.outputs.extend((0..).zip(held).map(enter));

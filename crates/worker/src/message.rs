@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use stepwise_fabric::Cargo;
 use stepwise_planner::{Place, Program, TaskId};
-use stepwise_protocol::control::{ChoreError, ChoreOrder, ChoreOutput};
+use stepwise_protocol::control::{Charge, ChoreError, ChoreOrder, ChoreOutput};
 use stepwise_protocol::step::{Failure, Launch, Transfer, Watermark};
 use stepwise_protocol::{
     ChoreId, Epoch, PlanId, ShardId, StepKey, StreamId, TraceId, VariableId, Version, WorkspaceId,
@@ -21,7 +21,7 @@ pub enum ToTask {
     /// The leader is gone: drop plans, steps and chores, but no shard. Answered by [`FromTask::Reset`].
     Reset,
     /// An epoch starts, and these are the task's shards in it, each at its last committed version.
-    Enter(WorkspaceId, Epoch, Vec<(ShardId, Version)>),
+    Enter(WorkspaceId, Epoch, Vec<Charge>),
     /// The task's program of a plan, and the ids of the plan's variables.
     Install(PlanId, Program, Vec<VariableId>),
     /// Forget a plan.

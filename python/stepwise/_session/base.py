@@ -213,7 +213,7 @@ class Session(ABC):
                 raise graph_error(f"variable '{name}'", f"it cannot have {shards} shards")
             info = _find(variables, name)
             for other in variables:
-                is_alike = (other.shape[:1], len(other.homes)) == (info.shape[:1], len(info.homes))
+                is_alike = (other.shape[:1], other.shards) == (info.shape[:1], info.shards)
                 if other is info or (is_alike and other.name.startswith(f"{name}/")):
                     counts[other.name] = int(wanted.get(other.name, shards))
         return counts

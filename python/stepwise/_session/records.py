@@ -98,12 +98,17 @@ class VariableInfo:
     """The name of the task that holds each shard."""
     standbys: tuple[tuple[str, ...], ...] = ()
     """For each shard, the names of the tasks that have further copies of it."""
+    shards: int = 1
+    """How many shards a graph must declare it with. It has more `homes` than that if a hot shard has been cut."""
+    first_rows: tuple[int, ...] = (0,)
+    """Where each shard begins."""
 
     @classmethod
     def from_wire(cls, fields: dict[str, Any]) -> VariableInfo:
         """Makes one from the leader's reply."""
         held = tuple(fields["homes"]), tuple(map(tuple, fields["standbys"]))
-        return cls(fields["name"], np.dtype(fields["dtype"]), tuple(fields["shape"]), *held)
+        divided = fields["shards"], tuple(fields["first_rows"])
+        return cls(fields["name"], np.dtype(fields["dtype"]), tuple(fields["shape"]), *held, *divided)
 
 
 @dataclass(frozen=True)

@@ -72,7 +72,7 @@ impl Size {
         let most = parameter.min(machines - compute.min(1));
         let for_parameter = ((machines * parameter + tasks / 2) / tasks).clamp(fewest, most) as u32;
         let spread =
-            |rows, shards| (0..shards).map(move |index| Sharding { rows, shards }.range(index).len());
+            |rows, shards| (0..shards).map(move |index| Sharding::even(rows, shards).range(index).len());
         let holding = spread(parameter, for_parameter).map(|count| (count, 0));
         Ok(holding.chain(spread(compute, self.machines - for_parameter).map(|count| (0, count))).collect())
     }

@@ -98,7 +98,7 @@ impl Lowering<'_> {
     fn exchange(&mut self, variable: VariableRef) -> Rc<Exchange> {
         let (ids, homes) = (self.input(0), &self.placement.homes[variable.index()]);
         let sharding = self.flow.graph.variables()[variable.index()].sharding();
-        let key = (ids, self.flow.width(self.node), sharding, homes.clone());
+        let key = (ids, self.flow.width(self.node), sharding.clone(), homes.clone());
         if let Some(exchange) = self.exchanges.get(&key) {
             return exchange.clone();
         }
@@ -175,10 +175,11 @@ impl Builder<'_, '_> {
         for (shards, target) in targets.iter().zip(0..) {
             shards.iter().for_each(|&shard| target_of_shard[shard as usize] = target);
         }
-        let routing = Routing { sharding: self.sharding, target_of_shard, targets: targets.len() as u32 };
+        let routing =
+            Routing { sharding: self.sharding.clone(), target_of_shard, targets: targets.len() as u32 };
         let distinct = count(sources) as f64 * if sources.len() > 1 { DISTINCT_SHARE } else { 1.0 };
         let per_shard = distinct / targets.iter().map(Vec::len).sum::<usize>() as f64;
-        let per_shard = per_shard.min(self.sharding.range(0).len() as f64);
+        let per_shard = per_shard.min(self.sharding.uncut().range(0).len() as f64);
         let counts: Vec<u64> =
             targets.iter().map(|shards| (per_shard * shards.len() as f64).ceil() as u64).collect();
         let sizes: Vec<Size> =

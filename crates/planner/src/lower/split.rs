@@ -17,7 +17,7 @@ impl Lowering<'_> {
         let (flow, spread) = (self.flow, self.spread());
         let is_fixed = flow.is_free(self.input(0).node);
         if let Some(whole) = flow.constant(self.input(0)).filter(|_| is_fixed) {
-            let parts = Sharding { rows: whole.rows(), shards: spread.len() as u32 };
+            let parts = Sharding::even(whole.rows(), spread.len() as u32);
             return self.constants(|replica| whole.slice_rows(parts.range(replica as u32)));
         }
         let whole = self.whole(self.input(0), Place::Task(spread[0]));

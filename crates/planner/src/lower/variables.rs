@@ -98,7 +98,13 @@ impl<'a> Lowering<'a> {
             return homes.map(|home| alone(self.whole(value, home))).collect();
         }
         let whole = self.whole(value, self.site());
-        let (action, sizes) = stripes_of(self.size(value), homes.len());
+        let (mut action, sizes) = stripes_of(self.size(value), homes.len());
+        let sharding = self.flow.graph.variable(variable).sharding();
+        if !sharding.cuts().is_empty() {
+            let ends = (0..sharding.shards).map(|shard| sharding.range(shard).end as u32);
+            action =
+                Action::Divide { of: sharding.rows as u32, bounds: [0].into_iter().chain(ends).collect() };
+        }
         self.emit(action, self.net.wire(whole).place, [whole], sizes).into_iter().map(alone).collect()
     }
 

@@ -57,7 +57,7 @@ pub(super) fn fill(
         }
     }
     let missing: Vec<usize> = (0..homes.len()).filter(|&shard| homes[shard].is_none()).collect();
-    let bytes = missing.first().map_or(0, |&largest| shard_bytes(variables, largest));
+    let bytes = missing.iter().map(|&shard| shard_bytes(variables, shard)).max().unwrap_or(0);
     let choices = room.holders(allowed);
     let Some(chosen) = choices.iter().find_map(|tasks| choose(room, tasks, &homes, missing.len(), bytes))
     else {

@@ -169,7 +169,8 @@ impl<'a> Housing<'a, '_> {
         let all = members.iter().try_fold(self.allowed[first.index()].clone(), |all, member| {
             all.and(&self.allowed[member.index()]).ok_or_else(|| variables[0].blame(NOT_NEAR))
         })?;
-        let homes = fill(self.room, &variables, &all, &vec![None; variables[0].shards as usize], beside)?;
+        let homes =
+            fill(self.room, &variables, &all, &vec![None; variables[0].sharding().shards as usize], beside)?;
         members.iter().for_each(|member| self.homes[member.index()] = Some(homes.clone()));
         Ok(homes)
     }
@@ -185,7 +186,7 @@ impl<'a> Housing<'a, '_> {
         let theirs = self.homes[target.index()].clone().expect("earlier variables are placed first");
         let allowed = &mut self.allowed[variable.index()];
         *allowed = allowed.and(&Allowed::only(self.room.positions(&theirs))).ok_or_else(conflict)?;
-        let shards = declared.shards as usize;
+        let shards = declared.sharding().shards as usize;
         let beside: Homes = (0..shards).map(|shard| theirs[shard * theirs.len() / shards]).collect();
         self.place_together(&[variable], &beside).map(drop)
     }

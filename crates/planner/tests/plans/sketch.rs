@@ -60,6 +60,7 @@ impl Sketch {
             dtype,
             shape: shape.to_vec(),
             shards,
+            cuts: Default::default(),
             copies: 1 + u32::from(self.is_copied),
             init,
             constraint,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use stepwise_graph::{GraphError, Origin, Step};
+use stepwise_graph::{Cuts, GraphError, Origin, Step, VariableRef};
 use stepwise_planner::{
     Calibration, Cluster, Costs, Forecast, Homes, MachineId, Model, Observation, Placer, Plan, Request,
     Spent, Standbys,
@@ -34,6 +34,8 @@ enum Work {
 #[derive(Debug)]
 pub(super) struct Search {
     pub step: Arc<Step>,
+    /// Those that each of its variables really has.
+    pub cuts: Vec<Cuts>,
     pub placer: Placer,
     pub homes: Vec<Option<Homes>>,
     pub standbys: Vec<Standbys>,
@@ -90,7 +92,8 @@ impl PlanJob {
     /// Does the work: a pure function, which may take seconds and does not panic.
     pub fn run(self) -> Planned {
         let outcome = match self.work {
-            Work::Search(search) => {
+            Work::Search(mut search) => {
+                search.apply_cuts();
                 let forecast = |model: &Arc<Model>| guarded(|| model.forecast(&search.whole, &search.costs));
                 Outcome::Plan(search.run(), search.incumbent.as_ref().and_then(forecast))
             }
@@ -115,6 +118,14 @@ impl Review {
 }
 
 impl Search {
+    fn apply_cuts(&mut self) {
+        for (id, cuts) in (0..).map(VariableRef).zip(&self.cuts) {
+            if self.step.graph.variable(id).cuts != *cuts {
+                Arc::make_mut(&mut self.step).graph.set_cuts(id, cuts.clone());
+            }
+        }
+    }
+
     fn run(&self) -> Result<(Plan, Vec<Homes>), Unplanned> {
         self.plan_on(&self.cluster).or_else(|error| {
             if !self.cluster.cuts.is_empty()
@@ -207,8 +218,8 @@ mod tests {
             spare: false,
         };
         let cluster = Cluster { tasks: (0..16).map(task).collect(), cuts: Vec::new() };
-        let (whole, (homes, standbys, costs, incumbent)) = (cluster.clone(), Default::default());
-        Search { step, placer: Placer::Cost, homes, standbys, cluster, whole, costs, incumbent }
+        let (whole, (cuts, homes, standbys, costs, incumbent)) = (cluster.clone(), Default::default());
+        Search { step, cuts, placer: Placer::Cost, homes, standbys, cluster, whole, costs, incumbent }
             .run()
             .map(drop)
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use stepwise_graph::Variable;
+use stepwise_graph::{Cuts, Sharding, Variable};
 use stepwise_planner::{Homes, Standbys, TaskId};
 
 use super::manifest::Serial;
@@ -116,6 +116,10 @@ impl Entry {
         &self.declaration.variable.name
     }
 
+    pub fn sharding(&self) -> Sharding {
+        self.declaration.variable.sharding()
+    }
+
     /// Whether no step has written it since it was loaded, so that loading it again loses nothing.
     pub fn is_pristine(&self) -> bool {
         self.version == self.loaded
@@ -141,8 +145,19 @@ impl Entry {
     }
 
     pub fn divide(&mut self, Division { homes, standbys, .. }: &Division) {
-        Arc::make_mut(&mut self.declaration).variable.shards = homes.len() as u32;
+        let variable = &mut Arc::make_mut(&mut self.declaration).variable;
+        (variable.shards, variable.cuts) = (homes.len() as u32, Cuts::default());
         (self.homes, self.standbys) = (homes.clone(), standbys.clone());
+    }
+
+    /// Each new shard has the holders of its first row.
+    pub fn recut(&mut self, cuts: &Cuts) {
+        let old = self.sharding();
+        Arc::make_mut(&mut self.declaration).variable.cuts = cuts.clone();
+        let new = self.sharding();
+        let sources = (0..new.shards).map(|shard| old.shard_of(new.range(shard).start) as usize);
+        (self.homes, self.standbys) =
+            sources.map(|old| (self.homes[old], self.standbys[old].clone())).unzip();
     }
 
     /// Gives shards new homes, when all their copies are gone.
@@ -176,6 +191,12 @@ impl Chain {
     /// Whether the next save should start afresh. A restore then never reads much over twice the shard.
     pub fn is_spent(&self) -> bool {
         self.increments >= Self::LONGEST || bytes_of(&self.parts) >= self.full_bytes.saturating_mul(2)
+    }
+
+    /// The rows of the shard that wrote it, which its full save covers.
+    pub fn rows(&self) -> Range<usize> {
+        let spans = || self.parts.iter().map(|part| &part.span);
+        spans().next().map_or(0, |span| span.start)..spans().map(|span| span.end).max().unwrap_or(0)
     }
 
     pub fn full(parts: Vec<Part>) -> Self {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stepwise_graph::GraphError;
+use stepwise_graph::{Cuts, GraphError};
 use stepwise_planner::{Homes, MachineId, TaskId};
 use stepwise_tensor::Tensor;
 
@@ -75,6 +75,8 @@ pub(crate) enum Edit {
     DropVariable(VariableId),
     /// The variable is now divided among these tasks. Its value is the base checkpoint's, under this version.
     Reshard(Division, Version),
+    /// The variable's shards now have these cuts. No row changes its holders or its version.
+    Recut(VariableId, Cuts),
     Share(Vec<String>),
     BeginRun(String),
     Acknowledge(String, Generation),

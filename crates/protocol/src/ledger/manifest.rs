@@ -27,7 +27,7 @@ pub(crate) const TOMBSTONE: &str = "dropped";
 /// a second the store can be away for minutes before a step waits for it.
 pub(crate) const RESERVED_STEPS: u64 = 10_000_000;
 /// Starts every record in the store. The last byte is the format's version.
-const MAGIC: &[u8; 9] = b"stepwise\x01";
+const MAGIC: &[u8; 9] = b"stepwise\x02";
 
 /// Orders a workspace's saves and manifests as the log does, and goes on doing so when the log is lost.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -129,7 +129,8 @@ impl Manifest {
     fn is_sound(&self) -> bool {
         let book = &self.book;
         let fits = |declaration: &Declaration, homes: &Homes| {
-            declaration.variable.check().is_ok() && homes.len() == declaration.variable.shards as usize
+            declaration.variable.check().is_ok()
+                && homes.len() == declaration.variable.sharding().shards as usize
         };
         let mut saved = book.checkpoints.iter().flat_map(|state| &state.variables);
         let names: BTreeSet<_> = book.catalog.values().map(|entry| entry.name()).collect();

@@ -273,6 +273,9 @@ impl WorkspaceState {
                 entry.divide(division);
                 (entry.version, entry.loaded, entry.saved) = (*version, *version, *version);
             }
+            Edit::Recut(id, cuts) => {
+                book.catalog.entry(*id).and_modify(|entry| entry.recut(cuts));
+            }
             Edit::Share(users) => book.shared.clone_from(users),
             Edit::BeginRun(name) => {
                 let run = Run {

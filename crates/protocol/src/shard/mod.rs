@@ -75,6 +75,11 @@ impl Shard {
         &self.value
     }
 
+    /// The newest version's value, with all the rest forgotten.
+    pub fn into_value(self) -> Tensor {
+        self.value
+    }
+
     /// Whether it keeps any version but the newest.
     pub fn has_past(&self) -> bool {
         !self.writes.is_empty() || !self.snapshots.is_empty()

@@ -86,6 +86,8 @@ impl PyInterpreter {
             name: variable.name.clone(),
             dtype: variable.dtype,
             shape: variable.shape.clone(),
+            shards: variable.shards,
+            first_rows: (0..variable.shards).map(|shard| variable.sharding().range(shard).start).collect(),
             homes: vec!["serial".into(); variable.shards as usize],
         };
         plain(py, &self.0.variables().map(describe).collect::<Vec<_>>())

@@ -76,6 +76,7 @@ impl Workspace {
     pub fn draw(name: String, copied: f64, random: &mut Random) -> Self {
         let rows = random.one_of([3, 8, 64]);
         let variable = |name: &str, dtype, shape: &[usize], shards: usize, init| Variable {
+            cuts: Default::default(),
             copies: 1,
             name: name.into(),
             dtype,
@@ -155,7 +156,7 @@ impl Workspace {
         let mut variables = self.variables.clone();
         for variable in &mut variables {
             let info = existing.iter().find(|info| info.name == variable.name);
-            variable.shards = info.map_or(variable.shards, |info| info.homes.len() as u32);
+            variable.shards = info.map_or(variable.shards, |info| info.shards);
         }
         let (build, mut random) = self.recipes[program].clone();
         build(Builder::new(&variables), &mut random).step

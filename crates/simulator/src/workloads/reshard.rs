@@ -38,5 +38,5 @@ async fn reshard(caller: Caller, restores: f64) {
 
 fn other_count(info: &VariableInfo, random: &mut Random) -> Option<(String, u32)> {
     let count = random.within(1..=*info.shape.first()?.min(&5));
-    (count != info.homes.len() && random.chance(0.5)).then(|| (info.name.clone(), count as u32))
+    (count != info.shards as usize && random.chance(0.5)).then(|| (info.name.clone(), count as u32))
 }

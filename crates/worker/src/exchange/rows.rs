@@ -42,7 +42,7 @@ pub(crate) fn collect(pairs: &[Tensor]) -> Result<Tensor> {
 
 /// Runs of the parts that `numpy.array_split` would make.
 pub(crate) fn divide(x: &Tensor, of: u32, bounds: &[u32]) -> Result<Vec<Tensor>> {
-    let parts = Sharding { rows: alike_rows(std::slice::from_ref(x))?.rows(), shards: of };
+    let parts = Sharding::even(alike_rows(std::slice::from_ref(x))?.rows(), of);
     let start = |part| if part < of { parts.range(part).start } else { parts.rows };
     Ok(bounds.windows(2).map(|run| x.slice_rows(start(run[0])..start(run[1]))).collect())
 }

@@ -270,6 +270,11 @@ impl Executor {
             }
             let traced = run.trace.map(|trace| (trace, run.input_bytes(instruction), self.recorder.now()));
             inputs.extend(instruction.inputs.iter().map(|&slot| run.take(slot)));
+            if let Some(trace) = run.trace
+                && let Some((_, shard, _)) = run.needed(table, action)
+            {
+                self.recorder.note_rows(trace, shard, action, &inputs);
+            }
             if let Action::Compute(pure) = action
                 && pure.loops()
             {

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use stepwise_graph::UpdateKind;
 use stepwise_planner::{Action, EdgeId, Instruction, Place, Slot};
-use stepwise_protocol::{StepKey, TraceId};
-use stepwise_trace::{Cause, Span, Timeline};
+use stepwise_protocol::{ShardId, StepKey, TraceId};
+use stepwise_tensor::Tensor;
+use stepwise_trace::{Cause, Span, Timeline, Touch};
 
 use super::perform::ShardVersion;
 
@@ -25,6 +27,7 @@ pub(super) struct Recorder {
 struct Recording {
     labels: Vec<&'static str>,
     spans: Vec<Span>,
+    touches: Vec<Touch>,
     /// The span that filled each slot, and the one that wrote each version.
     fillers: rustc_hash::FxHashMap<(StepKey, Slot), u32>,
     writers: BTreeMap<ShardVersion, u32>,
@@ -48,23 +51,54 @@ impl Recorder {
 
     pub(super) fn record(&mut self, trace: TraceId, ran: Ran) {
         let end = self.now();
-        if !self.recordings.contains_key(&trace) && self.recordings.len() >= MOST_TRACES {
-            self.recordings.pop_first();
-        }
-        let recording = self.recordings.entry(trace).or_default();
-        if recording.spans.len() < MOST_SPANS {
+        if let Some(recording) = self.with_room(trace) {
             recording.add(ran, end);
         }
     }
 
+    /// Notes which rows of a shard an instruction is about to read or write.
+    pub(super) fn note_rows(&mut self, trace: TraceId, shard: ShardId, action: &Action, inputs: &[Tensor]) {
+        let Some(recording) = self.with_room(trace) else { return };
+        let mut inputs = inputs.iter();
+        let mut note = |ids: Option<&Tensor>| recording.touches.extend(ids.and_then(|ids| touch(shard, ids)));
+        let Action::Write(_, updates) = action else { return note(inputs.next()) };
+        for kind in updates {
+            if matches!(kind, UpdateKind::ScatterAssign | UpdateKind::ScatterAdd) {
+                note(inputs.next());
+            }
+            inputs.next();
+        }
+    }
+
+    fn with_room(&mut self, trace: TraceId) -> Option<&mut Recording> {
+        if !self.recordings.contains_key(&trace) && self.recordings.len() >= MOST_TRACES {
+            self.recordings.pop_first();
+        }
+        Some(self.recordings.entry(trace).or_default()).filter(|recording| recording.spans.len() < MOST_SPANS)
+    }
+
     pub(super) fn take(&mut self, trace: TraceId, place: Place) -> Timeline {
-        let Recording { labels, spans, .. } = self.recordings.remove(&trace).unwrap_or_default();
-        Timeline { place, labels: labels.into_iter().map(String::from).collect(), spans }
+        let Recording { labels, spans, touches, .. } = self.recordings.remove(&trace).unwrap_or_default();
+        Timeline { place, labels: labels.into_iter().map(String::from).collect(), spans, touches }
     }
 
     pub(super) fn clear(&mut self) {
         self.recordings.clear();
     }
+}
+
+/// The sample grows with the root of the count, so that a hot shard's is finer and a trace stays small.
+fn touch(shard: ShardId, ids: &Tensor) -> Option<Touch> {
+    let (stride, mut sample, mut skip) = (ids.len().isqrt() / 2, Vec::new(), 0usize);
+    let take = |id: i64| {
+        skip = skip.checked_sub(1).unwrap_or_else(|| {
+            sample.extend(usize::try_from(id));
+            stride
+        });
+        Ok(())
+    };
+    ids.for_each_id(take).ok()?;
+    (!sample.is_empty()).then_some(Touch { variable: shard.variable.0, rows: ids.len() as u64, sample })
 }
 
 impl Recording {

@@ -2,13 +2,14 @@
 
 mod chores;
 mod load;
+mod recut;
 mod save;
 mod stream;
 
 use stepwise_graph::ops::Outputs;
-use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder};
+use stepwise_protocol::control::{Charge, Chore, ChoreError, ChoreOrder};
 use stepwise_protocol::step::Watermark;
-use stepwise_protocol::{Epoch, Part, Piece, ShardId, VariableId, Version, WorkspaceId};
+use stepwise_protocol::{Epoch, Part, Piece, ShardId, VariableId, WorkspaceId};
 
 use self::chores::Chores;
 pub use self::chores::PartId;
@@ -180,20 +181,23 @@ impl Task {
         }
     }
 
-    fn enter(&mut self, workspace: WorkspaceId, epoch: Epoch, wanted: &[(ShardId, Version)]) {
+    fn enter(&mut self, workspace: WorkspaceId, epoch: Epoch, wanted: &[Charge]) {
         let order = self.executor.enter(workspace, epoch);
         if order.is_lt() {
             return;
         }
-        let versions: std::collections::BTreeMap<_, _> = wanted.iter().copied().collect();
+        let versions: std::collections::BTreeMap<_, _> =
+            wanted.iter().map(|charge| (charge.shard, charge.version)).collect();
         self.chores.settle_successors((workspace, epoch), &versions, &mut self.shards);
-        self.shards.retain(|(owner, id), shard| match versions.get(id) {
-            _ if *owner != workspace => true,
+        if order.is_eq() {
             // Within an epoch nothing is undone, and launches may have overtaken this message.
-            Some(&version) if order.is_eq() => shard.holds(version) || shard.head().epoch == epoch,
-            Some(&version) => shard.rewind(version),
-            None => false,
-        });
+            self.shards.retain(|(owner, id), shard| {
+                let is_current = |&version| shard.holds(version) || shard.head().epoch == epoch;
+                *owner != workspace || versions.get(id).is_some_and(is_current)
+            });
+        } else {
+            recut::take_up(workspace, wanted, &mut self.shards);
+        }
         self.chores.keep_loading_only(workspace, &versions, &mut self.outputs);
         if !wanted.is_empty() {
             let missing = versions.into_keys().filter(|&id| !self.shards.contains_key(&(workspace, id)));

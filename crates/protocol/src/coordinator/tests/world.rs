@@ -85,8 +85,17 @@ pub fn adding_with_copies(name: &str, init: Tensor, rows: usize, copies: u32) ->
     let mut graph = Graph::default();
     let (constraint, origin) = Default::default();
     let (dtype, init) = (DType::I64, Initializer::Value(init));
-    let variable =
-        Variable { name: name.into(), dtype, shape: vec![rows], shards: 2, copies, init, constraint, origin };
+    let variable = Variable {
+        name: name.into(),
+        dtype,
+        shape: vec![rows],
+        shards: 2,
+        cuts: Default::default(),
+        copies,
+        init,
+        constraint,
+        origin,
+    };
     let variable = graph.declare(variable).unwrap();
     let input = Op::Input { name: "x".into(), ty: TensorType::fixed(dtype, &[]) };
     let x = graph.add(input, &[], Default::default()).unwrap().into();
@@ -428,11 +437,13 @@ impl World {
             Command::Enter(NewEpoch { workspace, epoch, shards }) => {
                 let agent = &mut self.agents[machine];
                 let is_wanted = |id: &ShardId, versions: &mut BTreeSet<Version>| {
-                    shards.iter().any(|(_, shard, version)| shard == id && versions.contains(version))
+                    shards.iter().any(|(_, charge)| charge.shard == *id && versions.contains(&charge.version))
                 };
                 agent.versions.retain(is_wanted);
-                let missing =
-                    shards.iter().map(|shard| shard.1).filter(|id| !agent.versions.contains_key(id));
+                let missing = shards
+                    .iter()
+                    .map(|(_, charge)| charge.shard)
+                    .filter(|id| !agent.versions.contains_key(id));
                 let (incarnation, missing) = (Incarnation(agent.life), missing.collect());
                 self.queue_report(machine, Report::Entered(workspace, epoch));
                 self.queue_report(

@@ -26,7 +26,7 @@ pub(super) use self::faults::Fault;
 use self::faults::{Doubt, Witnesses};
 use self::monitoring::{Meter, Tracing};
 use self::plans::{Plans, Uploads};
-use self::shards::{Copies, Moves, Shards, Streams, Successors};
+use self::shards::{Copies, Heat, Moves, Shards, Streams, Successors};
 use self::snapshots::{Errands, Publisher, Reads, Save};
 use self::steps::{Keys, Order, Session};
 use super::context::Context;
@@ -52,6 +52,7 @@ pub(super) struct Workspace {
     copies: Copies,
     streams: Streams,
     moves: Moves,
+    heat: Heat,
     errands: Errands,
     reads: Reads,
     /// Only the first is being written.
@@ -84,6 +85,7 @@ impl Workspace {
             copies: Copies::default(),
             streams: Streams::default(),
             moves: Moves::default(),
+            heat: Heat::default(),
             errands: Errands::default(),
             reads: Reads::default(),
             saves: VecDeque::new(),
@@ -103,6 +105,7 @@ impl Workspace {
         self.weigh_doubt(cx);
         self.end_broken_epoch(cx);
         self.drop_failed_streams(cx);
+        self.apply_remedies(cx);
         self.review_copies(cx);
         self.load_shards(cx);
         self.advance_compiles(cx);

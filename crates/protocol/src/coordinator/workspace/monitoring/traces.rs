@@ -130,7 +130,10 @@ impl Workspace {
             trace.timelines.sort_by_key(|(_, timeline)| (timeline.place.machine(), timeline.place));
             match purpose {
                 Purpose::Request(caller) => cx.out.reply(caller, Ok(Reply::Traced(Box::new(trace)))),
-                Purpose::Review(step, plan, _) => self.review(cx, step, plan, trace),
+                Purpose::Review(step, plan, _) => {
+                    self.look_for_heat(cx, &trace);
+                    self.review(cx, step, plan, trace);
+                }
             }
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use stepwise_graph::{Initializer, Variable};
+use stepwise_graph::{Cuts, Initializer, Variable};
 use stepwise_tensor::Tensor;
 
 use super::compiled::{Compiled, Fingerprint};
@@ -76,8 +76,9 @@ impl Workspace {
         cx: &mut Context,
         compiled: &Compiled,
         index: usize,
+        cuts: Cuts,
     ) -> Result<Declaration, Wait> {
-        let mut variable = compiled.step.graph.variables()[index].clone();
+        let mut variable = Variable { cuts, ..compiled.step.graph.variables()[index].clone() };
         // It names a node, which means nothing outside this step.
         variable.constraint.near = None;
         let first_value = match &variable.init {
@@ -108,7 +109,7 @@ impl Workspace {
             return Err(Wait::Trouble(failed_at, cx.store_trouble()));
         }
         if upload.writing.is_none() {
-            let sharding = variable.sharding();
+            let sharding = variable.sharding().uncut();
             let shard_end = sharding.range(sharding.shard_of(start)).end;
             let rows = start..shard_end.min(start + (PART_BYTES / value.row_bytes()).max(1));
             // The fingerprint covers the value, so whoever else writes this name writes the same bytes.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use stepwise_graph::Sharding;
 use stepwise_planner::{Homes, MachineId, MachinePlan, Place, Plan, TaskId};
 
 use super::compiled::{Compiled, Fingerprint};
@@ -53,6 +54,7 @@ pub struct PlanEntry {
 pub struct Layout {
     pub plan: Plan,
     pub variables: Vec<VariableId>,
+    pub shardings: Vec<Sharding>,
     pub homes: Vec<Homes>,
     /// How far the cluster had grown.
     pub growth: u64,
@@ -113,9 +115,12 @@ impl Layout {
     }
 
     fn matches(&self, book: &Book) -> bool {
-        let mut variables = self.variables.iter().zip(self.homes.iter().zip(&self.plan.standbys));
-        variables.all(|(id, held)| {
-            book.catalog.get(id).is_some_and(|entry| (&entry.homes, &entry.standbys) == held)
+        let mut variables =
+            self.variables.iter().zip(&self.shardings).zip(self.homes.iter().zip(&self.plan.standbys));
+        variables.all(|((id, sharding), held)| {
+            book.catalog
+                .get(id)
+                .is_some_and(|entry| (&entry.homes, &entry.standbys) == held && entry.sharding() == *sharding)
         })
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stepwise_graph::{Step, TaskKind};
+use stepwise_graph::{Cuts, Sharding, Step, TaskKind, Variable};
 use stepwise_planner::{Forecast, Homes, Plan, Standbys, TaskId};
 
 use super::compiled::{Compiled, Fingerprint};
@@ -26,7 +26,7 @@ const REFUSAL_STANDS: Duration = Duration::from_secs(1);
 const SETTLING: Duration = Duration::from_secs(1);
 
 /// Each of a step's variables that exists.
-type Bindings = Vec<Option<(VariableId, Homes, Standbys)>>;
+type Bindings = Vec<Option<(VariableId, Homes, Standbys, Sharding)>>;
 
 /// What the planner is working on.
 #[derive(Debug)]
@@ -98,9 +98,11 @@ impl Workspace {
         }
         let book = cx.book(self.id);
         let id_of = |name| book.variable(name).expect("it was bound or created").0;
-        let variables =
+        let variables: Vec<_> =
             compiled.step.graph.variables().iter().map(|variable| id_of(&variable.name)).collect();
-        self.adopt(compiled.fingerprint, Layout { plan, variables, homes, growth }, incumbent.is_some());
+        let shardings = variables.iter().map(|id| book.catalog[id].sharding()).collect();
+        let layout = Layout { plan, variables, shardings, homes, growth };
+        self.adopt(compiled.fingerprint, layout, incumbent.is_some());
     }
 
     /// Creates a step's new variables where its plan has them. False if there is no longer room for them.
@@ -159,7 +161,9 @@ impl Workspace {
             await_parameter_tasks(cx)?;
         }
         let new = (0..).zip(&bindings).filter(|(_, bound)| bound.is_none());
-        let declarations: Vec<_> = new.map(|(index, _)| self.declare(cx, &compiled, index)).collect();
+        let cuts = cuts(compiled.step.graph.variables(), &bindings);
+        let declarations: Vec<_> =
+            new.map(|(index, _)| self.declare(cx, &compiled, index, cuts[index].clone())).collect();
         let declarations: Vec<_> = declarations.into_iter().collect::<Result<_, _>>()?;
         cx.check_quota(self.id, &declarations).map_err(|error| Wait::Hopeless(Error::Placement(error)))?;
         self.plans.uninstall_retired(cx);
@@ -172,6 +176,7 @@ impl Workspace {
             costs: entry.tuning.costs(cx),
             incumbent: entry.layout.as_ref().filter(|_| must_gain).map(|layout| layout.plan.model.clone()),
             step: compiled.step.clone(),
+            cuts,
             placer: compiled.placer,
             homes: bindings.iter().map(|bound| bound.as_ref().map(|it| it.1.clone())).collect(),
             standbys: bindings
@@ -203,7 +208,9 @@ impl Workspace {
         }))?;
         Ok(found
             .into_iter()
-            .map(|found| found.map(|(id, entry)| (*id, entry.homes.clone(), entry.standbys.clone())))
+            .map(|found| {
+                found.map(|(id, entry)| (*id, entry.homes.clone(), entry.standbys.clone(), entry.sharding()))
+            })
             .collect())
     }
 
@@ -264,6 +271,18 @@ impl Refusal {
             Err(Wait::Hopeless(Error::Placement(self.why.error.clone())))
         }
     }
+}
+
+/// The cuts of each of a step's variables. A new one takes those of one like it, so that an optimizer's state can lie
+/// beside its table.
+fn cuts(variables: &[Variable], bindings: &Bindings) -> Vec<Cuts> {
+    let cut = bindings.iter().flatten().map(|bound| &bound.3).filter(|sharding| !sharding.cuts().is_empty());
+    let cut: BTreeMap<_, _> = cut.map(|sharding| (sharding.uncut(), sharding)).collect();
+    let cuts = |(variable, bound): (&Variable, &Option<(_, _, _, Sharding)>)| {
+        let like = bound.as_ref().map(|bound| &bound.3).or(cut.get(&variable.sharding().uncut()).copied());
+        like.map(Sharding::cuts).cloned().unwrap_or_default()
+    };
+    variables.iter().zip(bindings).map(cuts).collect()
 }
 
 /// With no parameter task up, new shards would go to compute tasks, and stay there. So that happens only in a

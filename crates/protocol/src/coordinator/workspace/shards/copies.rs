@@ -9,13 +9,13 @@ use std::time::Duration;
 use stepwise_graph::TaskKind;
 use stepwise_planner::{Cluster, MachineId, TaskId, Vacancy, place_copies, standby_beside};
 
-use crate::ShardId;
 use crate::coordinator::context::Context;
 use crate::coordinator::members::Outage;
 use crate::coordinator::workspace::Workspace;
 use crate::ledger::catalog::Entry;
 use crate::ledger::change::Edit;
 use crate::ledger::workspace::Book;
+use crate::{ShardId, VariableId};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
 /// How long a machine may be out of touch before its copies are dead, if there are others.
@@ -37,6 +37,11 @@ pub struct Copies {
 impl Copies {
     pub fn are_settled(&self) -> bool {
         self.unsettled_since.is_none()
+    }
+
+    /// Forgets what it knew by the numbers of a variable's shards.
+    pub(super) fn renumber(&mut self, variable: VariableId) {
+        self.displaced.retain(|shard| shard.variable != variable);
     }
 }
 
@@ -128,7 +133,8 @@ impl Workspace {
         };
         // The old home is the first to go, after those that are being drained.
         let mut others: Vec<_> = holders.iter().copied().filter(|&task| task != home).collect();
-        others.sort_by_key(|&task| (cx.is_draining(task.machine), task == holders[0]));
+        let chosen = self.moves.standbys.get(&shard).copied();
+        others.sort_by_key(|&task| (cx.is_draining(task.machine), Some(task) != chosen, task == holders[0]));
         let mut kept = vec![home];
         if self.pins().any(|pin| pin < self.streams.sealed_at) {
             // A save or a read may need a version that only the older copies have.
@@ -147,7 +153,8 @@ impl Workspace {
         let book = cx.book(self.id);
         let (mut streams, mut short) = (Vec::new(), Vec::new());
         for (shard, entry) in shards(book) {
-            let destination = self.moves.destinations.get(&shard).copied();
+            let destination =
+                self.moves.destinations.get(&shard).or(self.moves.standbys.get(&shard)).copied();
             let destination =
                 destination.filter(|&task| entry.holders(shard.index).all(|holder| holder != task));
             let is_short = lasting_copies(cx, entry, shard.index) < entry.copies as usize;

@@ -1,6 +1,6 @@
 //! Chooses the holders of variables that are to have other numbers of shards.
 
-use stepwise_graph::Variable;
+use stepwise_graph::{Cuts, Variable};
 use stepwise_planner::{Cluster, Task, TaskId, place_copies, place_shards};
 
 use super::copies::vacancy;
@@ -17,15 +17,16 @@ pub(super) enum OldShards {
     Dropped,
 }
 
-/// The variables whose counts differ from those asked for, declared as they are to be.
+/// The variables that are not divided evenly into the counts asked for, declared as they are to be.
 pub(super) fn changes(book: &Book, counts: &[(String, u32)]) -> Result<Vec<(VariableId, Variable)>, Error> {
     let mut changed = Vec::new();
     for (name, shards) in counts {
         let (id, entry) =
             book.variable(name).ok_or_else(|| Error::Invalid(format!("there is no variable '{name}'")))?;
-        let variable = Variable { shards: *shards, ..entry.declaration.variable.clone() };
+        let variable =
+            Variable { shards: *shards, cuts: Cuts::default(), ..entry.declaration.variable.clone() };
         variable.check().map_err(Error::Graph)?;
-        if *shards != entry.declaration.variable.shards && changed.iter().all(|(other, _)| *other != id) {
+        if variable.sharding() != entry.sharding() && changed.iter().all(|(other, _)| *other != id) {
             changed.push((id, variable));
         }
     }

@@ -12,6 +12,7 @@ use crate::coordinator::context::Context;
 use crate::coordinator::outbox::Caller;
 use crate::coordinator::wait::{Patience, Wait};
 use crate::coordinator::workspace::Workspace;
+use crate::ledger::catalog::Entry;
 use crate::ledger::workspace::Book;
 
 const MOVES_WAITING: usize = 1024;
@@ -20,6 +21,8 @@ const MOVES_WAITING: usize = 1024;
 pub struct Moves {
     /// The task that is to become each shard's home. A new leader knows none, and is asked again.
     pub destinations: BTreeMap<ShardId, TaskId>,
+    /// The task that is to become each shard's standby. A move of its home cancels that.
+    pub standbys: BTreeMap<ShardId, TaskId>,
     waiting: Vec<Waiting>,
 }
 
@@ -31,6 +34,10 @@ struct Waiting {
 }
 
 impl Moves {
+    pub fn is_empty(&self) -> bool {
+        self.destinations.is_empty() && self.standbys.is_empty() && self.waiting.is_empty()
+    }
+
     pub fn callers(&self) -> impl Iterator<Item = Caller> {
         self.waiting.iter().map(|waiting| waiting.caller)
     }
@@ -80,6 +87,15 @@ impl Workspace {
                 catalog.get(&shard.variable).and_then(|entry| entry.homes.get(shard.index as usize).copied());
             home.is_some_and(|home| home != *task && !cx.members.is_cut(home.machine, task.machine))
                 && cx.can_host(*task)
+        });
+        self.moves.standbys.retain(|shard, task| {
+            let entry =
+                catalog.get(&shard.variable).filter(|entry| (shard.index as usize) < entry.homes.len());
+            let is_due = |entry: &Entry| {
+                entry.homes[shard.index as usize].machine != task.machine
+                    && entry.standbys[shard.index as usize] != [*task]
+            };
+            entry.is_some_and(is_due) && cx.can_host(*task) && !self.moves.destinations.contains_key(shard)
         });
     }
 

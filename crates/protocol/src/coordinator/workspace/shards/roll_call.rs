@@ -3,7 +3,7 @@
 use stepwise_planner::{MachineId, TaskId};
 
 use super::states::State;
-use crate::control::{Command, NewEpoch};
+use crate::control::{Charge, Command, NewEpoch};
 use crate::coordinator::context::Context;
 use crate::coordinator::workspace::Workspace;
 use crate::{Epoch, ShardId};
@@ -23,7 +23,10 @@ impl Workspace {
         let mut shards = Vec::new();
         for (&variable, entry) in &state.book.catalog {
             let here = entry.holdings().filter(|(_, home)| home.machine == machine);
-            shards.extend(here.map(|(index, home)| (home.index, ShardId { variable, index }, entry.version)));
+            let (sharding, version) = (entry.sharding(), entry.version);
+            let charge =
+                |index| Charge { shard: ShardId { variable, index }, rows: sharding.range(index), version };
+            shards.extend(here.map(|(index, home)| (home.index, charge(index))));
         }
         if !shards.is_empty() {
             self.shards.holders.insert(machine);

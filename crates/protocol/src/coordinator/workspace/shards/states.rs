@@ -9,7 +9,7 @@ use crate::control::ChoreError;
 use crate::coordinator::context::Context;
 use crate::coordinator::workspace::faults::Fault;
 use crate::ledger::workspace::Book;
-use crate::{ChoreId, ShardId, Version};
+use crate::{ChoreId, ShardId, VariableId, Version};
 
 /// One copy of a shard.
 pub(super) type Holding = (ShardId, TaskId);
@@ -104,6 +104,17 @@ impl Shards {
     /// Whether every task that can be reached has answered this epoch's roll call.
     pub fn has_heard_all(&self, cx: &Context) -> bool {
         self.states.iter().all(|((_, task), state)| *state != State::Unknown || cx.outage(*task).is_some())
+    }
+
+    /// Whether every copy has been vouched for, and can still be reached.
+    pub fn are_all_held(&self, cx: &Context) -> bool {
+        self.states.iter().all(|((_, task), state)| *state == State::Held && cx.outage(*task).is_none())
+    }
+
+    /// Forgets what it knew by the numbers of a variable's shards. The next epoch asks again.
+    pub(super) fn renumber(&mut self, variable: VariableId) {
+        self.states.retain(|(shard, _), _| shard.variable != variable);
+        self.made_at.retain(|(shard, _), _| shard.variable != variable);
     }
 
     /// Forgets all that was known of the shards, whose versions have changed.

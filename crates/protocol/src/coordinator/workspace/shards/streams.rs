@@ -63,6 +63,10 @@ impl Streams {
         !self.hold_steps() && now >= self.retry_at
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.phase == Phase::Idle
+    }
+
     pub fn has(&self, shard: ShardId) -> bool {
         self.open.contains_key(&shard)
     }
@@ -166,6 +170,7 @@ impl Workspace {
             if let Some(ChoreError::Invalid(why)) = stream.failure {
                 tracing::warn!(task = cx.task_name(stream.to), why, "a task cannot take a copy");
                 self.moves.destinations.remove(&shard);
+                self.moves.standbys.remove(&shard);
             }
         }
     }

@@ -68,10 +68,19 @@ impl Reads {
 impl Workspace {
     pub fn variables(&self, cx: &Context) -> Vec<VariableInfo> {
         let describe = |entry: &Entry| {
-            let Variable { name, dtype, shape, .. } = &entry.declaration.variable;
+            let Variable { name, dtype, shape, shards, .. } = &entry.declaration.variable;
             let names = |tasks: &Vec<_>| tasks.iter().map(|&task| cx.task_name(task).to_owned()).collect();
             let (homes, standbys) = (names(&entry.homes), entry.standbys.iter().map(names).collect());
-            VariableInfo { name: name.clone(), dtype: *dtype, shape: shape.clone(), homes, standbys }
+            let first_rows = entry.shards().map(|(shard, _)| entry.sharding().range(shard).start).collect();
+            VariableInfo {
+                name: name.clone(),
+                dtype: *dtype,
+                shape: shape.clone(),
+                shards: *shards,
+                first_rows,
+                homes,
+                standbys,
+            }
         };
         cx.book(self.id).catalog.values().map(describe).collect()
     }

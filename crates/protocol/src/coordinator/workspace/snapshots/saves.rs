@@ -143,10 +143,13 @@ fn chains(book: &Book, variable: VariableId) -> &[Chain] {
     book.base().and_then(|base| base.variables.get(&variable)).map_or(&[], |saved| &saved.chains)
 }
 
-/// A shard's own chain. It has none if the variable has been resharded since they were written.
+/// A shard's own chain. It has none if its rows were divided in another way when they were written.
 fn parent(book: &Book, shard: ShardId) -> Option<&Chain> {
-    let chains = chains(book, shard.variable);
-    chains.get(shard.index as usize).filter(|_| chains.len() == book.catalog[&shard.variable].homes.len())
+    let (chains, rows) =
+        (chains(book, shard.variable), book.catalog[&shard.variable].sharding().range(shard.index));
+    chains
+        .get(chains.partition_point(|chain| chain.rows().start < rows.start))
+        .filter(|chain| chain.rows() == rows)
 }
 
 /// A shard that has not changed writes nothing, but must be loaded: its old parts were sound then.

@@ -1,0 +1,96 @@
+//! Makes the shards that a new epoch names from the rows that a task holds.
+//!
+//! Rule: a version names one value of the whole variable, so rows at that version are right however they were
+//! divided. No order to cut or join is needed, and a task may have missed any number of them.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use stepwise_protocol::control::Charge;
+use stepwise_protocol::shard::Shard;
+use stepwise_protocol::{VariableId, WorkspaceId};
+use stepwise_tensor::{Result, Tensor};
+
+use crate::executor::Shards;
+
+/// Leaves the workspace with those of `charges` that can be made, at their versions, and nothing else.
+pub(super) fn take_up(workspace: WorkspaceId, charges: &[Charge], shards: &mut Shards) {
+    let mut variables = BTreeMap::<VariableId, (Vec<&Charge>, Vec<Shard>)>::new();
+    charges.iter().for_each(|charge| variables.entry(charge.shard.variable).or_default().0.push(charge));
+    for ((_, id), mut shard) in shards.extract_if(.., |(owner, _), _| *owner == workspace) {
+        if let Some((charges, held)) = variables.get_mut(&id.variable)
+            && shard.rewind(charges[0].version)
+        {
+            held.push(shard);
+        }
+    }
+    for (charges, held) in variables.into_values() {
+        let mut held = by_first_row(held);
+        let mut others = Vec::new();
+        for charge in charges {
+            match held
+                .extract_if(charge.rows.start..=charge.rows.start, |_, it| it.rows() == charge.rows)
+                .next()
+            {
+                Some((_, shard)) => drop(shards.insert((workspace, charge.shard), shard)),
+                None => others.push(charge),
+            }
+        }
+        let mut scraps = Scraps::of(held.into_values(), &others);
+        for Charge { shard, rows, version } in others {
+            if let Some(Ok(value)) = scraps.take(rows) {
+                shards.insert((workspace, *shard), Shard::new(rows.start, value, *version));
+            }
+        }
+    }
+}
+
+fn by_first_row(shards: Vec<Shard>) -> BTreeMap<usize, Shard> {
+    shards.into_iter().map(|shard| (shard.rows().start, shard)).collect()
+}
+
+/// Runs of one variable's rows, by their first. None crosses the edge of a shard that is wanted.
+struct Scraps(BTreeMap<usize, Tensor>);
+
+impl Scraps {
+    fn of(shards: impl Iterator<Item = Shard>, wanted: &[&Charge]) -> Self {
+        let mut scraps = BTreeMap::new();
+        for shard in shards.filter(|_| !wanted.is_empty()) {
+            let rows = shard.rows();
+            let edges = wanted.iter().flat_map(|charge| [charge.rows.start, charge.rows.end]);
+            let mut edges: Vec<_> =
+                edges.filter(|edge| rows.contains(edge)).chain([rows.start, rows.end]).collect();
+            edges.sort_unstable();
+            edges.dedup();
+            let lengths: Vec<_> = edges.windows(2).map(|pair| pair[1] - pair[0]).collect();
+            let portions = match lengths.len() {
+                0 | 1 => vec![shard.into_value()],
+                // What cannot be had is reported missing, like any other loss.
+                _ => shard.into_value().into_portions(&lengths).unwrap_or_default(),
+            };
+            scraps.extend(edges.into_iter().zip(portions));
+        }
+        Self(scraps)
+    }
+
+    /// `None` unless all the rows are here.
+    fn take(&mut self, rows: &Range<usize>) -> Option<Result<Tensor>> {
+        let (mut runs, mut end) = (Vec::new(), rows.start);
+        while end < rows.end {
+            let run = self.0.remove(&end)?;
+            end += run.rows();
+            runs.push(run);
+        }
+        if runs.len() > 1 { Some(join(runs, rows.len())) } else { runs.pop().map(Ok) }
+    }
+}
+
+/// Each run is let go as soon as it is copied, so this takes little more memory than they did.
+fn join(runs: Vec<Tensor>, rows: usize) -> Result<Tensor> {
+    let mut joined = Tensor::private(runs[0].dtype(), &[&[rows], runs[0].row_shape()].concat())?;
+    let mut rest = joined.bytes_mut();
+    for run in runs {
+        rest.split_off_mut(..run.bytes().len()).expect("they add up").copy_from_slice(run.bytes());
+    }
+    Ok(joined)
+}
