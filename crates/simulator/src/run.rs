@@ -27,6 +27,8 @@ pub struct Outcome {
     pub rollbacks: u64,
     /// The reshards that succeeded.
     pub reshards: u64,
+    /// The times that hot shards were cut.
+    pub cuts: u64,
     /// The longest that a call waited for its outcome.
     pub longest_wait: Duration,
     /// The time that passed in the simulation.
@@ -51,6 +53,7 @@ pub fn run(seed: u64, traced: bool) -> Outcome {
         faults: nemesis.struck.len() as u64,
         rollbacks: checks::count_rollbacks(&history),
         reshards: checks::count_reshards(&history),
+        cuts: world.env.log.cuts,
         longest_wait: waits.max().unwrap_or_default(),
         simulated: world.env.now(),
         violation,

@@ -23,6 +23,8 @@ pub const FIRST_SEED_WITH_SLEEPERS: u64 = 3_000_000_000;
 pub const FIRST_SEED_WITH_SLOW_STEPS: u64 = 4_000_000_000;
 /// From here on, variables are resharded.
 pub const FIRST_SEED_WITH_RESHARDS: u64 = 10_000_000_000;
+/// From here on, ids crowd into a few rows, and the leader cuts and moves shards for that.
+pub const FIRST_SEED_WITH_HEAT: u64 = 20_000_000_000;
 /// With copies, this many machines are never drained or destroyed, so that there is somewhere to put them.
 pub const STEADFAST_MACHINES: usize = 2;
 
@@ -79,6 +81,9 @@ pub struct Pace {
 
 impl Scenario {
     pub fn draw(seed: u64, random: &mut Random) -> Self {
+        if seed >= FIRST_SEED_WITH_HEAT {
+            return Self::draw_with_heat(random);
+        }
         if seed >= FIRST_SEED_WITH_RESHARDS {
             return Self::draw_with_reshards(random);
         }
@@ -111,6 +116,28 @@ impl Scenario {
         if copies == Copies::Enough {
             scenario.faults = SURVIVABLE.iter().copied().filter(|_| random.chance(0.5)).collect();
         }
+        scenario
+    }
+
+    /// Adds a hot spot to one of the other kinds.
+    fn draw_with_heat(random: &mut Random) -> Self {
+        let (copied, reshards) = (FIRST_SEED_WITH_COPIES, FIRST_SEED_WITH_RESHARDS);
+        let kind = random.one_of([
+            0,
+            copied,
+            copied,
+            FIRST_SEED_WITH_OLD_DISKS,
+            FIRST_SEED_WITH_SLOW_STEPS,
+            reshards,
+        ]);
+        let suits = |it: &Self| it.machines.len() >= 2 && it.workspaces[0].can_heat();
+        let mut scenario =
+            std::iter::repeat_with(|| Self::draw(kind, random)).find(suits).expect("there is no end");
+        scenario.workspaces[0].hot_spell.set(Some(random.one_of([6, 15, 1000])));
+        (scenario.settings.least_hot_bytes, scenario.settings.spell_steps) = (1, 1);
+        // Shards are cut only after two reviews, and joined only after many.
+        let haste = random.one_of([2, 4, 8]);
+        scenario.clients.iter_mut().for_each(|client| client.train_faster(haste));
         scenario
     }
 

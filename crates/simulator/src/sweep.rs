@@ -20,6 +20,8 @@ pub struct Summary {
     pub rollbacks: u64,
     /// The reshards that succeeded.
     pub reshards: u64,
+    /// The times that hot shards were cut.
+    pub cuts: u64,
     /// The longest that any call waited for its outcome.
     pub longest_wait: Duration,
     /// The time that passed in all the simulations.
@@ -36,6 +38,7 @@ impl Summary {
         self.faults += outcome.faults;
         self.rollbacks += outcome.rollbacks;
         self.reshards += outcome.reshards;
+        self.cuts += outcome.cuts;
         self.longest_wait = self.longest_wait.max(outcome.longest_wait);
         self.simulated += outcome.simulated;
         self.violations.extend(outcome.violation.map(|violation| (seed, violation)));

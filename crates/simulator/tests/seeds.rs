@@ -1,8 +1,8 @@
 //! A short run of the simulator. `stepwise simulate` makes long ones.
 
 use stepwise_simulator::{
-    FIRST_SEED_WITH_COPIES, FIRST_SEED_WITH_OLD_DISKS, FIRST_SEED_WITH_RESHARDS, FIRST_SEED_WITH_SLEEPERS,
-    FIRST_SEED_WITH_SLOW_STEPS, replay, sweep,
+    FIRST_SEED_WITH_COPIES, FIRST_SEED_WITH_HEAT, FIRST_SEED_WITH_OLD_DISKS, FIRST_SEED_WITH_RESHARDS,
+    FIRST_SEED_WITH_SLEEPERS, FIRST_SEED_WITH_SLOW_STEPS, replay, sweep,
 };
 
 #[test]
@@ -51,6 +51,14 @@ fn the_promises_hold_when_variables_are_resharded() {
     let summary = sweep((FIRST_SEED_WITH_RESHARDS..).take(150), threads, |_| {});
     assert_eq!(summary.violations.first_key_value(), None, "see `stepwise simulate --trace SEED`");
     assert!(summary.steps > 2_000 && summary.faults > 300 && summary.reshards > 500, "{summary:?}");
+}
+
+#[test]
+fn the_promises_hold_when_hot_shards_are_cut() {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    let summary = sweep((FIRST_SEED_WITH_HEAT..).take(100), threads, |_| {});
+    assert_eq!(summary.violations.first_key_value(), None, "see `stepwise simulate --trace SEED`");
+    assert!(summary.steps > 5_000 && summary.faults > 200 && summary.cuts > 100, "{summary:?}");
 }
 
 #[test]

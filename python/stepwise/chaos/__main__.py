@@ -23,7 +23,7 @@ from stepwise.chaos.faults import FAULTS, MOVES, ON_NO_MACHINE, ON_ONE_MACHINE
 from stepwise.chaos.load import Load
 from stepwise.chaos.network import enter_private_network, open_network
 from stepwise.chaos.storms import Storms
-from stepwise.chaos.workload import Shape
+from stepwise.chaos.workload import HOT_WIDTH, Shape
 
 EXAMPLES = """examples:
   stepwise chaos --seed 7 --seconds 120
@@ -62,6 +62,7 @@ def parser() -> argparse.ArgumentParser:
     add = parser.add_argument
     add("--copies", type=int, choices=[1, 2], help="of each shard; with either, shards are also moved about")
     add("--survivable", action="store_true", help="2 copies, one machine harmed at a time, and no step lost")
+    add("--hot", action="store_true", help="train on wide rows of one shard, so that it is cut and spread")
     parser.add_argument("--only", type=lambda text: text.split(","), metavar="FAULTS", help="use just these")
     parser.add_argument("--connect", metavar="ADDRESSES", help="load a running cluster, and inject no faults")
     parser.add_argument("--record", type=Path, metavar="FOLDER", help="keep the records and logs here")
@@ -99,8 +100,9 @@ def shapes(options: argparse.Namespace) -> list[Shape]:
         Shape(
             -(-options.parameter_tasks // 2**index),
             -(-options.compute_tasks // 3**index),
-            options.width,
+            max(options.width, HOT_WIDTH) if options.hot else options.width,
             options.copies or 1,
+            options.hot,
         )
         for index in range(options.workspaces)
     ]

@@ -16,6 +16,10 @@ import stepwise as sw
 
 ROWS_A_SHARD = 8
 IDS_A_REPLICA = 2
+HOT_WIDTH = 20_000
+"""Rows this wide are enough work for the leader to spread them."""
+HOT_REQUESTS = 400
+"""A client's hot spot moves on to the next shard after this many."""
 KINDS = ("train",) * 8 + ("move",) * 8 + ("peek",) * 2 + ("false check", "bad row")
 READABLE = ("table", "stamps", "accounts")
 
@@ -29,6 +33,8 @@ class Shape:
     width: int = 4
     """The floats in a row of the table. Wide rows fill links and shared memory."""
     copies: int = 1
+    hot: bool = False
+    """Whether training keeps to one shard at a time."""
 
     @property
     def rows(self) -> int:
@@ -106,6 +112,8 @@ class Workload:
         ids = dice.integers(self._shape.rows, size=self._shape.replicas * IDS_A_REPLICA)
         if kind == "peek":
             return self._peek, {"ids": ids}
+        if self._shape.hot:
+            ids = ids % ROWS_A_SHARD + split_key(key)[1] // HOT_REQUESTS % self._shape.shards * ROWS_A_SHARD
         if kind == "bad row":
             ids[dice.integers(len(ids))] = self._shape.rows
         labels = dice.integers(2, size=len(ids)).astype("float32")

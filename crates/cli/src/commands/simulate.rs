@@ -9,7 +9,8 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use serde_json::json;
 use stepwise_simulator::{
-    FIRST_SEED_WITH_COPIES, FIRST_SEED_WITH_RESHARDS, FIRST_SEED_WITH_SLOW_STEPS, Summary, replay, sweep,
+    FIRST_SEED_WITH_COPIES, FIRST_SEED_WITH_HEAT, FIRST_SEED_WITH_RESHARDS, FIRST_SEED_WITH_SLOW_STEPS,
+    Summary, replay, sweep,
 };
 
 /// How many of the seeds that break each promise are described.
@@ -33,6 +34,9 @@ pub struct Simulate {
     /// Only seeds in which variables are resharded, at times with a store that spoils what it is given
     #[arg(long, conflicts_with_all = ["copies", "slow_steps"])]
     reshards: bool,
+    /// Only seeds with a hot spot, for which the leader cuts, moves and joins shards
+    #[arg(long, conflicts_with_all = ["copies", "slow_steps", "reshards"])]
+    hot: bool,
     /// Run only this seed, and print everything that happens in it
     #[arg(long, value_name = "SEED", conflicts_with_all = ["seeds", "first_seed"])]
     trace: Option<u64>,
@@ -53,12 +57,12 @@ impl Simulate {
         };
         let seconds = began.elapsed().as_secs_f64();
         describe_violations(&summary);
-        let Summary { seeds, steps, faults, rollbacks, reshards, longest_wait, simulated, violations } =
+        let Summary { seeds, steps, faults, rollbacks, reshards, cuts, longest_wait, simulated, violations } =
             &summary;
         let (hours, failed) = (simulated.as_secs_f64() / 3600.0, violations.len());
         println!(
             "{seeds} seeds and {hours:.1} simulated hours in {seconds:.1} s: {steps} steps, {faults} faults, \
-             {rollbacks} rollbacks, {reshards} reshards, longest wait {longest_wait:.1?}, {failed} violations"
+             {rollbacks} rollbacks, {reshards} reshards, {cuts} cuts, longest wait {longest_wait:.1?}, {failed} violations"
         );
         if self.json {
             let report = json!({
@@ -78,10 +82,16 @@ impl Simulate {
         let is_watched = std::io::stderr().is_terminal();
         let seed = |count: u64| {
             let only = self.copies.map(|copies| copies as usize - 1).or(self.slow_steps.then_some(2));
-            let only = only.or(self.reshards.then_some(3));
+            let only = only.or(self.reshards.then_some(3)).or(self.hot.then_some(4));
             let (nth, family) = only.map_or((count / 3, count as usize % 3), |family| (count, family));
             self.first_seed.saturating_add(nth).saturating_add(
-                [0, FIRST_SEED_WITH_COPIES, FIRST_SEED_WITH_SLOW_STEPS, FIRST_SEED_WITH_RESHARDS][family],
+                [
+                    0,
+                    FIRST_SEED_WITH_COPIES,
+                    FIRST_SEED_WITH_SLOW_STEPS,
+                    FIRST_SEED_WITH_RESHARDS,
+                    FIRST_SEED_WITH_HEAT,
+                ][family],
             )
         };
         sweep((0..self.seeds).map(seed), threads, |so_far| {

@@ -135,6 +135,12 @@ impl Ledger {
         })
     }
 
+    /// How many cuts all the variables have.
+    pub fn cuts(&self) -> usize {
+        let entries = self.workspaces.values().flat_map(|state| state.book.catalog.values());
+        entries.map(|entry| entry.declaration.variable.cuts.len()).sum()
+    }
+
     /// Applies the log's next record. One that was not written against this very state changes nothing.
     pub fn apply(&mut self, record: &Record) -> Applied {
         let accepted = record.follows == self.tip;

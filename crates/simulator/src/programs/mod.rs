@@ -10,6 +10,8 @@ mod scribble;
 mod tally;
 mod towers;
 
+use std::cell::Cell;
+
 use stepwise_graph::{Initializer, Origin, Step, Variable};
 use stepwise_planner::Placer;
 use stepwise_protocol::client::VariableInfo;
@@ -26,6 +28,9 @@ const PROGRAMS: [Build; 6] =
 
 /// The length of a row.
 const WIDTH: usize = 2;
+
+/// The length of a hot spot.
+const HOT_ROWS: usize = 8;
 
 /// A variable that nothing reads, so that dropping it changes no result.
 pub const SCRATCH: &str = "scratch";
@@ -56,6 +61,8 @@ pub struct Workspace {
     lethal_feeds: f64,
     /// Whether each run keeps to one program, so that some go on while others wait for a shard.
     pub runs_specialize: bool,
+    /// If ids crowd into a few rows, for how many of a run's steps those stay the same.
+    pub hot_spell: Cell<Option<usize>>,
     seed: u64,
 }
 
@@ -129,6 +136,7 @@ impl Workspace {
             bad_feeds: random.one_of([0.0, 0.02, 0.1]),
             lethal_feeds: random.one_of([0.0, 0.0, 0.03]),
             runs_specialize: random.chance(0.4),
+            hot_spell: Cell::new(None),
             seed: random.bits(),
         }
     }
@@ -162,6 +170,17 @@ impl Workspace {
         build(Builder::new(&variables), &mut random).step
     }
 
+    /// Whether a program goes by ids to a variable that has shards to cut, and others to spread them over.
+    pub fn can_heat(&self) -> bool {
+        let is_divided = |name| self.variables.iter().any(|it| it.name == name && it.shards > 1);
+        let goes_by_ids = |(program, _): &(Program, _)| match program.name {
+            "ring" => is_divided("cells"),
+            "towers" => is_divided("table"),
+            _ => false,
+        };
+        self.rows > HOT_ROWS && self.programs.iter().any(goes_by_ids)
+    }
+
     pub fn work(&self, run: &str, index: usize) -> Work {
         let key = format!("{run}/{index}");
         let mix = |seed: u64, byte: u8| Random::new(seed ^ u64::from(byte)).bits();
@@ -171,6 +190,13 @@ impl Workspace {
         let Program { least_ids, is_fussy, .. } = self.programs[position].0;
         let mut ids: Vec<_> =
             (0..least_ids + random.within(0..=3)).map(|_| random.within(0..=self.rows - 1) as i64).collect();
+        if let Some(spell) = self.hot_spell.get() {
+            let first = Random::new(self.seed ^ (index / spell) as u64).within(0..=self.rows - HOT_ROWS);
+            ids.extend((0..4).map(|_| random.within(0..=self.rows - 1) as i64));
+            ids.iter_mut()
+                .filter(|_| random.chance(0.9))
+                .for_each(|id| *id = first as i64 + *id % HOT_ROWS as i64);
+        }
         let is_bad = random.chance(self.bad_feeds);
         if is_bad {
             ids.push(self.rows as i64);

@@ -76,6 +76,12 @@ impl Script {
         self.habits.in_flight = 1;
     }
 
+    pub fn train_faster(&mut self, factor: u32) {
+        if self.workload.name == WORKLOADS[0].name {
+            self.habits.rest /= factor;
+        }
+    }
+
     pub fn restores(&self) -> bool {
         self.workload.name == rewind::REWIND.name
     }

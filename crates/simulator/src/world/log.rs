@@ -38,6 +38,8 @@ pub struct Log {
     fallen: BTreeSet<Node>,
     /// What their disks held after each record, oldest first, if any fault will want that.
     images: Option<Vec<(Term, Ledger)>>,
+    /// How many records have cut shards.
+    pub cuts: u64,
 }
 
 impl Log {
@@ -55,6 +57,7 @@ impl Log {
             founding,
             fallen,
             images,
+            cuts: 0,
         }
     }
 
@@ -154,7 +157,9 @@ impl Env {
         self.with_quorum(reign, move |env, leader| {
             let record = env.log.proposed.pop_front().expect("there is one for each proposal");
             env.trace_at(leader.node, format_args!("commits {record:?}"));
+            let cuts_before = env.log.ledger.cuts();
             let applied = env.log.ledger.apply(&over_the_wire(&record));
+            env.log.cuts += u64::from(env.log.ledger.cuts() > cuts_before);
             env.take_image();
             env.tell(leader, Signal::Input(reign, Input::Applied(applied)));
         });
