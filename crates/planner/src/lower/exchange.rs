@@ -103,14 +103,7 @@ impl Lowering<'_> {
             return exchange.clone();
         }
         let mut holdings: BTreeMap<MachineId, Vec<u32>> = BTreeMap::new();
-        let mut relays: Vec<_> = homes.iter().map(|home| home.machine).collect();
-        relays.dedup();
-        let is_relayed = std::env::var("STEPWISE_HOT_DESIGN").is_ok_and(|design| design == "relays");
-        for (home, shard) in homes.iter().zip(0..) {
-            let relay = (is_relayed && sharding.is_offcut(shard))
-                .then(|| relays[1 + shard as usize % (relays.len() - 1)]);
-            holdings.entry(relay.unwrap_or(home.machine)).or_default().push(shard);
-        }
+        homes.iter().zip(0..).for_each(|(home, shard)| holdings.entry(home.machine).or_default().push(shard));
         let count = self.flow.bytes(ids) / self.flow.type_of(ids).dtype.size() as u64;
         let lane = |(index, ids)| Lane { index, first_replica: index as u32, ids, count };
         let replicas: Vec<Lane> = self.exchanged(ids).into_iter().enumerate().map(lane).collect();

@@ -72,14 +72,7 @@ impl Heat {
 
 impl Workspace {
     pub fn look_for_heat(&mut self, cx: &Context, trace: &Trace) {
-        let (book, mut least) = (cx.book(self.id), cx.settings.least_hot_bytes as f64);
-        match std::env::var("STEPWISE_HOT_DESIGN").as_deref() {
-            Ok("none") => return,
-            Ok("relays") if self.heat.treated_at.is_some() => return,
-            Ok("relays" | "coarser") => least *= 3.0,
-            Ok("coarsest") => least *= 5.6,
-            _ => {}
-        }
+        let (book, least) = (cx.book(self.id), cx.settings.least_hot_bytes as f64);
         self.heat.suspects.retain(|(variable, _)| book.catalog.contains_key(variable));
         let is_free = self.moves.is_empty() && self.heat.has_rested(cx, 1);
         let mut room = None;
@@ -122,8 +115,7 @@ impl Workspace {
                 cx.edit(self.id, Edit::Recut(variable, remedy.cuts.clone()));
                 is_recut = true;
             }
-            let is_relayed = std::env::var("STEPWISE_HOT_DESIGN").is_ok_and(|design| design == "relays");
-            for variable in variables.into_iter().filter(|_| !is_relayed) {
+            for variable in variables {
                 let of_variable = |(&index, &task): (&u32, &TaskId)| (ShardId { variable, index }, task);
                 self.moves.destinations.extend(remedy.homes.iter().map(of_variable));
                 if cx.book(self.id).catalog[&variable].copies > 1 {
