@@ -146,6 +146,8 @@ def storm_own_cluster(options: argparse.Namespace, folder: Path) -> None:
         )
         storms.run(options.seconds, options.faults)
         load.finish()
+        if options.hot:
+            say(f"hot shards were balanced {cluster.balancings()} times")
         for node, line in cluster.panics():
             recorder.write("death", node=node, message=line)
 

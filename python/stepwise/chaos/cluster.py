@@ -181,6 +181,11 @@ class Cluster:
             if (at := text.find("panicked at")) >= 0
         ]
 
+    def balancings(self) -> int:
+        """How often a leader has set out to cut, move or join the pieces of a hot shard."""
+        logs = (self._folder / "logs").iterdir()
+        return sum(log.read_text(errors="replace").count("balancing a variable") for log in logs)
+
     def close(self) -> None:
         for node in self.nodes:
             node.kill()

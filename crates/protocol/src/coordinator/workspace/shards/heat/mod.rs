@@ -35,6 +35,8 @@ const MOST_DOUBLINGS: u32 = 5;
 pub struct Heat {
     /// The tasks that were hot when last seen, by the first variable of a survey. One sighting may be one odd batch.
     suspects: BTreeSet<(VariableId, TaskId)>,
+    /// Whether the last look found a new one, so that the next should not wait.
+    pub wants_review: bool,
     /// Waiting for a moment when nothing else is being done to the shards.
     pending: Vec<Prescription>,
     treated_at: Option<Duration>,
@@ -54,6 +56,7 @@ impl Heat {
     fn confirms(&mut self, survey: &Survey, hot: &BTreeSet<TaskId>) -> bool {
         let first = survey.variables[0];
         let is_confirmed = hot.iter().any(|&task| self.suspects.contains(&(first, task)));
+        self.wants_review |= !hot.is_empty() && !is_confirmed;
         self.suspects.retain(|(variable, task)| *variable != first || !survey.seen.contains(task));
         self.suspects.extend(hot.iter().map(|&task| (first, task)));
         is_confirmed
@@ -74,20 +77,22 @@ impl Workspace {
     pub fn look_for_heat(&mut self, cx: &Context, trace: &Trace) {
         let (book, least) = (cx.book(self.id), cx.settings.least_hot_bytes as f64);
         self.heat.suspects.retain(|(variable, _)| book.catalog.contains_key(variable));
-        let is_free = self.moves.is_empty() && self.heat.has_rested(cx, 1);
+        self.heat.wants_review = false;
+        let is_rested = self.heat.has_rested(cx, 1);
         let mut room = None;
         let mut prescribed = BTreeSet::new();
         for survey in Survey::all(book, trace) {
             self.heat.pending.retain(|earlier| earlier.variables != survey.variables);
             let is_hot = self.heat.confirms(&survey, &survey.hot_homes(least));
             let is_cut = !survey.sharding.cuts().is_empty();
-            if !is_free || !(is_hot || is_cut) || prescribed.contains(&survey.sharding) {
+            if !self.moves.is_empty() || !(is_hot || is_cut) || prescribed.contains(&survey.sharding) {
                 continue;
             }
             let room = room.get_or_insert_with(|| free_bytes(cx));
-            let remedy = is_hot.then(|| remedy::spread(&survey, least, room)).flatten();
+            let remedy = (is_hot && is_rested).then(|| remedy::spread(&survey, least, room)).flatten();
+            // This only finishes the last spread, so it needs no rest.
             let remedy = remedy.or_else(|| remedy::relieve_standbys(&survey, least, room));
-            if let Some(remedy) = remedy.or_else(|| remedy::gather(&survey, room)) {
+            if let Some(remedy) = remedy.or_else(|| is_rested.then(|| remedy::gather(&survey, room))?) {
                 let Survey { variables, sharding, .. } = survey;
                 prescribed.insert(sharding.clone());
                 self.heat.pending.push(Prescription { variables, sharding, remedy });
