@@ -4,6 +4,7 @@ import os
 import signal
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -101,15 +102,16 @@ def test_a_hot_range_is_spread_and_no_bit_changes(cluster):
         assert state(session).items() >= early_state.items()
 
 
-def test_a_pinned_snapshot_is_not_taken_away_by_a_cut(cluster):
-    with cluster.session() as session:
+def test_reads_and_saves_go_on_while_a_shard_is_cut(cluster):
+    with cluster.session() as session, cluster.session() as reader, ThreadPoolExecutor() as pool:
         job = Job(session)
         job.train(1)
-        before = session.read("table")
-        with session.snapshot() as snapshot:
-            job.train_until(lambda _: job.steps > 1500)
-            assert np.array_equal(snapshot.read("table"), before)
-        job.train_until(is_spread)
+        never_written = [row for row in range(1, ROWS, 1000) if row not in HOT]
+        before, training = reader.read("table", never_written), pool.submit(job.train_until, is_spread)
+        while not training.done():
+            assert np.array_equal(reader.read("table", never_written), before)
+            reader.save()
+        training.result()
 
 
 @pytest.mark.parametrize("copies", [1, 2])
