@@ -99,7 +99,7 @@ class VariableInfo:
     standbys: tuple[tuple[str, ...], ...] = ()
     """For each shard, the names of the tasks that have further copies of it."""
     shards: int = 1
-    """How many shards a graph must declare it with. It has more `homes` than that if a hot shard has been cut."""
+    """How many shards a graph must declare it with. It has more `homes` if a hot shard has been cut."""
     first_rows: tuple[int, ...] = (0,)
     """Where each shard begins."""
 
