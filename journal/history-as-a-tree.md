@@ -13,6 +13,33 @@ Only the leader keeps a hash index, rebuilt at the start of a term and after a r
 arithmetic, a step with a 40-byte key takes about 90 bytes on each master and 50 more on the leader: fine for a
 night, but gigabytes an hour at 10,000 steps a second.
 
+**So it is now packed.** Three ways to shrink it were weighed, and only the last was built.
+
+- *Forget automatic keys once they are acknowledged.* But `history()` lists them, and a user may retry with `result.key`.
+- *Keep old history only in the store.* That alone would be truly flat. But an old retry, `history()` and every report of
+  a loss would then wait for the store, and fail without it.
+- *Pack it.* A key is a stem and its last number. A finished stretch of 4,096 steps stores each stem once, and then 2 bytes
+  a step, plus the 16-byte hash of its work if that changed. The leader's index has one entry for each run of consecutive
+  numbers in a stretch, and finds the exact step by reading that stretch. Automatic keys now count in decimal. The
+  store's format did not change.
+
+The three masters' anonymous memory, in MiB, on a busy box; one run each:
+
+| | Before | After |
+|---|---|---|
+| `larkspur` with 10 tasks, at 5,000 steps | 20 | 21 |
+| At 50,000 | 100 | 52, and 66 in a second run |
+| From 120,000 to 200,000 | not run | 70 to 75 |
+| `swarm`, from 0.2 to 1.0 million steps | 160, rising to 553 | between 101 and 138, ending at 120 |
+| The leader's time for a `swarm` step | 43 µs | 43 µs |
+
+**The wrong guess** was that history explained the growth over 50,000 steps. By arithmetic it was a quarter of it. Kept
+fetches are now serialized, where each was a whole tensor. What still grows at first is bounded: they stop at 16 MiB by
+weight, and the log is compacted at 8 MiB.
+
+Losses, empty seats and machines are still never trimmed. They grow with faults and not with steps, and losses are
+promised for good.
+
 **Session order is in the log too.** Working through lost replies showed three ways for a step sent again to
 commit behind later ones: its failure went unheard, its streak's did, or a connection that the client had given up
 came alive at a later leader. So each session leaves a small trace: its newest connection, the last call that had
