@@ -221,3 +221,39 @@ def test_the_store_alone_is_enough_to_export(tmp_path):
 def test_the_benchmark_runs():
     figures = run(Options("checkpoints", compute_tasks=2, masters=1, shard_mb=60, seconds=1))
     assert figures["verified"] and 1 < figures["increment_ratio"] < 2
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_a_long_save_holds_one_step_while_rows_change_behind_it_and_ahead(is_interrupted, tmp_path):
+    with sw.local(1, 1, machines=2, store=tmp_path) as cluster, cluster.session() as session:
+        g = sw.Graph()
+        table, count = g.variable("table", (1_500_000, 8), "int64"), g.variable("count", (), "int64")
+        rows = np.arange(0, 1_500_000, 1499)
+        step = session.compile({}, [table.scatter_add(rows, np.ones((len(rows), 8), "int64")), count.add(1)])
+
+        def train_until(is_over) -> None:
+            while not is_over():
+                [step.submit() for _ in range(16)][-1].result()
+
+        def parts() -> int:
+            return sum(1 for _ in tmp_path.rglob("*.safetensors"))
+
+        def is_up() -> bool:
+            tasks = (task for machine in cluster.status()["machines"] for task in machine["tasks"])
+            return next(task["up"] for task in tasks if task["name"] == "parameter-0")
+
+        first, saving = step.run().step, session.start_save()
+        train_until(lambda: parts() >= 3)
+        if is_interrupted:
+            send(cluster, "parameter-0", signal.SIGSTOP)
+            try:
+                eventually(lambda: not is_up())
+            finally:
+                send(cluster, "parameter-0", signal.SIGCONT)
+        train_until(saving.done)
+        assert is_interrupted or saving.result().step == first
+        session.restore(saving.result())
+        expected = np.zeros(table.shape, "int64")
+        expected[rows] = saving.result().step
+        assert session.read("count") == saving.result().step
+        assert np.array_equal(session.read("table"), expected)

@@ -6,17 +6,20 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 
+use crate::stride::Stride;
+
 /// What direct I/O needs of addresses, offsets and lengths.
 pub(crate) const BLOCK_BYTES: usize = 4096;
 /// Bytes at an unsuitable address pass through a buffer of this size. Smaller files are not worth the trouble.
 const BOUNCE_BYTES: usize = 1 << 20;
 
 /// Writes `head` and then `body` to an empty file. The caller syncs it.
-pub(crate) fn write(mut file: &File, head: &[u8], body: &[u8]) -> io::Result<()> {
+pub(crate) fn write(mut file: &File, head: &[u8], body: &[u8], mut stride: Stride) -> io::Result<()> {
     if body.len() >= BOUNCE_BYTES && head.len().is_multiple_of(BLOCK_BYTES) && set_direct(file, true).is_ok()
     {
         let (blocks, rest) = body.split_at(body.len() - body.len() % BLOCK_BYTES);
-        let written = write_blocks(file, head, 0).and_then(|()| write_blocks(file, blocks, head.len()));
+        let written = write_blocks(file, head, 0, &mut stride)
+            .and_then(|()| write_blocks(file, blocks, head.len(), &mut stride));
         set_direct(file, false)?;
         match written {
             // Some file systems accept the flag and then refuse the writes.
@@ -41,16 +44,16 @@ pub(crate) fn read(file: &File, contents: &mut [u8]) -> io::Result<()> {
     file.read_exact_at(&mut contents[done..], done as u64)
 }
 
-fn write_blocks(file: &File, bytes: &[u8], offset: usize) -> io::Result<()> {
+fn write_blocks(file: &File, bytes: &[u8], offset: usize, stride: &mut Stride) -> io::Result<()> {
     if bytes.as_ptr().align_offset(BLOCK_BYTES) == 0 {
-        return file.write_all_at(bytes, offset as u64);
+        return stride.write(file, bytes, offset);
     }
     let mut space = vec![0u8; bytes.len().min(BOUNCE_BYTES) + BLOCK_BYTES];
     let start = space.as_ptr().align_offset(BLOCK_BYTES);
     for (index, chunk) in bytes.chunks(BOUNCE_BYTES).enumerate() {
         let bounce = &mut space[start..start + chunk.len()];
         bounce.copy_from_slice(chunk);
-        file.write_all_at(bounce, (offset + index * BOUNCE_BYTES) as u64)?;
+        stride.write(file, bounce, offset + index * BOUNCE_BYTES)?;
     }
     Ok(())
 }

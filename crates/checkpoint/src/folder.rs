@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use crate::direct;
 use crate::store::{Created, Fetched, Mode, buffer};
+use crate::stride::Disk;
 
 /// These end the name of a file that is being written, or whose writer died.
 const PART_DRAFT: &str = ".unfinished";
@@ -16,11 +17,12 @@ const RECORD_DRAFT: &str = ".unpublished";
 pub(crate) struct Folder {
     root: PathBuf,
     established: AtomicBool,
+    disk: Disk,
 }
 
 impl Folder {
     pub fn new(root: PathBuf) -> Self {
-        Self { root, established: AtomicBool::new(false) }
+        Self { root, established: AtomicBool::new(false), disk: Disk::default() }
     }
 
     /// Makes the root, but only once: one that vanishes later has taken checkpoints with it, as when a file
@@ -48,7 +50,7 @@ impl Folder {
     pub fn put(&self, name: &str, head: &[u8], body: &[u8], mode: Mode) -> io::Result<Created> {
         let path = self.root.join(name);
         let (file, draft) = self.start_draft(name, mode)?;
-        let written = direct::write(&file, head, body).and_then(|()| file.sync_all());
+        let written = direct::write(&file, head, body, self.disk.stride()).and_then(|()| file.sync_all());
         let published = written.and_then(|()| match mode {
             Mode::Replace => fs::rename(&draft, &path),
             Mode::IfAbsent => fs::hard_link(&draft, &path),

@@ -12,6 +12,7 @@ mod folder;
 mod format;
 mod skew;
 mod store;
+mod stride;
 
 pub use bucket::Bucket;
 pub use error::{Result, StoreError};

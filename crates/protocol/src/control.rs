@@ -333,6 +333,9 @@ pub enum ChoreError {
     /// The task does not hold that version.
     #[error("the shard is no longer held at that version")]
     Gone,
+    /// An earlier try at a save has used up that version.
+    #[error("the shard has let go of rows that it had saved already")]
+    Spent,
     /// The store failed, and might work later.
     #[error("the checkpoint store failed: {0}")]
     Store(String),

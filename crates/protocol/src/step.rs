@@ -35,6 +35,9 @@ pub struct Watermark {
     /// Shards keep their state as of each of these tickets, for a save, a read or a seat. A pin must be in every
     /// watermark that passes it, until it is no longer needed.
     pub pins: Vec<StepId>,
+    /// The pins of the checkpoint that is being written. They are like the others, except that they keep only the rows
+    /// that have yet to be saved.
+    pub saving: Vec<StepId>,
 }
 
 impl Watermark {

@@ -5,6 +5,7 @@
 
 mod changes;
 mod past;
+mod snapshot;
 #[cfg(test)]
 mod tests;
 mod unsent;
@@ -17,7 +18,8 @@ use stepwise_graph::UpdateKind;
 use stepwise_tensor::{Result, Tensor, TensorError};
 
 use self::changes::Changes;
-use self::past::{Overwritten, Snapshot};
+use self::past::{Overwritten, Wanted};
+use self::snapshot::Snapshot;
 pub use self::unsent::Consignment;
 use self::unsent::Unsent;
 use crate::Version;
@@ -33,6 +35,8 @@ pub struct Shard {
     writes: VecDeque<Write>,
     /// Pinned versions that the watermark has passed.
     snapshots: Vec<Snapshot>,
+    /// The version that the latest save is of, and how many rows from the start it has no more need of.
+    saved: Option<(Version, usize)>,
     changes: Changes,
     /// While a new copy is being made from this one.
     unsent: Option<Unsent>,
@@ -55,6 +59,7 @@ impl Shard {
             head: version,
             writes: VecDeque::new(),
             snapshots: Vec::new(),
+            saved: None,
             changes,
             unsent: None,
         }
@@ -98,7 +103,7 @@ impl Shard {
             overwritten.put_back(&mut value);
         }
         if let Some(snapshot) = snapshot {
-            snapshot.put_back(&mut value);
+            snapshot.put_back_in(&Wanted::Range(0..value.rows()), value.bytes_mut());
         }
         Some(value)
     }
@@ -120,12 +125,15 @@ impl Shard {
     /// Copies consecutive rows as of `version` into `out`, which is their size. `None` if it lacks either.
     #[must_use]
     pub fn copy_range(&self, version: Version, rows: Range<usize>, out: &mut [u8]) -> Option<()> {
-        let ((newer, snapshot), width) = (self.past(version)?, self.value.row_bytes());
         let own = rows.start.checked_sub(self.first_row)?..rows.end.checked_sub(self.first_row)?;
-        out.copy_from_slice(self.value.bytes().get(own.start * width..own.end * width)?);
-        self.overwritten_since(newer).for_each(|overwritten| overwritten.put_back_in(&own, out, width));
-        snapshot.inspect(|snapshot| snapshot.put_back_in(&own, out, width));
-        Some(())
+        self.copy(version, &Wanted::Range(own), out)
+    }
+
+    /// As [`Self::copy_range`], for rows whose ids ascend.
+    #[must_use]
+    pub fn copy_listed(&self, version: Version, ids: &[i64], out: &mut [u8]) -> Option<()> {
+        let own = ids.iter().map(|&id| usize::try_from(id).ok()?.checked_sub(self.first_row));
+        self.copy(version, &Wanted::Ascending(&own.collect::<Option<Vec<_>>>()?), out)
     }
 
     /// Applies all of a step's updates to the newest version, making `version`. On error nothing changes.
@@ -160,18 +168,25 @@ impl Shard {
         true
     }
 
-    /// Forgets the versions that `watermark` has passed, except the pinned ones.
+    /// Forgets the versions that `watermark` has passed, except the pinned ones. Of a version that is pinned only for
+    /// a save, it forgets the rows that have been saved.
     pub fn fold(&mut self, watermark: &Watermark) {
         // Watermarks can overtake each other. One that has not passed a snapshot may predate its pin.
         self.snapshots.retain(|kept| !watermark.has_passed(kept.tickets.end) || kept.is_pinned(watermark));
         while let Some(write) = self.writes.pop_front_if(|write| watermark.has_passed(write.after.ticket)) {
-            let snapshot = Snapshot::new(write.before, write.after);
+            let snapshot = Snapshot::new(write.before, write.after, self.value.row_bytes());
             if snapshot.is_pinned(watermark) {
                 self.snapshots.push(snapshot);
             }
             for snapshot in &mut self.snapshots {
                 write.overwritten.iter().for_each(|overwritten| snapshot.keep(overwritten));
             }
+        }
+        if let Some((version, rows)) = self.saved
+            && let Some(snapshot) = self.snapshots.iter_mut().find(|kept| kept.version == version)
+            && snapshot.is_only_for_saving(watermark)
+        {
+            snapshot.forget_before(rows);
         }
     }
 
@@ -184,19 +199,47 @@ impl Shard {
         self.overwritten_since(newer).for_each(|overwritten| overwritten.mark(&mut later));
         snapshot.inspect(|snapshot| snapshot.mark(&mut later));
         self.changes.cut(version, later);
+        self.saved = Some((version, 0));
         self.changes.since(since?)
     }
 
-    /// Where `version` is: the first of `writes` that came after it, and the snapshot if it is older still.
+    /// Notes that the save of `version` needs no row with an id below `end`.
+    pub fn advance_save(&mut self, version: Version, end: usize) {
+        if let Some((_, rows)) = self.saved.as_mut().filter(|(saving, _)| *saving == version) {
+            *rows = end.saturating_sub(self.first_row);
+        }
+    }
+
+    /// Whether `version` is still pinned, but a save has used up some of it.
+    pub fn has_spent(&self, version: Version) -> bool {
+        self.snapshots.iter().any(|kept| kept.version == version && kept.first_row > 0)
+    }
+
+    fn copy(&self, version: Version, wanted: &Wanted, out: &mut [u8]) -> Option<()> {
+        let (span, width) = (wanted.span(), self.value.row_bytes());
+        let (newer, snapshot) =
+            self.past_from(version, span.start).filter(|_| span.end <= self.value.rows())?;
+        wanted.copy(&self.value, out);
+        self.overwritten_since(newer).for_each(|overwritten| overwritten.put_back_in(wanted, out, width));
+        snapshot.inspect(|snapshot| snapshot.put_back_in(wanted, out));
+        Some(())
+    }
+
+    fn past(&self, version: Version) -> Option<(usize, Option<&Snapshot>)> {
+        self.past_from(version, 0)
+    }
+
+    /// Where `version` is, from `row` on: the first of `writes` that came after it, and the snapshot if it is older still.
     ///
     /// Rule: a read names the version it needs, and a shard that lacks that version cannot answer.
-    fn past(&self, version: Version) -> Option<(usize, Option<&Snapshot>)> {
+    fn past_from(&self, version: Version, row: usize) -> Option<(usize, Option<&Snapshot>)> {
         if version == self.head {
             Some((self.writes.len(), None))
         } else if let Some(newer) = self.writes.iter().position(|write| write.before == version) {
             Some((newer, None))
         } else {
-            self.snapshots.iter().find(|kept| kept.version == version).map(|kept| (0, Some(kept)))
+            let kept = self.snapshots.iter().find(|kept| kept.version == version && kept.first_row <= row)?;
+            Some((0, Some(kept)))
         }
     }
 

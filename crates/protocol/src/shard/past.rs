@@ -6,8 +6,7 @@ use rustc_hash::FxHashMap;
 use stepwise_tensor::{Tensor, prefetch, vectorized};
 
 use super::changes::Bitmap;
-use crate::step::Watermark;
-use crate::{StepId, Version};
+use super::snapshot::Snapshot;
 
 /// What one update replaced.
 pub(super) enum Overwritten {
@@ -31,13 +30,17 @@ impl Overwritten {
         }
     }
 
-    /// As [`Self::put_back`], where `out` holds only the rows `within`.
-    pub(super) fn put_back_in(&self, within: &Range<usize>, out: &mut [u8], width: usize) {
+    /// As [`Self::put_back`], where `out` holds only the `wanted` rows.
+    pub(super) fn put_back_in(&self, wanted: &Wanted, out: &mut [u8], width: usize) {
         match self {
-            Self::Whole(old) => out.copy_from_slice(&old.bytes()[within.start * width..within.end * width]),
+            Self::Whole(old) => wanted.copy(old, out),
             Self::Rows { rows, bytes } => {
-                let wanted = rows.iter().enumerate().filter(|(_, row)| within.contains(row));
-                wanted.for_each(|(from, row)| copy_row(out, row - within.start, bytes, from, width));
+                let span = wanted.span();
+                // One comparison, which nearly always fails, in place of two that are hard to predict.
+                let is_near = |row: usize| row.wrapping_sub(span.start) < span.len();
+                for (from, &row) in rows.iter().enumerate().filter(|(_, row)| is_near(**row)) {
+                    wanted.position(row).inspect(|&to| copy_row(out, to, bytes, from, width));
+                }
             }
         }
     }
@@ -50,72 +53,36 @@ impl Overwritten {
     }
 }
 
-/// A pinned version, as its difference from the oldest unfolded one. It keeps each row at most once, so a
-/// long save costs memory for the rows changed and not for the steps run.
-pub(super) struct Snapshot {
-    pub(super) version: Version,
-    /// The tickets as of which the shard was at this version.
-    pub(super) tickets: Range<StepId>,
-    whole: Option<Tensor>,
-    /// Positions in `bytes`. These rows lie over `whole`.
-    rows: FxHashMap<usize, usize>,
-    bytes: Vec<u8>,
+/// The rows that a buffer holds, in order.
+pub(super) enum Wanted<'a> {
+    Range(Range<usize>),
+    Ascending(&'a [usize]),
 }
 
-impl Snapshot {
-    pub(super) fn new(version: Version, next: Version) -> Self {
-        Self {
-            version,
-            tickets: version.ticket..next.ticket,
-            whole: None,
-            rows: FxHashMap::default(),
-            bytes: vec![],
-        }
-    }
-
-    pub(super) fn is_pinned(&self, watermark: &Watermark) -> bool {
-        watermark.pins.iter().any(|pin| self.tickets.contains(pin))
-    }
-
-    /// Takes what it still lacks from a write that is being folded.
-    pub(super) fn keep(&mut self, overwritten: &Overwritten) {
-        match overwritten {
-            _ if self.whole.is_some() => {}
-            Overwritten::Whole(old) => self.whole = Some(old.clone()),
-            Overwritten::Rows { rows, bytes } => {
-                for (position, &row) in rows.iter().enumerate() {
-                    let (width, next) = (bytes.len() / rows.len(), self.rows.len());
-                    self.rows.entry(row).or_insert_with(|| {
-                        self.bytes.extend_from_slice(&bytes[position * width..][..width]);
-                        next
-                    });
-                }
+impl Wanted<'_> {
+    /// A range that covers them.
+    pub(super) fn span(&self) -> Range<usize> {
+        match *self {
+            Self::Range(ref range) => range.clone(),
+            Self::Ascending(rows) => {
+                rows.first().zip(rows.last()).map_or(0..0, |(&first, last)| first..last + 1)
             }
         }
     }
 
-    pub(super) fn put_back(&self, value: &mut Tensor) {
-        if let Some(whole) = &self.whole {
-            *value = whole.clone();
+    #[inline]
+    pub(super) fn position(&self, row: usize) -> Option<usize> {
+        match self {
+            Self::Range(range) => range.contains(&row).then(|| row - range.start),
+            Self::Ascending(rows) => rows.binary_search(&row).ok(),
         }
+    }
+
+    pub(super) fn copy(&self, value: &Tensor, out: &mut [u8]) {
         let width = value.row_bytes();
-        self.rows.iter().for_each(|(&to, &from)| copy_row(value.bytes_mut(), to, &self.bytes, from, width));
-    }
-
-    /// As [`Self::put_back`], where `out` holds only the rows `within`.
-    pub(super) fn put_back_in(&self, within: &Range<usize>, out: &mut [u8], width: usize) {
-        if let Some(whole) = &self.whole {
-            out.copy_from_slice(&whole.bytes()[within.start * width..within.end * width]);
-        }
-        for (to, row) in within.clone().enumerate() {
-            self.rows.get(&row).inspect(|&&from| copy_row(out, to, &self.bytes, from, width));
-        }
-    }
-
-    pub(super) fn mark(&self, changed: &mut Bitmap) {
-        match self.whole {
-            Some(_) => changed.set_all(),
-            None => self.rows.keys().for_each(|&row| changed.set(row)),
+        match self {
+            Self::Range(range) => out.copy_from_slice(&value.bytes()[range.start * width..range.end * width]),
+            Self::Ascending(rows) => gather(value, rows, out),
         }
     }
 }
@@ -170,7 +137,7 @@ pub(super) fn rewind_rows<'a>(
         return;
     }
     for (position, row) in rows.iter().enumerate() {
-        let pinned = snapshot.and_then(|kept| Some(&kept.bytes[kept.rows.get(row)? * width..][..width]));
+        let pinned = snapshot.and_then(|kept| kept.get(*row));
         if let Some(old) = pinned.or_else(|| older.get(row).copied()) {
             copy_row(out, position, old, 0, width);
         }
@@ -178,6 +145,6 @@ pub(super) fn rewind_rows<'a>(
 }
 
 #[inline(always)]
-fn copy_row(to: &mut [u8], to_row: usize, from: &[u8], from_row: usize, width: usize) {
+pub(super) fn copy_row(to: &mut [u8], to_row: usize, from: &[u8], from_row: usize, width: usize) {
     stepwise_tensor::copy_row(&mut to[to_row * width..][..width], &from[from_row * width..][..width]);
 }

@@ -135,3 +135,42 @@ proptest! {
         }
     }
 }
+
+proptest! {
+    /// The shard has several of a snapshot's blocks, and the save goes through it while steps commit.
+    #[test]
+    fn a_save_spends_only_a_version_that_is_pinned_for_it_alone(
+        turns in prop::collection::vec((prop::collection::vec(0..3000usize, 0..200), 1..400usize), 3..30),
+        is_shared: bool,
+        is_listed: bool,
+    ) {
+        let (saved, pinned) = (Vec::from_iter(0..3000i64), Version::default());
+        let mut shard = Shard::new(FIRST, vector(&saved), pinned);
+        let pins = Vec::from_iter(is_shared.then_some(pinned.ticket));
+        let mut mark = Watermark { pins, saving: vec![pinned.ticket], ..Watermark::default() };
+        shard.begin_save(pinned, None);
+        let mut start = 0;
+        for (ticket, (rows, count)) in (1..).zip(turns) {
+            let mut inputs = [ids(rows.clone()), vector(&vec![7; rows.len()])];
+            let version = Version { epoch: Epoch(1), ticket: StepId(ticket) };
+            shard.stage(version, &[UpdateKind::ScatterAdd], &mut inputs).unwrap();
+            mark.committed = StepId(ticket - 1);
+            shard.fold(&mark);
+
+            let end = saved.len().min(start + count);
+            let wanted = Vec::from_iter((start..end).step_by(if is_listed { 3 } else { 1 }));
+            let mut out = vector(&vec![0; wanted.len()]);
+            let held = if is_listed {
+                shard.copy_listed(pinned, ids(wanted.clone()).values(), out.bytes_mut())
+            } else {
+                shard.copy_range(pinned, FIRST + start..FIRST + end, out.bytes_mut())
+            };
+            prop_assert!(held.is_some() || wanted.is_empty());
+            prop_assert_eq!(out, vector(&Vec::from_iter(wanted.iter().map(|&row| saved[row]))));
+            shard.advance_save(pinned, FIRST + end);
+            start = end;
+        }
+        prop_assert_eq!(shard.has_spent(pinned), !is_shared);
+        prop_assert_eq!(shard.read(pinned), is_shared.then(|| vector(&saved)));
+    }
+}

@@ -1,36 +1,94 @@
-//! Holds a young save back while steps are running.
+//! Spreads a task's saves over some seconds while steps are running.
 //!
-//! Every shard of a workspace begins its save at the same instant. At full speed they take all the cores and all the
-//! memory's bandwidth that they can find, and commits stop until they are done. So a save starts with a small share of
-//! its task's time, which is all that a small shard needs, and a large one is given more as it goes on.
+//! Every shard of a workspace begins its save at the same instant. At full speed they take all the cores, the disk or
+//! the link that they can find, and commits stop until they are done. But the longer a save lasts, the more rows change
+//! ahead of it and have to be kept twice, and the more a failure can lose.
 
+use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, Instant};
 
-const FIRST_SHARE: f64 = 0.04;
-/// By this age a save has all the time that steps leave.
-const FULL_SPEED_AGE: Duration = Duration::from_secs(20);
-/// Whatever one slice seemed to take: most of that may have been spent waiting for a core.
-const LONGEST_REST: Duration = Duration::from_millis(20);
+/// How long saves are to take, unless even the least rate is quicker or the store is slower.
+const SPREAD_SECONDS: f64 = 8.0;
+const LEAST_BYTES_A_SECOND: f64 = 12e6;
+/// Each task starts late by a random share of one part, so that their parts do not reach the store together.
+const STAGGER_BYTES: usize = 4 << 20;
+/// A save that has been held up makes up for no more than this.
+const MOST_ARREARS: Duration = Duration::from_millis(100);
+/// With no step for this long there is nothing to give way to. A stall in commits must not pass for that.
+const QUIET: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub(super) struct Pace {
-    began: Option<Instant>,
-    next_slice: Option<Instant>,
+    stepped_at: Option<Instant>,
+    schedule: Option<Schedule>,
+}
+
+struct Schedule {
+    unsaved_bytes: usize,
+    bytes_a_second: f64,
+    next_slice: Instant,
 }
 
 impl Pace {
-    /// How long the next slice must still wait.
-    pub(super) fn rest(&self) -> Duration {
-        self.next_slice.map_or(Duration::ZERO, |next| next.saturating_duration_since(Instant::now()))
+    /// How long the next slice of a chore must still wait. `unsaved_bytes` is what saves have yet to copy, or 0 if
+    /// there is a chore that steps are waiting for.
+    pub(super) fn rest(&mut self, now: Instant, unsaved_bytes: usize, has_steps: bool) -> Duration {
+        if has_steps {
+            self.stepped_at = Some(now);
+        }
+        if unsaved_bytes == 0 || self.stepped_at.is_none_or(|then| now - then >= QUIET) {
+            self.schedule = None;
+            return Duration::ZERO;
+        }
+        let schedule = self.schedule.get_or_insert_with(|| Schedule::new(now, unsaved_bytes));
+        schedule.follow(now, unsaved_bytes);
+        schedule.next_slice.saturating_duration_since(now)
+    }
+}
+
+impl Schedule {
+    fn new(now: Instant, unsaved_bytes: usize) -> Self {
+        let share = RandomState::new().hash_one(()) as f64 / u64::MAX as f64;
+        let late = share * unsaved_bytes.min(STAGGER_BYTES) as f64 / rate_for(unsaved_bytes);
+        Self { unsaved_bytes, bytes_a_second: 0.0, next_slice: now + Duration::from_secs_f64(late) }
     }
 
-    /// Notes a slice that began at `started` and has just ended.
-    pub(super) fn sliced(&mut self, started: Instant, is_saving: bool, has_steps: bool) {
-        self.began = is_saving.then(|| self.began.unwrap_or(started));
-        self.next_slice = self.began.filter(|_| has_steps).map(|began| {
-            let now = Instant::now();
-            let share = (now - began).div_duration_f64(FULL_SPEED_AGE).clamp(FIRST_SHARE, 1.0);
-            now + (now - started).mul_f64(1.0 / share - 1.0).min(LONGEST_REST)
-        });
+    /// Charges for what has been copied since the last call, and speeds up if another save has begun.
+    fn follow(&mut self, now: Instant, unsaved_bytes: usize) {
+        self.bytes_a_second = self.bytes_a_second.max(rate_for(unsaved_bytes));
+        let copied = std::mem::replace(&mut self.unsaved_bytes, unsaved_bytes).saturating_sub(unsaved_bytes);
+        let earliest = now.checked_sub(MOST_ARREARS).unwrap_or(now);
+        self.next_slice =
+            self.next_slice.max(earliest) + Duration::from_secs_f64(copied as f64 / self.bytes_a_second);
+    }
+}
+
+fn rate_for(bytes: usize) -> f64 {
+    (bytes as f64 / SPREAD_SECONDS).max(LEAST_BYTES_A_SECOND)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The seconds that a save takes if slices take none, and steps stop after `training` seconds.
+    fn seconds(mut bytes: usize, training: f64) -> f64 {
+        let (mut pace, began, mut age) = (Pace::default(), Instant::now(), Duration::ZERO);
+        while bytes > 0 {
+            match pace.rest(began + age, bytes, age.as_secs_f64() < training) {
+                Duration::ZERO => bytes = bytes.saturating_sub(256 << 10),
+                rest => age += rest,
+            }
+        }
+        age.as_secs_f64()
+    }
+
+    #[test]
+    fn a_save_is_spread_out_only_if_it_is_large_and_only_while_steps_run() {
+        assert!((7.9..8.4).contains(&seconds(100_000_000, 60.0)));
+        assert!((7.9..8.1).contains(&seconds(15_000_000_000, 60.0)));
+        assert!(seconds(100_000, 60.0) < 0.01);
+        assert!(seconds(100_000_000, 1.0) < 1.4);
+        assert_eq!(seconds(100_000_000, 0.0), 0.0);
     }
 }

@@ -135,19 +135,22 @@ impl TaskProcess {
             self.account(started.elapsed());
         }
         self.speak()?;
-        if self.task.has_chores() && self.pace.rest().is_zero() {
-            let started = Instant::now();
+        if self.task.has_chores() && self.rest().is_zero() {
             self.task.advance_chores();
-            self.pace.sliced(started, self.task.is_only_saving(), self.task.has_steps());
             self.speak()?;
         }
         Ok(())
     }
 
+    /// How long chores must still give way to steps.
+    fn rest(&mut self) -> Duration {
+        self.pace.rest(Instant::now(), self.task.unsaved_bytes().unwrap_or(0), self.task.has_steps())
+    }
+
     /// Takes whatever has come, and waits for it only if there is nothing else to do.
     fn listen(&mut self) -> io::Result<()> {
         let busy = self.task.is_ready() || self.task.has_chores();
-        let rest = if self.task.is_ready() { Duration::ZERO } else { self.pace.rest() };
+        let rest = if self.task.is_ready() { Duration::ZERO } else { self.rest() };
         let mut readable = true;
         // An idle task that expects nothing of its threads saves a system call, and blocks in the read.
         if busy || self.store.bell().is_some() || self.data.bell().is_some() {

@@ -101,8 +101,13 @@ impl Chores {
             }
             Chore::Save { prefix, since } => {
                 self.abandon_saves(key);
-                let held = shards.get_mut(&key).filter(|held| held.holds(version)).ok_or(ChoreError::Gone);
-                held.map(|held| Work::Save(Save::new(held, version, since, prefix)))
+                match shards.get_mut(&key) {
+                    Some(held) if held.holds(version) => {
+                        Ok(Work::Save(Save::new(held, version, since, prefix)))
+                    }
+                    Some(held) if held.has_spent(version) => Err(ChoreError::Spent),
+                    _ => Err(ChoreError::Gone),
+                }
             }
         };
         self.last_job += 1;
@@ -189,8 +194,13 @@ impl Chores {
         self.first_ready().is_some()
     }
 
-    pub(super) fn are_all_saves(&self) -> bool {
-        !self.jobs.is_empty() && self.jobs.iter().all(|job| matches!(job.work, Work::Save(_)))
+    /// `None` if there is a load.
+    pub(super) fn unsaved_bytes(&self) -> Option<usize> {
+        let left = |job: &Job| match &job.work {
+            Work::Save(save) => Some(save.bytes_left()),
+            Work::Load(..) => None,
+        };
+        self.jobs.iter().map(left).sum()
     }
 
     fn first_ready(&self) -> Option<usize> {
@@ -213,7 +223,7 @@ impl Chores {
         let position = self.first_ready()?;
         let Job { number, chores, shard, version, work } = &mut self.jobs[position];
         let progress = match work {
-            Work::Save(save) => save.advance(*number, shards.get(shard), *version, outputs),
+            Work::Save(save) => save.advance(*number, shards.get_mut(shard), *version, outputs),
             Work::Load(load, destination) => load.advance(*number, outputs).map_ok(|(first_row, value)| {
                 let shards = if *destination == Destination::InUse { shards } else { &mut self.successors };
                 if shards.get(shard).is_none_or(|held| held.head() < *version) {

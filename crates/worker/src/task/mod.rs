@@ -150,9 +150,9 @@ impl Task {
         self.chores.is_ready()
     }
 
-    /// Whether it has chores, and no step is waiting for any of them.
-    pub fn is_only_saving(&self) -> bool {
-        self.chores.are_all_saves()
+    /// What its saves have yet to copy, unless it has a chore that steps are waiting for.
+    pub fn unsaved_bytes(&self) -> Option<usize> {
+        self.chores.unsaved_bytes()
     }
 
     /// Whether any step is in flight here.

@@ -25,6 +25,7 @@ pub(super) struct Save {
     changed: Option<Box<dyn Iterator<Item = usize> + Send>>,
     end: usize,
     rows_left: usize,
+    row_bytes: usize,
     most_buffers: usize,
     piece_rows: usize,
     pub(super) piece_bytes: usize,
@@ -57,6 +58,7 @@ impl Save {
             changed,
             end: all.end,
             rows_left,
+            row_bytes: shard.value().row_bytes(),
             most_buffers,
             piece_rows,
             piece_bytes: piece_rows * shard.value().row_bytes(),
@@ -78,6 +80,11 @@ impl Save {
         }
     }
 
+    /// What it has yet to copy.
+    pub(super) fn bytes_left(&self) -> usize {
+        if self.error.is_some() { 0 } else { self.rows_left * self.row_bytes }
+    }
+
     pub(super) fn abandon(&mut self) {
         self.error.get_or_insert(ChoreError::Gone);
     }
@@ -90,7 +97,7 @@ impl Save {
     pub(super) fn advance(
         &mut self,
         job: u64,
-        shard: Option<&Shard>,
+        shard: Option<&mut Shard>,
         version: Version,
         outputs: &mut Vec<TaskOutput>,
     ) -> Poll<Result<ChoreOutput, ChoreError>> {
@@ -99,13 +106,17 @@ impl Save {
             self.error = copied.and_then(|()| self.hand_over(job, outputs)).err();
             return Poll::Pending;
         }
+        shard
+            .into_iter()
+            .filter(|_| self.error.is_none())
+            .for_each(|shard| shard.advance_save(version, self.end));
         let parts = self.parts.drain(..).flatten().collect();
         Poll::Ready(
             self.error.take().map_or(Ok(ChoreOutput::Saved { parts, complete: self.changed.is_none() }), Err),
         )
     }
 
-    fn copy_slice(&mut self, shard: &Shard, version: Version) -> Result<(), ChoreError> {
+    fn copy_slice(&mut self, shard: &mut Shard, version: Version) -> Result<(), ChoreError> {
         let (like, start) = (shard.value(), self.filled);
         let count =
             SLICE_BYTES.div_ceil(like.row_bytes().max(8)).min(self.piece_rows - start).min(self.rows_left);
@@ -114,17 +125,17 @@ impl Save {
             None => Tensor::private(like.dtype(), &[&[self.piece_rows], like.row_shape()].concat())
                 .map_err(invalid)?,
         };
-        let room = &mut piece.bytes_mut()[start * like.row_bytes()..][..count * like.row_bytes()];
-        if let Some(changed) = &mut self.changed {
+        let room = &mut piece.bytes_mut()[start * self.row_bytes..][..count * self.row_bytes];
+        let end = if let Some(changed) = &mut self.changed {
             self.ids.extend(changed.take(count).map(|row| row as i64));
-            let ids = Tensor::from_slice(&[count], &self.ids[start..]).map_err(invalid)?;
-            room.copy_from_slice(
-                shard.read_rows(version, &ids).ok_or(ChoreError::Gone)?.map_err(invalid)?.bytes(),
-            );
+            shard.copy_listed(version, &self.ids[start..], room).ok_or(ChoreError::Gone)?;
+            self.ids[start + count - 1] as usize + 1
         } else {
             let first = self.end - self.rows_left;
             shard.copy_range(version, first..first + count, room).ok_or(ChoreError::Gone)?;
-        }
+            first + count
+        };
+        shard.advance_save(version, end);
         (self.filling, self.filled, self.rows_left) = (Some(piece), start + count, self.rows_left - count);
         Ok(())
     }

@@ -5,7 +5,7 @@ use stepwise_tensor::Tensor;
 
 use super::world::{Client, PARAMETER, World, adding, seconds};
 use crate::client::{Checkpoint, CompiledId, Error, Loss, Reply, Request};
-use crate::control::{Chore, Recipe, Report, Source};
+use crate::control::{Chore, ChoreError, Recipe, Report, Source};
 use crate::{Epoch, Ledger, StepId, StepKey, WorkspaceId};
 
 fn save(world: &mut World, client: &mut Client) -> Checkpoint {
@@ -60,6 +60,25 @@ fn a_rollback_voids_the_save_under_way() {
     assert!(matches!(world.wait(&client, call), Err(Error::StepsLost(_))));
     let Ok(Reply::Checkpoints(kept)) = world.call(&mut client, Request::Checkpoints) else { panic!() };
     assert_eq!(kept.iter().map(|checkpoint| checkpoint.step).collect::<Vec<_>>(), [StepId(1)]);
+}
+
+#[test]
+fn a_save_that_finds_its_version_spent_moves_to_the_present_and_spends_no_more() {
+    let (mut world, mut client) = half_saved();
+    world.saves = Some(Vec::new());
+    let calls = [Request::Save, Request::Save].map(|request| world.send(&mut client, request));
+    world.run(&mut client, "c").unwrap();
+    let (machine, order) = world.saves.as_mut().unwrap().remove(0);
+    world.report(machine, Report::Chore(order.id, Err(ChoreError::Spent)));
+
+    world.take_launches();
+    world.submit(&mut client, "d");
+    let watermark = world.take_launches().remove(0).watermark;
+    assert_eq!((watermark.pins, watermark.saving), (vec![StepId(3)], vec![]));
+    world.release_saves();
+    for call in calls {
+        assert!(matches!(world.wait(&client, call), Ok(Reply::Saved(saved)) if saved.step == StepId(3)));
+    }
 }
 
 #[test]

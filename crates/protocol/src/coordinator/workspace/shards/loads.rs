@@ -86,7 +86,7 @@ impl Workspace {
                     ChoreError::Invalid(_) => {
                         Wait::Hopeless(Error::Placement(entry.declaration.variable.blame(why)))
                     }
-                    ChoreError::Store(_) | ChoreError::Gone => Wait::Trouble(*at, why),
+                    ChoreError::Store(_) | ChoreError::Gone | ChoreError::Spent => Wait::Trouble(*at, why),
                 })
             }
             State::Failed(..) => {

@@ -94,6 +94,10 @@ impl Errands {
         }
     }
 
+    pub fn has_found_spent(&self, id: ErrandId) -> bool {
+        self.errands.get(&id).is_some_and(|errand| matches!(errand.failure, Some((ChoreError::Spent, _))))
+    }
+
     pub fn clear(&mut self, cx: &mut Context) {
         self.errands.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.cancel(cx, id));
     }

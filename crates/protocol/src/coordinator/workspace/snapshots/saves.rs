@@ -33,6 +33,8 @@ pub struct Save {
     purpose: Purpose,
     pub caller: Caller,
     pub cut: Cut,
+    /// Whether shards may forget each row of the cut as soon as they have copied it.
+    pub spends_its_cut: bool,
     pub patience: Patience,
     /// Once it has begun: the serial number that names its parts, and their writing.
     pub writing: Option<(Serial, ErrandId)>,
@@ -53,7 +55,18 @@ impl Workspace {
             return Err(Error::Overloaded("too many saves are waiting".into()));
         }
         let (cut, patience) = (Cut::of(cx.state(self.id), &self.order), Patience::new(cx.now));
-        self.saves.push_back(Save { session, purpose, caller, cut, patience, writing: None, written: None });
+        let spends_its_cut = matches!(purpose, Purpose::Checkpoint);
+        let (writing, written) = (None, None);
+        self.saves.push_back(Save {
+            session,
+            purpose,
+            caller,
+            cut,
+            spends_its_cut,
+            patience,
+            writing,
+            written,
+        });
         Ok(())
     }
 
@@ -89,6 +102,7 @@ impl Workspace {
     }
 
     fn write_parts(&mut self, cx: &mut Context) -> Option<Result<Arc<SavedState>, Error>> {
+        self.cut_again_if_spent(cx);
         let save = self.saves.front_mut()?;
         if let Some(state) = &save.written {
             return Some(Ok(state.clone()));
@@ -103,6 +117,20 @@ impl Workspace {
             legs.and_then(|legs| checkpoint(cx.book(self.id), serial, &self.saves[0].cut, legs))
                 .map(Arc::new),
         )
+    }
+
+    /// A shard that was interrupted in the middle of a save cannot begin it again. So the save moves to the present, as
+    /// it does under a new leader, and takes those behind it along to keep them in order. This time it spends nothing,
+    /// so that faults which keep coming cannot keep it from ending.
+    fn cut_again_if_spent(&mut self, cx: &mut Context) {
+        let Some(save) = self.saves.front_mut() else { return };
+        if let Some((_, errand)) = save.writing.take_if(|(_, errand)| self.errands.has_found_spent(*errand)) {
+            log_in!(info, cx.state(self.id), "an interrupted save begins again, from the present");
+            self.errands.cancel(cx, errand);
+            save.spends_its_cut = false;
+            let cut = Cut::of(cx.state(self.id), &self.order);
+            self.saves.iter_mut().for_each(|save| save.cut = cut.clone());
+        }
     }
 
     /// Follows a rollback. A save of the very state that it brought back starts again.

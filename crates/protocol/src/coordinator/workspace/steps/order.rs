@@ -177,7 +177,7 @@ impl Order {
     }
 
     /// What shards may forget, given the other pins that are held.
-    pub fn watermark(&self, pins: impl Iterator<Item = StepId>) -> Watermark {
+    pub fn watermark(&self, pins: impl Iterator<Item = StepId>, saving: Vec<StepId>) -> Watermark {
         let running =
             self.flights().map(|flight| flight.key.ticket).take_while(|&ticket| ticket <= self.durable);
         let recorded =
@@ -188,7 +188,7 @@ impl Order {
         let mut pins: Vec<_> = pins.chain(seated).collect();
         pins.sort_unstable();
         pins.dedup();
-        Watermark { committed: self.durable, open: running.chain(recorded).collect(), pins }
+        Watermark { committed: self.durable, open: running.chain(recorded).collect(), pins, saving }
     }
 
     /// The pins that keep every variable's last committed version: a variable that an overtaken step writes is

@@ -90,7 +90,10 @@ impl Workspace {
 
     /// A pin is taken when its step is the last to have committed, so no watermark passes it before.
     fn watermark(&self) -> Watermark {
-        self.order.watermark(self.pins())
+        let spending = self.saves.front().filter(|save| save.spends_its_cut);
+        let others = self.saves.iter().skip(spending.iter().len()).flat_map(|save| &save.cut.pins);
+        let saving = spending.map(|save| save.cut.pins.clone()).unwrap_or_default();
+        self.order.watermark(self.reads.pins().chain(others.copied()), saving)
     }
 
     fn take_turn(&mut self, cx: &mut Context, id: SessionId) -> Turn {
