@@ -98,7 +98,9 @@ impl Draft {
         let standbys = place::place_standbys(flow.graph.variables(), known, &placement.homes, cluster)?;
         let net = partition::insert_transfers(lower::lower(flow, &placement), links, costs);
         let net = partition::mirror_writes(net, &standbys, links, costs);
-        let (messages, urgency) = (partition::bundle(&net), predict::urgency(&net, costs));
+        let urgency = predict::urgency(&net, costs);
+        let mut messages = partition::bundle(&net, &urgency);
+        partition::give_way(&mut messages, costs);
         let most_in_flight = memory::steps_that_fit(flow, cluster, &placement, &net, &urgency)?;
         let model = Model::new(&net, &messages, &urgency, most_in_flight);
         Ok(Self {

@@ -31,9 +31,13 @@ pub(super) fn cut(
         let outputs = work.outputs();
         cutter.add(work, outputs);
     }
-    for (message, &edge) in messages.iter().zip(&edges) {
+    let mut sends = Vec::from_iter(messages.iter().zip(&edges));
+    // One that gives way becomes ready together with the one that it gives way to.
+    sends.sort_by_key(|(message, _)| !message.after.is_empty());
+    for (message, &edge) in sends {
         let action = Action::Send { to: message.to, edge };
-        cutter.add(Work::new(action, message.from, message.sent.iter().copied(), message.node), []);
+        let work = Work::new(action, message.from, message.sent.iter().copied(), message.node);
+        cutter.add(Work { after: message.after.clone(), ..work }, []);
     }
     (cutter.drafts.into_iter().map(|(place, draft)| (place, draft.finish())).collect(), edges)
 }
