@@ -75,6 +75,9 @@ pub fn plan(request: &Request) -> Result<(Plan, Vec<Homes>), GraphError> {
     Ok((plan, placement.homes))
 }
 
+/// Frames give way only if that cuts a step to this share, since a wait has risks that no forecast shows.
+const WORTH_WAITING: f64 = 0.95;
+
 /// One placement, worked out in full.
 struct Draft {
     placement: place::Placement,
@@ -99,18 +102,17 @@ impl Draft {
         let net = partition::insert_transfers(lower::lower(flow, &placement), links, costs);
         let net = partition::mirror_writes(net, &standbys, links, costs);
         let urgency = predict::urgency(&net, costs);
-        let mut messages = partition::bundle(&net, &urgency);
-        partition::give_way(&mut messages, costs);
         let most_in_flight = memory::steps_that_fit(flow, cluster, &placement, &net, &urgency)?;
-        let model = Model::new(&net, &messages, &urgency, most_in_flight);
-        Ok(Self {
-            forecast: model.forecast(cluster, costs),
-            placement,
-            standbys,
-            net,
-            messages,
-            urgency,
-            model,
-        })
+        let priced = |messages: Vec<partition::Message>| {
+            let model = Model::new(&net, &messages, &urgency, most_in_flight);
+            (model.forecast(cluster, costs), model, messages)
+        };
+        let eager = partition::bundle(&net, &urgency);
+        let (forecast, model, messages) =
+            match (partition::give_way(&net, &eager, costs).map(priced), priced(eager)) {
+                (Some(patient), eager) if patient.0.seconds < WORTH_WAITING * eager.0.seconds => patient,
+                (_, eager) => eager,
+            };
+        Ok(Self { forecast, placement, standbys, net, messages, urgency, model })
     }
 }

@@ -11,6 +11,7 @@ use crate::Place;
 use crate::net::{Net, Wires};
 
 /// One send and its receive.
+#[derive(Clone)]
 pub(crate) struct Message {
     pub from: Place,
     pub to: Place,

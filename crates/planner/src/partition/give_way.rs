@@ -6,36 +6,48 @@
 use std::collections::BTreeMap;
 
 use super::Message;
-use crate::net::Wires;
+use crate::net::{Net, Wires};
 use crate::{Costs, Place};
 
-/// Makes each burst of frames wait for the more urgent ones that its machine sends in no later round. Those cannot
-/// depend on it, so this makes no cycle.
-pub(crate) fn give_way(messages: &mut [Message], costs: &Costs) {
-    let mode: u32 = std::env::var("GIVE_WAY").map_or(1, |it| it.parse().unwrap());
-    if mode == 0 {
-        return;
-    }
-    let mut senders: BTreeMap<Place, Vec<&mut Message>> = BTreeMap::new();
-    for message in messages.iter_mut().filter(|it| it.chained && it.from.machine() != it.to.machine()) {
-        senders.entry(message.from).or_default().push(message);
-    }
-    for mut frames in senders.into_values() {
-        frames.sort_by(|a, b| a.round.cmp(&b.round).then(b.urgency.total_cmp(&a.urgency)));
-        let mut previous: &[&mut Message] = &[];
-        for burst in frames.chunk_by_mut(|a, b| a.round == b.round && a.urgency - b.urgency < costs.frame_latency_seconds) {
-            let seconds = |frames: &[&mut Message]| frames.iter().map(|it| costs.frame(it.bytes)).sum::<f64>();
-            if let Some(urgent) = previous.first()
-                && (urgent.round == burst[0].round && mode == 2 || urgent.round == 2)
-                && seconds(burst) > seconds(previous).max(costs.frame_latency_seconds)
-            {
-                let after: Wires = previous.iter().flat_map(|it| it.sent.iter().copied()).collect();
-                burst.iter_mut().for_each(|frame| frame.after = after.clone());
-            }
-            if std::env::var("GIVE_DEBUG").is_ok() {
-                eprintln!("GW {:?} round {} urg {:.5} n {} bytes {} after {}", burst[0].from, burst[0].round, burst[0].urgency, burst.len(), burst[0].bytes, burst[0].after.len());
-            }
-            previous = burst;
+/// The same messages, but with bulk that waits for its machine's most urgent frames. `None` if nothing would wait.
+///
+/// Only the frames that open the chain take part: the last step's writes set them all off, at about the same time. If
+/// the urgent ones come much later the wait is a loss, so this is for a forecast to accept or refuse.
+pub(crate) fn give_way(net: &Net, messages: &[Message], costs: &Costs) -> Option<Vec<Message>> {
+    let has_travelled = travelled_on_the_chain(net);
+    let mut openers: BTreeMap<Place, Vec<(usize, &Message)>> = BTreeMap::new();
+    for (at, message) in messages.iter().enumerate() {
+        let is_frame = message.from.machine() != message.to.machine();
+        if is_frame && message.chained && !message.sent.iter().any(|wire| has_travelled[wire.index()]) {
+            openers.entry(message.from).or_default().push((at, message));
         }
     }
+    let seconds =
+        |frames: &[(usize, &Message)]| frames.iter().map(|(_, it)| costs.on_wire(it.bytes)).sum::<f64>();
+    let mut changed: Option<Vec<Message>> = None;
+    for frames in openers.into_values() {
+        let first = frames.iter().map(|(_, it)| it).max_by(|a, b| a.urgency.total_cmp(&b.urgency))?;
+        let (urgent, mut bulk): (Vec<_>, Vec<_>) = frames.iter().partition(|(_, it)| it.round == first.round);
+        // What leaves in an earlier round cannot depend on what waits for it, so there is no cycle.
+        bulk.retain(|(_, it): &(usize, &Message)| it.round > first.round);
+        if seconds(&bulk) > seconds(&urgent).max(costs.frame_latency_seconds) {
+            let after: Wires = urgent.iter().flat_map(|(_, it)| it.sent.iter().copied()).collect();
+            let changed = changed.get_or_insert_with(|| messages.to_vec());
+            bulk.iter().for_each(|&(at, _)| changed[at].after = after.clone());
+        }
+    }
+    // Those that wait become ready together with the urgent ones, and then the earlier in the list leave first.
+    changed.as_mut()?.sort_by_key(|message| !message.after.is_empty());
+    changed
+}
+
+/// For each wire, whether it depends on one that crossed between machines on the chain.
+fn travelled_on_the_chain(net: &Net) -> Vec<bool> {
+    let mut travelled = vec![false; net.wires.len()];
+    for work in &net.work {
+        let crosses = work.chained && work.needs().any(|wire| net.machine(wire) != work.place.machine());
+        let has = crosses || work.needs().any(|wire| travelled[wire.index()]);
+        work.outputs().for_each(|wire| travelled[wire.index()] = has);
+    }
+    travelled
 }

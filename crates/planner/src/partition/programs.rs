@@ -31,10 +31,7 @@ pub(super) fn cut(
         let outputs = work.outputs();
         cutter.add(work, outputs);
     }
-    let mut sends = Vec::from_iter(messages.iter().zip(&edges));
-    // One that gives way becomes ready together with the one that it gives way to.
-    sends.sort_by_key(|(message, _)| !message.after.is_empty());
-    for (message, &edge) in sends {
+    for (message, &edge) in messages.iter().zip(&edges) {
         let action = Action::Send { to: message.to, edge };
         let work = Work::new(action, message.from, message.sent.iter().copied(), message.node);
         cutter.add(Work { after: message.after.clone(), ..work }, []);

@@ -16,6 +16,8 @@ type Turn = usize;
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Event {
     Finished(Turn),
+    /// The first byte of the frame that this job receives has come to its machine's link.
+    Reached(Turn),
     Delivered(Turn),
 }
 
@@ -123,6 +125,7 @@ impl<'a> Simulation<'a> {
         self.now = f64::from_bits(time);
         match event {
             Event::Finished(turn) => self.finish(turn),
+            Event::Reached(turn) => self.take_in(turn),
             Event::Delivered(turn) => self.release(turn),
         }
         Some(())
@@ -158,7 +161,7 @@ impl<'a> Simulation<'a> {
         let job = turn % self.priced.seconds.len();
         let end =
             self.now + if self.counts(&self.priced.model.jobs[job]) { self.priced.seconds[job] } else { 0.0 };
-        self.events.push(Reverse((end.to_bits(), Event::Finished(turn))));
+        self.expect(end, Event::Finished(turn));
     }
 
     fn finish(&mut self, turn: Turn) {
@@ -168,30 +171,40 @@ impl<'a> Simulation<'a> {
         self.written = if job.is_write && job.chained { self.now } else { self.written };
         for &follower in &job.followers {
             let next = step * jobs.len() + follower as usize;
-            let arrival = match job.kind {
+            match job.kind {
                 Kind::Message { is_send: true } if self.counts(job) => {
-                    self.now + self.priced.costs.message_latency_seconds
+                    self.expect(self.now + self.priced.costs.message_latency_seconds, Event::Delivered(next));
                 }
                 Kind::Frame { is_send: true, bytes } if self.counts(job) => {
-                    self.cross(job.process as usize, jobs[follower as usize].process as usize, bytes)
+                    self.send_out(job.process as usize, bytes, next);
                 }
-                _ => {
-                    self.release(next);
-                    continue;
-                }
-            };
-            self.events.push(Reverse((arrival.to_bits(), Event::Delivered(next))));
+                _ => self.release(next),
+            }
         }
         self.carry_on(job.process as usize);
     }
 
-    /// When a frame that is sent now will have arrived.
-    fn cross(&mut self, from: usize, to: usize, bytes: u64) -> f64 {
-        let costs = self.priced.costs;
-        let left = self.processes[from].uplink.max(self.now) + costs.on_wire(bytes);
-        let arrived = left.max(self.processes[to].downlink.max(self.now) + costs.on_wire(bytes));
-        (self.processes[from].uplink, self.processes[to].downlink) = (left, arrived);
-        arrived + costs.frame_latency_seconds + self.priced.lags[from]
+    fn expect(&mut self, time: f64, event: Event) {
+        self.events.push(Reverse((time.to_bits(), event)));
+    }
+
+    /// A frame takes its turn on its sender's link.
+    fn send_out(&mut self, from: usize, bytes: u64, receive: Turn) {
+        let (costs, leaves) = (self.priced.costs, self.processes[from].uplink.max(self.now));
+        self.processes[from].uplink = leaves + costs.on_wire(bytes);
+        let event =
+            if costs.on_wire(bytes) > 0.0 { Event::Reached(receive) } else { Event::Delivered(receive) };
+        self.expect(leaves + costs.frame_latency_seconds + self.priced.lags[from], event);
+    }
+
+    /// And then on its receiver's, in the order of arrival and not of sending.
+    fn take_in(&mut self, receive: Turn) {
+        let job = &self.priced.model.jobs[receive % self.priced.seconds.len()];
+        let Kind::Frame { bytes, .. } = job.kind else { unreachable!("only a frame crosses a link") };
+        let downlink = &mut self.processes[job.process as usize].downlink;
+        *downlink = downlink.max(self.now) + self.priced.costs.on_wire(bytes);
+        let arrived = *downlink;
+        self.expect(arrived, Event::Delivered(receive));
     }
 
     fn carry_on(&mut self, index: usize) {
