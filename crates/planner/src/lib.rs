@@ -107,12 +107,12 @@ impl Draft {
             let model = Model::new(&net, &messages, &urgency, most_in_flight);
             (model.forecast(cluster, costs), model, messages)
         };
-        let eager = partition::bundle(&net, &urgency);
-        let (forecast, model, messages) =
-            match (partition::give_way(&net, &eager, costs).map(priced), priced(eager)) {
-                (Some(patient), eager) if patient.0.seconds < WORTH_WAITING * eager.0.seconds => patient,
-                (_, eager) => eager,
-            };
+        let eager = priced(partition::bundle(&net, &urgency));
+        let patient = eager.1.shows_steady_state().then(|| partition::give_way(&net, &eager.2, costs));
+        let (forecast, model, messages) = match patient.flatten().map(priced) {
+            Some(patient) if patient.0.seconds < WORTH_WAITING * eager.0.seconds => patient,
+            _ => eager,
+        };
         Ok(Self { forecast, placement, standbys, net, messages, urgency, model })
     }
 }

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
-use super::{Job, Kind, Priced};
+use super::{Job, Kind, Model, Priced};
 
 /// The most jobs to simulate, over all steps. A larger plan makes do with one step.
 const EFFORT: usize = 1_500_000;
@@ -54,6 +54,13 @@ struct Simulation<'a> {
     processes: Vec<Process>,
     pool_of: Vec<usize>,
     pools: Vec<Pool>,
+}
+
+impl Model {
+    /// Whether it is small enough for a forecast to show how one step holds up the next.
+    pub(crate) fn shows_steady_state(&self) -> bool {
+        self.jobs.len() * 3 * 2 <= EFFORT
+    }
 }
 
 /// The time for one step, or for the part of it that leads from late variables to their next versions.
