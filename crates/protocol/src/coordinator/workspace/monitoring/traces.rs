@@ -131,7 +131,7 @@ impl Workspace {
             match purpose {
                 Purpose::Request(caller) => cx.out.reply(caller, Ok(Reply::Traced(Box::new(trace)))),
                 Purpose::Review(step, plan, _) => {
-                    self.look_for_heat(cx, &trace);
+                    self.look_for_heat(cx, step, &trace);
                     self.review(cx, step, plan, trace);
                 }
             }

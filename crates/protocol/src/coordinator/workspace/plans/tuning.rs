@@ -156,7 +156,7 @@ impl Workspace {
             tuning.searched_seconds = Some(old.plan.forecast.seconds);
             entry.layout = Some(old);
             self.plans.retire(fingerprint);
-        } else if can_review && (tuning.pace.is_review_due() || self.heat.wants_review) {
+        } else if can_review && (tuning.pace.is_review_due() || self.heat.wants_review(fingerprint)) {
             (tuning.pace.reviewed_at, tuning.pace.reviewed_seconds) =
                 (tuning.pace.spells, tuning.pace.seconds);
             let instructions = entry.layout.as_ref().map_or(0, |layout| layout.plan.model.instructions());

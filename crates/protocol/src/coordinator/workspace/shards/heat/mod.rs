@@ -22,6 +22,7 @@ use self::remedy::{Remedy, Room};
 use self::survey::Survey;
 use crate::coordinator::context::Context;
 use crate::coordinator::workspace::Workspace;
+use crate::coordinator::workspace::plans::Fingerprint;
 use crate::ledger::change::Edit;
 use crate::ledger::workspace::Book;
 use crate::{ShardId, VariableId};
@@ -33,33 +34,45 @@ const MOST_DOUBLINGS: u32 = 5;
 
 #[derive(Debug, Default)]
 pub struct Heat {
-    /// The tasks that were hot when last seen, by the first variable of a survey. One sighting may be one odd batch.
-    suspects: BTreeSet<(VariableId, TaskId)>,
-    /// Whether the last look found a new one, so that the next should not wait.
-    pub wants_review: bool,
-    /// Waiting for a moment when nothing else is being done to the shards.
-    pending: Vec<Prescription>,
+    /// Each step has its own, since one may be hot where another is not.
+    sightings: BTreeMap<Fingerprint, Sightings>,
+    /// Waiting for a moment when nothing else is being done to the shards. One for each way of dividing rows.
+    pending: BTreeMap<Sharding, Prescription>,
     treated_at: Option<Duration>,
     doublings: u32,
 }
 
+#[derive(Debug, Default)]
+struct Sightings {
+    /// The tasks that were hot when last seen, by the first variable of a survey. One sighting may be one odd batch.
+    suspects: BTreeSet<(VariableId, TaskId)>,
+    /// Whether the last look found the first of them.
+    are_new: bool,
+}
+
 #[derive(Debug)]
 struct Prescription {
+    step: Fingerprint,
     variables: Vec<VariableId>,
-    /// How they were divided.
-    sharding: Sharding,
     remedy: Remedy,
 }
 
-impl Heat {
+impl Sightings {
     /// Whether a task has now been seen hot twice running.
-    fn confirms(&mut self, survey: &Survey, hot: &BTreeSet<TaskId>) -> bool {
+    fn confirm(&mut self, survey: &Survey, hot: &BTreeSet<TaskId>) -> bool {
         let first = survey.variables[0];
         let is_confirmed = hot.iter().any(|&task| self.suspects.contains(&(first, task)));
-        self.wants_review |= !hot.is_empty() && !is_confirmed;
+        self.are_new |= !hot.is_empty() && !is_confirmed;
         self.suspects.retain(|(variable, task)| *variable != first || !survey.seen.contains(task));
         self.suspects.extend(hot.iter().map(|&task| (first, task)));
         is_confirmed
+    }
+}
+
+impl Heat {
+    /// Whether the step's next review should not wait.
+    pub fn wants_review(&self, step: Fingerprint) -> bool {
+        self.sightings.get(&step).is_some_and(|sightings| sightings.are_new)
     }
 
     fn has_rested(&self, cx: &Context, times: u32) -> bool {
@@ -74,38 +87,40 @@ impl Heat {
 }
 
 impl Workspace {
-    pub fn look_for_heat(&mut self, cx: &Context, trace: &Trace) {
-        let (book, least) = (cx.book(self.id), cx.settings.least_hot_bytes as f64);
-        self.heat.suspects.retain(|(variable, _)| book.catalog.contains_key(variable));
-        self.heat.wants_review = false;
-        let is_rested = self.heat.has_rested(cx, 1);
-        let mut room = None;
-        let mut prescribed = BTreeSet::new();
-        for survey in Survey::all(book, trace) {
-            self.heat.pending.retain(|earlier| earlier.variables != survey.variables);
-            let is_hot = self.heat.confirms(&survey, &survey.hot_homes(least));
+    pub fn look_for_heat(&mut self, cx: &Context, step: Fingerprint, trace: &Trace) {
+        let (least, is_rested) = (cx.settings.least_hot_bytes as f64, self.heat.has_rested(cx, 1));
+        let Heat { sightings, pending, .. } = &mut self.heat;
+        sightings.retain(|step, _| self.plans.entries.contains_key(step));
+        pending.retain(|_, earlier| earlier.step != step && sightings.contains_key(&earlier.step));
+        let (sightings, mut room) = (sightings.entry(step).or_default(), None);
+        sightings.are_new = false;
+        for survey in Survey::all(cx.book(self.id), trace) {
+            let is_hot = sightings.confirm(&survey, &survey.hot_homes(least));
             let is_cut = !survey.sharding.cuts().is_empty();
-            if !self.moves.is_empty() || !(is_hot || is_cut) || prescribed.contains(&survey.sharding) {
+            if !(is_hot || is_cut) || !self.moves.is_empty() || pending.contains_key(&survey.sharding) {
                 continue;
             }
             let room = room.get_or_insert_with(|| free_bytes(cx));
             let remedy = (is_hot && is_rested).then(|| remedy::spread(&survey, least, room)).flatten();
             // This only finishes the last spread, so it needs no rest.
             let remedy = remedy.or_else(|| remedy::relieve_standbys(&survey, least, room));
-            if let Some(remedy) = remedy.or_else(|| is_rested.then(|| remedy::gather(&survey, room))?) {
-                let Survey { variables, sharding, .. } = survey;
-                prescribed.insert(sharding.clone());
-                self.heat.pending.push(Prescription { variables, sharding, remedy });
+            if let Some(remedy) =
+                remedy.or_else(|| is_rested.then(|| remedy::gather(&survey, least, room))?)
+            {
+                pending.insert(survey.sharding, Prescription { step, variables: survey.variables, remedy });
             }
         }
     }
 
     pub fn apply_remedies(&mut self, cx: &mut Context) {
-        if self.heat.pending.is_empty() || !self.can_renumber_shards(cx) {
+        // A remedy starts every running step again, so one after another could starve a long step.
+        let is_long_step_running =
+            || self.order.flights().any(|flight| cx.now - flight.launched > cx.settings.patience);
+        if self.heat.pending.is_empty() || is_long_step_running() || !self.can_renumber_shards(cx) {
             return;
         }
         let mut is_recut = false;
-        for Prescription { variables, sharding, remedy } in std::mem::take(&mut self.heat.pending) {
+        for (sharding, Prescription { variables, remedy, .. }) in std::mem::take(&mut self.heat.pending) {
             let (book, new) = (cx.book(self.id), sharding.with_cuts(remedy.cuts.clone()));
             let alike = alike(book, &sharding);
             if !variables.iter().all(|id| alike.contains(id)) || !keeps_holders(book, &alike, &new) {

@@ -155,12 +155,14 @@ pub fn relieve_standbys(survey: &Survey, least: f64, room: &mut Room) -> Option<
 
 /// Makes room for new cuts. The offcuts of each declared shard that has cooled go back to the holders of its first
 /// rows, homes and then standbys, and are joined.
-pub fn gather(survey: &Survey, room: &mut Room) -> Option<Remedy> {
+pub fn gather(survey: &Survey, least: f64, room: &mut Room) -> Option<Remedy> {
     let (sharding, even, loads) = (&survey.sharding, survey.sharding.uncut(), survey.loads());
-    if 2 * sharding.cuts().len() < MOST_CUTS * even.shards as usize {
+    let total: f64 = loads.iter().sum();
+    // A step that hardly touches the variable says nothing of what has cooled.
+    if 2 * sharding.cuts().len() < MOST_CUTS * even.shards as usize || total < least {
         return None;
     }
-    let fair = loads.iter().sum::<f64>() / f64::from(even.shards);
+    let fair = total / f64::from(even.shards);
     let (mut remedy, mut kept) = (Remedy::of(Cuts::default()), sharding.cuts().to_vec());
     for rows in (0..even.shards).map(|shard| even.range(shard)) {
         let shards = sharding.shard_of(rows.start) as usize..sharding.shard_of(rows.end - 1) as usize + 1;

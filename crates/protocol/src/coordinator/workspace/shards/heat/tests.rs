@@ -128,7 +128,7 @@ fn a_hot_spot_can_wander_for_ever() {
         let rows = crowded(first..first + 150);
         assert!(table.spread(&rows), "turn {turn}");
         table.treat(&rows, |survey, room| relieve_standbys(survey, LEAST, room));
-        assert!((0..4).any(|_| !table.treat(&rows, gather)));
+        assert!((0..4).any(|_| !table.treat(&rows, |survey, room| gather(survey, LEAST, room))));
         assert!(table.imbalance(&rows, |shard| table.homes[shard]) < 2.0, "turn {turn}");
     }
 }
