@@ -4,14 +4,19 @@
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
 
-use stepwise_tensor::{DType, Tensor};
+use smallvec::SmallVec;
+use stepwise_tensor::{DType, Shape, Tensor};
 
 use crate::{Cargo, load, malformed, unload};
 
 const PREFIX_BYTES: usize = 12;
+const USUAL_HEAD_BYTES: usize = 128;
 const MOST_HEAD_BYTES: usize = 64 << 20;
 /// A tensor this small is copied next to its head, which saves an entry in the system call.
 const MOST_INLINE_BYTES: usize = 1024;
+
+/// The type and shape of each of a frame's tensors.
+type Types<S = Shape> = SmallVec<[(DType, S); 2]>;
 
 /// Frames waiting for a socket. Large tensors are held, not copied.
 #[derive(Default)]
@@ -39,26 +44,31 @@ impl Outbox {
     /// Without `checksum` the body goes unchecked, which is right under TLS.
     pub(super) fn push(&mut self, mut message: impl Cargo, checksum: bool) {
         let tensors = unload(&mut message);
-        let types: Vec<_> = tensors.iter().map(|tensor| (tensor.dtype(), tensor.shape())).collect();
-        let head = postcard::to_stdvec(&(message, types)).expect("writing to memory cannot fail");
+        let types: Types<_> = tensors.iter().map(|tensor| (tensor.dtype(), tensor.shape())).collect();
+        let out = self.open_chunk();
+        let start = out.len();
+        out.extend([0; PREFIX_BYTES]);
+        postcard::to_io(&(message, types), &mut *out).expect("writing to memory cannot fail");
+        let (prefix, head) = out[start..].split_at_mut(PREFIX_BYTES);
         let words =
-            [head.len() as u32, crc32fast::hash(&head), if checksum { body_checksum(&tensors) } else { 0 }];
-        self.append(words.map(u32::to_le_bytes).as_flattened());
-        self.append(&head);
+            [head.len() as u32, crc32fast::hash(head), if checksum { body_checksum(&tensors) } else { 0 }];
+        prefix.copy_from_slice(words.map(u32::to_le_bytes).as_flattened());
         for tensor in tensors {
             match tensor.bytes() {
-                small if small.len() <= MOST_INLINE_BYTES => self.append(small),
+                [] => {}
+                small if small.len() <= MOST_INLINE_BYTES => self.open_chunk().extend_from_slice(small),
                 _ => self.chunks.push_back(Chunk::Tensor(tensor)),
             }
         }
     }
 
-    fn append(&mut self, bytes: &[u8]) {
-        match self.chunks.back_mut() {
-            Some(Chunk::Bytes(last)) if last.len() < 64 << 10 => last.extend_from_slice(bytes),
-            _ if bytes.is_empty() => {}
-            _ => self.chunks.push_back(Chunk::Bytes(bytes.to_vec())),
+    /// The last chunk, to be added to.
+    fn open_chunk(&mut self) -> &mut Vec<u8> {
+        if !matches!(self.chunks.back(), Some(Chunk::Bytes(last)) if last.len() < 64 << 10) {
+            self.chunks.push_back(Chunk::Bytes(Vec::with_capacity(USUAL_HEAD_BYTES)));
         }
+        let Some(Chunk::Bytes(last)) = self.chunks.back_mut() else { unreachable!("just seen to") };
+        last
     }
 
     /// Takes the frames of an outbox that has sent nothing.
@@ -124,7 +134,7 @@ struct Body<M> {
     message: M,
     checksum: u32,
     /// The types and shapes still to come.
-    coming: std::vec::IntoIter<(DType, Vec<usize>)>,
+    coming: <Types as IntoIterator>::IntoIter,
     tensors: Vec<Tensor>,
     /// The bytes that the last of `tensors` still lacks.
     lacking: usize,
@@ -178,7 +188,7 @@ impl<M: Cargo> Decoder<M> {
         if crc32fast::hash(head) != head_checksum {
             return Err(malformed("a frame's head is damaged"));
         }
-        let (message, types): (M, Vec<_>) = postcard::from_bytes(head).map_err(malformed)?;
+        let (message, types): (M, Types) = postcard::from_bytes(head).map_err(malformed)?;
         if !self.trusting && !types.is_empty() {
             return Err(malformed("tensors came before the greeting"));
         }

@@ -3,6 +3,8 @@
 //! All the hashing and sorting happens in [`route`], which needs only ids and so runs steps ahead. What is
 //! left on the chain between steps is to copy rows back ([`stitch`]) and add gradients forward ([`combine`]).
 
+use std::hint::select_unpredictable;
+
 use stepwise_planner::Routing;
 use stepwise_tensor::sum::Addend;
 use stepwise_tensor::{DType, Result, Shape, Tensor, copy_row, prefetch, vectorized, with_addend};
@@ -61,34 +63,34 @@ impl<'a> Map<'a> {
     }
 }
 
-/// Distinct ids in order of first mention.
-struct Distinct {
-    /// Open addressing. Each entry is 0, or one more than a position in `ids`.
-    table: Vec<u32>,
-    ids: Vec<i64>,
-}
-
-impl Distinct {
-    fn with_room_for(mentions: usize) -> Self {
-        Self { table: vec![0; (mentions * 2).next_power_of_two().max(2)], ids: Vec::with_capacity(mentions) }
-    }
-
-    #[inline]
-    fn position(&mut self, id: i64) -> u32 {
-        let bits = self.table.len().trailing_zeros();
-        let mut at = ((id as u64).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> (64 - bits)) as usize;
-        loop {
-            match self.table[at] {
-                0 => {
-                    self.ids.push(id);
-                    self.table[at] = self.ids.len() as u32;
-                    return self.table[at] - 1;
+/// The distinct ids of some sources in order of first mention, and for each mention its position among them.
+fn number_ids(sources: &[Tensor], total: usize) -> Result<(Vec<i64>, Vec<u32>)> {
+    // Open addressing. Each entry is a position in `ids`, whose first stands for "free".
+    let bits = (total * 2).next_power_of_two().max(2).trailing_zeros();
+    let (mut table, mut ids) = (vec![0u32; 1 << bits], vec![0; total + 1]);
+    let (mut mentioned, mut count) = (Vec::with_capacity(total), 0);
+    sources.iter().for_each(|source| prefetch(source.bytes()));
+    for source in sources {
+        source.for_each_id(
+            #[inline(always)]
+            |id| {
+                let mut at = ((id as u64).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> (64 - bits)) as usize;
+                // Whether an id is new is a toss-up, so nothing here branches on it.
+                while u64::from(table[at]).min((ids[table[at] as usize] ^ id) as u64) != 0 {
+                    at = (at + 1) & (table.len() - 1);
                 }
-                entry if self.ids[entry as usize - 1] == id => return entry - 1,
-                _ => at = (at + 1) & (self.table.len() - 1),
-            }
-        }
+                let is_new = table[at] == 0;
+                ids[count as usize + 1] = id;
+                count += u32::from(is_new);
+                table[at] = select_unpredictable(is_new, count, table[at]);
+                mentioned.push(table[at] - 1);
+                Ok(())
+            },
+        )?;
     }
+    ids.truncate(count as usize + 1);
+    ids.remove(0);
+    Ok((ids, mentioned))
 }
 
 /// Gives the map, and then each target's distinct ids.
@@ -98,26 +100,19 @@ pub(crate) fn route(routing: &Routing, sources: &[Tensor]) -> Result<Vec<Tensor>
     if lengths().chain([total]).any(|length| length > i32::MAX as usize) {
         return Err(mismatch(format!("{total} ids are too many for one step")));
     }
-    let mut distinct = Distinct::with_room_for(total);
-    let mut mentioned = Vec::with_capacity(total);
-    for source in sources {
-        source.for_each_id(|id| {
-            mentioned.push(distinct.position(id));
-            Ok(())
-        })?;
-    }
+    let (distinct, mut mentioned) = number_ids(sources, total)?;
 
     // A counting sort of the distinct ids by target, and then another of the mentions by distinct id.
     let mut counts = vec![0; routing.targets as usize];
-    let mut places = Vec::with_capacity(distinct.ids.len());
-    for &id in &distinct.ids {
+    let mut places = Vec::with_capacity(distinct.len());
+    for &id in &distinct {
         let target = target_of(routing, id)?;
         places.push([target as u32, bump(&mut counts[target])]);
     }
     let mut ids = Tensor::scratch(DType::I64, &[places.len()])?;
     let (sorted, bases) = (ids.values_mut::<i64>(), offsets(counts.iter().copied()));
     let rank = |[target, position]: [u32; 2]| bases[target as usize] + position;
-    places.iter().zip(&distinct.ids).for_each(|(&place, &id)| sorted[rank(place) as usize] = id);
+    places.iter().zip(&distinct).for_each(|(&place, &id)| sorted[rank(place) as usize] = id);
     let picks: Vec<[u32; 2]> = mentioned.iter().map(|&id| places[id as usize]).collect();
     let mut times = vec![0; places.len()];
     for (id, &pick) in mentioned.iter_mut().zip(&picks) {
