@@ -42,7 +42,7 @@ impl Clone for Tensor {
 
 impl Tensor {
     #[inline]
-    fn view(&self, shape: &[usize]) -> Self {
+    pub(crate) fn view(&self, shape: &[usize]) -> Self {
         Self {
             dtype: self.dtype,
             shape: to_shape(shape),

@@ -9,10 +9,10 @@ use std::collections::BTreeSet;
 use cases::{Case, Dice, Values};
 use eager::Eager;
 use proptest::test_runner::{RngAlgorithm, TestRng};
-use stepwise_graph::ops::{Builder, Call};
+use stepwise_graph::ops::{Builder, Call, Known, Prepared};
 use stepwise_graph::{Pure, TensorType};
 use stepwise_tensor::kernels::{self, Isa};
-use stepwise_tensor::{Tensor, TensorError};
+use stepwise_tensor::{Form, Tensor, TensorError};
 
 const SMALL: &[usize] = &[0, 1, 1, 2, 2, 3, 3, 4];
 /// Around the widths of vectors and tiles.
@@ -100,6 +100,50 @@ fn bits_do_not_depend_on_instruction_set_alignment_or_reuse() {
         expected.is_ok()
     });
     assert_eq!(tested.len(), NAMES, "{tested:?}");
+}
+
+#[test]
+fn a_prepared_operation_gives_the_same_bits_or_refuses() {
+    let check = |case: &Case, dice: &mut Dice| {
+        let Ok(Ok([output])) = eval(&case.op, &case.inputs).map(<[Tensor; 1]>::try_from) else {
+            return false;
+        };
+        let (forms, form) = (Vec::from_iter(case.inputs.iter().map(Form::of)), Form::of(&output));
+        let known = forms
+            .iter()
+            .zip(&case.inputs)
+            .map(|(form, x)| Known { form, value: dice.one_in(2).then_some(x) });
+        let known: Vec<Known> = known.collect();
+        let Some(prepared) = case.op.prepare(&known, &form) else { return false };
+        // Whatever it was not told the value of may change.
+        let turned = |(x, known): (&Tensor, &Known)| {
+            let mut x = x.clone();
+            if known.value.is_none() {
+                let size = x.dtype().size();
+                x.bytes_mut().rotate_left(size);
+            }
+            x
+        };
+        for inputs in [case.inputs.clone(), case.inputs.iter().zip(&known).map(turned).collect()] {
+            let (mut made, bytes) = (output.clone(), Vec::from_iter(inputs.iter().map(Tensor::bytes)));
+            made.bytes_mut().fill(0xa5);
+            let made = match &prepared {
+                Prepared::View => inputs[0].reshaped(&form.shape).ok(),
+                Prepared::Call(kernel) => kernel(made.bytes_mut(), &bytes).ok().map(|()| made),
+            };
+            assert_eq!(
+                made,
+                eval(&case.op, &inputs).ok().and_then(|mut all| all.pop()).filter(|x| form.fits(x))
+            );
+        }
+        true
+    };
+    let tested = [SMALL, AWKWARD].map(|lengths| try_calls(30_000, Values::Hostile, lengths, check));
+    assert!(
+        ["add", "cast", "concat", "gather", "matmul", "pad", "sum"]
+            .iter()
+            .all(|name| tested[1].contains(name))
+    );
 }
 
 #[test]

@@ -1,8 +1,9 @@
 //! Functions of two elements.
 
 use super::checks::check_same_type;
-use super::elementwise::{compare, zip};
+use super::elementwise::zip;
 use super::isa::vectorized;
+use super::loops::PairLoop;
 use super::number::{Float, Integer};
 use super::{Number, math};
 use crate::{DType, Result, Tensor, TensorError, ensure};
@@ -65,17 +66,23 @@ impl BinaryOp {
 
 /// `op` of each broadcast pair.
 pub fn binary(op: BinaryOp, a: &mut Tensor, b: &mut Tensor) -> Result<Tensor> {
+    let output = op.output(a.dtype(), b.dtype())?;
+    if !a.is_empty() {
+        check_second_operand(op, b.dtype(), b.bytes())?;
+    }
+    zip(loop_of_binary(op, a.dtype())?, a, b, output)
+}
+
+pub(super) fn loop_of_binary(op: BinaryOp, dtype: DType) -> Result<PairLoop> {
     use BinaryOp::*;
-    let dtype = a.dtype();
-    op.output(dtype, b.dtype())?;
     macro_rules! each {
         ($kind:ident, |$a:ident, $b:ident: $T:ident| $value:expr) => {
-            for_type!($kind, dtype, |$T| zip(
-                a,
-                b,
-                #[inline(always)]
-                |$a: $T, $b: $T| $value
-            ))
+            for_type!($kind, dtype, |$T| Ok(pair_loop!(|$a, $b: $T| $value)))
+        };
+    }
+    macro_rules! compare {
+        ($holds:tt) => {
+            each!(any, |a, b: T| u8::from(truth(a) $holds truth(b)))
         };
     }
     match op {
@@ -83,19 +90,21 @@ pub fn binary(op: BinaryOp, a: &mut Tensor, b: &mut Tensor) -> Result<Tensor> {
         Sub => each!(numbers, |a, b: T| a.minus(b)),
         Mul => each!(numbers, |a, b: T| a.times(b)),
         Div => each!(floats, |a, b: T| a / b),
-        Floordiv | Mod | Pow if dtype.is_integer() => for_type!(integers, dtype, |T| partial::<T>(op, a, b)),
+        Floordiv if dtype.is_integer() => each!(integers, |a, b: T| a.floor_div_mod(b).0),
+        Mod if dtype.is_integer() => each!(integers, |a, b: T| a.floor_div_mod(b).1),
+        Pow if dtype.is_integer() => each!(integers, |a, b: T| integer_power(a, b)),
         Floordiv => each!(floats, |a, b: T| floor_div_mod(a, b).0),
         Mod => each!(floats, |a, b: T| floor_div_mod(a, b).1),
         Pow => each!(floats, |a, b: T| T::narrow(math::pow(a.widen(), b.widen()))),
         Min => each!(any, |a, b: T| a.lesser(b)),
         Max => each!(any, |a, b: T| a.greater(b)),
         WherePositive => each!(floats, |a, b: T| if b > 0.0 { a } else { 0.0 }),
-        Eq => for_type!(any, dtype, |T| compare(a, b, |a: T, b| a == b)),
-        Ne => for_type!(any, dtype, |T| compare(a, b, |a: T, b| a != b)),
-        Lt => for_type!(any, dtype, |T| compare(a, b, |a: T, b| a < b)),
-        Le => for_type!(any, dtype, |T| compare(a, b, |a: T, b| a <= b)),
-        Gt => binary(Lt, b, a),
-        Ge => binary(Le, b, a),
+        Eq => compare!(==),
+        Ne => compare!(!=),
+        Lt => compare!(<),
+        Le => compare!(<=),
+        Gt => compare!(>),
+        Ge => compare!(>=),
         And => each!(bits, |a, b: T| a.canonical() & b.canonical()),
         Or => each!(bits, |a, b: T| a | b),
         Xor => each!(bits, |a, b: T| a.canonical() ^ b.canonical()),
@@ -106,19 +115,24 @@ pub fn binary(op: BinaryOp, a: &mut Tensor, b: &mut Tensor) -> Result<Tensor> {
     }
 }
 
-/// The integer functions that refuse some second operands.
-fn partial<T: Integer>(op: BinaryOp, a: &mut Tensor, b: &mut Tensor) -> Result<Tensor> {
-    let used = if a.is_empty() { &[] } else { b.values::<T>() };
-    let refuse = |reason: &str| Err(TensorError::Invalid(reason.into()));
-    match op {
-        BinaryOp::Pow if used.iter().any(|&exponent| exponent < T::ZERO) => {
-            refuse("an integer to a negative power")
-        }
-        BinaryOp::Pow => zip(a, b, integer_power::<T>),
-        _ if used.contains(&T::ZERO) => refuse("integer division by zero"),
-        BinaryOp::Floordiv => zip(a, b, |a: T, b| a.floor_div_mod(b).0),
-        _ => zip(a, b, |a: T, b| a.floor_div_mod(b).1),
+#[inline(always)]
+fn truth<T: Number>(x: T) -> T {
+    if T::DTYPE == DType::Bool { x.canonical() } else { x }
+}
+
+/// Some integer functions refuse some second operands.
+#[inline]
+pub(super) fn check_second_operand(op: BinaryOp, dtype: DType, used: &[u8]) -> Result<()> {
+    if !matches!(op, BinaryOp::Floordiv | BinaryOp::Mod | BinaryOp::Pow) || !dtype.is_integer() {
+        return Ok(());
     }
+    let refuse = |reason: &str| Err(TensorError::Invalid(reason.into()));
+    for_type!(integers, dtype, |T| match (op, bytemuck::cast_slice::<_, T>(used)) {
+        (BinaryOp::Pow, used) if used.iter().any(|&exponent| exponent < 0) =>
+            refuse("an integer to a negative power"),
+        (BinaryOp::Floordiv | BinaryOp::Mod, used) if used.contains(&0) => refuse("integer division by zero"),
+        _ => Ok(()),
+    })
 }
 
 fn integer_power<T: Integer>(mut base: T, exponent: T) -> T {

@@ -1,190 +1,61 @@
-//! The loops behind elementwise kernels, with `cast` and `select`.
+//! Runs elementwise loops over tensors, with `cast` and `select`.
 
 use super::checks::{check_condition, check_same_type};
 use super::isa::vectorized;
+use super::loops::{EachLoop, PairLoop, Pairing, Run};
 use super::walk::{Walk, broadcast};
 use super::{Number, broadcast_to};
-use crate::{DType, Element, Result, Tensor};
+use crate::{DType, Result, Tensor};
 
-/// `f` of each element, in a new tensor.
-pub(super) fn convert<T: Number, U: Number>(x: &Tensor, f: impl Fn(T) -> U) -> Result<Tensor> {
-    let mut output = Tensor::scratch(U::DTYPE, x.shape())?;
-    let pairs = output.values_mut().iter_mut().zip(x.values());
-    vectorized(
-        #[inline(always)]
-        || {
-            for (out, &x) in pairs {
-                *out = f(x).canonical()
-            }
-        },
-    );
+/// A loop over each element, into a new tensor.
+fn convert(kernel: EachLoop, x: &Tensor, dtype: DType) -> Result<Tensor> {
+    let mut output = Tensor::scratch(dtype, x.shape())?;
+    kernel(output.bytes_mut(), Some(x.bytes()));
     Ok(output)
 }
 
-/// `f` of each element, in place if possible.
-pub(super) fn map<T: Number>(x: &mut Tensor, f: impl Fn(T) -> T) -> Result<Tensor> {
-    if !x.is_exclusive() {
-        return convert(x, f);
+/// A loop over each element, in place if possible.
+pub(super) fn map(kernel: EachLoop, x: &mut Tensor, dtype: DType) -> Result<Tensor> {
+    if dtype != x.dtype() || !x.is_exclusive() {
+        return convert(kernel, x, dtype);
     }
-    let values = x.values_mut();
-    vectorized(
-        #[inline(always)]
-        || {
-            for x in values {
-                *x = f(*x).canonical()
-            }
-        },
-    );
+    kernel(x.bytes_mut(), None);
     Ok(x.clone())
 }
 
-/// One operand's share of a run of the output.
-#[derive(Clone, Copy)]
-enum Run<'a, T> {
-    /// What the output holds now.
-    Output,
-    Each(&'a [T]),
-    Same(T),
-}
-
-impl<'a, T: Copy> Run<'a, T> {
-    #[inline]
-    fn new(values: Option<&'a [T]>, start: usize, step: usize, length: usize) -> Self {
-        match values {
-            None => Self::Output,
-            Some(values) if step == 0 && length > 1 => Self::Same(values[start]),
-            Some(values) => Self::Each(&values[start..start + length]),
-        }
-    }
-}
-
-type Kernel<'a, T, U> = &'a dyn Fn(&mut [U], Run<'_, T>, Run<'_, T>);
-
-/// Cuts a broadcast into runs. An operand that is `None` is the output itself. This is compiled once for each
-/// type and not for each operation, which keeps the code on a step's path small.
-fn drive<T: Element, U: Element>(
-    output: &mut Tensor,
-    operands: [Option<&Tensor>; 2],
-    kernel: Kernel<'_, T, U>,
-) {
-    let [a, b] = operands.map(|operand| operand.map(Tensor::values::<T>));
-    let length = output.len();
-    let step = |values: Option<&[T]>| match values.map_or(length, <[T]>::len) {
-        1 => Some(0),
-        count => (count == length).then_some(1),
-    };
-    if let (Some(a_step), Some(b_step), 1..) = (step(a), step(b), length) {
-        return kernel(output.values_mut(), Run::new(a, 0, a_step, length), Run::new(b, 0, b_step, length));
-    }
-    let walk = Walk::broadcasting(output.shape(), operands.map(|operand| operand.unwrap_or(output).shape()));
-    let [a_step, b_step] = walk.steps();
-    walk.for_each(output.values_mut(), 1, |run, [a_start, b_start]| {
-        let length = run.len();
-        kernel(run, Run::new(a, a_start, a_step, length), Run::new(b, b_start, b_step, length));
-    });
-}
-
-fn drive_in_place<T: Element>(a: &mut Tensor, b: &mut Tensor, kernel: Kernel<'_, T, T>) -> Result<Tensor> {
+/// A loop over each broadcast pair, in place if possible.
+pub(super) fn zip(kernel: PairLoop, a: &mut Tensor, b: &mut Tensor, dtype: DType) -> Result<Tensor> {
     if a.shape().is_empty() && b.shape().is_empty() {
-        let mut result = [T::default()];
-        kernel(&mut result, Run::Each(a.values()), Run::Each(b.values()));
-        return Ok(Tensor::scalar(result[0]));
+        let mut output = Tensor::scratch(dtype, &[])?;
+        kernel(output.bytes_mut(), Run::Each(a.bytes()), Run::Each(b.bytes()));
+        return Ok(output);
     }
     let shape = broadcast(a.shape(), b.shape())?;
-    let fits = |x: &mut Tensor| x.shape().iter().eq(&shape) && x.is_exclusive();
+    let pairing = Pairing::new(&shape, [a.shape(), b.shape()], [a.dtype().size(), dtype.size()]);
+    let fits = |x: &mut Tensor| x.dtype() == dtype && x.shape().iter().eq(&shape) && x.is_exclusive();
     if fits(a) {
-        drive(a, [None, Some(b)], kernel);
+        pairing.drive(kernel, a.bytes_mut(), [None, Some(b.bytes())]);
         Ok(a.clone())
     } else if fits(b) {
-        drive(b, [Some(a), None], kernel);
+        pairing.drive(kernel, b.bytes_mut(), [Some(a.bytes()), None]);
         Ok(b.clone())
     } else {
-        let mut output = Tensor::scratch(T::DTYPE, &shape)?;
-        drive(&mut output, [Some(a), Some(b)], kernel);
+        let mut output = Tensor::scratch(dtype, &shape)?;
+        pairing.drive(kernel, output.bytes_mut(), [Some(a.bytes()), Some(b.bytes())]);
         Ok(output)
     }
 }
 
-#[inline(always)]
-fn write_run<T: Copy, U: Number>(output: &mut [U], a: Run<'_, T>, b: Run<'_, T>, f: &impl Fn(T, T) -> U) {
-    match (a, b) {
-        (Run::Each(a), Run::Each(b)) => {
-            for ((out, &a), &b) in output.iter_mut().zip(a).zip(b) {
-                *out = f(a, b).canonical()
-            }
-        }
-        (Run::Each(a), Run::Same(b)) => {
-            for (out, &a) in output.iter_mut().zip(a) {
-                *out = f(a, b).canonical()
-            }
-        }
-        (Run::Same(a), Run::Each(b)) => {
-            for (out, &b) in output.iter_mut().zip(b) {
-                *out = f(a, b).canonical()
-            }
-        }
-        _ => unreachable!("some operand spans each axis of a broadcast"),
-    }
-}
-
-#[inline(always)]
-fn update_run<T: Number>(output: &mut [T], a: Run<'_, T>, b: Run<'_, T>, f: &impl Fn(T, T) -> T) {
-    match (a, b) {
-        (Run::Output, Run::Each(b)) => {
-            for (out, &b) in output.iter_mut().zip(b) {
-                *out = f(*out, b).canonical()
-            }
-        }
-        (Run::Each(a), Run::Output) => {
-            for (out, &a) in output.iter_mut().zip(a) {
-                *out = f(a, *out).canonical()
-            }
-        }
-        (Run::Output, Run::Same(b)) => {
-            for out in output {
-                *out = f(*out, b).canonical()
-            }
-        }
-        (Run::Same(a), Run::Output) => {
-            for out in output {
-                *out = f(a, *out).canonical()
-            }
-        }
-        _ => write_run(output, a, b, f),
-    }
-}
-
-/// `f` of each broadcast pair, in place if possible.
-pub(super) fn zip<T: Number>(a: &mut Tensor, b: &mut Tensor, f: impl Fn(T, T) -> T) -> Result<Tensor> {
-    drive_in_place(a, b, &|output, a, b| {
-        vectorized(
-            #[inline(always)]
-            || update_run(output, a, b, &f),
-        )
-    })
-}
-
-/// Whether `holds` for each broadcast pair.
-pub(super) fn compare<T: Number>(a: &Tensor, b: &Tensor, holds: impl Fn(T, T) -> bool) -> Result<Tensor> {
-    let mut output = Tensor::scratch(DType::Bool, &broadcast(a.shape(), b.shape())?)?;
-    let truth = |x: T| if T::DTYPE == DType::Bool { x.canonical() } else { x };
-    let f = |a, b| u8::from(holds(truth(a), truth(b)));
-    drive(&mut output, [Some(a), Some(b)], &|output, a, b| {
-        vectorized(
-            #[inline(always)]
-            || write_run(output, a, b, &f),
-        )
-    });
-    Ok(output)
-}
-
 /// `x` in another type. Floats become integers by truncating and saturating, and NaN becomes zero.
 pub fn cast(x: &Tensor, dtype: DType) -> Result<Tensor> {
-    match (x.dtype(), dtype) {
-        (from, to) if from == to => Ok(x.clone()),
-        (from, DType::Bool) => for_type!(numbers, from, |T| convert(x, |x: T| u8::from(x != T::ZERO))),
-        (DType::Bool, to) => for_type!(numbers, to, |U| convert(x, |x: u8| U::from(x.canonical()))),
-        (from, to) => for_type!(numbers, from, |T| for_type!(numbers, to, |U| convert(x, |x: T| x as U))),
+    if x.dtype() == dtype { Ok(x.clone()) } else { convert(loop_of_cast(x.dtype(), dtype)?, x, dtype) }
+}
+
+pub(super) fn loop_of_cast(from: DType, to: DType) -> Result<EachLoop> {
+    match (from, to) {
+        (_, DType::Bool) => for_type!(numbers, from, |T| Ok(each_loop!(|x: T| u8::from(x != T::ZERO)))),
+        (DType::Bool, _) => for_type!(numbers, to, |U| Ok(each_loop!(|x: u8| U::from(x.canonical())))),
+        _ => for_type!(numbers, from, |T| for_type!(numbers, to, |U| Ok(each_loop!(|x: T| x as U)))),
     }
 }
 

@@ -13,6 +13,8 @@
 
 #[macro_use]
 mod number;
+#[macro_use]
+mod loops;
 
 mod binary;
 mod checks;
@@ -24,6 +26,7 @@ mod math;
 mod matmul;
 mod nn;
 mod order;
+pub mod prepared;
 pub mod random;
 mod reduce;
 mod unary;

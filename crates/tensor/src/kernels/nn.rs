@@ -2,9 +2,10 @@
 
 use super::checks::check_same_type;
 use super::elementwise::zip;
+use super::loops::PairLoop;
 use super::number::Float;
 use super::{BinaryOp, ReduceOp, UnaryOp, binary, check_axis, check_float, math, reduce, unary};
-use crate::{Result, Tensor, ensure};
+use crate::{DType, Result, Tensor, ensure};
 
 /// `x` less its greatest along the axis, so that `exp` cannot overflow.
 fn shifted(x: &mut Tensor, axis: usize) -> Result<Tensor> {
@@ -41,12 +42,12 @@ pub fn log_softmax(x: &mut Tensor, axis: usize) -> Result<Tensor> {
 pub fn sigmoid_cross_entropy(logits: &mut Tensor, labels: &mut Tensor) -> Result<Tensor> {
     check_same_type(logits.dtype(), labels.dtype())?;
     ensure!(logits.shape() == labels.shape(), "shapes {:?} and {:?} differ", logits.shape(), labels.shape());
-    for_type!(floats, logits.dtype(), |T| zip(
-        logits,
-        labels,
-        #[inline(always)]
-        |x: T, label| logistic_loss(x, label)
-    ))
+    let dtype = logits.dtype();
+    zip(loop_of_cross_entropy(dtype)?, logits, labels, dtype)
+}
+
+pub(super) fn loop_of_cross_entropy(dtype: DType) -> Result<PairLoop> {
+    for_type!(floats, dtype, |T| Ok(pair_loop!(|logit, label: T| logistic_loss(logit, label))))
 }
 
 #[inline(always)]

@@ -4,8 +4,8 @@
 //! goes to lane `i % LANES` and the lanes are then folded in halves; a line longer than `BLOCK` is first cut
 //! in two. Otherwise whole rows are combined one after another.
 
-use super::elementwise::map;
 use super::isa::vectorized;
+use super::loops::each;
 use super::number::Float;
 use super::walk::{Around, check_stretches};
 use super::{AxisSet, Number, accumulate, check_condition, check_float};
@@ -58,36 +58,55 @@ pub fn reduce(op: ReduceOp, x: &Tensor, axes: &[usize], keep_dims: bool) -> Resu
         if !set.has(start) {
             inner *= length;
         } else if length != 1 {
-            output = reduce_group(op, &output, Around { outer, length, inner })?;
+            let mut fewer = Tensor::scratch(x.dtype(), &[outer, inner])?;
+            reduce_group(op, x.dtype(), fewer.bytes_mut(), output.bytes(), Around { outer, length, inner })?;
+            output = fewer;
         }
         end = start;
     }
     if op == ReduceOp::Mean {
-        output = for_type!(floats, x.dtype(), |T| map(&mut output, |sum: T| sum / T::narrow(count as f64)))?;
+        output.make_exclusive()?;
+        for_type!(floats, x.dtype(), |T| {
+            each(output.bytes_mut(), None, |sum: T| sum / T::narrow(count as f64));
+            Ok(())
+        })?;
     }
     let kept = |(axis, &length)| if set.has(axis) { keep_dims.then_some(1) } else { Some(length) };
     output.reshaped(&shape.iter().enumerate().filter_map(kept).collect::<Shape>())
 }
 
-fn reduce_group(op: ReduceOp, x: &Tensor, around: Around) -> Result<Tensor> {
-    match op {
-        ReduceOp::Sum | ReduceOp::Mean | ReduceOp::Any => {
-            for_type!(any, x.dtype(), |T| fold(x, around, T::ZERO, T::plus))
-        }
-        ReduceOp::Prod | ReduceOp::All => for_type!(any, x.dtype(), |T| fold(x, around, T::ONE, T::times)),
-        ReduceOp::Min => for_type!(any, x.dtype(), |T| fold(x, around, T::GREATEST, T::lesser)),
-        ReduceOp::Max => for_type!(any, x.dtype(), |T| fold(x, around, T::LEAST, T::greater)),
-    }
+/// The one pass that a reduction takes, if its axes are adjacent and there is something to combine.
+pub(super) fn only_group(shape: &[usize], axes: &[usize]) -> Option<Around> {
+    let (start, end) = (*axes.iter().min()?, axes.iter().max()? + 1);
+    let [outer, length, inner] =
+        [0..start, start..end, end..shape.len()].map(|axes| shape[axes].iter().product());
+    (end - start == axes.len() && length > 1).then_some(Around { outer, length, inner })
 }
 
-fn fold<T: Number>(x: &Tensor, around: Around, identity: T, f: impl Fn(T, T) -> T + Copy) -> Result<Tensor> {
-    let mut output = Tensor::scratch(T::DTYPE, &[around.outer, around.inner])?;
-    let results = output.values_mut::<T>();
+pub(super) fn reduce_group(
+    op: ReduceOp,
+    dtype: DType,
+    output: &mut [u8],
+    x: &[u8],
+    around: Around,
+) -> Result<()> {
+    for_type!(any, dtype, |T| {
+        let (results, x) = (bytemuck::cast_slice_mut::<_, T>(output), bytemuck::cast_slice(x));
+        match op {
+            ReduceOp::Sum | ReduceOp::Mean | ReduceOp::Any => fold(results, x, around, T::ZERO, T::plus),
+            ReduceOp::Prod | ReduceOp::All => fold(results, x, around, T::ONE, T::times),
+            ReduceOp::Min => fold(results, x, around, T::GREATEST, T::lesser),
+            ReduceOp::Max => fold(results, x, around, T::LEAST, T::greater),
+        }
+        Ok(())
+    })
+}
+
+fn fold<T: Number>(results: &mut [T], x: &[T], around: Around, identity: T, f: impl Fn(T, T) -> T + Copy) {
     if x.is_empty() {
-        results.fill(identity);
-        return Ok(output);
+        return results.fill(identity);
     }
-    let blocks = x.values::<T>().chunks_exact(around.block());
+    let blocks = x.chunks_exact(around.block());
     vectorized(
         #[inline(always)]
         || {
@@ -103,7 +122,6 @@ fn fold<T: Number>(x: &Tensor, around: Around, identity: T, f: impl Fn(T, T) -> 
             }
         },
     );
-    Ok(output)
 }
 
 #[inline(always)]

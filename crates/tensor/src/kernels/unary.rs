@@ -1,6 +1,7 @@
 //! Functions of one element.
 
-use super::elementwise::{convert, map};
+use super::elementwise::map;
+use super::loops::EachLoop;
 use super::number::Float;
 use super::{Number, math, random};
 use crate::{DType, Result, Tensor, ensure};
@@ -60,18 +61,17 @@ impl UnaryOp {
 }
 
 /// `op` of each element.
-#[allow(clippy::useless_conversion, reason = "one body serves both integer types")]
 pub fn unary(op: UnaryOp, x: &mut Tensor) -> Result<Tensor> {
+    let output = op.output(x.dtype())?;
+    map(loop_of_unary(op, x.dtype())?, x, output)
+}
+
+#[allow(clippy::useless_conversion, reason = "one body serves both integer types")]
+pub(super) fn loop_of_unary(op: UnaryOp, dtype: DType) -> Result<EachLoop> {
     use UnaryOp::*;
-    let dtype = x.dtype();
-    op.output(dtype)?;
     macro_rules! each {
         ($kind:ident, |$x:ident: $T:ident| $value:expr) => {
-            for_type!($kind, dtype, |$T| map(
-                x,
-                #[inline(always)]
-                |$x: $T| $value
-            ))
+            for_type!($kind, dtype, |$T| Ok(each_loop!(|$x: $T| $value)))
         };
     }
     macro_rules! in_double {
@@ -87,7 +87,7 @@ pub fn unary(op: UnaryOp, x: &mut Tensor) -> Result<Tensor> {
         Sign => each!(numbers, |x: T| if x == T::ZERO { T::ZERO } else { x.signum() }),
         Square => each!(numbers, |x: T| x.times(x)),
         Relu => each!(numbers, |x: T| if x <= T::ZERO { T::ZERO } else { x }),
-        Floor | Ceil | Round if dtype.is_integer() => Ok(x.clone()),
+        Floor | Ceil | Round if dtype.is_integer() => each!(integers, |x: T| x),
         Floor => each!(floats, |x: T| x.floor()),
         Ceil => each!(floats, |x: T| x.ceil()),
         Round => each!(floats, |x: T| x.round_ties_even()),
@@ -104,11 +104,11 @@ pub fn unary(op: UnaryOp, x: &mut Tensor) -> Result<Tensor> {
         Cos => in_double!(libm::cos),
         Tanh => in_double!(libm::tanh),
         Erf => in_double!(libm::erf),
-        Isnan | Isinf if !dtype.is_float() => Tensor::zeros(DType::Bool, x.shape()),
-        Isnan => for_type!(floats, dtype, |T| convert(x, |x: T| u8::from(x.is_nan()))),
-        Isinf => for_type!(floats, dtype, |T| convert(x, |x: T| u8::from(x.is_infinite()))),
-        Not if dtype == DType::Bool => map(x, |x: u8| u8::from(x == 0)),
+        Isnan | Isinf if !dtype.is_float() => each!(bits, |_x: T| 0u8),
+        Isnan => each!(floats, |x: T| u8::from(x.is_nan())),
+        Isinf => each!(floats, |x: T| u8::from(x.is_infinite())),
+        Not if dtype == DType::Bool => Ok(each_loop!(|x: u8| u8::from(x == 0))),
         Not => each!(integers, |x: T| !x),
-        Hash => for_type!(integers, dtype, |T| convert(x, |x: T| random::hash(i64::from(x) as u64) as i64)),
+        Hash => each!(integers, |x: T| random::hash(i64::from(x) as u64) as i64),
     }
 }

@@ -2,6 +2,7 @@
 //! [`Event`]s come out. Nothing ever blocks; an instruction that must wait is simply not ready.
 
 mod batches;
+mod fusion;
 mod loops;
 mod perform;
 mod recorder;
@@ -23,6 +24,7 @@ use stepwise_tensor::{Tensor, TensorError};
 use stepwise_trace::Timeline;
 
 pub use self::batches::{BatchId, BatchRequest};
+use self::fusion::Tables;
 use self::loops::Loop;
 use self::perform::ShardVersion;
 pub use self::recorder::Clock;
@@ -73,7 +75,7 @@ const UNTIMED_INSTRUCTIONS: usize = 16;
 /// The steps in flight in one process.
 #[derive(Default)]
 pub struct Executor {
-    tables: BTreeMap<PlanId, Arc<Table>>,
+    tables: BTreeMap<PlanId, Tables>,
     standings: BTreeMap<WorkspaceId, Standing>,
     run_ids: BTreeMap<StepKey, RunId>,
     runs: BTreeMap<RunId, (Arc<Table>, Run)>,
@@ -95,7 +97,7 @@ pub struct Executor {
 impl Executor {
     /// Takes this process's program of a plan.
     pub fn install(&mut self, plan: PlanId, program: Program, variables: Vec<VariableId>) {
-        self.tables.insert(plan, Arc::new(Table::new(program, variables)));
+        self.tables.insert(plan, Tables::new(Table::new(program, variables)));
     }
 
     /// Forgets a plan.
@@ -178,9 +180,10 @@ impl Executor {
         let key = launch.key;
         let current = self.commit(key.workspace, key.epoch, &launch.watermark);
         let new = current && is_live(&self.standings, key) && !self.run_ids.contains_key(&key);
-        let Some(table) = self.tables.get(&launch.plan).filter(|_| new) else { return false };
+        let Some(tables) = self.tables.get(&launch.plan).filter(|_| new) else { return false };
+        let (table, lesson) = tables.choose(launch.trace.is_some());
         let claim = self.schedule.claim(launch.plan, launch.priority, self.recorder.now());
-        let mut run = Run::new(table, launch, claim, feeds);
+        let mut run = Run::new(table, launch, claim, lesson, feeds);
         self.early
             .remove(&key)
             .into_iter()
@@ -287,16 +290,21 @@ impl Executor {
                 events.push(Event::ReadBatch(BatchRequest { id, read: read.clone(), inputs }));
                 continue;
             }
+            let block = table.block(index);
             let is_timed = run.left.is_multiple_of(UNTIMED_INSTRUCTIONS)
+                || block.is_some()
                 || inputs.iter().any(|input| input.bytes().len() >= LONG_INSTRUCTION_BYTES);
-            // A kernel's bug must cost its step, not the shards that this process holds.
-            let perform = AssertUnwindSafe(|| run.perform(table, action, &mut inputs, shards, events));
-            let outputs = catch_unwind(perform).unwrap_or_else(|panic| Err(describe(action, panic)));
+            let outputs = block.map(|block| block.run(&inputs, &mut run.lesson)).unwrap_or_else(|| {
+                // A kernel's bug must cost its step, not the shards that this process holds.
+                let perform = AssertUnwindSafe(|| run.perform(table, action, &mut inputs, shards, events));
+                let outputs = catch_unwind(perform).unwrap_or_else(|panic| Err(describe(action, panic)));
+                outputs.map_err(|error| Failure::new(instruction.node, error))
+            });
             inputs.clear();
             match outputs {
                 Ok(outputs) => run.finish(table, &instruction.outputs, outputs),
-                Err(error) => {
-                    failure = Some(Failure::new(instruction.node, error));
+                Err(refusal) => {
+                    failure = Some(refusal);
                     break;
                 }
             }
@@ -329,7 +337,10 @@ impl Executor {
     }
 
     fn end(&mut self, run_id: RunId, failure: Option<Failure>) -> Event {
-        let (_, mut run) = self.runs.remove(&run_id).expect("it was running");
+        let (table, mut run) = self.runs.remove(&run_id).expect("it was running");
+        if let Some(tables) = self.tables.get_mut(&run.claim.plan).filter(|_| failure.is_none()) {
+            tables.learn(&table, run.lesson);
+        }
         self.run_ids.remove(&run.key);
         self.ready.remove(&run_id);
         self.loops.retain(|turn| turn.run_id != run_id);

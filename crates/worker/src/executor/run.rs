@@ -3,8 +3,9 @@
 use stepwise_planner::{Action, Instruction, Slot};
 use stepwise_protocol::step::{Launch, Transfer};
 use stepwise_protocol::{StepKey, TraceId, Version};
-use stepwise_tensor::Tensor;
+use stepwise_tensor::{Form, Tensor};
 
+use super::fusion::Lesson;
 use super::recorder::{Ran, Recorder};
 use super::schedule::Claim;
 use super::table::Table;
@@ -12,6 +13,7 @@ use super::table::Table;
 pub(super) struct Run {
     pub(super) key: StepKey,
     pub(super) claim: Claim,
+    pub(super) lesson: Lesson,
     pub(super) trace: Option<TraceId>,
     /// The version of each variable that this step reads and builds on.
     pub(super) versions: Vec<Version>,
@@ -28,11 +30,18 @@ pub(super) struct Run {
 }
 
 impl Run {
-    pub(super) fn new(table: &Table, launch: &Launch, claim: Claim, feeds: Vec<Tensor>) -> Self {
+    pub(super) fn new(
+        table: &Table,
+        launch: &Launch,
+        claim: Claim,
+        lesson: Lesson,
+        feeds: Vec<Tensor>,
+    ) -> Self {
         let left = table.instructions.len();
         let mut run = Self {
             key: launch.key,
             claim,
+            lesson,
             trace: launch.trace,
             versions: launch.versions.clone(),
             feeds,
@@ -91,6 +100,9 @@ impl Run {
     ) {
         self.left -= 1;
         for (&slot, output) in slots.iter().zip(outputs) {
+            if let Lesson::Forms(forms) = &mut self.lesson {
+                forms[slot.index()] = Some(Form::of(&output));
+            }
             if self.reads[slot.index()] > 0 {
                 self.slots[slot.index()] = Some(output);
             }

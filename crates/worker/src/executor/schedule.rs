@@ -17,7 +17,7 @@ const HANDICAP: i64 = 50_000_000;
 /// A step's standing in the queue.
 #[derive(Clone, Copy)]
 pub(super) struct Claim {
-    plan: PlanId,
+    pub plan: PlanId,
     arrived: i64,
     handicap: i64,
     /// How long it has run since its plan last went to the back.

@@ -3,6 +3,8 @@
 use stepwise_planner::{Action, Instruction, Program, Slot};
 use stepwise_protocol::VariableId;
 
+use super::fusion::Block;
+
 /// Everything about a program that is the same in every step.
 pub(crate) struct Table {
     pub(super) instructions: Vec<Instruction>,
@@ -17,6 +19,8 @@ pub(crate) struct Table {
     /// The instructions that wait for each slot, end to end.
     waiters: Vec<u32>,
     waiter_starts: Vec<u32>,
+    /// For each instruction of a fused table, the operations that it runs in place of its action, if any.
+    blocks: Vec<Option<Box<Block>>>,
 }
 
 impl Table {
@@ -35,8 +39,17 @@ impl Table {
             .iter()
             .for_each(|list| waiter_starts.push(waiter_starts[waiter_starts.len() - 1] + list.len() as u32));
         let sources = (0..).zip(&waits).filter(|(_, waits)| **waits == 0).map(|(index, _)| index).collect();
-        let instructions = program.instructions;
-        Self { instructions, variables, waits, reads, sources, waiters: waiters.concat(), waiter_starts }
+        let (instructions, waiters) = (program.instructions, waiters.concat());
+        Self { instructions, variables, waits, reads, sources, waiters, waiter_starts, blocks: Vec::new() }
+    }
+
+    pub(super) fn with_blocks(self, blocks: Vec<Option<Box<Block>>>) -> Self {
+        Self { blocks, ..self }
+    }
+
+    #[inline]
+    pub(super) fn block(&self, instruction: u32) -> Option<&Block> {
+        self.blocks.get(instruction as usize)?.as_deref()
     }
 
     #[inline]

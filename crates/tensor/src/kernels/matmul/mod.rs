@@ -111,6 +111,23 @@ pub fn sum_of_products(
     })
 }
 
+/// [`matmul`], for the bytes of two matrices that are stored in these shapes.
+pub(super) fn multiply_matrices(
+    dtype: DType,
+    output: &mut [u8],
+    factors: [&[u8]; 2],
+    shapes: [[usize; 2]; 2],
+    transposed: [bool; 2],
+) -> Result<()> {
+    for_type!(numbers, dtype, |T| {
+        let matrix = |side: usize| {
+            let matrix = Matrix::dense(bytemuck::cast_slice(factors[side]), shapes[side][0], shapes[side][1]);
+            if transposed[side] { matrix.transposed() } else { matrix }
+        };
+        T::tiles().multiply(bytemuck::cast_slice_mut(output), matrix(0), matrix(1))
+    })
+}
+
 fn multiply_stacks<T: Tiled>(
     output: &mut [T],
     stack: &[usize],

@@ -1,0 +1,180 @@
+//! The innermost loops of elementwise kernels. They take bytes, so that all that leads up to them is compiled once
+//! and not for each type and function: a process that has just woken pays for every line of code that it runs.
+
+use bytemuck::{cast, cast_slice, cast_slice_mut};
+
+use super::Number;
+use super::isa::vectorized;
+use super::walk::Walk;
+
+/// Fills an output from an input, or from itself if there is none.
+pub(super) type EachLoop = fn(&mut [u8], Option<&[u8]>);
+/// Fills a run of an output from two operands.
+pub(super) type PairLoop = fn(&mut [u8], Run<'_>, Run<'_>);
+
+/// The [`EachLoop`] of a function.
+macro_rules! each_loop {
+    (|$x:ident: $T:ty| $value:expr) => {
+        (|output, x| {
+            $crate::kernels::loops::each(
+                output,
+                x,
+                #[inline(always)]
+                |$x: $T| $value,
+            )
+        }) as $crate::kernels::loops::EachLoop
+    };
+}
+
+/// The [`PairLoop`] of a function.
+macro_rules! pair_loop {
+    (|$a:ident, $b:ident: $T:ty| $value:expr) => {
+        (|output, a, b| {
+            $crate::kernels::loops::pairs(
+                output,
+                a,
+                b,
+                #[inline(always)]
+                |$a: $T, $b: $T| $value,
+            )
+        }) as $crate::kernels::loops::PairLoop
+    };
+}
+
+/// One operand's share of a run of the output.
+#[derive(Clone, Copy)]
+pub(super) enum Run<'a> {
+    /// What the output holds now.
+    Output,
+    Each(&'a [u8]),
+    /// One element, for the whole run.
+    Same(&'a [u8]),
+}
+
+#[inline(always)]
+pub(super) fn each<T: Number, U: Number>(output: &mut [u8], x: Option<&[u8]>, f: impl Fn(T) -> U) {
+    let output = cast_slice_mut(output);
+    vectorized(
+        #[inline(always)]
+        || match x {
+            Some(x) => write(output, cast_slice(x), f),
+            None => update(output, f),
+        },
+    );
+}
+
+#[inline(always)]
+pub(super) fn pairs<T: Number, U: Number>(output: &mut [u8], a: Run, b: Run, f: impl Fn(T, T) -> U) {
+    let (output, only) = (cast_slice_mut::<_, U>(output), |same: &[u8]| cast_slice::<_, T>(same)[0]);
+    vectorized(
+        #[inline(always)]
+        || match (a, b) {
+            (Run::Each(a), Run::Each(b)) => {
+                for ((out, &a), &b) in output.iter_mut().zip(cast_slice(a)).zip(cast_slice(b)) {
+                    *out = f(a, b).canonical()
+                }
+            }
+            (Run::Each(a), Run::Same(b)) => {
+                let b = only(b);
+                write(
+                    output,
+                    cast_slice(a),
+                    #[inline(always)]
+                    |a| f(a, b),
+                )
+            }
+            (Run::Same(a), Run::Each(b)) => {
+                let a = only(a);
+                write(
+                    output,
+                    cast_slice(b),
+                    #[inline(always)]
+                    |b| f(a, b),
+                )
+            }
+            (Run::Output, Run::Each(b)) => {
+                for (out, &b) in output.iter_mut().zip(cast_slice(b)) {
+                    *out = f(cast(*out), b).canonical()
+                }
+            }
+            (Run::Each(a), Run::Output) => {
+                for (out, &a) in output.iter_mut().zip(cast_slice(a)) {
+                    *out = f(a, cast(*out)).canonical()
+                }
+            }
+            (Run::Output, Run::Same(b)) => {
+                let b = only(b);
+                update(
+                    output,
+                    #[inline(always)]
+                    |a| f(a, b),
+                )
+            }
+            (Run::Same(a), Run::Output) => {
+                let a = only(a);
+                update(
+                    output,
+                    #[inline(always)]
+                    |b| f(a, b),
+                )
+            }
+            _ => unreachable!("some operand spans each axis of a broadcast"),
+        },
+    );
+}
+
+#[inline(always)]
+fn write<T: Number, U: Number>(output: &mut [U], x: &[T], f: impl Fn(T) -> U) {
+    for (out, &x) in output.iter_mut().zip(x) {
+        *out = f(x).canonical()
+    }
+}
+
+/// The two types must be the same.
+#[inline(always)]
+fn update<T: Number, U: Number>(output: &mut [U], f: impl Fn(T) -> U) {
+    for out in output {
+        *out = f(cast(*out)).canonical()
+    }
+}
+
+/// How the broadcast of two shapes is cut into runs.
+pub(super) struct Pairing {
+    /// The bytes in an element of the operands, and of the output.
+    sizes: [usize; 2],
+    /// For each operand, whether it has one element for a whole run.
+    stays: [bool; 2],
+    /// `None` if there is just one run.
+    walk: Option<Walk<2>>,
+}
+
+impl Pairing {
+    #[inline]
+    pub fn new(shape: &[usize], operands: [&[usize]; 2], sizes: [usize; 2]) -> Self {
+        let length: usize = shape.iter().product();
+        let lengths = operands.map(|operand| operand.iter().product::<usize>());
+        if length > 0 && lengths.iter().all(|&own| own == 1 || own == length) {
+            return Self { sizes, stays: lengths.map(|own| own < length), walk: None };
+        }
+        let walk = Walk::broadcasting(shape, operands);
+        Self { sizes, stays: walk.steps().map(|step| step == 0), walk: Some(walk) }
+    }
+
+    /// An operand that is `None` is the output itself.
+    pub fn drive<'a>(&self, kernel: PairLoop, output: &mut [u8], [a, b]: [Option<&'a [u8]>; 2]) {
+        let [size, output_size] = self.sizes;
+        // A loop stops at the end of its output, so an operand need not be cut there.
+        let run = |operand: Option<&'a [u8]>, start: usize, stays: bool| match operand {
+            None => Run::Output,
+            Some(bytes) if stays => Run::Same(&bytes[start * size..]),
+            Some(bytes) => Run::Each(&bytes[start * size..]),
+        };
+        let visit = |output: &mut [u8], [a_start, b_start]: [usize; 2]| {
+            kernel(output, run(a, a_start, self.stays[0]), run(b, b_start, self.stays[1]))
+        };
+        match &self.walk {
+            None => visit(output, [0, 0]),
+            Some(walk) => walk.for_each(output, output_size, visit),
+        }
+    }
+}

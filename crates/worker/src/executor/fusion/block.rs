@@ -1,0 +1,53 @@
+//! The operations that one instruction stands for.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use rustc_hash::FxHashMap;
+use stepwise_graph::ops::Outputs;
+use stepwise_planner::{Action, Instruction, Slot};
+use stepwise_protocol::step::Failure;
+use stepwise_tensor::Tensor;
+use stepwise_tensor::routine::Routine;
+
+use super::Lesson;
+use crate::executor::describe;
+
+/// Its slots are those of the plain table.
+pub(in crate::executor) struct Block {
+    pub(super) routine: Routine,
+    /// In order, and with the constants that they read.
+    pub(super) members: Vec<Instruction>,
+    pub(super) inputs: Vec<Slot>,
+    pub(super) outputs: Vec<Slot>,
+}
+
+impl Block {
+    /// Gives just what the members would.
+    #[inline]
+    pub fn run(&self, inputs: &[Tensor], lesson: &mut Lesson) -> Result<Outputs, Failure> {
+        if let Ok(Some(outputs)) = catch_unwind(AssertUnwindSafe(|| self.routine.run(inputs))) {
+            return Ok(Outputs::from_vec(outputs));
+        }
+        *lesson = Lesson::WrongGuess;
+        self.run_members(inputs)
+    }
+
+    #[cold]
+    fn run_members(&self, inputs: &[Tensor]) -> Result<Outputs, Failure> {
+        let mut slots: FxHashMap<Slot, Tensor> = self.inputs.iter().copied().zip(inputs.to_vec()).collect();
+        let last_readers: FxHashMap<Slot, usize> = (self.members.iter().enumerate())
+            .flat_map(|(position, member)| member.inputs.iter().map(move |&slot| (slot, position)))
+            .collect();
+        for (position, Instruction { action, inputs, outputs, node, .. }) in self.members.iter().enumerate() {
+            let Action::Compute(pure) = action else { unreachable!("only operations are fused") };
+            let mut tensors: Vec<Tensor> = inputs.iter().map(|slot| slots[slot].clone()).collect();
+            // The tensors may be far larger than those that were watched, so none is kept for longer than it must be.
+            let is_spent = |slot: &&Slot| last_readers[slot] == position && !self.outputs.contains(slot);
+            inputs.iter().filter(is_spent).for_each(|slot| drop(slots.remove(slot)));
+            let made = catch_unwind(AssertUnwindSafe(|| pure.eval(&mut tensors)));
+            let made = made.unwrap_or_else(|panic| Err(describe(action, panic)));
+            slots.extend(outputs.iter().copied().zip(made.map_err(|error| Failure::new(*node, error))?));
+        }
+        Ok(self.outputs.iter().map(|slot| slots[slot].clone()).collect())
+    }
+}

@@ -1,0 +1,86 @@
+//! Runs many small operations as one instruction.
+//!
+//! A process that has just woken spends about a microsecond on each instruction, however little it computes, in
+//! checking, choosing and allocating with cold caches. So the first few steps of a plan are watched, and operations
+//! whose tensors kept their forms become the routines of a second table. Nothing rests on that guess: a routine checks
+//! its inputs, and if they have changed, or it fails, its operations run one by one as they would have.
+
+mod block;
+mod grouping;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use stepwise_tensor::Form;
+
+pub(super) use self::block::Block;
+use super::table::Table;
+
+/// How many steps are watched at first. It doubles with each wrong guess.
+const WATCHED_STEPS: u32 = 3;
+const MOST_WRONG_GUESSES: u32 = 5;
+
+/// The form of each slot in a step, or in all of several. `None` where it varies.
+pub(super) type Forms = Vec<Option<Form>>;
+
+/// An installed program, in the form that suits the next step.
+pub(super) struct Tables {
+    plain: Arc<Table>,
+    stage: Stage,
+    wrong_guesses: u32,
+}
+
+enum Stage {
+    Watching(u32, Option<Forms>),
+    Settled(Arc<Table>),
+}
+
+/// What a step has to tell, once it has run.
+pub(super) enum Lesson {
+    Nothing,
+    Forms(Forms),
+    WrongGuess,
+}
+
+impl Tables {
+    pub fn new(plain: Table) -> Self {
+        Self { plain: Arc::new(plain), stage: Stage::Watching(0, None), wrong_guesses: 0 }
+    }
+
+    /// The table for a step, and what the step starts out with to tell. A trace shows every operation.
+    pub fn choose(&self, is_traced: bool) -> (&Arc<Table>, Lesson) {
+        match &self.stage {
+            Stage::Watching(..) => (&self.plain, Lesson::Forms(vec![None; self.plain.reads.len()])),
+            Stage::Settled(_) if is_traced => (&self.plain, Lesson::Nothing),
+            Stage::Settled(fused) => (fused, Lesson::Nothing),
+        }
+    }
+
+    /// Hears from a step that has run all of `table`.
+    pub fn learn(&mut self, table: &Arc<Table>, lesson: Lesson) {
+        match (&mut self.stage, lesson) {
+            (Stage::Watching(steps, steady), Lesson::Forms(forms)) if Arc::ptr_eq(table, &self.plain) => {
+                let steady = steady.get_or_insert_with(|| forms.clone());
+                steady
+                    .iter_mut()
+                    .zip(forms)
+                    .filter(|(kept, form)| *kept != form)
+                    .for_each(|(kept, _)| *kept = None);
+                *steps += 1;
+                if *steps >= WATCHED_STEPS << self.wrong_guesses {
+                    let fused = grouping::fuse(&self.plain, steady);
+                    self.stage = Stage::Settled(fused.map_or_else(|| self.plain.clone(), Arc::new));
+                }
+            }
+            (Stage::Settled(fused), Lesson::WrongGuess) if Arc::ptr_eq(table, fused) => {
+                self.wrong_guesses += 1;
+                self.stage = match self.wrong_guesses {
+                    MOST_WRONG_GUESSES => Stage::Settled(self.plain.clone()),
+                    _ => Stage::Watching(0, None),
+                };
+            }
+            _ => {}
+        }
+    }
+}
