@@ -3,6 +3,7 @@
 
 mod chain;
 mod layout;
+mod narrow;
 mod ship;
 mod simplify;
 mod sink;
@@ -53,6 +54,7 @@ impl<'a> Flow<'a> {
             late_variables: Vec::new(),
         };
         flow.simplify();
+        flow.narrow_products();
         flow.seconds = flow.nodes.iter().zip(0..).map(|(_, id)| flow.estimate_seconds(NodeId(id))).collect();
         flow.sink_into_replicas();
         flow.choose_layouts();

@@ -32,6 +32,11 @@ impl Sizes {
         &self.0[value.node.index()][usize::from(value.output)]
     }
 
+    /// For a value that a rewrite has changed.
+    pub fn set(&mut self, value: Value, shape: Shape) {
+        self.0[value.node.index()][usize::from(value.output)] = shape;
+    }
+
     /// A length that first appears at this node.
     fn guess(&self, graph: &Graph, node: &Node, axis: usize, most_replicas: usize) -> usize {
         let inputs = node.inputs.iter().filter_map(|&input| self.shape(input).get(axis).copied());

@@ -1,15 +1,16 @@
 //! No placement changes a bit of any result.
 
-use stepwise_graph::Op;
-use stepwise_graph::ops::{BinaryOp, Check};
+use stepwise_graph::ops::{BinaryOp, Check, Matmul, Slice};
 use stepwise_graph::serial::Interpreter;
-use stepwise_planner::{Cluster, Costs, MachineId, Placer};
+use stepwise_graph::{Op, Pure};
+use stepwise_planner::{Action, Cluster, Costs, MachineId, Placer};
 use stepwise_tensor::{DType, Tensor};
 
 use crate::models::Ranker;
 use crate::random_graph::{Dice, feeds, random_feeds, random_step};
 use crate::runner::Runner;
 use crate::sketch::Sketch;
+use crate::validate::instructions;
 use crate::{cluster, plan, plan_with};
 
 /// Costs under which even tiny tensors are striped, or even small exchanges get relays.
@@ -84,4 +85,26 @@ fn a_constant_that_fails_to_fold_fails_in_the_step() {
     let step = s.step(&[checked]);
     let (plan, homes) = plan(&step, &cluster(1, 1, 1));
     assert!(Runner::new(&step, &plan, &homes, Interpreter::new()).fail(&[]).contains("never true"));
+}
+
+#[test]
+fn only_the_wanted_rows_or_columns_of_a_product_are_made() {
+    for case in 0..16 {
+        let [transpose_a, transpose_b, is_of_columns, is_square] = [1, 2, 4, 8].map(|bit| case & bit != 0);
+        let mut s = Sketch::default();
+        let [a, b] = ["a", "b"].map(|name| s.variable(name, &[9, 9], 1)).map(|variable| s.read(variable));
+        let product = s.op(Matmul { transpose_a, transpose_b }, &[a, if is_square { a } else { b }]);
+        let part =
+            s.op(Slice { axis: is_of_columns.into(), start: Some(2), stop: Some(-1), step: 1 }, &[product]);
+        let step = s.step(&[part]);
+        let (plan, homes) = plan(&step, &cluster(2, 3, 2));
+        Runner::new(&step, &plan, &homes, Interpreter::new()).run(&[vec![]]);
+        let node_of_product = instructions(&plan)
+            .find(|(_, x)| matches!(x.action, Action::Compute(Pure::Matmul(_))))
+            .unwrap()
+            .1
+            .node;
+        let is_narrowed = if is_of_columns { transpose_b } else { !transpose_a };
+        assert_eq!(node_of_product == step.fetches[0].node, is_narrowed);
+    }
 }
