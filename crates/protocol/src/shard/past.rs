@@ -14,8 +14,20 @@ pub(super) enum Overwritten {
     /// A row that is listed twice has its value from before the update both times.
     Rows {
         rows: Vec<usize>,
-        bytes: Vec<u8>,
+        bytes: Bytes,
     },
+}
+
+/// In a tensor's memory, which need not be cleared first and is on huge pages.
+pub(super) struct Bytes(pub(super) Tensor);
+
+impl std::ops::Deref for Bytes {
+    type Target = [u8];
+
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        self.0.bytes()
+    }
 }
 
 impl Overwritten {
@@ -98,6 +110,7 @@ pub(super) fn gather(value: &Tensor, rows: &[usize], out: &mut [u8]) {
             for (position, &row) in rows.iter().enumerate() {
                 if let Some(&coming) = rows.get(position + AHEAD) {
                     prefetch(&held[coming * width..][..width]);
+                    prefetch(&out[(position + AHEAD) * width..][..width]);
                 }
                 copy_row(out, position, held, row, width);
             }

@@ -5,7 +5,7 @@ use stepwise_tensor::sum::{self, Addend};
 use stepwise_tensor::{DType, Result, Tensor, TensorError, copy_row, vectorized, with_addend};
 
 use super::Shard;
-use super::past::{self, Overwritten};
+use super::past::{self, Bytes, Overwritten};
 
 impl Shard {
     /// Takes the update's own inputs from `inputs`, and checks them before changing anything.
@@ -49,11 +49,11 @@ impl Shard {
         let (dtype, width) = (self.value.dtype(), self.value.row_bytes());
         expect(x, dtype, &[ids.shape(), self.value.row_shape()].concat())?;
         let rows = self.local_rows(ids)?;
-        let mut old = vec![0; rows.len() * width];
-        past::gather(&self.value, &rows, &mut old);
+        let mut old = Tensor::scratch(DType::Bool, &[rows.len(), width])?;
+        past::gather(&self.value, &rows, old.bytes_mut());
         let held = &mut self.value;
         with_addend!(dtype, T => vectorized(#[inline(always)] || write_rows::<T>(held, &rows, x, add)));
-        Ok(Overwritten::Rows { rows, bytes: old })
+        Ok(Overwritten::Rows { rows, bytes: Bytes(old) })
     }
 }
 

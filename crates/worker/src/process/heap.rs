@@ -62,16 +62,21 @@ thread_local! {
     };
 }
 
+/// Unlike a larger closure given to `with`, this is always inlined.
+#[inline(always)]
+fn lists() -> &'static Lists {
+    // SAFETY: the lists last as long as their thread, and a reference to cells cannot leave it.
+    unsafe { &*LISTS.with(ptr::from_ref) }
+}
+
 /// Takes the calling thread's blocks from `space`. Only the first call in a process has any effect.
 pub(super) fn settle_in(space: &'static mut [u8]) {
     let (bytes, start) = (space.len(), space.as_mut_ptr());
     if COMMONS.start.compare_exchange(0, start.addr(), Relaxed, Relaxed).is_ok() {
         COMMONS.bytes.store(bytes, Release);
-        LISTS.with(|lists| {
-            lists.fresh.set(start);
-            lists.fresh_bytes.set(bytes);
-            lists.size_limit.set(LARGEST_BLOCK.min(bytes / LEAST_BLOCKS));
-        });
+        lists().fresh.set(start);
+        lists().fresh_bytes.set(bytes);
+        lists().size_limit.set(LARGEST_BLOCK.min(bytes / LEAST_BLOCKS));
     }
 }
 
@@ -165,14 +170,14 @@ impl Lists {
 unsafe impl<A: GlobalAlloc> GlobalAlloc for WorkerHeap<A> {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        let block = LISTS.with(|lists| lists.take(layout));
+        let block = lists().take(layout);
         // SAFETY: as the caller promises.
         if block.is_null() { unsafe { self.0.alloc(layout) } } else { block }
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        let block = LISTS.with(|lists| lists.take(layout));
+        let block = lists().take(layout);
         // SAFETY: as the caller promises, and the block is at least this large.
         unsafe {
             if block.is_null() {
@@ -186,13 +191,13 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for WorkerHeap<A> {
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         // SAFETY: the caller gives the layout that the block was made for, and has finished with it.
-        LISTS.with(|lists| unsafe {
-            match (COMMONS.holds(block), lists.size_limit.get()) {
+        unsafe {
+            match (COMMONS.holds(block), lists().size_limit.get()) {
                 (false, _) => self.0.dealloc(block, layout),
                 (true, 0) => COMMONS.add_stray(block.cast(), class_of(layout.size()).0),
-                (true, _) => lists.push(block.cast(), class_of(layout.size()).0),
+                (true, _) => lists().push(block.cast(), class_of(layout.size()).0),
             }
-        });
+        }
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {

@@ -8,7 +8,7 @@ use super::lanes::{Lanes, Portable};
 use super::sums::{self, Term};
 use super::tiles::{self, Matrix};
 use crate::kernels::{Isa, Number};
-use crate::{Result, Tensor};
+use crate::{Result, Tensor, prefetch};
 
 /// What transposing one vector costs, in multiply-adds.
 const TRANSPOSE_COST: usize = 12;
@@ -87,6 +87,10 @@ impl<T: Number> Tiles<T> {
             let height = band.min(columns - start);
             let (flipped, some) =
                 (&mut flipped.values_mut()[..height * rows], left.some_rows(start..start + height));
+            // The band's place is a short piece of each row, which the hardware would not fetch ahead.
+            for row in output.chunks_exact(columns) {
+                prefetch(bytemuck::cast_slice(&row[start..start + height]));
+            }
             // SAFETY: `Isa::current` names only sets that the processor has.
             unsafe {
                 (self.product)(flipped, some, right);
