@@ -74,7 +74,10 @@ impl Keys {
         let is_it = |(step, it): &(StepId, Request)| {
             (it.run, &it.key) == (retry.run, &retry.key) && state.is_step(*step)
         };
-        Some(state.history.between(earliest, latest).find(is_it).expect("the index follows the history"))
+        // A key can be made to have another's hash. It is then taken for a misuse of that key.
+        let twin = || Some(series.first_step).zip(state.history.get(series.first_step));
+        let found = state.history.between(earliest, latest).find(is_it).or_else(twin);
+        Some(found.expect("the index follows the history"))
     }
 
     /// Notes a step that is in the history by now.
