@@ -114,7 +114,7 @@ fn the_store_alone_brings_back_keys_and_never_a_step_number() {
 
 #[test]
 fn a_rewound_log_is_shown_up_by_the_store_or_a_machine_or_a_session() {
-    for witness in ["store", "machine", "session"] {
+    for witness in ["store", "machine", "tally", "session"] {
         let (mut world, mut client) = half_saved();
         let (old, seen) = (world.ledger.clone(), client.open.seen);
         world.run(&mut client, "c").unwrap();
@@ -123,6 +123,10 @@ fn a_rewound_log_is_shown_up_by_the_store_or_a_machine_or_a_session() {
         }
         if witness != "session" {
             client.open.seen = seen;
+        }
+        // Otherwise the tallies would show it up, whether or not the other witness did.
+        if witness != "tally" {
+            world.agents.iter_mut().for_each(|agent| agent.tallies.clear());
         }
         world.ledger = old;
         world.elect();

@@ -41,7 +41,7 @@ pub struct Agent {
     /// The life of the agent itself, and the cluster that last welcomed it.
     boots: u64,
     cluster: Option<ClusterId>,
-    tallies: BTreeMap<WorkspaceId, Tally>,
+    pub tallies: BTreeMap<WorkspaceId, Tally>,
     versions: BTreeMap<ShardId, BTreeSet<Version>>,
 }
 
