@@ -163,6 +163,13 @@ def test_each_replica_can_have_its_own_gradient():
     assert (ids.tolist(), values.tolist()) == ([3, 0, 4], [[2], [1], [1]])
 
 
+@pytest.mark.parametrize(("function", "slope"), [(sw.norm, [0.6, 0.8]), (sw.std, [-0.5, 0.5])])
+def test_a_length_of_zero_has_a_gradient_of_zero(function, slope):
+    x = sw.Graph().input("x", (2, 2), "float64")
+    (gradient,) = sw.grad(function(x, axis=1).sum(), [x])
+    np.testing.assert_allclose(evaluate(gradient, {"x": np.array([[0.0, 0], [3, 4]])}), [[0, 0], slope])
+
+
 def test_what_has_no_gradient_gets_zeroes():
     g = sw.Graph()
     x, unused = g.input("x", (None,)), g.variable("unused", (2,))

@@ -45,14 +45,15 @@ def tensor(value: Like, operation: str) -> Tensor:
     """`value` as a tensor. A list that holds tensors is stacked."""
     if isinstance(value, Tensor):
         return value
-    if _holds_tensors(value):
+    if holds_tensors(value):
         rows = [pure("expand_dims", row, axes=[0]) for row in promoted(operation, *value)]
         return pure("concat", *rows, axis=0)
     return constant(value, None, operation)
 
 
-def _holds_tensors(value: Any) -> bool:
-    return isinstance(value, list | tuple) and any(isinstance(x, Tensor) or _holds_tensors(x) for x in value)
+def holds_tensors(value: Any) -> bool:
+    """Whether it is a list with a tensor somewhere in it."""
+    return isinstance(value, list | tuple) and any(isinstance(x, Tensor) or holds_tensors(x) for x in value)
 
 
 def cast(x: Tensor, dtype: np.dtype) -> Tensor:

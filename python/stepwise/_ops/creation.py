@@ -26,7 +26,11 @@ def asarray(value: Like, dtype: Any = None) -> Tensor:
     dtype = dtypes.as_dtype(dtype, "asarray")
     if isinstance(value, np.ndarray) and value.dtype.kind in "biuf":
         value = value.astype(dtype)
-    return base.cast(base.tensor(value, "asarray"), dtype)
+    x = base.tensor(value, "asarray")
+    if x.dtype != dtype and x.dtype.kind == dtype.kind == "i" and not base.holds_tensors([value]):
+        # Unlike a cast, this refuses a number that does not fit.
+        return base.constant(value, dtype, "asarray")
+    return base.cast(x, dtype)
 
 
 array = constant = asarray

@@ -76,14 +76,20 @@ def var(x: Like, axis: Axes = None, ddof: int = 0, keepdims: bool = False) -> Te
 
 
 def std(x: Like, axis: Axes = None, ddof: int = 0, keepdims: bool = False) -> Tensor:
-    """The standard deviation."""
-    return sqrt(var(x, axis, ddof, keepdims))
+    """The standard deviation. Where it is 0, so is its gradient."""
+    return _root(var(x, axis, ddof, keepdims))
 
 
 def norm(x: Like, axis: Axes = None, keepdims: bool = False) -> Tensor:
-    """The Euclidean length along some axes, or along all."""
+    """The Euclidean length along some axes, or along all. Where it is 0, so is its gradient."""
     (x,) = promoted("norm", x, floating=True)
-    return sqrt(sum(square(x), axis, keepdims=keepdims))
+    return _root(sum(square(x), axis, keepdims=keepdims))
+
+
+def _root(squares: Tensor) -> Tensor:
+    """Keeps 0 away from `sqrt`, whose infinite slope there would make the gradient NaN."""
+    is_zero = squares == 0
+    return where(is_zero, 0, sqrt(where(is_zero, 1, squares)))
 
 
 def logsumexp(x: Like, axis: Axes = None, keepdims: bool = False) -> Tensor:
