@@ -2,10 +2,12 @@
 
 from __future__ import annotations
 
+import argparse
 import os
 import re
 import shutil
 import subprocess
+from pathlib import Path
 
 from stepwise.errors import LaunchError
 from stepwise.launch._manager import Manager, Request, Slot
@@ -30,7 +32,9 @@ class Slurm(Manager):
             command += ["--exact", "--mem=0"]
         command += self._options
         command += [f"--nodelist={request.on}"] if request.on else []
-        command += [f"--exclude={','.join(request.avoid)}"] if request.avoid else []
+        if request.avoid:
+            # Only the last of these counts, so ours must repeat the user's.
+            command += [f"--exclude={','.join([*_excluded(self._options), *request.avoid])}"]
         return PipedSlot(command, request.log, self._address_of)
 
     def _address_of(self, host: str) -> str:
@@ -40,3 +44,16 @@ class Slurm(Manager):
                 return host
             self._addresses[host] = found[1]
         return self._addresses[host]
+
+
+def _excluded(options: list[str]) -> list[str]:
+    """The hosts that these options of `srun` rule out. As there, a value with a slash names a file."""
+    parser = argparse.ArgumentParser(add_help=False, allow_abbrev=False)
+    parser.add_argument("-x", "--exclude", nargs="?")
+    hosts = parser.parse_known_args(options)[0].exclude or ""
+    if "/" not in hosts:
+        return hosts.split()
+    try:
+        return re.sub("#.*", "", Path(hosts).read_text()).split()
+    except OSError as error:
+        raise LaunchError(f"cannot read the hosts to exclude: {error}") from None
