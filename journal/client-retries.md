@@ -15,6 +15,13 @@ something is unanswered. What should it do when a ping goes unanswered?
   another master says that it leads, so a false alarm costs two small connections. The same master is dialled again after
   5 s, in case only the old socket is dead. After 25 s with no leader every call ends.
 
+A leader renews those 25 s by vouching that a long wait is honest work. Simulator seed 6000006033 then had a step wait 33.8 s:
+nearly ten behind its session's slow steps, and 24 from the first fault. That keeps the promise, but it showed that the 25 s
+ran from the last vouching, and a leader vouches until it *notices* a fault. That takes 3 s, and by the settings up to 9 s in the
+largest clusters, so a step could fail 34 s after its shard was cut off (shown with scripted masters). A vouching now counts as
+5 s old. The price is that a long step rides out 10 s of trouble, not 15, before its client gives up. The seed takes 28.8 s, and
+the simulator's rule, which counts honest waiting too, is as it was.
+
 ## When a streak ends
 
 A step that fails for the cluster's reasons takes the later ones of its *streak* with it. The obvious moment to start the
@@ -29,6 +36,8 @@ fail once, truthfully, as not applied.
 At first, looking at *any* failed call ended the streak. `sw.fit` looks at its save as soon as that is done, which may be
 before it reaches the steps that failed with it; its next batch then overtook their retries. This was found by reading, and
 `test_a_failed_save_does_not_let_new_batches_overtake_failed_ones` showed the wrong bits. Now only a step's failure counts.
+A step that `on_result` runs, and whose failure it swallows, still counts, and gave wrong bits in the same way. So when the streak
+has changed under it, the loop submits nothing until its window has emptied.
 
 The first version also refused to resend the rest of a broken streak to a new leader, and held steps back until their plan was
 compiled again. Both were dropped: the masters' log remembers broken streaks, and the leader takes a step as soon as it has

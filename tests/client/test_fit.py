@@ -169,6 +169,36 @@ def test_a_failed_save_does_not_let_new_batches_overtake_failed_ones(monkeypatch
         assert session.read("state").tolist() == expected(20)
 
 
+def test_a_callback_that_swallows_a_failure_does_not_let_new_batches_overtake_failed_ones():
+    with (
+        sw.local(2, 1, machines=2, shard_grace=600) as cluster,
+        cluster.session() as session,
+        contextlib.ExitStack() as outage,
+    ):
+        step, evaluation = hasher(session), session.compile(sw.Graph().input("x", (), "int64") + 0)
+
+        def freeze():
+            session.read("state")
+            outage.enter_context(shards_frozen(cluster))
+
+        def evaluate():
+            with pytest.raises(sw.Unavailable):
+                evaluation.run({"x": 0})
+            outage.close()
+            eventually(lambda: all(machine["up"] for machine in cluster.status()["machines"]))
+
+        # Batches 0 to 4 commit. The next three fail, while the loop is still looking at batch 0.
+        freeze_at = once(5, freeze)
+        sw.fit(
+            step,
+            lambda index: freeze_at(index, None) or {"x": index},
+            in_flight=8,
+            steps=20,
+            on_result=once(0, evaluate),
+        )
+        assert session.read("state").tolist() == expected(20)
+
+
 def test_it_shows_the_shards_loading_after_a_rollback(cluster, capsys):
     with (
         cluster.session("loading") as session,

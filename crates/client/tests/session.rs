@@ -204,6 +204,20 @@ fn with_no_leader_every_call_ends_within_thirty_seconds_and_the_session_lives_on
 }
 
 #[test]
+fn the_thirty_seconds_include_those_in_which_the_leader_had_not_noticed_the_fault() {
+    let mut world = World::new();
+    let step = world.submit("x");
+    world.pass(100);
+    // A shard is cut off now. In the largest clusters its leader vouches for this long, and is then lost too.
+    world.pass(9);
+    world.frozen = vec!["a", "b", "c"];
+    world.pass(19);
+    assert!(world.outcomes.is_empty());
+    world.pass(2);
+    assert_eq!(world.outcomes.get(&step), Some(&unknown("x")));
+}
+
+#[test]
 fn one_leader_after_another_does_not_renew_a_steps_patience() {
     let mut world = World::new();
     let step = world.submit("x");

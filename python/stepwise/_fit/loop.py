@@ -54,6 +54,8 @@ class Loop:
     done: int = 0
     """Every batch before this one has committed, and has been reported. `window` holds the next few."""
     window: deque[Future[Result]] = field(default_factory=deque)
+    streak: int = 0
+    """The session's streak, as it was when the window was last empty."""
     reached: int | None = None
     """No batch from this one on has ever been submitted. None until the loop knows where it begins."""
     unsure: bool = True
@@ -118,6 +120,11 @@ class Loop:
             # A known length needs no remembering, and a dataset's grows if steps before this loop are lost.
             self.end = min(self.end, index if self.batches.length is None else math.inf)
             return False
+        streak = self.step.session._streak()
+        if self.window and streak != self.streak:
+            # The user's code has seen a failure and ended the streak. The window's may be still to come.
+            return False
+        self.streak = streak
         self.window.append(self.step._submit(work, self._key(index)))
         self.reached = max(self.reached, index + 1)
         return True

@@ -237,6 +237,10 @@ class Session(ABC):
         self, handle: Any, key: str, feeds: _core.Feeds, finish: Callable[[Committed], Result]
     ) -> Future[Result]: ...
 
+    def _streak(self) -> int:
+        """Changes when steps may go ahead again, after some have failed for the cluster's reasons."""
+        return 0
+
     @abstractmethod
     def _with_snapshot(self, use: Callable[[Snapshot], T]) -> T:
         """Calls `use` on the workspace after the session's earlier steps; and again, if that is cut short."""

@@ -138,6 +138,9 @@ class RemoteSession(Session):
         call._ask_to_stop = functools.partial(self._native.cancel, number)
         return call
 
+    def _streak(self) -> int:
+        return self._native.streak()
+
     def _restore(self, checkpoint_id: str, counts: dict[str, int] | None = None) -> Loss:
         onto = {"RestoreOnto": [checkpoint_id, list(counts.items())]} if counts else None
         return Loss.from_wire(self._connection.call(onto or {"Restore": checkpoint_id})[-1])

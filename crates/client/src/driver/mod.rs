@@ -171,6 +171,11 @@ impl Client {
         self.0.update(|state, _| state.session.notice(failed));
     }
 
+    /// See [`Session::streak`].
+    pub fn streak(&self) -> u64 {
+        self.0.lock().session.streak()
+    }
+
     /// See [`Session::release`].
     pub fn release(&self, step: CompiledId) {
         self.0.update(|state, _| state.session.release(step));

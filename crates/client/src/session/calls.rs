@@ -93,6 +93,10 @@ impl Calls {
         self.feed_bytes
     }
 
+    pub(super) fn streak(&self) -> u64 {
+        self.streak.number
+    }
+
     /// When the oldest was made.
     pub(super) fn waiting_since(&self) -> Option<Duration> {
         self.pending.values().next().map(|call| call.began)

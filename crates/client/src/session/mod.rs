@@ -32,6 +32,9 @@ const PING_AFTER: Duration = Duration::from_millis(400);
 const SEARCH_AFTER: Duration = Duration::from_millis(1500);
 /// After this much, plus the time that feeds take to send, a new link to the same master is tried as well.
 const REDIAL_AFTER: Duration = Duration::from_secs(5);
+/// A leader vouches until it notices a fault, which takes it 3 s, or up to 9 s in the largest clusters. So its word
+/// counts as this old, and what patience is left still ends within 30 s of the fault.
+const UNNOTICED: Duration = Duration::from_secs(5);
 const SLOWEST_BYTES_PER_SECOND: f64 = 10e6;
 
 /// The connection to the master that last said it leads.
@@ -117,6 +120,11 @@ impl Session {
         self.calls.notice(failed);
     }
 
+    /// The number of the streak that a step would join now. It could overtake the retries of any earlier one's.
+    pub fn streak(&self) -> u64 {
+        self.calls.streak()
+    }
+
     /// Forgets a compiled step, once its submitted steps have ended.
     pub fn release(&mut self, step: CompiledId) {
         self.calls.release(step);
@@ -192,7 +200,7 @@ impl Session {
                 link.pinged = false;
                 let since = self.calls.waiting_since().unwrap_or(now).max(link.prompt_since);
                 if link.open && outcome == Ok(Reply::Done) && link.pinged_at >= since + STEADY {
-                    self.vouched_at = link.pinged_at;
+                    self.vouched_at = link.pinged_at - UNNOTICED;
                 }
             }
             OPEN => self.opened(outcome),

@@ -179,6 +179,11 @@ impl Connection {
         self.client.notice(CallId(call));
     }
 
+    /// Changes whenever the user has seen a step fail for the cluster's reasons.
+    fn streak(&self) -> u64 {
+        self.client.streak()
+    }
+
     /// Waits for some outcomes. Gives none once the connection is sealed and all have been taken.
     fn finished<'py>(&self, py: Python<'py>) -> Vec<PyFinished<'py>> {
         let batch: Vec<_> = py.detach(|| {
