@@ -18,10 +18,16 @@ pub struct Costs {
     pub row_seconds: f64,
     /// How fast one process copies or adds tensors.
     pub memory_bytes_per_second: f64,
+    /// How fast a task takes in a tensor that another process made, on top of its work on it: the bytes are not
+    /// copied, but they are in another core's cache.
+    pub handover_bytes_per_second: f64,
     /// The processor time that a message between a task and its agent takes at each end.
     pub message_seconds: f64,
     /// The delay of such a message, which is mostly waking its receiver.
     pub message_latency_seconds: f64,
+    /// What waking any process takes on average beyond the usual, even while cores are free. Most wake-ups are prompt,
+    /// and a few wait for a millisecond behind some other process.
+    pub wake_jitter_seconds: f64,
     /// The processor time that an empty frame between two agents takes at each end.
     pub frame_seconds: f64,
     /// The delay between two agents.
@@ -78,8 +84,10 @@ impl Default for Costs {
             instruction_seconds: 0.3e-6,
             row_seconds: 15e-9,
             memory_bytes_per_second: 8e9,
-            message_seconds: 6e-6,
+            handover_bytes_per_second: 4e9,
+            message_seconds: 14e-6,
             message_latency_seconds: 25e-6,
+            wake_jitter_seconds: 40e-6,
             frame_seconds: 15e-6,
             frame_latency_seconds: 100e-6,
             network_bytes_per_second: 1.5e9,
@@ -99,6 +107,11 @@ impl Costs {
         bytes as f64 / self.memory_bytes_per_second
     }
 
+    /// What a task loses by reading bytes that it did not make.
+    pub(crate) fn handover(&self, bytes: u64) -> f64 {
+        bytes as f64 / self.handover_bytes_per_second
+    }
+
     /// An agent's time to send or to receive one frame.
     pub(crate) fn frame(&self, bytes: u64) -> f64 {
         self.frame_seconds + bytes as f64 / self.network_bytes_per_second
@@ -116,11 +129,11 @@ impl Costs {
 
     /// From end to end, between a task and its agent. The bytes stay where they are, in shared memory.
     pub(crate) fn local_hop(&self) -> f64 {
-        2.0 * self.message_seconds + self.message_latency_seconds
+        2.0 * self.message_seconds + self.message_latency_seconds + self.wake_jitter_seconds
     }
 
     /// From end to end, between two agents.
     pub(crate) fn remote_hop(&self, bytes: u64) -> f64 {
-        2.0 * self.frame(bytes) + self.frame_latency_seconds
+        2.0 * self.frame(bytes) + self.frame_latency_seconds + self.wake_jitter_seconds
     }
 }

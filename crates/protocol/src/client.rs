@@ -286,8 +286,10 @@ pub struct Explanation {
     pub tasks: u32,
     /// The machines that it uses.
     pub machines: u32,
-    /// The predicted time per step in the steady state.
+    /// The predicted time per step in the steady state: the model's, corrected by how far out it has been.
     pub predicted_seconds: f64,
+    /// The same from the costs of the parts alone. No measured time of a whole step goes into it.
+    pub modelled_seconds: f64,
 }
 
 /// A saved state of a workspace.

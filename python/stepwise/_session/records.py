@@ -120,3 +120,4 @@ class Explanation:
     tasks: int
     machines: int
     predicted_seconds: float
+    modelled_seconds: float = 0.0

@@ -126,8 +126,16 @@ class CompiledStep:
 
     @property
     def predicted_seconds(self) -> float:
-        """The time per step that the planner expects, with as many in flight as there have been lately."""
+        """The time per step that the planner expects, with as many in flight as there have been lately.
+
+        It is `modelled_seconds`, corrected by how far out that has been while the step ran.
+        """
         return self._explanation().predicted_seconds
+
+    @property
+    def modelled_seconds(self) -> float:
+        """The time per step that follows from the costs of the parts, with no whole step timed."""
+        return self._explanation().modelled_seconds
 
     def __repr__(self) -> str:
         known = self._plain.explanation

@@ -97,6 +97,8 @@ def plan(record: Record) -> dict[str, Any]:
     step = max(record.steps, key=lambda step: step.operations)
     return {
         "predicted_step_ms": round(1000 * step.predicted_seconds, 3),
+        "modelled_step_ms": round(1000 * step.modelled_seconds, 3),
+        "step_ms_predicted_at_first": round(1000 * record.first_predictions[record.steps.index(step)], 3),
         "operations": step.operations,
         "operations_as_written": step.operations_as_written,
         "tasks_per_step": step.tasks,

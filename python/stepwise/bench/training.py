@@ -37,6 +37,11 @@ class Record:
     """In order of arrival, and with the steps that a rollback later undid."""
     reports: list[sw.FitReport] = field(default_factory=list)
     trace: Future[sw.Trace] | None = None
+    first_predictions: list[float] = field(init=False)
+    """Each step's predicted seconds before it had run."""
+
+    def __post_init__(self) -> None:
+        self.first_predictions = [step.predicted_seconds for step in self.steps]
 
 
 def parse_key(key: str) -> tuple[int, int]:

@@ -3,7 +3,7 @@
 use crate::Placer;
 
 /// A SplitMix64 generator.
-pub(super) struct Dice(pub u64);
+pub(crate) struct Dice(pub u64);
 
 impl Dice {
     /// Only the random placer has dice.

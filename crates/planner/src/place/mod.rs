@@ -15,7 +15,7 @@ use std::rc::Rc;
 use constraints::Constraints;
 pub(crate) use copies::place_standbys;
 pub use copies::{Vacancy, place_copies, standby_beside};
-use dice::Dice;
+pub(crate) use dice::Dice;
 use room::Room;
 pub use shards::place_shards;
 pub(crate) use shards::row_bytes;

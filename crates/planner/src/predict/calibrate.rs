@@ -6,12 +6,16 @@ use rustc_hash::FxHashMap;
 use stepwise_graph::NodeId;
 
 use super::lateness::late_machines;
-use super::{Kind, Model, Priced};
+use super::{Kind, Model, Priced, steady};
 use crate::costs::Timings;
 use crate::{Cluster, Costs, MachineId, Place, TaskId};
 
 /// Few rounds, so that what the measurements cannot tell apart keeps its usual proportions.
 const FITTING_ROUNDS: usize = 12;
+/// A longer wait is one machine's stall, and says nothing of the others.
+const LONGEST_WAKE_SECONDS: f64 = 5e-3;
+/// More comes only from bursts that take every core, and the rest of a step is free of those.
+const MOST_JITTER_SECONDS: f64 = 150e-6;
 
 /// What was measured while a plan ran. It may cover only some of the plan's machines.
 #[derive(Clone, Debug, Default)]
@@ -69,9 +73,10 @@ impl Model {
     pub fn calibrate(&self, seen: &Observation, cluster: &Cluster, costs: &Costs) -> Calibration {
         let mut estimates: FxHashMap<(Place, NodeId, &str), f64> = FxHashMap::default();
         for job in &self.jobs {
-            if let Kind::Work { node, name, seconds } = job.kind {
+            if let Kind::Work { node, name, seconds, cold_bytes } = job.kind {
                 let key = (self.places[job.process as usize], node, name);
-                *estimates.entry(key).or_default() += costs.instruction_seconds + seconds;
+                *estimates.entry(key).or_default() +=
+                    costs.instruction_seconds + seconds + costs.handover(cold_bytes);
             }
         }
         let estimate = |timing: &Timing| estimates.get(&(timing.place, timing.node, &timing.name)).copied();
@@ -79,12 +84,20 @@ impl Model {
             seen.timings.iter().filter_map(|timing| Some((timing, estimate(timing)?))).collect();
         let mut costs = Costs { timings: fit_timings(&samples, &costs.timings).into(), ..costs.clone() };
         self.fit_overheads(&seen.spent, cluster, &mut costs);
-        // The slower ones waited for a core, which a forecast works out for itself.
-        if let Some(wake) = quantile(seen.wake_seconds.clone(), 0.25) {
-            costs.message_latency_seconds = (wake - costs.message_seconds).clamp(2e-6, 1e-3);
-        }
+        self.fit_wakes(&seen.wake_seconds, cluster, &mut costs);
         let late = late_machines(&samples, seen, cluster, &costs.timings);
         Calibration { costs, late }
+    }
+
+    /// The quick wake-ups give the latency. The others waited for a core, which a forecast works out for itself, or
+    /// else met with jitter.
+    fn fit_wakes(&self, wakes: &[f64], cluster: &Cluster, costs: &mut Costs) {
+        let Some(quick) = quantile(wakes.to_vec(), 0.25) else { return };
+        let mean = wakes.iter().map(|wake| wake.min(LONGEST_WAKE_SECONDS)).sum::<f64>() / wakes.len() as f64;
+        costs.message_latency_seconds = (quick - costs.message_seconds).clamp(2e-6, 1e-3);
+        let unexplained = mean - quick - steady::core_wait(&Priced::new(self, cluster, costs));
+        costs.wake_jitter_seconds =
+            (costs.wake_jitter_seconds + unexplained.clamp(0.0, MOST_JITTER_SECONDS)) / 2.0;
     }
 
     /// Whatever processor time the instructions do not explain went on messages, frames and their bytes.

@@ -75,8 +75,9 @@ impl<'a> Priced<'a> {
             .map(|&place| cluster.task(place).map_or(1.0, |task| task.spec.speed))
             .collect();
         let price = |job: &Job| match job.kind {
-            Kind::Work { node, name, seconds } => {
-                (costs.instruction_seconds + seconds) * costs.timings.factor(name, node)
+            Kind::Work { node, name, seconds, cold_bytes } => {
+                (costs.instruction_seconds + seconds + costs.handover(cold_bytes))
+                    * costs.timings.factor(name, node)
                     / speeds[job.process as usize]
             }
             Kind::Message { .. } => costs.message_seconds,

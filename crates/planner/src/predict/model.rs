@@ -34,8 +34,8 @@ pub(super) struct Job {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Kind {
-    /// With its estimated time on an ordinary task.
-    Work { node: NodeId, name: &'static str, seconds: f64 },
+    /// With its estimated time on an ordinary task, and the bytes from other processes that it is the first to read.
+    Work { node: NodeId, name: &'static str, seconds: f64, cold_bytes: u64 },
     /// Between a task and its agent.
     Message { is_send: bool },
     /// Between agents.
@@ -114,8 +114,15 @@ impl Builder {
         // A write follows at once on what it needs, as in a real program.
         let is_write = |action: &Action| matches!(action, Action::Write(..));
         work.sort_by(|a, b| is_write(b.1).cmp(&is_write(a.1)).then(b.2.total_cmp(&a.2)));
+        let mut is_cold = vec![false; net.wires.len()];
+        let arrivals =
+            net.work.iter().filter(|work| work.action.is_none() && matches!(work.place, Place::Task(_)));
+        arrivals.flat_map(|work| work.outputs()).for_each(|wire| is_cold[wire.index()] = true);
         for (work, action, _) in work {
-            let kind = Kind::Work { node: work.node, name: action.name(), seconds: work.seconds };
+            // The first to read a tensor from elsewhere brings it into the cache.
+            let cold = work.inputs.iter().copied().filter(|wire| std::mem::take(&mut is_cold[wire.index()]));
+            let cold_bytes = net.bytes(cold);
+            let kind = Kind::Work { node: work.node, name: action.name(), seconds: work.seconds, cold_bytes };
             let job = self.add(work.place, kind, work.chained);
             self.model.jobs[job as usize].is_write = is_write(action);
             work.outputs().for_each(|wire| self.makers[wire.index()] = job);

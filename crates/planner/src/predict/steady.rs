@@ -4,11 +4,17 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
 use super::{Job, Kind, Model, Priced};
+use crate::Place;
+use crate::place::Dice;
 
 /// The most jobs to simulate, over all steps. A larger plan makes do with one step.
 const EFFORT: usize = 1_500_000;
 /// How long a process keeps a core that others are waiting for.
 const SLICE_SECONDS: f64 = 2e-3;
+/// Jitter takes one of this many values, which also bounds its tail.
+const QUANTILES: usize = 256;
+/// Jitter makes steps differ, so this many are timed if they are small enough.
+const TIMED_STEPS: usize = 12;
 
 /// A job of one step: the step times the number of jobs, and then the job. The lower runs first.
 type Turn = usize;
@@ -19,6 +25,7 @@ enum Event {
     /// The first byte of the frame that this job receives has come to its machine's link.
     Reached(Turn),
     Delivered(Turn),
+    Woken(usize),
 }
 
 #[derive(Clone, Default)]
@@ -27,6 +34,8 @@ struct Process {
     /// Whether it has a core, or is waiting for one.
     is_awake: bool,
     running_since: f64,
+    /// When it was woken, until it has a core.
+    woken_at: Option<f64>,
     /// When its machine's wires will be free.
     uplink: f64,
     downlink: f64,
@@ -54,6 +63,9 @@ struct Simulation<'a> {
     processes: Vec<Process>,
     pool_of: Vec<usize>,
     pools: Vec<Pool>,
+    /// The time for which tasks that had been woken waited for a core, and how often they were woken.
+    core_waits: (f64, u32),
+    dice: Dice,
 }
 
 impl Model {
@@ -71,24 +83,33 @@ pub(super) fn one_step(priced: &Priced, chain_alone: bool) -> f64 {
     if chain_alone { simulation.written } else { simulation.now }
 }
 
+/// The mean time for which a task that has been woken waits for a core, in one step alone.
+pub(super) fn core_wait(priced: &Priced) -> f64 {
+    let mut simulation = Simulation::new(priced, 1);
+    simulation.launch(0);
+    while simulation.advance().is_some() {}
+    simulation.core_waits.0 / f64::from(simulation.core_waits.1.max(1))
+}
+
 /// The time per step with `window` in flight. They tend to finish in bursts, so one whole window is timed, after
 /// a first one that starts from rest.
 pub(super) fn period(priced: &Priced, window: usize) -> Option<f64> {
-    let (jobs, steps) = (priced.model.jobs.len(), 3 * window);
-    if jobs == 0 || jobs * steps > EFFORT {
+    let jobs = priced.model.jobs.len();
+    if jobs == 0 || jobs * 3 * window > EFFORT {
         return None;
     }
-    let mut simulation = Simulation::new(priced, steps);
+    let timed = window * (TIMED_STEPS.min(EFFORT / 16 / jobs) / window).max(1);
+    let mut simulation = Simulation::new(priced, 2 * window + timed);
     (0..window).for_each(|step| simulation.launch(step));
     let mut commits = Vec::new();
-    while commits.len() < 2 * window {
+    while commits.len() < window + timed {
         simulation.advance()?;
-        while commits.len() < 2 * window && simulation.left[commits.len()] == 0 {
+        while commits.len() < window + timed && simulation.left[commits.len()] == 0 {
             simulation.launch(commits.len() + window);
             commits.push(simulation.now);
         }
     }
-    Some((commits[2 * window - 1] - commits[window - 1]) / window as f64)
+    Some((commits[window + timed - 1] - commits[window - 1]) / timed as f64)
 }
 
 impl<'a> Simulation<'a> {
@@ -114,6 +135,8 @@ impl<'a> Simulation<'a> {
             processes: vec![Process::default(); processes],
             pools: vec![pool; pool_of.iter().max().map_or(0, |last| last + 1)],
             pool_of,
+            core_waits: (0.0, 0),
+            dice: Dice(0),
         }
     }
 
@@ -134,6 +157,7 @@ impl<'a> Simulation<'a> {
             Event::Finished(turn) => self.finish(turn),
             Event::Reached(turn) => self.take_in(turn),
             Event::Delivered(turn) => self.release(turn),
+            Event::Woken(process) => self.seek_core(process),
         }
         Some(())
     }
@@ -147,10 +171,22 @@ impl<'a> Simulation<'a> {
             let process = jobs[turn % jobs.len()].process as usize;
             self.processes[process].ready.push(Reverse(turn));
             if !std::mem::replace(&mut self.processes[process].is_awake, true) {
-                self.pools[self.pool_of[process]].queue.push_back(process);
-                self.hand_out_cores(self.pool_of[process]);
+                let woken = self.now + self.jitter();
+                self.events.push(Reverse((woken.to_bits(), Event::Woken(process))));
             }
         }
+    }
+
+    /// Half the square of an exponential variable has a mean of one, and about the tail that real wake-ups have.
+    fn jitter(&mut self) -> f64 {
+        let share = (self.dice.below(QUANTILES) as f64 + 0.5) / QUANTILES as f64;
+        self.priced.costs.wake_jitter_seconds * share.ln().powi(2) / 2.0
+    }
+
+    fn seek_core(&mut self, process: usize) {
+        self.processes[process].woken_at = Some(self.now);
+        self.pools[self.pool_of[process]].queue.push_back(process);
+        self.hand_out_cores(self.pool_of[process]);
     }
 
     fn hand_out_cores(&mut self, pool: usize) {
@@ -159,6 +195,11 @@ impl<'a> Simulation<'a> {
         {
             self.pools[pool].free_cores -= self.priced.core_shares[process];
             self.processes[process].running_since = self.now;
+            if let Some(woken_at) = self.processes[process].woken_at.take()
+                && matches!(self.priced.model.places[process], Place::Task(_))
+            {
+                self.core_waits = (self.core_waits.0 + self.now - woken_at, self.core_waits.1 + 1);
+            }
             self.start_next(process);
         }
     }

@@ -27,11 +27,14 @@ def main() -> None:
     options = Options("irregular", save_every=settings["seconds"] / 2, progress=False, **settings)
     with sw.local(*options.local_size, options.masters, tls=True, **unequal_tasks(options)) as cluster:
         options = dataclasses.replace(options, connect=cluster.address, credentials=cluster.credentials)
-        print("seed family          placer      step_ms predicted tasks first_step_s verified")
+        print(
+            "seed family          placer      step_ms predicted modelled at_first tasks first_step_s verified"
+        )
         for seed, family, placer in rounds:
             found = run(dataclasses.replace(options, seed=seed, family=family, placer=placer))
             print(
                 f"{seed:4} {family:15} {placer:11} {found['step_ms']:7.2f} {found['predicted_step_ms']:9.2f}",
+                f"{found['modelled_step_ms']:8.2f} {found['step_ms_predicted_at_first']:8.2f}",
                 f"{found['tasks_per_step']:5} {found['seconds_to_first_step']:12.2f} {found['verified']}",
                 flush=True,
             )

@@ -139,6 +139,7 @@ impl Builder<'_, '_> {
                 maker,
                 bytes,
                 remote_seconds: flow.costs.remote_hop(bytes),
+                handover_seconds: flow.costs.handover(bytes),
                 source_copies,
                 readers: SmallVec::new(),
             }

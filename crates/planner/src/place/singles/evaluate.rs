@@ -170,6 +170,9 @@ impl<'a> Evaluator<'a> {
             {
                 let agent = self.agent(problem.machine_of[task]);
                 [task, agent].into_iter().for_each(|process| self.busy[process] += costs.message_seconds);
+                if end == to {
+                    self.busy[task] += problem.products[product].handover_seconds * problem.slowness[task];
+                }
             }
         }
         let [source, target] =
@@ -201,8 +204,10 @@ impl<'a> Evaluator<'a> {
                 .map(|&input| &problem.products[input])
                 .filter(|product| counts(product.maker))
             {
+                let from = self.spots[product.maker];
                 let arrival = ends[product.maker].0
-                    + problem.delay(self.spots[product.maker], spot, product.remote_seconds);
+                    + problem.delay(from, spot, product.remote_seconds)
+                    + if from == spot { 0.0 } else { product.handover_seconds };
                 start = if arrival > start.0 { (arrival, Some(product.maker)) } else { start };
             }
             let (end, blocker) = match spot {

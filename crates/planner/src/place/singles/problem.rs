@@ -17,7 +17,7 @@ pub(super) enum Site {
 }
 
 /// A place, with tasks and machines numbered from zero.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Spot {
     Task(usize),
     Agent(usize),
@@ -45,6 +45,8 @@ pub(super) struct Product {
     pub bytes: u64,
     /// The delay in bringing it from one agent to another.
     pub remote_seconds: f64,
+    /// What it costs any other task to take it in.
+    pub handover_seconds: f64,
     /// The copies that its own machine sends. Further ones go down a tree, in which each machine that takes one
     /// passes about one on.
     pub source_copies: usize,

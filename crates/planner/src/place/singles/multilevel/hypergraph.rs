@@ -67,7 +67,7 @@ impl Hypergraph {
             };
             let urgency = CHAIN_WEIGHT * product.readers.iter().map(criticality).fold(0.0, f64::max);
             let costs = problem.costs;
-            let between_tasks = 4.0 * costs.message_seconds + costs.touch(product.bytes);
+            let between_tasks = 4.0 * costs.message_seconds + product.handover_seconds;
             Net {
                 pins: product
                     .readers
@@ -76,7 +76,8 @@ impl Hypergraph {
                     .filter_map(|&job| vertex_of[job])
                     .collect(),
                 task_seconds: (between_tasks
-                    + urgency * (between_tasks + 2.0 * costs.message_latency_seconds))
+                    + urgency
+                        * (between_tasks + 2.0 * (costs.message_latency_seconds + costs.wake_jitter_seconds)))
                     as f32,
                 machine_seconds: (2.0 * costs.frame(product.bytes)
                     + urgency * costs.remote_hop(product.bytes)) as f32,

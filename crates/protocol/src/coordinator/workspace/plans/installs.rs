@@ -155,17 +155,18 @@ impl PlanEntry {
         let layout = self.layout.as_ref()?;
         let Plan { operations, machines, forecast, description, .. } = &layout.plan;
         let (headline, details) = description.split_once('\n').unwrap_or((description, ""));
-        let measured = self
-            .tuning
-            .pace
-            .seconds
-            .map(|seconds| format!("Measured lately: {:.3} ms a step.\n", seconds * 1e3));
+        let predicted_seconds = forecast.seconds * self.tuning.correction();
+        let measured = self.tuning.pace.seconds.map(|seconds| {
+            let [measured, predicted] = [seconds, predicted_seconds].map(|seconds| seconds * 1e3);
+            format!("Measured lately: {measured:.3} ms a step. The cost below, corrected by past errors: {predicted:.3} ms.\n")
+        });
         Some(Explanation {
             text: format!("{headline}\n{}{}\n{details}", measured.unwrap_or_default(), forecast.text),
             operations: *operations,
             tasks: layout.tasks().count() as u32,
             machines: machines.len() as u32,
-            predicted_seconds: forecast.seconds,
+            predicted_seconds,
+            modelled_seconds: forecast.seconds,
         })
     }
 

@@ -71,6 +71,8 @@ pub struct Tuning {
     searched_seconds: Option<f64>,
     /// How many of the verdicts on slow machines the last search knew of.
     verdicts: u64,
+    /// The logarithm of the measured pace over the forecast, as the reviews have found it. Plans are compared without it.
+    log_correction: f64,
     /// How many new plans have proved slower. Each doubles the gain that the next must promise.
     regrets: u32,
     /// The plan before the present one, and its pace.
@@ -82,6 +84,11 @@ impl Tuning {
     pub fn costs(&self, cx: &Context) -> Costs {
         let steps_in_flight = self.in_flight.unwrap_or(cx.settings.in_flight as u32);
         Costs { timings: self.timings.clone(), steps_in_flight, ..cx.costs() }
+    }
+
+    /// What a forecast has to be multiplied by, for all that the model leaves out.
+    pub fn correction(&self) -> f64 {
+        self.log_correction.exp()
     }
 
     /// Notes that the planner is starting from all that is known now.
@@ -187,7 +194,7 @@ impl Workspace {
         else {
             return;
         };
-        let Tuning { timings, pace, .. } = &mut entry.tuning;
+        let Tuning { timings, pace, log_correction, .. } = &mut entry.tuning;
         tracing::debug!(
             predicted = forecast.seconds,
             measured = pace.seconds,
@@ -196,15 +203,28 @@ impl Workspace {
             "reviewed a plan"
         );
         let Costs {
-            message_seconds, message_latency_seconds, frame_seconds, socket_bytes_per_second, ..
+            message_seconds,
+            message_latency_seconds,
+            wake_jitter_seconds,
+            frame_seconds,
+            socket_bytes_per_second,
+            ..
         } = costs;
         cx.gauges.fitted = Costs {
             message_seconds,
             message_latency_seconds,
+            wake_jitter_seconds,
             frame_seconds,
             socket_bytes_per_second,
             ..Costs::default()
         };
+        // A slow machine's lag is only a guess, and the next plan will be rid of it.
+        if let Some(seconds) = pace.seconds.filter(|_| late.is_empty() && slow_machines(cx, layout) == 0)
+            && let error = (seconds / forecast.seconds).ln()
+            && error.is_finite()
+        {
+            *log_correction = log_correction.midpoint(error);
+        }
         (*timings, layout.plan.forecast) = (costs.timings, forecast);
         pace.reviews += 1;
         // A machine that has been slow from the start shows in no change of pace.
