@@ -2,6 +2,7 @@
 
 mod agent;
 mod children;
+mod code_pages;
 mod data;
 mod heap;
 mod host;
