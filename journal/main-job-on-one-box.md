@@ -39,7 +39,8 @@ Commit `3655956` has all of these behind switches.
   and spared the wake-ups across cores. Whatever it gained, it lost to dividing 50 machines among 32 cores.
 
 **Huge pages for shared memory** (commit `d21143d`, since removed). With and without, in pairs: 1,776 and 1,567; 1,946 and
-2,165; 2,130 and 2,369; 2,622 and 2,209; 2,621 and 2,703; 2,514 and 2,698. No gain, for up to a gigabyte.
+2,165; 2,130 and 2,369; 2,622 and 2,209; 2,621 and 2,703; 2,514 and 2,698. No gain that those runs could show, for up to a gigabyte. A finer
+instrument [later found one](waking-cold.md), and they are back.
 
 ## Less waiting
 
