@@ -5,6 +5,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, PoisonError};
 
 use crate::direct;
 use crate::store::{Created, Fetched, Mode, buffer};
@@ -18,11 +19,13 @@ pub(crate) struct Folder {
     root: PathBuf,
     established: AtomicBool,
     disk: Disk,
+    /// A part whose folders have all been synced.
+    anchor: Mutex<Option<PathBuf>>,
 }
 
 impl Folder {
     pub fn new(root: PathBuf) -> Self {
-        Self { root, established: AtomicBool::new(false), disk: Disk::default() }
+        Self { root, established: AtomicBool::new(false), disk: Disk::default(), anchor: Mutex::default() }
     }
 
     /// Makes the root, but only once: one that vanishes later has taken checkpoints with it, as when a file
@@ -62,11 +65,23 @@ impl Folder {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => Created::AlreadyThere,
             Err(error) => return Err(error),
         };
-        // Every level, since whoever made a folder or won a race may die before syncing it.
-        for folder in self.folders_above(&path).chain([self.root.as_path()]) {
+        self.sync_folders(path, mode).map(|()| outcome)
+    }
+
+    /// Syncs every level, since whoever made a folder or won a race may die before syncing it. But each sync flushes
+    /// the disk, and a save puts many parts in one folder. Only empty folders are removed, so while an earlier part is
+    /// still there, the levels above are those that were synced for it.
+    fn sync_folders(&self, path: PathBuf, mode: Mode) -> io::Result<()> {
+        let anchor = || self.anchor.lock().unwrap_or_else(PoisonError::into_inner);
+        let sibling = anchor().clone().filter(|part| *part != path && part.parent() == path.parent());
+        let levels = if sibling.is_some_and(|part| part.exists()) { 1 } else { usize::MAX };
+        for folder in self.folders_above(&path).chain([self.root.as_path()]).take(levels) {
             File::open(folder)?.sync_all()?;
         }
-        Ok(outcome)
+        if matches!(mode, Mode::Replace) {
+            *anchor() = Some(path);
+        }
+        Ok(())
     }
 
     fn start_draft(&self, name: &str, mode: Mode) -> io::Result<(File, PathBuf)> {

@@ -23,7 +23,6 @@ SMALL_SHARD_MB = 50.0
 ROUNDS = 9
 RESTORES = 3
 INCREMENT_STEPS = 500
-DISK_PROBE_BYTES = 4 << 30
 READ_BYTES = 4 << 30
 
 
@@ -77,7 +76,8 @@ def checkpoints(options: Options) -> dict[str, Any]:
         while any(Path(cluster.store).glob("workspaces/large-*")):
             time.sleep(0.1)
         large = Trainer(cluster.session("again"), options, shards, towers)
-        figures |= _saves(large, disk.write_speed(cluster.store, min(size, DISK_PROBE_BYTES), 2 * shards))
+        # As many bytes as the save, since a disk may be quicker for its first few gigabytes.
+        figures |= _saves(large, disk.write_speed(cluster.store, size, 2 * shards))
         parts = sorted(Path(cluster.store).glob("workspaces/again-*/parts/*/*"))
         figures |= _restores(large, lambda: disk.read_speed(parts, 2 * shards))
         large.session.drop_workspace()
