@@ -65,7 +65,7 @@ made a save begin with 4% of its task's time. The longest pause in runs of 13 s 
 
 So the guess explained only the smaller part. The rest goes with the disk. Probably the masters' log waits behind 8 GB of
 parts, since on one box they share it, but we have not shown that. Holding back costs memory, because the pinned version
-is kept for longer: 11.2 to 11.3 GiB against 10.6 to 11.1.
+is kept for longer: 11.2 to 11.3 GiB against 10.6 to 11.1. It was [shown and cured later](saving-under-training.md).
 
 ## The hot shard
 

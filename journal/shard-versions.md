@@ -12,7 +12,7 @@ writes, any suffix of them may be aborted, and a save must see one committed ver
 
 **Choice: 2.** In training nearly every read wants the newest version, and aborts are rare. For a pinned version
 the leftovers are merged so that each row is kept once: a long save costs memory for the rows changed, not for the
-steps run.
+steps run. A save also [lets go of the rows that it has passed](saving-under-training.md).
 
 ## A version is an epoch and a step
 
