@@ -47,8 +47,7 @@ pub fn plan(request: &Request) -> Result<(Plan, Vec<Homes>), GraphError> {
         let finalists = place::place(&flow, &cluster, request.homes, request.placer, is_cautious)?;
         let drafts =
             finalists.into_iter().map(|placement| Draft::new(request, &flow, &cluster, &links, placement));
-        let seconds =
-            |draft: &Result<Draft, _>| draft.as_ref().map_or(f64::INFINITY, |draft| draft.forecast.seconds);
+        let seconds = |draft: &Result<Draft, _>| draft.as_ref().map_or(f64::INFINITY, Draft::wary_seconds);
         drafts.min_by(|a, b| seconds(a).total_cmp(&seconds(b))).expect("there is a placement")
     };
     let Draft { placement, standbys, net, messages, urgency, model, forecast } =
@@ -90,6 +89,11 @@ struct Draft {
 }
 
 impl Draft {
+    /// The forecast, leaning towards fewer processes: the more there are, the more often one is woken on a busy core.
+    fn wary_seconds(&self) -> f64 {
+        self.forecast.seconds * (self.model.places().len() as f64).powf(0.1)
+    }
+
     fn new(
         request: &Request,
         flow: &flow::Flow,

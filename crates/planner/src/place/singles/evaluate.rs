@@ -21,6 +21,10 @@ impl Score {
         self.excess_bytes.cmp(&other.excess_bytes).then(self.smoothed.total_cmp(&other.smoothed))
     }
 
+    pub fn fits(&self) -> bool {
+        self.excess_bytes == 0
+    }
+
     pub fn beats(&self, other: &Self) -> bool {
         self.compare(other).is_lt()
     }
@@ -87,6 +91,11 @@ impl<'a> Evaluator<'a> {
         let nearly_busiest = self.busy.iter().map(|busy| busy.powi(4)).sum::<f64>().sqrt().sqrt();
         let smoothed = period + 0.2 * (nearly_busiest + chain) + 0.3 * (pipelined + shared);
         Score { excess_bytes: self.excess_bytes(assignment), period, smoothed, tasks }
+    }
+
+    /// Whether the chain is what makes the last assignment as slow as it is.
+    pub fn is_bound_by_chain(&self) -> bool {
+        matches!(self.critical, Some((1, _)))
     }
 
     /// The units that make the last assignment as slow as it is.

@@ -7,6 +7,7 @@ mod list;
 mod multilevel;
 mod problem;
 mod refine;
+mod rehearsal;
 
 use evaluate::{Evaluator, Score};
 use list::Aim;
@@ -28,6 +29,10 @@ const PARTITIONING_EFFORT: usize = 80_000;
 const MOST_PARTITIONS: usize = 24;
 /// The periods to aim at first, over the least possible. Later attempts are made around the best of these.
 const SCALES: [f64; 8] = [1.0, 1.7, 3.0, 0.6, 5.0, 9.0, 16.0, 32.0];
+/// The periods that limit the clusters which are dealt out.
+const DEALING_SCALES: [f64; 3] = [1.0, 1.7, 3.0];
+/// A larger step would get too few moves of a rehearsal to gain by it.
+const MOST_REHEARSED_JOBS: usize = 10_000;
 
 /// What single operations have to fit around.
 #[derive(Clone, Copy)]
@@ -104,7 +109,8 @@ fn best_in_steady_state(problem: &Problem) -> Vec<Assignment> {
     let mut evaluator = Evaluator::new(problem);
     let plain = list::schedule(problem, Aim::EarliestArrival);
     let plain_score = evaluator.score(&plain);
-    let (mut tried, levels) = partitions(problem, &mut evaluator);
+    let mut partitioner = Partitioner::new(problem);
+    let (mut tried, levels) = partitions(problem, &mut partitioner, &mut evaluator);
     tried.truncate(4);
     for assignment in
         [plain.clone(), list::schedule(problem, Aim::EarliestFinish), in_turn(problem, |unit, _| unit)]
@@ -123,6 +129,9 @@ fn best_in_steady_state(problem: &Problem) -> Vec<Assignment> {
         return vec![plain];
     }
     let mut finalists = vec![refined];
+    if evaluator.is_bound_by_chain() && problem.jobs.len() <= MOST_REHEARSED_JOBS {
+        finalists.extend(rehearsed(problem, &mut partitioner, &mut evaluator));
+    }
     for (score, assignment) in tried.into_iter().take(PARTITIONING_EFFORT / (4 * problem.jobs.len())) {
         if score.comes_close_to(&best) && !finalists.contains(&assignment) {
             finalists.push(assignment);
@@ -131,9 +140,26 @@ fn best_in_steady_state(problem: &Problem) -> Vec<Assignment> {
     finalists
 }
 
+/// The best of several deals, improved by rehearsal. It tends to be as quick as a partition, on fewer tasks.
+fn rehearsed(
+    problem: &Problem,
+    partitioner: &mut Partitioner,
+    evaluator: &mut Evaluator,
+) -> Option<Assignment> {
+    let periods = DEALING_SCALES.map(|scale| scale * partitioner.least_seconds);
+    let deals = periods.into_iter().flat_map(|period| partitioner.deal(period));
+    let (_, best) =
+        deals.map(|deal| (evaluator.score(&deal.assignment), deal)).min_by(|a, b| a.0.compare(&b.0))?;
+    let assignment = rehearsal::rehearse(problem, best.levels.last()?, &best.assignment);
+    evaluator.score(&assignment).fits().then_some(assignment)
+}
+
 /// Scored partitions, the best first, and the clusters of that one.
-fn partitions(problem: &Problem, evaluator: &mut Evaluator) -> (Vec<(Score, Assignment)>, Vec<Vec<u32>>) {
-    let mut partitioner = Partitioner::new(problem);
+fn partitions(
+    problem: &Problem,
+    partitioner: &mut Partitioner,
+    evaluator: &mut Evaluator,
+) -> (Vec<(Score, Assignment)>, Vec<Vec<u32>>) {
     let mut found: Vec<(Score, f64, Partition)> = Vec::new();
     let movable = problem.units.iter().filter(|unit| unit.tasks.len() > 1).count();
     let attempts = (PARTITIONING_EFFORT / problem.jobs.len().max(1)).clamp(4, MOST_PARTITIONS);

@@ -18,16 +18,19 @@ const LEAST_SHRINKAGE: f64 = 0.08;
 const LEAST_BOND: f32 = 0.25;
 const ALONE: u32 = u32::MAX;
 
-/// The next level, and the cluster that each vertex has joined.
+/// The next level, and the cluster that each vertex has joined. Two merge only if that saves `grain` times the lesser
+/// one's work: at 1 or more, running them side by side could never pay.
 pub(super) fn coarsen(
     problem: &Problem,
     graph: &Hypergraph,
     period: f64,
+    grain: f32,
     dice: &mut Dice,
 ) -> Option<(Vec<u32>, Hypergraph)> {
     let count = graph.vertices.len();
     let (parents, clusters) = (vec![ALONE; count], Vec::new());
-    let mut merger = Merger { problem, graph, period, parents, clusters, overlaps: FxHashMap::default() };
+    let mut merger =
+        Merger { problem, graph, period, grain, parents, clusters, overlaps: FxHashMap::default() };
     // The lightest go first, so that small operations join the large ones that they serve.
     let weight = |vertex: usize| graph.vertices[vertex].load.total() * (64 + dice.below(64)) as f32;
     let mut order: Vec<(f32, usize)> = (0..count).map(weight).zip(0..).collect();
@@ -58,6 +61,7 @@ struct Merger<'a> {
     problem: &'a Problem<'a>,
     graph: &'a Hypergraph,
     period: f64,
+    grain: f32,
     parents: Vec<u32>,
     clusters: Vec<Vertex>,
     /// By the sets' addresses.
@@ -73,8 +77,12 @@ impl Merger<'_> {
         let strongest = bonds.iter().map(|bond| bond.1).fold(0.0, f32::max);
         let mut best: Option<(f32, usize, Vertex)> = None;
         for (other, bond) in bonds.into_iter().filter(|bond| bond.1 >= LEAST_BOND * strongest) {
-            let Some(merged) = self.merged(vertex, other) else { continue };
-            let rating = bond / (merged.load.total() + self.period as f32 / 64.0).sqrt();
+            let Some(merged) = self.merged(vertex, other, bond) else { continue };
+            let rating = if self.grain > 0.0 {
+                bond
+            } else {
+                bond / (merged.load.total() + self.period as f32 / 64.0).sqrt()
+            };
             best = best.filter(|best| best.0 >= rating).or(Some((rating, other, merged)));
         }
         let (other, cluster) =
@@ -103,14 +111,15 @@ impl Merger<'_> {
             .collect()
     }
 
-    fn merged(&mut self, vertex: usize, other: usize) -> Option<Vertex> {
+    fn merged(&mut self, vertex: usize, other: usize, bond: f32) -> Option<Vertex> {
         let one = &self.graph.vertices[vertex];
         let other = self.clusters.get(self.parents[other] as usize).unwrap_or(&self.graph.vertices[other]);
         let (load, bytes) = (one.load + other.load, one.bytes.saturating_add(other.bytes));
         let is_small = f64::from(load.total()) <= LARGEST_SHARE * self.period
             && f64::from(load.peak()) <= LARGEST_SHARE_OF_PHASE * self.period / PHASES as f64;
+        let lesser = one.load.total().min(other.load.total());
         // Something tiny may join a cluster of any size.
-        if !is_small && f64::from(one.load.total().min(other.load.total())) > self.period / 256.0 {
+        if bond < self.grain * lesser || !is_small && f64::from(lesser) > self.period / 256.0 {
             return None;
         }
         let sets = [&one.tasks, &other.tasks];

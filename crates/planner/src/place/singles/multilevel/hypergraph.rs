@@ -8,9 +8,6 @@ use smallvec::SmallVec;
 use super::timing::{Load, Timing};
 use crate::place::singles::problem::{Problem, Site, Spot};
 
-/// How much more a second counts on the chain than a second of processor time anywhere.
-const CHAIN_WEIGHT: f64 = 2.0;
-
 #[derive(Clone)]
 pub(super) struct Vertex {
     pub tasks: Rc<[usize]>,
@@ -38,8 +35,9 @@ pub(super) struct Hypergraph {
 }
 
 impl Hypergraph {
-    /// The units come first, and then a vertex for each task that has jobs fixed to it.
-    pub fn new(problem: &Problem, timing: &Timing) -> Self {
+    /// The units come first, and then a vertex for each task that has jobs fixed to it. A second on the chain
+    /// counts for `chain_weight` more than a second of processor time anywhere.
+    pub fn new(problem: &Problem, timing: &Timing, chain_weight: f64) -> Self {
         let empty = |tasks, bytes| Vertex { tasks, load: Load::default(), urgent_seconds: 0.0, bytes };
         let mut vertices: Vec<_> =
             problem.units.iter().map(|unit| empty(unit.tasks.clone(), unit.bytes)).collect();
@@ -57,7 +55,7 @@ impl Hypergraph {
             if let Some(vertex) = vertex.map(|vertex| &mut vertices[vertex]) {
                 vertex.load = vertex.load + timing.load(index, job.seconds);
                 vertex.urgent_seconds +=
-                    (CHAIN_WEIGHT * job.seconds * timing.criticality(index, index, job.seconds)) as f32;
+                    (chain_weight * job.seconds * timing.criticality(index, index, job.seconds)) as f32;
             }
         }
         let nets = problem.products.iter().map(|product| {
@@ -65,7 +63,7 @@ impl Hypergraph {
             let criticality = |&reader: &usize| {
                 timing.criticality(product.maker, reader, seconds(product.maker) + seconds(reader))
             };
-            let urgency = CHAIN_WEIGHT * product.readers.iter().map(criticality).fold(0.0, f64::max);
+            let urgency = chain_weight * product.readers.iter().map(criticality).fold(0.0, f64::max);
             let costs = problem.costs;
             let between_tasks = 4.0 * costs.message_seconds + product.handover_seconds;
             Net {

@@ -6,10 +6,12 @@
 
 mod coarsen;
 mod hypergraph;
+mod lanes;
 mod settle;
 mod timing;
 
 use hypergraph::Hypergraph;
+use lanes::Dealer;
 use settle::Seating;
 use timing::Timing;
 
@@ -20,9 +22,18 @@ use crate::place::Dice;
 /// Visits to vertices at the coarsest level, where they do most good, and sweeps at each of the others.
 const COARSE_VISITS: usize = 6000;
 const FINE_SWEEPS: usize = 2;
+const CHAIN_WEIGHT: f64 = 2.0;
+/// What belongs together most is merged first, so that no cluster takes half of one block and half of the next.
+const GRAINS: [f32; 5] = [4.0, 2.0, 1.0, 0.4, 0.0];
+/// The tasks to deal to, over those that the work would fill in the shortest possible period.
+const WIDTHS: [f64; 4] = [0.9, 1.2, 1.6, 2.2];
+
+/// For each level, the cluster that each vertex of the one below has joined, and the graph of those.
+type Levels = Vec<(Vec<u32>, Hypergraph)>;
 
 pub(super) struct Partitioner<'a> {
     problem: &'a Problem<'a>,
+    timing: Timing,
     finest: Hypergraph,
     /// No assignment has a shorter period.
     pub least_seconds: f64,
@@ -41,23 +52,16 @@ impl<'a> Partitioner<'a> {
         let timing = Timing::new(problem);
         Self {
             problem,
-            finest: Hypergraph::new(problem, &timing),
+            finest: Hypergraph::new(problem, &timing, CHAIN_WEIGHT),
             least_seconds: timing.least_seconds,
+            timing,
             dice: Dice(1),
         }
     }
 
     /// Aims at tasks that are each busy for about `period`. A longer one uses fewer, and sends less.
     pub fn partition(&mut self, period: f64) -> Partition {
-        let mut coarser: Vec<(Vec<u32>, Hypergraph)> = Vec::new();
-        while let Some(level) = coarsen::coarsen(
-            self.problem,
-            coarser.last().map_or(&self.finest, |level| &level.1),
-            period,
-            &mut self.dice,
-        ) {
-            coarser.push(level);
-        }
+        let coarser = levels(self.problem, &self.finest, period, &GRAINS, &mut self.dice);
         let graph_at = |level: usize| level.checked_sub(1).map_or(&self.finest, |below| &coarser[below].1);
         let coarsest = graph_at(coarser.len());
         let mut seating = Seating::new(self.problem, coarsest, period);
@@ -71,11 +75,44 @@ impl<'a> Partitioner<'a> {
             (0..FINE_SWEEPS).for_each(|_| seating.sweep(graph_at(level), 0.0, &mut self.dice));
         }
         let units = self.problem.units.len();
-        let mut clusters: Vec<u32> = (0..units as u32).collect();
-        let climb = |(parents, _): &(Vec<u32>, Hypergraph)| {
-            clusters.iter_mut().for_each(|cluster| *cluster = parents[*cluster as usize]);
-            clusters.clone()
-        };
-        Partition { assignment: seating.tasks[..units].to_vec(), levels: coarser.iter().map(climb).collect() }
+        Partition { assignment: seating.tasks[..units].to_vec(), levels: clusters(units, &coarser) }
     }
+
+    /// Merges only what is not worth running side by side, and deals those clusters out to several numbers of tasks.
+    pub fn deal(&mut self, period: f64) -> Vec<Partition> {
+        let (problem, finest) = (self.problem, Hypergraph::new(self.problem, &self.timing, 0.0));
+        let coarser = levels(problem, &finest, period, &[1.0], &mut self.dice);
+        let levels = clusters(problem.units.len(), &coarser);
+        let Some(((_, graph), clusters)) = coarser.last().zip(levels.last()) else { return Vec::new() };
+        let dealer = Dealer::new(problem, graph, &self.timing, clusters);
+        let work: f32 = graph.vertices.iter().map(|vertex| vertex.load.total()).sum();
+        let deal = |width: f64| {
+            let tasks = dealer.deal((width * f64::from(work) / self.least_seconds).ceil() as usize);
+            let assignment = clusters.iter().map(|&cluster| tasks[cluster as usize]).collect();
+            Partition { assignment, levels: vec![clusters.clone()] }
+        };
+        WIDTHS.map(deal).into()
+    }
+}
+
+fn levels(problem: &Problem, finest: &Hypergraph, period: f64, grains: &[f32], dice: &mut Dice) -> Levels {
+    let mut levels = Levels::new();
+    for &grain in grains {
+        while let graph = levels.last().map_or(finest, |level| &level.1)
+            && let Some(level) = coarsen::coarsen(problem, graph, period, grain, dice)
+        {
+            levels.push(level);
+        }
+    }
+    levels
+}
+
+/// For each level, the cluster of each unit.
+fn clusters(units: usize, levels: &Levels) -> Vec<Vec<u32>> {
+    let mut clusters: Vec<u32> = (0..units as u32).collect();
+    let climb = |(parents, _): &(Vec<u32>, Hypergraph)| {
+        clusters.iter_mut().for_each(|cluster| *cluster = parents[*cluster as usize]);
+        clusters.clone()
+    };
+    levels.iter().map(climb).collect()
 }

@@ -5,7 +5,7 @@ use std::ops::{Add, Sub};
 use crate::place::singles::problem::{Problem, Site};
 
 /// The parts into which the period is divided. Work in the same part competes for a task, and other work does not.
-pub(super) const PHASES: usize = 16;
+pub(super) const PHASES: usize = 32;
 /// A real schedule is about this much longer than the chain alone.
 const STRETCH: f64 = 1.5;
 
@@ -45,6 +45,11 @@ impl Timing {
         let window =
             |job: usize| (jobs[job].chained && ends[job].is_finite()).then_some((starts[job], ends[job]));
         Self { least_seconds, horizon, windows: (0..jobs.len()).map(window).collect() }
+    }
+
+    /// Zero for a job that is off the chain.
+    pub fn earliest_start(&self, job: usize) -> f64 {
+        self.windows[job].map_or(0.0, |(start, _)| start)
     }
 
     /// A job's work, spread evenly over the time in which it could run.

@@ -1,0 +1,166 @@
+//! Shortens the chain by annealing, with every move tried out in a small simulation.
+
+mod outline;
+mod play;
+
+use outline::Outline;
+use play::Player;
+
+use super::Assignment;
+use super::problem::{Problem, Spot};
+use crate::place::Dice;
+
+/// The stints to simulate, over all moves.
+const EFFORT: usize = 10_000_000;
+const MOVES_PER_BLOCK: usize = 200;
+/// At first, a move that loses about this share is accepted.
+const FIRST_HEAT: f64 = 0.004;
+
+/// Moves the `clusters` of units about, each as a whole.
+pub(super) fn rehearse(problem: &Problem, clusters: &[u32], assignment: &[usize]) -> Assignment {
+    let outline = Outline::new(problem, clusters, assignment);
+    let spots: Vec<Spot> = outline.blocks.iter().flat_map(|block| block.spot).collect();
+    let mut bytes = vec![0u64; problem.free_bytes.len()];
+    problem
+        .units
+        .iter()
+        .zip(assignment)
+        .for_each(|(unit, &task)| bytes[task] = bytes[task].saturating_add(unit.bytes));
+    let (moved, used, ends, critical) = Default::default();
+    let mut search =
+        Search { problem, outline: &outline, spots, bytes, dice: Dice(2), moved, used, ends, critical };
+    let spots = search.anneal();
+    let task =
+        |(&block, &old): (&usize, &usize)| if let Spot::Task(task) = spots[block] { task } else { old };
+    outline.block_of.iter().zip(assignment).map(task).collect()
+}
+
+struct Search<'a> {
+    problem: &'a Problem<'a>,
+    outline: &'a Outline,
+    /// For each block.
+    spots: Vec<Spot>,
+    /// For each task.
+    bytes: Vec<u64>,
+    dice: Dice,
+    /// The blocks of the move on trial, and where they were.
+    moved: Vec<(usize, usize)>,
+    // Of the last move that was kept:
+    used: Vec<usize>,
+    /// For each block, when it first had something to hand on.
+    ends: Vec<f64>,
+    /// The blocks on the longest path.
+    critical: Vec<usize>,
+}
+
+impl Search<'_> {
+    fn anneal(&mut self) -> Vec<Spot> {
+        let outline = self.outline;
+        let mut player = Player::new(self.problem, outline);
+        let moves = (EFFORT / outline.stints.len().max(1)).min(MOVES_PER_BLOCK * outline.blocks.len());
+        let mut cost = player.play(&self.spots);
+        let mut best = (cost, self.spots.clone());
+        self.note(&player);
+        for left in (0..moves).rev() {
+            if self.propose().is_some() {
+                let luck = -((1 + self.dice.below(1024)) as f64 / 1024.0).ln();
+                let tried = player.play(&self.spots);
+                if tried < cost * (1.0 + FIRST_HEAT * luck * left as f64 / moves as f64) {
+                    cost = tried;
+                    self.moved.clear();
+                    self.note(&player);
+                    if cost < best.0 {
+                        best = (cost, self.spots.clone());
+                    }
+                }
+            }
+            while let Some((block, task)) = self.moved.pop() {
+                self.put(block, task);
+            }
+        }
+        best.1
+    }
+
+    fn note(&mut self, player: &Player) {
+        let (outline, progress) = (self.outline, &player.progress);
+        self.used.clone_from(&player.used);
+        let first_end = |block: &outline::Block| {
+            let first = block.stints.iter().find(|&&stint| outline.stints[stint].needs > 0);
+            first.map_or(0.0, |&stint| progress[stint].end)
+        };
+        self.ends.clear();
+        self.ends.extend(outline.blocks.iter().map(first_end));
+        let last = (0..progress.len()).max_by(|&a, &b| progress[a].end.total_cmp(&progress[b].end));
+        let path = std::iter::successors(last, |&stint| progress[stint].cause).take(progress.len());
+        self.critical = path.map(|stint| outline.stints[stint].block).collect();
+    }
+
+    fn task(&self, block: usize) -> Option<usize> {
+        if let Spot::Task(task) = self.spots[block] { Some(task) } else { None }
+    }
+
+    /// Makes a move, or part of one that has turned out to be impossible.
+    fn propose(&mut self) -> Option<()> {
+        let anyone = self.dice.below(self.spots.len());
+        let block = self.dice.pick(&self.critical).filter(|_| self.dice.below(3) == 0).unwrap_or(anyone);
+        let source = self.task(block)?;
+        let target = self.target(block).filter(|&target| target != source)?;
+        let on = |task| {
+            (0..self.spots.len()).filter(|&other| self.spots[other] == Spot::Task(task)).collect::<Vec<_>>()
+        };
+        let (mut going, mut coming) = (on(source), on(target));
+        let (ends, then) = (&self.ends, self.ends[block]);
+        let apart = |other: &usize| (ends[*other] - then).abs();
+        let rival = coming.iter().copied().min_by(|a, b| apart(a).total_cmp(&apart(b)));
+        match self.dice.below(8) {
+            ..3 => (going, coming) = (vec![block], Vec::new()),
+            3..5 => (going, coming) = (vec![block], Vec::from_iter(rival)),
+            // The two tasks change places from this time on, or up to it.
+            kind @ 5..7 => {
+                let theirs = rival.map_or(then, |rival| ends[rival]);
+                let is_beyond = |end: f64, then: f64| if kind == 5 { end >= then } else { end <= then };
+                going.retain(|&other| is_beyond(ends[other], then));
+                coming.retain(|&other| is_beyond(ends[other], theirs));
+            }
+            _ => {}
+        }
+        for (blocks, from, to) in [(going, source, target), (coming, target, source)] {
+            for block in blocks {
+                let allowed = &self.outline.blocks[block].allowed;
+                if !allowed.is_empty() && allowed.iter().all(|tasks| tasks.binary_search(&to).is_ok()) {
+                    self.moved.push((block, from));
+                    self.put(block, to);
+                }
+            }
+        }
+        let fits = [source, target].iter().all(|&task| self.bytes[task] <= self.problem.free_bytes[task]);
+        (fits && !self.moved.is_empty()).then_some(())
+    }
+
+    /// A neighbour's task, one on a neighbour's machine, or any that is in use.
+    fn target(&mut self, block: usize) -> Option<usize> {
+        let neighbour = self.dice.pick(&self.outline.blocks[block].neighbours);
+        let task = self.task(neighbour?)?;
+        match self.dice.below(8) {
+            ..4 => Some(task),
+            4..7 => {
+                let machines = &self.problem.machine_of;
+                let [first, end] =
+                    [0, 1].map(|past| machines.partition_point(|&other| other < machines[task] + past));
+                let picks = [(); 2].map(|()| first + self.dice.below(end - first));
+                picks
+                    .into_iter()
+                    .min_by(|&a, &b| self.problem.slowness[a].total_cmp(&self.problem.slowness[b]))
+            }
+            _ => self.dice.pick(&self.used),
+        }
+    }
+
+    fn put(&mut self, block: usize, task: usize) {
+        let bytes = self.outline.blocks[block].bytes;
+        if let Spot::Task(old) = std::mem::replace(&mut self.spots[block], Spot::Task(task)) {
+            self.bytes[old] = self.bytes[old].saturating_sub(bytes);
+        }
+        self.bytes[task] = self.bytes[task].saturating_add(bytes);
+    }
+}
