@@ -68,6 +68,8 @@ struct Standing {
 const LONG_INSTRUCTION_BYTES: usize = 32 << 10;
 
 const MOST_STEPS_TOGETHER: usize = 8;
+/// The nanoseconds after which a turn ends with the instruction in hand.
+const LONGEST_DEAFNESS: i64 = 50_000;
 
 /// The clock is read after such an instruction, and otherwise after this many.
 const UNTIMED_INSTRUCTIONS: usize = 16;
@@ -313,7 +315,8 @@ impl Executor {
                 let (key, needed, written) = (run.key, run.needed(table, action), run.written(table, action));
                 self.recorder.record(trace, Ran { key, index, instruction, start, bytes, needed, written });
             }
-            if is_timed && run.claim.used + (self.recorder.now() - began) >= SLICE {
+            // Something more urgent may have come meanwhile, and only a new turn takes it in.
+            if is_timed && self.recorder.now() - began >= LONGEST_DEAFNESS.min(SLICE - run.claim.used) {
                 self.ready.insert(run_id);
                 break;
             }

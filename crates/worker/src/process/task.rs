@@ -68,10 +68,22 @@ pub fn run_task() -> Result<(), WorkerError> {
 }
 
 /// An agent wakes its tasks one after another, and the first must not take its core before it reaches the last.
+/// And an agent that a task wakes must not wait behind that task's next kernel: Linux lets the shorter slice go first.
 #[allow(unsafe_code)]
 fn never_preempt() {
+    const SLICE_NANOS: u64 = 10_000_000;
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: libc::SCHED_BATCH as u32,
+        sched_flags: 0,
+        sched_nice: rustix::process::getpriority_process(None).unwrap_or(0),
+        sched_priority: 0,
+        sched_runtime: SLICE_NANOS,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
     // SAFETY: the call only reads its parameter. If the system refuses, steps are merely a little slower.
-    unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &libc::sched_param { sched_priority: 0 }) };
+    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
 }
 
 /// A huge page of its own for the heap would double the size of a task.
