@@ -135,8 +135,8 @@ impl Workspace {
         launched: Duration,
     ) {
         cx.gauges.steps += 1;
-        let can_review =
-            self.tracing.is_none() && !self.plans.is_reviewing && self.plans.effort.is_rested(cx.now);
+        let (is_free, is_rested) =
+            (self.tracing.is_none() && !self.plans.is_reviewing, self.plans.effort.is_rested(cx.now));
         let entry = self.plans.entry(fingerprint);
         let Some(route) = entry.route().filter(|route| route.plan == plan) else { return };
         let (most_in_flight, tuning) = (route.most_in_flight, &mut entry.tuning);
@@ -147,6 +147,9 @@ impl Workspace {
         let in_flight = (spell.flown.as_secs_f64() / spell.busy.as_secs_f64()).round().max(1.0) as u32;
         // If memory is what holds steps back, the clients may well be offering more.
         tuning.in_flight = (in_flight < most_in_flight).then_some(in_flight);
+        // Unless the cluster is so large that reviews are dear, a plan's first ones do not wait for its search's rest.
+        let is_new = tuning.pace.reviews < REVIEWS_BEFORE_SEARCH && cx.slack().factor() == 1;
+        let can_review = is_free && (is_rested || is_new);
         if tuning.pace.spells >= TRIAL_SPELLS
             && let Some((old, old_seconds)) = tuning.trial.take()
             && tuning.pace.best_seconds.is_some_and(|seconds| seconds > TRIAL_MARGIN * old_seconds)
