@@ -33,6 +33,11 @@ impl Score {
         self.excess_bytes <= other.excess_bytes && self.period <= 1.3 * other.period
     }
 
+    /// Whether it is about as quick, on no more tasks.
+    pub fn rivals(&self, other: &Self) -> bool {
+        self.period <= 1.12 * other.period && self.tasks <= other.tasks
+    }
+
     /// By more than the error of the estimates. A smaller gain is not worth the hops that bought it.
     pub fn clearly_beats(&self, other: &Self) -> bool {
         Self { smoothed: 1.02 * self.smoothed, ..*self }.beats(other)

@@ -123,15 +123,24 @@ fn best_in_steady_state(problem: &Problem) -> Vec<Assignment> {
     let fewest =
         tried.iter().filter(|(score, _)| !leader.clearly_beats(score)).map(|(score, _)| score.tasks).min();
     tried.retain(|(score, _)| score.tasks <= 2 * fewest.unwrap_or(leader.tasks));
+    let leader = evaluator.score(&tried[0].1);
+    let is_worth_it = evaluator.is_bound_by_chain()
+        && problem.jobs.len() <= MOST_REHEARSED_JOBS
+        && leader.clearly_beats(&plain_score);
+    let rehearsed = if is_worth_it { rehearsed(problem, &mut partitioner, &mut evaluator) } else { None };
+    // A partition packs its tasks by estimates, and loses more than a rehearsed assignment when those are wrong.
+    if let Some((score, assignment)) = &rehearsed
+        && score.rivals(&leader)
+    {
+        return vec![assignment.clone()];
+    }
     let refined = refine::refine(problem, &mut evaluator, tried[0].1.clone(), &levels);
     let best = evaluator.score(&refined);
     if !best.clearly_beats(&plain_score) && plain_score.tasks <= best.tasks {
         return vec![plain];
     }
     let mut finalists = vec![refined];
-    if evaluator.is_bound_by_chain() && problem.jobs.len() <= MOST_REHEARSED_JOBS {
-        finalists.extend(rehearsed(problem, &mut partitioner, &mut evaluator));
-    }
+    finalists.extend(rehearsed.map(|(_, assignment)| assignment));
     for (score, assignment) in tried.into_iter().take(PARTITIONING_EFFORT / (4 * problem.jobs.len())) {
         if score.comes_close_to(&best) && !finalists.contains(&assignment) {
             finalists.push(assignment);
@@ -145,13 +154,13 @@ fn rehearsed(
     problem: &Problem,
     partitioner: &mut Partitioner,
     evaluator: &mut Evaluator,
-) -> Option<Assignment> {
+) -> Option<(Score, Assignment)> {
     let periods = DEALING_SCALES.map(|scale| scale * partitioner.least_seconds);
     let deals = periods.into_iter().flat_map(|period| partitioner.deal(period));
     let (_, best) =
         deals.map(|deal| (evaluator.score(&deal.assignment), deal)).min_by(|a, b| a.0.compare(&b.0))?;
     let assignment = rehearsal::rehearse(problem, best.levels.last()?, &best.assignment);
-    evaluator.score(&assignment).fits().then_some(assignment)
+    Some((evaluator.score(&assignment), assignment)).filter(|(score, _)| score.fits())
 }
 
 /// Scored partitions, the best first, and the clusters of that one.
