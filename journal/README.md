@@ -42,6 +42,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Lending tensors inside a machine](shared-memory.md)
 - [Bundling transfers](bundling-transfers.md)
 - [Placing single operations](placing-single-operations.md)
+- [Rehearsing the chain](rehearsing-the-chain.md)
 - [Measuring costs, and planning again](measuring-costs.md)
 - [A thousand machines](a-thousand-machines.md)
 

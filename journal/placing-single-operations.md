@@ -54,8 +54,8 @@ seeds 1 and 2 on the benchmark's 480 tasks with default costs. docs/placement.md
 plan is checked by the lifetimes of its tensors, in each task's order. One step must fit, and the leader launches only
 as many as do. The search uses a rougher figure, and starts again with the full sum if its result is refused.
 
-**Our predictions flattered it.** They put it level with the hand placement on `layered`, or ahead. Measured on an idle box it
-is about 50% slower there (27-29 ms against 17-19), with two or three times the tasks. The other families bear them out better.
+**Our predictions flattered it.** They put it level with the hand placement on `layered`. Measured on an idle box it was
+about 50% slower there, with two or three times the tasks. [rehearsing-the-chain](rehearsing-the-chain.md) goes on from here.
 
 **Still weak.** Variables are placed once, with the costs known at that moment, and a later plan has to work round
 them. The partitioner does not balance agents. Results vary by about 10% with its dice.

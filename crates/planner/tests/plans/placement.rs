@@ -229,6 +229,41 @@ fn new_weights_go_where_they_are_used_and_stay_on_parameter_tasks() {
     assert!(held.len() >= 4 && held.keys().all(|task| task.machine < MachineId(4)));
 }
 
+/// Eight layers of six blocks, each of which reads two below it. Every weight is updated from the result.
+fn lattice(seat: impl Fn(usize) -> Constraint) -> Step {
+    let mut s = Sketch::default();
+    let mut below = vec![s.input("x", DType::F32, &[Some(64), Some(512)]); 6];
+    let mut weights = Vec::new();
+    for layer in 0..8 {
+        let block = |column: usize| {
+            s.context.constraint = seat(column);
+            let variable = s.variable(&format!("w{layer}/{column}"), &[512, 512], 1);
+            let (x, w) = (s.op(BinaryOp::Add, &[below[column], below[(column + 1) % 6]]), s.read(variable));
+            weights.push((column, variable, w));
+            s.op(Matmul::default(), &[x, w])
+        };
+        below = (0..6).map(block).collect();
+    }
+    let all = below.into_iter().reduce(|all, other| s.op(BinaryOp::Add, &[all, other])).unwrap();
+    let total = s.reduce(ReduceOp::Mean, all, &[0, 1], false);
+    for (column, variable, w) in weights {
+        s.context.constraint = seat(column);
+        let change = s.op(BinaryOp::Mul, &[w, total]);
+        s.update(variable, UpdateKind::Add, &[change]);
+    }
+    s.step(&[total])
+}
+
+#[test]
+fn a_lattice_is_placed_about_as_well_as_by_columns() {
+    let cluster = cluster(32, 32, 4);
+    let found = plan(&lattice(|_| Constraint::default()), &cluster).0;
+    let by_hand = plan(&lattice(|column| on(&[&format!("parameter-{column}")])), &cluster).0;
+    let [seconds, hand_seconds] = [&found, &by_hand].map(|plan| plan.forecast.seconds);
+    assert!(seconds < 1.1 * hand_seconds, "{seconds} against {hand_seconds}");
+    assert!(running(&found, "matmul").len() <= 12, "{}", found.description);
+}
+
 #[test]
 fn a_slow_machine_shows_in_the_old_plans_forecast_and_is_left_out_of_the_new() {
     let (step, cluster) = (SMALL.step(), cluster(2, 8, 2));
