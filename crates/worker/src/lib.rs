@@ -8,6 +8,7 @@ mod exchange;
 mod executor;
 mod layby;
 mod message;
+mod pacer;
 mod probe;
 mod process;
 mod task;

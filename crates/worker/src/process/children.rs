@@ -44,6 +44,7 @@ struct Child {
 pub(super) struct Children {
     specs: Vec<TaskSpec>,
     read_roots: Vec<String>,
+    first_core: Option<usize>,
     registry: Registry,
     pool: RegionPool,
     /// `None` for a task that is dead and could not be started again yet.
@@ -60,6 +61,7 @@ impl Children {
     pub(super) fn new(
         specs: Vec<TaskSpec>,
         read_roots: Vec<String>,
+        first_core: Option<usize>,
         registry: &Registry,
     ) -> io::Result<Self> {
         let regions = 1 + 2 * specs.len() + SPARE_REGIONS;
@@ -70,6 +72,7 @@ impl Children {
             starting_ticks: vec![STARTING_TICKS; specs.len()],
             specs,
             read_roots,
+            first_core,
             registry: registry.try_clone()?,
             pool,
             living,
@@ -95,8 +98,9 @@ impl Children {
         let TaskSpec { ref name, speed, memory_bytes, .. } = self.specs[usize::from(index)];
         let mut setup = Vec::new();
         let layout = self.pool.segment().layout();
+        let core = self.first_core.map(|first| first.wrapping_add(index.into()));
         frame::encode(
-            &Setup { layout, region, speed, memory_bytes, read_roots: self.read_roots.clone() },
+            &Setup { layout, region, speed, memory_bytes, read_roots: self.read_roots.clone(), core },
             &mut setup,
         )
         .map_err(io::Error::other)?;
