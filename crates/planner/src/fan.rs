@@ -29,10 +29,6 @@ impl Fan {
             [1, 2, 4, 8, 16].into_iter().flat_map(|stripes| [8, 4, 2].map(|radix| Self { radix, stripes }));
         let best = shapes.min_by(|a, b| a.seconds(bytes, costs).total_cmp(&b.seconds(bytes, costs)));
         let best = best.expect("there are shapes");
-        let knob = |name: &str, default: usize| {
-            if bytes > 100_000 { stepwise_tensor::knob(name, default) } else { default }
-        };
-        let best = Self { radix: knob("RADIX", best.radix), stripes: knob("STRIPES", best.stripes) };
         Self { stripes: if machines < 3 { 1 } else { best.stripes.min(machines) }, ..best }
     }
 
@@ -51,11 +47,7 @@ impl Fan {
 
     /// The whole copies of a tensor that its source sends.
     pub fn source_copies(self) -> usize {
-        if self.stripes > 1 {
-            1
-        } else {
-            stepwise_tensor::knob("COPIES", self.radix.min(Self::SOURCE_COPIES))
-        }
+        if self.stripes > 1 { 1 } else { self.radix.min(Self::SOURCE_COPIES) }
     }
 
     /// Whether one of the tensors that travel together is worth dividing. The rest go with the first stripe.

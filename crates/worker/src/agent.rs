@@ -12,7 +12,6 @@ use stepwise_tensor::{Tensor, TensorError};
 
 use crate::executor::{Clock, Event, Executor, Shards, starts_by_itself};
 use crate::layby::Layby;
-use crate::pacer::Pacer;
 use crate::probe::Prober;
 use crate::{FromTask, PeerMessage, StreamMessage, ToTask};
 
@@ -39,7 +38,6 @@ struct Part {
     mirrored: Vec<(MachineId, EdgeId)>,
     /// Each task with a program, and whether a launch should wake it.
     tasks: Vec<(u16, bool)>,
-    pacer: Pacer,
 }
 
 /// A step that this machine has not yet reported.
@@ -289,27 +287,11 @@ impl Agent {
                     let refusal = TensorError::Invalid("only a task can read data".into());
                     events.extend(self.executor.batch_read(request.id, Err(refusal.into())));
                 }
-                Event::Send(to, transfer) => {
-                    let mut due = smallvec::SmallVec::<[_; 2]>::new();
-                    match self.pacer(transfer.key) {
-                        Some(pacer) => pacer.pass(to, transfer, |to, transfer| due.push((to, transfer))),
-                        None => due.push((to, transfer)),
-                    }
-                    due.into_iter().for_each(|(to, transfer)| self.send(to, transfer));
-                }
+                Event::Send(to, transfer) => self.send(to, transfer),
                 Event::Failed(key, failure) => {
                     self.outputs.push(AgentOutput::Leader(Report::Failed(key, failure)))
                 }
                 Event::Done(key, fetches) => {
-                    for (to, transfer) in self.pacer(key).map(|pacer| pacer.finished(key)).unwrap_or_default()
-                    {
-                        match to {
-                            Place::Task(task) if stepwise_tensor::knob("LAZY", 0) == 1 => self
-                                .outputs
-                                .push(AgentOutput::TaskLater(task.index, ToTask::Transfer(transfer))),
-                            _ => self.send(to, transfer),
-                        }
-                    }
                     self.staging.entry(key).and_modify(|staging| staging.fetches = fetches);
                     self.staged(key, Place::Agent(self.id()));
                 }
@@ -318,10 +300,6 @@ impl Agent {
         if self.layby.is_clear_ahead() {
             self.send_held();
         }
-    }
-
-    fn pacer(&mut self, key: StepKey) -> Option<&mut Pacer> {
-        Some(&mut self.parts.get_mut(&self.staging.get(&key)?.plan)?.pacer)
     }
 
     /// Whether transfers for standbys are waiting for a later step's, which may never come.
@@ -370,9 +348,6 @@ impl Agent {
             return;
         }
         self.staging.retain(|key, _| key.workspace != workspace || key.epoch == epoch);
-        self.parts
-            .values_mut()
-            .for_each(|part| part.pacer.keep_only(|key| key.workspace != workspace || key.epoch == epoch));
         let mut held = vec![Vec::new(); self.tasks.len()];
         for (task, charge) in shards {
             if let Some(held) = held.get_mut(usize::from(task)) {
@@ -394,7 +369,6 @@ impl Agent {
                 peers: plan.peers,
                 mirrored: plan.mirrored,
                 tasks,
-                pacer: Pacer::default(),
             },
         );
         let install =
@@ -408,8 +382,7 @@ impl Agent {
         if self.staging.contains_key(&launch.key) || !self.executor.launch(&launch, feeds) {
             return;
         }
-        let (machine, part) = (self.id(), self.parts.get_mut(&launch.plan).expect("the executor has it"));
-        part.pacer.launched(launch.key);
+        let (machine, part) = (self.id(), &self.parts[&launch.plan]);
         let mut awaited = vec![Place::Agent(machine)];
         for &child in &part.children {
             awaited.push(Place::Agent(child));

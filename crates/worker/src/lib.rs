@@ -8,7 +8,6 @@ mod exchange;
 mod executor;
 mod layby;
 mod message;
-mod pacer;
 mod probe;
 mod process;
 mod task;

@@ -125,9 +125,6 @@ pub struct Agent {
     /// Name them compute-N and up [default: NAME-compute-0 and up]
     #[arg(long, value_name = "N")]
     first_compute: Option<usize>,
-    /// Keep each task to one core while its work is short, starting at core N and going round [default: anywhere]
-    #[arg(long, value_name = "N")]
-    first_core: Option<usize>,
     /// Hold the machine in reserve until another is lost
     #[arg(long)]
     spare: bool,
@@ -169,7 +166,6 @@ impl Agent {
             security,
             insecure,
             read_roots,
-            first_core: self.first_core,
         })?)
     }
 }

@@ -146,7 +146,6 @@ impl Cluster {
             format!("--compute-tasks={}", machine.compute.len()),
             format!("--first-compute={}", machine.compute.start),
         ];
-        flags.push(format!("--first-core={}", machine.parameter.start + machine.compute.start));
         flags.extend(self.read_roots.iter().map(|root| format!("--read-root={root}")));
         flags.extend(machine.spare.then(|| "--spare".into()).into_iter().chain(self.offers.flags()));
         let (name, address, log) = (machine.name.clone(), self.ports.any()?, self.folder.log(&machine.name));

@@ -15,7 +15,8 @@ const MOST_THREADS: usize = 3;
 fn pool() -> Option<&'static ThreadPool> {
     static POOL: OnceLock<Option<ThreadPool>> = OnceLock::new();
     let start = || {
-        let threads = std::thread::available_parallelism().map_or(0, |cores| cores.get() / 2).min(7);
+        let threads =
+            std::thread::available_parallelism().map_or(0, |cores| cores.get() / 2).min(MOST_THREADS);
         let builder = ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "links".into());
         (threads > 0).then(|| builder.build().ok()).flatten()
     };
@@ -29,8 +30,7 @@ pub(super) fn share<T: Send>(items: &mut [T], work: impl Fn(&mut T) + Sync) {
     let drain = || std::iter::from_fn(next).for_each(&work);
     let Some(pool) = (count > 1).then(pool).flatten() else { return drain() };
     pool.in_place_scope(|scope| {
-        (0..pool.current_num_threads().min(count - 1).min(stepwise_tensor::knob("CREW", MOST_THREADS)))
-            .for_each(|_| scope.spawn(|_| drain()));
+        (0..pool.current_num_threads().min(count - 1)).for_each(|_| scope.spawn(|_| drain()));
         drain();
     });
 }

@@ -187,9 +187,7 @@ impl<M: Cargo> Mesh<M> {
     pub fn flush(&mut self) {
         let tokens = std::mem::take(&mut self.unflushed);
         let links = tokens.iter().filter_map(|token| self.links.get(token));
-        if links.map(|link| link.outbox.bytes()).sum::<usize>()
-            < stepwise_tensor::knob("WORTH", crew::WORTHWHILE_BYTES >> 10) << 10
-        {
+        if links.map(|link| link.outbox.bytes()).sum::<usize>() < crew::WORTHWHILE_BYTES {
             return tokens.into_iter().for_each(|token| self.write(token));
         }
         let take = |token| Some((token, self.links.remove(&token)?, Traffic::default(), Ok(())));
@@ -198,54 +196,6 @@ impl<M: Cargo> Mesh<M> {
         for (token, link, traffic, outcome) in jobs {
             self.links.insert(token, link);
             self.traffic.sent += traffic.sent;
-            outcome.unwrap_or_else(|error| self.close(token, &error));
-        }
-    }
-
-    /// Reads several at once.
-    pub fn ready_all<'a>(&mut self, events: impl Iterator<Item = &'a mio::event::Event> + Clone) {
-        let is_plain =
-            |event: &mio::event::Event| event.is_readable() && !event.is_read_closed() && !event.is_error();
-        if events.clone().filter(|event| is_plain(event)).count() < stepwise_tensor::knob("READS", 9999) {
-            return events.for_each(|event| self.ready(event));
-        }
-        let mut jobs = Vec::new();
-        for event in events
-            .clone()
-            .filter(|event| {
-                !is_plain(event) || !self.links.get(&event.token()).is_some_and(|link| link.greeted)
-            })
-            .collect::<Vec<_>>()
-        {
-            self.ready(event);
-        }
-        for event in events {
-            if is_plain(event) && self.links.get(&event.token()).is_some_and(|link| link.greeted) {
-                jobs.push((
-                    event.token(),
-                    self.links.remove(&event.token()).unwrap(),
-                    Traffic::default(),
-                    Vec::new(),
-                    Ok(()),
-                ));
-            }
-        }
-        crew::share(&mut jobs, |(_, link, traffic, packets, outcome)| {
-            *outcome = (|| {
-                while link.read(traffic, packets)? {}
-                link.write(traffic)
-            })();
-        });
-        for (token, link, traffic, packets, outcome) in jobs {
-            let from = link.peer.unwrap();
-            self.links.insert(token, link);
-            self.traffic.sent += traffic.sent;
-            self.traffic.received += traffic.received;
-            for packet in packets {
-                if let Packet::Message(message) = packet {
-                    self.events.push(MeshEvent::Message(from, message))
-                }
-            }
             outcome.unwrap_or_else(|error| self.close(token, &error));
         }
     }

@@ -25,7 +25,6 @@ pub(super) struct Stream {
     tls: Option<Session>,
     /// Records that the socket has not taken yet.
     unsent: Vec<u8>,
-    cc: usize,
 }
 
 impl Stream {
@@ -33,16 +32,11 @@ impl Stream {
         socket.set_nodelay(true)?;
         let mut unsent = Vec::new();
         let tls = credentials.map(|credentials| credentials.start(dials, &mut unsent)).transpose()?;
-        Ok(Self { socket, tls, unsent, cc: 0 })
+        Ok(Self { socket, tls, unsent })
     }
 
     /// Sends from `outbox` until it is empty or the socket is full.
     pub(super) fn write(&mut self, outbox: &mut Outbox, traffic: &mut Traffic) -> io::Result<()> {
-        let cc = stepwise_tensor::knob("CC", 0);
-        if std::mem::replace(&mut self.cc, cc) != cc {
-            socket2::SockRef::from(&self.socket)
-                .set_tcp_congestion(["bbr", "reno", "cubic"][cc].as_bytes())?;
-        }
         let Some(tls) = &mut self.tls else {
             while !outbox.is_empty()
                 && let Some(bytes) = unless_blocked(|| self.socket.write_vectored(&outbox.slices()))?

@@ -54,7 +54,6 @@ struct AgentProcess {
     next_probe: Instant,
     held_until: Option<Instant>,
     ticks: u64,
-    gathering: bool,
     slack: Slack,
 }
 
@@ -70,7 +69,6 @@ impl AgentProcess {
             security,
             insecure,
             read_roots,
-            first_core,
         } = config;
         if tasks.len() > usize::from(u16::MAX)
             || tasks.iter().any(|task| task.speed.is_nan() || task.speed < 1e-6)
@@ -85,7 +83,7 @@ impl AgentProcess {
         // Found out here, and not by each task as it starts.
         stepwise_data::Roots::default().allow(&read_roots)?;
         let poll = Poll::new()?;
-        let mut children = Children::new(tasks.clone(), read_roots, first_core, poll.registry())?;
+        let mut children = Children::new(tasks.clone(), read_roots, poll.registry())?;
         let leader_token = children.end_token();
         let mesh = Mesh::bind(listen, security.clone(), poll.registry(), Token(leader_token.0 + 1))?;
         let address = advertised(advertise, mesh.address()?)?;
@@ -121,7 +119,6 @@ impl AgentProcess {
             next_probe: next_tick,
             held_until: None,
             ticks: 0,
-            gathering: false,
             slack: Slack::NONE,
         })
     }
@@ -129,32 +126,14 @@ impl AgentProcess {
     fn turn(&mut self, events: &mut Events) -> Result<ControlFlow<()>, WorkerError> {
         let wake = self.held_until.into_iter().fold(self.next_tick.min(self.next_probe), Instant::min);
         let idle = wake.saturating_duration_since(Instant::now());
-        let gathering = std::mem::take(&mut self.gathering) && !self.agent.is_ready();
-        let (nap, spin) = (stepwise_tensor::knob("NAP", 0), stepwise_tensor::knob("SPIN", 0));
-        events.clear();
-        if gathering && nap > 0 {
-            let _ = self.poll.poll(events, Some(Duration::ZERO));
-            if events.is_empty() {
-                std::thread::sleep(Duration::from_micros(nap as u64));
-            }
+        match self.poll.poll(events, Some(if self.agent.is_ready() { Duration::ZERO } else { idle })) {
+            Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error.into()),
+            _ => {}
         }
-        if gathering && spin > 0 {
-            let until = Instant::now() + Duration::from_micros(spin as u64);
-            while events.is_empty() && Instant::now() < until {
-                std::thread::yield_now();
-                let _ = self.poll.poll(events, Some(Duration::ZERO));
-            }
-        }
-        if events.is_empty() {
-            match self.poll.poll(events, Some(if self.agent.is_ready() { Duration::ZERO } else { idle })) {
-                Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error.into()),
-                _ => {}
-            }
-        }
-        let leader_token = self.leader_token;
-        self.mesh.ready_all(events.iter().filter(|event| event.token() > leader_token));
         for event in events.iter() {
-            if event.token() < self.leader_token
+            if event.token() > self.leader_token {
+                self.mesh.ready(event);
+            } else if event.token() < self.leader_token
                 && let Some(task) =
                     self.children.ready(event, |task, message| self.agent.task_said(task, message))
             {
@@ -254,10 +233,7 @@ impl AgentProcess {
     fn hear_peers(&mut self) {
         for event in self.mesh.events().collect::<Vec<_>>() {
             match event {
-                MeshEvent::Message(peer, message) => {
-                    self.gathering |= matches!(&message, PeerMessage::Transfer(it) if it.tensors.iter().any(|x| (8000..100000).contains(&x.bytes().len())));
-                    self.agent.peer_said(MachineId(peer), message)
-                }
+                MeshEvent::Message(peer, message) => self.agent.peer_said(MachineId(peer), message),
                 MeshEvent::Broke(peer) => self.report(Report::LinkBroke(MachineId(peer))),
             }
         }
@@ -266,7 +242,6 @@ impl AgentProcess {
     fn speak(&mut self) {
         let mut doomed = Vec::new();
         for output in self.agent.outputs() {
-            self.gathering = false;
             match output {
                 AgentOutput::Leader(report) => self.report(report),
                 AgentOutput::Peer(peer, message) => self.mesh.queue(peer.0, message),

@@ -44,7 +44,6 @@ struct Child {
 pub(super) struct Children {
     specs: Vec<TaskSpec>,
     read_roots: Vec<String>,
-    first_core: Option<usize>,
     registry: Registry,
     pool: RegionPool,
     /// `None` for a task that is dead and could not be started again yet.
@@ -61,7 +60,6 @@ impl Children {
     pub(super) fn new(
         specs: Vec<TaskSpec>,
         read_roots: Vec<String>,
-        first_core: Option<usize>,
         registry: &Registry,
     ) -> io::Result<Self> {
         let regions = 1 + 2 * specs.len() + SPARE_REGIONS;
@@ -72,7 +70,6 @@ impl Children {
             starting_ticks: vec![STARTING_TICKS; specs.len()],
             specs,
             read_roots,
-            first_core,
             registry: registry.try_clone()?,
             pool,
             living,
@@ -98,9 +95,8 @@ impl Children {
         let TaskSpec { ref name, speed, memory_bytes, .. } = self.specs[usize::from(index)];
         let mut setup = Vec::new();
         let layout = self.pool.segment().layout();
-        let core = self.first_core.map(|first| first.wrapping_add(index.into()));
         frame::encode(
-            &Setup { layout, region, speed, memory_bytes, read_roots: self.read_roots.clone(), core },
+            &Setup { layout, region, speed, memory_bytes, read_roots: self.read_roots.clone() },
             &mut setup,
         )
         .map_err(io::Error::other)?;

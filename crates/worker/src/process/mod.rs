@@ -1,7 +1,6 @@
 //! The I/O around [`crate::Agent`] and [`crate::Task`]: real processes, pipes, sockets and stores.
 
 mod agent;
-mod berth;
 mod children;
 mod code_pages;
 mod data;
@@ -46,8 +45,6 @@ pub struct AgentConfig {
     pub insecure: bool,
     /// The folders and `s3://` URLs under which graphs may read data.
     pub read_roots: Vec<String>,
-    /// If given, the tasks keep to one core each while their work is short, from the core at this position on.
-    pub first_core: Option<usize>,
 }
 
 /// Why a worker stopped.

@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 use stepwise_fabric::local::{Channel, Layout, RegionPool, Segment};
 use stepwise_transport::frame;
 
-use super::berth::Berth;
 use super::data::DataReader;
 use super::pace::Pace;
 use super::store::{Outcome, StoreThread};
@@ -27,7 +26,6 @@ pub(super) struct Setup {
     pub(super) speed: f64,
     pub(super) memory_bytes: u64,
     pub(super) read_roots: Vec<String>,
-    pub(super) core: Option<usize>,
 }
 
 /// Runs a task until its agent goes away.
@@ -58,7 +56,6 @@ pub fn run_task() -> Result<(), WorkerError> {
         input,
         output,
         segment,
-        berth: setup.core.and_then(Berth::new),
         setup,
         owed: Duration::ZERO,
         pace: Pace::default(),
@@ -131,7 +128,6 @@ struct TaskProcess {
     /// What a slow task has yet to wait, to be as slow as it was told to be.
     owed: Duration,
     pace: Pace,
-    berth: Option<Berth>,
 }
 
 impl TaskProcess {
@@ -205,9 +201,6 @@ impl TaskProcess {
     }
 
     fn carry_out(&mut self, output: TaskOutput) -> io::Result<()> {
-        if !matches!(output, TaskOutput::Agent(_)) {
-            self.berth.iter_mut().for_each(Berth::leave);
-        }
         match output {
             TaskOutput::ReadBatch(request) => self.data.ask(request, &mut self.task),
             TaskOutput::Agent(message) => self.channel.queue(message),
@@ -230,7 +223,6 @@ impl TaskProcess {
                 self.owed = Duration::ZERO;
             }
         }
-        self.berth.iter_mut().for_each(|berth| berth.worked(worked));
         self.segment.pulse(self.setup.region).busy_nanoseconds.fetch_add(worked.as_nanos() as u64, Relaxed);
     }
 }
