@@ -23,9 +23,23 @@ one such pair, and rows cannot be compared with each other.
 | Thin link-time optimization | 201 → 192 | 406 → 403 | 1,649 → 1,675 | dropped: slower builds |
 | Hot functions laid side by side, from a profile | 189 → 176 | 482 → 472 | 1,610 → 1,591 | dropped: the list would rot |
 | System calls without libc, and prefetching the heap's next block | 170 → 166 | 495 → 500 | 1,603 → 1,612 | dropped |
+| Reading the optimizer's rows only once the gradient has come | 145 → 145 | 384 → 356 | 1,295 → 1,290 | dropped: it is then on the chain |
 | No address randomization | 170 → 154 | 412 → 400 | 1,579 → 1,560 | not taken |
 
 The dropped ones were a flag or a few lines each, and were not committed.
+
+All that was kept, against `4530a06`, with two clusters of 480 tasks and 10 MB shards side by side, in three runs:
+
+| µs a step | Before | After |
+|---|---|---|
+| Tower | 274, 252, 243 | 174, 160, 158 |
+| Parameter task | 379, 337, 330 | 287, 264, 260 |
+| Compute agent | 2,677, 2,362, 2,251 | 1,988, 1,838, 1,803 |
+| Parameter agent | 4,356, 3,814, 3,737 | 3,570, 3,237, 3,229 |
+
+A tower of `heavy` went from 484 to 380 (96 tasks, one run). `gangs` on 96 tasks was 3 to 15% quicker in four runs of 2 or 6 s,
+but its p99 was worse in all four: 91 to 136 ms against 81 to 104. We guess that this is the making of huge pages in the
+first second, and have not checked.
 
 ## Pages
 
