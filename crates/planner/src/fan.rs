@@ -16,33 +16,43 @@ pub(crate) struct Fan {
 impl Fan {
     /// The most copies of a tensor that its source's machine sends.
     const SOURCE_COPIES: usize = 4;
-    /// Shapes are chosen as if for this many machines, whatever their number, so that what a source sends
-    /// cannot grow with its readers.
+    /// Whether to stripe is decided as if for this many machines, whatever their number, so that what a source
+    /// sends cannot grow with its readers.
     const NOMINAL_MACHINES: f64 = 64.0;
     /// A further stripe costs every machine a frame in, a frame out and a wake-up, all of which also hold up
     /// the rest of the step. In frames.
     const STRIPE_PENALTY: f64 = 6.0;
 
+    /// Each level of a tree is as slow as the slowest of its many hops. Between hosts that is about this many
+    /// ordinary ones.
+    const SLOWEST_HOP: f64 = 2.0;
+
     /// The quickest shape for tensors that travel together, of `bytes` in all.
     pub fn choose(bytes: u64, machines: usize, costs: &Costs) -> Self {
-        let shapes =
-            [1, 2, 4, 8, 16].into_iter().flat_map(|stripes| [8, 4, 2].map(|radix| Self { radix, stripes }));
-        let best = shapes.min_by(|a, b| a.seconds(bytes, costs).total_cmp(&b.seconds(bytes, costs)));
-        let best = best.expect("there are shapes");
-        Self { stripes: if machines < 3 { 1 } else { best.stripes.min(machines) }, ..best }
+        let best = |stripes: &[usize], radices: &[usize], machines: f64| {
+            let shapes =
+                stripes.iter().flat_map(|&stripes| radices.iter().map(move |&radix| Self { radix, stripes }));
+            let seconds = |shape: &Self| shape.seconds(bytes, machines, costs);
+            shapes.min_by(|a, b| seconds(a).total_cmp(&seconds(b))).expect("there are shapes")
+        };
+        let mut shape = best(&[1, 2, 4, 8, 16], &[8, 4, 2], Self::NOMINAL_MACHINES);
+        if shape.stripes > 1 && costs.on_wire(1) > 0.0 {
+            // The source sends one copy whatever the stripes and their trees, so these can suit the real number.
+            shape = best(&[2, 4, 8, 16], &[2, 4, 8, 16, 32], machines as f64);
+        }
+        Self { stripes: if machines < 3 { 1 } else { shape.stripes.min(machines) }, ..shape }
     }
 
-    fn seconds(self, bytes: u64, costs: &Costs) -> f64 {
-        let level = |copies: usize| {
-            costs.frame_latency_seconds + copies as f64 * costs.frame(bytes / self.stripes as u64)
-        };
+    fn seconds(self, bytes: u64, machines: f64, costs: &Costs) -> f64 {
+        let hop = costs.frame_latency_seconds * if costs.on_wire(1) > 0.0 { Self::SLOWEST_HOP } else { 1.0 };
+        let level = |copies: usize| hop + copies as f64 * costs.frame(bytes / self.stripes as u64);
         let dealing = if self.stripes > 1 { level(self.stripes) } else { 0.0 };
         let penalty = Self::STRIPE_PENALTY * self.stripes as f64 * costs.frame_seconds;
         // When machines share their cores, every machine's frames and joining of stripes holds up all the rest.
         let joining = if self.stripes > 1 { costs.touch(bytes) } else { 0.0 };
-        let work = Self::NOMINAL_MACHINES * (4.0 * self.stripes as f64 * costs.frame_seconds + 2.0 * joining);
+        let work = machines * (4.0 * self.stripes as f64 * costs.frame_seconds + 2.0 * joining);
         let penalty = penalty + costs.shared_cores.map_or(0.0, |cores| work / f64::from(cores));
-        dealing + Self::NOMINAL_MACHINES.log(self.radix as f64) * level(self.radix) + penalty
+        dealing + machines.log(self.radix as f64).max(1.0) * level(self.radix) + penalty
     }
 
     /// The whole copies of a tensor that its source sends.
@@ -106,6 +116,14 @@ mod tests {
     fn subtrees_are_aligned_and_only_the_last_is_cut_short() {
         let machines = [0, 0, 0, 1, 1, 1, 1, 1, 2, 2, 2].map(MachineId);
         assert_eq!(local_subtrees(&machines), [0..2, 2..3, 3..4, 4..8, 8..11]);
+    }
+
+    #[test]
+    fn distant_machines_get_shallow_trees() {
+        let costs =
+            Costs { network_bytes_per_second: 250e6, frame_latency_seconds: 1e-3, ..Costs::default() };
+        let levels = |machines: usize| (machines - 1).ilog(Fan::choose(225_000, machines, &costs).radix) + 1;
+        assert_eq!([8, 16, 50, 500].map(levels), [1, 1, 2, 3]);
     }
 
     #[test]

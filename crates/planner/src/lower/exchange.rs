@@ -16,6 +16,8 @@ use crate::{Action, Costs, Homes, MachineId, Place, Routing};
 const ID_BYTES: u64 = 8;
 /// The guess for the share of ids that are left once a route has merged several sources' duplicates.
 const DISTINCT_SHARE: f64 = 0.65;
+/// Beyond this there are relays whatever a hop costs, so that no machine's connections grow with the cluster.
+const MOST_PEERS: usize = 128;
 
 /// The exchanges built so far, by their ids, the ids' replicas, and the shards at the other end.
 pub(super) type Exchanges = FxHashMap<(Value, Option<u32>, Sharding, Homes), Rc<Exchange>>;
@@ -215,5 +217,6 @@ fn holding_sets(sources: usize, holders: usize, bytes: u64, costs: &Costs) -> us
     let relayed_frames = sets + radix + holders / sets + sources.div_ceil(radix);
     let saved = (direct_frames as f64 - relayed_frames as f64) * costs.frame_seconds;
     let through_relay = (radix as u64).saturating_mul(bytes) / sets as u64;
-    if sources > radix && holders > 1 && saved > costs.remote_hop(through_relay) { sets } else { holders }
+    let pays = saved > costs.remote_hop(through_relay) || sources.max(holders) > MOST_PEERS;
+    if sources > radix && holders > 1 && pays { sets } else { holders }
 }

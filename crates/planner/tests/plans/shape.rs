@@ -139,7 +139,9 @@ fn with_many_machines_the_exchange_has_a_second_level_and_none_is_a_hot_spot() {
     let (frame_seconds, frame_latency_seconds, network_bytes_per_second) = (40e-6, 1e-3, 125e6);
     let gigabit =
         Costs { frame_seconds, frame_latency_seconds, network_bytes_per_second, ..Costs::default() };
-    for costs in [Costs::default(), gigabit] {
+    // With frames this cheap, one level would seem the quicker.
+    let cheap_frames = Costs { frame_seconds: 5e-6, ..gigabit.clone() };
+    for costs in [Costs::default(), gigabit, cheap_frames] {
         for (shards, towers, per_machine) in [(80, 400, 1), (800, 4000, 5), (800, 4000, 8)] {
             let (frames, peers) = busiest(shards, towers, per_machine, &costs);
             println!("BUSIEST {shards} {towers} {per_machine}: {frames} {peers}");

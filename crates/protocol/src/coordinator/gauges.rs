@@ -30,7 +30,7 @@ const FIRST_BAN: Duration = Duration::from_secs(30);
 const MOST_DOUBLINGS: u32 = 5;
 const BALLASTED_KEPT: usize = 64;
 /// For machines on different hosts, until their network has been measured.
-const ASSUMED_ROUND_TRIP_SECONDS: f64 = 500e-6;
+const ASSUMED_ROUND_TRIP_SECONDS: f64 = 2e-3;
 const ASSUMED_BYTES_PER_SECOND: f64 = 250e6;
 
 #[derive(Debug, Default)]
