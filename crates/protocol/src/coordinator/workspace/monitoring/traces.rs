@@ -19,6 +19,8 @@ use crate::{PlanId, StepId, TraceId};
 const MOST_STEPS: u32 = 32;
 /// How long a trace waits for its steps, and then for its timelines. After that it makes do with what it has.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// No one waits for a review, and steps that are only half over would understate the very load that is delaying them.
+const REVIEW_PATIENCE: Duration = Duration::from_secs(60);
 
 /// The steps in a review. With three, the median leaves out an interruption.
 const REVIEWED_STEPS: u32 = 3;
@@ -116,7 +118,8 @@ impl Workspace {
         {
             return self.tracing = None;
         }
-        let overdue = cx.now - tracing.since >= PATIENCE;
+        let is_review_running = tracing.caller().is_none() && tracing.launches == 0 && !tracing.gathering;
+        let overdue = cx.now - tracing.since >= if is_review_running { REVIEW_PATIENCE } else { PATIENCE };
         let is_traced = |flight: &Flight| tracing.trace.steps.contains_key(&flight.key.ticket.0);
         let all_over = tracing.launches == 0 && !self.order.flights().any(is_traced);
         if !tracing.gathering && (all_over || overdue) {
