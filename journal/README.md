@@ -39,6 +39,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Where the main job's time goes on one box](main-job-on-one-box.md)
 - [What a process pays for waking cold](waking-cold.md)
 - [Where it goes between real machines](main-job-on-real-links.md)
+- [A hot shard](a-hot-shard.md)
 - [Agents run programs too](agents-run-programs.md)
 - [Lending tensors inside a machine](shared-memory.md)
 - [Bundling transfers](bundling-transfers.md)

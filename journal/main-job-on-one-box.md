@@ -72,8 +72,8 @@ is kept for longer: 11.2 to 11.3 GiB against 10.6 to 11.1. It was [shown and cur
 With 90% of ids on one *key*, duplicates vanish on each machine and the job is quicker than usual. With 90% in one
 *shard*, one task gathers and updates tens of thousands of distinct rows a step, and one agent stitches, sends,
 receives and sums them, each on one core. Vectorized row kernels and shared sending (961 without, 857 with, one run
-each) did not bring it near the target. What would is to divide the shard, which `session.reshard` does when asked; the
-planner does not do it by itself.
+each) did not bring it near the target. What would is to divide the shard, which the leader
+[now does by itself](a-hot-shard.md).
 
 ## Not tried
 

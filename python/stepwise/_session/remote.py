@@ -67,6 +67,7 @@ class RemoteSession(Session):
         """Gives a shard a new home while steps go on, and returns that task's name once it is there.
 
         `to` is a task or a machine; by default, the emptiest task on a machine that has no copy.
+        Shards count as `variables()` lists them, so each part of one that was cut for being hot is a shard.
         Variables named `<variable>/...`, as an optimizer's state is, go too if they share the shard's home.
         """
         name = name_of(variable)

@@ -1,0 +1,70 @@
+# A hot shard
+
+**Problem.** With 90% of `larkspur`'s ids in one shard it ran at 58% of its normal rate, against a target of 70%. The hot
+machine sent 14 MB a step against 1.7, and one task gathered and updated some 57,000 rows. With the links as the limit it
+was 30%.
+
+## Three designs
+
+**Relays.** Each of ten machines owns a slice of the hot ids, so duplicates from all the towers vanish there, and the hot
+machine sends each row once. Nothing moves, and only the plan changes. But most of the hot rows are distinct, so that
+only halves the bytes, and one task still does all the work. It was built as a trial (`7d050a9`).
+
+**Dealing rows to shards in blocks.** No range of ids could then be hot. It was not built. It does nothing for ids that
+do fall in one shard, and a shard would no longer be a range, on which parts, reads and exports all rest.
+
+**Cutting the shard, and moving the offcuts.** This is the present design. It was expected to be the largest by far, and
+turned out to need one new record in the log:
+
+- Each epoch tells a task the *rows* of its shards, and not only their numbers. A version names one value of the whole
+  variable, so a task may make those shards from any rows that it holds at that version. There is no order to cut that
+  could be lost or repeated, and a large shard is cut without a copy.
+- The offcuts are then ordinary shards, and [move as any does](streaming-a-shard.md). Each has one source, which is
+  what kept [resharding](resharding-and-export.md) from using streams.
+- Parts were already named by their rows. Now a shard finds its chain of increments by its rows too, so those that were
+  not cut go on with theirs.
+- Traces carry a sample of the ids that each shard was asked for. The cuts go at its quantiles, so a narrow hot range
+  takes one round, and its cold surroundings do not move.
+
+## Figures
+
+Steps in 5 s once nothing more was changing, at full size on 32 idle cores, with no checkpoints. Each figure is the
+mean of the last 10 s of a run of 15 s, and the variants took turns.
+
+| Variant | Runs | Of normal | Busiest sender, MB a step |
+|---|---|---|---|
+| No hot shard | 287, 258, 295 | | 1.7 |
+| Hot, and nothing done | 164, 142, 171 | 57% | 14.0 |
+| Relays | 169, 158, 180 | 60% | 8.8 |
+| **56 offcuts** | 276, 267, 292 | 99% | 3.0 to 3.4 |
+| A third as many | 258, 276, 305 | 100% | 2.9 to 3.9 |
+
+The bytes are averages over the whole run, with its hot start and the move. The longest pause was 0.33 s. The two sizes
+of offcut cannot be told apart here. We kept the finer, since it divides more evenly among ten machines' links.
+
+The same with the links as the limit: 200 towers and 35 machines on six cores, each machine in a network namespace and
+held to 300 Mbit/s each way.
+
+| Variant | Steps in 5 s, at the end of 50 s | Of normal |
+|---|---|---|
+| No hot shard | 44, 45, 43 | |
+| Hot, and nothing done | 13 (one run) | 30% |
+| Relays | 18 (one run) | 42% |
+| Offcuts | 41, 43, 48 | about 100% |
+
+There it took 20 to 25 s to see the heat, which is 49 to 64 steps, and 15 s to move 100 MB over the link that was the
+trouble. The longest pause was 1.75 s.
+
+## What went wrong
+
+- **One step hid another's heat.** `stepwise chaos --hot` ran for 150 s with no cut. Its clients also run steps that are
+  not hot, and each review of one of those cleared the suspicion. Sightings are now kept for each step, and the same
+  run balanced four times.
+- **Half a trace.** On links of 150 Mbit/s, the traced steps took longer than a trace's 10 s of patience, and the shard
+  was cut in 5 where 32 were due. We took it that the half-run steps had understated the load. A review now waits for a
+  minute. That speed was not tried again.
+- **Standbys.** An offcut that moves leaves its standby behind, so with two copies one task would go on repeating every
+  hot write. A later review sends each to where the rest of its new home's writes go.
+
+`stepwise simulate --hot` adds a hot spot, which in most seeds wanders, to the other kinds. The first 30,000 seeds had
+21,959 cuts among 159,263 faults, and no violation. Joins are far rarer there than cuts.
