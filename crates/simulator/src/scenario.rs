@@ -215,7 +215,7 @@ impl Scenario {
             machines: (0..random.within(1..=6)).map(|index| MachineSpec::draw(index, random)).collect(),
             workspaces,
             clients,
-            settings: Settings {
+            settings: with_few_chores(Settings {
                 in_flight: random.one_of([1, 2, 4, 16, 16]),
                 queued_steps: random.one_of([6, 4096, 4096, 4096]),
                 shard_grace: random.one_of([Duration::from_secs(8), Settings::default().shard_grace]),
@@ -225,7 +225,7 @@ impl Scenario {
                 spell_steps: random.one_of([1, 2, 16]),
                 least_gain_percent: random.one_of([-100, -100, 12]),
                 ..Settings::default()
-            },
+            }),
             pace: Pace::draw(random),
             faults: FAULTS.iter().copied().filter(|_| random.chance(share)).collect(),
             storm,
@@ -268,4 +268,9 @@ impl Pace {
             stragglers: random.one_of([0.0, 0.002, 0.02]),
         }
     }
+}
+
+/// In a third of the scenarios, saves and reads visit their shards in turn, as they do in a large cluster.
+fn with_few_chores(settings: Settings) -> Settings {
+    if settings.checkpoints_kept == 2 { Settings { chores_at_once: 2, ..settings } } else { settings }
 }

@@ -38,6 +38,9 @@ pub struct Settings {
     pub shard_grace: Duration,
     /// How many checkpoints a workspace keeps.
     pub checkpoints_kept: usize,
+    /// The most shards that work on one save or read at once. A store that must share itself among too many
+    /// finishes no part in time.
+    pub chores_at_once: usize,
     /// A plan's pace is measured over at least this long.
     pub spell: Duration,
     /// And over at least this many steps.
@@ -58,6 +61,7 @@ impl Default for Settings {
             patience: Duration::from_secs(12),
             shard_grace: Duration::from_secs(45),
             checkpoints_kept: 5,
+            chores_at_once: 192,
             spell: Duration::from_millis(500),
             spell_steps: 16,
             least_gain_percent: 12,

@@ -51,6 +51,21 @@ fn saves_are_incremental_until_the_chain_is_heavy_and_old_parts_go() {
 }
 
 #[test]
+fn only_so_many_shards_save_at_once() {
+    let mut world = World::new();
+    world.settings.chores_at_once = 1;
+    world.elect();
+    let mut client = world.client("run");
+    world.run(&mut client, "a").unwrap();
+    world.saves = Some(Vec::new());
+    let call = world.send(&mut client, Request::Save);
+    world.pass(seconds(60));
+    assert_eq!(world.saves.as_ref().map(Vec::len), Some(1));
+    world.release_saves();
+    assert!(matches!(world.wait(&client, call), Ok(Reply::Saved(Checkpoint { bytes: 2000, .. }))));
+}
+
+#[test]
 fn a_rollback_voids_the_save_under_way() {
     let (mut world, mut client) = half_saved();
     world.saves = Some(Vec::new());

@@ -49,6 +49,8 @@ struct Errand {
     unsent: Vec<usize>,
     outstanding: usize,
     patience: Patience,
+    /// When the unsent legs' shards were last looked for.
+    looked_at: Duration,
     /// The last chore that failed, and when.
     failure: Option<(ChoreError, Duration)>,
 }
@@ -79,11 +81,18 @@ impl Cut {
     }
 }
 
+impl Errand {
+    fn is_full(&self, cx: &Context) -> bool {
+        self.outstanding >= cx.settings.chores_at_once
+    }
+}
+
 impl Errands {
     pub fn start(&mut self, cx: &mut Context, legs: Vec<Leg>, patience: Patience) -> ErrandId {
         let id = ErrandId(cx.fresh_id());
         let unsent = (0..legs.len()).collect();
-        self.errands.insert(id, Errand { legs, unsent, outstanding: 0, patience, failure: None });
+        let errand = Errand { legs, unsent, outstanding: 0, patience, looked_at: cx.now, failure: None };
+        self.errands.insert(id, errand);
         id
     }
 
@@ -137,7 +146,13 @@ impl Workspace {
             Some((error @ ChoreError::Gone, at)) if cx.now - *at < RETRY_AFTER => {
                 Err(Wait::Trouble(*at, error.to_string()))
             }
+            Some((ChoreError::Gone, _)) | None
+                if errand.is_full(cx) && cx.now - errand.looked_at < RETRY_AFTER =>
+            {
+                Ok(())
+            }
             Some((ChoreError::Gone, _)) | None => {
+                errand.looked_at = cx.now;
                 let unsent = std::mem::take(&mut errand.unsent);
                 Wait::gravest(unsent.into_iter().map(|leg| self.send_leg(cx, id, &mut errand, leg)))
             }
@@ -166,7 +181,9 @@ impl Workspace {
         let leg = &errand.legs[index];
         let home =
             self.find_version(cx, leg.shard, leg.version).inspect_err(|_| errand.unsent.push(index))?;
-        if let Some(mut chore) = leg.chore.clone() {
+        if leg.chore.is_some() && errand.is_full(cx) {
+            errand.unsent.push(index);
+        } else if let Some(mut chore) = leg.chore.clone() {
             let chore = self.give_chore(cx, home, (leg.shard, leg.version), |id| {
                 // An earlier try that was given up may still be writing, so each has names of its own.
                 if let Chore::Save { prefix, .. } = &mut chore {
