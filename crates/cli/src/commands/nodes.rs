@@ -125,6 +125,9 @@ pub struct Agent {
     /// Name them compute-N and up [default: NAME-compute-0 and up]
     #[arg(long, value_name = "N")]
     first_compute: Option<usize>,
+    /// Keep the agent, but not its tasks, to the Nth core, counting round, while that is enough for it
+    #[arg(long, value_name = "N", hide = true)]
+    core: Option<usize>,
     /// Hold the machine in reserve until another is lost
     #[arg(long)]
     spare: bool,
@@ -166,6 +169,7 @@ impl Agent {
             security,
             insecure,
             read_roots,
+            core: self.core,
         })?)
     }
 }

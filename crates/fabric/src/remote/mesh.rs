@@ -82,6 +82,7 @@ impl<M: Cargo> Mesh<M> {
         registry: &Registry,
         first_token: Token,
     ) -> io::Result<Self> {
+        crew::note_cores();
         let mut listener = TcpListener::bind(address)?;
         registry.register(&mut listener, first_token, Interest::READABLE)?;
         Ok(Self {

@@ -14,6 +14,7 @@ use stepwise_protocol::Slack;
 use stepwise_protocol::control::{Command, Health, Join, Report};
 use tokio::sync::{mpsc, watch};
 
+use super::berth::Berth;
 use super::children::Children;
 use super::host;
 use super::leader::{self, LeaderEvent};
@@ -55,6 +56,7 @@ struct AgentProcess {
     held_until: Option<Instant>,
     ticks: u64,
     slack: Slack,
+    berth: Option<Berth>,
 }
 
 impl AgentProcess {
@@ -69,6 +71,7 @@ impl AgentProcess {
             security,
             insecure,
             read_roots,
+            core,
         } = config;
         if tasks.len() > usize::from(u16::MAX)
             || tasks.iter().any(|task| task.speed.is_nan() || task.speed < 1e-6)
@@ -120,6 +123,7 @@ impl AgentProcess {
             held_until: None,
             ticks: 0,
             slack: Slack::NONE,
+            berth: core.and_then(Berth::new),
         })
     }
 
@@ -273,6 +277,7 @@ impl AgentProcess {
         tasks.iter().for_each(|&task| self.children.kill(task));
         self.speak();
         for task in self.children.vacancies().into_iter().filter(|task| tasks.contains(task)) {
+            self.berth.iter_mut().for_each(Berth::leave);
             match self.children.start(task) {
                 Ok(incarnation) => self.agent.task_started(task, incarnation),
                 Err(error) => tracing::warn!(task, %error, "cannot start a task yet"),
@@ -285,6 +290,12 @@ impl AgentProcess {
         self.next_tick = Instant::now() + TICK;
         self.ticks += 1;
         self.mesh.tick();
+        if let Some(berth) = &mut self.berth
+            && self.ticks.is_multiple_of(u64::from(self.slack.factor()))
+            && let Some(demand) = host::demand_nanos()
+        {
+            berth.review(super::clock(), demand);
+        }
         let froze = self.children.tick(self.slack);
         let known =
             self.mesh.unreachable().map(MachineId).eq(self.join.borrow().health.unreachable.iter().copied());

@@ -1,6 +1,7 @@
 //! The I/O around [`crate::Agent`] and [`crate::Task`]: real processes, pipes, sockets and stores.
 
 mod agent;
+mod berth;
 mod children;
 mod code_pages;
 mod data;
@@ -45,6 +46,8 @@ pub struct AgentConfig {
     pub insecure: bool,
     /// The folders and `s3://` URLs under which graphs may read data.
     pub read_roots: Vec<String>,
+    /// A core for the agent, not its tasks, to keep to while that is enough: its position among those allowed.
+    pub core: Option<usize>,
 }
 
 /// Why a worker stopped.
