@@ -40,6 +40,8 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [What a process pays for waking cold](waking-cold.md)
 - [Where it goes between real machines](main-job-on-real-links.md)
 - [A hot shard](a-hot-shard.md)
+- [The idle cores between two steps](between-two-steps.md)
+- [Sealing TLS records ourselves](own-tls-records.md)
 - [Agents run programs too](agents-run-programs.md)
 - [Lending tensors inside a machine](shared-memory.md)
 - [Bundling transfers](bundling-transfers.md)

@@ -80,5 +80,5 @@ each) did not bring it near the target. What would is to divide the shard, which
 - **Sending cold rows ahead.** About half the rows that a machine asks for are not written by the step before, and
   could leave the chain. That adds 500 frames a step, which on one box is a loss. By our estimate it would gain about
   15% where the parameter machines' links are the limit, and we had no such cluster to measure it on.
-- **Our own TLS records.** rustls copies each byte four times between two tensors, and two would do. That is about 3%
-  of the work, and not worth writing cryptographic framing for.
+- **Our own TLS records.** rustls copies each byte four times between two tensors, and two would do. We put that at 3%
+  of the work, and [did it later](own-tls-records.md).
