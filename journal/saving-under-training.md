@@ -67,3 +67,13 @@ cores, whose host was busy: 1 to 10 of them were waiting for it. The three chang
 | Core-seconds | 37; 25, 18; 15 | 10; 19, 11; 11 |
 | Cost, as a share of 30 s of steps | 10.0%; 3.7%, 2.7%; 1.6% | 1.0%; 4.4%, 2.1%; 0.0% |
 
+Later, with faster steps, seven full saves in a row cost 2.1, 3.2, 2.5, 3.3, 5.0, 4.3 and 1.9% of the rate, and 12 to 22
+core-seconds each, which is 1.2 to 2.3% of the cores. So the pause and the memory are cured, and **the cost is about what it
+was**. We have not found where the rest of it goes.
+
+## Shards of 15 GB
+
+The first run on a real disk saved at 40% of the bare speed. But the bare writes were of 4 GB and the save of 30. Over
+30 GB, on another box, the bare disk gave 1.27 GB/s and the save 72% of that. Between those runs we also stopped syncing
+every folder above every part, since each sync flushes the disk. With shards of 6 GB, on a busy box, that took 66, 83 and 64%
+to 73, 91 and 69%, in runs that were not alternated.
