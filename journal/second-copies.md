@@ -50,6 +50,8 @@ the hot one pays is twice the memory, and a longer time with one copy while the 
 **At full size, on a box with nothing else on it,** `stepwise bench larkspur --seconds 15 --save-every 0` with one copy and
 then two made 2,205 and 2,241 steps a minute (on a busy host), 3,825 and 3,113, and 3,544 and 3,337. So the hot standby cost
 -2%, 19% and 6%, where 15% is allowed. It adds 16% to the bytes between machines, and a profile showed no one large cost.
+On six cores of a busy box it cost 20%, 46% and 41% of runs of 25 s, which include loading twice as much, and 26%, 21% and 14%
+of their last 5 s. **The target has no margin.**
 
 **Keeping it off the chain.** The planner adds the standby's work after all other transfers (`partition/mirror.rs`),
 so no read waits for it. A machine's standbys are all on the next machine, so its writes are one frame a step. A
