@@ -22,6 +22,12 @@ fn the_promises_hold_with_copies_moves_and_drains() {
 }
 
 #[test]
+fn machines_that_find_a_new_leader_late_keep_their_copies() {
+    let summary = sweep([FIRST_SEED_WITH_COPIES + 774].into_iter(), 1, |_| {});
+    assert_eq!((summary.violations.first_key_value(), summary.rollbacks), (None, 0));
+}
+
+#[test]
 fn the_promises_hold_when_the_masters_come_back_on_old_disks() {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
     let summary = sweep((FIRST_SEED_WITH_OLD_DISKS..).take(300), threads, |_| {});

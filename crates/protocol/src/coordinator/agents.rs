@@ -138,6 +138,9 @@ impl Coordinator {
                 // Either may be the one that was replaced. The other gets its turn if this one falls silent.
                 return self.cx.out.at_once(Effect::Close(connection));
             }
+            if machine.heard.is_none() {
+                self.cx.members.found_at = self.cx.now;
+            }
             self.lose(id);
         }
         let slack = self.cx.slack();

@@ -36,6 +36,8 @@ pub(super) struct Members {
     pub grew_at: Duration,
     /// Whether each machine that was present in the last term has joined, or has had time to.
     pub assembled: bool,
+    /// When a machine from an earlier term last found this leader for the first time.
+    pub found_at: Duration,
     /// When the first and the last machine were lost, of those that are going together.
     pub wave: Option<(Duration, Duration)>,
     pub absences: Absences,

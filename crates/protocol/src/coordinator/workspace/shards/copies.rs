@@ -242,7 +242,9 @@ fn has_lapsed(cx: &Context, task: TaskId) -> bool {
     match cx.outage(task) {
         None => false,
         Some(Outage::Gone) => true,
-        Some(Outage::Unseen) => cx.members.assembled && cx.now >= grace,
+        // Machines that an old leader has held on to come late and together. To give up the copies of all but the
+        // first would leave none to spare.
+        Some(Outage::Unseen) => cx.members.assembled && cx.now - cx.members.found_at >= grace,
         // A task that its agent calls frozen has been so for seconds already.
         Some(Outage::Since(since)) => {
             cx.members.connection(task.machine).is_some() || cx.now - since >= grace
