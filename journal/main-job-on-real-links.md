@@ -64,7 +64,7 @@ Spinning gains 17%, by taking from the host what others would have used. That is
 (`idle=poll`), and not for the engine.
 
 The machines' default congestion control was BBR, which paces a burst out: 2,307, 2,005 and 2,196 on 19 machines, against
-2,329, 2,697 and 2,298 with CUBIC, and 2,328, 2,372 and 2,244 with Reno.
+2,329, 2,697 and 2,298 with CUBIC, and 2,328, 2,372 and 2,244 with Reno. So agents ask for CUBIC in its place.
 
 ## Not built
 
