@@ -43,8 +43,14 @@ overslept. Seed numbers are of the day: any change to the code or the scenario c
 | 4088 | leftovers | An agent's join did not name a workspace entered since its last heartbeat, so its stale shards stayed. | The join is updated on entry. |
 | 29565 | leftovers | A frozen task kept a shard that had moved with no rollback. | A move ends the epoch. |
 | 989 | leftovers | A machine that missed the last watermark kept old versions until the next step. | It is sent again on entry. |
+| 1000000774 | saved | A deposed leader held every agent for 4 s. When the first found the new leader, that gave up the copies on all the others, 70 ms too soon, and then one crash was enough to roll back. | The grace runs from the last machine's arrival. |
 
 None gave wrong bits.
+
+Once the judge was wrong. In seed 4000009540 a step queued for 10 s behind its own session's, which kept committing, and
+failed 23 s after the first fault: 31 s in all. To answer it sooner, long steps would have to give up on every change of
+leader. A call may now take over 30 s only if it ends within 25 s of both the run's first fault and its session's last
+commit ahead of it.
 
 ## Teeth
 

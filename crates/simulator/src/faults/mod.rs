@@ -168,6 +168,7 @@ fn running_machines(world: &World) -> Vec<Node> {
 
 pub struct Nemesis {
     pub struck: Vec<Fault>,
+    pub first_struck: Option<Duration>,
     faults: Vec<Fault>,
     copies: Copies,
     /// When the last fault that may have harmed a machine will be over.
@@ -186,6 +187,7 @@ impl Nemesis {
         let (faults, struck, repairs) = (scenario.faults.clone(), Vec::new(), Vec::new());
         Self {
             struck,
+            first_struck: None,
             faults,
             copies,
             harmed_until: Duration::ZERO,
@@ -240,6 +242,7 @@ impl Nemesis {
         let Some(blow) = (fault.strike)(world, &mut self.random) else { return };
         world.env.trace(format_args!("FAULT {}: {}", fault.name, blow.target));
         self.struck.push(fault);
+        self.first_struck.get_or_insert(world.env.now());
         let until = world.env.now() + self.random.span(self.longest_fault_ms / 128, self.longest_fault_ms);
         if must_be_survived {
             self.harmed_until = until + AFTERMATH;
