@@ -20,8 +20,9 @@ PATIENCE_SECONDS = 120
 class Job:
     """Trains a table, always declared with the same shards, on ids that are mostly hot."""
 
-    def __init__(self, session, copies=1, optimizer=sw.optim.Adagrad):
+    def __init__(self, session, copies=1, optimizer=sw.optim.Adagrad, spacing=1):
         self.session, self.steps, self.graph = session, 0, sw.Graph(copies=copies)
+        self.spacing = spacing
         init = sw.init.uniform(-1, 1, seed=1)
         self.table = self.graph.variable("table", (ROWS, WIDTH), init=init, shards=SHARDS)
         ids = self.graph.input("ids", (None,), "int64")
@@ -29,7 +30,8 @@ class Job:
         self.step = session.compile({"loss": loss}, [optimizer(0.1).minimize(loss)])
 
     def train(self, count):
-        pending = [self.step.submit({"ids": batch(self.steps + index)}) for index in range(count)]
+        batches = (batch(self.steps + index, self.spacing) for index in range(count))
+        pending = [self.step.submit({"ids": ids}) for ids in batches]
         self.steps += count
         return [future.result()["loss"] for future in pending]
 
@@ -41,11 +43,11 @@ class Job:
         return losses
 
 
-def batch(number):
+def batch(number, spacing=1):
+    """Its cold ids are multiples of `spacing`."""
     dice = np.random.default_rng(number)
-    return np.concatenate(
-        [dice.integers(HOT.start, HOT.stop, 5400), 10 * dice.integers(ROWS // 10, size=600)]
-    )
+    hot = dice.integers(HOT.start, HOT.stop, 5400)
+    return np.concatenate([hot, spacing * dice.integers(ROWS // spacing, size=600)])
 
 
 def table_of(session):
@@ -83,9 +85,7 @@ def test_a_hot_range_is_spread_and_no_bit_changes(cluster):
         assert session.losses() == [] and table_of(session).shards == SHARDS
         assert len({(info.first_rows, info.homes) for info in session.variables()}) == 1
 
-        # The shards that were not cut are still saved by increments.
-        late = session.save()
-        assert late.bytes < 0.5 * early.bytes
+        late, late_state = session.save(), state(session)
 
         # Other graphs: one with new state of its own, and one that reads and writes the whole table.
         for each in (session, serial):
@@ -95,6 +95,8 @@ def test_a_hot_range_is_spread_and_no_bit_changes(cluster):
         assert state(session) == state(serial)
         assert len({(info.first_rows, info.homes) for info in session.variables()}) == 1
 
+        session.restore(late)
+        assert state(session).items() >= late_state.items()
         session.restore(early)
         assert state(session).items() >= early_state.items()
         session.reshard("table", SHARDS)
@@ -102,16 +104,59 @@ def test_a_hot_range_is_spread_and_no_bit_changes(cluster):
         assert state(session).items() >= early_state.items()
 
 
-def test_reads_and_saves_go_on_while_a_shard_is_cut(cluster):
-    with cluster.session() as session, cluster.session() as reader, ThreadPoolExecutor() as pool:
+def test_the_shards_that_were_not_cut_are_still_saved_by_increments(cluster):
+    with cluster.session() as session:
+        # However long the cut takes to come, few of the cold rows change.
+        job = Job(session, spacing=10)
+        job.train(1)
+        early = session.save()
+        job.train_until(is_spread)
+        job.train(8)
+        late, late_state = session.save(), state(session)
+        assert late.bytes < 0.5 * early.bytes
+        job.train(1)
+        session.restore(late)
+        assert state(session) == late_state
+
+
+def test_a_pinned_snapshot_is_not_taken_away_by_a_cut(cluster):
+    with cluster.session() as session, cluster.session() as reader:
         job = Job(session)
         job.train(1)
-        never_written = [row for row in range(1, ROWS, 1000) if row not in HOT]
-        before, training = reader.read("table", never_written), pool.submit(job.train_until, is_spread)
-        while not training.done():
-            assert np.array_equal(reader.read("table", never_written), before)
-            reader.save()
-        training.result()
+        before = session.read("table")
+
+        def read_late(snapshot):
+            job.train_until(lambda _: job.steps > 1500)
+            return snapshot.read(next(it for it in snapshot.variables if it.name == "table"), range(ROWS))
+
+        # No public call holds a pin for as long as a test likes.
+        assert np.array_equal(reader._with_snapshot(read_late), before)
+        job.train_until(is_spread)
+
+
+def test_reads_and_saves_that_go_on_while_a_shard_is_cut_are_each_of_one_step(cluster):
+    with cluster.session() as session, cluster.session() as reader, sw.serial() as serial:
+        job, reference = Job(session), Job(serial)
+        job.train(1)
+        rows, reads = range(0, ROWS, 50), []
+        with ThreadPoolExecutor() as pool:
+            training = pool.submit(job.train_until, is_spread)
+            while not training.done():
+                reads.append(reader.read("table", rows).tobytes())
+                reader.save()
+            training.result()
+
+        kept = {checkpoint.step: checkpoint for checkpoint in session.checkpoints()}
+        versions, states = set(), {}
+        while reference.steps < job.steps:
+            reference.train(1)
+            versions.add(serial.read("table", rows).tobytes())
+            if reference.steps in kept:
+                states[reference.steps] = state(serial)
+        assert reads and set(reads) <= versions
+        for step in sorted(kept, reverse=True):
+            session.restore(kept[step])
+            assert state(session) == states[step]
 
 
 @pytest.mark.parametrize("copies", [1, 2])

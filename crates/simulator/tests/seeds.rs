@@ -64,7 +64,8 @@ fn the_promises_hold_when_hot_shards_are_cut() {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
     let summary = sweep((FIRST_SEED_WITH_HEAT..).take(250), threads, |_| {});
     assert_eq!(summary.violations.first_key_value(), None, "see `stepwise simulate --trace SEED`");
-    assert!(summary.steps > 5_000 && summary.faults > 200 && summary.cuts > 100, "{summary:?}");
+    assert!(summary.steps > 12_500 && summary.faults > 500 && summary.cuts > 150, "{summary:?}");
+    assert!(summary.rollbacks > 100 && summary.reshards > 100, "{summary:?}");
 }
 
 #[test]
