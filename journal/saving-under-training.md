@@ -51,6 +51,11 @@ A save used to get a growing share of its task's time, which says nothing about 
 number of bytes a second, to end in 8 s, and each task starts late by a random share of one part. For `larkspur` that is
 1 GB/s on one box, and 0.8 Gbit/s from a real parameter machine. **The effect on a real link has not been measured.**
 
+The pace had a flaw: each new leader begins a save afresh. With 300 MB of shards under training, and a leader or a task
+killed every 6 s or so, saves gave up after 25 s in two runs of three. So a task that loses two leaders within 20 s now
+saves at full speed for the next 20. Three runs then had no failure, one of them killing only leaders. Counting the saves
+that each task had lost was tried first, and still failed in that one. What the haste costs commits was not measured.
+
 ## Figures
 
 `scripts/measure_checkpoints.py` compares each save with the 6 s before and after it. Old and new took turns on 32 virtual

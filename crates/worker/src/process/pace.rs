@@ -16,11 +16,17 @@ const STAGGER_BYTES: usize = 4 << 20;
 const MOST_ARREARS: Duration = Duration::from_millis(100);
 /// With no step for this long there is nothing to give way to. A stall in commits must not pass for that.
 const QUIET: Duration = Duration::from_millis(300);
+/// Each new leader begins a save afresh, so while leaders last less than this a paced save might never end.
+const SHORT_REIGN: Duration = Duration::from_secs(20);
+/// Losses that are closer than this belong to one election.
+const ELECTION: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Pace {
     stepped_at: Option<Instant>,
     schedule: Option<Schedule>,
+    lost_leader_at: Option<Instant>,
+    hurries_until: Option<Instant>,
 }
 
 struct Schedule {
@@ -30,13 +36,25 @@ struct Schedule {
 }
 
 impl Pace {
+    /// After two losses in a short time, saves go at full speed for a while.
+    pub(super) fn note_lost_leader(&mut self, now: Instant) {
+        if self
+            .lost_leader_at
+            .replace(now)
+            .is_some_and(|then| (ELECTION..SHORT_REIGN).contains(&(now - then)))
+        {
+            self.hurries_until = Some(now + SHORT_REIGN);
+        }
+    }
+
     /// How long the next slice of a chore must still wait. `unsaved_bytes` is what saves have yet to copy, or 0 if
     /// there is a chore that steps are waiting for.
     pub(super) fn rest(&mut self, now: Instant, unsaved_bytes: usize, has_steps: bool) -> Duration {
         if has_steps {
             self.stepped_at = Some(now);
         }
-        if unsaved_bytes == 0 || self.stepped_at.is_none_or(|then| now - then >= QUIET) {
+        let must_hurry = self.hurries_until.is_some_and(|end| now < end);
+        if unsaved_bytes == 0 || must_hurry || self.stepped_at.is_none_or(|then| now - then >= QUIET) {
             self.schedule = None;
             return Duration::ZERO;
         }
@@ -90,5 +108,18 @@ mod tests {
         assert!(seconds(100_000, 60.0) < 0.01);
         assert!(seconds(100_000_000, 1.0) < 1.4);
         assert_eq!(seconds(100_000_000, 0.0), 0.0);
+    }
+
+    #[test]
+    fn a_save_is_not_paced_while_leaders_keep_going() {
+        let is_paced = |losses: &[u64], age: u64| {
+            let (mut pace, began) = (Pace::default(), Instant::now());
+            let at = |seconds| began + Duration::from_secs(seconds);
+            losses.iter().for_each(|&loss| pace.note_lost_leader(at(loss)));
+            pace.rest(at(age), 100_000_000, true);
+            !pace.rest(at(age), 99_000_000, true).is_zero()
+        };
+        assert!(!is_paced(&[0, 6], 7) && !is_paced(&[0, 6, 7], 8));
+        assert!(is_paced(&[6], 7) && is_paced(&[5, 6], 7) && is_paced(&[0, 60], 61) && is_paced(&[0, 6], 60));
     }
 }

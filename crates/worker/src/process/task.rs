@@ -16,7 +16,7 @@ use super::data::DataReader;
 use super::pace::Pace;
 use super::store::{Outcome, StoreThread};
 use super::{TICK, WorkerError};
-use crate::{Task, TaskOutput};
+use crate::{Task, TaskOutput, ToTask};
 
 /// The first frame that an agent writes to a new task.
 #[derive(Serialize, Deserialize)]
@@ -183,6 +183,9 @@ impl TaskProcess {
         if readable {
             self.channel.fill(&mut self.input)?;
             while let Some(message) = self.channel.receive()? {
+                if matches!(message, ToTask::Reset) {
+                    self.pace.note_lost_leader(Instant::now());
+                }
                 self.task.handle(message);
             }
         }
