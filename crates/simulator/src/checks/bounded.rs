@@ -26,3 +26,38 @@ pub fn check(history: &[Call], calm_until: Duration, now: Duration) -> Verdict {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use stepwise_protocol::StepId;
+    use stepwise_protocol::client::Reply;
+
+    use super::*;
+    use crate::history::Ask;
+
+    /// Session 0 commits a step, and a call that `session` made at second 1 ends after it. Times are in seconds.
+    fn passes(session: u64, committed: u64, first_fault: u64, ended: u64) -> bool {
+        let at = Duration::from_secs;
+        let call = |session, ended, outcome| Call {
+            workspace: "space".into(),
+            run: "run".into(),
+            session,
+            generation: None,
+            ask: Ask::Save,
+            began: at(1),
+            ended: Some(at(ended)),
+            outcome,
+        };
+        let commit = Some(Ok(Reply::Committed(StepId(1), Vec::new())));
+        check(&[call(0, committed, commit), call(session, ended, None)], at(first_fault), at(100)).is_ok()
+    }
+
+    #[test]
+    fn only_its_own_backlog_before_any_fault_lets_a_call_take_longer() {
+        assert!(passes(1, 10, 10, 31) && passes(0, 10, 10, 35));
+        assert!(!passes(0, 10, 10, 36));
+        assert!(!passes(1, 10, 10, 32), "another session's commit is no excuse");
+        assert!(!passes(0, 20, 5, 32), "nor is a commit after a fault");
+        assert!(!passes(0, 5, 20, 32), "nor is calm in which nothing commits");
+    }
+}
