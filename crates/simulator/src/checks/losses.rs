@@ -101,7 +101,9 @@ fn check_freshness(evidence: &Evidence, call: &Call) -> Verdict {
 
 /// A new session of a run starts from what the run had acknowledged: never more, and less only if the log is lost.
 fn check_resumption(evidence: &Evidence, open: &Call) -> Verdict {
-    let earlier = || evidence.calls.iter().filter(|call| call.run == open.run && call.began < open.began);
+    // By position and not by time: a client may crash, and start again, in the instant that it acknowledges.
+    let before = evidence.calls.iter().take_while(|&&call| !std::ptr::eq(call, open));
+    let earlier = || before.clone().filter(|call| call.run == open.run);
     let offered = |call: &&Call| if let Ask::Acknowledge(it) = call.ask { Some(it) } else { call.generation };
     let Some(most) = earlier().filter_map(offered).max() else { return Ok(()) };
     let least = earlier().filter(|call| call.reply().is_some()).filter_map(offered).max();
