@@ -28,6 +28,18 @@ fn machines_that_find_a_new_leader_late_keep_their_copies() {
 }
 
 #[test]
+fn a_step_that_finds_no_room_is_not_overtaken_when_a_machine_joins() {
+    let summary = sweep([FIRST_SEED_WITH_COPIES + 19_995].into_iter(), 1, |_| {});
+    assert_eq!(summary.violations.first_key_value(), None);
+}
+
+#[test]
+fn a_lost_clusters_late_manifest_does_not_hide_a_workspace_of_the_same_name() {
+    let summary = sweep([FIRST_SEED_WITH_OLD_DISKS + 5314].into_iter(), 1, |_| {});
+    assert_eq!(summary.violations.first_key_value(), None);
+}
+
+#[test]
 fn the_promises_hold_when_the_masters_come_back_on_old_disks() {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
     let summary = sweep((FIRST_SEED_WITH_OLD_DISKS..).take(300), threads, |_| {});

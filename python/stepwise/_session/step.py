@@ -86,7 +86,8 @@ class CompiledStep:
 
         Steps commit in the order submitted. The arrays are copied, and may be reused straight away. If a step
         fails for the cluster's reasons, so do the session's later ones, until the program has looked at one
-        of those failures; so retries keep their order. `future.cancel()` takes the step back.
+        of those failures; so retries keep their order. A `PlacementError` counts as such a failure.
+        `future.cancel()` takes the step back.
         """
         key = self.session._key(key)
         try:

@@ -248,6 +248,7 @@ fn is_contagious(error: &Error) -> bool {
         error,
         Error::Unavailable(_)
             | Error::Checkpoint(_)
+            | Error::Placement(_)
             | Error::Overloaded(_)
             | Error::OutcomeUnknown(_)
             | Error::StepsLost(_)

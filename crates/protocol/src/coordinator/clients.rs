@@ -168,14 +168,14 @@ impl Coordinator {
             return Err(Error::Invalid(format!("workspaces and runs have names of 1 to {NAME_BYTES} bytes")));
         }
         let (cx, stem) = (&self.cx, folder_stem(&open.workspace));
-        let named = cx.ledger.workspaces.iter().find(|(_, state)| state.book.name == open.workspace);
+        let named = cx.ledger.workspace_named(&open.workspace);
         let unburied = cx.ledger.dropped.iter().any(|(folder, buried)| folder.starts_with(&stem) && !buried);
         let surveying = !cx.surveyed && (cx.now < SURVEY_WAIT || named.is_none());
         if !cx.ledger.recovered || unburied || surveying {
             return self.await_store(waited);
         }
         let id = match named {
-            Some((&id, _)) => id,
+            Some(id) => id,
             None => self.create_workspace(open, user.clone())?,
         };
         if !self.cx.book(id).admits(user.as_deref()) {

@@ -41,9 +41,8 @@ impl Coordinator {
     }
 
     fn find(&self, name: &str, user: Option<&str>) -> Result<WorkspaceId, Error> {
-        let mut books = self.cx.ledger.workspaces.iter().map(|(&id, state)| (id, &state.book));
-        let found = books.find(|(_, book)| book.name == name && book.admits(user));
+        let found = self.cx.ledger.workspace_named(name).filter(|&id| self.cx.book(id).admits(user));
         let denied = || Error::Denied(format!("there is no workspace '{name}' that you may open"));
-        found.map(|(id, _)| id).ok_or_else(denied)
+        found.ok_or_else(denied)
     }
 }

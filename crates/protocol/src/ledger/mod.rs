@@ -113,6 +113,16 @@ pub struct ShardCopies<'a> {
 }
 
 impl Ledger {
+    /// Rule: of two with one name, it is the one that has been used. The other's first manifest was on its way when
+    /// the log was lost, and reached the store after the next cluster had looked there.
+    pub(crate) fn workspace_named(&self, name: &str) -> Option<WorkspaceId> {
+        let namesakes = self.workspaces.iter().filter(|(_, state)| state.book.name == name);
+        let used = namesakes.max_by_key(|(_, WorkspaceState { book, .. })| {
+            (!book.checkpoints.is_empty(), book.next_variable, book.runs.len(), book.committed)
+        });
+        used.map(|(&id, _)| id)
+    }
+
     /// Every shard of every workspace.
     pub fn copies(&self) -> impl Iterator<Item = ShardCopies<'_>> {
         let catalogs = self.workspaces.iter().map(|(&id, state)| (id, &state.book.catalog));

@@ -165,7 +165,8 @@ impl Workspace {
         let item = self.sessions.get_mut(&id).and_then(|session| session.queue.front_mut());
         match item.expect("a step is waiting").patience.bear(wait, cx) {
             None => return Turn::Passed,
-            Some(error @ (Error::Unavailable(_) | Error::Checkpoint(_))) => {
+            // A machine may join, and make room for the next step, just after this one has found none.
+            Some(error @ (Error::Unavailable(_) | Error::Checkpoint(_) | Error::Placement(_))) => {
                 self.fail_queued_steps(cx, id, &error)
             }
             Some(error) => {
