@@ -44,13 +44,18 @@ overslept. Seed numbers are of the day: any change to the code or the scenario c
 | 29565 | leftovers | A frozen task kept a shard that had moved with no rollback. | A move ends the epoch. |
 | 989 | leftovers | A machine that missed the last watermark kept old versions until the next step. | It is sent again on entry. |
 | 1000000774 | saved | A deposed leader held every agent for 4 s. When the first found the new leader, that gave up the copies on all the others, 70 ms too soon, and then one crash was enough to roll back. | The grace runs from the last machine's arrival. |
+| 2000005314 | losses | The log was lost with a new workspace's first manifest on its way, and the next cluster made the workspace again. A later recovery found both, and opened the empty one, hiding acknowledged saves. | A name means the one that has been used. |
+| 1000019995 | order | A step found no room while machines were still joining, and failed alone. The next found room and went ahead. | It breaks the streak. |
 
 None gave wrong bits.
 
-Once the judge was wrong. In seed 4000009540 a step queued for 10 s behind its own session's, which kept committing, and
+Twice the judge was wrong. In seed 4000009540 a step queued for 10 s behind its own session's, which kept committing, and
 failed 23 s after the first fault: 31 s in all. To answer it sooner, long steps would have to give up on every change of
 leader. A call may now take over 30 s only if it ends within 25 s of both the run's first fault and its session's last
-commit ahead of it.
+commit ahead of it. With the client's patience made 6 s longer, the old rule and the new both fail 42 of 3,000 seeds.
+
+In seed 20000000445 a client acknowledged a loss, crashed and opened a new session, all in one instant. The judge compared
+times, and so missed the acknowledgement. It now goes by the order of the calls.
 
 ## Teeth
 
