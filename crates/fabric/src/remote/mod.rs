@@ -9,5 +9,6 @@ mod link;
 mod mesh;
 mod stream;
 mod tls;
+mod tuning;
 
 pub use mesh::{Address, Mesh, MeshEvent, PeerId};

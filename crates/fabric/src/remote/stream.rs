@@ -4,7 +4,6 @@ use std::cell::RefCell;
 use std::io::{self, Read, Write};
 
 use mio::net::TcpStream;
-use rustix::net::sockopt::{set_tcp_congestion, tcp_congestion};
 
 use super::frame::Outbox;
 use super::tls::{Credentials, MOST_RECORD_BYTES, Session};
@@ -28,17 +27,9 @@ pub(super) struct Stream {
     unsent: Vec<u8>,
 }
 
-/// BBR spreads a burst out over time, and a step is all bursts. Where the system refuses, steps are a little slower.
-fn avoid_pacing(socket: &TcpStream) {
-    if tcp_congestion(socket).is_ok_and(|name| name.starts_with("bbr")) {
-        let _ = set_tcp_congestion(socket, "cubic");
-    }
-}
-
 impl Stream {
     pub(super) fn new(socket: TcpStream, credentials: Option<&Credentials>, dials: bool) -> io::Result<Self> {
-        socket.set_nodelay(true)?;
-        avoid_pacing(&socket);
+        super::tuning::suit_bursts(&socket)?;
         let mut unsent = Vec::new();
         let tls = credentials.map(|credentials| credentials.start(dials, &mut unsent)).transpose()?;
         Ok(Self { socket, tls, unsent })

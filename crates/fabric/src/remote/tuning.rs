@@ -1,0 +1,32 @@
+//! Socket options for a link that carries one short burst a step, and holds up every machine while that is late.
+
+use std::io;
+use std::os::fd::AsRawFd;
+
+use mio::net::TcpStream;
+use rustix::net::sockopt::{set_tcp_congestion, tcp_congestion};
+
+/// Linux has had this option since 6.15.
+const TCP_RTO_MIN_US: libc::c_int = 45;
+/// A kernel accepts no less than two ticks of its clock, which usually has 250 a second but may have 100.
+const LEAST_TIMEOUTS_MICROS: [libc::c_int; 2] = [8_000, 20_000];
+
+/// Only the first option is needed. Where the system refuses the others, steps are merely slower.
+pub(super) fn suit_bursts(socket: &TcpStream) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    // BBR spreads a burst out over time.
+    if tcp_congestion(socket).is_ok_and(|name| name.starts_with("bbr")) {
+        let _ = set_tcp_congestion(socket, "cubic");
+    }
+    // No later packet shows that a burst's last was lost, so it is sent again only after a timeout, of 200 ms unless
+    // told. With thousands of bursts a step, one lost packet in ten thousand would take most of the time.
+    let _ = LEAST_TIMEOUTS_MICROS.into_iter().any(|micros| set_least_timeout(socket, micros));
+    Ok(())
+}
+
+#[allow(unsafe_code)]
+fn set_least_timeout(socket: &TcpStream, micros: libc::c_int) -> bool {
+    let (value, size) = ((&raw const micros).cast(), size_of_val(&micros) as libc::socklen_t);
+    // SAFETY: the call reads `size` bytes at `value`, which are `micros`, and keeps no pointer.
+    unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, size) == 0 }
+}
