@@ -26,6 +26,8 @@ impl Fan {
     /// Each level of a tree is as slow as the slowest of its many hops. Between hosts that is about this many
     /// ordinary ones.
     const SLOWEST_HOP: f64 = 2.0;
+    /// Between hosts any frame may be lost and hold the step up, so the finest stripes are only for large tensors.
+    const LEAST_FINE_STRIPE_BYTES: u64 = 32 << 10;
 
     /// The quickest shape for tensors that travel together, of `bytes` in all.
     pub fn choose(bytes: u64, machines: usize, costs: &Costs) -> Self {
@@ -38,7 +40,9 @@ impl Fan {
         let mut shape = best(&[1, 2, 4, 8, 16], &[8, 4, 2], Self::NOMINAL_MACHINES);
         if shape.stripes > 1 && costs.on_wire(1) > 0.0 {
             // The source sends one copy whatever the stripes and their trees, so these can suit the real number.
-            shape = best(&[2, 4, 8, 16], &[2, 4, 8, 16, 32], machines as f64);
+            let stripes: &[usize] =
+                if bytes / 16 < Self::LEAST_FINE_STRIPE_BYTES { &[2, 4, 8] } else { &[2, 4, 8, 16] };
+            shape = best(stripes, &[2, 4, 8, 16, 32], machines as f64);
         }
         Self { stripes: if machines < 3 { 1 } else { shape.stripes.min(machines) }, ..shape }
     }
