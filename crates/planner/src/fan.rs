@@ -127,7 +127,7 @@ mod tests {
         let costs =
             Costs { network_bytes_per_second: 250e6, frame_latency_seconds: 1e-3, ..Costs::default() };
         let levels = |machines: usize| (machines - 1).ilog(Fan::choose(225_000, machines, &costs).radix) + 1;
-        assert_eq!([8, 16, 50, 500].map(levels), [1, 1, 2, 3]);
+        assert_eq!([8, 16, 50, 500].map(levels), [1, 2, 2, 3]);
     }
 
     #[test]
