@@ -93,6 +93,9 @@ Lesser rules. Those marked * were measured before those three additions.
 | A new cluster fences the workers' old state * | 197 of 2,000 | 7 | progress |
 | A failed step takes its streak with it * | 74 of 2,000 | 24 | order |
 
+On `fce8457`, 4,000 seeds noticed 22 of the 23 removals, and so the script fails. They missed that new shards must outlive
+the leader that had them loaded. Of 40,000 seeds, 10 fail without that rule, and 1 with it.
+
 ## The long run
 
 Seeds 0 to 99,999: 1,094 simulated hours, 6,488,030 steps, 546,540 faults, 101,216 rollbacks, a longest wait of
