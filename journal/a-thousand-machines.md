@@ -33,4 +33,8 @@ second, so a task's first beat came later than the 3 s that mean "frozen", and e
 now has 8 s for its first beat, doubled after each miss. The diagnosis is from the counts alone, and the fix has not been run
 on that box.
 
+**The first save on real links failed.** With 990 agents on 29 hosts, 1,600 shards began to upload at once to a store of two
+machines, whose own links then timed out, and the save failed after 43 s. Now at most 192 shards work on a save at a time. In the
+next run, two saves of 8.0 and 6.9 GB went through.
+
 The figures are in docs/scaling.md.

@@ -1,7 +1,7 @@
 # Where the main job's time goes between real machines
 
 **Problem.** On one box processors are the limit, and links cost nothing. Between real machines a step is a chain of hops,
-and a parameter machine moves 1.6 MB each way. We could seldom get machines, and never 60, so there were two instruments:
+and a parameter machine moves 1.6 MB each way. We could seldom get machines, and 60 only at the end, so there were two instruments:
 
 - `scripts/slow-network`: the full-size job in 60 network namespaces, behind a switch with links of 150 Mbit/s and 10 ms. That
   is a real network slowed ten times, so a few cores suffice. It shows bytes and hops, and no jitter. (Its switch cannot keep
@@ -65,6 +65,30 @@ Spinning gains 17%, by taking from the host what others would have used. That is
 
 The machines' default congestion control was BBR, which paces a burst out: 2,307, 2,005 and 2,196 on 19 machines, against
 2,329, 2,697 and 2,298 with CUBIC, and 2,328, 2,372 and 2,244 with Reno. So agents ask for CUBIC in its place.
+
+## On 60 machines, a lost packet cost 200 ms
+
+The first run on 60 made **415 steps a minute**, half of what `baseline` did there (879), though the same code had made
+1,242 and 1,573 on 30. We suspected CUBIC and the new trees. But a build from before both was as slow (318 to 386), and a trace
+showed steps of 33 ms among others in which one frame of 2,500 took 300 or 360 ms.
+
+A frame is usually the last packet on its link for that step. When it is lost, nothing behind it shows the gap, and Linux waits
+for at least its least timeout, 200 ms. Neither instrument had shown this, since neither lost many packets. It is probably also
+why `baseline`, which sends fewer frames, did better, and it is the hand-wired relay's p99 of 200 ms, whose cause was unknown.
+
+| One run of 7 s each | Steps a minute |
+|---|---|
+| Least timeout 200 ms (other runs, just before) | 399, 531 |
+| 20 ms | 660 |
+| 8 ms, with 16 stripes | 1,112; with BBR 1,035 |
+| 8 ms, with 8, 4 and 1 stripes | 1,240, 1,267, 1,250 |
+
+So agents ask for 8 ms on their own sockets, and the finest stripes are kept for larger tensors, since every frame is a risk. The
+option needs Linux 6.15; from 6.11, `sysctl net.ipv4.tcp_rto_min_us=8000` does the same. Stalls of 400 ms still come now and
+then, and we have not traced them.
+
+**The same setting helps the relay as much:** 1,483 and 1,322, against 724 between them. So our lead over it on 60 machines is
+this socket option, and not a better exchange.
 
 ## Not built
 
