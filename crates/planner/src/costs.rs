@@ -117,10 +117,14 @@ impl Costs {
         self.frame_seconds + bytes as f64 / self.network_bytes_per_second
     }
 
-    /// The time that bytes keep a link busy, if it is slower than the agents at its ends.
+    /// Whether links are slower than the agents at their ends.
+    pub(crate) fn has_slower_wire(&self) -> bool {
+        self.network_bytes_per_second < self.socket_bytes_per_second
+    }
+
+    /// The time that bytes keep a link busy, if it is the slower.
     pub(crate) fn on_wire(&self, bytes: u64) -> f64 {
-        let is_limit = self.network_bytes_per_second < self.socket_bytes_per_second;
-        if is_limit { bytes as f64 / self.network_bytes_per_second } else { 0.0 }
+        if self.has_slower_wire() { bytes as f64 / self.network_bytes_per_second } else { 0.0 }
     }
 
     pub(crate) fn lag(&self, machine: MachineId) -> f64 {

@@ -38,7 +38,7 @@ impl Fan {
             shapes.min_by(|a, b| seconds(a).total_cmp(&seconds(b))).expect("there are shapes")
         };
         let mut shape = best(&[1, 2, 4, 8, 16], &[8, 4, 2], Self::NOMINAL_MACHINES);
-        if shape.stripes > 1 && costs.on_wire(1) > 0.0 {
+        if shape.stripes > 1 && costs.has_slower_wire() {
             // The source sends one copy whatever the stripes and their trees, so these can suit the real number.
             let stripes: &[usize] =
                 if bytes / 16 < Self::LEAST_FINE_STRIPE_BYTES { &[2, 4, 8] } else { &[2, 4, 8, 16] };
@@ -48,7 +48,7 @@ impl Fan {
     }
 
     fn seconds(self, bytes: u64, machines: f64, costs: &Costs) -> f64 {
-        let hop = costs.frame_latency_seconds * if costs.on_wire(1) > 0.0 { Self::SLOWEST_HOP } else { 1.0 };
+        let hop = costs.frame_latency_seconds * if costs.has_slower_wire() { Self::SLOWEST_HOP } else { 1.0 };
         let level = |copies: usize| hop + copies as f64 * costs.frame(bytes / self.stripes as u64);
         let dealing = if self.stripes > 1 { level(self.stripes) } else { 0.0 };
         let penalty = Self::STRIPE_PENALTY * self.stripes as f64 * costs.frame_seconds;

@@ -14,6 +14,9 @@ use crate::{Costs, Place};
 /// Only the frames that open the chain take part: the last step's writes set them all off, at about the same time. If
 /// the urgent ones come much later the wait is a loss, so this is for a forecast to accept or refuse.
 pub(crate) fn give_way(net: &Net, messages: &[Message], costs: &Costs) -> Option<Vec<Message>> {
+    if !costs.has_slower_wire() {
+        return None;
+    }
     let has_travelled = travelled_on_the_chain(net);
     let mut openers: BTreeMap<Place, Vec<(usize, &Message)>> = BTreeMap::new();
     for (at, message) in messages.iter().enumerate() {

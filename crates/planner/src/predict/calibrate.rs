@@ -132,9 +132,8 @@ impl Model {
         costs.message_seconds = message.map_or(costs.message_seconds, |scale| usual.message_seconds * scale);
         costs.frame_seconds = frame.map_or(costs.frame_seconds, |scale| usual.frame_seconds * scale);
         if let Some(rate) = byte.map(|scale| usual.socket_bytes_per_second / scale) {
-            let has_slower_wire = costs.on_wire(1) > 0.0;
             costs.network_bytes_per_second =
-                if has_slower_wire { rate.min(costs.network_bytes_per_second) } else { rate };
+                if costs.has_slower_wire() { rate.min(costs.network_bytes_per_second) } else { rate };
             costs.socket_bytes_per_second = rate;
         }
     }
