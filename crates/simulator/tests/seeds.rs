@@ -1,81 +1,75 @@
 //! A short run of the simulator. `stepwise simulate` makes long ones.
 
+use std::iter::once;
+
 use stepwise_simulator::{
     FIRST_SEED_WITH_COPIES, FIRST_SEED_WITH_HEAT, FIRST_SEED_WITH_OLD_DISKS, FIRST_SEED_WITH_RESHARDS,
-    FIRST_SEED_WITH_SLEEPERS, FIRST_SEED_WITH_SLOW_STEPS, replay, sweep,
+    FIRST_SEED_WITH_SLEEPERS, FIRST_SEED_WITH_SLOW_STEPS, Summary, replay, sweep,
 };
+
+/// Runs the seeds, and fails if any of them breaks a promise.
+#[track_caller]
+fn kept_promises(seeds: impl Iterator<Item = u64> + Send) -> Summary {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    let summary = sweep(seeds, threads, |_| {});
+    assert_eq!(summary.violations.first_key_value(), None, "see `stepwise simulate --trace SEED`");
+    summary
+}
 
 #[test]
 fn the_promises_hold() {
-    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
-    let summary = sweep(0..400, threads, |_| {});
-    assert_eq!(summary.violations.first_key_value(), None, "see `stepwise simulate --trace SEED`");
+    let summary = kept_promises(0..400);
     assert!(summary.steps > 10_000 && summary.faults > 1_000 && summary.rollbacks > 100, "{summary:?}");
 }
 
 #[test]
 fn the_promises_hold_with_copies_moves_and_drains() {
-    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
-    let summary = sweep((FIRST_SEED_WITH_COPIES..).take(300), threads, |_| {});
-    assert_eq!(summary.violations.first_key_value(), None, "see `stepwise simulate --trace SEED`");
+    let summary = kept_promises((FIRST_SEED_WITH_COPIES..).take(300));
     assert!(summary.steps > 10_000 && summary.faults > 500, "{summary:?}");
 }
 
 #[test]
 fn machines_that_find_a_new_leader_late_keep_their_copies() {
-    let summary = sweep([FIRST_SEED_WITH_COPIES + 774].into_iter(), 1, |_| {});
-    assert_eq!((summary.violations.first_key_value(), summary.rollbacks), (None, 0));
+    assert_eq!(kept_promises(once(FIRST_SEED_WITH_COPIES + 774)).rollbacks, 0);
 }
 
 #[test]
 fn a_step_that_finds_no_room_is_not_overtaken_when_a_machine_joins() {
-    let summary = sweep([FIRST_SEED_WITH_COPIES + 19_995].into_iter(), 1, |_| {});
-    assert_eq!(summary.violations.first_key_value(), None);
+    kept_promises(once(FIRST_SEED_WITH_COPIES + 19_995));
 }
 
 #[test]
 fn a_lost_clusters_late_manifest_does_not_hide_a_workspace_of_the_same_name() {
-    let summary = sweep([FIRST_SEED_WITH_OLD_DISKS + 5314].into_iter(), 1, |_| {});
-    assert_eq!(summary.violations.first_key_value(), None);
+    kept_promises(once(FIRST_SEED_WITH_OLD_DISKS + 5314));
 }
 
 #[test]
 fn the_promises_hold_when_the_masters_come_back_on_old_disks() {
-    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
-    let summary = sweep((FIRST_SEED_WITH_OLD_DISKS..).take(300), threads, |_| {});
-    assert_eq!(summary.violations.first_key_value(), None, "see `stepwise simulate --trace SEED`");
+    let summary = kept_promises((FIRST_SEED_WITH_OLD_DISKS..).take(300));
     assert!(summary.steps > 5_000 && summary.rollbacks > 100, "{summary:?}");
 }
 
 #[test]
 fn the_promises_hold_when_machines_sleep_through_epochs() {
-    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
-    let summary = sweep((FIRST_SEED_WITH_SLEEPERS..).take(100), threads, |_| {});
-    assert_eq!(summary.violations.first_key_value(), None, "see `stepwise simulate --trace SEED`");
+    let summary = kept_promises((FIRST_SEED_WITH_SLEEPERS..).take(100));
     assert!(summary.steps > 5_000 && summary.faults > 300, "{summary:?}");
 }
 
 #[test]
 fn the_promises_hold_when_steps_overtake_each_other() {
-    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
-    let summary = sweep((FIRST_SEED_WITH_SLOW_STEPS..).take(100), threads, |_| {});
-    assert_eq!(summary.violations.first_key_value(), None, "see `stepwise simulate --trace SEED`");
+    let summary = kept_promises((FIRST_SEED_WITH_SLOW_STEPS..).take(100));
     assert!(summary.steps > 5_000 && summary.faults > 200, "{summary:?}");
 }
 
 #[test]
 fn the_promises_hold_when_variables_are_resharded() {
-    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
-    let summary = sweep((FIRST_SEED_WITH_RESHARDS..).take(150), threads, |_| {});
-    assert_eq!(summary.violations.first_key_value(), None, "see `stepwise simulate --trace SEED`");
+    let summary = kept_promises((FIRST_SEED_WITH_RESHARDS..).take(150));
     assert!(summary.steps > 2_000 && summary.faults > 300 && summary.reshards > 500, "{summary:?}");
 }
 
 #[test]
 fn the_promises_hold_when_hot_shards_are_cut() {
-    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
-    let summary = sweep((FIRST_SEED_WITH_HEAT..).take(250), threads, |_| {});
-    assert_eq!(summary.violations.first_key_value(), None, "see `stepwise simulate --trace SEED`");
+    let summary = kept_promises((FIRST_SEED_WITH_HEAT..).take(250));
     assert!(summary.steps > 12_500 && summary.faults > 500 && summary.cuts > 150, "{summary:?}");
     assert!(summary.rollbacks > 100 && summary.reshards > 100, "{summary:?}");
 }
