@@ -87,6 +87,9 @@ So agents ask for 8 ms on their own sockets, and the finest stripes are kept for
 option needs Linux 6.15; from 6.11, `sysctl net.ipv4.tcp_rto_min_us=8000` does the same. Stalls of 400 ms still come now and
 then, and we have not traced them.
 
+Keeping to 8 stripes has a price that we did not measure: 16 machines now get a tree of two levels again, though flat ones
+did better on 19. The planner's test expected one level there, and was changed to expect two.
+
 **The same setting helps the relay as much:** 1,483 and 1,322, against 724 between them. So our lead over it on 60 machines is
 this socket option, and not a better exchange.
 
