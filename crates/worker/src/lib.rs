@@ -6,9 +6,7 @@
 mod agent;
 mod exchange;
 mod executor;
-mod layby;
 mod message;
-mod probe;
 mod process;
 mod task;
 

@@ -11,7 +11,7 @@ use stepwise_protocol::{
 use stepwise_tensor::Tensor;
 use stepwise_trace::Timeline;
 
-use crate::probe::Stamp;
+use crate::agent::Stamp;
 
 /// From an agent to one of its tasks.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,14 +1,12 @@
 //! Loops run in slices, in turn with each other and with everything else, so that one that never ends
 //! holds up no other step. A new epoch drops it like any other work.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
-
 use stepwise_graph::ops::Execution;
 use stepwise_protocol::TraceId;
-use stepwise_protocol::step::Failure;
 
+use super::perform::contain_panic;
 use super::recorder::Ran;
-use super::{Event, Executor, RunId, describe};
+use super::{Event, Executor, RunId};
 
 /// An instruction that has begun and not ended.
 pub(super) struct Loop {
@@ -25,8 +23,7 @@ impl Executor {
         let Some(mut turn) = self.loops.pop_front() else { return };
         let (table, run) = self.runs.get_mut(&turn.run_id).expect("a loop ends with its run");
         let instruction = &table.instructions[turn.instruction as usize];
-        let slice = catch_unwind(AssertUnwindSafe(|| turn.execution.resume()));
-        match slice.unwrap_or_else(|panic| Err(describe(&instruction.action, panic))) {
+        match contain_panic(instruction, || turn.execution.resume()) {
             Ok(None) => self.loops.push_back(turn),
             Ok(Some(outputs)) => {
                 run.finish(table, &instruction.outputs, outputs);
@@ -37,10 +34,7 @@ impl Executor {
                         .record(trace, Ran { key, index, instruction, start, bytes, needed, written });
                 }
             }
-            Err(error) => {
-                let failure = Failure::new(instruction.node, error);
-                events.push(self.end(turn.run_id, Some(failure)));
-            }
+            Err(failure) => events.push(self.end(turn.run_id, Some(failure))),
         }
     }
 }

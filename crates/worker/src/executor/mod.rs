@@ -9,18 +9,16 @@ mod recorder;
 mod run;
 mod schedule;
 mod table;
+mod turn;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use stepwise_graph::Pure;
-use stepwise_graph::ops::Execution;
-use stepwise_planner::{Action, Place, Program};
+use stepwise_planner::{Place, Program};
 use stepwise_protocol::shard::Shard;
 use stepwise_protocol::step::{Failure, Launch, Transfer, Watermark};
 use stepwise_protocol::{Epoch, PlanId, ShardId, StepId, StepKey, TraceId, VariableId, Version, WorkspaceId};
-use stepwise_tensor::{Tensor, TensorError};
+use stepwise_tensor::Tensor;
 use stepwise_trace::Timeline;
 
 pub use self::batches::{BatchId, BatchRequest};
@@ -28,9 +26,9 @@ use self::fusion::Tables;
 use self::loops::Loop;
 use self::perform::ShardVersion;
 pub use self::recorder::Clock;
-use self::recorder::{Ran, Recorder};
+use self::recorder::Recorder;
 use self::run::Run;
-use self::schedule::{SLICE, Schedule};
+use self::schedule::Schedule;
 use self::table::Table;
 pub(crate) use self::table::starts_by_itself;
 
@@ -63,16 +61,6 @@ struct Standing {
     /// False from losing the leader until a leader names the epoch again.
     open: bool,
 }
-
-/// What was sent goes out before an instruction with this many bytes of input starts.
-const LONG_INSTRUCTION_BYTES: usize = 32 << 10;
-
-const MOST_STEPS_TOGETHER: usize = 8;
-/// The nanoseconds after which a turn ends with the instruction in hand.
-const LONGEST_DEAFNESS: i64 = 50_000;
-
-/// The clock is read after such an instruction, and otherwise after this many.
-const UNTIMED_INSTRUCTIONS: usize = 16;
 
 /// The steps in flight in one process.
 #[derive(Default)]
@@ -231,114 +219,6 @@ impl Executor {
         self.runs.is_empty() && self.early.is_empty()
     }
 
-    /// Runs the step whose turn it is, until it must wait, has had its slice, or has sent something urgent. Steps
-    /// that are running ahead are taken together, so that what they send shares its writes and wake-ups.
-    /// While there are loops, every other turn is a slice of one.
-    pub fn advance(&mut self, shards: &mut Shards, events: &mut Vec<Event>) {
-        self.looped_last = !self.loops.is_empty() && (self.ready.is_empty() || !self.looped_last);
-        if self.looped_last {
-            return self.advance_loop(events);
-        }
-        let oldest = self.runs.first_key_value().map(|(&run_id, _)| run_id);
-        let events_before = events.len();
-        for _ in 0..MOST_STEPS_TOGETHER {
-            let Some(run_id) = self.take_ready() else { return };
-            self.advance_run(run_id, shards, events, events_before);
-            if Some(run_id) == oldest || self.ready.contains(&run_id) {
-                return;
-            }
-        }
-    }
-
-    fn advance_run(
-        &mut self,
-        run_id: RunId,
-        shards: &mut Shards,
-        events: &mut Vec<Event>,
-        events_before: usize,
-    ) {
-        let (table, run) = self.runs.get_mut(&run_id).expect("a ready id has a run");
-        let (mut inputs, mut written) = (Vec::new(), Vec::new());
-        let (mut failure, began) = (None, self.recorder.now());
-        while let Some(index) = run.next_ready() {
-            let instruction = &table.instructions[index as usize];
-            let action = &instruction.action;
-            if let Some(version) = run.awaited(table, action, shards) {
-                self.blocked.entry(version).or_default().push((run_id, index));
-                continue;
-            }
-            let may_be_long = events.len() > events_before && !matches!(action, Action::Send { .. });
-            if may_be_long && run.input_bytes(instruction) >= LONG_INSTRUCTION_BYTES {
-                run.make_ready(index);
-                self.ready.insert(run_id);
-                break;
-            }
-            let traced = run.trace.map(|trace| (trace, run.input_bytes(instruction), self.recorder.now()));
-            inputs.extend(instruction.inputs.iter().map(|&slot| run.take(slot)));
-            if let Some(trace) = run.trace
-                && let Some((_, shard, _)) = run.needed(table, action)
-            {
-                self.recorder.note_rows(trace, shard, action, &inputs);
-            }
-            if let Action::Compute(pure) = action
-                && pure.loops()
-            {
-                let execution = Execution::new(pure.clone(), std::mem::take(&mut inputs));
-                self.loops.push_back(Loop { run_id, instruction: index, execution, traced });
-                continue;
-            }
-            if let Action::Compute(Pure::ReadBatch(read)) = action {
-                let (id, inputs) = (BatchId { run_id, instruction: index }, std::mem::take(&mut inputs));
-                events.push(Event::ReadBatch(BatchRequest { id, read: read.clone(), inputs }));
-                continue;
-            }
-            let block = table.block(index);
-            let is_timed = run.left.is_multiple_of(UNTIMED_INSTRUCTIONS)
-                || block.is_some()
-                || inputs.iter().any(|input| input.bytes().len() >= LONG_INSTRUCTION_BYTES);
-            let outputs = block.map(|block| block.run(&inputs, &mut run.lesson)).unwrap_or_else(|| {
-                // A kernel's bug must cost its step, not the shards that this process holds.
-                let perform = AssertUnwindSafe(|| run.perform(table, action, &mut inputs, shards, events));
-                let outputs = catch_unwind(perform).unwrap_or_else(|panic| Err(describe(action, panic)));
-                outputs.map_err(|error| Failure::new(instruction.node, error))
-            });
-            inputs.clear();
-            match outputs {
-                Ok(outputs) => run.finish(table, &instruction.outputs, outputs),
-                Err(refusal) => {
-                    failure = Some(refusal);
-                    break;
-                }
-            }
-            written.extend(run.written(table, action));
-            if let Some((trace, bytes, start)) = traced {
-                let (key, needed, written) = (run.key, run.needed(table, action), run.written(table, action));
-                self.recorder.record(trace, Ran { key, index, instruction, start, bytes, needed, written });
-            }
-            // Something more urgent may have come meanwhile, and only a new turn takes it in.
-            if is_timed && self.recorder.now() - began >= LONGEST_DEAFNESS.min(SLICE - run.claim.used) {
-                self.ready.insert(run_id);
-                break;
-            }
-        }
-        self.schedule.charge(&mut run.claim, began, self.recorder.now());
-        if failure.is_some() || run.left == 0 {
-            events.push(self.end(run_id, failure));
-        }
-        written
-            .into_iter()
-            .for_each(|(workspace, shard, version)| self.version_arrived(workspace, shard, version));
-    }
-
-    fn take_ready(&mut self) -> Option<RunId> {
-        if self.ready.len() < 2 {
-            return self.ready.pop_first();
-        }
-        let first =
-            *self.ready.iter().min_by_key(|&run_id| self.schedule.rank(&self.runs[run_id].1.claim))?;
-        self.ready.take(&first)
-    }
-
     fn end(&mut self, run_id: RunId, failure: Option<Failure>) -> Event {
         let (table, mut run) = self.runs.remove(&run_id).expect("it was running");
         if let Some(tables) = self.tables.get_mut(&run.claim.plan).filter(|_| failure.is_none()) {
@@ -367,13 +247,4 @@ impl Executor {
 /// The leader launches nothing in an epoch until every machine has entered it, so a later one cannot occur.
 fn is_live(standings: &BTreeMap<WorkspaceId, Standing>, key: StepKey) -> bool {
     standings.get(&key.workspace).is_some_and(|at| at.open && at.epoch == key.epoch && at.floor < key.ticket)
-}
-
-fn describe(action: &Action, panic: Box<dyn std::any::Any + Send>) -> TensorError {
-    if matches!(action, Action::Write(..)) {
-        // The shard may be half written, so it must not answer again.
-        std::panic::resume_unwind(panic);
-    }
-    let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
-    TensorError::Invalid(format!("internal error: {}", text.unwrap_or("a kernel panicked")))
 }

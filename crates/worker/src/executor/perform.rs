@@ -1,9 +1,12 @@
 //! What each action does.
 
+use std::any::Any;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+
 use stepwise_graph::ops::Outputs;
-use stepwise_planner::{Action, ShardRef};
+use stepwise_planner::{Action, Instruction, ShardRef};
 use stepwise_protocol::shard::Shard;
-use stepwise_protocol::step::Transfer;
+use stepwise_protocol::step::{Failure, Transfer};
 use stepwise_protocol::{ShardId, Version, WorkspaceId};
 use stepwise_tensor::{DType, Result, Tensor, TensorError};
 
@@ -110,4 +113,25 @@ impl Run {
             (_, inputs) => Err(TensorError::Mismatch(format!("the plan gave it {} inputs", inputs.len()))),
         }
     }
+}
+
+/// Does an instruction's `work`. A kernel's bug must cost its step, not the shards that this process holds.
+#[inline(always)]
+pub(super) fn contain_panic<T>(
+    instruction: &Instruction,
+    work: impl FnOnce() -> Result<T>,
+) -> std::result::Result<T, Failure> {
+    let outcome = catch_unwind(AssertUnwindSafe(work));
+    let outcome = outcome.unwrap_or_else(|panic| Err(describe(&instruction.action, panic)));
+    outcome.map_err(|error| Failure::new(instruction.node, error))
+}
+
+#[cold]
+fn describe(action: &Action, panic: Box<dyn Any + Send>) -> TensorError {
+    if matches!(action, Action::Write(..)) {
+        // The shard may be half written, so it must not answer again.
+        resume_unwind(panic);
+    }
+    let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+    TensorError::Invalid(format!("internal error: {}", text.unwrap_or("a kernel panicked")))
 }

@@ -10,7 +10,7 @@ use stepwise_tensor::Tensor;
 use stepwise_tensor::routine::Routine;
 
 use super::Lesson;
-use crate::executor::describe;
+use crate::executor::perform::contain_panic;
 
 /// Its slots are those of the plain table.
 pub(in crate::executor) struct Block {
@@ -38,15 +38,15 @@ impl Block {
         let last_readers: FxHashMap<Slot, usize> = (self.members.iter().enumerate())
             .flat_map(|(position, member)| member.inputs.iter().map(move |&slot| (slot, position)))
             .collect();
-        for (position, Instruction { action, inputs, outputs, node, .. }) in self.members.iter().enumerate() {
-            let Action::Compute(pure) = action else { unreachable!("only operations are fused") };
+        for (position, member) in self.members.iter().enumerate() {
+            let Instruction { action: Action::Compute(pure), inputs, outputs, .. } = member else {
+                unreachable!("only operations are fused")
+            };
             let mut tensors: Vec<Tensor> = inputs.iter().map(|slot| slots[slot].clone()).collect();
             // The tensors may be far larger than those that were watched, so none is kept for longer than it must be.
             let is_spent = |slot: &&Slot| last_readers[slot] == position && !self.outputs.contains(slot);
             inputs.iter().filter(is_spent).for_each(|slot| drop(slots.remove(slot)));
-            let made = catch_unwind(AssertUnwindSafe(|| pure.eval(&mut tensors)));
-            let made = made.unwrap_or_else(|panic| Err(describe(action, panic)));
-            slots.extend(outputs.iter().copied().zip(made.map_err(|error| Failure::new(*node, error))?));
+            slots.extend(outputs.iter().copied().zip(contain_panic(member, || pure.eval(&mut tensors))?));
         }
         Ok(self.outputs.iter().map(|slot| slots[slot].clone()).collect())
     }

@@ -1,18 +1,21 @@
-//! An agent's logic: it passes the leader's commands on, runs its own program between its tasks and its
-//! peers, and says when its part of the launch tree has staged a step.
+//! An agent's logic: whom it obeys, and where each command and message goes. What it does for a step is in `steps`.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+mod layby;
+mod probe;
+mod steps;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use stepwise_planner::{EdgeId, MachineId, Place, TaskId};
-use stepwise_protocol::control::{Command, Host, Install, NewEpoch, Report, RoundTrip, Welcome};
-use stepwise_protocol::step::{Launch, Transfer};
+use stepwise_planner::{MachineId, Place, TaskId};
+use stepwise_protocol::control::{Command, Host, NewEpoch, Report, RoundTrip, Welcome};
 use stepwise_protocol::{Epoch, Incarnation, PlanId, StepKey, Tally, Term, TraceId, WorkspaceId};
-use stepwise_tensor::{Tensor, TensorError};
 
-use crate::executor::{Clock, Event, Executor, Shards, starts_by_itself};
-use crate::layby::Layby;
-use crate::probe::Prober;
+use self::layby::Layby;
+use self::probe::Prober;
+pub(crate) use self::probe::Stamp;
+use self::steps::{Part, Staging};
+use crate::executor::{Clock, Executor};
 use crate::{FromTask, PeerMessage, StreamMessage, ToTask};
 
 /// What an agent wants done. Messages to one place must arrive in this order.
@@ -28,25 +31,6 @@ pub enum AgentOutput {
     TaskLater(u16, ToTask),
     /// Kill a task and start another, and then call [`Agent::task_started`].
     Restart(u16),
-}
-
-/// What the agent keeps of a plan, besides its own program.
-struct Part {
-    parent: Option<MachineId>,
-    children: Vec<MachineId>,
-    peers: Vec<MachineId>,
-    mirrored: Vec<(MachineId, EdgeId)>,
-    /// Each task with a program, and whether a launch should wake it.
-    tasks: Vec<(u16, bool)>,
-}
-
-/// A step that this machine has not yet reported.
-struct Staging {
-    plan: PlanId,
-    parent: Option<MachineId>,
-    /// The agent itself, its tasks and its children, until each has staged.
-    awaited: Vec<Place>,
-    fetches: Vec<Tensor>,
 }
 
 struct TaskState {
@@ -197,12 +181,7 @@ impl Agent {
                 self.outputs.push(AgentOutput::Leader(Report::Witnessed(workspace, tally)));
             }
             Command::Install(install) => self.install(*install),
-            Command::Uninstall(plan) => {
-                self.executor.uninstall(plan);
-                let tasks = self.parts.remove(&plan).into_iter().flat_map(|part| part.tasks);
-                self.outputs
-                    .extend(tasks.map(|(task, _)| AgentOutput::TaskLater(task, ToTask::Uninstall(plan))));
-            }
+            Command::Uninstall(plan) => self.uninstall(plan),
             Command::Launch(launch, feeds) => self.launch(launch, feeds),
             Command::Advance(workspace, epoch, watermark) => {
                 if self.executor.commit(workspace, epoch, &watermark) {
@@ -271,69 +250,6 @@ impl Agent {
         self.outputs.push(AgentOutput::Leader(report));
     }
 
-    /// Whether [`Self::advance`] has anything to do.
-    pub fn is_ready(&self) -> bool {
-        self.executor.is_ready()
-    }
-
-    /// Runs some of its own program for the step whose turn it is.
-    pub fn advance(&mut self) {
-        let mut events = Vec::new();
-        self.executor.advance(&mut Shards::new(), &mut events);
-        let mut events = VecDeque::from(events);
-        while let Some(event) = events.pop_front() {
-            match event {
-                Event::ReadBatch(request) => {
-                    let refusal = TensorError::Invalid("only a task can read data".into());
-                    events.extend(self.executor.batch_read(request.id, Err(refusal.into())));
-                }
-                Event::Send(to, transfer) => self.send(to, transfer),
-                Event::Failed(key, failure) => {
-                    self.outputs.push(AgentOutput::Leader(Report::Failed(key, failure)))
-                }
-                Event::Done(key, fetches) => {
-                    self.staging.entry(key).and_modify(|staging| staging.fetches = fetches);
-                    self.staged(key, Place::Agent(self.id()));
-                }
-            }
-        }
-        if self.layby.is_clear_ahead() {
-            self.send_held();
-        }
-    }
-
-    /// Whether transfers for standbys are waiting for a later step's, which may never come.
-    pub fn is_holding_back(&self) -> bool {
-        !self.layby.is_empty()
-    }
-
-    /// Sends them now. This is due a few milliseconds after they began to wait.
-    pub fn send_held(&mut self) {
-        let send = |(peer, transfer)| AgentOutput::Peer(peer, PeerMessage::Transfer(transfer));
-        self.outputs.extend(self.layby.take().into_iter().map(send));
-    }
-
-    /// Whether a transfer is for a standby, and the next step is here and will want the link as this one did.
-    fn can_wait(&self, peer: MachineId, Transfer { key, edge, .. }: &Transfer) -> bool {
-        let Some(Staging { plan, .. }) = self.staging.get(key) else { return false };
-        self.parts.get(plan).is_some_and(|part| part.mirrored.contains(&(peer, *edge)))
-            && self.staging.range(key..).nth(1).is_some_and(|(_, next)| next.plan == *plan)
-    }
-
-    fn send(&mut self, to: Place, transfer: Transfer) {
-        match to {
-            Place::Agent(peer) if self.can_wait(peer, &transfer) => {
-                return self.layby.pull_in(peer, transfer);
-            }
-            Place::Agent(_) => self.layby.passed_by(&transfer),
-            Place::Task(_) => {}
-        }
-        self.outputs.push(match to {
-            Place::Agent(peer) => AgentOutput::Peer(peer, PeerMessage::Transfer(transfer)),
-            Place::Task(task) => AgentOutput::Task(task.index, ToTask::Transfer(transfer)),
-        });
-    }
-
     fn pass_on(&mut self, from: TaskId, to: TaskId, message: StreamMessage) {
         if to.machine != self.id() {
             self.outputs
@@ -357,60 +273,6 @@ impl Agent {
         let enter = |(task, held)| AgentOutput::Task(task, ToTask::Enter(workspace, epoch, held));
         self.outputs.extend((0..).zip(held).map(enter));
         self.outputs.push(AgentOutput::Leader(Report::Entered(workspace, epoch)));
-    }
-
-    fn install(&mut self, Install { id, variables, plan, .. }: Install) {
-        let tasks = plan.tasks.iter().map(|(&task, program)| (task, starts_by_itself(program))).collect();
-        self.parts.insert(
-            id,
-            Part {
-                parent: plan.parent,
-                children: plan.children,
-                peers: plan.peers,
-                mirrored: plan.mirrored,
-                tasks,
-            },
-        );
-        let install =
-            |(task, program)| AgentOutput::Task(task, ToTask::Install(id, program, variables.clone()));
-        self.outputs.extend(plan.tasks.into_iter().map(install));
-        self.executor.install(id, plan.agent, variables);
-        self.outputs.push(AgentOutput::Leader(Report::Installed(id)));
-    }
-
-    fn launch(&mut self, launch: Launch, feeds: Vec<Tensor>) {
-        if self.staging.contains_key(&launch.key) || !self.executor.launch(&launch, feeds) {
-            return;
-        }
-        let (machine, part) = (self.id(), &self.parts[&launch.plan]);
-        let mut awaited = vec![Place::Agent(machine)];
-        for &child in &part.children {
-            awaited.push(Place::Agent(child));
-            self.outputs.push(AgentOutput::Peer(child, PeerMessage::Launch(launch.clone())));
-        }
-        for &(index, wake) in &part.tasks {
-            awaited.push(Place::Task(TaskId { machine, index }));
-            let output = if wake { AgentOutput::Task } else { AgentOutput::TaskLater };
-            self.outputs.push(output(index, ToTask::Launch(launch.clone())));
-        }
-        self.staging.insert(
-            launch.key,
-            Staging { plan: launch.plan, parent: part.parent, awaited, fetches: Vec::new() },
-        );
-    }
-
-    /// Rule: a step commits only when every shard has staged it. The leader hears only from the root, so this
-    /// is where that is counted.
-    fn staged(&mut self, key: StepKey, by: Place) {
-        let Some(staging) = self.staging.get_mut(&key) else { return };
-        staging.awaited.retain(|&place| place != by);
-        if staging.awaited.is_empty() {
-            let Staging { parent, fetches, .. } = self.staging.remove(&key).expect("found above");
-            self.outputs.push(match parent {
-                Some(parent) => AgentOutput::Peer(parent, PeerMessage::Staged(key)),
-                None => AgentOutput::Leader(Report::Staged(key, fetches)),
-            });
-        }
     }
 
     fn send_trace(&mut self, workspace: WorkspaceId, trace: TraceId) {

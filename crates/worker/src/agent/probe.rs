@@ -25,7 +25,7 @@ pub struct Stamp {
 }
 
 #[derive(Default)]
-pub(crate) struct Prober {
+pub(super) struct Prober {
     pub host: Host,
     sent: u64,
     /// The peers that have answered from another host. Bandwidth to the rest is only the agents' own speed.

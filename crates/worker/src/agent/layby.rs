@@ -8,7 +8,7 @@ use stepwise_planner::MachineId;
 use stepwise_protocol::step::Transfer;
 
 #[derive(Default)]
-pub(crate) struct Layby {
+pub(super) struct Layby {
     waiting: Vec<(MachineId, Transfer)>,
     waiting_bytes: usize,
     /// What later steps have sent since those began to wait.
