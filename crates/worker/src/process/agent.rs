@@ -18,7 +18,7 @@ use super::berth::Berth;
 use super::children::Children;
 use super::host;
 use super::leader::{self, LeaderEvent};
-use super::names::{self, Resolver};
+use super::names::Resolver;
 use super::{AgentConfig, TICK, WorkerError, new_incarnation};
 use crate::{Agent, AgentOutput, PeerMessage};
 
@@ -61,30 +61,9 @@ struct AgentProcess {
 
 impl AgentProcess {
     fn start(config: AgentConfig) -> Result<Self, WorkerError> {
-        let AgentConfig {
-            name,
-            join: masters,
-            listen,
-            advertise,
-            tasks,
-            spare,
-            security,
-            insecure,
-            read_roots,
-            core,
-        } = config;
-        if tasks.len() > usize::from(u16::MAX)
-            || tasks.iter().any(|task| task.speed.is_nan() || task.speed < 1e-6)
-        {
-            return Err(WorkerError::Config(
-                "a machine has at most 65,535 tasks, each of positive speed".into(),
-            ));
-        }
-        let listen =
-            names::look_up(&listen).map_err(|error| WorkerError::Config(format!("{listen}: {error}")))?;
-        security.check_exposure(listen, insecure)?;
-        // Found out here, and not by each task as it starts.
-        stepwise_data::Roots::default().allow(&read_roots)?;
+        let listen = config.check()?;
+        let AgentConfig { name, join: masters, advertise, tasks, spare, security, read_roots, core, .. } =
+            config;
         let poll = Poll::new()?;
         let mut children = Children::new(tasks.clone(), read_roots, poll.registry())?;
         let leader_token = children.end_token();

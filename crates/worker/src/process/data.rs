@@ -1,12 +1,10 @@
 //! A task's reading of data: the batches that its steps wait for, and the lanes that they come from.
 
-use std::io;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 
-use rustix::event::{EventfdFlags, eventfd};
 use stepwise_data::{Lanes, Roots, Waker};
 
+use super::bell::Bell;
 use crate::Task;
 use crate::executor::BatchRequest;
 
@@ -15,19 +13,14 @@ pub(super) struct DataReader {
     lanes: Lanes,
     /// In the order asked. The steps in flight bound it.
     waiting: Vec<BatchRequest>,
-    bell: Arc<OwnedFd>,
     waker: Waker,
 }
 
 impl DataReader {
-    pub(super) fn new(roots: Roots) -> io::Result<Self> {
-        let bell = Arc::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?);
-        let rung = bell.clone();
-        let waker = Arc::new(move || {
-            // It fails only if it has been rung more often than it can count.
-            let _ = rustix::io::write(&rung, &1u64.to_ne_bytes());
-        });
-        Ok(Self { roots: Arc::new(roots), lanes: Lanes::default(), waiting: Vec::new(), bell, waker })
+    /// It rings `bell` whenever a window has been loaded.
+    pub(super) fn new(roots: Roots, bell: Bell) -> Self {
+        let waker = Arc::new(move || bell.ring());
+        Self { roots: Arc::new(roots), lanes: Lanes::default(), waiting: Vec::new(), waker }
     }
 
     pub(super) fn ask(&mut self, request: BatchRequest, task: &mut Task) {
@@ -35,18 +28,14 @@ impl DataReader {
         self.serve(task);
     }
 
-    /// Readable when a window has been loaded. `None` if no step waits for one.
-    pub(super) fn bell(&self) -> Option<BorrowedFd<'_>> {
-        (!self.waiting.is_empty()).then(|| self.bell.as_fd())
+    /// Whether any step waits for a window.
+    pub(super) fn is_awaited(&self) -> bool {
+        !self.waiting.is_empty()
     }
 
     /// Answers whatever can be answered by now, and frees what is no longer wanted.
     pub(super) fn advance(&mut self, task: &mut Task) {
-        if !self.waiting.is_empty() {
-            // Silencing it first means that no window which arrives later goes unnoticed.
-            let _ = rustix::io::read(&self.bell, &mut [0; 8]);
-            self.serve(task);
-        }
+        self.serve(task);
         self.lanes.tidy();
     }
 

@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
-use super::{TICK, new_incarnation};
+use super::{TICK, luck};
 
 const SILENCE_TICKS: u32 = 25;
 const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -201,8 +201,7 @@ fn pause(slack: Option<Slack>, tries: u32) -> Duration {
         Some(slack) => TICK * slack.factor().pow(2),
         None => (TICK * (1 + tries.min(100))).min(LONGEST_PAUSE),
     };
-    let luck = new_incarnation().map_or(0.5, |random| random.0 as f64 / u64::MAX as f64);
-    mean.mul_f64(0.5 + luck)
+    mean.mul_f64(0.5 + luck())
 }
 
 #[cfg(test)]

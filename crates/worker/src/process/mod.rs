@@ -1,6 +1,7 @@
 //! The I/O around [`crate::Agent`] and [`crate::Task`]: real processes, pipes, sockets and stores.
 
 mod agent;
+mod bell;
 mod berth;
 mod children;
 mod code_pages;
@@ -13,6 +14,7 @@ mod pace;
 mod store;
 mod task;
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 pub use self::heap::WorkerHeap;
@@ -50,6 +52,26 @@ pub struct AgentConfig {
     pub core: Option<usize>,
 }
 
+impl AgentConfig {
+    /// Refuses what cannot work, and gives the address to listen at.
+    fn check(&self) -> Result<SocketAddr, WorkerError> {
+        let Self { listen, tasks, .. } = self;
+        if tasks.len() > usize::from(u16::MAX)
+            || tasks.iter().any(|task| task.speed.is_nan() || task.speed < 1e-6)
+        {
+            return Err(WorkerError::Config(
+                "a machine has at most 65,535 tasks, each of positive speed".into(),
+            ));
+        }
+        let listen =
+            names::look_up(listen).map_err(|error| WorkerError::Config(format!("{listen}: {error}")))?;
+        self.security.check_exposure(listen, self.insecure)?;
+        // Found out here, and not by each task as it starts.
+        stepwise_data::Roots::default().allow(&self.read_roots)?;
+        Ok(listen)
+    }
+}
+
 /// Why a worker stopped.
 #[derive(Debug, thiserror::Error)]
 pub enum WorkerError {
@@ -74,6 +96,11 @@ fn new_incarnation() -> std::io::Result<Incarnation> {
     let mut bytes = [0; 8];
     rustix::rand::getrandom(&mut bytes, rustix::rand::GetRandomFlags::empty())?;
     Ok(Incarnation(u64::from_le_bytes(bytes)))
+}
+
+/// A random number from 0 to 1, for keeping processes out of step with each other.
+fn luck() -> f64 {
+    new_incarnation().map_or(0.5, |random| random.0 as f64 / u64::MAX as f64)
 }
 
 fn clock() -> i64 {

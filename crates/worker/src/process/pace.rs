@@ -4,7 +4,6 @@
 //! the link that they can find, and commits stop until they are done. But the longer a save lasts, the more rows change
 //! ahead of it and have to be kept twice, and the more a failure can lose.
 
-use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, Instant};
 
 /// How long saves are to take, unless even the least rate is quicker or the store is slower.
@@ -66,8 +65,7 @@ impl Pace {
 
 impl Schedule {
     fn new(now: Instant, unsaved_bytes: usize) -> Self {
-        let share = RandomState::new().hash_one(()) as f64 / u64::MAX as f64;
-        let late = share * unsaved_bytes.min(STAGGER_BYTES) as f64 / rate_for(unsaved_bytes);
+        let late = super::luck() * unsaved_bytes.min(STAGGER_BYTES) as f64 / rate_for(unsaved_bytes);
         Self { unsaved_bytes, bytes_a_second: 0.0, next_slice: now + Duration::from_secs_f64(late) }
     }
 

@@ -1,8 +1,7 @@
 //! A task's threads for the checkpoint store. They start with the first request, so most tasks never have one.
 
 use std::collections::btree_map::{BTreeMap, Entry};
-use std::io::{self, PipeReader, PipeWriter, Read, Write};
-use std::os::fd::{AsFd, BorrowedFd};
+use std::io;
 use std::sync::{Arc, mpsc};
 
 use stepwise_checkpoint::Store;
@@ -10,6 +9,7 @@ use stepwise_protocol::control::ChoreError;
 use stepwise_protocol::{Part, Piece};
 use tokio::runtime::Runtime;
 
+use super::bell::Bell;
 use crate::PartId;
 
 type Niceness = i32;
@@ -22,23 +22,23 @@ pub(super) enum Outcome {
     Read(PartId, Result<Piece, ChoreError>),
 }
 
-#[derive(Default)]
-pub(super) struct StoreThread {
+pub(super) struct StoreThreads {
     location: String,
     store: Option<Arc<Store>>,
-    running: Option<Running>,
-    /// The chores bound this, and so the channel of outcomes.
-    outstanding: usize,
-}
-
-struct Running {
     runtimes: BTreeMap<Niceness, Runtime>,
     outcomes: (mpsc::Sender<Outcome>, mpsc::Receiver<Outcome>),
-    /// One byte for each outcome.
-    bell: (PipeReader, Arc<PipeWriter>),
+    /// The chores bound this, and so the channel of outcomes.
+    outstanding: usize,
+    bell: Bell,
 }
 
-impl StoreThread {
+impl StoreThreads {
+    /// They ring `bell` after each outcome.
+    pub(super) fn new(bell: Bell) -> Self {
+        let (location, runtimes) = Default::default();
+        Self { location, store: None, runtimes, outcomes: mpsc::channel(), outstanding: 0, bell }
+    }
+
     pub(super) fn locate(&mut self, location: String) {
         if location != self.location {
             (self.location, self.store) = (location, None);
@@ -57,17 +57,15 @@ impl StoreThread {
         self.spawn(READING, async move { Outcome::Read(id, read.await) })
     }
 
-    /// Readable when there is an outcome. `None` if none is expected.
-    pub(super) fn bell(&self) -> Option<BorrowedFd<'_>> {
-        self.running.as_ref().filter(|_| self.outstanding > 0).map(|running| running.bell.0.as_fd())
+    /// Whether any outcome is still to be taken.
+    pub(super) fn is_awaited(&self) -> bool {
+        self.outstanding > 0
     }
 
-    pub(super) fn take_outcome(&mut self) -> io::Result<Option<Outcome>> {
-        let Some(running) = &mut self.running else { return Ok(None) };
-        let Ok(outcome) = running.outcomes.1.try_recv() else { return Ok(None) };
-        running.bell.0.read_exact(&mut [0])?;
+    pub(super) fn take_outcome(&mut self) -> Option<Outcome> {
+        let outcome = self.is_awaited().then(|| self.outcomes.1.try_recv().ok())??;
         self.outstanding -= 1;
-        Ok(Some(outcome))
+        Some(outcome)
     }
 
     fn store(&mut self) -> Result<Arc<Store>, ChoreError> {
@@ -82,29 +80,18 @@ impl StoreThread {
         niceness: Niceness,
         request: impl Future<Output = Outcome> + Send + 'static,
     ) -> io::Result<()> {
-        let running = match &mut self.running {
-            Some(running) => running,
-            none => none.insert(Running::start()?),
-        };
-        let (outcomes, bell) = (running.outcomes.0.clone(), running.bell.1.clone());
-        let runtime = match running.runtimes.entry(niceness) {
+        let (outcomes, bell) = (self.outcomes.0.clone(), self.bell.clone());
+        let runtime = match self.runtimes.entry(niceness) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => entry.insert(start_runtime(niceness)?),
         };
         runtime.spawn(async move {
-            // Either fails only when the process is on its way out.
+            // It fails only when the process is on its way out.
             let _ = outcomes.send(request.await);
-            let _ = (&*bell).write_all(&[0]);
+            bell.ring();
         });
         self.outstanding += 1;
         Ok(())
-    }
-}
-
-impl Running {
-    fn start() -> io::Result<Self> {
-        let (reader, writer) = io::pipe()?;
-        Ok(Self { runtimes: BTreeMap::new(), outcomes: mpsc::channel(), bell: (reader, Arc::new(writer)) })
     }
 }
 

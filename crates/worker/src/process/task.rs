@@ -12,9 +12,10 @@ use serde::{Deserialize, Serialize};
 use stepwise_fabric::local::{Channel, Layout, RegionPool, Segment};
 use stepwise_transport::frame;
 
+use super::bell::Bell;
 use super::data::DataReader;
 use super::pace::Pace;
-use super::store::{Outcome, StoreThread};
+use super::store::{Outcome, StoreThreads};
 use super::{TICK, WorkerError};
 use crate::{Task, TaskOutput, ToTask};
 
@@ -44,23 +45,8 @@ pub fn run_task() -> Result<(), WorkerError> {
     let pool = RegionPool::new(segment.clone());
     stepwise_tensor::use_pool(Box::new(pool.clone()));
     stepwise_tensor::limit_tensor_bytes(usize::try_from(setup.memory_bytes).unwrap_or(usize::MAX));
-    keep_beating(segment.clone(), setup.region)?;
-    let (task, store, channel) =
-        (Task::default().with_clock(super::clock), StoreThread::default(), Channel::new(pool));
-    let data = DataReader::new(stepwise_data::Roots::default().allow(&setup.read_roots)?)?;
-    let error = TaskProcess {
-        task,
-        store,
-        data,
-        channel,
-        input,
-        output,
-        segment,
-        setup,
-        owed: Duration::ZERO,
-        pace: Pace::default(),
-    }
-    .run();
+    keep_beating(segment, setup.region)?;
+    let error = TaskProcess::new(setup, pool, input, output)?.run();
     match error.kind() {
         io::ErrorKind::UnexpectedEof | io::ErrorKind::BrokenPipe => Ok(()),
         _ => Err(error.into()),
@@ -118,8 +104,10 @@ fn keep_beating(segment: Arc<Segment>, region: usize) -> io::Result<()> {
 
 struct TaskProcess {
     task: Task,
-    store: StoreThread,
+    store: StoreThreads,
     data: DataReader,
+    /// Rung by the threads of those two.
+    bell: Bell,
     channel: Channel,
     input: File,
     output: File,
@@ -131,6 +119,23 @@ struct TaskProcess {
 }
 
 impl TaskProcess {
+    fn new(setup: Setup, pool: RegionPool, input: File, output: File) -> Result<Self, WorkerError> {
+        let bell = Bell::new()?;
+        Ok(Self {
+            task: Task::default().with_clock(super::clock),
+            store: StoreThreads::new(bell.clone()),
+            data: DataReader::new(stepwise_data::Roots::default().allow(&setup.read_roots)?, bell.clone()),
+            bell,
+            segment: pool.segment().clone(),
+            channel: Channel::new(pool),
+            input,
+            output,
+            setup,
+            owed: Duration::ZERO,
+            pace: Pace::default(),
+        })
+    }
+
     fn run(&mut self) -> io::Error {
         loop {
             if let Err(error) = self.turn() {
@@ -161,20 +166,8 @@ impl TaskProcess {
 
     /// Takes whatever has come, and waits for it only if there is nothing else to do.
     fn listen(&mut self) -> io::Result<()> {
-        let busy = self.task.is_ready() || self.task.has_chores();
-        let rest = if self.task.is_ready() { Duration::ZERO } else { self.rest() };
-        let mut readable = true;
-        // An idle task that expects nothing of its threads saves a system call, and blocks in the read.
-        if busy || self.store.bell().is_some() || self.data.bell().is_some() {
-            let sources =
-                [Some(self.input.as_fd()), self.store.bell(), self.data.bell()].into_iter().flatten();
-            let mut sources: Vec<_> = sources.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)).collect();
-            match poll(&mut sources, busy.then_some(&Timespec::try_from(rest).unwrap_or_default())) {
-                Ok(_) | Err(rustix::io::Errno::INTR) => readable = !sources[0].revents().is_empty(),
-                Err(error) => return Err(error.into()),
-            }
-        }
-        while let Some(outcome) = self.store.take_outcome()? {
+        let readable = self.wait()?;
+        while let Some(outcome) = self.store.take_outcome() {
             match outcome {
                 Outcome::Written(id, part) => self.task.part_written(id, part),
                 Outcome::Read(id, piece) => self.task.part_read(id, piece),
@@ -191,6 +184,28 @@ impl TaskProcess {
         }
         self.data.advance(&mut self.task);
         Ok(())
+    }
+
+    /// Waits for the agent, the bell, or the time for a chore. True if the agent is to be read from.
+    fn wait(&mut self) -> io::Result<bool> {
+        let busy = self.task.is_ready() || self.task.has_chores();
+        let rest = if self.task.is_ready() { Duration::ZERO } else { self.rest() };
+        let expects_bell = self.store.is_awaited() || self.data.is_awaited();
+        if !busy && !expects_bell {
+            // It saves a system call, and blocks in the read.
+            return Ok(true);
+        }
+        let mut sources = [PollFd::new(&self.input, PollFlags::IN), PollFd::new(&self.bell, PollFlags::IN)];
+        let timeout = busy.then(|| Timespec::try_from(rest).unwrap_or_default());
+        match poll(&mut sources[..1 + usize::from(expects_bell)], timeout.as_ref()) {
+            Ok(_) | Err(rustix::io::Errno::INTR) => {}
+            Err(error) => return Err(error.into()),
+        }
+        let [readable, has_rung] = sources.map(|source| !source.revents().is_empty());
+        if has_rung {
+            self.bell.silence();
+        }
+        Ok(readable)
     }
 
     fn speak(&mut self) -> io::Result<()> {
