@@ -44,7 +44,7 @@ whenever a machine has staged more than it committed is sound, but after any res
 too. So now machines hear first (`workspace/faults/witnesses.rs`):
 
 - The log names up to two lives of agents as the workspace's witnesses, shard holders if it can. Each is sent the *tally*, a
-  count of commits and dropped variables, whenever more of it is durable. Tickets would not do: an overtaken step commits
+  count of commits and [all else that clients rely on](what-old-disks-could-hide.md), whenever more of it is durable. Tickets would not do: an overtaken step commits
   without raising the highest.
 - Every reply to a session waits until all the witnesses have answered, since a retry or a read tells of a step too. So any
   one can speak afterwards, and `copies=2` still survives losing a machine together with the masters. It costs a reply one

@@ -44,6 +44,8 @@ pub enum Command {
     Advance(WorkspaceId, Epoch, Watermark),
     /// Has the agent remember a durable tally for as long as it lives. Answered by [`Report::Witnessed`].
     Witness(WorkspaceId, Tally),
+    /// Lets it forget a dropped workspace's tally, since a tombstone now shows up any disk that has the workspace.
+    Buried(WorkspaceId),
     /// Gives a chore to a task. Answered by [`Report::Chore`], unless the task dies first.
     Chore(ChoreOrder),
     /// Kills this life of a task, which the leader has given up on, and starts another.

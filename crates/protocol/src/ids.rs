@@ -10,8 +10,8 @@ id! {
     Term(u64)
 }
 id! {
-    /// How many steps a workspace has committed and variables it has dropped. No rollback lowers it, so a log with a
-    /// lower one than any that was durable has been rewound.
+    /// How many things have happened in a workspace that its clients may rely on: commits, losses, variables made or
+    /// dropped, and so on. No rollback lowers it, so a log with a lower one than any that was durable has been rewound.
     Tally(u64)
 }
 id! {

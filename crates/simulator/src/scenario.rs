@@ -8,10 +8,10 @@ use stepwise_graph::TaskKind;
 use stepwise_planner::TaskSpec;
 use stepwise_protocol::coordinator::Settings;
 
-use crate::faults::{FAULTS, Fault, Harm, LATER_FAULTS, SPOILT, STRAND, SURVIVABLE};
+use crate::faults::{AMNESIA, FAULTS, Fault, Harm, LATER_FAULTS, SPOILT, STRAND, SURVIVABLE};
 use crate::programs::Workspace;
 use crate::random::Random;
-use crate::workloads::{Habits, RESHARD, RESHARD_AND_RESTORE, SHUFFLE, Script, WORKLOADS};
+use crate::workloads::{Habits, RESHARD, RESHARD_AND_RESTORE, RESTORE, SHUFFLE, Script, WORKLOADS};
 
 /// From here on, seeds have second copies, moves and drains.
 pub const FIRST_SEED_WITH_COPIES: u64 = 1_000_000_000;
@@ -25,6 +25,8 @@ pub const FIRST_SEED_WITH_SLOW_STEPS: u64 = 4_000_000_000;
 pub const FIRST_SEED_WITH_RESHARDS: u64 = 10_000_000_000;
 /// From here on, ids crowd into a few rows, and the leader cuts and moves shards for that.
 pub const FIRST_SEED_WITH_HEAT: u64 = 20_000_000_000;
+/// From here on, the masters lose their log or its end again and again, while the store fails and clients restore.
+pub const FIRST_SEED_WITH_AMNESIA: u64 = 30_000_000_000;
 /// With copies, this many machines are never drained or destroyed, so that there is somewhere to put them.
 pub const STEADFAST_MACHINES: usize = 2;
 
@@ -81,6 +83,9 @@ pub struct Pace {
 
 impl Scenario {
     pub fn draw(seed: u64, random: &mut Random) -> Self {
+        if seed >= FIRST_SEED_WITH_AMNESIA {
+            return Self::draw_with_amnesia(random);
+        }
         if seed >= FIRST_SEED_WITH_HEAT {
             return Self::draw_with_heat(random);
         }
@@ -117,6 +122,19 @@ impl Scenario {
             scenario.faults = SURVIVABLE.iter().copied().filter(|_| random.chance(0.5)).collect();
         }
         scenario
+    }
+
+    /// Only what a client hears while the store takes nothing can be hidden, so that is most of the time here.
+    fn draw_with_amnesia(random: &mut Random) -> Self {
+        let mut scenario = Self { has_old_disks: true, ..Self::draw_plain(0.0, random) };
+        for index in 0..random.within(1..=2) {
+            let (run, habits) = (format!("restorer-{index}"), Habits::draw(scenario.storm, None, random));
+            let workspace = scenario.workspaces[0].clone();
+            scenario.clients.push(Script { workload: RESTORE, workspace, run, habits });
+        }
+        scenario.faults = AMNESIA.iter().copied().filter(|_| random.chance(0.6)).collect();
+        let longest_gap_ms = scenario.storm.as_millis() as u64 / random.one_of([8, 32]);
+        Self { longest_gap_ms, longest_fault_ms: random.one_of([1_000, 8_000]), ..scenario }
     }
 
     /// Adds a hot spot to one of the other kinds.

@@ -3,8 +3,8 @@
 use std::iter::once;
 
 use stepwise_simulator::{
-    FIRST_SEED_WITH_COPIES, FIRST_SEED_WITH_HEAT, FIRST_SEED_WITH_OLD_DISKS, FIRST_SEED_WITH_RESHARDS,
-    FIRST_SEED_WITH_SLEEPERS, FIRST_SEED_WITH_SLOW_STEPS, Summary, replay, sweep,
+    FIRST_SEED_WITH_AMNESIA, FIRST_SEED_WITH_COPIES, FIRST_SEED_WITH_HEAT, FIRST_SEED_WITH_OLD_DISKS,
+    FIRST_SEED_WITH_RESHARDS, FIRST_SEED_WITH_SLEEPERS, FIRST_SEED_WITH_SLOW_STEPS, Summary, replay, sweep,
 };
 
 /// Runs the seeds, and fails if any of them breaks a promise.
@@ -47,6 +47,27 @@ fn a_lost_clusters_late_manifest_does_not_hide_a_workspace_of_the_same_name() {
 fn the_promises_hold_when_the_masters_come_back_on_old_disks() {
     let summary = kept_promises((FIRST_SEED_WITH_OLD_DISKS..).take(300));
     assert!(summary.steps > 5_000 && summary.rollbacks > 100, "{summary:?}");
+}
+
+#[test]
+fn a_restore_between_two_recoveries_is_not_heard_of_while_the_store_is_full() {
+    kept_promises(once(FIRST_SEED_WITH_RESHARDS + 15_144));
+}
+
+#[test]
+fn a_forgotten_steps_history_does_not_pass_for_that_of_the_next_with_its_number() {
+    kept_promises(once(FIRST_SEED_WITH_RESHARDS + 1992));
+}
+
+#[test]
+fn an_old_disks_recovery_does_not_outrank_a_later_clusters() {
+    kept_promises(once(FIRST_SEED_WITH_AMNESIA + 3681));
+}
+
+#[test]
+fn the_promises_hold_when_the_masters_keep_forgetting_and_the_store_is_full() {
+    let summary = kept_promises((FIRST_SEED_WITH_AMNESIA..).take(300));
+    assert!(summary.steps > 3_000 && summary.rollbacks > 500, "{summary:?}");
 }
 
 #[test]

@@ -9,8 +9,8 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use serde_json::json;
 use stepwise_simulator::{
-    FIRST_SEED_WITH_COPIES, FIRST_SEED_WITH_HEAT, FIRST_SEED_WITH_RESHARDS, FIRST_SEED_WITH_SLOW_STEPS,
-    Summary, replay, sweep,
+    FIRST_SEED_WITH_AMNESIA, FIRST_SEED_WITH_COPIES, FIRST_SEED_WITH_HEAT, FIRST_SEED_WITH_RESHARDS,
+    FIRST_SEED_WITH_SLOW_STEPS, Summary, replay, sweep,
 };
 
 /// How many of the seeds that break each promise are described.
@@ -37,6 +37,9 @@ pub struct Simulate {
     /// Only seeds with a hot spot, for which the leader cuts, moves and joins shards
     #[arg(long, conflicts_with_all = ["copies", "slow_steps", "reshards"])]
     hot: bool,
+    /// Only seeds in which the masters lose their log or its end again and again, while the store fails
+    #[arg(long, conflicts_with_all = ["copies", "slow_steps", "reshards", "hot"])]
+    amnesia: bool,
     /// Run only this seed, and print everything that happens in it
     #[arg(long, value_name = "SEED", conflicts_with_all = ["seeds", "first_seed"])]
     trace: Option<u64>,
@@ -83,6 +86,7 @@ impl Simulate {
         let seed = |count: u64| {
             let only = self.copies.map(|copies| copies as usize - 1).or(self.slow_steps.then_some(2));
             let only = only.or(self.reshards.then_some(3)).or(self.hot.then_some(4));
+            let only = only.or(self.amnesia.then_some(5));
             let (nth, family) = only.map_or((count / 3, count as usize % 3), |family| (count, family));
             self.first_seed.saturating_add(nth).saturating_add(
                 [
@@ -91,6 +95,7 @@ impl Simulate {
                     FIRST_SEED_WITH_SLOW_STEPS,
                     FIRST_SEED_WITH_RESHARDS,
                     FIRST_SEED_WITH_HEAT,
+                    FIRST_SEED_WITH_AMNESIA,
                 ][family],
             )
         };

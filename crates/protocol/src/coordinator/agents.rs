@@ -39,7 +39,7 @@ impl Coordinator {
                 self.visit(id, |workspace, cx| workspace.witnessed(cx, machine, tally))
             }
             // A leader that really was deposed can commit nothing, so for it this comes to nothing.
-            Report::Superseded => self.distrust_log("a machine's term"),
+            Report::Superseded => self.cx.distrust_log("a machine's term"),
             Report::Heartbeat(health) => self.heartbeat(machine, health),
             Report::LinkBroke(peer) => self.tell_all(Fault::LinkBroke(machine, peer)),
             Report::Entered(id, epoch) => {

@@ -3,14 +3,18 @@
 //! A tombstone goes first and stays, so that neither a removal cut short nor a deposed leader's late manifest
 //! can bring a workspace back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
+
+use stepwise_planner::MachineId;
 
 use super::context::Context;
 use super::io::{StoreCall, StoreCallId, StoreOutput};
 use super::outbox::Caller;
 use super::recovery::STORE_RETRY;
+use crate::WorkspaceId;
 use crate::client::{Error, Reply};
+use crate::control::Command;
 use crate::ledger::change::Change;
 use crate::ledger::manifest::{TOMBSTONE, data_of, manifests_of, seal};
 
@@ -18,6 +22,8 @@ use crate::ledger::manifest::{TOMBSTONE, data_of, manifests_of, seal};
 pub(super) struct Burials {
     /// By folder.
     under_way: BTreeMap<String, Burial>,
+    /// The dropped workspaces whose tallies machines may still keep.
+    witnessed: BTreeSet<(MachineId, WorkspaceId)>,
 }
 
 #[derive(Debug, Default)]
@@ -36,7 +42,18 @@ impl Burials {
         self.under_way.entry(folder).or_default().caller = Some((caller, now));
     }
 
+    /// Has a machine forget a dropped workspace's tally, but not before the tombstone. Until then an old disk could
+    /// bring the workspace back, and the machine would vouch for it however many steps it lacked.
+    pub fn release_witness(&mut self, machine: MachineId, workspace: WorkspaceId) {
+        self.witnessed.insert((machine, workspace));
+    }
+
     pub fn advance(&mut self, cx: &mut Context) {
+        if cx.ledger.dropped.values().all(|&is_buried| is_buried) {
+            for (machine, workspace) in std::mem::take(&mut self.witnessed) {
+                cx.command(machine, Command::Buried(workspace));
+            }
+        }
         for folder in cx.ledger.dropped.keys().cloned().collect::<Vec<_>>() {
             let burial = self.under_way.entry(folder.clone()).or_default();
             if let Some((caller, _)) = burial.caller.take_if(|(_, at)| cx.now - *at >= cx.settings.patience) {

@@ -185,14 +185,14 @@ impl Coordinator {
             return self.await_witness(waited);
         }
         if has_unpublished_leap(self.cx.state(id)) {
-            return self.await_store(waited);
-        }
-        // A session could not go on if the log were lost and the store had never heard of its workspace.
-        if self.cx.state(id).published.is_none() && self.cx.book(id).losses.is_empty() {
             self.stirred.insert(id);
             return self.await_store(waited);
         }
         let workspace = self.workspaces.get_mut(&id).expect("each workspace in the ledger is running");
+        // Its answer would be withheld, and the client would never learn why.
+        if self.cx.store_error.is_some() && workspace.needs_store_as_witness(&self.cx) {
+            return Err(Error::Unavailable(self.cx.store_trouble()));
+        }
         if open.generation.is_none() && waited < ROLL_CALL_WAIT && workspace.is_calling_roll(&self.cx) {
             return Ok(None);
         }

@@ -1,6 +1,6 @@
 //! What every part of the coordinator works with.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use stepwise_planner::{MachineId, TaskId};
@@ -14,7 +14,7 @@ use super::settings::{Leadership, Settings};
 use crate::control::Command;
 use crate::ledger::change::{Change, Edit};
 use crate::ledger::workspace::{Book, WorkspaceState};
-use crate::{ChoreId, Ledger, PlanId, StreamId, WorkspaceId};
+use crate::{ChoreId, Ledger, PlanId, StreamId, Tally, WorkspaceId};
 
 #[derive(Debug)]
 pub(super) struct Context {
@@ -30,6 +30,8 @@ pub(super) struct Context {
     pub now: Duration,
     /// Whether the store is known to hold nothing newer than the ledger. Until then no manifest is written.
     pub surveyed: bool,
+    /// Whether the leader only waits for the log to record that it cannot be trusted.
+    pub is_resigning: bool,
     /// What the store last said when it failed, unless it has worked since.
     pub store_error: Option<String>,
     /// Who waits for each chore, plan and store call.
@@ -44,6 +46,8 @@ pub(super) struct Context {
     pub plans_installed: u64,
     /// The workspace that is running a step alone, to see whether it kills its task.
     pub trial: Option<WorkspaceId>,
+    /// The tallies that are not yet durable, each with its record's position.
+    raised: VecDeque<(u64, WorkspaceId, Tally)>,
     last_id: u64,
 }
 
@@ -59,6 +63,7 @@ impl Context {
             settings,
             now: Duration::ZERO,
             surveyed: false,
+            is_resigning: false,
             store_error: None,
             chores: BTreeMap::new(),
             installs: BTreeMap::new(),
@@ -67,6 +72,7 @@ impl Context {
             incoming: BTreeMap::new(),
             plans_installed: 0,
             trial: None,
+            raised: VecDeque::new(),
             last_id: 0,
         }
     }
@@ -85,7 +91,16 @@ impl Context {
     }
 
     pub fn edit(&mut self, id: WorkspaceId, edit: Edit) {
+        let is_tallied = edit.is_tallied();
         self.record(Change::In(id, edit));
+        if is_tallied {
+            self.raised.push_back((self.out.position(), id, self.state(id).tally));
+        }
+    }
+
+    /// Takes the next tally that has become durable.
+    pub fn next_durable_tally(&mut self) -> Option<(WorkspaceId, Tally)> {
+        self.raised.pop_front_if(|(at, ..)| self.out.is_durable(*at)).map(|(_, id, tally)| (id, tally))
     }
 
     /// A number that this coordinator has not given before.

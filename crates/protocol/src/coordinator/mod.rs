@@ -73,8 +73,6 @@ pub struct Coordinator {
     inherited: BTreeMap<WorkspaceId, Epoch>,
     recovery: Recovery,
     burials: Burials,
-    /// Whether it only waits for the log to record that it cannot be trusted.
-    is_resigning: bool,
     /// The driver's time at the last input.
     last_input: Duration,
 }
@@ -105,7 +103,6 @@ impl Coordinator {
             inherited,
             recovery: Recovery::starting_at(Duration::ZERO),
             burials: Burials::default(),
-            is_resigning: false,
             last_input: now,
         };
         coordinator.tick();
@@ -116,7 +113,7 @@ impl Coordinator {
     pub fn handle(&mut self, now: Duration, input: Input) {
         self.cx.now += now.saturating_sub(self.last_input).min(LONGEST_GAP);
         self.last_input = self.last_input.max(now);
-        if self.is_resigning && !matches!(input, Input::Applied(_)) {
+        if self.cx.is_resigning && !matches!(input, Input::Applied(_)) {
             return;
         }
         match input {
@@ -134,6 +131,9 @@ impl Coordinator {
             },
             Input::Applied(applied) => {
                 self.cx.out.applied(applied);
+                while let Some((id, tally)) = self.cx.next_durable_tally() {
+                    self.visit(id, |workspace, _| workspace.tally_is_durable(tally));
+                }
                 let waiting = self.workspaces.iter().filter(|(_, workspace)| workspace.awaits_log());
                 self.stirred.extend(waiting.map(|(id, _)| id));
             }
@@ -153,7 +153,7 @@ impl Coordinator {
     /// What to do now. Call it after handling all the inputs that are at hand, since whatever they changed
     /// goes into one record.
     pub fn effects(&mut self) -> Vec<Effect> {
-        if !self.is_resigning {
+        if !self.cx.is_resigning {
             self.advance_workspaces();
             self.open_sessions();
             self.advance_workspaces();
@@ -167,6 +167,9 @@ impl Coordinator {
             let Some(workspace) = self.workspaces.get_mut(&id) else { continue };
             if let Some(caller) = workspace.advance(&mut self.cx) {
                 self.burials.await_tombstone(self.cx.book(id).folder.clone(), caller, self.cx.now);
+                for &machine in self.cx.members.by_connection.values() {
+                    self.burials.release_witness(machine, id);
+                }
                 self.workspaces.remove(&id).expect("it was just advanced").dissolve(&mut self.cx);
                 self.burials.advance(&mut self.cx);
             }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use stepwise_planner::{Homes, MachineId};
 
 use super::Coordinator;
+use super::context::Context;
 use super::io::{Effect, StoreCall, StoreCallId, StoreOutput};
 use super::workspace::Workspace;
 use crate::ledger::change::{Change, Edit, RollBack};
@@ -96,23 +97,20 @@ impl Coordinator {
             ledger.workspaces.get(id).is_some_and(|state| state.tally < *tally)
         };
         if progress.iter().any(is_news) || tallies.iter().any(is_higher) {
-            self.distrust_log("a machine");
+            return self.cx.distrust_log("a machine");
         }
-    }
-
-    /// Leaves it to the next coordinator to recover from the store. This one decides nothing more.
-    pub(super) fn distrust_log(&mut self, witness: &str) {
-        tracing::error!("{witness} is ahead of the masters' log, so the cluster will recover from the store");
-        self.cx.record(Change::Recovered(false));
-        self.cx.out.after_log(Effect::Resign);
-        self.is_resigning = true;
+        let is_dropped =
+            |id: &WorkspaceId| *id < ledger.next_workspace && !ledger.workspaces.contains_key(id);
+        for id in tallies.iter().map(|&(id, _)| id).filter(is_dropped) {
+            self.burials.release_witness(machine, id);
+        }
     }
 
     fn survey(&mut self, paths: &[String]) {
         let ledger = &self.cx.ledger;
         let (mut folders, buried) = newest_manifests(paths);
         if ledger.recovered && is_behind(ledger, &folders, &buried) {
-            return self.distrust_log("the store");
+            return self.cx.distrust_log("the store");
         }
         for state in ledger.workspaces.values() {
             folders.remove(&state.book.folder);
@@ -201,10 +199,21 @@ impl Coordinator {
     }
 }
 
+impl Context {
+    /// Leaves it to the next coordinator to recover from the store. This one decides nothing more.
+    pub(super) fn distrust_log(&mut self, witness: &str) {
+        tracing::error!("{witness} is ahead of the masters' log, so the cluster will recover from the store");
+        self.record(Change::Recovered(false));
+        self.out.after_log(Effect::Resign);
+        self.is_resigning = true;
+    }
+}
+
 /// Whether the next recovery might leap to this same generation. No session may hear of it until then, or it would
-/// take that recovery's loss for one that it had acknowledged.
+/// take that recovery's loss for one that it had acknowledged. A workspace that has just been recovered has no manifest
+/// of this cluster's, and nor has a new one, whose sessions could not go on if the log were lost.
 pub(super) fn has_unpublished_leap(state: &WorkspaceState) -> bool {
-    state.published.is_some_and(|serial| serial.generation.0 + GENERATION_LEAP <= state.book.generation().0)
+    state.published.is_none_or(|serial| serial.generation.0 + GENERATION_LEAP <= state.book.generation().0)
 }
 
 /// Keeps which shards shared a task, so that they can be put together again.
@@ -230,11 +239,17 @@ fn newest_manifests(paths: &[String]) -> (BTreeMap<String, Serial>, BTreeSet<&st
 /// Everything in the store was in the log first. So anything there that the ledger lacks shows that the
 /// masters have all come back on old disks.
 fn is_behind(ledger: &Ledger, newest: &BTreeMap<String, Serial>, buried: &BTreeSet<&str>) -> bool {
-    let books = ledger.workspaces.values().map(|state| &state.book);
-    let known: BTreeMap<_, _> = books.map(|book| (book.folder.as_str(), book.serial)).collect();
+    let known: BTreeMap<_, _> = ledger.workspaces.values().map(|it| (it.book.folder.as_str(), it)).collect();
     let is_news = |(folder, serial): (&String, &Serial)| match known.get(folder.as_str()) {
-        Some(known) => serial > known,
+        Some(state) => *serial > state.book.serial || may_be_a_later_clusters(state, *serial),
         None => !ledger.dropped.contains_key(folder) && !ledger.damaged.contains_key(folder),
     };
     newest.iter().any(is_news) || buried.iter().any(|folder| known.contains_key(folder))
+}
+
+/// A later cluster may have made the same leap as an old disk, and numbered its manifests lower than this one's failed
+/// tries. No session has heard of the leap, so it can be made again.
+fn may_be_a_later_clusters(state: &WorkspaceState, newest: Serial) -> bool {
+    let has_leapt = has_unpublished_leap(state) && state.book.generation() > Generation(0);
+    state.is_doubted && has_leapt && Some(newest) > state.published
 }

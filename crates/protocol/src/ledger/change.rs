@@ -105,6 +105,36 @@ pub(crate) enum Edit {
     Vouched,
 }
 
+impl Edit {
+    /// Whether it raises the workspace's [`Tally`], so that no session hears of it while an old disk could hide it.
+    pub fn is_tallied(&self) -> bool {
+        match self {
+            Self::Commit(_)
+            | Self::CreateVariable(..)
+            | Self::DropVariable(_)
+            | Self::Reshard(..)
+            | Self::Saved { .. }
+            | Self::Share(_)
+            | Self::EndRun(_) => true,
+            // Sessions know only the generations that began with a loss.
+            Self::RollBack(rollback) => rollback.reason.is_some(),
+            // Where shards are changes no value, and the roll call finds any that is not where the log has it.
+            Self::MoveVariable(..) | Self::Holders(..) | Self::Copies(..) | Self::Recut(..) => false,
+            // A run has no step until the store knows of it, and is told again of a loss if need be.
+            Self::BeginRun(_) | Self::Acknowledge(..) => false,
+            // These matter only to calls that are unanswered, and so are sent again.
+            Self::Epoch | Self::Seat(_) | Self::Session(..) => false,
+            // No client hears of these.
+            Self::Serial
+            | Self::Archived(_)
+            | Self::Published { .. }
+            | Self::Activity(_)
+            | Self::Witnesses(_)
+            | Self::Vouched => false,
+        }
+    }
+}
+
 /// A step has committed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Commit {

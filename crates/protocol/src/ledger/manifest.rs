@@ -26,6 +26,9 @@ pub(crate) const TOMBSTONE: &str = "dropped";
 /// The step numbers that a manifest reserves. More are asked for when half are left, so even at 10,000 steps
 /// a second the store can be away for minutes before a step waits for it.
 pub(crate) const RESERVED_STEPS: u64 = 10_000_000;
+/// An old disk may lack serial numbers that name writes still on their way to the store. A workspace that goes on from
+/// such a disk leaps over them, so that no late manifest outranks a later save, and no late part overwrites one.
+pub(crate) const SERIAL_LEAP: u64 = 1_000_000;
 /// Starts every record in the store. The last byte is the format's version.
 const MAGIC: &[u8; 9] = b"stepwise\x02";
 

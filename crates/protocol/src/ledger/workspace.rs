@@ -11,7 +11,7 @@ use super::catalog::{Entry, SavedState};
 use super::change::{Commit, Edit, RollBack, SessionEdit};
 use super::fetches::KeptFetches;
 use super::history::{History, Request, RunId};
-use super::manifest::{RESERVED_STEPS, Serial};
+use super::manifest::{RESERVED_STEPS, SERIAL_LEAP, Serial};
 use super::sessions::Sessions;
 use crate::client::{Loss, UNNAMED_RUN};
 use crate::{Epoch, Generation, Incarnation, StepId, Tally, VariableId, Version};
@@ -170,9 +170,15 @@ impl Book {
         self.archives.last().copied().unwrap_or_default()
     }
 
+    /// The newest generation that sessions hear of. Any later one lost nothing, so an old disk may lack it unnoticed
+    /// and give its number to a loss.
+    pub fn last_loss(&self) -> Generation {
+        self.losses.last().map_or(Generation(0), |loss| loss.generation)
+    }
+
     /// Whether there has been a loss since this generation.
     pub fn is_stale(&self, acknowledged: Generation) -> bool {
-        self.losses.last().is_some_and(|loss| loss.generation > acknowledged)
+        self.last_loss() > acknowledged
     }
 }
 
@@ -238,6 +244,9 @@ impl WorkspaceState {
     }
 
     pub(super) fn edit(&mut self, edit: &Edit) {
+        if edit.is_tallied() {
+            self.tally = self.tally.next();
+        }
         let version = self.load_version();
         let book = &mut self.book;
         match edit {
@@ -264,10 +273,7 @@ impl WorkspaceState {
             Edit::Copies(id, copies) => {
                 book.catalog.entry(*id).and_modify(|entry| entry.copies = *copies);
             }
-            Edit::DropVariable(id) => {
-                book.catalog.remove(id);
-                self.tally = self.tally.next();
-            }
+            Edit::DropVariable(id) => drop(book.catalog.remove(id)),
             Edit::Reshard(division, version) => {
                 let entry = book.catalog.get_mut(&division.variable).expect("only what exists is resharded");
                 entry.divide(division);
@@ -280,7 +286,7 @@ impl WorkspaceState {
             Edit::BeginRun(name) => {
                 let run = Run {
                     id: RunId(book.runs.len() as u64),
-                    acknowledged: book.generation(),
+                    acknowledged: book.last_loss(),
                     ended: false,
                     began: book.serial,
                 };
@@ -311,7 +317,10 @@ impl WorkspaceState {
                 self.dismissed.retain(|witness, _| !witnesses.contains(witness));
                 self.witnesses.clone_from(witnesses);
             }
-            Edit::Vouched => self.is_doubted = false,
+            Edit::Vouched => {
+                self.is_doubted = false;
+                book.serial.count += SERIAL_LEAP;
+            }
         }
     }
 
@@ -331,7 +340,7 @@ impl WorkspaceState {
         if self.book.empty_seats.remove(&step) && step <= self.book.saved_step() {
             self.filled_late.insert(step, self.book.serial);
         }
-        (self.ticket, self.tally) = (self.ticket.max(commit.ticket), self.tally.next());
+        self.ticket = self.ticket.max(commit.ticket);
         for id in commit.writes.iter() {
             let entry =
                 self.book.catalog.get_mut(id).expect("a drop ends the epoch of the variable's writers");

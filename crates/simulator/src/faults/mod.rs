@@ -57,6 +57,26 @@ pub const LATER_FAULTS: &[Fault] = &[
     clients::BACKLOG,
 ];
 
+/// Those that make the masters forget, or keep the store and the machines from reminding them.
+pub const AMNESIA: &[Fault] = &[
+    masters::STOP_AND_REWIND,
+    masters::STOP_AND_REWIND,
+    masters::REWIND_TERMS,
+    masters::REWIND_A_LITTLE,
+    masters::LOSE_LOG,
+    masters::CRASH,
+    store::FULL_FOR_LONG,
+    store::FULL_FOR_LONG,
+    store::FULL_FOR_LONG,
+    store::ABSENT,
+    store::FORGETFUL,
+    store::SLOW,
+    machines::CRASH,
+    tasks::CRASH_PARAMETER,
+    network::BREAK,
+    clients::CRASH,
+];
+
 /// Those that harm one machine at most.
 pub const SURVIVABLE: &[Fault] = &[
     clients::CRASH,
@@ -227,6 +247,7 @@ impl Nemesis {
         while !self.repairs.is_empty() {
             self.repair(world);
         }
+        world.env.store.troubles.clear();
         Ok(())
     }
 

@@ -9,6 +9,20 @@ pub const ABSENT: Fault =
 pub const FULL: Fault =
     Fault { name: "fill the store", harm: Harm::Time, strike: |world, _| trouble(world, Trouble::Full) };
 
+/// It stays so until this fault strikes again, or the storm ends, and so outlasts several others.
+pub const FULL_FOR_LONG: Fault = Fault {
+    name: "fill the store, or make room in it",
+    harm: Harm::Time,
+    strike: |world, _| {
+        let troubles = &mut world.env.store.troubles;
+        match troubles.iter().position(|&trouble| trouble == Trouble::Full) {
+            Some(at) => drop(troubles.remove(at)),
+            None => troubles.push(Trouble::Full),
+        }
+        Blow::passing("the store")
+    },
+};
+
 pub const FORGETFUL: Fault = Fault {
     name: "lose the store's answers",
     harm: Harm::Time,

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 pub use self::caller::Caller;
 pub use self::reshard::{RESHARD, RESHARD_AND_RESTORE};
+pub use self::rewind::RESTORE;
 pub use self::shuffle::SHUFFLE;
 use crate::programs::Workspace;
 use crate::random::Random;

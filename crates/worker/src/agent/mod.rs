@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use stepwise_planner::{MachineId, Place, TaskId};
 use stepwise_protocol::control::{Command, Host, NewEpoch, Report, RoundTrip, Welcome};
-use stepwise_protocol::{Epoch, Incarnation, PlanId, StepKey, Tally, Term, TraceId, WorkspaceId};
+use stepwise_protocol::{ClusterId, Incarnation, PlanId, StepKey, Tally, Term, TraceId, WorkspaceId};
 
 use self::layby::Layby;
 use self::probe::Prober;
@@ -43,8 +43,8 @@ struct TaskState {
 pub struct Agent {
     /// From the last leader to accept this machine.
     welcome: Option<Welcome>,
-    /// The highest that it has been told of in that leader's cluster.
-    tallies: BTreeMap<WorkspaceId, Tally>,
+    /// The highest that it has been told of, in each cluster that it has been in.
+    tallies: BTreeMap<ClusterId, BTreeMap<WorkspaceId, Tally>>,
     tasks: Vec<TaskState>,
     parts: BTreeMap<PlanId, Part>,
     staging: BTreeMap<StepKey, Staging>,
@@ -125,13 +125,13 @@ impl Agent {
         match &self.welcome {
             Some(last) if last.cluster == welcome.cluster && last.term > welcome.term => return false,
             Some(last) if last.cluster != welcome.cluster => {
-                // Ids and versions start again in another cluster, so nothing held here means anything.
+                // Ids and versions start again in another cluster, so nothing held here means anything. The
+                // tallies stay, since an old disk could bring their cluster back and take this life for its witness.
                 self.executor.forget_epochs();
-                self.tallies.clear();
                 self.outputs.extend(self.task_indices().map(AgentOutput::Restart));
             }
             Some(_) => {
-                let tallies = self.tallies.clone().into_iter().collect();
+                let tallies = self.tallies().clone().into_iter().collect();
                 let progress = Report::Progress(self.executor.progress(), tallies);
                 self.outputs.push(AgentOutput::Leader(progress));
             }
@@ -169,14 +169,10 @@ impl Agent {
     /// Obeys the leader. Commands that concern only the connection or the process are the caller's.
     pub fn command(&mut self, command: Command) {
         match command {
-            Command::Enter(epoch) => {
-                if epoch.epoch == Epoch(u64::MAX) {
-                    self.tallies.remove(&epoch.workspace);
-                }
-                self.enter(epoch)
-            }
+            Command::Enter(epoch) => self.enter(epoch),
+            Command::Buried(workspace) => drop(self.tallies().remove(&workspace)),
             Command::Witness(workspace, tally) => {
-                let highest = self.tallies.entry(workspace).or_default();
+                let highest = self.tallies().entry(workspace).or_default();
                 *highest = tally.max(*highest);
                 self.outputs.push(AgentOutput::Leader(Report::Witnessed(workspace, tally)));
             }
@@ -259,6 +255,12 @@ impl Agent {
         }
     }
 
+    /// Those of the cluster that it is in.
+    fn tallies(&mut self) -> &mut BTreeMap<WorkspaceId, Tally> {
+        let cluster = self.welcome.as_ref().map(|welcome| welcome.cluster);
+        self.tallies.entry(cluster.unwrap_or_default()).or_default()
+    }
+
     fn enter(&mut self, NewEpoch { workspace, epoch, shards }: NewEpoch) {
         if self.executor.enter(workspace, epoch).is_lt() {
             return;
@@ -295,5 +297,40 @@ impl Agent {
 
     fn tell_tasks(&mut self, output: fn(u16, ToTask) -> AgentOutput, message: &ToTask) {
         self.outputs.extend(self.task_indices().map(|task| output(task, message.clone())));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stepwise_protocol::Epoch;
+
+    use super::*;
+
+    const WORKSPACE: WorkspaceId = WorkspaceId(0);
+
+    /// Welcomes the agent to a cluster, and gives the tallies that it then swears to.
+    fn testimony(agent: &mut Agent, cluster: u64) -> Option<Vec<(WorkspaceId, Tally)>> {
+        let (term, machine, store, masters) = Default::default();
+        assert!(agent.welcome(Welcome { cluster: ClusterId(cluster), term, machine, store, masters }));
+        std::mem::take(&mut agent.outputs).into_iter().find_map(|output| match output {
+            AgentOutput::Leader(Report::Progress(_, tallies)) => Some(tallies),
+            _ => None,
+        })
+    }
+
+    #[test]
+    fn a_witness_forgets_a_tally_only_when_its_workspace_is_buried() {
+        let mut agent = Agent::new([]);
+        assert_eq!(testimony(&mut agent, 1), None);
+        agent.command(Command::Witness(WORKSPACE, Tally(7)));
+        agent.command(Command::Enter(NewEpoch {
+            workspace: WORKSPACE,
+            epoch: Epoch(u64::MAX),
+            shards: vec![],
+        }));
+        assert_eq!([2, 2, 1].map(|cluster| testimony(&mut agent, cluster)), [None, Some(vec![]), None]);
+        assert_eq!(testimony(&mut agent, 1), Some(vec![(WORKSPACE, Tally(7))]));
+        agent.command(Command::Buried(WORKSPACE));
+        assert_eq!(testimony(&mut agent, 1), Some(vec![]));
     }
 }

@@ -1,9 +1,15 @@
 //! All the masters start again, and cannot know whether their disks are old.
 
-use super::world::{Client, PARAMETER, World, number, seconds};
-use crate::client::{Error, Reply, Request};
+use std::collections::BTreeMap;
+
+use stepwise_planner::Placer;
+use stepwise_tensor::Tensor;
+
+use super::world::{Client, PARAMETER, World, adding, number, seconds};
+use crate::client::{CompiledId, Error, Open, Reply, Request};
 use crate::control::Report;
-use crate::{StepId, StepKey, WorkspaceId};
+use crate::coordinator::Input;
+use crate::{Ledger, StepId, StepKey, WorkspaceId};
 
 /// A world where "a" is saved as step 1, and so at rest.
 fn resting() -> (World, Client) {
@@ -120,4 +126,165 @@ fn an_epoch_that_the_disks_lack_is_not_begun_a_second_time() {
     world.resume(world.ledger.clone());
     world.report(PARAMETER, Report::Progress(vec![lost], Vec::new()));
     expect_loss(&mut world, client.open.seen.0);
+}
+
+fn restore_of_first_checkpoint(world: &mut World, client: &mut Client) -> Request {
+    let Ok(Reply::Checkpoints(kept)) = world.call(client, Request::Checkpoints) else { panic!() };
+    Request::Restore(kept[0].id.clone())
+}
+
+/// Whether the session gets any answer in the next few seconds.
+fn is_answered(world: &mut World, client: &mut Client, request: Request) -> bool {
+    let call = world.send(client, request);
+    world.pass(seconds(5));
+    world.reply(client, call).is_some()
+}
+
+#[test]
+fn nothing_is_told_that_a_resting_log_could_forget() {
+    let step = Box::new(adding("new", Tensor::scalar(0i64), 4));
+    let (mut world, mut client) = resting();
+    for request in [
+        restore_of_first_checkpoint(&mut world, &mut client),
+        Request::Compile(CompiledId(1), step, Placer::Cost),
+        Request::Reshard(vec![("v".into(), 1)]),
+        Request::Share(vec!["guest".into()]),
+        Request::EndRun,
+    ] {
+        let (mut world, mut client) = resting();
+        let mut onlooker = world.client("onlooker");
+        world.store_is_full = true;
+        world.send(&mut client, request.clone());
+        assert!(!is_answered(&mut world, &mut onlooker, Request::Variables), "{request:?}");
+        let mut late = world.stranger("late", None);
+        assert!(matches!(world.open(&mut late), Err(Error::Unavailable(why)) if why.contains("it is full")));
+        world.store_is_full = false;
+        assert!(is_answered(&mut world, &mut onlooker, Request::Variables), "{request:?}");
+    }
+}
+
+#[test]
+fn witnesses_show_up_disks_that_lack_a_restore() {
+    let (mut world, mut client) = busy();
+    let (restore, old) = (restore_of_first_checkpoint(&mut world, &mut client), world.ledger.clone());
+    world.store_is_full = true;
+    world.send(&mut client, restore);
+    let Err(Error::StepsLost(told)) = world.run(&mut client, "c") else { panic!("no loss was told") };
+    world.store_is_full = false;
+    world.resume(old);
+    let mut client = world.client("run");
+    let Err(Error::StepsLost(lost)) = world.run(&mut client, "c") else { panic!("no loss was told") };
+    assert!(lost[0].generation > told[0].generation, "{lost:?}");
+}
+
+#[test]
+fn a_session_does_not_hold_a_generation_that_an_old_disk_could_give_to_a_loss() {
+    let (mut world, client) = resting();
+    world.store_is_full = true;
+    world.restart_task(PARAMETER);
+    assert_eq!(world.ledger.workspaces[&WorkspaceId(0)].book.generation().0, 1);
+    for run in ["unnamed-reader", "reader"] {
+        assert_eq!(world.client(run).open.generation, client.open.generation);
+    }
+}
+
+#[test]
+fn a_recovery_is_not_heard_of_until_the_next_would_leap_past_it() {
+    let (mut world, mut client) = busy();
+    (world.store_is_full, world.ledger) = (true, Ledger::default());
+    world.elect();
+    assert!(matches!(world.open(&mut client), Err(Error::Unavailable(why)) if why.contains("it is full")));
+    world.store_is_full = false;
+    expect_loss(&mut world, client.open.seen.0);
+}
+
+#[test]
+fn witnesses_do_not_stand_in_for_the_store_after_a_leap() {
+    let (mut world, mut client) = busy();
+    let mut onlooker = world.client("onlooker");
+    world.store_is_full = true;
+    // A session that is ahead of the log.
+    let open = Open { seen: StepId(3), attempt: 2, ..client.open.clone() };
+    client.connection.0 += 100;
+    world.input(Input::ClientConnected(client.connection, None));
+    world.send(&mut client, Request::Open(open));
+    assert!(!is_answered(&mut world, &mut onlooker, Request::Losses));
+}
+
+#[test]
+fn witnesses_remember_a_dropped_workspace_until_it_has_its_tombstone() {
+    let (mut world, mut client) = busy();
+    let is_remembered = |world: &World| world.agents.iter().any(|agent| !agent.tallies.is_empty());
+    world.store_is_full = true;
+    assert!(matches!(world.call(&mut client, Request::DropWorkspace), Err(Error::Checkpoint(_))));
+    world.elect();
+    world.pass(seconds(2));
+    assert!(is_remembered(&world));
+    world.store_is_full = false;
+    world.pass(seconds(2));
+    assert!(!is_remembered(&world));
+}
+
+/// Takes out of the store whatever has been put there since it held `before`.
+fn still_on_their_way(world: &mut World, before: BTreeMap<String, Vec<u8>>) -> BTreeMap<String, Vec<u8>> {
+    let mut late = std::mem::replace(&mut world.store, before);
+    late.retain(|path, _| !world.store.contains_key(path));
+    late
+}
+
+#[test]
+fn a_late_manifest_of_forgotten_records_does_not_outrank_a_later_save() {
+    let (mut world, mut client) = busy();
+    let (old, before) = (world.ledger.clone(), world.store.clone());
+    for _ in 0..10 {
+        let mut newcomer = world.stranger(&format!("run-at-{:?}", world.now), None);
+        world.open(&mut newcomer).unwrap();
+        world.pass(seconds(2));
+    }
+    let late = still_on_their_way(&mut world, before);
+    world.resume(old);
+    world.reconnect(&mut client);
+    world.call(&mut client, Request::Save).unwrap();
+    world.store.extend(late);
+    world.ledger = Ledger::default();
+    world.elect();
+    let mut client = world.client("run");
+    assert_eq!(world.history(&mut client), ["a", "b"]);
+}
+
+#[test]
+fn the_history_of_a_step_that_no_one_heard_of_does_not_pass_for_its_successors() {
+    let (mut world, mut client) = busy();
+    let (old, before, tallies) = (world.ledger.clone(), world.store.clone(), world.agents[0].tallies.clone());
+    world.run(&mut client.clone(), "forgotten").unwrap();
+    world.call(&mut client, Request::Save).unwrap();
+    let mut late = still_on_their_way(&mut world, before);
+    late.retain(|path, _| path.contains("/history/"));
+    world.store.extend(late);
+    world.agents.iter_mut().for_each(|agent| agent.tallies.clone_from(&tallies));
+    world.resume(old);
+    world.reconnect(&mut client);
+    assert_eq!(world.run(&mut client, "c"), Ok(3));
+    world.send(&mut client, Request::Save);
+    world.ledger = Ledger::default();
+    world.elect();
+    let mut client = world.client("run");
+    assert!(!world.history(&mut client).contains(&"forgotten".into()));
+}
+
+#[test]
+fn a_recovery_that_the_store_never_took_does_not_outrank_the_next() {
+    let (mut world, _) = busy();
+    (world.store_is_full, world.ledger) = (true, Ledger::default());
+    world.elect();
+    world.pass(seconds(60));
+    let old = world.ledger.clone();
+    (world.store_is_full, world.ledger) = (false, Ledger::default());
+    world.elect();
+    let mut client = world.client("newcomer");
+    world.run(&mut client, "saved").unwrap();
+    world.call(&mut client, Request::Save).unwrap();
+    world.resume(old);
+    let mut client = world.client("run");
+    assert_eq!(world.history(&mut client), ["a", "saved"]);
 }

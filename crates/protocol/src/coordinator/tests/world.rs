@@ -55,6 +55,8 @@ pub struct World {
     pub agents: Vec<Agent>,
     pub store: BTreeMap<String, Vec<u8>>,
     pub store_is_down: bool,
+    /// It can be read, and takes no manifest.
+    pub store_is_full: bool,
     /// While the log is stalled, records wait here and leadership is not confirmed.
     pub stalled: Option<Vec<Record>>,
     /// While steps are held, their launches wait here.
@@ -124,6 +126,7 @@ impl World {
             agents: (0..3).map(|_| Agent::default()).collect(),
             store: BTreeMap::new(),
             store_is_down: false,
+            store_is_full: false,
             stalled: None,
             launches: None,
             saves: None,
@@ -399,8 +402,11 @@ impl World {
             Effect::Confirm => self.inputs.extend(self.stalled.is_none().then_some(Input::Confirmed)),
             Effect::Plan(job) => self.inputs.push_back(Input::Planned(job.run())),
             Effect::Store(id, call) => {
-                let outcome =
-                    if self.store_is_down { Err("it is down".into()) } else { Ok(self.call_store(call)) };
+                let outcome = match call {
+                    _ if self.store_is_down => Err("it is down".into()),
+                    StoreCall::Create(..) if self.store_is_full => Err("it is full".into()),
+                    call => Ok(self.call_store(call)),
+                };
                 self.inputs.push_back(Input::Stored(id, outcome));
             }
             Effect::Resign => unreachable!("an election follows at once"),
@@ -464,6 +470,7 @@ impl World {
                 self.agents[machine].tallies.insert(workspace, tally);
                 self.queue_report(machine, Report::Witnessed(workspace, tally));
             }
+            Command::Buried(workspace) => drop(self.agents[machine].tallies.remove(&workspace)),
             Command::Install(install) => {
                 self.queue_report(machine, Report::Installed(install.id));
                 self.agents[machine].peers = install.plan.peers;

@@ -1,4 +1,5 @@
-//! Tells no client of a step until something that old disks cannot undo knows of it.
+//! Tells no client of a step, a loss or anything else that is [tallied](Edit::is_tallied), until something that old
+//! disks cannot undo knows of it.
 //!
 //! The log names up to two agents as a workspace's witnesses. Each hears its tally whenever more of that is durable,
 //! and replies wait until *all* have answered, so *any* that outlives the masters can say whether their disks lack a
@@ -13,6 +14,7 @@ use crate::Tally;
 use crate::control::Command;
 use crate::coordinator::context::Context;
 use crate::coordinator::io::{ConnectionId, Effect};
+use crate::coordinator::recovery::has_unpublished_leap;
 use crate::coordinator::wait::Wait;
 use crate::coordinator::workspace::Workspace;
 use crate::ledger::change::Edit;
@@ -25,9 +27,8 @@ const LATE: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub struct Witnesses {
-    /// The highest tally known to be durable. For each since, its record's position.
+    /// The highest tally known to be durable.
     durable: Tally,
-    recorded: VecDeque<(u64, Tally)>,
     /// What each was last told, and on which connection.
     told: BTreeMap<Witness, (ConnectionId, Tally)>,
     answered: BTreeMap<Witness, Tally>,
@@ -35,7 +36,7 @@ pub struct Witnesses {
     withheld: VecDeque<Withheld>,
 }
 
-/// A reply that may tell of any step up to `tally`.
+/// A reply that may tell of anything up to `tally`.
 #[derive(Debug)]
 struct Withheld {
     connection: ConnectionId,
@@ -49,33 +50,22 @@ impl Witnesses {
         Self { durable: state.tally, ..Self::default() }
     }
 
-    /// Notes that this tally will be durable with the record at this position.
-    pub fn note_recorded(&mut self, position: u64, tally: Tally) {
-        self.recorded.push_back((position, tally));
-    }
-
-    pub fn awaits_log(&self) -> bool {
-        !self.recorded.is_empty()
-    }
-
-    fn durable(&mut self, cx: &Context) -> Tally {
-        while let Some((_, tally)) = self.recorded.pop_front_if(|(at, _)| cx.out.is_durable(*at)) {
-            self.durable = tally;
-        }
-        self.durable
-    }
-
     /// The highest tally that any old disk would be found to lack.
     fn proven(&self, state: &WorkspaceState) -> Tally {
         let answers = sworn(state).map(|witness| self.answered.get(&witness).copied().unwrap_or_default());
-        // A log that is resting asks no machine.
-        let by_machines = answers.min().filter(|_| state.activity == Activity::Busy);
+        let by_machines = answers.min().filter(|_| machines_will_do(state));
         by_machines.unwrap_or_default().max(state.published_tally)
     }
 
     fn late_since(&self, cx: &Context) -> Option<Duration> {
         self.withheld.front().map(|first| first.since).filter(|&since| cx.now - since >= LATE)
     }
+}
+
+/// A log that is resting asks no machine. And one that machines show to be old is recovered from the store, which must
+/// then leap past every generation that a session has heard of.
+fn machines_will_do(state: &WorkspaceState) -> bool {
+    state.activity == Activity::Busy && !has_unpublished_leap(state)
 }
 
 /// Every agent that some disk may name as a witness, without the store's showing that disk to be old.
@@ -108,15 +98,19 @@ impl Workspace {
             chosen.extend(present.into_iter().chain(others).next());
         }
         if !chosen.is_empty() && chosen != state.witnesses {
-            // They will then be told when the workspace is dropped.
+            // They then know its epochs too.
             chosen.iter().for_each(|witness| self.enter(cx, witness.machine));
             cx.edit(self.id, Edit::Witnesses(chosen));
             self.publisher.note_change();
         }
     }
 
+    pub fn tally_is_durable(&mut self, tally: Tally) {
+        self.witnesses.durable = tally;
+    }
+
     pub fn inform_witnesses(&mut self, cx: &mut Context) {
-        let (tally, state) = (self.witnesses.durable(cx), cx.state(self.id));
+        let (tally, state) = (self.witnesses.durable, cx.state(self.id));
         if self.witnesses.proven(state) < tally {
             let listeners: Vec<_> = sworn(state).filter(|&witness| cx.members.is_present(witness)).collect();
             for witness in listeners {
@@ -146,7 +140,7 @@ impl Workspace {
     pub fn needs_store_as_witness(&self, cx: &Context) -> bool {
         let state = cx.state(self.id);
         self.witnesses.proven(state) < self.witnesses.durable
-            && (state.activity != Activity::Busy
+            && (!machines_will_do(state)
                 || state.witnesses.is_empty()
                 || sworn(state).any(|witness| !cx.members.is_present(witness))
                 || self.witnesses.late_since(cx).is_some())
@@ -166,7 +160,7 @@ impl Workspace {
 
     /// Takes a reply that has left the outbox, and so tells only of what is durable.
     pub fn withhold(&mut self, cx: &Context, connection: ConnectionId, reply: Effect) {
-        let tally = self.witnesses.durable(cx);
+        let tally = self.witnesses.durable;
         self.witnesses.withheld.push_back(Withheld { connection, reply, tally, since: cx.now });
     }
 

@@ -50,8 +50,14 @@ struct Waiter {
 
 #[derive(Debug)]
 enum Writing {
-    History(StepId),
-    Manifest { serial: Serial, reserved: StepId, tally: Tally, parts: Vec<Sweep> },
+    /// A file of history, with its last step.
+    History(StepId, String, Vec<u8>),
+    Manifest {
+        serial: Serial,
+        reserved: StepId,
+        tally: Tally,
+        parts: Vec<Sweep>,
+    },
 }
 
 /// What may go from a folder: whatever has an older serial number than `before`, and is not `needed`.
@@ -163,8 +169,19 @@ impl Workspace {
         }
         let Some((_, writing)) = publisher.writing.take_if(|(writing, _)| *writing == call) else { return };
         match (writing, outcome) {
-            // A file of history that is already there is an earlier try's, with the same contents.
-            (Writing::History(last), Ok(_)) => cx.edit(self.id, Edit::Archived(last)),
+            (Writing::History(last, ..), Ok(StoreOutput::Created(true))) => {
+                cx.edit(self.id, Edit::Archived(last))
+            }
+            (Writing::History(last, path, bytes), Ok(StoreOutput::Created(false))) => {
+                let call = cx.store(Some(self.id), StoreCall::Get(path.clone()));
+                publisher.writing = Some((call, Writing::History(last, path, bytes)));
+            }
+            // Rule: a file of history that is already there is believed only if it is an earlier try's. Any other has
+            // steps that an old disk forgot before a client heard of them, and whose numbers were used again.
+            (Writing::History(last, _, bytes), Ok(StoreOutput::Got(Some(found)))) => match found == bytes {
+                true => cx.edit(self.id, Edit::Archived(last)),
+                false => cx.distrust_log("the store's history"),
+            },
             (Writing::Manifest { serial, reserved, tally, parts }, Ok(StoreOutput::Created(true))) => {
                 cx.edit(self.id, Edit::Published { serial, reserved, tally });
                 for waiter in publisher.waiters.extract_if(.., |waiter| waiter.after < serial) {
@@ -259,5 +276,6 @@ fn history_to_write(state: &WorkspaceState) -> Option<(StoreCall, Writing)> {
     let stretches: Vec<_> = state.history.extract(after, needed).take(STRETCHES_A_FILE).collect();
     let last = stretches.last().map_or(needed, |stretch| stretch.last());
     let path = manifest::history_path(&book.folder, after, last);
-    Some((StoreCall::Create(path, manifest::seal(&stretches)), Writing::History(last)))
+    let bytes = manifest::seal(&stretches);
+    Some((StoreCall::Create(path.clone(), bytes.clone()), Writing::History(last, path, bytes)))
 }

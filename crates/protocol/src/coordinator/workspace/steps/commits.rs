@@ -15,7 +15,7 @@ use crate::step::Failure;
 
 impl Workspace {
     pub fn awaits_log(&self) -> bool {
-        self.order.undurable() > 0 || self.witnesses.awaits_log()
+        self.order.undurable() > 0
     }
 
     /// Notes that an attempt is staged everywhere, or has failed.
@@ -95,7 +95,6 @@ impl Workspace {
         self.keys.commit(cx.state(self.id), step.key, number);
         self.order.suspects.acquit(step.key);
         self.order.note_recorded(cx.out.position(), ticket);
-        self.witnesses.note_recorded(cx.out.position(), cx.state(self.id).tally);
         self.meter.latency.record(cx.now - step.arrived);
         let reply = Reply::Committed(number, fetches);
         if cx.state(self.id).is_unpublished(number) {

@@ -117,7 +117,6 @@ impl Workspace {
                 return Err(Error::Invalid(format!("there is no variable '{name}'")));
             };
             cx.edit(self.id, Edit::DropVariable(variable));
-            self.witnesses.note_recorded(cx.out.position(), cx.state(self.id).tally);
             cx.edit(self.id, Edit::Session(session, SessionEdit::Did(caller.call)));
             self.plans.check_variables(cx.book(self.id));
             self.publisher.note_change();

@@ -100,8 +100,8 @@ impl Workspace {
         if book.has_ended(&open.run) {
             return Err(run_ended(&open.run));
         }
-        let runs = book.runs.get(&open.run).map_or(book.generation(), |run| run.acknowledged);
-        let acknowledged = open.generation.unwrap_or(runs).min(book.generation());
+        let runs = book.runs.get(&open.run).map_or(book.last_loss(), |run| run.acknowledged);
+        let acknowledged = open.generation.unwrap_or(runs).min(book.last_loss());
         let silenced = self.sessions.get(&open.session).map(|session| session.connection);
         if let Some(connection) = silenced {
             self.close(cx, open.session, connection);
@@ -218,7 +218,7 @@ impl Workspace {
             return cx.out.refuse(caller, error);
         }
         let session = self.sessions.get_mut(&id).expect("the session is open");
-        let generation = generation.min(cx.book(self.id).generation());
+        let generation = generation.min(cx.book(self.id).last_loss());
         if cx.book(self.id).is_stale(session.acknowledged) {
             // An earlier step whose `StepsLost` went astray must not run when it is sent again.
             cx.edit(self.id, Edit::Session(id, SessionEdit::Passed(caller.call)));

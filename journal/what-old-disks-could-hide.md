@@ -1,0 +1,43 @@
+# What else old disks could hide
+
+[Witnesses](when-the-log-is-gone-or-old.md) guarded steps and dropped variables. Seed 10000015144 showed a restore that was
+heard of and then forgotten. The first guess was that rollbacks did not raise the tally. That was true, but not that seed's
+cause: a workspace that had just been recovered was open to sessions before the store had its manifest, so the next recovery
+leapt to the same generation, below the restore's. Both are mended, and every kind of record was then put to the same question.
+
+`Edit::is_tallied` holds the answers, in a match with no default, so a new kind of edit must give one. The context notes each
+raised tally itself. It used to be left to whoever made the edit.
+
+| What a client hears of | Before | Now |
+|---|---|---|
+| A step, a dropped variable | Tallied | The same |
+| A loss, restores among them | The restorer waited for the store, but other sessions were told at once | Tallied |
+| A loss that leaps a thousand generations | Sessions already open heard at once, as did new ones after a recovery | Only the store will do, since the next recovery must leap past it |
+| A rollback that lost nothing | New sessions took its generation, which an old disk could give to a loss | Sessions know only the generations of losses, so reading still needs no write to the store |
+| A new variable, an ended run | A manifest followed within a second | Tallied |
+| A checkpoint, a reshard, a list of users | The caller waited for the store, but others could see it sooner | Tallied |
+| A new workspace, a confirmed drop | Waited for the store | The same |
+| A new run, an acknowledgement | Can be forgotten. A run has no step until the store knows of it, and is told of a loss again | The same |
+| "Not applied" | An old disk has only fewer commits | The same |
+| A move, a drain, a quota, a priority | Can be forgotten, and change no value | The same: a known gap. Showing the disk up would cost a rollback and bring none of them back |
+
+The price is that a wholly saved workspace answers nothing between such a change and its manifest. While the store is failing,
+new connections to it are refused with the store's error, so that the client can say why.
+
+**Witnesses forgot too soon.** Found by reading. An agent let a tally go when its workspace was dropped, and all of them when it
+joined another cluster. An old disk could bring either back, and the agent would then vouch for it. It now keeps each until the
+workspace has its tombstone.
+
+**Names in the store were used twice.** An old disk that lacks only what no client heard of rightly goes on, but the store may
+have heard.
+
+- Seed 10000001992, once the changes above had shifted its timing: a file of history was written for a step that was then
+  forgotten, and passed for that of the next step with its number. A file that is already there is now read back, and one that
+  differs shows the log to be old. Naming files by their contents would have avoided that rollback, but changed the store's format.
+- By reading, and then a test: a manifest still on its way could outrank a later save's. Serial numbers now leap by a million
+  when doubt ends.
+- Seed 30000003681: an old disk held a recovery that the store had never taken, with a serial number that its failed tries had
+  raised above the next cluster's. It went on, and swept that cluster's manifest away. Such a disk is no longer believed.
+
+**The simulator** met the first seed once in 40,000. `--amnesia` keeps the store full across several faults, restores without saving
+first, and rewinds or wipes the masters again and again. The old code fails 213 of its first 5,000 seeds.
