@@ -39,5 +39,10 @@ have heard.
 - Seed 30000003681: an old disk held a recovery that the store had never taken, with a serial number that its failed tries had
   raised above the next cluster's. It went on, and swept that cluster's manifest away. Such a disk is no longer believed.
 
+**An empty namesake.** A first manifest may be on its way when the log is lost, and land after the next cluster has made the
+workspace again. The next leader took it for proof of an old log, and rolled everything back. With the tally as it now is, a folder
+with only its first manifest holds nothing that a client relies on, and that manifest keeps its name however often it is tried. So
+the survey knows such a folder by its listing alone: it is buried if its name is taken, and otherwise taken in by itself.
+
 **The simulator** met the first seed once in 40,000. `--amnesia` keeps the store full across several faults, restores without saving
 first, and rewinds or wipes the masters again and again. The old code fails 213 of its first 5,000 seeds.

@@ -11,7 +11,7 @@ use super::context::Context;
 use super::io::{Effect, StoreCall, StoreCallId, StoreOutput};
 use super::workspace::Workspace;
 use crate::ledger::change::{Change, Edit, RollBack};
-use crate::ledger::manifest::{self, MANIFESTS, Manifest, Serial, TOMBSTONE};
+use crate::ledger::manifest::{self, MANIFESTS, Manifest, Serial, TOMBSTONE, are_namesakes};
 use crate::ledger::packed::Packed;
 use crate::ledger::workspace::WorkspaceState;
 use crate::{Generation, Ledger, StepKey, Tally, WorkspaceId};
@@ -112,10 +112,19 @@ impl Coordinator {
         if ledger.recovered && is_behind(ledger, &folders, &buried) {
             return self.cx.distrust_log("the store");
         }
-        for state in ledger.workspaces.values() {
-            folders.remove(&state.book.folder);
-        }
         folders.retain(|folder, _| !ledger.dropped.contains_key(folder));
+        let known: BTreeSet<_> = ledger.workspaces.values().map(|state| state.book.folder.clone()).collect();
+        folders.retain(|folder, _| !known.contains(folder));
+        // Rule: a first manifest that was on its way when the log was lost may reach the store after the next cluster
+        // has looked there, and has given the name to another folder.
+        for folder in folders.keys().cloned().collect::<Vec<_>>() {
+            let is_taken = || known.iter().chain(folders.keys()).any(|it| are_namesakes(&folder, it));
+            if folders[&folder] == Serial::FIRST && is_taken() {
+                tracing::info!(folder, "dropping an empty namesake of a workspace");
+                folders.remove(&folder);
+                self.cx.record(Change::DropStray(folder));
+            }
+        }
         self.recovery.folders = folders.into_iter().collect();
         self.recover_next();
     }
@@ -237,11 +246,13 @@ fn newest_manifests(paths: &[String]) -> (BTreeMap<String, Serial>, BTreeSet<&st
 }
 
 /// Everything in the store was in the log first. So anything there that the ledger lacks shows that the
-/// masters have all come back on old disks.
+/// masters have all come back on old disks. A workspace that was never used is the exception: it may be an earlier
+/// cluster's, and is taken in or dropped without disturbing the rest.
 fn is_behind(ledger: &Ledger, newest: &BTreeMap<String, Serial>, buried: &BTreeSet<&str>) -> bool {
     let known: BTreeMap<_, _> = ledger.workspaces.values().map(|it| (it.book.folder.as_str(), it)).collect();
     let is_news = |(folder, serial): (&String, &Serial)| match known.get(folder.as_str()) {
         Some(state) => *serial > state.book.serial || may_be_a_later_clusters(state, *serial),
+        None if *serial == Serial::FIRST => false,
         None => !ledger.dropped.contains_key(folder) && !ledger.damaged.contains_key(folder),
     };
     newest.iter().any(is_news) || buried.iter().any(|folder| known.contains_key(folder))

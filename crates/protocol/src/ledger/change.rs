@@ -56,6 +56,8 @@ pub(crate) enum Change {
     Erased(String),
     Allow(Subject, Allowance),
     In(WorkspaceId, Edit),
+    /// Drops a folder that was never taken in, and never used.
+    DropStray(String),
 }
 
 /// One decision about a workspace.

@@ -53,6 +53,10 @@ impl fmt::Display for Serial {
 }
 
 impl Serial {
+    /// That of a workspace's first manifest, however often it is tried. No session opens before it, and none is told of
+    /// any change until there is another, so a folder with no other holds nothing that anyone relies on.
+    pub const FIRST: Self = Self { generation: Generation(0), count: 1 };
+
     /// The serial number that names the file or folder directly under `folder` on the way to `path`.
     pub fn under(folder: &str, path: &str) -> Option<Self> {
         let (generation, count) = path.strip_prefix(folder)?.split('/').next()?.split_once('-')?;
@@ -69,6 +73,10 @@ pub(crate) fn folder_stem(name: &str) -> String {
 
 pub(crate) fn new_folder(name: &str, cluster: ClusterId, id: WorkspaceId) -> String {
     format!("{}{:016x}-{id}", folder_stem(name), cluster.0)
+}
+
+pub(crate) fn are_namesakes(folder: &str, other: &str) -> bool {
+    folder != other && folder.rsplitn(3, '-').last() == other.rsplitn(3, '-').last()
 }
 
 pub(crate) fn manifests_of(folder: &str) -> String {

@@ -113,8 +113,8 @@ pub struct ShardCopies<'a> {
 }
 
 impl Ledger {
-    /// Rule: of two with one name, it is the one that has been used. The other's first manifest was on its way when
-    /// the log was lost, and reached the store after the next cluster had looked there.
+    /// Rule: of two with one name, it is the one that has been used. The survey drops a stray namesake, so there are
+    /// two only if the log was lost once more before that one had its tombstone, and it got a second manifest.
     pub(crate) fn workspace_named(&self, name: &str) -> Option<WorkspaceId> {
         let namesakes = self.workspaces.iter().filter(|(_, state)| state.book.name == name);
         let used = namesakes.max_by_key(|(_, WorkspaceState { book, .. })| {
@@ -196,6 +196,7 @@ impl Ledger {
             Change::DropWorkspace(id) => {
                 self.dropped.extend(self.workspaces.remove(id).map(|state| (state.book.folder, false)));
             }
+            Change::DropStray(folder) => drop(self.dropped.insert(folder.clone(), false)),
             Change::Buried(folder) => drop(self.dropped.insert(folder.clone(), true)),
             Change::Erased(folder) => drop(self.dropped.remove(folder)),
             Change::Allow(subject, allowance) if *allowance == Allowance::default() => {

@@ -1,5 +1,7 @@
 //! Saves, the store, and recovery from it.
 
+use std::collections::BTreeMap;
+
 use stepwise_planner::Placer;
 use stepwise_tensor::Tensor;
 
@@ -243,4 +245,69 @@ fn resharding_puts_no_shard_on_a_compute_task_while_the_parameter_tasks_are_away
     assert!(matches!(world.call(&mut client, reshard.clone()), Err(Error::Unavailable(_))));
     (0..2).for_each(|machine| world.join(machine));
     assert_eq!(world.call(&mut client, reshard), Ok(Reply::Done));
+}
+
+/// The masters lose their log as "w" is first made. Gives its manifest, which has yet to reach the store.
+fn lose_log_and_first_manifest(world: &mut World) -> BTreeMap<String, Vec<u8>> {
+    let mut client = world.stranger("run", None);
+    // The manifest is the first still, though it has to be tried several times.
+    world.store_is_full = true;
+    world.open(&mut client).unwrap_err();
+    world.store_is_full = false;
+    world.pass(seconds(2));
+    let late = std::mem::take(&mut world.store);
+    world.ledger = Ledger::default();
+    world.elect();
+    late
+}
+
+#[test]
+fn an_empty_namesake_costs_no_rollback_and_is_cleared_away() {
+    for is_log_lost_again in [false, true] {
+        let mut world = World::new();
+        let late = lose_log_and_first_manifest(&mut world);
+        let stray = late.keys().next().unwrap().rsplit_once('/').unwrap().0.to_owned();
+        let mut client = world.client("run");
+        world.run(&mut client, "a").unwrap();
+        save(&mut world, &mut client);
+        world.run(&mut client, "b").unwrap();
+        world.store.extend(late);
+        if is_log_lost_again {
+            world.ledger = Ledger::default();
+        }
+        world.elect();
+        world.reconnect(&mut client);
+        assert_eq!(world.history(&mut client), ["a", "b"][..if is_log_lost_again { 1 } else { 2 }]);
+        assert_eq!(world.ledger.workspaces.len(), 1);
+        assert_eq!(paths(&world, &stray), [format!("{stray}/dropped")]);
+    }
+}
+
+#[test]
+fn a_late_workspace_with_no_namesake_is_taken_in_and_disturbs_no_other() {
+    let mut world = World::new();
+    let late = lose_log_and_first_manifest(&mut world);
+    let mut client = world.stranger("run", None);
+    client.open.workspace = "another".into();
+    world.reconnect(&mut client);
+    world.run(&mut client, "a").unwrap();
+    world.store.extend(late);
+    world.elect();
+    world.reconnect(&mut client);
+    assert_eq!(world.run(&mut client, "b"), Ok(2));
+    assert_eq!(world.ledger.workspaces.len(), 2);
+}
+
+#[test]
+fn of_two_empty_namesakes_one_stays() {
+    let mut world = World::new();
+    let late = lose_log_and_first_manifest(&mut world);
+    let mut client = world.stranger("run", None);
+    world.open(&mut client).unwrap();
+    world.store.extend(late);
+    world.ledger = Ledger::default();
+    world.elect();
+    world.reconnect(&mut client);
+    meet_loss(&mut world, &mut client);
+    assert_eq!(world.ledger.workspaces.len(), 1);
 }

@@ -182,7 +182,10 @@ impl Workspace {
                 true => cx.edit(self.id, Edit::Archived(last)),
                 false => cx.distrust_log("the store's history"),
             },
-            (Writing::Manifest { serial, reserved, tally, parts }, Ok(StoreOutput::Created(true))) => {
+            // A first manifest that is already there is an earlier try's, of a workspace as empty as it still is.
+            (Writing::Manifest { serial, reserved, tally, parts }, Ok(StoreOutput::Created(is_new)))
+                if is_new || serial == Serial::FIRST =>
+            {
                 cx.edit(self.id, Edit::Published { serial, reserved, tally });
                 for waiter in publisher.waiters.extract_if(.., |waiter| waiter.after < serial) {
                     cx.out.reply_after_log(waiter.caller, Ok(waiter.reply));
@@ -211,7 +214,10 @@ impl Workspace {
 
     fn begin_manifest(&mut self, cx: &mut Context) -> (StoreCall, Writing) {
         cx.edit(self.id, Edit::Serial);
-        let book = cx.book(self.id).clone();
+        let mut book = cx.book(self.id).clone();
+        if cx.state(self.id).published.is_none() && book.generation() == Serial::FIRST.generation {
+            book.serial = Serial::FIRST;
+        }
         let (serial, reserved) = (book.serial, StepId(book.committed.0 + RESERVED_STEPS));
         let saving = self.saves.front().and_then(|save| save.writing).map(|(serial, _)| serial);
         let parts = match std::mem::take(&mut self.publisher.littered) {
