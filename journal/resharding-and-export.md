@@ -45,8 +45,8 @@ spoils parts for good, and no other fault calls for a load, so any reliance on t
 a step refused for its number of shards fails alone and later ones would pass it.
 
 `scripts/remove-rules` shows that those seeds have teeth. Of 2,000, 200 fail if a failed load is ignored, and 785 if a
-write during the reshard is. Only one fails if a new leader makes tasks drop their successors, so that rule is thinly
-covered.
+write during the reshard is. Only one fails if a new leader makes tasks drop their successors, so that rule has
+[seeds of its own](simulation.md#teeth).
 
 ## Export
 

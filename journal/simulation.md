@@ -55,7 +55,8 @@ leader. A call may now take over 30 s only if it ends within 25 s of both the ru
 commit ahead of it. With the client's patience made 6 s longer, the old rule and the new both fail 42 of 3,000 seeds.
 
 In seed 20000000445 a client acknowledged a loss, crashed and opened a new session, all in one instant. The judge compared
-times, and so missed the acknowledgement. It now goes by the order of the calls.
+times, and so missed the acknowledgement. It now goes by the order of the calls. With leaders made to start a new session
+at the newest generation, one too late, or at the first, the old rule and the new fail the very same seeds: 127, 76 and 96 of 6,000.
 
 ## Teeth
 
@@ -94,7 +95,9 @@ Lesser rules. Those marked * were measured before those three additions.
 | A failed step takes its streak with it * | 74 of 2,000 | 24 | order |
 
 On `fce8457`, 4,000 seeds noticed 22 of the 23 removals, and so the script fails. They missed that new shards must outlive
-the leader that had them loaded. Of 40,000 seeds, 10 fail without that rule, and 1 with it.
+the leader that had them loaded. Of 40,000 seeds, 10 failed without that rule. It takes a leader's death in the moment
+between one record and its commands, and then a part that cannot be read again. So in the seeds of `--handovers` every fault
+waits for that record, and does both. Without the rule 1,451 of the first 4,000 fail, and with it none.
 
 ## The long run
 

@@ -8,10 +8,13 @@ use stepwise_graph::TaskKind;
 use stepwise_planner::TaskSpec;
 use stepwise_protocol::coordinator::Settings;
 
-use crate::faults::{AMNESIA, FAULTS, Fault, Harm, LATER_FAULTS, SPOILT, STRAND, SURVIVABLE};
+use crate::faults::{
+    AMNESIA, CRASH_AND_SPOIL, FAULTS, Fault, Harm, LATER_FAULTS, SPOILT, STRAND, SURVIVABLE,
+};
 use crate::programs::Workspace;
 use crate::random::Random;
 use crate::workloads::{Habits, RESHARD, RESHARD_AND_RESTORE, RESTORE, SHUFFLE, Script, WORKLOADS};
+use crate::world::Cue;
 
 /// From here on, seeds have second copies, moves and drains.
 pub const FIRST_SEED_WITH_COPIES: u64 = 1_000_000_000;
@@ -23,6 +26,8 @@ pub const FIRST_SEED_WITH_SLEEPERS: u64 = 3_000_000_000;
 pub const FIRST_SEED_WITH_SLOW_STEPS: u64 = 4_000_000_000;
 /// From here on, variables are resharded.
 pub const FIRST_SEED_WITH_RESHARDS: u64 = 10_000_000_000;
+/// From here on, the leader dies just as new shards take the old ones' place, and the store cannot give them again.
+pub const FIRST_SEED_WITH_HANDOVERS: u64 = 15_000_000_000;
 /// From here on, ids crowd into a few rows, and the leader cuts and moves shards for that.
 pub const FIRST_SEED_WITH_HEAT: u64 = 20_000_000_000;
 /// From here on, the masters lose their log or its end again and again, while the store fails and clients restore.
@@ -52,6 +57,8 @@ pub struct Scenario {
     pub settings: Settings,
     pub pace: Pace,
     pub faults: Vec<Fault>,
+    /// What every fault waits for, unless each is to draw its own.
+    pub cue: Option<Cue>,
     /// How long faults go on for.
     pub storm: Duration,
     /// The longest wait between two faults.
@@ -88,6 +95,9 @@ impl Scenario {
         }
         if seed >= FIRST_SEED_WITH_HEAT {
             return Self::draw_with_heat(random);
+        }
+        if seed >= FIRST_SEED_WITH_HANDOVERS {
+            return Self::draw_with_handovers(random);
         }
         if seed >= FIRST_SEED_WITH_RESHARDS {
             return Self::draw_with_reshards(random);
@@ -181,6 +191,14 @@ impl Scenario {
         scenario
     }
 
+    fn draw_with_handovers(random: &mut Random) -> Self {
+        let is_spoilt = |it: &Self| it.faults.iter().any(|fault| fault.name == SPOILT.name);
+        let scenario = std::iter::repeat_with(|| Self::draw_with_reshards(random))
+            .find(is_spoilt)
+            .expect("there is no end");
+        Self { faults: vec![CRASH_AND_SPOIL], cue: Some(Cue::Handover), ..scenario }
+    }
+
     /// Left to chance, all that this needs comes together in one seed of thousands.
     fn draw_sleepers(random: &mut Random) -> Self {
         let suits = |it: &Self| {
@@ -246,6 +264,7 @@ impl Scenario {
             }),
             pace: Pace::draw(random),
             faults: FAULTS.iter().copied().filter(|_| random.chance(share)).collect(),
+            cue: None,
             storm,
             longest_gap_ms: storm.as_millis() as u64 / random.one_of([1, 2, 8]),
             longest_fault_ms: random.one_of([1_000, 8_000, 64_000]),

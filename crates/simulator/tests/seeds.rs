@@ -3,8 +3,9 @@
 use std::iter::once;
 
 use stepwise_simulator::{
-    FIRST_SEED_WITH_AMNESIA, FIRST_SEED_WITH_COPIES, FIRST_SEED_WITH_HEAT, FIRST_SEED_WITH_OLD_DISKS,
-    FIRST_SEED_WITH_RESHARDS, FIRST_SEED_WITH_SLEEPERS, FIRST_SEED_WITH_SLOW_STEPS, Summary, replay, sweep,
+    FIRST_SEED_WITH_AMNESIA, FIRST_SEED_WITH_COPIES, FIRST_SEED_WITH_HANDOVERS, FIRST_SEED_WITH_HEAT,
+    FIRST_SEED_WITH_OLD_DISKS, FIRST_SEED_WITH_RESHARDS, FIRST_SEED_WITH_SLEEPERS,
+    FIRST_SEED_WITH_SLOW_STEPS, Summary, replay, sweep,
 };
 
 /// Runs the seeds, and fails if any of them breaks a promise.
@@ -86,6 +87,12 @@ fn the_promises_hold_when_steps_overtake_each_other() {
 fn the_promises_hold_when_variables_are_resharded() {
     let summary = kept_promises((FIRST_SEED_WITH_RESHARDS..).take(150));
     assert!(summary.steps > 2_000 && summary.faults > 300 && summary.reshards > 500, "{summary:?}");
+}
+
+#[test]
+fn new_shards_outlive_the_leader_that_had_them_loaded() {
+    let summary = kept_promises((FIRST_SEED_WITH_HANDOVERS..).take(50));
+    assert!(summary.faults > 100 && summary.reshards > 100 && summary.rollbacks == 0, "{summary:?}");
 }
 
 #[test]

@@ -9,8 +9,8 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use serde_json::json;
 use stepwise_simulator::{
-    FIRST_SEED_WITH_AMNESIA, FIRST_SEED_WITH_COPIES, FIRST_SEED_WITH_HEAT, FIRST_SEED_WITH_RESHARDS,
-    FIRST_SEED_WITH_SLOW_STEPS, Summary, replay, sweep,
+    FIRST_SEED_WITH_AMNESIA, FIRST_SEED_WITH_COPIES, FIRST_SEED_WITH_HANDOVERS, FIRST_SEED_WITH_HEAT,
+    FIRST_SEED_WITH_RESHARDS, FIRST_SEED_WITH_SLOW_STEPS, Summary, replay, sweep,
 };
 
 /// How many of the seeds that break each promise are described.
@@ -40,6 +40,9 @@ pub struct Simulate {
     /// Only seeds in which the masters lose their log or its end again and again, while the store fails
     #[arg(long, conflicts_with_all = ["copies", "slow_steps", "reshards", "hot"])]
     amnesia: bool,
+    /// Only seeds in which the leader dies just as a reshard takes effect, and the store loses what it wrote
+    #[arg(long, conflicts_with_all = ["copies", "slow_steps", "reshards", "hot", "amnesia"])]
+    handovers: bool,
     /// Run only this seed, and print everything that happens in it
     #[arg(long, value_name = "SEED", conflicts_with_all = ["seeds", "first_seed"])]
     trace: Option<u64>,
@@ -79,25 +82,31 @@ impl Simulate {
         Ok(())
     }
 
+    /// The first seed of each kind that is asked for. They take turns.
+    fn families(&self) -> Vec<u64> {
+        let choices = [
+            (self.copies == Some(1), 0),
+            (self.copies == Some(2), FIRST_SEED_WITH_COPIES),
+            (self.slow_steps, FIRST_SEED_WITH_SLOW_STEPS),
+            (self.reshards, FIRST_SEED_WITH_RESHARDS),
+            (self.handovers, FIRST_SEED_WITH_HANDOVERS),
+            (self.hot, FIRST_SEED_WITH_HEAT),
+            (self.amnesia, FIRST_SEED_WITH_AMNESIA),
+        ];
+        match choices.into_iter().find(|&(is_chosen, _)| is_chosen) {
+            Some((_, only)) => vec![only],
+            None => vec![0, FIRST_SEED_WITH_COPIES, FIRST_SEED_WITH_SLOW_STEPS],
+        }
+    }
+
     fn sweep(&self) -> Summary {
         let threads =
             self.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from);
         let is_watched = std::io::stderr().is_terminal();
+        let families = self.families();
         let seed = |count: u64| {
-            let only = self.copies.map(|copies| copies as usize - 1).or(self.slow_steps.then_some(2));
-            let only = only.or(self.reshards.then_some(3)).or(self.hot.then_some(4));
-            let only = only.or(self.amnesia.then_some(5));
-            let (nth, family) = only.map_or((count / 3, count as usize % 3), |family| (count, family));
-            self.first_seed.saturating_add(nth).saturating_add(
-                [
-                    0,
-                    FIRST_SEED_WITH_COPIES,
-                    FIRST_SEED_WITH_SLOW_STEPS,
-                    FIRST_SEED_WITH_RESHARDS,
-                    FIRST_SEED_WITH_HEAT,
-                    FIRST_SEED_WITH_AMNESIA,
-                ][family],
-            )
+            let (nth, family) = (count / families.len() as u64, families[count as usize % families.len()]);
+            self.first_seed.saturating_add(nth).saturating_add(family)
         };
         sweep((0..self.seeds).map(seed), threads, |so_far| {
             if is_watched && so_far.seeds.is_multiple_of(100) {

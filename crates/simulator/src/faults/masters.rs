@@ -9,6 +9,17 @@ pub const CRASH: Fault = Fault {
     strike: |world, random| Blow::crash(vec![world.env.log.leader()?], world, random),
 };
 
+/// The next leader can load nothing, and must make do with what tasks hold.
+pub const CRASH_AND_SPOIL: Fault = Fault {
+    name: "crash the leader, and spoil every part",
+    harm: Harm::Time,
+    strike: |world, random| {
+        let leader = world.env.log.leader()?;
+        world.env.store.spoil_parts(|| true);
+        Blow::crash(vec![leader], world, random)
+    },
+};
+
 pub const FREEZE: Fault = Fault {
     name: "freeze the leader",
     harm: Harm::Time,

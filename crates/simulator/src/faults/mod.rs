@@ -9,6 +9,7 @@ mod tasks;
 
 use std::time::Duration;
 
+pub use self::masters::CRASH_AND_SPOIL;
 pub use self::network::STRAND;
 pub use self::store::SPOILT;
 pub use self::tasks::POISON;
@@ -190,6 +191,7 @@ pub struct Nemesis {
     pub struck: Vec<Fault>,
     pub first_struck: Option<Duration>,
     faults: Vec<Fault>,
+    cue: Option<Cue>,
     copies: Copies,
     /// When the last fault that may have harmed a machine will be over.
     harmed_until: Duration,
@@ -203,12 +205,13 @@ pub struct Nemesis {
 
 impl Nemesis {
     pub fn new(scenario: &Scenario, random: Random) -> Self {
-        let &Scenario { copies, storm, longest_gap_ms, longest_fault_ms, .. } = scenario;
+        let &Scenario { cue, copies, storm, longest_gap_ms, longest_fault_ms, .. } = scenario;
         let (faults, struck, repairs) = (scenario.faults.clone(), Vec::new(), Vec::new());
         Self {
             struck,
             first_struck: None,
             faults,
+            cue,
             copies,
             harmed_until: Duration::ZERO,
             storm,
@@ -230,7 +233,9 @@ impl Nemesis {
                 self.wait(world, gap, None)?;
             }
             let is_for_copies = self.copies != Copies::Single && self.random.chance(0.5);
-            let cue = if is_for_copies {
+            let cue = if let Some(cue) = self.cue {
+                cue
+            } else if is_for_copies {
                 self.random.one_of([Cue::Copy, Cue::Seal])
             } else {
                 self.random.one_of(CUES)

@@ -55,6 +55,8 @@ pub enum Cue {
     Copy,
     /// The last does.
     Seal,
+    /// The log gives a workspace another number of shards, and no one has heard yet.
+    Handover,
 }
 
 #[expect(clippy::large_enum_variant, reason = "most events are signals, and each stays in its slot")]

@@ -157,9 +157,12 @@ impl Env {
         self.with_quorum(reign, move |env, leader| {
             let record = env.log.proposed.pop_front().expect("there is one for each proposal");
             env.trace_at(leader.node, format_args!("commits {record:?}"));
-            let cuts_before = env.log.ledger.cuts();
+            let (cuts_before, shards_before) = (env.log.ledger.cuts(), env.log.ledger.copies().count());
             let applied = env.log.ledger.apply(&over_the_wire(&record));
             env.log.cuts += u64::from(env.log.ledger.cuts() > cuts_before);
+            if shards_before > 0 && env.log.ledger.copies().count() != shards_before {
+                env.cue(Cue::Handover);
+            }
             env.take_image();
             env.tell(leader, Signal::Input(reign, Input::Applied(applied)));
         });
