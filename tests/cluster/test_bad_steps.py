@@ -112,6 +112,11 @@ def a_variable_too_large_to_fit(g, table):
     return g.variable("vast", (10**12, 32), shards=3)[np.array([0])], {}  # at fault
 
 
+@case(sw.GraphError, "hollow")
+def a_variable_with_no_bytes_and_endless_rows(g, table):
+    return g.variable("hollow", (10**17, 0), shards=2)[np.array([0])], {}  # at fault
+
+
 @pytest.fixture(scope="module")
 def cluster():
     with sw.local(3, 4, machines=3) as cluster:

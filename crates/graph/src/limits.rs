@@ -4,6 +4,9 @@
 pub const MAX_REPLICAS: u32 = 1 << 16;
 /// The most shards of one variable.
 pub const MAX_SHARDS: u32 = 1 << 16;
+/// The most rows of a variable whose rows have no elements. Memory does not bound those, and yet each is loaded, saved
+/// and marked like any other.
+pub const MAX_EMPTY_ROWS: usize = 1 << 24;
 /// The most nodes in a step.
 pub const MAX_NODES: usize = 1 << 21;
 /// The most operations and edges in a step, counting each once for every replica or shard that it touches.

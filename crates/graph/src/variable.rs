@@ -1,7 +1,7 @@
 use serde::{Deserialize, Serialize};
 use stepwise_tensor::{DType, Tensor};
 
-use crate::limits::{MAX_NAME_BYTES, MAX_SHARDS};
+use crate::limits::{MAX_EMPTY_ROWS, MAX_NAME_BYTES, MAX_SHARDS};
 use crate::{Constraint, Cuts, GraphError, Initializer, Origin, Sharding, TensorType};
 
 stepwise_tensor::id! {
@@ -90,6 +90,9 @@ impl Variable {
         }
         Tensor::bytes_for(self.dtype, &self.shape).map_err(|error| self.blame(error))?;
         let rows = self.shape.first().copied().unwrap_or(1);
+        if rows > MAX_EMPTY_ROWS && self.row_shape().contains(&0) {
+            return Err(self.blame(format!("it can have at most {MAX_EMPTY_ROWS} rows if they are empty")));
+        }
         let most = rows.clamp(1, MAX_SHARDS as usize);
         if !(1..=most).contains(&(self.shards as usize)) {
             return Err(self.blame(format!(

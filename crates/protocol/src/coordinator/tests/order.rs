@@ -1,11 +1,11 @@
 //! Order, commit and keys.
 
-use stepwise_graph::NodeId;
+use stepwise_graph::{Graph, NodeId, Op, Step, TensorType};
 use stepwise_planner::Placer;
-use stepwise_tensor::Tensor;
+use stepwise_tensor::{DType, Tensor};
 
 use super::world::{COMPUTE, World, adding, number, seconds, step};
-use crate::client::{CompiledId, Error, Reply, Request};
+use crate::client::{CompiledId, Error, Reply, Request, Submit};
 use crate::control::Report;
 use crate::step::{Failure, Launch};
 use crate::{Rows, StepId};
@@ -204,4 +204,23 @@ fn a_workspace_is_open_only_to_its_owner_and_those_named() {
     assert!(matches!(world.call(&mut bob, Request::DropWorkspace), Err(Error::Denied(_))));
     world.call(&mut ada, Request::Share(Vec::new())).unwrap();
     assert!(matches!(world.run(&mut bob, "b"), Err(Error::Denied(_))));
+}
+
+#[test]
+fn feeds_that_would_leave_no_room_for_their_launch_are_refused() {
+    // Its pages are never touched, and so take no memory.
+    let feed = Tensor::private(DType::Bool, &[(1 << 30) - 64]).unwrap();
+    let mut graph = Graph::default();
+    let input = Op::Input { name: "x".into(), ty: TensorType::of(&feed) };
+    let x = graph.add(input, &[], Default::default()).unwrap().into();
+    let echo = Step::prune(&graph, &[], &[x], &[]).unwrap();
+
+    let mut world = World::new();
+    let (mut client, compiled) = (world.client("run"), CompiledId(1));
+    world.call(&mut client, Request::Compile(compiled, Box::new(echo), Placer::Cost)).unwrap();
+    world.take_launches();
+    let submit = Submit { compiled, key: "k".into(), feeds: vec![feed], streak: 0, resent: false };
+    let call = world.send(&mut client, Request::Submit(submit));
+    assert!(world.take_launches().is_empty());
+    assert!(matches!(world.reply(&client, call), Some(Err(Error::Invalid(_)))));
 }

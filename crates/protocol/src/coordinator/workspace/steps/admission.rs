@@ -13,6 +13,9 @@ use crate::ledger::history::Request;
 use crate::ledger::workspace::weight;
 
 const KEY_BYTES: usize = 1024;
+/// Feeds share one message with their launch, so this is less than a message holds. One that could not be sent would
+/// cost the root machine its connection, again at every attempt.
+const FEED_BYTES: usize = 1000 << 20;
 
 impl Workspace {
     pub(super) fn submit(&mut self, cx: &mut Context, session: SessionId, caller: Caller, submit: Submit) {
@@ -112,6 +115,9 @@ impl Workspace {
         };
         if key.len() > KEY_BYTES {
             return Err(Error::Invalid(format!("a key may have at most {KEY_BYTES} bytes")));
+        }
+        if weight(&feeds) > FEED_BYTES {
+            return Err(Error::Invalid(format!("a step may be fed at most {} MiB", FEED_BYTES >> 20)));
         }
         compiled.step.check_feeds(&feeds).map_err(Error::StepFailed)?;
         let run = cx.book(self.id).run_id(&session.run);
