@@ -7,7 +7,7 @@ use stepwise_planner::{Action, Cluster, Costs, MachineId, Placer};
 use stepwise_tensor::{DType, Tensor};
 
 use crate::models::Ranker;
-use crate::random_graph::{Dice, feeds, random_feeds, random_step};
+use crate::random_graph::{Dice, ROWS, feeds, random_feeds, random_step, random_step_with_copies_and_cuts};
 use crate::runner::Runner;
 use crate::sketch::Sketch;
 use crate::validate::instructions;
@@ -33,10 +33,14 @@ fn random_cluster(dice: &mut Dice) -> Cluster {
 }
 
 /// `STEPWISE_SEEDS` asks for a longer run.
+fn seeds(usual: u64) -> std::ops::Range<u64> {
+    0..std::env::var("STEPWISE_SEEDS").map_or(usual, |seeds| seeds.parse().unwrap())
+}
+
 #[test]
 fn random_graphs_equal_the_serial_run_under_every_placer() {
     let serial = Interpreter::new();
-    for seed in 0..std::env::var("STEPWISE_SEEDS").map_or(150, |seeds| seeds.parse().unwrap()) {
+    for seed in seeds(150) {
         let (step, mut dice) = (random_step(seed), Dice(!seed));
         for placer in [Placer::Cost, Placer::Greedy, Placer::RoundRobin, Placer::Random(seed)] {
             println!("seed {seed}, {placer:?}");
@@ -44,6 +48,26 @@ fn random_graphs_equal_the_serial_run_under_every_placer() {
                 plan_with(&step, &random_cluster(&mut dice), placer, &odd_costs(&mut dice)).unwrap();
             let feeds = [(); 3].map(|()| random_feeds(&step, &mut dice));
             Runner::new(&step, &plan, &homes, serial.clone()).run(&feeds);
+        }
+    }
+}
+
+/// The first round is watched, the second runs fused, and the last has other shapes than fusion guessed.
+#[test]
+fn so_do_their_copies_and_offcuts_once_they_are_fused() {
+    let serial = Interpreter::new();
+    for seed in seeds(60) {
+        let (step, mut dice) = (random_step_with_copies_and_cuts(seed), Dice(!seed));
+        for placer in [Placer::Cost, Placer::Random(seed)] {
+            println!("seed {seed}, {placer:?}");
+            let clusters = std::iter::repeat_with(|| random_cluster(&mut dice));
+            let cluster =
+                { clusters }.find(|it| it.tasks.last().unwrap().id.machine != MachineId(0)).unwrap();
+            let (plan, homes) = plan_with(&step, &cluster, placer, &odd_costs(&mut dice)).unwrap();
+            let (mut runner, batch) = (Runner::new(&step, &plan, &homes, serial.clone()), dice.below(30));
+            for batch in [batch, batch, batch + 1] {
+                runner.run(&[(); 3].map(|()| feeds(&step, batch, ROWS, &mut dice)));
+            }
         }
     }
 }

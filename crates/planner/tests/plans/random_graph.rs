@@ -1,5 +1,7 @@
 //! Seeded steps that mix replicas, sharded variables, sparse updates, gradients and control edges.
 
+use std::collections::BTreeSet;
+
 use stepwise_graph::ops::{BinaryOp, Cast, Concat, RandomIntegers, RandomUniform, ReduceOp, UnaryOp};
 use stepwise_graph::{Context, Gradient, Op, Pure, Step, TaskKind, UpdateKind, Value, VariableRef};
 use stepwise_tensor::{DType, Tensor};
@@ -8,7 +10,7 @@ use crate::models::adagrad;
 use crate::sketch::Sketch;
 
 /// Every table has this many rows, and every matrix this many columns.
-const ROWS: usize = 23;
+pub const ROWS: usize = 23;
 const WIDTH: usize = 3;
 
 /// A linear congruential generator.
@@ -53,7 +55,24 @@ struct Grower {
 }
 
 pub fn random_step(seed: u64) -> Step {
+    grown(Sketch::default(), Dice(seed))
+}
+
+/// As a cluster may come to hold it: with second copies, and with shards that have been cut, mostly alike.
+pub fn random_step_with_copies_and_cuts(seed: u64) -> Step {
     let (mut s, mut dice) = (Sketch::default(), Dice(seed));
+    s.is_copied = true;
+    let mut step = grown(s, Dice(seed));
+    let choices = [(); 2].map(|()| BTreeSet::from_iter((0..dice.below(6)).map(|_| dice.below(ROWS))));
+    for id in (0..step.graph.variables().len() as u32).map(VariableRef) {
+        let (sharding, rows) = (step.graph.variable(id).sharding(), &choices[dice.pick(&[0, 0, 0, 1])]);
+        let cuts = rows.iter().copied().filter(|&row| sharding.shards > 1 && sharding.allows(&[row]));
+        step.graph.set_cuts(id, cuts.collect());
+    }
+    step
+}
+
+fn grown(mut s: Sketch, mut dice: Dice) -> Step {
     let shardings = [1 + dice.below(9) as u32, 1 + dice.below(2) as u32];
     let tables = (0..4).map(|n| s.variable(&format!("t{n}"), &[ROWS, WIDTH], shardings[n / 3])).collect();
     let batch = dice.pick(&[None, None, Some(24), Some(7)]);

@@ -3,15 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stepwise_graph::serial::Interpreter;
-use stepwise_graph::{Op, Step};
-use stepwise_planner::{Homes, MachineId, Place, Plan};
+use stepwise_graph::{Op, Step, Variable, VariableRef};
+use stepwise_planner::{Homes, MachineId, Place, Plan, ShardRef};
 use stepwise_protocol::shard::Shard;
 use stepwise_protocol::step::{Launch, Watermark};
 use stepwise_protocol::{Epoch, PlanId, ShardId, StepId, StepKey, VariableId, Version, WorkspaceId};
 use stepwise_tensor::Tensor;
 use stepwise_worker::{Event, Executor, Shards};
 
-use crate::validate::programs;
+use crate::validate::{holders, programs};
 
 const WORKSPACE: WorkspaceId = WorkspaceId(0);
 const EPOCH: Epoch = Epoch(1);
@@ -30,8 +30,14 @@ pub struct Runner<'a> {
     pub received_bytes: BTreeMap<MachineId, usize>,
 }
 
-fn shard_id(variable: usize, index: usize) -> (WorkspaceId, ShardId) {
-    (WORKSPACE, ShardId { variable: VariableId(variable as u32), index: index as u32 })
+fn shard_id(ShardRef { variable, index }: ShardRef) -> (WorkspaceId, ShardId) {
+    (WORKSPACE, ShardId { variable: VariableId(variable.0), index })
+}
+
+fn shards(step: &Step) -> impl Iterator<Item = (&Variable, ShardRef)> {
+    step.graph.variables().iter().zip((0..).map(VariableRef)).flat_map(|(declared, variable)| {
+        (0..declared.sharding().shards).map(move |index| (declared, ShardRef { variable, index }))
+    })
 }
 
 impl<'a> Runner<'a> {
@@ -47,16 +53,13 @@ impl<'a> Runner<'a> {
             );
             executor.enter(WORKSPACE, EPOCH);
         }
-        for (position, (variable, homes)) in variables.iter().zip(homes).enumerate() {
-            for (index, &home) in homes.iter().enumerate() {
-                let rows = variable.sharding().range(index as u32);
-                let value = variable.init.rows(variable.dtype, &variable.shape, rows.clone()).unwrap();
-                let shard = Shard::new(
-                    rows.start,
-                    value.reshaped(shape_of(variable, &value)).unwrap(),
-                    Version::default(),
-                );
-                processes.entry(Place::Task(home)).or_default().1.insert(shard_id(position, index), shard);
+        for (variable, shard) in shards(step) {
+            let rows = variable.sharding().range(shard.index);
+            let value = variable.init.rows(variable.dtype, &variable.shape, rows.clone()).unwrap();
+            let value = value.reshaped(shape_of(variable, &value)).unwrap();
+            for holder in holders(plan, homes, shard) {
+                let copy = Shard::new(rows.start, value.clone(), Version::default());
+                processes.entry(holder).or_default().1.insert(shard_id(shard), copy);
             }
         }
         serial.declare(variables).unwrap();
@@ -65,22 +68,20 @@ impl<'a> Runner<'a> {
         Self { step, plan, homes, processes, versions, launched: 0, serial, sent_bytes, received_bytes }
     }
 
-    /// Runs steps, all in flight at once, and requires every fetch and variable to equal the serial run's.
+    /// Runs steps, all in flight at once, and requires every fetch and every copy of a shard to equal the serial run's.
     pub fn run(&mut self, feeds: &[Vec<Tensor>]) {
         let expected: Vec<_> = feeds.iter().map(|feeds| self.serial.run(self.step, feeds).unwrap()).collect();
         feeds.iter().for_each(|feeds| self.launch(feeds));
         assert_eq!(self.drain().unwrap(), expected);
         assert!(self.processes.values().all(|(executor, _)| executor.is_empty()));
-        for (position, (variable, homes)) in self.step.graph.variables().iter().zip(self.homes).enumerate() {
-            let shard = |(index, &home)| {
-                self.processes[&Place::Task(home)].1[&shard_id(position, index)].value().bytes()
-            };
-            let bytes: Vec<u8> = homes.iter().enumerate().flat_map(shard).copied().collect();
-            assert!(
-                bytes == self.serial.read(&variable.name).unwrap().bytes(),
-                "'{}' differs",
-                variable.name
-            );
+        for (variable, shard) in shards(self.step) {
+            let (whole, rows) =
+                (self.serial.read(&variable.name).unwrap(), variable.sharding().range(shard.index));
+            let expected = &whole.bytes()[rows.start * whole.row_bytes()..rows.end * whole.row_bytes()];
+            for holder in holders(self.plan, self.homes, shard) {
+                let held = self.processes[&holder].1[&shard_id(shard)].value();
+                assert!(held.bytes() == expected, "'{}' differs on {holder:?}", variable.name);
+            }
         }
     }
 
@@ -150,6 +151,6 @@ impl<'a> Runner<'a> {
     }
 }
 
-fn shape_of<'a>(variable: &stepwise_graph::Variable, rows: &'a Tensor) -> &'a [usize] {
+fn shape_of<'a>(variable: &Variable, rows: &'a Tensor) -> &'a [usize] {
     if variable.shape.is_empty() { &[] } else { rows.shape() }
 }

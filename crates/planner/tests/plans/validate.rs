@@ -30,7 +30,7 @@ pub fn validate(plan: &Plan, step: &Step, cluster: &Cluster, homes: &[Homes]) {
     sends_match_receives(plan, &programs);
     links_are_legal(plan, cluster);
     launches_reach_every_machine(plan);
-    shards_are_touched_at_home(plan, step, homes);
+    shards_are_touched_only_by_their_holders(plan, step, homes);
     nothing_waits_forever(&programs);
 }
 
@@ -97,22 +97,36 @@ fn launches_reach_every_machine(plan: &Plan) {
     assert_eq!(reached.len(), plan.machines.len());
 }
 
-fn shards_are_touched_at_home(plan: &Plan, step: &Step, homes: &[Homes]) {
+fn shards_are_touched_only_by_their_holders(plan: &Plan, step: &Step, homes: &[Homes]) {
     let mut written = BTreeSet::new();
     for (place, instruction) in instructions(plan) {
         if let Action::Read(shard) | Action::ReadRows(shard) | Action::Write(shard, _) = instruction.action {
-            assert_eq!(place, Place::Task(homes[shard.variable.index()][shard.index as usize]));
-            assert!(!matches!(instruction.action, Action::Write(..)) || written.insert(shard), "two writes");
+            assert!(holders(plan, homes, shard).any(|holder| holder == place));
+            let is_write = matches!(instruction.action, Action::Write(..));
+            assert!(!is_write || written.insert((shard, place)), "two writes");
         }
     }
     for node in step.graph.nodes() {
-        if let Op::Update(variable, _) = node.op {
-            assert!(
-                (0..step.graph.variable(variable).shards)
-                    .all(|index| written.contains(&ShardRef { variable, index }))
-            );
+        let Op::Update(variable, _) = node.op else { continue };
+        for shard in
+            (0..step.graph.variable(variable).sharding().shards).map(|index| ShardRef { variable, index })
+        {
+            assert!(holders(plan, homes, shard).all(|holder| written.contains(&(shard, holder))));
         }
     }
+}
+
+/// A shard's home, and then its standbys.
+pub fn holders(
+    plan: &Plan,
+    homes: &[Homes],
+    ShardRef { variable, index }: ShardRef,
+) -> impl Iterator<Item = Place> {
+    let (variable, index) = (variable.index(), index as usize);
+    [homes[variable][index]]
+        .into_iter()
+        .chain(plan.standbys[variable][index].iter().copied())
+        .map(Place::Task)
 }
 
 fn nothing_waits_forever(programs: &BTreeMap<Place, &Program>) {
