@@ -29,15 +29,6 @@ fn malformed(reason: impl ToString) -> std::io::Error {
     std::io::Error::new(std::io::ErrorKind::InvalidData, reason.to_string())
 }
 
-/// Appends a 32-bit length and then the encoded value.
-fn append_sized(out: &mut Vec<u8>, value: &impl Serialize) {
-    let start = out.len();
-    out.extend([0; 4]);
-    postcard::to_io(value, &mut *out).expect("writing to memory cannot fail");
-    let length = u32::try_from(out.len() - start - 4).expect("messages are far under 4 GiB");
-    out[start..start + 4].copy_from_slice(&length.to_le_bytes());
-}
-
 #[cfg(test)]
 #[derive(Clone, Debug, PartialEq, Serialize, serde::Deserialize)]
 struct Parcel(u32, Vec<Tensor>);

@@ -11,7 +11,7 @@ use stepwise_tensor::{DType, Memory, Pool, Shape, Tensor};
 
 use super::pool::LEAST_SHARED_BYTES;
 use super::{RegionPool, Segment};
-use crate::{Cargo, append_sized, load, malformed, unload};
+use crate::{Cargo, load, malformed, unload};
 
 type LoanId = u64;
 
@@ -144,7 +144,7 @@ impl Channel {
     /// The next message among those read so far.
     pub fn receive<M: Cargo>(&mut self) -> io::Result<Option<M>> {
         while let Some((length, rest)) = self.incoming[self.unread.clone()].split_first_chunk()
-            && let Some(encoded) = rest.get(..u32::from_le_bytes(*length) as usize)
+            && let Some(encoded) = rest.get(..usize::from_le_bytes(*length))
         {
             self.unread.start += length.len() + encoded.len();
             match postcard::from_bytes(encoded).map_err(malformed)? {
@@ -184,6 +184,16 @@ impl Channel {
     pub fn is_borrowing(&self) -> bool {
         Arc::strong_count(&self.returns) > 1
     }
+}
+
+/// Appends a length and then the encoded value. A tensor of any size may be in it, if the region had no room for that.
+fn append_sized(out: &mut Vec<u8>, value: &impl Serialize) {
+    const LENGTH_BYTES: usize = size_of::<usize>();
+    let start = out.len();
+    out.extend([0; LENGTH_BYTES]);
+    postcard::to_io(value, &mut *out).expect("writing to memory cannot fail");
+    let (length, encoded) = out[start..].split_at_mut(LENGTH_BYTES);
+    length.copy_from_slice(&encoded.len().to_le_bytes());
 }
 
 struct Loan {
