@@ -168,6 +168,15 @@ fn a_link_is_kept_while_a_long_answer_is_arriving() {
 }
 
 #[test]
+fn a_step_released_twice_is_still_compiled_again_for_its_calls() {
+    let mut world = World::new();
+    world.submit("x");
+    (0..2).for_each(|_| world.session.release(world.step));
+    world.fail_over();
+    assert_eq!(world.transcript(), ["open 2 in 0", "compile", "x in streak 0"]);
+}
+
+#[test]
 fn a_frozen_leader_is_only_a_pause() {
     let mut world = World::new();
     let calls = [world.submit("x"), world.submit("y"), world.call(Request::Save), world.submit("z")];

@@ -37,8 +37,9 @@ impl Call {
 struct Compiled {
     request: Request,
     on_link: bool,
-    /// One for each of its unanswered steps, and one until it is released.
-    holders: usize,
+    /// It is kept until it has been released, and has no unanswered steps.
+    is_released: bool,
+    steps: usize,
 }
 
 /// Steps that stand or fall together: see [`Submit::streak`].
@@ -127,7 +128,7 @@ impl Calls {
         let mut refusal = self.streak.broken_by.clone().map(|(_, error)| error);
         self.feed_bytes += feed_bytes(&step);
         match self.compiled.get_mut(&compiled) {
-            Some(compiled) => compiled.holders += 1,
+            Some(compiled) => compiled.steps += 1,
             None => refusal = Some(Error::Invalid("the step is not compiled in this session".into())),
         }
         let id = self.add(now, Request::Submit(step));
@@ -138,9 +139,16 @@ impl Calls {
     }
 
     pub(super) fn release(&mut self, id: CompiledId) {
+        self.let_go(id, |compiled| compiled.is_released = true);
+    }
+
+    fn let_go(&mut self, id: CompiledId, change: impl FnOnce(&mut Compiled)) {
         let Some(compiled) = self.compiled.get_mut(&id) else { return };
-        compiled.holders -= 1;
-        if compiled.holders == 0 && self.compiled.remove(&id).is_some_and(|it| it.on_link) {
+        change(compiled);
+        if compiled.is_released
+            && compiled.steps == 0
+            && self.compiled.remove(&id).is_some_and(|it| it.on_link)
+        {
             self.tidying.push(Request::Release(id));
         }
     }
@@ -189,7 +197,8 @@ impl Calls {
         let Some(call) = self.remove(id) else { return };
         match (&call.request, &mut outcome) {
             (&Request::Compile(compiled, ..), Ok(_)) => {
-                self.compiled.insert(compiled, Compiled { request: call.request, on_link: true, holders: 1 });
+                let kept = Compiled { request: call.request, on_link: true, is_released: false, steps: 0 };
+                self.compiled.insert(compiled, kept);
                 return self.finished.push_back((id, outcome));
             }
             (&Request::Compile(compiled, ..), Err(_)) => self.tidying.push(Request::Release(compiled)),
@@ -236,7 +245,7 @@ impl Calls {
         let call = self.pending.remove(&id)?;
         if let Some(step) = call.step() {
             self.feed_bytes -= feed_bytes(step);
-            self.release(step.compiled);
+            self.let_go(step.compiled, |compiled| compiled.steps -= 1);
         }
         Some(call)
     }
