@@ -1,13 +1,13 @@
 //! Holds a plan to its tasks' memory.
 
-use rustc_hash::FxHashMap;
-use stepwise_graph::{GraphError, NodeId};
+use rustc_hash::{FxHashMap, FxHashSet};
+use stepwise_graph::{GraphError, NodeId, Op, UpdateKind};
 
 use crate::explain::size;
 use crate::flow::Flow;
-use crate::net::Net;
+use crate::net::{Net, WireId};
 use crate::place::Placement;
-use crate::{Cluster, Place, TaskId};
+use crate::{Action, Cluster, Place, TaskId};
 
 #[derive(Default)]
 struct Usage {
@@ -47,6 +47,7 @@ pub(crate) fn steps_that_fit(
 fn peaks(flow: &Flow, net: &Net, urgency: &[f64]) -> Vec<(TaskId, Usage)> {
     let mut reads = vec![0u32; net.wires.len()];
     net.work.iter().flat_map(|work| &work.inputs).for_each(|wire| reads[wire.index()] += 1);
+    let copied = copied_shards(flow, net);
     let mut order: Vec<usize> = (0..net.work.len()).collect();
     order.sort_by(|&a, &b| urgency[b].total_cmp(&urgency[a]));
     let mut held = vec![0u64; net.wires.len()];
@@ -59,8 +60,10 @@ fn peaks(flow: &Flow, net: &Net, urgency: &[f64]) -> Vec<(TaskId, Usage)> {
                 usages.entry(net.wire(wire).place).or_default().bytes -= held[wire.index()];
             }
         }
-        // A shard that is read whole is not copied, and nothing is refused on a guess at a length.
-        if !matches!(work.action, Some(crate::Action::Read(_))) && flow.is_static(work.node) {
+        // Nothing is refused on a guess at a length.
+        let is_in_place = matches!(work.action, Some(Action::Read(_)))
+            && !work.outputs().any(|wire| copied.contains(&wire));
+        if !is_in_place && flow.is_static(work.node) {
             work.outputs().for_each(|wire| held[wire.index()] = net.wire(wire).size.bytes);
         }
         let usage = usages.entry(work.place).or_default();
@@ -76,4 +79,20 @@ fn peaks(flow: &Flow, net: &Net, urgency: &[f64]) -> Vec<(TaskId, Usage)> {
     let mut peaks: Vec<_> = usages.into_iter().filter_map(of_task).collect();
     peaks.sort_by_key(|(task, _)| *task);
     peaks
+}
+
+/// The reads of whole shards that cost a copy in each step: those that are sent, and so must be in shared memory. A value
+/// that a step has made is there already.
+fn copied_shards(flow: &Flow, net: &Net) -> FxHashSet<WireId> {
+    let replaced = flow.nodes().filter_map(|(_, node)| match node.op {
+        Op::Update(variable, UpdateKind::Assign | UpdateKind::Add) => Some(variable),
+        _ => None,
+    });
+    let replaced: FxHashSet<_> = replaced.collect();
+    let reads = net.work.iter().filter(
+        |work| matches!(work.action, Some(Action::Read(shard)) if !replaced.contains(&shard.variable)),
+    );
+    let reads: FxHashSet<_> = reads.flat_map(|work| work.outputs()).collect();
+    let sent = net.work.iter().filter(|work| work.action.is_none()).map(|work| work.inputs[0]);
+    sent.filter(|wire| reads.contains(wire)).collect()
 }

@@ -211,6 +211,24 @@ fn a_tasks_memory_bounds_all_its_tensors_together_and_so_the_steps_in_flight() {
 }
 
 #[test]
+fn a_shard_takes_room_again_in_each_step_that_sends_it_whole() {
+    let sum_on = |task: &str, memory_bytes: u64| {
+        let mut s = Sketch::default();
+        s.context.constraint = on(&["parameter-0"]);
+        let variable = s.variable("v", &[10 << 18], 1);
+        let whole = s.read(variable);
+        s.context.constraint = on(&[task]);
+        let sum = s.reduce(ReduceOp::Sum, whole, &[0], false);
+        let mut cluster = cluster(1, 1, 1);
+        cluster.tasks[0].spec.memory_bytes = memory_bytes;
+        let planned = plan_with(&s.step(&[sum]), &cluster, Placer::Cost, &Costs::default());
+        planned.ok().map(|(plan, _)| plan.model.most_in_flight())
+    };
+    assert_eq!([45 << 20, 15 << 20].map(|bytes| sum_on("compute-0", bytes)), [Some(3), None]);
+    assert!(sum_on("parameter-0", 45 << 20) > Some(16));
+}
+
+#[test]
 fn new_weights_go_where_they_are_used_and_stay_on_parameter_tasks() {
     let mut s = Sketch::default();
     let x = s.input("x", DType::F32, &[Some(8), Some(512)]);
