@@ -20,6 +20,7 @@ __all__ = [
 __version__: str
 
 _Value: TypeAlias = tuple[int, int]  # A node, and one of its outputs.
+_Region: TypeAlias = tuple[str, tuple[int, int] | None, Sequence[tuple[int, _Value, _Value]]]
 _Scope: TypeAlias = tuple[Sequence[int], Sequence[str], str | None, int | None]  # After, tasks, kind, near.
 _Node: TypeAlias = tuple[int, int | None, list[tuple[str, tuple[int | None, ...]]]]  # Id, replicas, types.
 
@@ -48,8 +49,11 @@ class Graph:
         self, y: _Value, xs: Sequence[_Value], scope: _Scope | None, origin: str
     ) -> list[list[_Value]]: ...
     def outline(
-        self, kind: str, parameters: str, first: int | None, results: Sequence[Sequence[_Value]], origin: str
+        self, kind: str, region: _Region, results: Sequence[Sequence[_Value]], origin: str
     ) -> tuple[Control, list[_Value], list[int]]: ...
+    def needs(
+        self, region: _Region, results: Sequence[_Value], origin: str
+    ) -> tuple[list[int], list[tuple[int, str, _Value, str, bool]]]: ...
     def prune(self, fed: Sequence[_Value], fetches: Sequence[_Value], updates: Sequence[int]) -> Step: ...
 
 @final

@@ -45,8 +45,27 @@ def train(session):
     return [np.array(losses).tobytes(), *(session.read(v).tobytes() for v in g.variables.values())]
 
 
-def test_replicated_control_flow_trains_to_the_same_bits_as_the_serial_run(cluster):
-    with cluster.session("bits") as remote, sw.serial() as serial:
+def train_with_lookups_inside(session):
+    g = sw.Graph()
+    table = g.variable("table", (50, 4), init=sw.init.normal(), shards=3)
+    ids = g.input("ids", (None, 5), "int64")
+
+    def tower(ids):
+        first = sw.zeros((sw.size(ids, 0), 4))
+        h, _ = sw.scan(lambda h, at: (sw.tanh(h + table[ids[:, at]]), None), first, sw.arange(5))
+        return sw.cond(ids.sum() % 2 == 0, lambda: (h * table[ids[:, 0] // 2]).sum(1), lambda: h.sum(1))
+
+    loss = sw.replicate(tower, 3)(ids).sum()
+    step = session.compile(loss, sw.optim.Adam(0.05).minimize(loss))
+    assert "read of 'table'" not in step.explain()
+    batches = [np.random.default_rng(size).integers(0, 50, (size, 5)) for size in range(12)]
+    losses = [future.result().value for future in [step.submit({ids: batch}) for batch in batches]]
+    return [np.array(losses).tobytes(), *(session.read(v).tobytes() for v in g.variables.values())]
+
+
+@pytest.mark.parametrize("train", [train, train_with_lookups_inside])
+def test_replicated_control_flow_trains_to_the_same_bits_as_the_serial_run(cluster, train):
+    with cluster.session(train.__name__) as remote, sw.serial() as serial:
         assert train(remote) == train(serial)
 
 

@@ -101,7 +101,7 @@ def test_a_variable_is_looked_up_inside_a_loop():
     g = sw.Graph()
     table, ids = g.variable("table", (4,), init=[1, 2, 3, 4], shards=2), g.input("ids", (None,), "int32")
     product, _ = sw.scan(lambda product, i: (product * table[i], None), 1.0, ids)
-    value, gradient = evaluate([product, sw.grad(product, table)], {ids: [1, 3, 3]})
+    value, gradient = evaluate([product, sw.grad(product, table).to_dense()], {ids: [1, 3, 3]})
     assert (value, gradient.tolist()) == (32, [0, 16, 0, 16])
     with pytest.raises(sw.StepFailed, match="out of range"):
         evaluate(product, {ids: [-1]})

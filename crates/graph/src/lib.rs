@@ -23,7 +23,7 @@ pub use graph::{Constraint, Context, Graph, Node, NodeId, Origin, TaskKind, Valu
 pub use initializer::Initializer;
 pub use op::{Op, UpdateKind};
 pub use ops::Pure;
-pub use outline::{Outline, Region};
+pub use outline::{Needs, Outline, Region};
 pub use sharding::{Cuts, Sharding};
 pub use step::Step;
 pub use types::{Dim, TensorType};

@@ -4,21 +4,35 @@
 //! What the tracing leaves behind is never needed by a step, and so is pruned.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use stepwise_tensor::Tensor;
 
 use crate::ops::control::{Line, Source};
 use crate::ops::{BinaryOp, Body, Check, Gather};
-use crate::{Graph, GraphError, NodeId, Op, Origin, Pure, TensorType, Value, VariableRef};
+use crate::{Dim, Graph, GraphError, NodeId, Op, Origin, Pure, TensorType, Value, VariableRef};
 
 /// The part of a graph that is to become bodies: by default, all that depends on a parameter.
 #[derive(Clone, Debug, Default)]
 pub struct Region {
     /// The name and the type of the input that stands for each parameter.
     pub parameters: Vec<(String, TensorType)>,
-    /// For a branch, which must not run unless it is taken, the first node that was traced in it. The region is
-    /// then all from there on that a body can hold.
-    pub first: Option<NodeId>,
+    /// For a branch, which must not run unless it is taken, the nodes that were traced in it. The region is then
+    /// all of those that a body can hold.
+    pub branch: Option<Range<NodeId>>,
+    /// The lookups whose rows are fetched beforehand. For each, those rows, and the positions among them that
+    /// take the place of its ids. Each of the two is a parameter or is from outside.
+    pub fetched: BTreeMap<NodeId, [Value; 2]>,
+}
+
+/// What it takes to compute some values inside a region.
+#[derive(Clone, Debug)]
+pub struct Needs {
+    /// The positions of the parameters.
+    pub parameters: BTreeSet<usize>,
+    /// The lookups that would read a whole variable, in order. With each, whether its ids are sure to have the
+    /// same shape whenever the parameters do.
+    pub lookups: Vec<(NodeId, bool)>,
 }
 
 /// Bodies that all take the region's parameters and then the same captured values.
@@ -42,11 +56,7 @@ enum Role {
 impl Graph {
     /// Makes a body for each list of results. The graph is unchanged.
     pub fn outline(&self, region: &Region, results: &[Vec<Value>]) -> Result<Outline, GraphError> {
-        if !results.iter().flatten().all(|&result| self.contains(result)) {
-            return Err(crate::Step::blame("a body's result is not in the graph"));
-        }
-        let (captures, after) = Default::default();
-        let mut outliner = Outliner { graph: self, region, roles: self.roles(region), captures, after };
+        let mut outliner = self.outliner(region, &results.concat())?;
         let members =
             results.iter().map(|results| outliner.members(results)).collect::<Result<Vec<_>, _>>()?;
         let bodies = members.iter().zip(results).map(|(members, results)| outliner.body(members, results));
@@ -55,6 +65,25 @@ impl Graph {
             captures: outliner.captures.into_iter().collect(),
             after: outliner.after.into_iter().collect(),
         })
+    }
+
+    /// What a body with these results would need.
+    pub fn needs(&self, region: &Region, results: &[Value]) -> Result<Needs, GraphError> {
+        let mut outliner = self.outliner(region, results)?;
+        let (members, steady) = (outliner.members(results)?, outliner.steady_shapes());
+        let lookups = members
+            .into_iter()
+            .filter(|id| matches!(self.node(*id).op, Op::Lookup(_)) && !region.fetched.contains_key(id))
+            .map(|id| (id, steady[id.index()]));
+        Ok(Needs { lookups: lookups.collect(), parameters: outliner.parameters })
+    }
+
+    fn outliner<'a>(&'a self, region: &'a Region, results: &[Value]) -> Result<Outliner<'a>, GraphError> {
+        if !results.iter().chain(region.fetched.values().flatten()).all(|&value| self.contains(value)) {
+            return Err(crate::Step::blame("a body's result is not in the graph"));
+        }
+        let (parameters, captures, after) = Default::default();
+        Ok(Outliner { graph: self, region, roles: self.roles(region), parameters, captures, after })
     }
 
     fn roles(&self, region: &Region) -> Vec<Role> {
@@ -68,8 +97,12 @@ impl Graph {
                     position.map_or(Role::Outside, Role::Parameter)
                 }
                 Op::Read(_) | Op::ReplicaIndex { .. } => Role::Outside,
-                Op::Pure(_) | Op::Lookup(_) if region.first.is_some_and(|first| id >= first) => Role::Inside,
-                _ if depends && region.first.is_none() => Role::Inside,
+                // It now depends on its positions, and no longer on what its ids did.
+                Op::Lookup(_) if region.fetched.contains_key(&id) => Role::Inside,
+                Op::Pure(_) | Op::Lookup(_) if region.branch.as_ref().is_some_and(|it| it.contains(&id)) => {
+                    Role::Inside
+                }
+                _ if depends && region.branch.is_none() => Role::Inside,
                 _ => Role::Outside,
             });
         }
@@ -81,6 +114,7 @@ struct Outliner<'a> {
     graph: &'a Graph,
     region: &'a Region,
     roles: Vec<Role>,
+    parameters: BTreeSet<usize>,
     captures: BTreeSet<Value>,
     after: BTreeSet<NodeId>,
 }
@@ -92,14 +126,17 @@ impl Outliner<'_> {
         while let Some(value) = pending.pop() {
             match self.roles[value.node.index()] {
                 Role::Outside => drop(self.captures.insert(value)),
+                Role::Parameter(position) => drop(self.parameters.insert(position)),
                 Role::Inside if members.insert(value.node) => {
                     let node = self.graph.node(value.node);
-                    match node.op {
-                        Op::Pure(_) => {}
-                        Op::Lookup(variable) => pending.push(self.whole(value.node, variable)?),
+                    match (&node.op, self.region.fetched.get(&value.node)) {
+                        (Op::Pure(_), _) => pending.extend(&node.inputs),
+                        (Op::Lookup(_), Some(fetched)) => pending.extend(fetched),
+                        (&Op::Lookup(variable), None) => {
+                            pending.extend([self.whole(value.node, variable)?, node.inputs[0]])
+                        }
                         _ => return Err(self.graph.blame(value.node, "it cannot be inside a loop")),
                     }
-                    pending.extend(&node.inputs);
                     for &source in &node.after {
                         match self.roles[source.index()] {
                             Role::Outside => drop(self.after.insert(source)),
@@ -113,7 +150,28 @@ impl Outliner<'_> {
         Ok(members)
     }
 
-    /// A body cannot reach a shard, so a lookup in one picks its rows from a read of the whole variable.
+    /// For each node, whether its shapes follow from those of the parameters, and not from their elements.
+    fn steady_shapes(&self) -> Vec<bool> {
+        let mut steady: Vec<bool> = Vec::with_capacity(self.roles.len());
+        for (node, &role) in self.graph.nodes().iter().zip(&self.roles) {
+            let is_old = |dim: &Dim| match dim {
+                Dim::Of(source, _) => steady.get(source.node.index()) == Some(&true),
+                _ => dim.known().is_some(),
+            };
+            let by_shapes = matches!(
+                node.op,
+                Op::Pure(Pure::Binary(_) | Pure::Select(_) | Pure::Slice(_) | Pure::Concat(_))
+            );
+            steady.push(
+                role != Role::Inside
+                    || node.outputs.iter().flat_map(|ty| &ty.dims).all(is_old)
+                    || (by_shapes && node.inputs.iter().all(|input| steady[input.node.index()])),
+            );
+        }
+        steady
+    }
+
+    /// A body cannot reach a shard, so rows that were not fetched for it come from a read of the whole variable.
     fn whole(&self, lookup: NodeId, variable: VariableRef) -> Result<Value, GraphError> {
         let read = self.graph.ids().find(|&id| self.graph.node(id).op == Op::Read(variable));
         read.map(Value::from).ok_or_else(|| self.graph.blame(lookup, "the graph never reads the variable"))
@@ -135,8 +193,11 @@ impl Outliner<'_> {
         };
         for &id in members {
             let node = self.graph.node(id);
-            let inputs: Vec<_> = node.inputs.iter().map(|&input| within(&copies, input)).collect();
+            let fetched = self.region.fetched.get(&id).filter(|_| matches!(node.op, Op::Lookup(_)));
+            let inputs = fetched.map_or(&node.inputs[..], |fetched| fetched);
+            let inputs: Vec<_> = inputs.iter().map(|&input| within(&copies, input)).collect();
             let copy = match &node.op {
+                _ if fetched.is_some() => source.push(Gather { axis: 0 }, &inputs, &node.origin),
                 Op::Pure(op) => source.push(op.clone(), &inputs, &node.origin),
                 &Op::Lookup(variable) => {
                     let table = within(&copies, self.whole(id, variable)?);

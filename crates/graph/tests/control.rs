@@ -10,7 +10,11 @@ fn body(dtype: DType, trace: impl FnOnce(&mut Graph, Value) -> Value) -> Result<
     let (mut graph, name, ty) = (Graph::default(), String::from("x"), TensorType::fixed(dtype, &[]));
     let x = graph.add(Op::Input { name: name.clone(), ty: ty.clone() }, &[], Context::default())?;
     let result = trace(&mut graph, x.into());
-    let region = Region { parameters: vec![(name, ty)], first: Some(NodeId(0)) };
+    let region = Region {
+        parameters: vec![(name, ty)],
+        branch: Some(NodeId(0)..NodeId(u32::MAX)),
+        ..Region::default()
+    };
     Ok(graph.outline(&region, &[vec![result]])?.bodies.remove(0))
 }
 

@@ -26,6 +26,10 @@ pub(crate) fn graph_error(error: GraphError) -> PyErr {
 type PyValue = (u32, u16);
 /// Control edges, task names, the name of a task kind, and a node to be near.
 type PyScope = (Vec<u32>, Vec<String>, Option<String>, Option<u32>);
+/// The JSON of a loop's parameters, the ends of a branch, and each fetched lookup with its rows and positions.
+type PyRegion = (String, Option<(u32, u32)>, Vec<(u32, PyValue, PyValue)>);
+/// A lookup, the JSON of its operation, its ids, the user's line, and whether its ids keep their shape.
+type PyLookup = (u32, String, PyValue, String, bool);
 /// A node, its replicas, and each output's dtype and shape.
 type PyNode<'py> = (u32, Option<u32>, Vec<(&'static str, Bound<'py, PyTuple>)>);
 
@@ -47,6 +51,15 @@ fn context(scope: Option<PyScope>, origin: &str) -> PyResult<Context> {
         after: after.into_iter().map(NodeId).collect(),
         constraint: Constraint { tasks, kind, near: near.map(NodeId) },
         origin: Origin(origin.into()),
+    })
+}
+
+fn to_region((parameters, branch, fetched): PyRegion, origin: &str) -> PyResult<Region> {
+    let value = |(node, output)| Value { node: NodeId(node), output };
+    Ok(Region {
+        parameters: parse(&parameters, origin)?,
+        branch: branch.map(|(first, end)| NodeId(first)..NodeId(end)),
+        fetched: fetched.into_iter().map(|(id, rows, at)| (NodeId(id), [value(rows), value(at)])).collect(),
     })
 }
 
@@ -153,12 +166,11 @@ impl PyGraph {
     fn outline(
         &self,
         kind: &str,
-        parameters: &str,
-        first: Option<u32>,
+        region: PyRegion,
         results: Vec<Vec<PyValue>>,
         origin: &str,
     ) -> PyResult<(PyControl, Vec<PyValue>, Vec<u32>)> {
-        let region = Region { parameters: parse(parameters, origin)?, first: first.map(NodeId) };
+        let region = to_region(region, origin)?;
         let results: Vec<_> = results.into_iter().map(values).collect();
         let outline = self.graph.outline(&region, &results).map_err(graph_error)?;
         let op = match (parse(kind, origin)?, &outline.bodies[..]) {
@@ -171,6 +183,22 @@ impl PyGraph {
         };
         let captures = outline.captures.iter().map(|value| (value.node.0, value.output)).collect();
         Ok((PyControl(op), captures, outline.after.iter().map(|node| node.0).collect()))
+    }
+
+    /// See [`Graph::needs`].
+    fn needs(
+        &self,
+        region: PyRegion,
+        results: Vec<PyValue>,
+        origin: &str,
+    ) -> PyResult<(Vec<usize>, Vec<PyLookup>)> {
+        let needs = self.graph.needs(&to_region(region, origin)?, &values(results)).map_err(graph_error)?;
+        let describe = |(id, steady): (NodeId, bool)| {
+            let node = self.graph.node(id);
+            let (op, ids) = (serde_json::to_string(&node.op).expect("it is one number"), node.inputs[0]);
+            (id.0, op, (ids.node.0, ids.output), node.origin.0.to_string(), steady)
+        };
+        Ok((needs.parameters.into_iter().collect(), needs.lookups.into_iter().map(describe).collect()))
     }
 
     /// See [`Step::prune`].

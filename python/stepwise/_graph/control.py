@@ -1,29 +1,23 @@
 """Branches and loops. Each is traced once, and becomes one operation that runs whole on one task.
 
 Their functions may use any tensor or variable from outside, and work inside `sw.replicate`, where each
-replica goes its own way. A function cannot reach a shard, so indexing a variable by ids that it computes
-reads the whole variable, and gives it a dense gradient: look a large table's rows up first.
+replica goes its own way.
 """
 
 from __future__ import annotations
 
-import itertools
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import Any
 
-import numpy as np
-
 from stepwise._graph import conditions, dtypes, trees
+from stepwise._graph.bodies import Carried, Parameter, Scanned, emit_cond, emit_scan, emit_while
 from stepwise._graph.conditions import as_condition, when
-from stepwise._graph.nodes import PARAMETER, Nodes, Scope, encode, host, native_type, setting, watchers
-from stepwise._graph.origin import graph_error, user_line
-from stepwise._graph.tensor import Shape, Tensor, emit, emit_all
+from stepwise._graph.nodes import setting, watchers
+from stepwise._graph.origin import graph_error
+from stepwise._graph.tensor import Tensor
 from stepwise._graph.update import Update, group
 from stepwise._ops.base import Like, cast, constant, promoted, tensor
 from stepwise._ops.creation import arange
-
-Type = tuple[np.dtype, Shape]
-_names = itertools.count()
 
 
 def cond(pred: Like, true_fn: Callable[..., Any], false_fn: Callable[..., Any], *operands: Any) -> Any:
@@ -45,7 +39,7 @@ def cond(pred: Like, true_fn: Callable[..., Any], false_fn: Callable[..., Any], 
     pairs = [_agree(a, b) for a, b in zip(trees.leaves(first), others, strict=True)]
     values = [pair for pair in pairs if not isinstance(pair, Update)]
     results = [[pair[side] for pair in values] for side in (0, 1)]
-    outputs = iter(_emit("Cond", [pred], [], results, starts))
+    outputs = iter(emit_cond(pred, results, starts))
     return trees.rebuild(first, [pair if isinstance(pair, Update) else next(outputs) for pair in pairs])
 
 
@@ -64,6 +58,7 @@ def while_loop(cond_fn: Callable[[Any], Like], body_fn: Callable[[Any], Any], in
 
     The carry is any structure of tensors. Their types and ranks are fixed, but their lengths may change. What
     does not depend on it is computed once, before the loop. There is no gradient: `sw.scan` has one.
+    Indexing a variable by ids that depend on the carry reads the whole variable.
 
     A loop that never ends holds up only the commits that must follow it, until its step is cancelled.
     """
@@ -71,9 +66,8 @@ def while_loop(cond_fn: Callable[[Any], Like], body_fn: Callable[[Any], Any], in
     with setting(conditions.in_loop, True):
         while not carry.settles(body_fn(carry.begin()), may_grow=True):
             pass
-        holds = as_condition(cond_fn(trees.rebuild(init, carry.stand_ins.tensors)), "while_loop")
-    outputs = _emit("While", carry.first(), carry.stand_ins.declared, [[holds], carry.next])
-    return trees.rebuild(init, outputs)
+        holds = as_condition(cond_fn(carry.stand_in()), "while_loop")
+    return trees.rebuild(init, emit_while(carry.carried(), holds))
 
 
 def scan(
@@ -88,33 +82,25 @@ def scan(
     Each of these is any structure of tensors, or None, and no shape may change from row to row. Without `xs`,
     `length` says how many times to run. With `reverse` it starts at the last row, and each `y` stays in the
     row of its `x`. What depends on neither the carry nor `x` is computed once, before the loop.
+
+    `table[ids]` reads only those rows and has a sparse gradient, as it does outside. The exceptions are ids
+    that depend on what the same lookup gave in an earlier round, ids whose shape may change, and a lookup in
+    a branch or a loop within this one. Those read the whole variable, and give it a dense gradient.
     """
     sequences = [tensor(x, "scan") for x in trees.leaves(xs)] + ([] if length is None else [arange(length)])
     if not sequences or not all(x.ndim for x in sequences):
         raise graph_error("scan", "it needs a length, or sequences that each have a first axis")
-    carry, rows = _Carry("scan", init), _StandIns([(x.dtype, x.shape[1:]) for x in sequences], sequences)
+    carry, rows = _Carry("scan", init), [Scanned(x, sequences) for x in sequences]
     with setting(conditions.in_loop, True):
         while True:
-            pair = f(carry.begin(), trees.rebuild(xs, rows.tensors))
+            pair = f(carry.begin(), trees.rebuild(xs, [row.parameter.tensor for row in rows]))
             if not isinstance(pair, tuple | list) or len(pair) != 2:
                 raise graph_error("scan", f"its function must give (carry, y), not {pair!r:.200}")
             if carry.settles(pair[0], may_grow=False):
                 break
-    kind = {"Scan": {"carries": len(carry.next), "sequences": len(sequences), "reverse": bool(reverse)}}
-    results = carry.next + [tensor(y, "scan") for y in trees.leaves(pair[1])]
-    outputs = _emit(kind, carry.first() + sequences, carry.stand_ins.declared + rows.declared, [results])
+    ys = [tensor(y, "scan") for y in trees.leaves(pair[1])]
+    outputs = emit_scan(carry.carried(), rows, ys, bool(reverse))
     return trees.rebuild(init, outputs), trees.rebuild(pair[1], outputs[len(carry.next) :])
-
-
-class _StandIns:
-    """The inputs that a loop's function is traced on."""
-
-    def __init__(self, types: Sequence[Type], beside: Sequence[Any]) -> None:
-        self.declared = [(f"{PARAMETER} {next(_names)}", native_type(*ty)) for ty in types]
-        self.tensors = [
-            emit(encode({"Input": {"name": name, "ty": ty}}), nodes=host(beside))
-            for name, ty in self.declared
-        ]
 
 
 class _Carry:
@@ -133,8 +119,12 @@ class _Carry:
 
     def begin(self) -> Any:
         """A new carry to trace the function on."""
-        self.stand_ins = _StandIns(self._types, self._leaves)
-        return trees.rebuild(self._init, self.stand_ins.tensors)
+        self._parameters = [Parameter(ty, self._leaves) for ty in self._types]
+        return self.stand_in()
+
+    def stand_in(self) -> Any:
+        """The same carry again."""
+        return trees.rebuild(self._init, [x.tensor for x in self._parameters])
 
     def settles(self, returned: Any, may_grow: bool) -> bool:
         """Takes what the function gave. If that has other types, they are widened, to be traced again."""
@@ -160,12 +150,13 @@ class _Carry:
         ]
         return self._types == before
 
-    def first(self) -> list[Tensor]:
-        """The carry before the first round."""
-        return [
+    def carried(self) -> list[Carried]:
+        """Its tensors, once it has settled."""
+        first = [
             x if isinstance(x, Tensor) else constant(x, dtype, self._operation)
             for x, (dtype, _) in zip(self._leaves, self._types, strict=True)
         ]
+        return list(map(Carried, first, self._parameters, self.next))
 
 
 def _leaves_like(like: Any, tree: Any, operation: str, who: str) -> list[Any]:
@@ -173,20 +164,3 @@ def _leaves_like(like: Any, tree: Any, operation: str, who: str) -> list[Any]:
         return trees.leaves_like(like, tree)
     except ValueError:
         raise graph_error(operation, f"{who} different structures: {like!r:.200} and {tree!r:.200}") from None
-
-
-def _emit(
-    kind: Any,
-    leading: list[Tensor],
-    parameters: list[Any],
-    results: list[list[Tensor]],
-    starts: dict[Nodes, int] | None = None,
-) -> list[Tensor]:
-    """Lifts what was traced into bodies, and adds the operation. `starts` is where a branch began."""
-    nodes = host([*leading, *itertools.chain(*results)])
-    first = None if starts is None else 0 if nodes.graph is None else starts.get(nodes, len(nodes.native))
-    values = [[nodes.value(x) for x in body] for body in results]
-    op, captures, after = nodes.native.outline(encode(kind), encode(parameters), first, values, user_line())
-    captured = [Tensor(nodes, nodes.native.describe(node), output) for node, output in captures]
-    with nodes.scoped(after=tuple({*after, *(nodes.scope or Scope()).after})):
-        return emit_all(op, leading + captured, nodes)

@@ -5,7 +5,7 @@ use stepwise_tensor::Tensor;
 
 use super::emitter::Emitter;
 use super::{Gradient, Result};
-use crate::ops::{BinaryOp, Body, BroadcastTo, Cast, Cond, Reduce, ReduceOp, Reshape, Scan};
+use crate::ops::{BinaryOp, Body, BroadcastTo, Cast, Cond, Reduce, ReduceOp, Reshape, Scan, Scatter};
 use crate::{Context, Graph, NodeId, Op, Pure, Region, TensorType, Value};
 
 /// One use of a branch or a loop, to be differentiated.
@@ -55,7 +55,7 @@ pub(super) fn scan(emitter: &mut Emitter<'_>, op: &Scan, call: &ControlCall<'_>)
     seeds.extend(stacks.iter().map(|&(output, _)| output).zip(stack_rows));
     let mut results = draft.pull_back(&op.body, &arguments, &seeds, &differentiated)?;
     for (result, &sum) in results.iter_mut().zip(&carry).skip(floats.len()) {
-        *result = draft.emitter().pure(BinaryOp::Add, &[sum.into(), *result])?;
+        *result = add_into(&mut draft.emitter(), sum.into(), *result)?;
     }
     let (carries, sequences) = (carried.len(), first_fixed + stacks.len());
     let backward = Scan { body: draft.finish(results)?, carries, sequences, reverse: !op.reverse };
@@ -78,6 +78,36 @@ pub(super) fn scan(emitter: &mut Emitter<'_>, op: &Scan, call: &ControlCall<'_>)
         emitter.pure(Reshape { shape }, &[&[output], &lengths[..]].concat())
     };
     call.wanted.iter().map(gradient).collect()
+}
+
+/// `sum + term`. The gradient of a gather goes straight into its rows, or each round would cost the whole tensor.
+fn add_into(emitter: &mut Emitter<'_>, mut sum: Value, term: Value) -> Result<Value> {
+    let mut terms = vec![term];
+    while let Some(term) = terms.pop() {
+        let (graph, node) = (&*emitter.graph, emitter.graph.node(term.node).clone());
+        if is_scattered(graph, term) {
+            sum = emitter.emit(node.op, &[sum, node.inputs[1], node.inputs[2]])?;
+        } else if node.op == Op::Pure(Pure::from(BinaryOp::Add))
+            && node.inputs.iter().all(|&part| graph.type_of(part) == graph.type_of(term))
+            && node.inputs.iter().any(|&part| is_scattered(graph, part))
+        {
+            terms.extend(&node.inputs);
+        } else {
+            sum = emitter.pure(BinaryOp::Add, &[sum, term])?;
+        }
+    }
+    Ok(sum)
+}
+
+/// Whether it is zeroes with some slices added.
+fn is_scattered(graph: &Graph, x: Value) -> bool {
+    let mut sources = std::iter::successors(Some(graph.node(x.node)), |node| {
+        node.inputs.first().map(|input| graph.node(input.node))
+    })
+    .map(|node| &node.op);
+    matches!(sources.next(), Some(Op::Pure(Pure::Scatter(Scatter { add: true, .. }))))
+        && matches!(sources.next(), Some(Op::Pure(Pure::BroadcastTo(_))))
+        && matches!(sources.next(), Some(Op::Pure(Pure::Constant(x))) if x.bytes().iter().all(|&byte| byte == 0))
 }
 
 /// The stack of the carries that went into each row.
@@ -106,7 +136,7 @@ impl Draft {
         let context = Context { origin: outer.origin.clone(), ..Context::default() };
         Self {
             graph: Graph::default(),
-            region: Region { parameters: Vec::new(), first: Some(NodeId(0)) },
+            region: Region { branch: Some(NodeId(0)..NodeId(u32::MAX)), ..Region::default() },
             context,
         }
     }
