@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from harness import DTYPES, FLOATS, NUMBERS, assert_same, check, evaluate, sample
+from harness import DTYPES, FLOATS, NUMBERS, assert_same, check, evaluate, inputs, sample
 
 import stepwise as sw
 
@@ -196,3 +196,45 @@ def test_feeds_in_any_memory_layout():
     check(lambda _, x: x.sum(), odd_booleans, reference=lambda _: np.int64(2))
     x = sw.Graph().input("x", (4, 6))
     assert_same(evaluate(x, {"x": base.astype(">f4")}), base)
+
+
+@pytest.mark.parametrize("dtype", ["float32", "int64", "bool"])
+@pytest.mark.parametrize("largest", [False, True])
+@pytest.mark.parametrize(("axis", "k"), [(0, 0), (0, 3), (1, 1), (1, 4), (1, 50), (-1, 2)])
+def test_top_k_is_the_start_of_a_stable_sort(axis, k, largest, dtype):
+    def plain(x):
+        keys = np.nan_to_num(x.astype("float64"), nan=np.inf)
+        positions = np.argsort(-keys if largest else keys, axis, kind="stable").take(range(k), axis)
+        return np.take_along_axis(x, positions, axis), positions
+
+    x = sample((3, 50, 2), dtype)
+    if dtype == "float32":
+        x[x > 2.8] = np.nan
+    check(lambda _, x: sw.top_k(x, k, axis, largest=largest), x, reference=plain)
+
+
+def test_top_k_needs_that_many_elements():
+    with pytest.raises(sw.GraphError, match="no 3 elements"):
+        sw.top_k([1, 2], 3)
+    x = sw.Graph().input("x", (None,))
+    with pytest.raises(sw.StepFailed, match="no 3 elements"):
+        evaluate(sw.top_k(x, 3), {x: [1, 2]})
+
+
+@pytest.mark.parametrize("step", [None, 2, -1, -3])
+def test_a_slice_takes_tensors_for_bounds(step):
+    x = sample((2, 5))
+    for start, stop in np.array([(1, 4), (4, 1), (-2, 9), (-9, -1), (9, -9), (0, 0)], "int32"):
+        check(
+            lambda _, x, a, b: [x[:, a:b:step], x[:, a::step], x[:1, :b:step], x[:, 1:b:step]],
+            *(x, np.asarray(start), np.asarray(stop)),
+        )
+
+
+@pytest.mark.parametrize("dtype", DTYPES)
+@pytest.mark.parametrize("shape", [(16, 16), (17, 50), (33, 16), (2, 3, 19, 18), (0, 16, 16), (16, 17, 18)])
+def test_matrices_wider_than_a_vector_are_transposed(shape, dtype):
+    x = sample(shape, dtype)
+    (fed,), feeds = inputs((x,), varying=False)
+    for actual, expected in zip(evaluate([fed.mT, fed.T], feeds), [x.swapaxes(-1, -2), x.T], strict=True):
+        assert (actual.shape, actual.tobytes()) == (expected.shape, expected.tobytes())

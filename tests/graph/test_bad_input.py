@@ -52,7 +52,7 @@ WHILE_BUILDING = [
     (lambda t: t.x[0, 0, 0], "too many indices"),
     (lambda t: t.x[:, 3], "3 is out of range for axis 1"),
     (lambda t: t.x[::0], "slice"),
-    (lambda t: t.x[t.n :], "slice.*must be an integer"),
+    (lambda t: t.x[t.n / 2 :], "slice.*must be an integer"),
     (lambda t: t.v[4], "4 is out of range"),
     (lambda t: t.v[t.x], "gather from 'v'.*must be integers"),
     (lambda t: t.v[[True, False]], "mask"),
@@ -136,6 +136,7 @@ def test_mistakes_while_compiling(t, mistake, message):
         mistake(t)
 
 
+@pytest.mark.filterwarnings("ignore:.*updates nothing")
 @pytest.mark.parametrize(("mistake", "message"), WHILE_RUNNING)
 def test_mistakes_while_running(t, mistake, message):
     with sw.serial() as session:

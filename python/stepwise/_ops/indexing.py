@@ -139,15 +139,38 @@ def index(x: Tensor, key: Any) -> Tensor:
             return index(gather(x, items[0]), (*[slice(None)] * items[0].ndim, *items[1:]))
         if isinstance(items[0], int):
             return index(gather(x, _position(x, 0, items[0])), tuple(items[1:]))
+    if isinstance(x, Variable) and items and isinstance(ids := items[0], Tensor):
+        x, items[0] = x.gather(ravel(ids)), reshape(arange(size(ids)), shape(ids))
     x = expand_dims(x, [axis for axis, item in enumerate(items) if item is None])
     for axis, item in enumerate(items):
-        x = slice_axis(x, axis, item) if isinstance(item, slice) else x
+        x = _sliced(x, axis, item) if isinstance(item, slice) else x
     chosen = {axis: item for axis, item in enumerate(items) if isinstance(item, int | Tensor)}
     if any(isinstance(item, Tensor) for item in chosen.values()):
         return _pick_together(x, chosen, 0 if apart else min(chosen))
     for axis, item in reversed(chosen.items()):
         x = gather(x, _position(x, axis, item), axis)
     return x
+
+
+def _sliced(x: Tensor, axis: int, part: slice) -> Tensor:
+    """A slice, whose start and stop may be integer scalar tensors."""
+    if not isinstance(part.start, Tensor) and not isinstance(part.stop, Tensor):
+        return slice_axis(x, axis, part)
+    length, step = size(x, axis), 1 if part.step is None else as_int(part.step, "slice", "the step")
+    if not step:
+        raise graph_error("slice", "the step cannot be 0")
+
+    def clamped(bound: Any, default: int | Tensor) -> int | Tensor:
+        if bound is None:
+            return default
+        if (bound := tensor(bound, "slice")).ndim or bound.dtype.kind != "i":
+            raise graph_error("slice", f"a bound must be an integer scalar, not {bound!r}")
+        bound = astype(bound, "int64")
+        return where(bound < 0, bound + length, bound).clip(*limits)
+
+    limits = (0, length) if step > 0 else (-1, length - 1)
+    start, stop = limits if step > 0 else reversed(limits)
+    return gather(x, arange(clamped(part.start, start), clamped(part.stop, stop), step), axis)
 
 
 def _index_item(item: Any) -> Any:

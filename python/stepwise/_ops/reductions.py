@@ -6,7 +6,7 @@ import math
 from typing import Any
 
 from stepwise._graph import dtypes
-from stepwise._graph.arguments import as_axes, as_axis
+from stepwise._graph.arguments import as_axes, as_axis, as_int
 from stepwise._graph.tensor import Axes, Tensor
 from stepwise._ops.base import Like, cast, promoted, pure, tensor
 from stepwise._ops.elementwise import astype, exp, isfinite, log, sqrt, square, stop_gradient, where
@@ -15,7 +15,7 @@ from stepwise._ops.layout import expand_dims, moveaxis, ravel, reshape, shape, s
 
 __all__ = [
     "all", "any", "argmax", "argmin", "argsort", "cumsum", "dot", "logsumexp", "matmul", "max", "mean", "min",
-    "norm", "outer", "prod", "sort", "std", "sum", "var",
+    "norm", "outer", "prod", "sort", "std", "sum", "top_k", "var",
 ]  # fmt: skip
 
 
@@ -136,6 +136,16 @@ def sort(x: Like, axis: int | None = -1) -> Tensor:
     """An axis in ascending order."""
     x, axis = (ravel(x), 0) if axis is None else (tensor(x, "sort"), axis)
     return take_along_axis(x, argsort(x, axis), axis)
+
+
+def top_k(x: Like, k: int, axis: int = -1, *, largest: bool = True) -> tuple[Tensor, Tensor]:
+    """The `k` greatest or least elements along an axis, the most extreme first, and their positions.
+
+    It is much quicker than sorting. Of equal elements the earlier comes first, and NaN is the greatest.
+    """
+    x, k = tensor(x, "top_k"), as_int(k, "top_k", "k", range(2**63))
+    positions = pure("top_k", x, axis=as_axis(axis, x.ndim, "top_k"), k=k, largest=bool(largest))
+    return take_along_axis(x, positions, axis), positions
 
 
 def matmul(a: Like, b: Like) -> Tensor:

@@ -42,7 +42,7 @@ use self::operation::{Inputs, Operation, Sizes};
 pub use self::prepare::{Known, Prepared};
 pub use self::ragged::{Repeat, SegmentSum, Unique};
 pub use self::random::{RandomIntegers, RandomNormal, RandomUniform};
-pub use self::reduce::{Argmax, Argmin, Argsort, Cumsum, Reduce};
+pub use self::reduce::{Argmax, Argmin, Argsort, Cumsum, Reduce, TopK};
 pub use self::reshape::{Arange, BroadcastTo, ExpandDims, Reshape, Squeeze, SumTo};
 pub use self::unary::Unary;
 use crate::{Dim, GraphError, TensorType, Value};
@@ -140,6 +140,7 @@ operations! {
     While = "while_loop",
     Scan = "scan",
     ReadBatch = "read_batch",
+    TopK = "top_k",
 }
 
 impl Pure {

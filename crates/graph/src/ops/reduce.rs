@@ -182,6 +182,43 @@ impl Operation for Argsort {
     }
 }
 
+/// `(x)`: the int64 positions of the most extreme elements of an axis, in order. NaN is the greatest.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TopK {
+    /// The axis to search.
+    pub axis: usize,
+    /// How many to find.
+    pub k: usize,
+    /// Whether to find the greatest, or else the least.
+    pub largest: bool,
+}
+
+impl Operation for TopK {
+    fn infer(&self, inputs: Inputs<'_>) -> Result<Vec<TensorType>> {
+        let ([x], k) = (inputs.exactly()?, self.k);
+        let length = dim_at(x, self.axis)?.known().unwrap_or(k);
+        ensure!(k <= length, "an axis of length {length} has no {k} elements");
+        typed(DType::I64, splice(&x.dims, self.axis, &[Dim::Known(k)])?)
+    }
+
+    fn eval(&self, inputs: &mut [Tensor]) -> Result<Outputs> {
+        let [x] = exactly(inputs)?;
+        one(kernels::top_k(x, self.axis, self.k, self.largest)?)
+    }
+
+    fn cost_ns(&self, sizes: Sizes<'_>) -> f64 {
+        2.0 * sizes.input(0)
+    }
+
+    fn can_fail(&self) -> bool {
+        true
+    }
+
+    fn is_rowwise(&self, _: &[&TensorType]) -> bool {
+        self.axis > 0
+    }
+}
+
 /// `(x)`: running sums.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Cumsum {

@@ -1,9 +1,13 @@
 //! Kernels that move elements without looking at them.
 
 use super::checks::check_same_type;
+use super::matmul::transpose_matrices;
 use super::walk::{Around, Walk, check_stretches, splice, strides};
 use super::{check_axis, check_permutation};
 use crate::{Element, Result, Shape, Tensor, TensorError, ensure, mismatch};
+
+/// A matrix with a side shorter than this would leave most of each vector empty.
+const LEAST_SQUARE: usize = 16;
 
 /// Copies `x` into a new tensor, reading it with the given strides.
 fn restride(x: &Tensor, shape: &[usize], strides: Shape) -> Result<Tensor> {
@@ -39,6 +43,13 @@ pub fn transpose(x: &Tensor, axes: &[usize]) -> Result<Tensor> {
     let permuted = |of: &[usize]| axes.iter().map(|&axis| of[axis]).collect::<Shape>();
     if axes.iter().filter(|&&axis| x.shape()[axis] != 1).is_sorted() {
         return x.reshaped(&permuted(x.shape()));
+    }
+    if let Some((stack, last)) = axes.split_last_chunk::<2>()
+        && stack.iter().copied().eq(0..stack.len())
+        && last.iter().all(|&axis| x.shape()[axis] >= LEAST_SQUARE)
+        && x.dtype().is_float()
+    {
+        return transpose_matrices(x, &permuted(x.shape()));
     }
     restride(x, &permuted(x.shape()), permuted(&strides(x.shape(), axes.len())))
 }

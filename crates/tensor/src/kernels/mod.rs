@@ -43,6 +43,6 @@ pub use layout::{Stride, broadcast_to, concat, pad, slice, transpose, unslice};
 pub use matmul::{check_factors, matmul, sum_of_products};
 pub use nn::{log_softmax, sigmoid_cross_entropy, softmax};
 pub use number::Number;
-pub use order::{argmax, argmin, argsort, unique};
+pub use order::{argmax, argmin, argsort, top_k, unique};
 pub use reduce::{ReduceOp, cumsum, reduce, sum_to};
 pub use unary::{UnaryOp, unary};

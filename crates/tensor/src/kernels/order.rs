@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 
 use super::Number;
 use super::walk::{Around, splice};
-use crate::{DType, Result, Tensor, TensorError};
+use crate::{DType, Result, Tensor, TensorError, ensure};
 
 /// Ascending, with NaN last.
 fn compare<T: Number>(a: T, b: T) -> Ordering {
@@ -66,6 +66,48 @@ pub fn argsort(x: &Tensor, axis: usize) -> Result<Tensor> {
         Ok(())
     })?;
     Ok(output)
+}
+
+/// The positions of the `k` greatest or least elements along an axis, the most extreme first.
+///
+/// NaN counts as the greatest, and of equal elements the earlier comes first.
+pub fn top_k(x: &Tensor, axis: usize, k: usize, largest: bool) -> Result<Tensor> {
+    let around = Around::new(x.shape(), axis)?;
+    ensure!(k <= around.length, "an axis of length {} has no {k} elements", around.length);
+    let mut output = Tensor::scratch(DType::I64, &splice(x.shape(), axis, &[k]))?;
+    if output.is_empty() {
+        return Ok(output);
+    }
+    let (results, mut kept) = (Around::new(output.shape(), axis)?, Tensor::scratch(DType::I64, &[2 * k])?);
+    let (positions, kept) = (output.values_mut::<i64>(), kept.values_mut::<i64>());
+    for_type!(any, x.dtype(), |T| {
+        for (start, first) in around.lines().zip(results.lines()) {
+            let values = &x.values::<T>()[start..];
+            let best = select(around.length, kept, |a, b| {
+                let order = compare(values[a as usize * around.inner], values[b as usize * around.inner]);
+                if largest { order.reverse() } else { order }.then(a.cmp(&b))
+            });
+            positions[first..].iter_mut().step_by(around.inner).zip(best).for_each(|(out, &at)| *out = at);
+        }
+        Ok(())
+    })?;
+    Ok(output)
+}
+
+/// The first of `0..length` in some order, as many as fill half of `kept`. Most take one comparison to dismiss.
+fn select(length: usize, kept: &mut [i64], order: impl Fn(i64, i64) -> Ordering) -> &[i64] {
+    let (k, mut count, mut to_beat) = (kept.len() / 2, 0, None);
+    for position in 0..length as i64 {
+        if to_beat.is_none_or(|last| order(position, last).is_lt()) {
+            kept[count] = position;
+            count += 1;
+            if count == kept.len() {
+                (count, to_beat) = (k, Some(*kept.select_nth_unstable_by(k - 1, |&a, &b| order(a, b)).1));
+            }
+        }
+    }
+    kept[..count].sort_unstable_by(|&a, &b| order(a, b));
+    &kept[..k]
 }
 
 /// The distinct elements, ascending, and for each element of `x` its position among them.

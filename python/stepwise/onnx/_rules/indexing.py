@@ -98,6 +98,8 @@ def one_hot(ids: Tensor, depth: Number, values: Tensor, *, axis: int = -1) -> Te
 
 @rule("TopK")
 def top_k(x: Tensor, k: Bounds, *, axis: int = -1, largest: int = 1, sorted: int = 1) -> list[Tensor]:
+    if isinstance(k[0], int):
+        return list(sw.top_k(x, k[0], axis, largest=bool(largest)))
     order = sw.argsort(sw.flip(x, axis) if largest else x, axis)
     if largest:
         # Flipped twice, so that of equal elements the first still comes first.

@@ -112,9 +112,14 @@ impl<T: Number> Tiles<T> {
             return Ok(None);
         }
         let mut dense = Tensor::scratch(T::DTYPE, &x.shape())?;
-        // SAFETY: `Isa::current` names only sets that the processor has.
-        unsafe { (self.transpose)(dense.values_mut(), x.shape()[1], x.transposed()) };
+        self.write_transposed(dense.values_mut(), x.transposed());
         Ok(Some(dense))
+    }
+
+    /// Writes the transpose of a matrix whose rows are dense.
+    pub fn write_transposed(&self, output: &mut [T], x: Matrix<'_, T>) {
+        // SAFETY: `Isa::current` names only sets that the processor has.
+        unsafe { (self.transpose)(output, x.shape()[0], x) };
     }
 
     fn directly(&self, output: &mut [T], a: Matrix<'_, T>, b: Matrix<'_, T>) -> Result<()> {

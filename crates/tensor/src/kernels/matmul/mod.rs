@@ -128,6 +128,18 @@ pub(super) fn multiply_matrices(
     })
 }
 
+/// Swaps the last two axes of a stack of matrices, none of them empty, a square of vectors at a time.
+pub(super) fn transpose_matrices(x: &Tensor, swapped: &[usize]) -> Result<Tensor> {
+    let (matrices, mut output) = (Factor::new(x, false, false), Tensor::scratch(x.dtype(), swapped)?);
+    for_type!(numbers, x.dtype(), |T| {
+        let (tiles, size) = (T::tiles(), matrices.stored[0] * matrices.stored[1]);
+        for (index, one) in output.values_mut::<T>().chunks_exact_mut(size).enumerate() {
+            tiles.write_transposed(one, matrices.matrix(index));
+        }
+        Ok(output)
+    })
+}
+
 fn multiply_stacks<T: Tiled>(
     output: &mut [T],
     stack: &[usize],
