@@ -20,7 +20,6 @@ class DLRM(nn.Module):
 
     def __init__(self) -> None:
         super().__init__()
-        # `nn.EmbeddingBag` would be exported as a loop over a sequence. This sum is the same thing.
         self.tables = nn.ModuleList(nn.Embedding(rows, WIDTH) for rows in clicks.TABLE_ROWS)
         for table in self.tables:
             nn.init.normal_(table.weight, std=0.1)

@@ -30,7 +30,15 @@ def run(fetch, feeds):
 @pytest.mark.parametrize("varying", [False, True])
 @pytest.mark.parametrize(
     "name",
-    ["transformer", "transformer_opset23", "two_towers", "two_towers_torchscript", "recurrent_torchscript"],
+    [
+        "transformer",
+        "transformer_opset23",
+        "two_towers",
+        "two_towers_torchscript",
+        "recurrent_torchscript",
+        "bags",
+        "bags_optimized",
+    ],
 )
 def test_outputs_and_gradients_are_pytorchs(name, varying):
     expected, model = (
@@ -39,8 +47,9 @@ def test_outputs_and_gradients_are_pytorchs(name, varying):
     )
     feeds, direction = {"ids": expected.pop("ids")}, expected.pop("direction")
     ids = sw.Graph().input("ids", (None, None) if varying else feeds["ids"].shape, "int64")
-    output = model(ids) if "towers" in name else sw.replicate(model, 3)(ids)
-    gradients = sw.grad((output * direction).sum(), model.variables)
+    output = model(ids) if "towers" in name or "bags" in name else sw.replicate(model, 3)(ids)
+    trained = {key: variable for key, variable in model.variables.items() if variable.trainable}
+    gradients = sw.grad((output * direction).sum(), trained)
     assert (
         isinstance(gradients["items.weight"], sw.SparseRows) and model.variables["items.weight"].shards == 2
     )
@@ -49,6 +58,16 @@ def test_outputs_and_gradients_are_pytorchs(name, varying):
     assert actual.keys() == expected.keys()
     for key, value in expected.items():
         np.testing.assert_allclose(actual[key], value, rtol=1e-4, atol=2e-5, err_msg=key)
+
+
+def test_a_loop_over_a_sequence_is_refused_unless_the_exporter_says_that_it_pools_bags():
+    proto = onnx.load(FIXTURES / "bags.onnx")
+    before = proto.SerializeToString()
+    sw.onnx.load(proto)
+    assert proto.SerializeToString() == before
+    next(node for node in proto.graph.node if node.op_type == "Loop").ClearField("metadata_props")
+    with pytest.raises(sw.onnx.UnsupportedModel, match="SequenceInsert"):
+        sw.onnx.load(proto)
 
 
 def test_what_the_exporter_folded_is_trained_only_if_it_came_from_a_parameter():

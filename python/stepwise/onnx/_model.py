@@ -14,6 +14,7 @@ from onnx import ModelProto, numpy_helper
 
 import stepwise as sw
 from stepwise._graph.origin import graph_error
+from stepwise.onnx._bags import with_bags_pooled
 from stepwise.onnx._support import UnsupportedModel, survey
 from stepwise.onnx._tracer import Tracer
 from stepwise.onnx._values import DTYPES, Value, as_tensor
@@ -46,7 +47,7 @@ def load(
         prefix: Goes before each variable's name, to keep two models apart in one workspace.
         dropout_counter: An integer scalar that differs in each step. `Dropout` needs it in training mode.
     """
-    return Model(_read(source), graph, shards, trainable, prefix, dropout_counter)
+    return Model(with_bags_pooled(_read(source)), graph, shards, trainable, prefix, dropout_counter)
 
 
 def _read(source: Source) -> ModelProto:

@@ -10,6 +10,7 @@ from onnx import AttributeProto, ModelProto, NodeProto
 from stepwise._graph.origin import user_line
 from stepwise.errors import GraphError
 from stepwise.onnx._rules import RULES
+from stepwise.onnx._rules.networks import POOL_BAGS
 from stepwise.onnx._values import Lacking, dtype_of
 
 EXPANDED = frozenset({
@@ -34,7 +35,7 @@ class UnsupportedModel(GraphError):
 
 def operations() -> list[str]:
     """The ONNX operations that a model may use."""
-    return sorted({*RULES, *EXPANDED})
+    return sorted({*RULES, *EXPANDED} - {POOL_BAGS})
 
 
 def is_standard(node: NodeProto) -> bool:

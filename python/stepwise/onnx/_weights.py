@@ -20,10 +20,10 @@ _FOLDED_FROM = "pkg.onnxscript.optimizer.folded_from"
 def parameters(proto: ModelProto, arrays: Mapping[str, np.ndarray]) -> set[str]:
     """The initializers that should be trained."""
     floats = {name: x for name, x in arrays.items() if x.dtype.kind == "f"}
-    if marked := set(re.findall(r"PARAMETER target='([^']*)'", _note(proto.graph, _SIGNATURE))):
+    if marked := set(re.findall(r"PARAMETER target='([^']*)'", note(proto.graph, _SIGNATURE))):
         # The exporter gives a transposed weight and attention's fixed scale the same kind of name.
         sources = {
-            value.name: re.findall(r"'([^']*)'", _note(value, _FOLDED_FROM))
+            value.name: re.findall(r"'([^']*)'", note(value, _FOLDED_FROM))
             for value in proto.graph.value_info
         }
         if found := {name for name in floats if marked & {name, *sources.get(name, ())}}:
@@ -33,7 +33,8 @@ def parameters(proto: ModelProto, arrays: Mapping[str, np.ndarray]) -> set[str]:
     return {name for name, x in floats.items() if x.ndim and np.isfinite(x).all()} - statistics
 
 
-def _note(part: Any, key: str) -> str:
+def note(part: Any, key: str) -> str:
+    """What an exporter wrote on a part of a model, or nothing."""
     return next((note.value for note in part.metadata_props if note.key == key), "")
 
 

@@ -120,3 +120,27 @@ def dropout(
     keys = [scope.tracer.counter, next(scope.tracer.draws)]
     kept = sw.random.uniform(sw.shape(x), seed=seed, counter=keys) >= ratio
     return [sw.where(kept, x / (1 - ratio), 0).astype(x.dtype), kept]
+
+
+POOL_BAGS = "stepwise::PoolBags"
+"""Not ONNX's own: it is what PyTorch's `EmbeddingBag` is rewritten as."""
+
+
+@rule(POOL_BAGS)
+def pool_bags(
+    rows: Tensor, bounds: Tensor, ids: Tensor | None = None, *, mode: str, padding: int = -1
+) -> Tensor:
+    """Bag `i` is the rows from `bounds[i]` to `bounds[i + 1]`, but for padding. An empty one gives zeroes."""
+    count = sw.size(bounds, 0) - 1
+    bags = sw.repeat(sw.arange(count), bounds[1:] - bounds[:-1])
+    members = bounds[0] + sw.arange(sw.size(bags, 0))
+    if ids is not None:
+        kept = sw.flatnonzero(ids[members] != padding)
+        bags, members = bags[kept], members[kept]
+    if mode != "max":
+        return (sw.segment_sum if mode == "sum" else sw.segment_mean)(rows[members], bags, count)
+    # Each bag is filled to the length of the longest by repeating its last row.
+    lengths = sw.segment_sum(sw.ones_like(bags), bags, count)[:, None]
+    ends = lengths.cumsum(0)
+    places = sw.minimum(ends - lengths + sw.arange(sw.pad(lengths, 1).max().clip(1)), ends - 1)
+    return sw.pad(rows[members], [(0, 1), (0, 0)])[sw.where(lengths > 0, places, -1)].max(1)
