@@ -10,7 +10,8 @@ The alternative is TensorFlow 1's: switch and merge nodes, dead tensors, and an 
 It was not built. It lets one loop span tasks, but reaches into transfer keys, the pending counts and the meaning
 of "staged". Holding bodies cost the planner one line (never fold one, or a constant loop would hang the leader).
 
-The price is that a body cannot reach a shard. A lookup inside one reads the whole variable.
+The price is that a body cannot reach a shard. A lookup inside one reads the whole variable, unless its rows can be
+[fetched beforehand](first-use.md#lookups-inside-loops-and-branches).
 
 A function is traced straight into the enclosing graph, and the part that belongs to it is then lifted out. So
 closures, `sw.grad` and random numbers needed no second way of building graphs. For a loop that part is whatever

@@ -77,4 +77,7 @@ def __getattr__(name: str) -> object:
         import stepwise.onnx
 
         return stepwise.onnx
-    raise AttributeError(f"module 'stepwise' has no attribute {name!r}")
+    # While the package is still being imported, `from stepwise import nn` comes here too.
+    homes = [it for it in ("nn", "optim", "random") if name in getattr(globals().get(it), "__all__", ())]
+    advice = f": use sw.{homes[0]}.{name}" if homes else ""
+    raise AttributeError(f"module 'stepwise' has no attribute {name!r}{advice}")

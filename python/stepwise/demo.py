@@ -27,6 +27,8 @@ def main() -> int:
     parser.add_argument("--seconds", type=float, default=20, help="how long to train; default %(default)s")
     parser.add_argument("--data", metavar="FOLDER", help="a new folder to keep logs and checkpoints in")
     arguments = parser.parse_args()
+    if not arguments.seconds > 0:
+        parser.error("--seconds must be above 0")
 
     shards = shards_for_this_machine()
     size = {

@@ -1,5 +1,8 @@
 """Habits from other libraries, and slips, get an error that says what to do instead."""
 
+import multiprocessing
+import warnings
+
 import pytest
 
 import stepwise as sw
@@ -18,6 +21,19 @@ MISTAKES = {
     "loss.item()": (sw.GraphError, "fetch it"),
     "loss.numpy()": (sw.GraphError, "fetch it"),
     "float(loss)": (sw.GraphError, "fetch it"),
+    "sw.Session()": (TypeError, "sw.serial"),
+    "sw.Variable([1.0])": (TypeError, r"Graph\(\).variable"),
+    "sw.softmax": (AttributeError, "sw.nn.softmax"),
+    "sw.connect('http://localhost:7400', 'workspace')": (sw.InvalidRequest, "host:port"),
+    "w[[0]].add(1)": (AttributeError, "scatter_add"),
+    "w.exp()": (AttributeError, r"sw.exp\(x\)"),
+    "w.detach()": (AttributeError, "stop_gradient"),
+    "loss / w.graph.input('x', (None,)).shape[0]": (sw.GraphError, r"sw.shape\(x\)"),
+    "w.graph.input('x', (-1, 3))": (sw.GraphError, "None, not -1"),
+    "w.graph.input('x', 'float32')": (sw.GraphError, "needs a shape"),
+    "w.graph.variable('v', (3,), init=sw.init.normal)": (sw.GraphError, "call it"),
+    "session.compile(sw.grad(w[[0]].sum(), w))": (sw.GraphError, "to_dense"),
+    "sw.local(store='/dev/null/store')": (sw.LaunchError, "cannot keep checkpoints in /dev/null/store"),
 }
 
 
@@ -27,3 +43,45 @@ def test_a_mistake_is_explained(mistake):
     w = sw.Graph().variable("w", (3,), init=1)
     with sw.serial() as session, pytest.raises(error, match=advice):
         eval(mistake, {"sw": sw, "session": session, "w": w, "loss": (w * w).sum()})
+
+
+def test_a_tensor_that_is_taken_for_an_update_gets_a_warning():
+    g = sw.Graph()
+    w = g.variable("w", ())
+    with sw.serial() as session:
+        with pytest.warns(UserWarning, match="updates nothing"):
+            session.compile(updates=[w + 1])
+        with g.after(w.add(1)):
+            later = w * 2
+        with warnings.catch_warnings():
+            warnings.simplefilter("error")
+            session.compile(updates=sw.check(w > 0, "positive", w))
+            session.compile(updates=later)
+
+
+def test_a_cluster_that_was_closed_says_so_at_once():
+    with sw.local(1, 1) as cluster:
+        pass
+    with pytest.raises(sw.LaunchError, match="stopped"):
+        cluster.session()
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_a_fork_is_refused_its_parents_session_and_does_it_no_harm():
+    count = sw.Graph().variable("count", (), "int64")
+    with sw.local(1, 1) as cluster, cluster.session("counts") as session:
+        step = session.compile(updates=count.add(1))
+
+        def child():
+            for call in (step.run, lambda: step.submit().result(), session.save, lambda: session.read(count)):
+                with pytest.raises(sw.InvalidRequest, match="forked"):
+                    call()
+            session.close()
+            with sw.connect(cluster.address, "counts") as own:
+                own.compile(updates=count.add(10)).run()
+
+        process = multiprocessing.get_context("fork").Process(target=child, daemon=True)
+        process.start()
+        process.join()
+        step.run()
+        assert (process.exitcode, session.read(count)) == (0, 11)

@@ -5,6 +5,7 @@ from __future__ import annotations
 import itertools
 import math
 import os
+import sys
 
 from tqdm.auto import tqdm
 
@@ -19,7 +20,13 @@ class Display:
 
     def __init__(self, progress: bool | None, logdir: str | os.PathLike[str] | None) -> None:
         self._events = None if logdir is None else EventFile(logdir)
-        self._bar = tqdm(unit="step", dynamic_ncols=True, disable=None if progress is None else not progress)
+        self._bar = tqdm(
+            unit="step",
+            dynamic_ncols=True,
+            disable=None if progress is None else not progress,
+            # A log keeps every frame.
+            mininterval=0.1 if not progress or sys.stderr.isatty() or "ipykernel" in sys.modules else 5,
+        )
 
     @property
     def has_bar(self) -> bool:

@@ -36,6 +36,10 @@ def as_tuple(values: Any) -> tuple[Any, ...]:
 
 def as_lengths(shape: Any, operation: str, free: bool = False) -> tuple[Any, ...]:
     """A shape of fixed lengths. With `free`, None stands for a length that varies."""
+    if isinstance(shape, str) or getattr(shape, "ndim", 0) > 1:
+        raise graph_error(operation, f"it needs a shape, such as (3, 4) or (), and not {shape!r:.80}")
+    if free and any(isinstance(length, int) and length == -1 for length in as_tuple(shape)):
+        raise graph_error(operation, "a length that varies is None, not -1")
     return tuple(
         None
         if free and length is None

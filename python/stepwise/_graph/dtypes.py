@@ -37,7 +37,8 @@ def to_array(value: Any, dtype: np.dtype | None = None) -> np.ndarray:
     except (TypeError, OverflowError, BufferError, RuntimeError) as error:
         raise ValueError(str(error)) from None
     if array.dtype.kind not in "biuf":
-        raise ValueError(f"{value!r:.80} is not an array of numbers that a tensor can hold")
+        advice = ": call it" if callable(value) else ""
+        raise ValueError(f"{value!r:.80} is not an array of numbers that a tensor can hold{advice}")
     if dtype is None:
         holders = (candidate for candidate in NAMES if candidate.kind == array.dtype.kind.replace("u", "i"))
         widest = float64 if array.dtype.kind == "f" else int64

@@ -18,6 +18,23 @@ if TYPE_CHECKING:
 Shape = tuple[int | None, ...]
 Axes = int | Sequence[int] | None
 
+_HABITS = {
+    "add": "+. To change rows of a variable, use v.scatter_add(rows, values)",
+    "assign": "a variable's v.assign(value), or v.scatter_assign(rows, values) for some rows",
+    "assign_add": "a variable's v.add(value)",
+    "assign_sub": "a variable's v.subtract(value)",
+    "detach": "sw.stop_gradient(x)",
+    "float": 'x.astype("float32")',
+    "grad": "sw.grad(loss, x)",
+    "long": 'x.astype("int64")',
+    "permute": "x.transpose(...)",
+    "softmax": "sw.nn.softmax(x)",
+    "to": "x.astype(dtype)",
+    "topk": "sw.top_k(x, k)",
+    "unsqueeze": "sw.expand_dims(x, axis)",
+    "view": "x.reshape(...)",
+}
+
 
 def _operator(function: str) -> Callable[..., Tensor]:
     def method(self: Tensor, *args: Any, **kwargs: Any) -> Tensor:
@@ -153,6 +170,11 @@ class Tensor:
     def backward(self, *args: Any, **kwargs: Any) -> NoReturn:
         """Raises `GraphError`: gradients here are more graph. See `sw.grad`."""
         raise graph_error("backward", "use sw.grad, or compile optimizer.minimize(loss) as a step's update")
+
+    def __getattr__(self, name: str) -> NoReturn:
+        """Says what to write instead, for the names that habit brings."""
+        advice = _HABITS.get(name) or (f"sw.{name}(x)" if name in sw.__all__ else None)
+        raise AttributeError(f"a tensor has no {name!r}" + (f": use {advice}" if advice else ""))
 
     def __setitem__(self, index: Any, value: Any) -> None:
         raise graph_error("item assignment", "tensors never change: use sw.scatter, or a variable's updates")

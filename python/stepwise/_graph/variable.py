@@ -28,6 +28,11 @@ class Variable(Tensor):
 
     __slots__ = ("_index", "copies", "name", "origin", "shards", "trainable")
 
+    def __new__(cls, *args: Any, **kwargs: Any) -> Variable:
+        if not args or not isinstance(args[0], Nodes):
+            raise TypeError("a variable belongs to a graph: make it with sw.Graph().variable(name, shape)")
+        return super().__new__(cls)
+
     def __init__(
         self,
         nodes: Nodes,

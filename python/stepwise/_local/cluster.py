@@ -109,6 +109,8 @@ class LocalCluster:
         self, workspace: str = "default", run: str | None = None, *, user: str | None = None
     ) -> RemoteSession:
         """Opens a session, as a `user` of that name if the cluster is under TLS. See `sw.connect`."""
+        if not self._supervisor.stop.alive:
+            raise LaunchError("the cluster has stopped")
         credentials = self.credentials if user is None else self.credentials_of(user)
         session = connect(self.address, workspace, run, credentials=credentials)
         # `sw.local(...).session(...)` must not lose its cluster to the garbage collector.

@@ -38,7 +38,8 @@ def constant(value: Any, dtype: np.dtype | None, operation: str, nodes: Nodes | 
     try:
         return emit(dtypes.to_array(value, dtype), nodes=nodes)
     except ValueError as error:
-        raise graph_error(operation, str(error)) from None
+        advice = ". A length that varies comes from sw.shape(x), not x.shape" if value is None else ""
+        raise graph_error(operation, f"{error}{advice}") from None
 
 
 def tensor(value: Like, operation: str) -> Tensor:

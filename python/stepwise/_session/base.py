@@ -44,6 +44,11 @@ class Session(ABC):
     Make one with `sw.connect`, `cluster.session` or `sw.serial`.
     """
 
+    def __new__(cls, *args: Any, **kwargs: Any) -> Session:
+        if cls is Session:
+            raise TypeError("make a session with sw.serial(), sw.local().session() or sw.connect(...)")
+        return super().__new__(cls)
+
     def __init__(self, workspace: str, run: str | None) -> None:
         self._token = secrets.token_hex(5)
         self._made_up_keys = itertools.count()

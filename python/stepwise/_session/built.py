@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import warnings
 from collections.abc import Hashable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any
@@ -10,8 +11,9 @@ import numpy as np
 
 from stepwise import _core
 from stepwise._graph import dtypes
+from stepwise._graph.gradients import SparseRows
 from stepwise._graph.nodes import PARAMETER, Nodes, host
-from stepwise._graph.origin import graph_error
+from stepwise._graph.origin import graph_error, user_line
 from stepwise._graph.tensor import Shape, Tensor
 from stepwise._graph.update import Update, effect_nodes, flatten_effects
 from stepwise.errors import StepFailed
@@ -102,6 +104,7 @@ def build_step(fetch: Any = None, updates: Any = (), feed: Iterable[Tensor | str
         [nodes.value(tensor) for tensor in fetches.values()],
         [node for effect in effects for node in effect_nodes(nodes, effect)],
     )
+    _warn_if_idle(nodes, [effect for effect in effects if isinstance(effect, Tensor)])
     for name, origin in native.inputs():
         if name.startswith(PARAMETER):
             raise graph_error("compile", f"a tensor from inside the loop at {origin} is used outside it")
@@ -110,6 +113,19 @@ def build_step(fetch: Any = None, updates: Any = (), feed: Iterable[Tensor | str
         for position, (name, origin) in enumerate(native.inputs())
     )
     return BuiltStep(native, nodes.graph, feeds, tuple(fetches))
+
+
+def _warn_if_idle(nodes: Nodes, effects: list[Tensor]) -> None:
+    """`v += 1` makes a tensor, and a step with that for its update would run and change nothing."""
+    if not effects:
+        return
+    operations = nodes.native.prune([], [], [nodes.value(x)[0] for x in effects]).operations()
+    if not any(name in ("check", "cond", "scan", "while_loop") or " to '" in name for name, _ in operations):
+        advice = "A variable is changed by v.assign(x) or v.add(x), and not by `v += x`"
+        warnings.warn(
+            f"compile at {user_line()}: {effects[0]!r} is in updates=, but updates nothing. {advice}",
+            stacklevel=1,
+        )
 
 
 def _by_key(fetch: Any) -> dict[Hashable, Tensor]:
@@ -122,6 +138,10 @@ def _by_key(fetch: Any) -> dict[Hashable, Tensor]:
     for key, tensor in fetches.items():
         if isinstance(tensor, Update):
             raise graph_error("compile", f"fetch {key!r} is an update, not a tensor: pass it in updates=")
+        if isinstance(tensor, SparseRows):
+            raise graph_error(
+                "compile", f"fetch {key!r} is sparse: fetch its .ids and .values, or .to_dense()"
+            )
         if not isinstance(tensor, Tensor):
             raise graph_error("compile", f"fetch {key!r} is {tensor!r:.80}, which is not a tensor")
     return fetches

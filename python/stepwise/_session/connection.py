@@ -95,7 +95,7 @@ class Connection:
 def _masters(addresses: Addresses) -> list[str]:
     listed = addresses.split(",") if isinstance(addresses, str) else addresses
     masters = [str(address).strip() for address in listed] if isinstance(listed, Iterable) else []
-    if not masters or not all(re.fullmatch(r".*:\d+", address) for address in masters):
+    if not masters or not all(re.fullmatch(r"[^/]*:\d+", address) for address in masters):
         raise BadAddresses(f"addresses must be one or more of 'host:port', not {addresses!r}")
     return masters
 

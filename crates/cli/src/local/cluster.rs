@@ -275,6 +275,10 @@ fn settle_record(
             record.machines = old.machines;
         }
     } else {
+        // A cluster that has run may start while its store is away. For a new one it is far likelier a slip.
+        if let Some(store) = options.store.as_ref().filter(|store| !store.contains("://")) {
+            std::fs::create_dir_all(store).with_context(|| format!("cannot keep checkpoints in {store}"))?;
+        }
         record.masters = (0..options.masters).map(|_| ports.any()).collect::<anyhow::Result<_>>()?;
     }
     folder.write_record(&record)?;

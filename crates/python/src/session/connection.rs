@@ -33,6 +33,8 @@ type PyFinished<'py> = (Py<PyAny>, u64, Option<Bound<'py, PyAny>>, Option<PyErr>
 #[pyclass(frozen, module = "stepwise._core")]
 pub(super) struct Connection {
     client: Client,
+    /// The process that has the client's thread. A fork of it has none.
+    owner: u32,
     /// Bounded by the client's limits, as long as `finished` is being called.
     sender: Mutex<Option<mpsc::Sender<Finished>>>,
     receiver: Mutex<mpsc::Receiver<Finished>>,
@@ -52,7 +54,18 @@ fn wait(py: Python<'_>, mut pending: Pending) -> PyResult<Outcome> {
 }
 
 impl Connection {
+    /// In a fork nothing would answer, and the client's lock may be held for good.
+    fn own_client(&self) -> Option<&Client> {
+        (std::process::id() == self.owner).then_some(&self.client)
+    }
+
+    fn check_owner(&self, py: Python<'_>) -> PyResult<()> {
+        let message = "the session was opened before this process was forked: open another with sw.connect";
+        self.own_client().map(drop).ok_or_else(|| exception(py, Error::Invalid(message.into())))
+    }
+
     fn sender(&self, py: Python<'_>) -> PyResult<mpsc::Sender<Finished>> {
+        self.check_owner(py)?;
         let sender = self.sender.lock().unwrap_or_else(PoisonError::into_inner).clone();
         sender.ok_or_else(|| exception(py, Error::Invalid("the session is closed".into())))
     }
@@ -89,7 +102,12 @@ impl Connection {
         let identity = names.map(|(workspace, run)| Identity { workspace, run, session });
         let client = Client::start(Config { masters, security, identity, limits: Limits::default() })?;
         let (sender, receiver) = mpsc::channel();
-        Ok(Self { client, sender: Mutex::new(Some(sender)), receiver: Mutex::new(receiver) })
+        Ok(Self {
+            client,
+            owner: std::process::id(),
+            sender: Mutex::new(Some(sender)),
+            receiver: Mutex::new(receiver),
+        })
     }
 
     /// Makes a request that holds no tensor, given as JSON, and waits for its reply.
@@ -121,7 +139,7 @@ impl Connection {
     }
 
     fn unpin(&self, snapshot: u64) {
-        self.client.unpin(SnapshotId(snapshot));
+        self.own_client().inspect(|client| client.unpin(SnapshotId(snapshot)));
     }
 
     /// Gives the compiled step's id, and its explanation.
@@ -137,7 +155,7 @@ impl Connection {
     }
 
     fn release(&self, compiled: u64) {
-        self.client.release(CompiledId(compiled));
+        self.own_client().inspect(|client| client.release(CompiledId(compiled)));
     }
 
     /// Gives the step's number and its fetches. Ctrl-C cancels the step.
@@ -165,23 +183,24 @@ impl Connection {
         key: String,
         feeds: &Feeds,
     ) -> PyResult<u64> {
+        self.check_owner(py)?;
         self.wait_for_room(py)?;
         Ok(self.client.submit(CompiledId(compiled), key, feeds.0.clone(), self.reply_to(py, token)?).0)
     }
 
     /// Asks the leader to take a step back. The step's own outcome says whether it did.
     fn cancel(&self, call: u64) {
-        self.client.call_then(Request::Cancel(CallId(call)), |_, _| {});
+        self.own_client().inspect(|client| client.call_then(Request::Cancel(CallId(call)), |_, _| {}));
     }
 
     /// Says that the user has seen this step fail.
     fn notice(&self, call: u64) {
-        self.client.notice(CallId(call));
+        self.own_client().inspect(|client| client.notice(CallId(call)));
     }
 
     /// Changes whenever the user has seen a step fail for the cluster's reasons.
     fn streak(&self) -> u64 {
-        self.client.streak()
+        self.own_client().map_or(0, Client::streak)
     }
 
     /// Waits for some outcomes. Gives none once the connection is sealed and all have been taken.
@@ -205,6 +224,6 @@ impl Connection {
     /// Refuses new calls, and fails those under way.
     fn close(&self) {
         self.seal();
-        self.client.close();
+        self.own_client().inspect(|client| client.close());
     }
 }
