@@ -86,7 +86,7 @@ gradient of those rows in each round, so a scan now adds the gradient of any gat
 reasoning: the simpler design was not built.
 
 Such a variable's gradient is now `SparseRows`, so Adam and momentum leave its other rows alone, as they do outside a loop.
-Still read whole: ids that depend on what the same lookup gave before, ids whose shape may change, a lookup two bodies deep in
+Still read whole: ids that need a lookup whose rows decide its own later ids, ids whose shape may change, a lookup two bodies deep in
 a scan, and any that depends on the carry of a `while_loop`.
 
 ### `EmbeddingBag`

@@ -31,6 +31,13 @@ def by_earlier_rows(table, ids):
     return sw.scan(lambda h, row: (recur(h, table[table[row].argmax(-1)]), None), 0.5, ids)[0]
 
 
+def by_the_last_rounds_rows(table, ids):
+    def advance(carry, row):
+        return (recur(carry[0], table[carry[1]]), table[row].sum(0).argmax()), None
+
+    return sw.scan(advance, (0.5, 0), ids)[0][0]
+
+
 def in_branches(table, ids):
     def odd():
         return sw.cond(ids.sum() > 20, lambda: table[ids % 3].sum(), lambda: table[table[4].argmax()].prod())
@@ -68,7 +75,7 @@ def branch_in_a_loop(table, ids):
 
 
 SPARSE = [by_row, lambda *args: by_row(*args, reverse=True), by_counter, by_earlier_rows, in_branches]
-SPARSE += [loop_in_a_branch, by_pairs]
+SPARSE += [by_the_last_rounds_rows, loop_in_a_branch, by_pairs]
 DENSE = [by_its_own_result, by_ragged_ids, branch_in_a_loop]
 
 

@@ -74,11 +74,15 @@ def emit_scan(
     """Gives the last carry, and then the stack of each `y`."""
     results, sequences = [*(x.next for x in carry), *ys], list(sequences)
     region = _Region(host([*(x.first for x in carry), *(x.whole for x in sequences), *results]))
-    for lookup in region.needs([*carry, *sequences], results)[1].values():
-        if (ids := _stack_of_ids(region, lookup, carry, sequences, reverse)) is not None:
-            distinct, positions = sw.unique(ids, return_inverse=True)
-            sequences.append(Scanned(positions, [lookup.ids], lookup.ids.shape))
-            region.fetch(lookup, distinct, sequences[-1].parameter.tensor)
+    before = 0
+    # Through the carry, one lookup's ids may need the rows of another that comes after it.
+    while before < len(sequences):
+        before = len(sequences)
+        for lookup in region.needs([*carry, *sequences], results)[1].values():
+            if (ids := _stack_of_ids(region, lookup, carry, sequences, reverse)) is not None:
+                distinct, positions = sw.unique(ids, return_inverse=True)
+                sequences.append(Scanned(positions, [lookup.ids], lookup.ids.shape))
+                region.fetch(lookup, distinct, sequences[-1].parameter.tensor)
     return region.scan(carry, sequences, ys, reverse)
 
 

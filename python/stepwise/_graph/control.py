@@ -84,7 +84,7 @@ def scan(
     row of its `x`. What depends on neither the carry nor `x` is computed once, before the loop.
 
     `table[ids]` reads only those rows and has a sparse gradient, as it does outside. The exceptions are ids
-    that depend on what the same lookup gave in an earlier round, ids whose shape may change, and a lookup in
+    that need a lookup whose rows decide its own later ids, ids whose shape may change, and a lookup in
     a branch or a loop within this one. Those read the whole variable, and give it a dense gradient.
     """
     sequences = [tensor(x, "scan") for x in trees.leaves(xs)] + ([] if length is None else [arange(length)])
