@@ -136,7 +136,6 @@ def test_mistakes_while_compiling(t, mistake, message):
         mistake(t)
 
 
-@pytest.mark.filterwarnings("ignore:.*updates nothing")
 @pytest.mark.parametrize(("mistake", "message"), WHILE_RUNNING)
 def test_mistakes_while_running(t, mistake, message):
     with sw.serial() as session:
