@@ -96,8 +96,11 @@ class Forger:
         return "saved"
 
     def loss_not_told(self):
+        # A client that had left before the loss was told nothing, so there would be nothing to hide from it.
+        told = {call["client"] for call in self.calls if call.get("outcome") == "StepsLost"}
+        victim = next(call["client"] for call in self.lost if call["client"] in told)
         for call in self.calls:
-            if call.get("outcome") == "StepsLost" and call["client"] == self.lost[0]["client"]:
+            if call.get("outcome") == "StepsLost" and call["client"] == victim:
                 call.update(outcome="Unavailable", losses=[])
         return "told"
 
