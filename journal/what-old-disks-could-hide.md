@@ -19,7 +19,8 @@ raised tally itself. It used to be left to whoever made the edit.
 | A new workspace, a confirmed drop | Waited for the store | The same |
 | A new run, an acknowledgement | Can be forgotten. A run has no step until the store knows of it, and is told of a loss again | The same |
 | "Not applied" | An old disk has only fewer commits | The same |
-| A move, a drain, a quota, a priority | Can be forgotten, and change no value | The same: a known gap. Showing the disk up would cost a rollback and bring none of them back |
+| A quota, a priority | Went with the log | In the store before it is confirmed (`grants.rs`). A tally would have cost a rollback, and brought none back |
+| A move, a drain | Can be forgotten, and change no value | The same: a known gap |
 
 The price is that a wholly saved workspace answers nothing between such a change and its manifest. While the store is failing,
 new connections to it are refused with the store's error, so that the client can say why.

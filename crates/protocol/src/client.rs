@@ -93,7 +93,7 @@ pub enum Request {
     Explain(CompiledId),
     /// Needs no session. Answered by [`Reply::Status`].
     Status,
-    /// Sets a quota and a priority. Needs no session, but is only for an operator.
+    /// Sets a quota and a priority. Needs no session, but is only for an operator. Answered once the store has it.
     Allow(Subject, Allowance),
     /// Takes back the step that this call submitted, which then gets [`Error::Cancelled`] unless it has had
     /// its outcome already. Answered by [`Reply::Done`] either way.

@@ -44,6 +44,9 @@ pub enum Ask {
     DropScratch,
     Move(Move),
     Drain(String, bool),
+    /// Gives the user of this name a quota.
+    Allow(String),
+    Status,
     /// With the variables that are to have other numbers of shards.
     Restore(Checkpoint, Vec<(String, u32)>),
     Reshard(Vec<(String, u32)>),

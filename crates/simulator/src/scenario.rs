@@ -9,11 +9,11 @@ use stepwise_planner::TaskSpec;
 use stepwise_protocol::coordinator::Settings;
 
 use crate::faults::{
-    AMNESIA, CRASH_AND_SPOIL, FAULTS, Fault, Harm, LATER_FAULTS, SPOILT, STRAND, SURVIVABLE,
+    AMNESIA, CRASH_AND_SPOIL, DEPOSE, FAULTS, Fault, Harm, LATER_FAULTS, SPOILT, STRAND, SURVIVABLE,
 };
 use crate::programs::Workspace;
 use crate::random::Random;
-use crate::workloads::{Habits, RESHARD, RESHARD_AND_RESTORE, RESTORE, SHUFFLE, Script, WORKLOADS};
+use crate::workloads::{Habits, OPERATE, RESHARD, RESHARD_AND_RESTORE, RESTORE, SHUFFLE, Script, WORKLOADS};
 use crate::world::Cue;
 
 /// From here on, seeds have second copies, moves and drains.
@@ -32,6 +32,8 @@ pub const FIRST_SEED_WITH_HANDOVERS: u64 = 15_000_000_000;
 pub const FIRST_SEED_WITH_HEAT: u64 = 20_000_000_000;
 /// From here on, the masters lose their log or its end again and again, while the store fails and clients restore.
 pub const FIRST_SEED_WITH_AMNESIA: u64 = 30_000_000_000;
+/// From here on, an operator also sets quotas meanwhile, and leaders are deposed.
+pub const FIRST_SEED_WITH_QUOTAS: u64 = 35_000_000_000;
 /// With copies, this many machines are never drained or destroyed, so that there is somewhere to put them.
 pub const STEADFAST_MACHINES: usize = 2;
 
@@ -90,6 +92,9 @@ pub struct Pace {
 
 impl Scenario {
     pub fn draw(seed: u64, random: &mut Random) -> Self {
+        if seed >= FIRST_SEED_WITH_QUOTAS {
+            return Self::draw_with_quotas(random);
+        }
         if seed >= FIRST_SEED_WITH_AMNESIA {
             return Self::draw_with_amnesia(random);
         }
@@ -131,6 +136,15 @@ impl Scenario {
         if copies == Copies::Enough {
             scenario.faults = SURVIVABLE.iter().copied().filter(|_| random.chance(0.5)).collect();
         }
+        scenario
+    }
+
+    fn draw_with_quotas(random: &mut Random) -> Self {
+        let mut scenario = Self::draw_with_amnesia(random);
+        let (workspace, habits) =
+            (scenario.workspaces[0].clone(), Habits::draw(scenario.storm, None, random));
+        scenario.clients.push(Script { workload: OPERATE, workspace, run: "operator".into(), habits });
+        scenario.faults.extend([DEPOSE; 3]);
         scenario
     }
 

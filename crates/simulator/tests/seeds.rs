@@ -4,7 +4,7 @@ use std::iter::once;
 
 use stepwise_simulator::{
     FIRST_SEED_WITH_AMNESIA, FIRST_SEED_WITH_COPIES, FIRST_SEED_WITH_HANDOVERS, FIRST_SEED_WITH_HEAT,
-    FIRST_SEED_WITH_OLD_DISKS, FIRST_SEED_WITH_RESHARDS, FIRST_SEED_WITH_SLEEPERS,
+    FIRST_SEED_WITH_OLD_DISKS, FIRST_SEED_WITH_QUOTAS, FIRST_SEED_WITH_RESHARDS, FIRST_SEED_WITH_SLEEPERS,
     FIRST_SEED_WITH_SLOW_STEPS, Summary, replay, sweep,
 };
 
@@ -69,6 +69,12 @@ fn an_old_disks_recovery_does_not_outrank_a_later_clusters() {
 fn the_promises_hold_when_the_masters_keep_forgetting_and_the_store_is_full() {
     let summary = kept_promises((FIRST_SEED_WITH_AMNESIA..).take(300));
     assert!(summary.steps > 3_000 && summary.rollbacks > 500, "{summary:?}");
+}
+
+#[test]
+fn quotas_outlast_the_masters_log() {
+    let summary = kept_promises((FIRST_SEED_WITH_QUOTAS..).take(100));
+    assert!(summary.faults > 500 && summary.rollbacks > 100, "{summary:?}");
 }
 
 #[test]

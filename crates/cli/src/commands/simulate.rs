@@ -10,7 +10,7 @@ use clap::Args;
 use serde_json::json;
 use stepwise_simulator::{
     FIRST_SEED_WITH_AMNESIA, FIRST_SEED_WITH_COPIES, FIRST_SEED_WITH_HANDOVERS, FIRST_SEED_WITH_HEAT,
-    FIRST_SEED_WITH_RESHARDS, FIRST_SEED_WITH_SLOW_STEPS, Summary, replay, sweep,
+    FIRST_SEED_WITH_QUOTAS, FIRST_SEED_WITH_RESHARDS, FIRST_SEED_WITH_SLOW_STEPS, Summary, replay, sweep,
 };
 
 /// How many of the seeds that break each promise are described.
@@ -43,6 +43,9 @@ pub struct Simulate {
     /// Only seeds in which the leader dies just as a reshard takes effect, and the store loses what it wrote
     #[arg(long, conflicts_with_all = ["copies", "slow_steps", "reshards", "hot", "amnesia"])]
     handovers: bool,
+    /// Like --amnesia, while an operator sets quotas
+    #[arg(long, conflicts_with_all = ["copies", "slow_steps", "reshards", "hot", "amnesia", "handovers"])]
+    quotas: bool,
     /// Run only this seed, and print everything that happens in it
     #[arg(long, value_name = "SEED", conflicts_with_all = ["seeds", "first_seed"])]
     trace: Option<u64>,
@@ -92,6 +95,7 @@ impl Simulate {
             (self.handovers, FIRST_SEED_WITH_HANDOVERS),
             (self.hot, FIRST_SEED_WITH_HEAT),
             (self.amnesia, FIRST_SEED_WITH_AMNESIA),
+            (self.quotas, FIRST_SEED_WITH_QUOTAS),
         ];
         match choices.into_iter().find(|&(is_chosen, _)| is_chosen) {
             Some((_, only)) => vec![only],

@@ -13,16 +13,7 @@ use crate::ledger::workspace::Book;
 const ALLOWANCES: usize = 16_384;
 
 impl Context {
-    /// Only a caller with no user's name may: one with a node's credentials, or anyone when security is off.
-    pub fn allow(
-        &mut self,
-        caller: Option<&str>,
-        subject: Subject,
-        allowance: Allowance,
-    ) -> Result<(), Error> {
-        if caller.is_some() {
-            return Err(Error::Denied("quotas and priorities are set with the nodes' credentials".into()));
-        }
+    pub fn allow(&mut self, subject: Subject, allowance: Allowance) -> Result<(), Error> {
         let is_too_long =
             matches!(&subject, Subject::User(name) | Subject::Workspace(name) if name.len() > NAME_BYTES);
         let is_one_more = allowance != Allowance::default() && !self.ledger.allowances.contains_key(&subject);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use stepwise_planner::MachineId;
 
 use super::context::Context;
-use super::io::{StoreCall, StoreCallId, StoreOutput};
+use super::io::{ConnectionId, StoreCall, StoreCallId, StoreOutput};
 use super::outbox::Caller;
 use super::recovery::STORE_RETRY;
 use crate::WorkspaceId;
@@ -40,6 +40,11 @@ impl Burials {
     /// Answers `caller` once the folder has its tombstone.
     pub fn await_tombstone(&mut self, folder: String, caller: Caller, now: Duration) {
         self.under_way.entry(folder).or_default().caller = Some((caller, now));
+    }
+
+    /// Whether a request on this connection is waiting.
+    pub fn keeps(&self, connection: ConnectionId) -> bool {
+        self.under_way.values().filter_map(|burial| burial.caller).any(|(it, _)| it.connection == connection)
     }
 
     /// Has a machine forget a dropped workspace's tally, but not before the tombstone. Until then an old disk could

@@ -49,6 +49,12 @@ impl Coordinator {
             {
                 self.cx.out.reply(caller, Ok(Reply::Troubled))
             }
+            // A wait for the store is no honest work, and must not renew the client's patience.
+            (Request::Ping, _)
+                if self.grants.keeps(caller.connection) || self.burials.keeps(caller.connection) =>
+            {
+                self.cx.out.reply(caller, Ok(Reply::Troubled))
+            }
             (Request::Ping, _) => self.cx.out.reply(caller, Ok(Reply::Done)),
             (Request::Status, _) => {
                 let user = client.user.clone();
@@ -63,9 +69,12 @@ impl Coordinator {
                 let outcome = self.drain(&name, draining);
                 self.cx.out.reply(caller, outcome);
             }
+            (Request::Allow(..), _) if client.user.is_some() => {
+                let why = "quotas and priorities are set with the nodes' credentials";
+                self.cx.out.refuse(caller, Error::Denied(why.into()));
+            }
             (Request::Allow(subject, allowance), _) => {
-                let outcome = self.cx.allow(client.user.as_deref(), subject, allowance);
-                self.cx.out.reply(caller, outcome.map(|()| Reply::Done));
+                self.grants.ask(&mut self.cx, caller, subject, allowance)
             }
             (Request::Watch(watch, on_behalf_of), _) => {
                 let user = client.user.clone().or(on_behalf_of);

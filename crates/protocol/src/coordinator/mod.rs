@@ -6,7 +6,7 @@
 //! `clients` and `agents` take in what arrives, and pass most of it to a `workspace`. Whatever is decided changes the
 //! ledger in the `context`, and whatever is said waits in the `outbox` until that change is durable. The rest
 //! concerns the cluster as a whole: its `members` and their `absences`, its speed (`gauges`), who may use how much (`allowances`,
-//! `precedence`), and the store (`recovery`, `burial`).
+//! `precedence`), and the store (`recovery`, `burial`, `grants`).
 //!
 //! The code that keeps each of the protocol's rules is marked with a comment that starts `Rule:`.
 
@@ -17,6 +17,7 @@ mod burial;
 mod clients;
 mod context;
 mod gauges;
+mod grants;
 mod io;
 mod job;
 mod members;
@@ -41,6 +42,7 @@ pub use settings::{Leadership, Settings};
 use self::burial::Burials;
 use self::clients::{Binding, Client};
 use self::context::Context;
+use self::grants::Grants;
 use self::job::Outcome;
 use self::members::Machine;
 use self::outbox::Caller;
@@ -73,6 +75,7 @@ pub struct Coordinator {
     inherited: BTreeMap<WorkspaceId, Epoch>,
     recovery: Recovery,
     burials: Burials,
+    grants: Grants,
     /// The driver's time at the last input.
     last_input: Duration,
 }
@@ -103,6 +106,7 @@ impl Coordinator {
             inherited,
             recovery: Recovery::starting_at(Duration::ZERO),
             burials: Burials::default(),
+            grants: Grants::default(),
             last_input: now,
         };
         coordinator.tick();
@@ -184,6 +188,7 @@ impl Coordinator {
         self.cx.precedence.tick(self.cx.now);
         self.survey_when_due();
         self.burials.advance(&mut self.cx);
+        self.grants.advance(&mut self.cx);
         self.workspaces.values_mut().for_each(|workspace| workspace.tick(&mut self.cx));
         self.stirred.extend(self.workspaces.keys());
     }
@@ -197,6 +202,7 @@ impl Coordinator {
             Some(id) => self.visit(id, |workspace, cx| workspace.stored(cx, call, outcome)),
             None => {
                 self.recovery_heard(call, &outcome);
+                self.grants.heard(&mut self.cx, call, &outcome);
                 self.burials.heard(&mut self.cx, call, outcome);
             }
         }

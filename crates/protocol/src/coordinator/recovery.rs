@@ -56,6 +56,10 @@ impl Coordinator {
         let Some(path) = self.recovery.calls.remove(&call) else { return };
         let read = match outcome {
             Ok(StoreOutput::Listed(paths)) => return self.survey(paths),
+            Ok(StoreOutput::Got(Some(bytes))) if manifest::allowances_number(&path).is_some() => {
+                self.cx.adopt_allowances(&path, bytes);
+                return self.recover_next();
+            }
             Ok(StoreOutput::Got(Some(bytes))) if self.recovery.manifest.is_none() => {
                 self.read_manifest(bytes)
             }
@@ -126,7 +130,10 @@ impl Coordinator {
             }
         }
         self.recovery.folders = folders.into_iter().collect();
-        self.recover_next();
+        match self.grants.listed(paths) {
+            Some(path) => self.get(path),
+            None => self.recover_next(),
+        }
     }
 
     fn recover_next(&mut self) {

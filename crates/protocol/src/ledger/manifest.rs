@@ -3,12 +3,13 @@
 //! ```text
 //! manifests/FOLDER/SERIAL                  the newest describes the workspace
 //! manifests/FOLDER/dropped                 a tombstone, kept for good
+//! manifests/allowances.NUMBER              the newest has every quota and priority
 //! workspaces/FOLDER/history/FIRST-LAST     steps and their keys, each written once
 //! workspaces/FOLDER/initializers/SERIAL/   first values too large for the log
 //! workspaces/FOLDER/parts/SERIAL/...       what one save wrote
 //! ```
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::de::DeserializeOwned;
@@ -19,9 +20,12 @@ use twox_hash::XxHash3_64;
 use super::catalog::Declaration;
 use super::history::Stretch;
 use super::workspace::Book;
+use crate::client::{Allowance, Subject};
 use crate::{ClusterId, Generation, StepId, WorkspaceId};
 
 pub(crate) const MANIFESTS: &str = "manifests/";
+/// Among the manifests, so that one listing finds both.
+const ALLOWANCES: &str = "manifests/allowances.";
 pub(crate) const TOMBSTONE: &str = "dropped";
 /// The step numbers that a manifest reserves. More are asked for when half are left, so even at 10,000 steps
 /// a second the store can be away for minutes before a step waits for it.
@@ -87,6 +91,14 @@ pub(crate) fn manifest_path(folder: &str, serial: Serial) -> String {
     format!("{}{serial}", manifests_of(folder))
 }
 
+pub(crate) fn allowances_path(number: u64) -> String {
+    format!("{ALLOWANCES}{number:010}")
+}
+
+pub(crate) fn allowances_number(path: &str) -> Option<u64> {
+    path.strip_prefix(ALLOWANCES)?.parse().ok().filter(|&number| allowances_path(number) == path)
+}
+
 pub(crate) fn data_of(folder: &str) -> String {
     format!("workspaces/{folder}/")
 }
@@ -116,6 +128,10 @@ fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, &'static str> {
         return Err("its checksum is wrong");
     }
     postcard::from_bytes(body).map_err(|_| "it cannot be decoded")
+}
+
+pub(crate) fn decode_allowances(bytes: &[u8]) -> Result<BTreeMap<Subject, Allowance>, &'static str> {
+    unseal(bytes)
 }
 
 pub(crate) fn decode_history(bytes: &[u8]) -> Result<Vec<Stretch>, &'static str> {

@@ -1,5 +1,6 @@
 //! The verdict. All but `leftovers` and `copies` judge only by what clients asked and were told.
 
+mod allowances;
 mod atomic;
 pub mod bounded;
 pub mod copies;
@@ -24,8 +25,16 @@ use crate::programs::Workspace;
 
 type Verdict = Result<(), Violation>;
 
-const CHECKS: [fn(&Evidence) -> Verdict; 7] =
-    [once::check, losses::check, saved::check, serial::check, atomic::check, order::check, errors::check];
+const CHECKS: [fn(&Evidence) -> Verdict; 8] = [
+    once::check,
+    losses::check,
+    saved::check,
+    serial::check,
+    atomic::check,
+    order::check,
+    errors::check,
+    allowances::check,
+];
 
 /// A promise that was broken.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]

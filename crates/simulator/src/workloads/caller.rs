@@ -8,7 +8,9 @@ use std::task::Poll;
 use std::time::Duration;
 
 use stepwise_client::session::{Identity, Limits, LinkId, Outcome, Session};
-use stepwise_protocol::client::{CallId, CompiledId, Error, Reply, Request, SessionId, VariableInfo};
+use stepwise_protocol::client::{
+    Allowance, CallId, CompiledId, Error, Reply, Request, SessionId, Subject, VariableInfo,
+};
 use stepwise_protocol::{Generation, Rows, StepId};
 
 use super::Script;
@@ -89,6 +91,11 @@ impl Desk {
             Ask::DropScratch => Request::DropVariable(SCRATCH.into()),
             Ask::Move(request) => Request::Move(request.clone()),
             Ask::Drain(machine, draining) => Request::Drain(machine.clone(), *draining),
+            Ask::Allow(user) => Request::Allow(
+                Subject::User(user.clone()),
+                Allowance { memory_bytes: Some(1), priority: None },
+            ),
+            Ask::Status => Request::Status,
             Ask::Save => Request::Save,
             Ask::Restore(checkpoint, counts) if counts.is_empty() => Request::Restore(checkpoint.id.clone()),
             Ask::Restore(checkpoint, counts) => Request::RestoreOnto(checkpoint.id.clone(), counts.clone()),

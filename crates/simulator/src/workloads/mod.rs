@@ -3,6 +3,7 @@
 mod audit;
 mod caller;
 mod fit;
+mod operate;
 mod reshard;
 mod rewind;
 mod shuffle;
@@ -14,6 +15,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 pub use self::caller::Caller;
+pub use self::operate::OPERATE;
 pub use self::reshard::{RESHARD, RESHARD_AND_RESTORE};
 pub use self::rewind::RESTORE;
 pub use self::shuffle::SHUFFLE;

@@ -5,6 +5,7 @@ use stepwise_planner::Placer;
 use stepwise_tensor::{DType, Tensor};
 
 use super::world::{COMPUTE, Client, World, adding, number, seconds};
+use crate::Ledger;
 use crate::client::{Allowance, CompiledId, Error, Priority, Reply, Request, Subject, UNNAMED_RUN};
 use crate::step::Launch;
 use crate::{Epoch, StepId};
@@ -170,4 +171,33 @@ fn the_loss_of_a_machine_that_holds_and_runs_nothing_ends_no_epoch() {
     let before = epochs(&world);
     world.disconnect(COMPUTE);
     assert_eq!((world.run(&mut client, "b"), epochs(&world)), (Ok(2), before));
+}
+
+#[test]
+fn an_allowance_is_confirmed_only_once_no_old_or_empty_disk_can_undo_it() {
+    let mut world = World::new();
+    let ada = || Subject::User("ada".into());
+    let quotas =
+        |world: &World| world.ledger.allowances.values().map(|it| it.memory_bytes).collect::<Vec<_>>();
+    allow(&mut world, ada(), Some(1), None);
+    allow(&mut world, Subject::EachUser, Some(2), None);
+    let old = world.ledger.clone();
+    allow(&mut world, ada(), Some(3), None);
+    allow(&mut world, Subject::EachUser, None, None);
+    for disks in [old, Ledger::default()] {
+        world.resume(disks);
+        assert_eq!(quotas(&world), [Some(3)]);
+    }
+
+    let mut operator = world.client("operator");
+    world.store_is_full = true;
+    let request = Request::Allow(ada(), Allowance { memory_bytes: Some(4), priority: None });
+    assert!(
+        matches!(world.call(&mut operator, request), Err(Error::Checkpoint(why)) if why.contains("full"))
+    );
+    world.store_is_full = false;
+    world.pass(seconds(2));
+    world.resume(Ledger::default());
+    assert_eq!(quotas(&world), [Some(4)]);
+    assert_eq!(world.store.keys().filter(|path| path.contains("allowances")).count(), 1);
 }
