@@ -17,7 +17,8 @@ raised tally itself. It used to be left to whoever made the edit.
 | A new variable, an ended run | A manifest followed within a second | Tallied |
 | A checkpoint, a reshard, a list of users | The caller waited for the store, but others could see it sooner | Tallied |
 | A new workspace, a confirmed drop | Waited for the store | The same |
-| A new run, an acknowledgement | Can be forgotten. A run has no step until the store knows of it, and is told of a loss again | The same |
+| A new named run | Only its first step waited for the store. That was thought enough, until in seed 30000196474 an idle run missed a loss | It opens once the store knows of it. A tally would have held up every other session too |
+| An acknowledgement | Can be forgotten, and the run is told again | The same |
 | "Not applied" | An old disk has only fewer commits | The same |
 | A quota, a priority | Went with the log | In the store before it is confirmed (`grants.rs`). A tally would have cost a rollback, and brought none back |
 | A move, a drain | Can be forgotten, and change no value | The same: a known gap |

@@ -72,6 +72,11 @@ fn the_promises_hold_when_the_masters_keep_forgetting_and_the_store_is_full() {
 }
 
 #[test]
+fn an_old_disk_does_not_forget_a_run_that_has_had_no_step() {
+    kept_promises(once(FIRST_SEED_WITH_AMNESIA + 196_474));
+}
+
+#[test]
 fn quotas_outlast_the_masters_log() {
     let summary = kept_promises((FIRST_SEED_WITH_QUOTAS..).take(100));
     assert!(summary.faults > 500 && summary.rollbacks > 100, "{summary:?}");

@@ -206,6 +206,9 @@ impl Coordinator {
             return Ok(None);
         }
         self.stirred.insert(id);
+        if !workspace.enrol_run(&mut self.cx, &open.run) {
+            return self.await_store(waited);
+        }
         if let Some(silenced) = workspace.open(&mut self.cx, caller, open, user)? {
             self.clients.remove(&silenced);
             self.cx.out.at_once(Effect::Close(silenced));

@@ -122,7 +122,7 @@ impl Edit {
             Self::RollBack(rollback) => rollback.reason.is_some(),
             // Where shards are changes no value, and the roll call finds any that is not where the log has it.
             Self::MoveVariable(..) | Self::Holders(..) | Self::Copies(..) | Self::Recut(..) => false,
-            // A run has no step until the store knows of it, and is told again of a loss if need be.
+            // A run has no session until the store knows of it, and is told again of a loss if need be.
             Self::BeginRun(_) | Self::Acknowledge(..) => false,
             // These matter only to calls that are unanswered, and so are sent again.
             Self::Epoch | Self::Seat(_) | Self::Session(..) => false,

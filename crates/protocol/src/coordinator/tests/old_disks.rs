@@ -183,9 +183,9 @@ fn a_session_does_not_hold_a_generation_that_an_old_disk_could_give_to_a_loss() 
     world.store_is_full = true;
     world.restart_task(PARAMETER);
     assert_eq!(world.ledger.workspaces[&WorkspaceId(0)].book.generation().0, 1);
-    for run in ["unnamed-reader", "reader"] {
-        assert_eq!(world.client(run).open.generation, client.open.generation);
-    }
+    assert_eq!(world.client("unnamed-reader").open.generation, client.open.generation);
+    world.store_is_full = false;
+    assert_eq!(world.client("reader").open.generation, client.open.generation);
 }
 
 #[test]
@@ -287,4 +287,17 @@ fn a_recovery_that_the_store_never_took_does_not_outrank_the_next() {
     world.resume(old);
     let mut client = world.client("run");
     assert_eq!(world.history(&mut client), ["a", "saved"]);
+}
+
+#[test]
+fn a_run_that_has_only_been_opened_is_not_forgotten() {
+    let (mut world, _) = resting();
+    let old = world.ledger.clone();
+    world.client("idle");
+    world.resume(old);
+    let mut client = world.client("newcomer");
+    let restore = restore_of_first_checkpoint(&mut world, &mut client);
+    world.call(&mut client, restore).unwrap();
+    let mut idle = world.client("idle");
+    assert!(matches!(world.call(&mut idle, Request::Pin), Err(Error::StepsLost(_))));
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use crate::client::{Error, Reply, SessionId, UNNAMED_RUN};
+use crate::client::{Error, Reply, UNNAMED_RUN};
 use crate::coordinator::context::Context;
 use crate::coordinator::io::{StoreCall, StoreCallId, StoreOutput};
 use crate::coordinator::outbox::Caller;
@@ -26,7 +26,7 @@ const STRETCHES_A_FILE: usize = 16;
 pub struct Publisher {
     /// Whether the book has changed since the last manifest was begun.
     changed: bool,
-    /// Whether a step has waited for those changes, in this turn.
+    /// Whether a session has waited for those changes, in this turn.
     awaited: bool,
     /// Since when steps have needed a manifest.
     needed_since: Duration,
@@ -116,15 +116,19 @@ impl Workspace {
         }
     }
 
-    /// Checks that recovery from the store would know of a session's run. If it did not, it would take the run's
-    /// next session for a new one's, and not tell it what was lost.
-    pub fn check_run(&mut self, cx: &Context, session: SessionId) -> Result<(), Wait> {
-        let (state, run) = (cx.state(self.id), &self.sessions[&session].run);
-        if run.starts_with(UNNAMED_RUN) || state.published > Some(state.book.runs[run].began) {
-            return Ok(());
+    /// Begins a named run if it is new, and says whether the store knows of it. Until then, a lost log or an old disk
+    /// would take the run's next session for a new one's, and not tell it what was lost.
+    pub fn enrol_run(&mut self, cx: &mut Context, run: &str) -> bool {
+        if run.starts_with(UNNAMED_RUN) {
+            return true;
         }
-        self.publisher.awaited = true;
-        Err(Wait::Trouble(cx.now, cx.store_trouble()))
+        if !cx.book(self.id).runs.contains_key(run) {
+            cx.edit(self.id, Edit::BeginRun(run.into()));
+        }
+        let state = cx.state(self.id);
+        let is_stored = state.published > Some(state.book.runs[run].began);
+        self.publisher.awaited |= !is_stored;
+        is_stored
     }
 
     pub fn publish(&mut self, cx: &mut Context) {

@@ -110,8 +110,7 @@ impl Workspace {
         }
         let (key, fingerprint) = (step.key, step.compiled.fingerprint);
         let goes_first = step.setbacks.has_head_start(cx.now);
-        let stored = self.check_store(cx).and_then(|()| self.check_run(cx, id));
-        let prepared = stored.and_then(|()| self.prepare(cx, fingerprint));
+        let prepared = self.check_store(cx).and_then(|()| self.prepare(cx, fingerprint));
         let route = match prepared
             .and_then(|route| self.wake(cx).and_then(|()| self.check_witnesses(cx)).map(|()| route))
         {

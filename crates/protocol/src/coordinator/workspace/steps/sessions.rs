@@ -8,7 +8,7 @@ use stepwise_tensor::Tensor;
 
 use super::keys::KeyHash;
 use crate::Generation;
-use crate::client::{CompiledId, Error, Open, Reply, Request, SessionId, UNNAMED_RUN};
+use crate::client::{CompiledId, Error, Open, Reply, Request, SessionId};
 use crate::coordinator::context::Context;
 use crate::coordinator::io::ConnectionId;
 use crate::coordinator::outbox::Caller;
@@ -92,10 +92,6 @@ impl Workspace {
             return Err(Error::Invalid("the session has a newer connection".into()));
         }
         self.compare_memory(cx, open)?;
-        if !open.run.starts_with(UNNAMED_RUN) && !cx.book(self.id).runs.contains_key(&open.run) {
-            cx.edit(self.id, Edit::BeginRun(open.run.clone()));
-            self.publisher.note_change();
-        }
         let book = cx.book(self.id);
         if book.has_ended(&open.run) {
             return Err(run_ended(&open.run));
