@@ -9,7 +9,8 @@ use stepwise_planner::TaskSpec;
 use stepwise_protocol::coordinator::Settings;
 
 use crate::faults::{
-    AMNESIA, CRASH_AND_SPOIL, DEPOSE, FAULTS, Fault, Harm, LATER_FAULTS, SPOILT, STRAND, SURVIVABLE,
+    AMNESIA, CRASH_AND_SPOIL, DELAY_REPORTS, DEPOSE, FAULTS, Fault, Harm, LATER_FAULTS, SPOILT, STRAND,
+    SURVIVABLE,
 };
 use crate::programs::Workspace;
 use crate::random::Random;
@@ -22,6 +23,8 @@ pub const FIRST_SEED_WITH_COPIES: u64 = 1_000_000_000;
 pub const FIRST_SEED_WITH_OLD_DISKS: u64 = 2_000_000_000;
 /// From here on, machines sleep through epochs while runs that do not need them go on.
 pub const FIRST_SEED_WITH_SLEEPERS: u64 = 3_000_000_000;
+/// From here on, machines are slow to report, while cancels end one epoch after another.
+pub const FIRST_SEED_WITH_LATE_REPORTS: u64 = 3_500_000_000;
 /// From here on, seeds have many clients in one workspace, and slow steps for the others to overtake.
 pub const FIRST_SEED_WITH_SLOW_STEPS: u64 = 4_000_000_000;
 /// From here on, variables are resharded.
@@ -109,6 +112,9 @@ impl Scenario {
         }
         if seed >= FIRST_SEED_WITH_SLOW_STEPS {
             return Self::draw_with_slow_steps(random);
+        }
+        if seed >= FIRST_SEED_WITH_LATE_REPORTS {
+            return Self::draw_with_late_reports(random);
         }
         if seed >= FIRST_SEED_WITH_SLEEPERS {
             return Self::draw_sleepers(random);
@@ -230,6 +236,14 @@ impl Scenario {
         scenario.clients.iter_mut().for_each(|client| client.workload = WORKLOADS[0]);
         let longest_gap_ms = scenario.storm.as_millis() as u64 / 32;
         Self { faults: vec![STRAND], longest_gap_ms, longest_fault_ms: 8_000, ..scenario }
+    }
+
+    /// A late report can be mistaken only for that of a step which has taken its ticket, and runs on other machines.
+    fn draw_with_late_reports(random: &mut Random) -> Self {
+        let mut scenario = Self::draw_sleepers(random);
+        scenario.clients.iter_mut().for_each(Script::cancel_often);
+        let longest_fault_ms = random.one_of([128, 512, 2_048]);
+        Self { faults: vec![DELAY_REPORTS], cue: Some(Cue::Launch), longest_fault_ms, ..scenario }
     }
 
     fn draw_with_slow_steps(random: &mut Random) -> Self {

@@ -4,8 +4,8 @@ use std::iter::once;
 
 use stepwise_simulator::{
     FIRST_SEED_WITH_AMNESIA, FIRST_SEED_WITH_COPIES, FIRST_SEED_WITH_HANDOVERS, FIRST_SEED_WITH_HEAT,
-    FIRST_SEED_WITH_OLD_DISKS, FIRST_SEED_WITH_QUOTAS, FIRST_SEED_WITH_RESHARDS, FIRST_SEED_WITH_SLEEPERS,
-    FIRST_SEED_WITH_SLOW_STEPS, Summary, replay, sweep,
+    FIRST_SEED_WITH_LATE_REPORTS, FIRST_SEED_WITH_OLD_DISKS, FIRST_SEED_WITH_QUOTAS,
+    FIRST_SEED_WITH_RESHARDS, FIRST_SEED_WITH_SLEEPERS, FIRST_SEED_WITH_SLOW_STEPS, Summary, replay, sweep,
 };
 
 /// Runs the seeds, and fails if any of them breaks a promise.
@@ -85,6 +85,12 @@ fn quotas_outlast_the_masters_log() {
 #[test]
 fn the_promises_hold_when_machines_sleep_through_epochs() {
     let summary = kept_promises((FIRST_SEED_WITH_SLEEPERS..).take(100));
+    assert!(summary.steps > 5_000 && summary.faults > 300, "{summary:?}");
+}
+
+#[test]
+fn the_promises_hold_when_reports_arrive_late() {
+    let summary = kept_promises((FIRST_SEED_WITH_LATE_REPORTS..).take(100));
     assert!(summary.steps > 5_000 && summary.faults > 300, "{summary:?}");
 }
 

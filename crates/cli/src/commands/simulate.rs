@@ -10,7 +10,8 @@ use clap::Args;
 use serde_json::json;
 use stepwise_simulator::{
     FIRST_SEED_WITH_AMNESIA, FIRST_SEED_WITH_COPIES, FIRST_SEED_WITH_HANDOVERS, FIRST_SEED_WITH_HEAT,
-    FIRST_SEED_WITH_QUOTAS, FIRST_SEED_WITH_RESHARDS, FIRST_SEED_WITH_SLOW_STEPS, Summary, replay, sweep,
+    FIRST_SEED_WITH_LATE_REPORTS, FIRST_SEED_WITH_QUOTAS, FIRST_SEED_WITH_RESHARDS,
+    FIRST_SEED_WITH_SLOW_STEPS, Summary, replay, sweep,
 };
 
 /// How many of the seeds that break each promise are described.
@@ -26,26 +27,29 @@ pub struct Simulate {
     #[arg(long, default_value_t = 0)]
     first_seed: u64,
     /// Only seeds with single copies, or only those with second copies, moves and drains
-    #[arg(long, value_parser = clap::value_parser!(u64).range(1..=2))]
+    #[arg(long, group = "family", value_parser = clap::value_parser!(u64).range(1..=2))]
     copies: Option<u64>,
     /// Only seeds with slow steps for others to overtake [default: a third of each of the three kinds]
-    #[arg(long, conflicts_with = "copies")]
+    #[arg(long, group = "family")]
     slow_steps: bool,
     /// Only seeds in which variables are resharded, at times with a store that spoils what it is given
-    #[arg(long, conflicts_with_all = ["copies", "slow_steps"])]
+    #[arg(long, group = "family")]
     reshards: bool,
     /// Only seeds with a hot spot, for which the leader cuts, moves and joins shards
-    #[arg(long, conflicts_with_all = ["copies", "slow_steps", "reshards"])]
+    #[arg(long, group = "family")]
     hot: bool,
     /// Only seeds in which the masters lose their log or its end again and again, while the store fails
-    #[arg(long, conflicts_with_all = ["copies", "slow_steps", "reshards", "hot"])]
+    #[arg(long, group = "family")]
     amnesia: bool,
     /// Only seeds in which the leader dies just as a reshard takes effect, and the store loses what it wrote
-    #[arg(long, conflicts_with_all = ["copies", "slow_steps", "reshards", "hot", "amnesia"])]
+    #[arg(long, group = "family")]
     handovers: bool,
     /// Like --amnesia, while an operator sets quotas
-    #[arg(long, conflicts_with_all = ["copies", "slow_steps", "reshards", "hot", "amnesia", "handovers"])]
+    #[arg(long, group = "family")]
     quotas: bool,
+    /// Only seeds in which machines' reports arrive late, after their epochs have ended
+    #[arg(long, group = "family")]
+    late_reports: bool,
     /// Run only this seed, and print everything that happens in it
     #[arg(long, value_name = "SEED", conflicts_with_all = ["seeds", "first_seed"])]
     trace: Option<u64>,
@@ -90,6 +94,7 @@ impl Simulate {
         let choices = [
             (self.copies == Some(1), 0),
             (self.copies == Some(2), FIRST_SEED_WITH_COPIES),
+            (self.late_reports, FIRST_SEED_WITH_LATE_REPORTS),
             (self.slow_steps, FIRST_SEED_WITH_SLOW_STEPS),
             (self.reshards, FIRST_SEED_WITH_RESHARDS),
             (self.handovers, FIRST_SEED_WITH_HANDOVERS),

@@ -10,7 +10,7 @@ mod tasks;
 use std::time::Duration;
 
 pub use self::masters::{CRASH_AND_SPOIL, DEPOSE};
-pub use self::network::STRAND;
+pub use self::network::{DELAY_REPORTS, STRAND};
 pub use self::store::SPOILT;
 pub use self::tasks::POISON;
 use crate::Violation;

@@ -78,6 +78,17 @@ pub const STRAND: Fault = Fault {
     },
 };
 
+/// If it heals before the leader gives the machine up, what arrives then may be of an epoch that has ended.
+pub const DELAY_REPORTS: Fault = Fault {
+    name: "hold back a machine's reports",
+    harm: Harm::Steps,
+    strike: |world, random| {
+        let (machine, leader) = (random.pick(&running_machines(world))?, world.env.log.leader()?);
+        world.env.network.cut(machine, leader);
+        Blow::new(world.env.name(machine), move |world| world.env.mend(&[(machine, leader)]))
+    },
+};
+
 pub const PARTITION: Fault = Fault {
     name: "partition",
     harm: Harm::Steps,

@@ -79,6 +79,10 @@ impl Script {
         self.habits.in_flight = 1;
     }
 
+    pub fn cancel_often(&mut self) {
+        self.habits.cancels = 0.3;
+    }
+
     pub fn train_faster(&mut self, factor: u32) {
         if self.workload.name == WORKLOADS[0].name {
             self.habits.rest /= factor;
