@@ -11,7 +11,8 @@ raised tally itself. It used to be left to whoever made the edit.
 | What a client hears of | Before | Now |
 |---|---|---|
 | A step, a dropped variable | Tallied | The same |
-| A loss, restores among them | The restorer waited for the store, but other sessions were told at once | Tallied |
+| The loss of a shard | Told at once | Tallied |
+| A restore | The restorer waited for the store, but other sessions were told at once | Only the store will do. Witnesses were tried first, but in seed 35000016225 the recovery then brought back steps that the restore was said to have undone |
 | A loss that leaps a thousand generations | Sessions already open heard at once, as did new ones after a recovery | Only the store will do, since the next recovery must leap past it |
 | A rollback that lost nothing | New sessions took its generation, which an old disk could give to a loss | Sessions know only the generations of losses, so reading still needs no write to the store |
 | A new variable, an ended run | A manifest followed within a second | Tallied |

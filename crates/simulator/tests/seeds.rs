@@ -77,6 +77,11 @@ fn an_old_disk_does_not_forget_a_run_that_has_had_no_step() {
 }
 
 #[test]
+fn a_step_that_a_restore_was_said_to_undo_does_not_come_back_with_a_recovery() {
+    kept_promises(once(FIRST_SEED_WITH_QUOTAS + 16_225));
+}
+
+#[test]
 fn quotas_outlast_the_masters_log() {
     let summary = kept_promises((FIRST_SEED_WITH_QUOTAS..).take(100));
     assert!(summary.faults > 500 && summary.rollbacks > 100, "{summary:?}");

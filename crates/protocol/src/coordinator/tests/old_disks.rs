@@ -164,11 +164,23 @@ fn nothing_is_told_that_a_resting_log_could_forget() {
 }
 
 #[test]
-fn witnesses_show_up_disks_that_lack_a_restore() {
+fn a_restore_is_not_heard_of_while_recovery_would_undo_it() {
     let (mut world, mut client) = busy();
-    let (restore, old) = (restore_of_first_checkpoint(&mut world, &mut client), world.ledger.clone());
+    let restore = restore_of_first_checkpoint(&mut world, &mut client);
+    let mut onlooker = world.client("onlooker");
     world.store_is_full = true;
     world.send(&mut client, restore);
+    assert!(!is_answered(&mut world, &mut onlooker, Request::Losses));
+    world.elect();
+    assert!(matches!(world.open(&mut onlooker), Err(Error::Unavailable(why)) if why.contains("it is full")));
+}
+
+#[test]
+fn witnesses_show_up_disks_that_lack_a_loss() {
+    let (mut world, mut client) = busy();
+    let old = world.ledger.clone();
+    world.store_is_full = true;
+    world.restart_task(PARAMETER);
     let Err(Error::StepsLost(told)) = world.run(&mut client, "c") else { panic!("no loss was told") };
     world.store_is_full = false;
     world.resume(old);

@@ -29,6 +29,8 @@ const LATE: Duration = Duration::from_secs(1);
 pub struct Witnesses {
     /// The highest tally known to be durable.
     durable: Tally,
+    /// The tally of the last restore.
+    restored: Tally,
     /// What each was last told, and on which connection.
     told: BTreeMap<Witness, (ConnectionId, Tally)>,
     answered: BTreeMap<Witness, Tally>,
@@ -47,25 +49,34 @@ struct Withheld {
 
 impl Witnesses {
     pub fn new(state: &WorkspaceState) -> Self {
-        Self { durable: state.tally, ..Self::default() }
+        // The log does not say which losses were restores.
+        let has_unpublished_loss = state.published.is_some_and(|it| state.book.is_stale(it.generation));
+        let restored = if has_unpublished_loss { state.tally } else { Tally(0) };
+        Self { durable: state.tally, restored, ..Self::default() }
+    }
+
+    pub fn note_restore(&mut self, state: &WorkspaceState) {
+        self.restored = state.tally;
+    }
+
+    /// A log that is resting asks no machine. And one that machines show to be old is recovered from the store, which
+    /// must then leap past every generation that a session has heard of, and bring back no step that a restore undid.
+    fn machines_will_do(&self, state: &WorkspaceState) -> bool {
+        state.activity == Activity::Busy
+            && !has_unpublished_leap(state)
+            && state.published_tally >= self.restored
     }
 
     /// The highest tally that any old disk would be found to lack.
     fn proven(&self, state: &WorkspaceState) -> Tally {
         let answers = sworn(state).map(|witness| self.answered.get(&witness).copied().unwrap_or_default());
-        let by_machines = answers.min().filter(|_| machines_will_do(state));
+        let by_machines = answers.min().filter(|_| self.machines_will_do(state));
         by_machines.unwrap_or_default().max(state.published_tally)
     }
 
     fn late_since(&self, cx: &Context) -> Option<Duration> {
         self.withheld.front().map(|first| first.since).filter(|&since| cx.now - since >= LATE)
     }
-}
-
-/// A log that is resting asks no machine. And one that machines show to be old is recovered from the store, which must
-/// then leap past every generation that a session has heard of.
-fn machines_will_do(state: &WorkspaceState) -> bool {
-    state.activity == Activity::Busy && !has_unpublished_leap(state)
 }
 
 /// Every agent that some disk may name as a witness, without the store's showing that disk to be old.
@@ -140,7 +151,7 @@ impl Workspace {
     pub fn needs_store_as_witness(&self, cx: &Context) -> bool {
         let state = cx.state(self.id);
         self.witnesses.proven(state) < self.witnesses.durable
-            && (!machines_will_do(state)
+            && (!self.witnesses.machines_will_do(state)
                 || state.witnesses.is_empty()
                 || sworn(state).any(|witness| !cx.members.is_present(witness))
                 || self.witnesses.late_since(cx).is_some())
