@@ -46,6 +46,7 @@ overslept. Seed numbers are of the day: any change to the code or the scenario c
 | 1000000774 | saved | A deposed leader held every agent for 4 s. When the first found the new leader, that gave up the copies on all the others, 70 ms too soon, and then one crash was enough to roll back. | The grace runs from the last machine's arrival. |
 | 2000005314 | losses | The log was lost with a new workspace's first manifest on its way, and the next cluster made the workspace again. A later recovery found both, and opened the empty one, hiding acknowledged saves. | A name means the one that has been used. |
 | 1000019995 | order | A step found no room while machines were still joining, and failed alone. The next found room and went ahead. | It breaks the streak. |
+| 10000101912 | saved | A cancel and a later save were answered before the cancelled step was, and then the leader died. The client sent only the step again, and it committed. | Their answers queue behind the step's. |
 
 None gave wrong bits.
 

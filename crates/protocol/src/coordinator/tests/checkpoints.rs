@@ -311,3 +311,19 @@ fn of_two_empty_namesakes_one_stays() {
     meet_loss(&mut world, &mut client);
     assert_eq!(world.ledger.workspaces.len(), 1);
 }
+
+/// A client that lacks the step's answer sends it to the next leader, where it would commit behind them.
+#[test]
+fn neither_a_cancel_nor_a_later_save_is_answered_before_the_step_that_was_cancelled() {
+    let (mut world, mut client) = half_saved();
+    world.take_launches();
+    world.is_slow_to_confirm = true;
+    let step = world.submit(&mut client, "c");
+    let later = [Request::Save, Request::Cancel(step)].map(|request| world.send(&mut client, request));
+    world.pass(seconds(1));
+    assert_eq!([step, later[0], later[1]].map(|call| world.reply(&client, call)), [None, None, None]);
+    world.is_slow_to_confirm = false;
+    world.release_log();
+    assert_eq!(world.wait(&client, step), Err(Error::Cancelled));
+    assert!(later.iter().all(|&call| world.wait(&client, call).is_ok()));
+}

@@ -59,6 +59,8 @@ pub struct World {
     pub store_is_full: bool,
     /// While the log is stalled, records wait here and leadership is not confirmed.
     pub stalled: Option<Vec<Record>>,
+    /// Leadership is not confirmed, though records commit.
+    pub is_slow_to_confirm: bool,
     /// While steps are held, their launches wait here.
     pub launches: Option<VecDeque<Launch>>,
     /// While saves are held, their chores wait here.
@@ -128,6 +130,7 @@ impl World {
             store_is_down: false,
             store_is_full: false,
             stalled: None,
+            is_slow_to_confirm: false,
             launches: None,
             saves: None,
             chores: Vec::new(),
@@ -399,6 +402,7 @@ impl World {
                 Some(records) => records.push(record),
                 None => self.inputs.push_back(Input::Applied(self.ledger.apply(&record))),
             },
+            Effect::Confirm if self.is_slow_to_confirm => {}
             Effect::Confirm => self.inputs.extend(self.stalled.is_none().then_some(Input::Confirmed)),
             Effect::Plan(job) => self.inputs.push_back(Input::Planned(job.run())),
             Effect::Store(id, call) => {

@@ -192,7 +192,8 @@ impl Workspace {
             {
                 cx.edit(self.id, Edit::Published { serial, reserved, tally });
                 for waiter in publisher.waiters.extract_if(.., |waiter| waiter.after < serial) {
-                    cx.out.reply_after_log(waiter.caller, Ok(waiter.reply));
+                    // It follows any refusal of an earlier step, which the client would otherwise send again.
+                    cx.out.reply(waiter.caller, Ok(waiter.reply));
                 }
                 let folder = manifest::manifests_of(&cx.book(self.id).folder);
                 for sweep in

@@ -160,7 +160,8 @@ impl Workspace {
             }
             Request::Cancel(call) => {
                 self.cancel(cx, id, call);
-                return cx.out.reply_after_log(caller, Ok(Reply::Done));
+                // It follows the step's own answer, or the client might send the step again and not the cancel.
+                return cx.out.reply(caller, Ok(Reply::Done));
             }
             Request::Unpin(snapshot) => {
                 self.reads.unpin(snapshot, caller.connection);
