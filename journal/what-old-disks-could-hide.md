@@ -41,6 +41,9 @@ have heard.
   when doubt ends.
 - Seed 30000003681: an old disk held a recovery that the store had never taken, with a serial number that its failed tries had
   raised above the next cluster's. It went on, and swept that cluster's manifest away. Such a disk is no longer believed.
+- Seeds 30001002674 and 30001028787 lost acknowledged saves with no old disk at all: one recovery's manifest, numbered high by its
+  failed tries, landed after the next recovery had made the same leap. The first manifest after a leap now keeps the lowest name, and
+  leaps go to the next round thousand.
 
 **An empty namesake.** A first manifest may be on its way when the log is lost, and land after the next cluster has made the
 workspace again. The next leader took it for proof of an old log, and rolled everything back. With the tally as it now is, a folder

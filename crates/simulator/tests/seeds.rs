@@ -82,6 +82,11 @@ fn a_step_that_a_restore_was_said_to_undo_does_not_come_back_with_a_recovery() {
 }
 
 #[test]
+fn a_late_manifest_of_one_recovery_does_not_outrank_the_next_ones_saves() {
+    kept_promises([1_002_674, 1_028_787].into_iter().map(|seed| FIRST_SEED_WITH_AMNESIA + seed));
+}
+
+#[test]
 fn quotas_outlast_the_masters_log() {
     let summary = kept_promises((FIRST_SEED_WITH_QUOTAS..).take(100));
     assert!(summary.faults > 500 && summary.rollbacks > 100, "{summary:?}");

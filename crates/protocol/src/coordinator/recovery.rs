@@ -21,7 +21,7 @@ pub(super) const STORE_RETRY: Duration = Duration::from_secs(1);
 /// Files of history that are read at once.
 const READS_IN_FLIGHT: usize = 16;
 /// Clients may have seen generations that no manifest recorded. Recovery leaps over any such.
-pub(super) const GENERATION_LEAP: u64 = 1000;
+const GENERATION_LEAP: u64 = 1000;
 /// Set in the id of a machine of an earlier cluster, which makes it none of this one's.
 const FORMER_MACHINE: u32 = 1 << 31;
 
@@ -204,7 +204,7 @@ impl Coordinator {
         }
         let rollback = RollBack {
             checkpoint: book.base,
-            generation: Generation(book.generation().0 + GENERATION_LEAP),
+            generation: leap_from(book.generation()),
             reason: Some("the masters' log was lost, and the workspace was recovered from the store".into()),
             exact: false,
         };
@@ -225,11 +225,16 @@ impl Context {
     }
 }
 
+/// The next round number, so that a log which is a few rollbacks ahead of the store leaps no further than the store would.
+pub(super) fn leap_from(generation: Generation) -> Generation {
+    Generation((generation.0 / GENERATION_LEAP + 1) * GENERATION_LEAP)
+}
+
 /// Whether the next recovery might leap to this same generation. No session may hear of it until then, or it would
 /// take that recovery's loss for one that it had acknowledged. A workspace that has just been recovered has no manifest
 /// of this cluster's, and nor has a new one, whose sessions could not go on if the log were lost.
 pub(super) fn has_unpublished_leap(state: &WorkspaceState) -> bool {
-    state.published.is_none_or(|serial| serial.generation.0 + GENERATION_LEAP <= state.book.generation().0)
+    state.published.is_none_or(|serial| leap_from(serial.generation) <= state.book.generation())
 }
 
 /// Keeps which shards shared a task, so that they can be put together again.

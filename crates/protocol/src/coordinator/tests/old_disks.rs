@@ -8,7 +8,7 @@ use stepwise_tensor::Tensor;
 use super::world::{Client, PARAMETER, World, adding, number, seconds};
 use crate::client::{CompiledId, Error, Open, Reply, Request};
 use crate::control::Report;
-use crate::coordinator::Input;
+use crate::coordinator::{Input, TICK};
 use crate::{Ledger, StepId, StepKey, WorkspaceId};
 
 /// A world where "a" is saved as step 1, and so at rest.
@@ -312,4 +312,28 @@ fn a_run_that_has_only_been_opened_is_not_forgotten() {
     world.call(&mut client, restore).unwrap();
     let mut idle = world.client("idle");
     assert!(matches!(world.call(&mut idle, Request::Pin), Err(Error::StepsLost(_))));
+}
+
+#[test]
+fn a_late_manifest_of_one_recovery_does_not_outrank_the_next_ones_saves() {
+    let (mut world, _) = busy();
+    let before = world.store.clone();
+    (world.store_is_full, world.ledger) = (true, Ledger::default());
+    world.elect();
+    world.pass(seconds(60));
+    world.store_is_full = false;
+    while world.ledger.workspaces[&WorkspaceId(0)].published.is_none() {
+        world.pass(TICK);
+    }
+    let late = still_on_their_way(&mut world, before);
+    world.ledger = Ledger::default();
+    world.elect();
+    let mut client = world.client("newcomer");
+    world.run(&mut client, "saved").unwrap();
+    world.call(&mut client, Request::Save).unwrap();
+    world.store.extend(late);
+    world.ledger = Ledger::default();
+    world.elect();
+    let mut client = world.client("run");
+    assert_eq!(world.history(&mut client), ["a", "saved"]);
 }

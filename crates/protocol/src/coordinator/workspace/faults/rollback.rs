@@ -1,10 +1,9 @@
 //! Goes back to a checkpoint, when a shard is lost or a client asks to.
 
 use super::doubt::UNVOUCHED;
-use crate::Generation;
 use crate::client::{Error, Open};
 use crate::coordinator::context::Context;
-use crate::coordinator::recovery::GENERATION_LEAP;
+use crate::coordinator::recovery::leap_from;
 use crate::coordinator::workspace::Workspace;
 use crate::coordinator::workspace::steps::Job;
 use crate::ledger::change::{Edit, RollBack};
@@ -56,7 +55,7 @@ impl Workspace {
     pub(super) fn roll_back_blindly(&mut self, cx: &mut Context, reason: &str) {
         let book = cx.book(self.id);
         log_in!(warn, cx.state(self.id), to = book.saved_step().0, reason, "rolling back");
-        let generation = Generation(book.generation().0 + GENERATION_LEAP);
+        let generation = leap_from(book.generation());
         let rollback =
             RollBack { checkpoint: book.base, generation, reason: Some(reason.into()), exact: false };
         self.begin_generation(cx, rollback);

@@ -7,7 +7,7 @@ use crate::client::{Error, Reply, UNNAMED_RUN};
 use crate::coordinator::context::Context;
 use crate::coordinator::io::{StoreCall, StoreCallId, StoreOutput};
 use crate::coordinator::outbox::Caller;
-use crate::coordinator::recovery::STORE_RETRY;
+use crate::coordinator::recovery::{STORE_RETRY, has_unpublished_leap};
 use crate::coordinator::wait::Wait;
 use crate::coordinator::workspace::Workspace;
 use crate::ledger::change::Edit;
@@ -35,6 +35,8 @@ pub struct Publisher {
     waiters: Vec<Waiter>,
     writing: Option<(StoreCallId, Writing)>,
     sweeping: Vec<(StoreCallId, Sweep)>,
+    /// The last name that a manifest found taken.
+    taken: Option<Serial>,
     begun_at: Duration,
     retry_at: Duration,
 }
@@ -186,10 +188,7 @@ impl Workspace {
                 true => cx.edit(self.id, Edit::Archived(last)),
                 false => cx.distrust_log("the store's history"),
             },
-            // A first manifest that is already there is an earlier try's, of a workspace as empty as it still is.
-            (Writing::Manifest { serial, reserved, tally, parts }, Ok(StoreOutput::Created(is_new)))
-                if is_new || serial == Serial::FIRST =>
-            {
+            (Writing::Manifest { serial, reserved, tally, parts }, Ok(StoreOutput::Created(true))) => {
                 cx.edit(self.id, Edit::Published { serial, reserved, tally });
                 for waiter in publisher.waiters.extract_if(.., |waiter| waiter.after < serial) {
                     // It follows any refusal of an earlier step, which the client would otherwise send again.
@@ -204,7 +203,10 @@ impl Workspace {
                         .push((cx.store(Some(self.id), StoreCall::List(sweep.folder.clone())), sweep));
                 }
             }
-            (_, outcome) => {
+            (writing, outcome) => {
+                if let (Writing::Manifest { serial, .. }, Ok(_)) = (writing, &outcome) {
+                    publisher.taken = Some(serial);
+                }
                 (publisher.changed, publisher.littered) = (true, true);
                 publisher.retry_at = cx.now + STORE_RETRY;
                 // If the name was only taken, perhaps by the store's own retry, the next serial number will do.
@@ -220,8 +222,11 @@ impl Workspace {
     fn begin_manifest(&mut self, cx: &mut Context) -> (StoreCall, Writing) {
         cx.edit(self.id, Edit::Serial);
         let mut book = cx.book(self.id).clone();
-        if cx.state(self.id).published.is_none() && book.generation() == Serial::FIRST.generation {
-            book.serial = Serial::FIRST;
+        // Rule: the first manifest of a workspace, or after a leap, keeps the lowest name however often it is tried.
+        // If the log is lost, the next cluster may make the same leap, and a late try must not outrank its saves.
+        let first = Serial { generation: book.generation(), ..Serial::FIRST };
+        if has_unpublished_leap(cx.state(self.id)) && self.publisher.taken != Some(first) {
+            book.serial = first;
         }
         let (serial, reserved) = (book.serial, StepId(book.committed.0 + RESERVED_STEPS));
         let saving = self.saves.front().and_then(|save| save.writing).map(|(serial, _)| serial);
