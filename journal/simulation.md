@@ -47,6 +47,7 @@ overslept. Seed numbers are of the day: any change to the code or the scenario c
 | 2000005314 | losses | The log was lost with a new workspace's first manifest on its way, and the next cluster made the workspace again. A later recovery found both, and opened the empty one, hiding acknowledged saves. | A name means the one that has been used. |
 | 1000019995 | order | A step found no room while machines were still joining, and failed alone. The next found room and went ahead. | It breaks the streak. |
 | 10000101912 | saved | A cancel and a later save were answered before the cancelled step was, and then the leader died. The client sent only the step again, and it committed. | Their answers queue behind the step's. |
+| 1001023972 | progress | Both copies of a shard failed to load, and then its home was destroyed. The standby was never tried again, and kept the shard from being rehomed. | It is, while the home is away. |
 
 None gave wrong bits.
 

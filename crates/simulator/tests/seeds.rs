@@ -35,6 +35,11 @@ fn machines_that_find_a_new_leader_late_keep_their_copies() {
 }
 
 #[test]
+fn a_standby_whose_load_failed_tries_again_when_its_home_has_gone() {
+    kept_promises(once(FIRST_SEED_WITH_COPIES + 1_023_972));
+}
+
+#[test]
 fn a_step_that_finds_no_room_is_not_overtaken_when_a_machine_joins() {
     kept_promises(once(FIRST_SEED_WITH_COPIES + 19_995));
 }

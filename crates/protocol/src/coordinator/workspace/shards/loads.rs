@@ -76,7 +76,10 @@ impl Workspace {
             return Err(Wait::Hopeless(Error::Invalid("the variable has been dropped".into())));
         };
         let home = entry.homes[shard.index as usize];
-        cx.reach(entry.name(), shard.index, home)?;
+        if let Err(wait) = cx.reach(entry.name(), shard.index, home) {
+            self.reload_standbys(cx, shard);
+            return Err(wait);
+        }
         match &self.shards.states[&(shard, home)] {
             State::Held => Ok(home),
             State::Failed(error, at) if cx.now - *at < RELOAD_AFTER => {
@@ -94,6 +97,18 @@ impl Workspace {
                 Err(Wait::Busy)
             }
             _ => Err(Wait::Busy),
+        }
+    }
+
+    /// One whose load has failed cannot take over from a home that is away, and yet keeps the shard from being rehomed.
+    fn reload_standbys(&mut self, cx: &mut Context, shard: ShardId) {
+        let is_due = |task: &TaskId| match self.shards.states.get(&(shard, *task)) {
+            Some(State::Failed(_, at)) => cx.now - *at >= RELOAD_AFTER,
+            _ => false,
+        };
+        let standbys = cx.book(self.id).catalog[&shard.variable].holders(shard.index).skip(1);
+        for task in standbys.filter(is_due).collect::<Vec<_>>() {
+            self.load(cx, (shard, task));
         }
     }
 
