@@ -4,6 +4,10 @@ use std::time::Duration;
 
 use crate::Term;
 
+/// The most of a client's tensors that the leader puts in one message, which is less than a message holds. One that could
+/// not be sent would cost its machine the connection, again at every attempt.
+pub(super) const PAYLOAD_BYTES: usize = 1000 << 20;
+
 /// Who leads, and where.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Leadership {

@@ -178,6 +178,10 @@ fn a_snapshot_holds_its_place_while_training_goes_on() {
     assert_eq!(read, Ok(Reply::Rows(Tensor::from_slice(&[4], &[103i64, 100, 103, 102]).unwrap())));
     let beyond = world.call(&mut client, Request::Read(snapshot, "v".into(), Rows::Range(0..5)));
     assert!(matches!(beyond, Err(Error::Invalid(_))));
+    // These fit a client's message, but not a chore's. Their pages are never written, and so take no memory.
+    let crowd = Rows::Listed(Tensor::private(DType::I64, &[(1 << 27) - 8]).unwrap());
+    let read = world.send(&mut client, Request::Read(snapshot, "v".into(), crowd));
+    assert!(matches!(world.reply(&client, read), Some(Err(Error::Invalid(_)))));
 }
 
 #[test]

@@ -12,6 +12,7 @@ use crate::control::{Chore, ChoreOutput};
 use crate::coordinator::context::Context;
 use crate::coordinator::io::ConnectionId;
 use crate::coordinator::outbox::Caller;
+use crate::coordinator::settings::PAYLOAD_BYTES;
 use crate::coordinator::wait::Patience;
 use crate::coordinator::workspace::Workspace;
 use crate::ledger::catalog::Entry;
@@ -119,10 +120,12 @@ impl Workspace {
         let found = cx.book(self.id).variable(name).filter(|(id, _)| snapshot.cut.versions.contains_key(id));
         let (variable, entry) =
             found.ok_or_else(|| Error::Invalid(format!("there is no variable '{name}'")))?;
-        let bytes =
-            (count(&rows, &entry.declaration.variable)? as u64).saturating_mul(entry.declaration.row_bytes());
-        if bytes > READ_BYTES {
-            return Err(Error::Invalid(format!("one read gives at most {READ_BYTES} bytes")));
+        let count = count(&rows, &entry.declaration.variable)? as u64;
+        // Listed ids go to their shards in one message, and may be larger than the rows that come back.
+        let id_bytes = if matches!(rows, Rows::Listed(_)) { size_of::<i64>() as u64 } else { 0 };
+        let bytes = count.saturating_mul(entry.declaration.row_bytes().max(id_bytes));
+        if bytes > PAYLOAD_BYTES as u64 {
+            return Err(Error::Invalid(format!("one read may have at most {} MiB", PAYLOAD_BYTES >> 20)));
         }
         let reads = &mut self.reads.under_way;
         if reads.len() >= READS || reads.iter().map(|read| read.bytes).sum::<u64>() + bytes > READ_BYTES {

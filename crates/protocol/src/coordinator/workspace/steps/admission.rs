@@ -6,6 +6,7 @@ use crate::StepId;
 use crate::client::{CallId, Error, Reply, SessionId, Submit};
 use crate::coordinator::context::Context;
 use crate::coordinator::outbox::Caller;
+use crate::coordinator::settings::PAYLOAD_BYTES;
 use crate::coordinator::wait::Patience;
 use crate::coordinator::workspace::Workspace;
 use crate::ledger::change::{Edit, SessionEdit};
@@ -13,9 +14,6 @@ use crate::ledger::history::Request;
 use crate::ledger::workspace::weight;
 
 const KEY_BYTES: usize = 1024;
-/// Feeds share one message with their launch, so this is less than a message holds. One that could not be sent would
-/// cost the root machine its connection, again at every attempt.
-const FEED_BYTES: usize = 1000 << 20;
 
 impl Workspace {
     pub(super) fn submit(&mut self, cx: &mut Context, session: SessionId, caller: Caller, submit: Submit) {
@@ -116,8 +114,8 @@ impl Workspace {
         if key.len() > KEY_BYTES {
             return Err(Error::Invalid(format!("a key may have at most {KEY_BYTES} bytes")));
         }
-        if weight(&feeds) > FEED_BYTES {
-            return Err(Error::Invalid(format!("a step may be fed at most {} MiB", FEED_BYTES >> 20)));
+        if weight(&feeds) > PAYLOAD_BYTES {
+            return Err(Error::Invalid(format!("a step may be fed at most {} MiB", PAYLOAD_BYTES >> 20)));
         }
         compiled.step.check_feeds(&feeds).map_err(Error::StepFailed)?;
         let run = cx.book(self.id).run_id(&session.run);
