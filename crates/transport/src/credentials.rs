@@ -27,7 +27,7 @@ const AUTHORITY_KEY_FILE: &str = "ca.key";
 
 /// Makes a new authority and the nodes' credentials, and returns the nodes' folder. Overwrites nothing.
 pub fn create(folder: &Path) -> Result<PathBuf> {
-    let key = KeyPair::generate().map_err(failure(folder))?;
+    let key = new_key().map_err(failure(folder))?;
     let certificate = authority().self_signed(&key).map_err(failure(folder))?;
     write_private(folder, AUTHORITY_KEY_FILE, &key.serialize_pem())?;
     write_private(folder, AUTHORITY_FILE, &certificate.pem())?;
@@ -63,6 +63,12 @@ pub fn user_folder(folder: &Path, name: &str) -> PathBuf {
     folder.join("users").join(name)
 }
 
+/// The library's default is P-384. That is no safer beside X25519 and AES-128, and its handshakes take many times as
+/// long. A new leader shakes hands with every machine, and a new plan has each do so with dozens.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
+}
+
 fn named(name: &str) -> CertificateParams {
     let mut params = CertificateParams::default();
     params.distinguished_name.push(DnType::CommonName, name);
@@ -81,7 +87,7 @@ fn authority() -> CertificateParams {
 fn issue(folder: &Path, holder: &CertificateParams, target: PathBuf) -> Result<PathBuf> {
     let read = |name| fs::read_to_string(folder.join(name)).map_err(failure(&folder.join(name)));
     let authority_key = KeyPair::from_pem(&read(AUTHORITY_KEY_FILE)?).map_err(failure(folder))?;
-    let key = KeyPair::generate().map_err(failure(folder))?;
+    let key = new_key().map_err(failure(folder))?;
     let certificate =
         holder.signed_by(&key, &Issuer::new(authority(), authority_key)).map_err(failure(folder))?;
     write_private(&target, KEY_FILE, &key.serialize_pem())?;
@@ -103,4 +109,19 @@ fn write_private(folder: &Path, name: &str, text: &str) -> Result<()> {
 
 pub(crate) fn failure<E: Display>(path: &Path) -> impl FnOnce(E) -> Error {
     move |reason| Error::Credentials { path: path.to_owned(), reason: reason.to_string() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_key_is_on_the_curve_that_is_cheap_to_shake_hands_with() {
+        let folder = tempfile::tempdir().unwrap();
+        let (node, user) = (create(folder.path()).unwrap(), add_user(folder.path(), "ann").unwrap());
+        for path in [folder.path().join(AUTHORITY_KEY_FILE), node.join(KEY_FILE), user.join(KEY_FILE)] {
+            let key = KeyPair::from_pem(&fs::read_to_string(path).unwrap()).unwrap();
+            assert_eq!(key.algorithm(), &rcgen::PKCS_ECDSA_P256_SHA256);
+        }
+    }
 }
