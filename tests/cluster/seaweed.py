@@ -27,9 +27,9 @@ def free_ports(count: int) -> list[int]:
 class Seaweed:
     """One server with one bucket, which checks signatures."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, volumes: int = 32) -> None:
         folder.mkdir(parents=True)
-        self.folder = folder
+        self.folder, self.volumes = folder, volumes
         flags = [f"{service}.port{kind}" for service in SERVICES for kind in ("", ".grpc")]
         self.ports = dict(zip(flags, free_ports(len(flags)), strict=True))
         credentials = [{"accessKey": ACCESS_KEY, "secretKey": SECRET_KEY}]
@@ -49,7 +49,7 @@ class Seaweed:
             "ip.bind": "127.0.0.1",
             "master.telemetry": "false",
             "master.volumeSizeLimitMB": 64,
-            "volume.max": 32,
+            "volume.max": self.volumes,
             "s3": "true",
             "s3.config": self.folder / "s3.json",
             "s3.autoCreateBucket": "false",

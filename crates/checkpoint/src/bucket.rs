@@ -111,27 +111,21 @@ impl Bucket {
         .await
     }
 
+    /// Bytes that keep coming are sign enough of life. A probe would only queue behind them, and might never return.
     pub(crate) async fn fetch(&self, name: &Path, sizes: RangeInclusive<u64>) -> io::Result<Fetched> {
-        self.watched(async {
-            let object = match self.client()?.get(name).await {
-                Err(error) if is_missing_object(&error) => return Ok(Fetched::Missing),
-                object => object?,
-            };
-            if !sizes.contains(&object.meta.size) {
-                return Ok(Fetched::WrongSize(object.meta.size));
-            }
-            let mut contents = buffer(object.meta.size)?;
-            let (mut chunks, mut room) = (object.into_stream(), contents.bytes_mut());
-            while let Some(chunk) = chunks.try_next().await? {
-                io::Write::write_all(&mut room, &chunk)?;
-            }
-            if room.is_empty() {
-                Ok(Fetched::Whole(contents))
-            } else {
-                Err(io::ErrorKind::UnexpectedEof.into())
-            }
-        })
-        .await
+        let object = match self.watched(async { Ok(self.client()?.get(name).await) }).await? {
+            Err(error) if is_missing_object(&error) => return Ok(Fetched::Missing),
+            object => object?,
+        };
+        if !sizes.contains(&object.meta.size) {
+            return Ok(Fetched::WrongSize(object.meta.size));
+        }
+        let mut contents = buffer(object.meta.size)?;
+        let (mut chunks, mut room) = (object.into_stream(), contents.bytes_mut());
+        while let Some(chunk) = self.watched(async { Ok(chunks.try_next().await?) }).await? {
+            io::Write::write_all(&mut room, &chunk)?;
+        }
+        if room.is_empty() { Ok(Fetched::Whole(contents)) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
     }
 
     pub(crate) async fn list(&self, prefix: &str) -> io::Result<Vec<String>> {

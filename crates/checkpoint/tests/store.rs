@@ -195,3 +195,25 @@ fn the_decoder_survives_files_whose_checksums_are_forged_too() {
         }
     });
 }
+
+/// The server sends a byte a second, and like one behind a full link never gets round to a second request.
+#[tokio::test]
+async fn a_read_goes_on_while_its_bytes_keep_coming() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    let server = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let query =
+        format!("endpoint=http://{}&access_key_id=a&secret_access_key=b", server.local_addr().unwrap());
+    let store = Store::open(&format!("s3://bucket/run?{query}")).unwrap();
+    let serve = async {
+        let (mut socket, _) = server.accept().await.unwrap();
+        assert!(socket.read(&mut [0; 4096]).await.unwrap() > 0);
+        let head = "HTTP/1.1 200 OK\r\ncontent-length: 17\r\netag: a\r\n\
+                    last-modified: Thu, 01 Jan 2026 00:00:00 GMT\r\n\r\n";
+        socket.write_all(head.as_bytes()).await.unwrap();
+        for _ in 0..17 {
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            let _ = socket.write_all(b"x").await;
+        }
+    };
+    assert_eq!(tokio::join!(store.get("record"), serve).0, Ok(Some(vec![b'x'; 17])));
+}

@@ -18,7 +18,8 @@ use crate::agent::Stamp;
 pub enum ToTask {
     /// Where checkpoints go.
     Store(String),
-    /// The leader is gone: drop plans, steps and chores, but no shard. Answered by [`FromTask::Reset`].
+    /// The leader is gone: drop plans, steps and chores, but no shard, nor what has been loaded of one.
+    /// Answered by [`FromTask::Reset`].
     Reset,
     /// An epoch starts, and these are the task's shards in it, each at its last committed version.
     Enter(WorkspaceId, Epoch, Vec<Charge>),

@@ -8,6 +8,7 @@ mod code_pages;
 mod data;
 mod heap;
 mod host;
+mod intake;
 mod leader;
 mod names;
 mod pace;

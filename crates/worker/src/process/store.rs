@@ -1,8 +1,10 @@
 //! A task's threads for the checkpoint store. They start with the first request, so most tasks never have one.
 
+use std::collections::VecDeque;
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::io;
 use std::sync::{Arc, mpsc};
+use std::time::Instant;
 
 use stepwise_checkpoint::Store;
 use stepwise_protocol::control::ChoreError;
@@ -10,6 +12,7 @@ use stepwise_protocol::{Part, Piece};
 use tokio::runtime::Runtime;
 
 use super::bell::Bell;
+use super::intake::Intake;
 use crate::PartId;
 
 type Niceness = i32;
@@ -26,17 +29,30 @@ pub(super) struct StoreThreads {
     location: String,
     store: Option<Arc<Store>>,
     runtimes: BTreeMap<Niceness, Runtime>,
-    outcomes: (mpsc::Sender<Outcome>, mpsc::Receiver<Outcome>),
+    /// Each with when its request began.
+    outcomes: (mpsc::Sender<(Instant, Outcome)>, mpsc::Receiver<(Instant, Outcome)>),
     /// The chores bound this, and so the channel of outcomes.
     outstanding: usize,
+    intake: Intake<(PartId, Part)>,
+    /// The outcomes of reads that were never begun.
+    refused: VecDeque<Outcome>,
     bell: Bell,
 }
 
 impl StoreThreads {
     /// They ring `bell` after each outcome.
     pub(super) fn new(bell: Bell) -> Self {
-        let (location, runtimes) = Default::default();
-        Self { location, store: None, runtimes, outcomes: mpsc::channel(), outstanding: 0, bell }
+        let (location, runtimes, intake, refused) = Default::default();
+        Self {
+            location,
+            store: None,
+            runtimes,
+            outcomes: mpsc::channel(),
+            outstanding: 0,
+            intake,
+            refused,
+            bell,
+        }
     }
 
     pub(super) fn locate(&mut self, location: String) {
@@ -52,9 +68,17 @@ impl StoreThreads {
     }
 
     pub(super) fn read(&mut self, id: PartId, part: Part) -> io::Result<()> {
-        let store = self.store();
-        let read = async move { Ok(store?.read_part(&part).await?) };
-        self.spawn(READING, async move { Outcome::Read(id, read.await) })
+        self.intake.push((id, part), Instant::now());
+        self.begin_reads()
+    }
+
+    fn begin_reads(&mut self) -> io::Result<()> {
+        while let Some((id, part)) = self.intake.admit() {
+            let store = self.store();
+            let read = async move { Ok(store?.read_part(&part).await?) };
+            self.spawn(READING, async move { Outcome::Read(id, read.await) })?;
+        }
+        Ok(())
     }
 
     /// Whether any outcome is still to be taken.
@@ -62,10 +86,22 @@ impl StoreThreads {
         self.outstanding > 0
     }
 
-    pub(super) fn take_outcome(&mut self) -> Option<Outcome> {
-        let outcome = self.is_awaited().then(|| self.outcomes.1.try_recv().ok())??;
+    /// Call it until there is none, since the bell does not ring for them all.
+    pub(super) fn take_outcome(&mut self) -> io::Result<Option<Outcome>> {
+        let Some((began, outcome)) = self.is_awaited().then(|| self.outcomes.1.try_recv().ok()).flatten()
+        else {
+            return Ok(self.refused.pop_front());
+        };
         self.outstanding -= 1;
-        Some(outcome)
+        if let Outcome::Read(_, piece) = &outcome {
+            self.intake.ended(began, Instant::now());
+            if let Err(error @ ChoreError::Store(_)) = piece {
+                let refuse = |(id, _)| Outcome::Read(id, Err(error.clone()));
+                self.refused.extend(self.intake.give_up().into_iter().map(refuse));
+            }
+            self.begin_reads()?;
+        }
+        Ok(Some(outcome))
     }
 
     fn store(&mut self) -> Result<Arc<Store>, ChoreError> {
@@ -87,7 +123,7 @@ impl StoreThreads {
         };
         runtime.spawn(async move {
             // It fails only when the process is on its way out.
-            let _ = outcomes.send(request.await);
+            let _ = outcomes.send((Instant::now(), request.await));
             bell.ring();
         });
         self.outstanding += 1;

@@ -167,7 +167,7 @@ impl TaskProcess {
     /// Takes whatever has come, and waits for it only if there is nothing else to do.
     fn listen(&mut self) -> io::Result<()> {
         let readable = self.wait()?;
-        while let Some(outcome) = self.store.take_outcome() {
+        while let Some(outcome) = self.store.take_outcome()? {
             match outcome {
                 Outcome::Written(id, part) => self.task.part_written(id, part),
                 Outcome::Read(id, piece) => self.task.part_read(id, piece),

@@ -42,11 +42,22 @@ enum Destination {
 
 struct Job {
     number: u64,
-    /// More than one if the leader asked for the same load again.
+    /// More than one if the leader asked for the same load again. With none, it is a load that has lost its leader or
+    /// its store, and keeps what it has until it is asked for again.
     chores: Vec<ChoreId>,
     shard: (WorkspaceId, ShardId),
     version: Version,
     work: Work,
+}
+
+impl Job {
+    fn is_load(&self) -> bool {
+        matches!(self.work, Work::Load(_, Destination::InUse))
+    }
+
+    fn is_wanted(&self) -> bool {
+        !self.chores.is_empty()
+    }
 }
 
 #[derive(Default)]
@@ -82,20 +93,25 @@ impl Chores {
     pub(super) fn begin(&mut self, order: ChoreOrder, shards: &mut Shards, outputs: &mut Vec<TaskOutput>) {
         let ChoreOrder { id, workspace, shard, version, chore, .. } = order;
         let key = (workspace, shard);
-        let same_load = |job: &&mut Job| {
-            matches!(job.work, Work::Load(_, Destination::InUse))
-                && (job.shard, job.version) == (key, version)
-        };
         let work = match chore {
             Chore::Copy(_) | Chore::CloseStream(_) => unreachable!("streams need no queue"),
             Chore::Read(rows) => return answer(&[id], &read(shards.get(&key), version, rows), outputs),
             Chore::Load(_) if shards.get(&key).is_some_and(|held| held.head() >= version) => {
                 return answer(&[id], &Ok(ChoreOutput::Loaded), outputs);
             }
-            Chore::Load(recipe) => match self.jobs.iter_mut().find(same_load) {
-                Some(job) => return job.chores.push(id),
-                None => Load::new(recipe).map(|load| Work::Load(load, Destination::InUse)),
-            },
+            Chore::Load(recipe) => {
+                let is_same = |job: &Job| job.is_load() && (job.shard, job.version) == (key, version);
+                // The same value may have been saved again since, and its old parts removed.
+                let is_stale = |job: &Job| matches!(&job.work, Work::Load(load, _) if !load.follows(&recipe));
+                self.jobs.retain(|job| job.is_wanted() || !is_same(job) || !is_stale(job));
+                match self.jobs.iter_mut().find(|job| is_same(job)) {
+                    Some(Job { chores, work: Work::Load(load, _), .. }) => {
+                        load.resume();
+                        return chores.push(id);
+                    }
+                    _ => Load::new(recipe).map(|load| Work::Load(load, Destination::InUse)),
+                }
+            }
             Chore::LoadSuccessor(recipe) => {
                 Load::new(recipe).map(|load| Work::Load(load, Destination::Successor))
             }
@@ -137,8 +153,10 @@ impl Chores {
         self.jobs.is_empty() && self.successors.is_empty()
     }
 
-    pub(super) fn clear(&mut self) {
-        self.jobs.clear();
+    /// The leader is gone. The next will most likely want the same loads.
+    pub(super) fn reset(&mut self) {
+        self.jobs.retain(Job::is_load);
+        self.jobs.iter_mut().for_each(|job| job.chores.clear());
     }
 
     /// Puts to use the successors from earlier epochs that are named in `versions`, and drops the others.
@@ -161,14 +179,16 @@ impl Chores {
         &mut self,
         workspace: WorkspaceId,
         versions: &BTreeMap<ShardId, Version>,
+        shards: &Shards,
         outputs: &mut Vec<TaskOutput>,
     ) {
-        self.jobs.retain(|Job { chores, shard: (owner, shard), version, work, .. }| {
-            let keep = *owner != workspace
-                || !matches!(work, Work::Load(_, Destination::InUse))
-                || versions.get(shard) == Some(version);
+        self.jobs.retain(|job| {
+            let is_of_use = job.is_wanted() || !shards.contains_key(&job.shard);
+            let keep = job.shard.0 != workspace
+                || !job.is_load()
+                || versions.get(&job.shard.1) == Some(&job.version) && is_of_use;
             if !keep {
-                answer(chores, &Err(ChoreError::Gone), outputs);
+                answer(&job.chores, &Err(ChoreError::Gone), outputs);
             }
             keep
         });
@@ -200,13 +220,13 @@ impl Chores {
             Work::Save(save) => Some(save.bytes_left()),
             Work::Load(..) => None,
         };
-        self.jobs.iter().map(left).sum()
+        self.jobs.iter().filter(|job| job.is_wanted()).map(left).sum()
     }
 
     fn first_ready(&self) -> Option<usize> {
         let (mut saves, mut bytes) = (0, 0);
         self.jobs.iter().position(|job| match &job.work {
-            Work::Load(load, _) => load.is_ready(),
+            Work::Load(load, _) => job.is_wanted() && load.is_ready(),
             Work::Save(save) => {
                 (saves, bytes) = (saves + 1, bytes + save.piece_bytes);
                 (saves == 1 || saves <= MOST_SAVES_AT_ONCE && bytes <= SMALL_SAVES_BYTES) && save.is_ready()
@@ -240,9 +260,11 @@ impl Chores {
             }
             return None;
         };
+        answer(&std::mem::take(chores), &outcome, outputs);
+        if self.jobs[position].is_load() && matches!(outcome, Err(ChoreError::Store(_))) {
+            return None;
+        }
         let job = self.jobs.remove(position)?;
-        answer(&job.chores, &outcome, outputs);
-        let is_in_use = matches!(job.work, Work::Load(_, Destination::InUse)) && outcome.is_ok();
-        is_in_use.then_some((job.shard.0, job.shard.1, job.version))
+        (job.is_load() && outcome.is_ok()).then_some((job.shard.0, job.shard.1, job.version))
     }
 }

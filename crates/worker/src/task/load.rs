@@ -14,8 +14,10 @@ use super::chores::{PartId, SLICE_BYTES, invalid};
 
 /// Parts asked for and not yet laid down, at most.
 const READ_AHEAD: usize = 6;
-/// The leader hears of a load's progress each time that this much more has been laid down.
+/// The leader hears of a load's progress each time that this much more has been laid down. That is how it tells a slow
+/// store from one that has stopped.
 const NEWS_BYTES: usize = 64 << 20;
+const NEWS_BYTES_OF_PARTS: usize = 4 << 20;
 
 pub(super) struct Load {
     source: Source,
@@ -28,6 +30,8 @@ pub(super) struct Load {
     asked: usize,
     laid: usize,
     arrived: BTreeMap<usize, Result<Piece, ChoreError>>,
+    /// Those that the store has failed, to be asked for again when the load goes on.
+    failed: Vec<usize>,
     /// Laid down since the leader last heard.
     untold_bytes: usize,
 }
@@ -40,23 +44,53 @@ impl Load {
         shape.first_mut().into_iter().for_each(|length| *length = rows.len());
         let value = Tensor::private(dtype, &shape).map_err(invalid)?;
         if let Source::Parts(parts) = &mut source {
-            parts.retain(|part| part.span.start < rows.end && rows.start < part.span.end);
+            parts.retain(|part| concerns(part, &rows));
         }
-        let (covered, arrived) = Default::default();
-        Ok(Self { source, whole_shape, rows, value, covered, asked: 0, laid: 0, arrived, untold_bytes: 0 })
+        let (covered, arrived, failed) = Default::default();
+        Ok(Self {
+            source,
+            whole_shape,
+            rows,
+            value,
+            covered,
+            asked: 0,
+            laid: 0,
+            arrived,
+            failed,
+            untold_bytes: 0,
+        })
+    }
+
+    /// Whether this recipe would have it do just what it is doing.
+    pub(super) fn follows(&self, Recipe { rows, source, .. }: &Recipe) -> bool {
+        *rows == self.rows
+            && match (source, &self.source) {
+                (Source::Parts(parts), Source::Parts(own)) => {
+                    parts.iter().filter(|part| concerns(part, rows)).eq(own)
+                }
+                _ => *source == self.source,
+            }
     }
 
     pub(super) fn arrived(&mut self, position: usize, outcome: Result<Piece, ChoreError>) {
         self.arrived.insert(position, outcome);
     }
 
+    /// It is asked for again. What failed before is no news, and the first part to be laid down is.
+    pub(super) fn resume(&mut self) {
+        let failed = self.arrived.extract_if(.., |_, outcome| outcome.is_err());
+        self.failed.extend(failed.map(|(position, _)| position));
+        self.untold_bytes = NEWS_BYTES_OF_PARTS - 1;
+    }
+
     pub(super) fn is_ready(&self) -> bool {
-        self.asked == self.laid || self.arrived.contains_key(&self.laid)
+        self.asked == self.laid || !self.failed.is_empty() || self.arrived.contains_key(&self.laid)
     }
 
     /// How many thousandths are done, if that is worth telling.
     pub(super) fn take_news(&mut self) -> Option<u16> {
-        self.untold_bytes = self.untold_bytes.checked_sub(NEWS_BYTES)?;
+        let worth = if matches!(self.source, Source::Parts(_)) { NEWS_BYTES_OF_PARTS } else { NEWS_BYTES };
+        self.untold_bytes = (self.untold_bytes >= worth).then_some(0)?;
         let bytes = |parts: &[Part]| parts.iter().map(|part| part.bytes as f64).sum::<f64>();
         let share = match &self.source {
             Source::Parts(parts) => bytes(&parts[..self.laid]) / bytes(parts),
@@ -67,7 +101,7 @@ impl Load {
         Some((share * 1000.0) as u16)
     }
 
-    /// Does one slice. In the end it gives the shard's first row and its value.
+    /// Does one slice. In the end it gives the shard's first row and its value. It can go on after the store has failed.
     pub(super) fn advance(
         &mut self,
         job: u64,
@@ -85,14 +119,14 @@ impl Load {
             }
             Source::Parts(parts) => {
                 let (count, current) = (parts.len(), parts.get(self.laid).map(|part| part.path.clone()));
-                let ask = |(position, part): (_, &Part)| {
-                    TaskOutput::ReadPart(PartId { job, position }, part.clone())
-                };
                 let until = count.min(self.laid + READ_AHEAD);
-                outputs.extend(parts.iter().enumerate().take(until).skip(self.asked).map(ask));
+                let ask =
+                    |position: usize| TaskOutput::ReadPart(PartId { job, position }, parts[position].clone());
+                outputs.extend(self.failed.drain(..).chain(self.asked..until).map(ask));
                 self.asked = until;
                 if let (Some(path), Some(piece)) = (current, self.arrived.remove(&self.laid)) {
-                    self.lay(&piece?).map_err(|why| ChoreError::Damaged(format!("the part {path} {why}")))?;
+                    let piece = piece.inspect_err(|_| self.failed.push(self.laid))?;
+                    self.lay(&piece).map_err(|why| ChoreError::Damaged(format!("the part {path} {why}")))?;
                     self.laid += 1;
                 }
                 if self.laid < count {
@@ -157,6 +191,10 @@ impl Load {
             row => Err(ChoreError::Damaged(format!("no part of the checkpoint holds row {row}"))),
         }
     }
+}
+
+fn concerns(part: &Part, rows: &Range<usize>) -> bool {
+    part.span.start < rows.end && rows.start < part.span.end
 }
 
 /// A page's first touch costs more than the copy, and one thread's worth of it is slower than a good disk.

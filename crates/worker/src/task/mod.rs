@@ -5,6 +5,8 @@ mod load;
 mod recut;
 mod save;
 mod stream;
+#[cfg(test)]
+mod tests;
 
 use stepwise_graph::ops::Outputs;
 use stepwise_protocol::control::{Charge, Chore, ChoreError, ChoreOrder};
@@ -82,7 +84,7 @@ impl Task {
             ToTask::Store(store) => self.outputs.push(TaskOutput::UseStore(store)),
             ToTask::Reset => {
                 self.executor.reset();
-                self.chores.clear();
+                self.chores.reset();
                 self.streams.clear();
                 self.shards.values_mut().for_each(|shard| shard.close_stream(None));
                 self.outputs.push(TaskOutput::Agent(FromTask::Reset));
@@ -198,7 +200,7 @@ impl Task {
         } else {
             recut::take_up(workspace, wanted, &mut self.shards);
         }
-        self.chores.keep_loading_only(workspace, &versions, &mut self.outputs);
+        self.chores.keep_loading_only(workspace, &versions, &self.shards, &mut self.outputs);
         if !wanted.is_empty() {
             let missing = versions.into_keys().filter(|&id| !self.shards.contains_key(&(workspace, id)));
             self.outputs.push(TaskOutput::Agent(FromTask::Holding(workspace, epoch, missing.collect())));

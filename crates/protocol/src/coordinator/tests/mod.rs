@@ -2,6 +2,7 @@
 
 mod checkpoints;
 mod faults;
+mod loads;
 mod long_steps;
 mod old_disks;
 mod order;

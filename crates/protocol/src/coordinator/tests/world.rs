@@ -65,6 +65,8 @@ pub struct World {
     pub launches: Option<VecDeque<Launch>>,
     /// While saves are held, their chores wait here.
     pub saves: Option<Vec<(usize, ChoreOrder)>>,
+    /// And the same for loads.
+    pub loads: Option<Vec<(usize, ChoreOrder)>>,
     pub chores: Vec<ChoreOrder>,
     replies: BTreeMap<(ConnectionId, CallId), Outcome>,
     inputs: VecDeque<Input>,
@@ -133,6 +135,7 @@ impl World {
             is_slow_to_confirm: false,
             launches: None,
             saves: None,
+            loads: None,
             chores: Vec::new(),
             replies: BTreeMap::new(),
             inputs: VecDeque::new(),
@@ -211,6 +214,11 @@ impl World {
 
     pub fn release_saves(&mut self) {
         self.saves.take().into_iter().flatten().for_each(|(machine, order)| self.chore(machine, order));
+        self.settle();
+    }
+
+    pub fn release_loads(&mut self) {
+        self.loads.take().into_iter().flatten().for_each(|(machine, order)| self.chore(machine, order));
         self.settle();
     }
 
@@ -483,8 +491,9 @@ impl World {
                 Some(launches) => launches.push_back(launch),
                 None => self.queue_staged(&launch),
             },
-            Command::Chore(order) => match (&mut self.saves, &order.chore) {
-                (Some(saves), Chore::Save { .. }) => saves.push((machine, order)),
+            Command::Chore(order) => match (&mut self.saves, &mut self.loads, &order.chore) {
+                (Some(held), _, Chore::Save { .. })
+                | (_, Some(held), Chore::Load(_) | Chore::LoadSuccessor(_)) => held.push((machine, order)),
                 _ => self.chore(machine, order),
             },
             _ => {}

@@ -11,28 +11,33 @@ use crate::control::{Chore, ChoreError, ChoreOrder, Command};
 use crate::coordinator::context::Context;
 use crate::coordinator::wait::Wait;
 use crate::coordinator::workspace::Workspace;
+use crate::ledger::workspace::Book;
 use crate::{ChoreId, ShardId, VariableId, Version};
 
 /// How long a failed load stands as the answer before it is tried again.
 const RELOAD_AFTER: Duration = Duration::from_secs(1);
+/// For this long after the store has failed a load, any other that gets further shows that it was only swamped.
+const BENEFIT_OF_DOUBT: Duration = Duration::from_secs(5);
 
 impl Workspace {
     pub fn load_progressed(&mut self, chore: ChoreId, thousandths: u16) {
         if let Some(copy) = self.shards.loads.get(&chore)
             && let Some(State::Loading(done)) = self.shards.states.get_mut(copy)
         {
-            *done = thousandths.min(999);
+            (*done, self.shards.stall) = (thousandths.min(999), None);
         }
         self.successors.iter_mut().for_each(|successors| successors.load_progressed(chore, thousandths));
     }
 
-    /// What is left of the loads that can go ahead. One that has failed, or whose task is away, is not counted.
+    /// What is left of the loads that can go ahead. One that has failed for good, or whose task or store is away, is
+    /// not counted.
     pub fn loading_bytes(&self, cx: &Context) -> u64 {
         let left = |(&(shard, task), state): (&Holding, &State)| {
             let entry = cx.book(self.id).catalog.get(&shard.variable).filter(|entry| entry.is_pristine())?;
             let done = match state {
                 _ if task != entry.homes[shard.index as usize] || cx.outage(task).is_some() => return None,
-                State::Unknown | State::Missing => 0,
+                _ if self.stall_of(cx, shard).is_some() => return None,
+                State::Unknown | State::Missing | State::Failed(ChoreError::Store(_), _) => 0,
                 State::Loading(done) => u64::from(*done),
                 _ => return None,
             };
@@ -42,14 +47,37 @@ impl Workspace {
         self.shards.states.iter().filter_map(left).chain(successors).sum()
     }
 
+    /// Begins the loads that are due, and takes up again those that the store has failed.
     pub fn load_shards(&mut self, cx: &mut Context) {
         if !std::mem::take(&mut self.shards.any_missing) {
             return;
         }
-        let missing = self.shards.states.iter().filter(|(_, state)| **state == State::Missing);
-        for copy in missing.map(|(&copy, _)| copy).collect::<Vec<_>>() {
-            self.load(cx, copy);
+        let wanted = self.shards.states.iter().filter_map(|(&copy, state)| match state {
+            State::Missing => Some((copy, true)),
+            State::Failed(ChoreError::Store(_), at) => Some((copy, cx.now - *at >= RELOAD_AFTER)),
+            _ => None,
+        });
+        for (copy, is_due) in wanted.collect::<Vec<_>>() {
+            if is_due && self.can_load(cx, copy) {
+                self.load(cx, copy);
+            } else {
+                self.shards.any_missing = true;
+            }
         }
+        if !self.shards.any_missing && self.shards.loads.is_empty() {
+            self.shards.stall = None;
+        }
+    }
+
+    fn can_load(&self, cx: &Context, (shard, task): Holding) -> bool {
+        let has_room = self.shards.loads.len() < cx.settings.chores_at_once;
+        cx.outage(task).is_none() && (has_room || !is_in_store(cx.book(self.id), shard.variable))
+    }
+
+    /// A load that is queued or being tried again is no honest work while the store fails every one.
+    fn stall_of(&self, cx: &Context, shard: ShardId) -> Option<&(Duration, ChoreError)> {
+        let stall = self.shards.stall.as_ref().filter(|(since, _)| cx.now - *since >= BENEFIT_OF_DOUBT);
+        stall.filter(|_| is_in_store(cx.book(self.id), shard.variable))
     }
 
     /// Checks that every copy of every shard of a variable is held.
@@ -80,35 +108,37 @@ impl Workspace {
             self.reload_standbys(cx, shard);
             return Err(wait);
         }
-        match &self.shards.states[&(shard, home)] {
-            State::Held => Ok(home),
-            State::Failed(error, at) if cx.now - *at < RELOAD_AFTER => {
-                let why = format!("shard {} of '{}' cannot be loaded: {error}", shard.index, entry.name());
-                Err(match error {
-                    ChoreError::Damaged(_) => Wait::Hopeless(Error::Checkpoint(why)),
-                    ChoreError::Invalid(_) => {
-                        Wait::Hopeless(Error::Placement(entry.declaration.variable.blame(why)))
-                    }
-                    ChoreError::Store(_) | ChoreError::Gone | ChoreError::Spent => Wait::Trouble(*at, why),
-                })
+        let failure = match &self.shards.states[&(shard, home)] {
+            State::Held => return Ok(home),
+            State::Unknown => None,
+            State::Missing | State::Loading(_) | State::Failed(ChoreError::Store(_), _) => {
+                self.stall_of(cx, shard).map(|(since, error)| (since, error))
             }
+            State::Failed(error, at) if cx.now - *at < RELOAD_AFTER => Some((at, error)),
             State::Failed(..) => {
-                self.load(cx, (shard, home));
-                Err(Wait::Busy)
+                self.shards.want(shard, home);
+                self.load_shards(cx);
+                return Err(Wait::Busy);
             }
-            _ => Err(Wait::Busy),
-        }
+        };
+        let Some((&since, error)) = failure else { return Err(Wait::Busy) };
+        let why = format!("shard {} of '{}' cannot be loaded: {error}", shard.index, entry.name());
+        Err(match error {
+            ChoreError::Damaged(_) => Wait::Hopeless(Error::Checkpoint(why)),
+            ChoreError::Invalid(_) => Wait::Hopeless(Error::Placement(entry.declaration.variable.blame(why))),
+            ChoreError::Store(_) | ChoreError::Gone | ChoreError::Spent => Wait::Trouble(since, why),
+        })
     }
 
     /// One whose load has failed cannot take over from a home that is away, and yet keeps the shard from being rehomed.
-    fn reload_standbys(&mut self, cx: &mut Context, shard: ShardId) {
+    fn reload_standbys(&mut self, cx: &Context, shard: ShardId) {
         let is_due = |task: &TaskId| match self.shards.states.get(&(shard, *task)) {
             Some(State::Failed(_, at)) => cx.now - *at >= RELOAD_AFTER,
             _ => false,
         };
         let standbys = cx.book(self.id).catalog[&shard.variable].holders(shard.index).skip(1);
         for task in standbys.filter(is_due).collect::<Vec<_>>() {
-            self.load(cx, (shard, task));
+            self.shards.want(shard, task);
         }
     }
 
@@ -148,14 +178,17 @@ impl Workspace {
         let book = cx.book(self.id);
         let entry = &book.catalog[&shard.variable];
         assert!(entry.is_pristine(), "loading a variable that has been written would undo steps in silence");
-        if cx.outage(task).is_some() {
-            self.shards.any_missing = true;
-            return;
-        }
         let saved = book.base().and_then(|base| base.variables.get(&shard.variable));
         let load = Chore::Load(entry.declaration.recipe(saved, shard.index));
         let chore = self.give_chore(cx, task, (shard, entry.version), |_| load);
         self.shards.loads.insert(chore, (shard, task));
         self.shards.states.insert((shard, task), State::Loading(0));
     }
+}
+
+/// Whether loading a variable reads parts.
+fn is_in_store(book: &Book, variable: VariableId) -> bool {
+    let saved = book.base().and_then(|base| base.variables.get(&variable));
+    saved.is_some_and(|saved| !saved.chains.is_empty())
+        || book.catalog[&variable].declaration.first_value.is_some()
 }

@@ -4,7 +4,7 @@
 //! shards from that save beside the old ones, and only then records both the checkpoint and the change. Until that
 //! record the log knows nothing of it, so whatever goes wrong leaves the old shards as they were.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use stepwise_graph::Variable;
@@ -12,7 +12,7 @@ use stepwise_planner::TaskId;
 
 use super::divisions::{OldShards, changes, divide};
 use crate::client::{Error, Reply, SessionId};
-use crate::control::{Chore, ChoreError};
+use crate::control::{Chore, ChoreError, Recipe};
 use crate::coordinator::context::Context;
 use crate::coordinator::outbox::Caller;
 use crate::coordinator::wait::Wait;
@@ -28,7 +28,8 @@ use crate::{ChoreId, Epoch, ShardId, StreamId, VariableId, Version};
 pub struct Successors {
     epoch: Epoch,
     divisions: Vec<Division>,
-    /// Those that have not ended.
+    /// Those that have not begun, and those that have not ended.
+    queue: VecDeque<Load>,
     loads: BTreeMap<ChoreId, Load>,
     /// Their entries in [`Context::incoming`].
     reservations: Vec<StreamId>,
@@ -38,6 +39,8 @@ pub struct Successors {
 #[derive(Debug)]
 struct Load {
     task: TaskId,
+    shard: (ShardId, Version),
+    recipe: Recipe,
     bytes: u64,
     thousandths: u16,
 }
@@ -58,7 +61,11 @@ impl Successors {
 
     pub fn loading_bytes(&self) -> u64 {
         let left = |load: &Load| load.bytes.saturating_mul(u64::from(1000 - load.thousandths)).div_ceil(1000);
-        self.loads.values().map(left).sum()
+        self.unfinished().map(left).sum()
+    }
+
+    fn unfinished(&self) -> impl Iterator<Item = &Load> {
+        self.loads.values().chain(&self.queue)
     }
 
     /// Only steps write later tickets in this epoch, and no rollback began it, so the version names nothing else.
@@ -167,11 +174,12 @@ impl Workspace {
         } else if let Some(error) = &successors.failure {
             let why = format!("the new shards could not be loaded, so the old ones stay: {error}");
             Err(Wait::Hopeless(Error::Checkpoint(why)))
-        } else if let Some(load) = successors.loads.values().find(|load| cx.outage(load.task).is_some()) {
+        } else if let Some(load) = successors.unfinished().find(|load| cx.outage(load.task).is_some()) {
             Err(Wait::Trouble(cx.now, format!("{} cannot be reached", cx.task_name(load.task))))
-        } else if successors.loads.is_empty() {
+        } else if successors.unfinished().next().is_none() {
             Ok(())
         } else {
+            self.load_more_successors(cx);
             Err(Wait::Busy)
         }
     }
@@ -202,8 +210,9 @@ impl Workspace {
 
     fn begin_loading(&mut self, cx: &mut Context, written: &SavedState, divisions: Vec<Division>) {
         self.end_epoch(cx);
-        let (epoch, (loads, reservations, failure)) = (cx.state(self.id).epoch, Default::default());
-        let mut successors = Successors { epoch, divisions: divisions.clone(), loads, reservations, failure };
+        let (epoch, (queue, loads, reservations, failure)) = (cx.state(self.id).epoch, Default::default());
+        let mut successors =
+            Successors { epoch, divisions: divisions.clone(), queue, loads, reservations, failure };
         for division in &divisions {
             let (variable, mut entry) =
                 (division.variable, cx.book(self.id).catalog[&division.variable].clone());
@@ -211,15 +220,25 @@ impl Workspace {
             for (index, task) in entry.holdings() {
                 let recipe = entry.declaration.recipe(written.variables.get(&variable), index);
                 let shard = (ShardId { variable, index }, successors.version(entry.version));
-                let chore = self.give_chore(cx, task, shard, |_| Chore::LoadSuccessor(recipe));
-                let (bytes, id) = (
-                    entry.declaration.shard_bytes(index),
-                    StreamId(cx.leadership.seed.wrapping_add(chore.0)),
-                );
-                successors.loads.insert(chore, Load { task, bytes, thousandths: 0 });
+                let bytes = entry.declaration.shard_bytes(index);
+                let id = StreamId(cx.leadership.seed.wrapping_add(cx.fresh_id()));
+                successors.queue.push_back(Load { task, shard, recipe, bytes, thousandths: 0 });
                 successors.reservations.push(id);
                 cx.incoming.insert(id, (task, bytes));
             }
+        }
+        self.successors = Some(successors);
+        self.load_more_successors(cx);
+    }
+
+    fn load_more_successors(&mut self, cx: &mut Context) {
+        let Some(mut successors) = self.successors.take() else { return };
+        while successors.loads.len() < cx.settings.chores_at_once
+            && let Some(load) = successors.queue.pop_front()
+        {
+            let chore =
+                self.give_chore(cx, load.task, load.shard, |_| Chore::LoadSuccessor(load.recipe.clone()));
+            successors.loads.insert(chore, load);
         }
         self.successors = Some(successors);
     }

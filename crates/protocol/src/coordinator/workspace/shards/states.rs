@@ -24,9 +24,11 @@ pub struct Shards {
     pub made_at: BTreeMap<Holding, Version>,
     /// The machines that hold any shard, or have been asked to.
     pub(super) holders: BTreeSet<MachineId>,
-    /// Whether any might be `Missing`.
+    /// Whether any might be `Missing`, or have been failed by the store.
     pub(super) any_missing: bool,
     pub loads: BTreeMap<ChoreId, Holding>,
+    /// When the store first failed a load and how, unless some load has got further since.
+    pub(super) stall: Option<(Duration, ChoreError)>,
     /// When the homes were last checked for tasks that are not coming back.
     pub watched_at: Duration,
 }
@@ -122,6 +124,7 @@ impl Shards {
         self.states.clear();
         self.made_at.clear();
         self.loads.clear();
+        self.stall = None;
     }
 
     pub fn interrupt(&mut self, cx: &mut Context, fault: Fault) {
@@ -133,6 +136,17 @@ impl Shards {
     }
 
     pub fn load_ended(&mut self, copy: Holding, error: Option<ChoreError>, now: Duration) {
+        match &error {
+            None => self.stall = None,
+            Some(error @ ChoreError::Store(_)) => {
+                if self.stall.is_none() {
+                    tracing::warn!(%error, "a load failed, and will go on");
+                    self.stall = Some((now, error.clone()));
+                }
+                self.any_missing = true;
+            }
+            Some(_) => {}
+        }
         if let Some(state) = self.states.get_mut(&copy) {
             *state = error.map_or(State::Held, |error| State::Failed(error, now));
         }

@@ -1,0 +1,93 @@
+//! A load that is interrupted.
+
+use stepwise_protocol::control::{ChoreOutput, Recipe, Source};
+use stepwise_protocol::{ChoreId, Rows, StepId, Version};
+use stepwise_tensor::{DType, Tensor};
+
+use super::*;
+
+const WORKSPACE: WorkspaceId = WorkspaceId(0);
+const SHARD: ShardId = ShardId { variable: VariableId(0), index: 0 };
+const VERSION: Version = Version { epoch: Epoch(1), ticket: StepId(0) };
+const ROWS: usize = 20;
+
+/// Each row is a part, and holds its id plus the number of the save.
+fn ask_to_load(task: &mut Task, save: u64) {
+    let part = |row| Part { path: format!("{save}-{row}"), span: row..row + 1, bytes: 8, checksum: save };
+    let source = Source::Parts((0..ROWS).map(part).collect());
+    let chore = Chore::Load(Recipe { dtype: DType::I64, shape: vec![ROWS], rows: 0..ROWS, source });
+    let order =
+        ChoreOrder { id: ChoreId(1), task: 0, workspace: WORKSPACE, shard: SHARD, version: VERSION, chore };
+    task.handle(ToTask::Chore(Box::new(order)));
+}
+
+fn enter(task: &mut Task, epoch: u64, version: Version) {
+    task.handle(ToTask::Enter(
+        WORKSPACE,
+        Epoch(epoch),
+        vec![Charge { shard: SHARD, rows: 0..ROWS, version }],
+    ));
+}
+
+/// Serves the parts of the rows before `end`, and fails the rest. Gives how many it served, and the chore's outcome.
+fn serve(
+    task: &mut Task,
+    end: usize,
+    most_slices: usize,
+) -> (usize, Option<Result<ChoreOutput, ChoreError>>) {
+    let (mut served, mut ended) = (0, None);
+    for _ in 0..most_slices {
+        task.advance_chores();
+        for output in task.outputs() {
+            match output {
+                TaskOutput::ReadPart(id, part) if part.span.start < end => {
+                    let values =
+                        Tensor::from_slice(&[1], &[part.span.start as i64 + part.checksum as i64]).unwrap();
+                    task.part_read(id, Ok(Piece { rows: Rows::Range(part.span), values }));
+                    served += 1;
+                }
+                TaskOutput::ReadPart(id, _) => {
+                    task.part_read(id, Err(ChoreError::Store("it is down".into())))
+                }
+                TaskOutput::Agent(FromTask::Chore(_, outcome)) => ended = Some(outcome),
+                _ => {}
+            }
+        }
+    }
+    (served, ended)
+}
+
+/// A task that has read half its parts when the store fails, or a new leader comes.
+fn interrupted(by_the_store: bool) -> Task {
+    let mut task = Task::default();
+    enter(&mut task, 1, VERSION);
+    ask_to_load(&mut task, 0);
+    if by_the_store {
+        assert!(matches!(serve(&mut task, ROWS / 2, 100), (10, Some(Err(ChoreError::Store(_))))));
+    } else {
+        assert_eq!(serve(&mut task, ROWS, 6), (10, None));
+        task.handle(ToTask::Reset);
+    }
+    enter(&mut task, 2, VERSION);
+    assert_eq!(serve(&mut task, ROWS, 100), (0, None), "it goes on before it has its turn");
+    task
+}
+
+#[test]
+fn it_reads_no_part_twice_unless_its_parts_are_others() {
+    for (by_the_store, save, parts) in [(true, 0, 10), (false, 0, 10), (true, 7, 20), (false, 7, 20)] {
+        let mut task = interrupted(by_the_store);
+        ask_to_load(&mut task, save);
+        assert_eq!(serve(&mut task, ROWS, 100), (parts, Some(Ok(ChoreOutput::Loaded))));
+        let expected: Vec<_> = (save as i64..).take(ROWS).collect();
+        assert_eq!(task.shards()[&(WORKSPACE, SHARD)].value().values::<i64>(), expected);
+        assert!(task.is_idle());
+    }
+}
+
+#[test]
+fn it_is_let_go_once_another_version_is_wanted() {
+    let mut task = interrupted(true);
+    enter(&mut task, 3, Version { epoch: Epoch(3), ..VERSION });
+    assert!(task.is_idle());
+}
