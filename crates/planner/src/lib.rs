@@ -30,7 +30,7 @@ pub use cluster::{Cluster, MachineId, Place, Task, TaskId, TaskSpec};
 pub use costs::{Costs, Timings};
 pub use place::{Vacancy, place_copies, place_shards, standby_beside};
 pub use plan::{Homes, MachinePlan, Placer, Plan, Standbys};
-pub use predict::{Calibration, Forecast, Model, Observation, Spent, Timing, quantile};
+pub use predict::{Calibration, Forecast, Model, Observation, Spent, Timing, is_late, quantile};
 pub use program::{Action, EdgeId, Instruction, Program, Routing, ShardRef, Slot};
 pub use request::Request;
 use stepwise_graph::GraphError;

@@ -9,7 +9,6 @@ use super::calibrate::{Observation, Sample, quantile};
 use crate::costs::Timings;
 use crate::{Cluster, MachineId, Place};
 
-/// A machine is late if one of its processes loses this much a step, beyond a few times what is to be expected.
 const LEAST_LAG_SECONDS: f64 = 0.01;
 const LAG_FACTOR: f64 = 4.0;
 /// About how long a task works before it looks for messages.
@@ -23,6 +22,11 @@ struct Loss {
     turns: f64,
     /// Its longest instruction.
     longest_seconds: f64,
+}
+
+/// Whether a wait, in a trace or of a probe, is well beyond a few times what is to be expected.
+pub fn is_late(seconds: f64, usual_seconds: f64) -> bool {
+    seconds > LAG_FACTOR * usual_seconds + LEAST_LAG_SECONDS
 }
 
 /// The late machines, and by how much a step.
@@ -40,9 +44,8 @@ pub(super) fn late_machines(
     let usual = quantile(machines.values().map(worst).collect(), 0.5).unwrap_or(0.0);
     let per_turn = usual_loss_per_turn(&machines);
     let lag = |(&machine, losses): (&MachineId, &Vec<Loss>)| {
-        let is_late =
-            |loss: &&Loss| loss.seconds > LAG_FACTOR * usual.max(loss.turns * per_turn) + LEAST_LAG_SECONDS;
-        Some((machine, losses.iter().filter(is_late).map(|loss| loss.seconds).reduce(f64::max)?))
+        let stands_out = |loss: &&Loss| is_late(loss.seconds, usual.max(loss.turns * per_turn));
+        Some((machine, losses.iter().filter(stands_out).map(|loss| loss.seconds).reduce(f64::max)?))
     };
     machines.iter().filter_map(lag).collect()
 }

@@ -7,6 +7,7 @@ mod model;
 mod steady;
 
 pub use calibrate::{Calibration, Observation, Spent, Timing, quantile};
+pub use lateness::is_late;
 pub use model::Model;
 use model::{Job, Kind};
 

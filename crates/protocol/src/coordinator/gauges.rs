@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use stepwise_planner::{Costs, MachineId, quantile};
+use stepwise_planner::{Costs, MachineId, is_late, quantile};
 
 use super::context::Context;
 use crate::Slack;
@@ -15,9 +15,6 @@ const JUDGE_EVERY: Duration = Duration::from_millis(500);
 /// A machine that has just been given work is installing its plan and dialling its peers, and probes wait for both.
 const WARM_UP: Duration = Duration::from_secs(1);
 const FEWEST_TRIPS: usize = 8;
-/// A round trip is late if it takes this much more than a few times the usual one.
-const LEAST_LAG_SECONDS: f64 = 0.01;
-const LAG_FACTOR: f64 = 4.0;
 /// The share of a slow machine's round trips that are late.
 const LATE_SHARE: f64 = 0.55;
 /// Probes queue behind an agent's work. So one that uses this share of a core, and this many times what most do, is
@@ -28,6 +25,12 @@ const BUSY_FACTOR: f64 = 1.5;
 /// doubles with each chance that it wastes.
 const FIRST_BAN: Duration = Duration::from_secs(30);
 const MOST_DOUBLINGS: u32 = 5;
+/// No more than one machine in this many is banned at once, but always this many may be.
+const MACHINES_FOR_A_BAN: usize = 20;
+const LEAST_BANS: usize = 2;
+/// A step waits for its slowest machine. So a ban gains little unless that one lags this many times as much as those
+/// that must stay.
+const STANDS_OUT: f64 = 2.0;
 const BALLASTED_KEPT: usize = 64;
 /// For machines on different hosts, until their network has been measured.
 const ASSUMED_ROUND_TRIP_SECONDS: f64 = 2e-3;
@@ -43,6 +46,8 @@ pub(super) struct Gauges {
     pub verdicts: u64,
     /// Probes are rarer by this much, so they count for as much longer.
     pub slack: Slack,
+    /// How many are connected.
+    pub machines: usize,
     trips: VecDeque<Trip>,
     /// Recent readings of each agent's processor time, with when they came.
     loads: BTreeMap<MachineId, VecDeque<(Duration, u64)>>,
@@ -70,6 +75,12 @@ impl Trip {
     fn due_seconds(&self) -> f64 {
         self.heard.as_secs_f64() - self.overdue_seconds
     }
+}
+
+struct Suspect {
+    /// How many it is late with.
+    peers: usize,
+    lag_seconds: f64,
 }
 
 #[derive(Debug)]
@@ -107,16 +118,33 @@ impl Gauges {
         self.slow.contains_key(&machine)
     }
 
-    /// Has plans avoid a machine for a while.
+    pub fn slow_machines(&self) -> impl Iterator<Item = MachineId> {
+        self.slow.keys().copied()
+    }
+
+    /// Has plans avoid a machine for a while. If no more can be spared, it must be far slower than one that is banned.
     pub fn ban(&mut self, machine: MachineId, lag_seconds: f64, now: Duration) {
-        if !self.is_slow(machine) {
-            tracing::warn!(%machine, lag_seconds, load = self.load(machine), "a machine is slow");
-            let offences = self.offences.entry(machine).or_default();
-            let until = now + FIRST_BAN * (1 << MOST_DOUBLINGS.min(*offences));
-            *offences += 1;
-            self.slow.insert(machine, Ban { lag_seconds, until });
-            self.verdicts += 1;
+        if self.is_slow(machine) {
+            return;
         }
+        if self.slow.len() >= self.most_bans() {
+            let mildest = self.slow.iter().min_by(|a, b| a.1.lag_seconds.total_cmp(&b.1.lag_seconds));
+            let Some((&mildest, _)) = mildest.filter(|(_, ban)| lag_seconds > STANDS_OUT * ban.lag_seconds)
+            else {
+                return;
+            };
+            self.slow.remove(&mildest);
+        }
+        tracing::warn!(%machine, lag_seconds, load = self.load(machine), "a machine is slow");
+        let offences = self.offences.entry(machine).or_default();
+        let until = now + FIRST_BAN * (1 << MOST_DOUBLINGS.min(*offences));
+        *offences += 1;
+        self.slow.insert(machine, Ban { lag_seconds, until });
+        self.verdicts += 1;
+    }
+
+    fn most_bans(&self) -> usize {
+        LEAST_BANS.max(self.machines / MACHINES_FOR_A_BAN)
     }
 
     pub fn tick(&mut self, now: Duration) {
@@ -154,21 +182,31 @@ impl Gauges {
         shares.into_iter().filter(|&(_, share)| share >= least).map(|(machine, _)| machine).collect()
     }
 
-    /// A late machine makes its peers look late too, so only the one that is late with the most peers is named. If
-    /// that one is merely busy, the others are judged again without it and its like.
+    /// A late machine makes its peers look late too, so only one that is late with about the most peers is named. If
+    /// that is merely busy, the others are judged again without it and its like.
     fn find_slow_machine(&self) -> Option<(MachineId, f64)> {
-        let mut suspects = self.suspects(&BTreeSet::new());
-        let (&(worst, _), mut excused) = (suspects.last()?, self.busy_machines());
-        if excused.contains(&worst) {
-            excused.retain(|&busy| suspects.iter().any(|&(machine, _)| machine == busy));
+        let (mut suspects, mut excused) = (self.suspects(&BTreeSet::new()), self.busy_machines());
+        excused.retain(|busy| suspects.contains_key(busy));
+        if likeliest(&suspects).any(|(machine, _)| excused.contains(&machine)) {
             tracing::debug!(?excused, "machines are late because they are busy");
             suspects = self.suspects(&excused);
         }
-        suspects.pop()
+        let (machine, lag) = likeliest(&suspects).max_by(|a, b| a.1.total_cmp(&b.1))?;
+        excused.insert(machine);
+        (lag > STANDS_OUT * self.lag_that_stays(&excused)).then_some((machine, lag))
     }
 
-    /// The machines whose trips are mostly late, with their lags. The last is late with the most peers.
-    fn suspects(&self, excused: &BTreeSet<MachineId>) -> Vec<(MachineId, f64)> {
+    /// The lag of the slowest machine that would be left, if all the bans that are allowed went to those with most.
+    fn lag_that_stays(&self, excused: &BTreeSet<MachineId>) -> f64 {
+        let by_machine = self.trips_by_machine(excused);
+        let judged = by_machine.values().filter(|trips| trips.len() >= FEWEST_TRIPS);
+        let mut times: Vec<_> = judged.filter_map(|trips| median_time(trips)).collect();
+        times.sort_by(|a, b| b.total_cmp(a));
+        times.get(self.most_bans() - 1).map_or(0.0, |time| time - usual_time(&by_machine))
+    }
+
+    /// The trips that count, under each of their ends.
+    fn trips_by_machine(&self, excused: &BTreeSet<MachineId>) -> BTreeMap<MachineId, Vec<&Trip>> {
         let mut by_machine: BTreeMap<MachineId, Vec<&Trip>> = BTreeMap::new();
         let counts = |trip: &Trip, end: &MachineId| {
             let warm_at = self.in_use[end] + WARM_UP * self.slack.factor();
@@ -177,13 +215,16 @@ impl Gauges {
         for trip in self.trips.iter().filter(|trip| trip.ends.iter().all(|end| counts(trip, end))) {
             trip.ends.iter().for_each(|&end| by_machine.entry(end).or_default().push(trip));
         }
-        let time_of =
-            |trips: &[&Trip], share| quantile(trips.iter().map(|trip| trip.overdue_seconds).collect(), share);
-        let usual = quantile(by_machine.values().filter_map(|trips| time_of(trips, 0.5)).collect(), 0.4)
-            .unwrap_or(0.0);
+        by_machine
+    }
+
+    /// The machines whose trips are mostly late.
+    fn suspects(&self, excused: &BTreeSet<MachineId>) -> BTreeMap<MachineId, Suspect> {
+        let by_machine = self.trips_by_machine(excused);
+        let usual = usual_time(&by_machine);
         let suspects = by_machine.iter().filter_map(|(&machine, trips)| {
-            let is_late = |trip: &&Trip| trip.overdue_seconds > LAG_FACTOR * usual + LEAST_LAG_SECONDS;
-            let late: Vec<&Trip> = trips.iter().copied().filter(is_late).collect();
+            let late: Vec<&Trip> =
+                trips.iter().copied().filter(|trip| is_late(trip.overdue_seconds, usual)).collect();
             // Probes that one pause held up left at different times and come back together, or the other way round.
             let back = late.last()?.heard - late.first()?.heard;
             let left = late.iter().map(|trip| trip.due_seconds());
@@ -191,11 +232,12 @@ impl Gauges {
             let has_lasted = out.min(back.as_secs_f64()) >= (MEMORY * self.slack.factor() / 2).as_secs_f64();
             let ends: BTreeSet<_> = late.iter().flat_map(|trip| trip.ends).collect();
             (has_lasted && late.len() >= FEWEST_TRIPS && late.len() as f64 >= LATE_SHARE * trips.len() as f64)
-                .then_some((ends.len(), machine, time_of(&late, 0.5)? - usual))
+                .then_some((
+                    machine,
+                    Suspect { peers: ends.len() - 1, lag_seconds: median_time(&late)? - usual },
+                ))
         });
-        let mut suspects = Vec::from_iter(suspects);
-        suspects.sort_by_key(|&(peers, ..)| peers);
-        suspects.into_iter().map(|(_, machine, lag)| (machine, lag)).collect()
+        suspects.collect()
     }
 
     fn wire_bytes_per_second(&self) -> Option<f64> {
@@ -204,6 +246,21 @@ impl Gauges {
         // Most shared a link with steps, or met a window that had not opened yet.
         quantile(rates.collect(), 0.95)
     }
+}
+
+/// Those that are late with about the most peers, and their lags.
+fn likeliest(suspects: &BTreeMap<MachineId, Suspect>) -> impl Iterator<Item = (MachineId, f64)> {
+    let most = suspects.values().map(|suspect| suspect.peers).max().unwrap_or(0);
+    let likeliest = suspects.iter().filter(move |(_, suspect)| 4 * suspect.peers >= 3 * most);
+    likeliest.map(|(&machine, suspect)| (machine, suspect.lag_seconds))
+}
+
+fn median_time(trips: &[&Trip]) -> Option<f64> {
+    quantile(trips.iter().map(|trip| trip.overdue_seconds).collect(), 0.5)
+}
+
+fn usual_time(by_machine: &BTreeMap<MachineId, Vec<&Trip>>) -> f64 {
+    quantile(by_machine.values().filter_map(|trips| median_time(trips)).collect(), 0.4).unwrap_or(0.0)
 }
 
 impl Context {
@@ -299,6 +356,41 @@ mod tests {
             gauges.tick(left + took);
         }
         assert!(gauges.slow.is_empty());
+    }
+
+    /// Ten seconds of 200 machines, each of which probes others in turn and holds probes up for so many ms.
+    fn watch_many(lag_ms: impl Fn(u32) -> u64) -> Vec<u32> {
+        let mut gauges = Gauges { machines: 200, ..Gauges::default() };
+        for turn in 1..=100 {
+            let now = Duration::from_millis(100 * u64::from(turn));
+            for (from, to) in (0..200).map(|from| (from, (from + 1 + 7 * turn % 199) % 200)) {
+                let nanos = 1_000_000 * (1 + lag_ms(from).max(lag_ms(to)));
+                gauges.hear(
+                    MachineId(from),
+                    &[RoundTrip { peer: MachineId(to), bytes: 0, nanos, overdue_nanos: 0 }],
+                    now,
+                );
+            }
+            gauges.tick(now);
+        }
+        gauges.slow_machines().map(|machine| machine.0).collect()
+    }
+
+    #[test]
+    fn among_noisy_hosts_only_a_machine_that_is_far_worse_is_banned() {
+        let noise = |machine: u32| if machine % 29 < 4 { 40 + u64::from(machine % 20) } else { 0 };
+        assert_eq!(watch_many(noise), [0; 0]);
+        assert_eq!(watch_many(|machine| if machine == 77 { 300 } else { noise(machine) }), [77]);
+        assert_eq!(watch_many(|machine| if machine % 50 == 0 { 50 } else { 0 }), [0, 50, 100, 150]);
+    }
+
+    #[test]
+    fn few_are_banned_at_once_and_a_far_slower_one_takes_the_place_of_the_mildest() {
+        let mut gauges = Gauges { machines: 60, ..Gauges::default() };
+        for (machine, lag) in (0..).zip([0.03, 0.02, 0.03, 0.035, 0.1]) {
+            gauges.ban(MachineId(machine), lag, Duration::ZERO);
+        }
+        assert_eq!(Vec::from_iter(gauges.slow_machines()), [0, 2, 4].map(MachineId));
     }
 
     #[test]

@@ -183,7 +183,8 @@ impl Coordinator {
     fn tick(&mut self) {
         self.watch_agents();
         self.cx.count_absences();
-        self.cx.gauges.slack = self.cx.slack();
+        (self.cx.gauges.slack, self.cx.gauges.machines) =
+            (self.cx.slack(), self.cx.members.by_connection.len());
         self.cx.gauges.tick(self.cx.now);
         self.cx.precedence.tick(self.cx.now);
         self.survey_when_due();

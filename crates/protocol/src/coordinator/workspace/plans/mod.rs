@@ -10,6 +10,7 @@ mod initializers;
 mod installs;
 mod pace;
 mod planning;
+mod shunning;
 mod tuning;
 
 pub(super) use self::compiled::{Compiled, Fingerprint};

@@ -102,7 +102,7 @@ impl Workspace {
             compiled.step.graph.variables().iter().map(|variable| id_of(&variable.name)).collect();
         let shardings = variables.iter().map(|id| book.catalog[id].sharding()).collect();
         let layout = Layout { plan, variables, shardings, homes, growth };
-        self.adopt(compiled.fingerprint, layout, incumbent.is_some());
+        self.adopt(cx, compiled.fingerprint, layout, incumbent.is_some());
     }
 
     /// Creates a step's new variables where its plan has them. False if there is no longer room for them.
@@ -133,15 +133,15 @@ impl Workspace {
     }
 
     /// Makes this a step's plan. If it was chosen only for its speed, the old one is kept to fall back on.
-    fn adopt(&mut self, fingerprint: Fingerprint, layout: Layout, is_for_speed: bool) {
+    fn adopt(&mut self, cx: &Context, fingerprint: Fingerprint, layout: Layout, is_for_speed: bool) {
         let entry = self.plans.entry(fingerprint);
         let is_same =
             |old: &Layout| old.plan.root == layout.plan.root && old.plan.machines == layout.plan.machines;
         let is_same = entry.layout.as_ref().is_some_and(is_same);
-        let old = entry.layout.replace(layout);
-        (entry.refusal, entry.tuning.trial) = (None, None);
+        let old = entry.layout.take().filter(|_| is_for_speed && !is_same);
+        entry.tuning.begin_trial(cx, old, &layout);
+        (entry.layout, entry.refusal) = (Some(layout), None);
         if !is_same {
-            old.filter(|_| is_for_speed).into_iter().for_each(|old| entry.tuning.begin_trial(old));
             self.plans.retire(fingerprint);
         }
     }

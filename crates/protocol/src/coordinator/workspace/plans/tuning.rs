@@ -14,6 +14,7 @@ use stepwise_trace::Trace;
 use super::compiled::Fingerprint;
 use super::installs::Layout;
 use super::pace::{DRIFT, Pace, Slowdown};
+use super::shunning::Shunning;
 use crate::PlanId;
 use crate::coordinator::context::Context;
 use crate::coordinator::io::Effect;
@@ -69,8 +70,7 @@ pub struct Tuning {
     in_flight: Option<u32>,
     /// The forecast after the last search for a better plan, if that knew the measured costs.
     searched_seconds: Option<f64>,
-    /// How many of the verdicts on slow machines the last search knew of.
-    verdicts: u64,
+    shunning: Shunning,
     /// The logarithm of the measured pace over the forecast, as the reviews have found it. Plans are compared without it.
     log_correction: f64,
     /// How many new plans have proved slower. Each doubles the gain that the next must promise.
@@ -83,7 +83,9 @@ pub struct Tuning {
 impl Tuning {
     pub fn costs(&self, cx: &Context) -> Costs {
         let steps_in_flight = self.in_flight.unwrap_or(cx.settings.in_flight as u32);
-        Costs { timings: self.timings.clone(), steps_in_flight, ..cx.costs() }
+        let mut costs = Costs { timings: self.timings.clone(), steps_in_flight, ..cx.costs() };
+        costs.lags.retain(|&machine, _| self.shunning.heeds(machine));
+        costs
     }
 
     /// What a forecast has to be multiplied by, for all that the model leaves out.
@@ -93,7 +95,7 @@ impl Tuning {
 
     /// Notes that the planner is starting from all that is known now.
     pub fn begin_search(&mut self, cx: &Context) {
-        self.verdicts = cx.gauges.verdicts;
+        self.shunning.begin_search(&cx.gauges);
     }
 
     pub fn end_search(&mut self, forecast: &Forecast) {
@@ -106,7 +108,7 @@ impl Tuning {
             self.pace.reviews >= REVIEWS_BEFORE_SEARCH && self.searched_seconds.is_none_or(has_drifted);
         // The placers that are kept for comparison stay as they are.
         !matches!(placer, Placer::Greedy | Placer::RoundRobin)
-            && (self.verdicts != cx.gauges.verdicts || knows_better && self.trial.is_none())
+            && (self.shunning.has_news(&cx.gauges) || knows_better && self.trial.is_none())
     }
 
     pub fn is_worth_a_change(&self, cx: &Context, old: &Forecast, new: &Forecast) -> bool {
@@ -114,10 +116,22 @@ impl Tuning {
         new.seconds * (1.0 + gain) < old.seconds
     }
 
-    /// Keeps the old plan to fall back on.
-    pub fn begin_trial(&mut self, old: Layout) {
+    /// Notes a new plan. If it was chosen only for its speed, the `old` one is kept to fall back on.
+    pub fn begin_trial(&mut self, cx: &Context, old: Option<Layout>, new: &Layout) {
+        let has_left_any = old.as_ref().is_some_and(|old| slow_machines(cx, old) > slow_machines(cx, new));
+        self.shunning.note_change(self.pace.mean_lately().filter(|_| has_left_any));
         let paces = self.pace.seconds.into_iter().chain(self.pace.spell.seconds());
-        self.trial = paces.reduce(f64::max).map(|seconds| (old, seconds));
+        self.trial = old.zip(paces.reduce(f64::max));
+    }
+
+    /// Follows each spell.
+    fn watch_shunning(&mut self, now: Duration) {
+        if let Some(seconds) = self.pace.mean_lately().filter(|_| self.pace.spells >= TRIAL_SPELLS) {
+            self.shunning.weigh(seconds, now);
+        }
+        if let Some(seconds) = self.pace.best_lately() {
+            self.shunning.watch(seconds, now);
+        }
     }
 }
 
@@ -144,6 +158,7 @@ impl Workspace {
             tuning.pace = Pace::of(plan);
         }
         let Some(spell) = tuning.pace.count(cx, launched) else { return };
+        tuning.watch_shunning(cx.now);
         let in_flight = (spell.flown.as_secs_f64() / spell.busy.as_secs_f64()).round().max(1.0) as u32;
         // If memory is what holds steps back, the clients may well be offering more.
         tuning.in_flight = (in_flight < most_in_flight).then_some(in_flight);
