@@ -109,21 +109,21 @@ impl Coordinator {
         self.cx.watch_wave();
         self.cx.members.cuts.retain(|_, reported| now - *reported < CUT_MEMORY);
         if !self.cx.members.assembled && now >= silence + REJOIN * self.cx.slack().factor() {
-            self.awaited().into_iter().for_each(|id| self.set_presence(id, Presence::Away));
+            Vec::from_iter(self.awaited()).into_iter().for_each(|id| self.set_presence(id, Presence::Away));
         }
         self.check_assembly();
     }
 
     pub(super) fn check_assembly(&mut self) {
-        if !self.cx.members.assembled && self.awaited().is_empty() {
+        if !self.cx.members.assembled && self.awaited().next().is_none() {
             self.cx.members.assembled = true;
             self.stirred.extend(self.workspaces.keys());
         }
     }
 
-    fn awaited(&self) -> Vec<MachineId> {
+    fn awaited(&self) -> impl Iterator<Item = MachineId> {
         let present = self.cx.machines().filter(|(_, entry)| entry.presence == Presence::Present);
-        present.map(|(id, _)| id).filter(|&id| self.cx.members.connection(id).is_none()).collect()
+        present.map(|(id, _)| id).filter(|&id| self.cx.members.connection(id).is_none())
     }
 
     fn join(&mut self, connection: ConnectionId, join: Join) {
@@ -131,7 +131,7 @@ impl Coordinator {
             self.cx.out.at_once(Effect::Command(connection, Command::Refuse(flaw.into())));
             return self.cx.out.at_once(Effect::Close(connection));
         }
-        let known = self.cx.machines().find(|(_, entry)| entry.name == join.name).map(|(id, _)| id);
+        let known = self.cx.members.by_name.get(&join.name).copied();
         if let Some(id) = known {
             let machine = &self.cx.members.machines[id.index()];
             if machine.connection.is_some() && machine.incarnation != join.incarnation {
@@ -194,14 +194,16 @@ impl Coordinator {
             presence,
         };
         self.cx.record(Change::AddMachine(entry));
+        let id = MachineId(self.cx.members.machines.len() as u32);
         self.cx.members.machines.push(Machine::default());
-        MachineId(self.cx.members.machines.len() as u32 - 1)
+        self.cx.members.by_name.insert(join.name.clone(), id);
+        id
     }
 
     /// Has a machine that just joined check its shards, and clear those that are no longer its own.
     fn reenter(&mut self, machine: MachineId, entered: &[WorkspaceId]) {
         for (id, workspace) in &mut self.workspaces {
-            if entered.contains(id) || self.cx.book(*id).machines().contains(&machine) {
+            if entered.contains(id) || self.cx.roster(*id).machines.contains(&machine) {
                 workspace.enter(&mut self.cx, machine);
             }
         }
@@ -287,7 +289,7 @@ impl Coordinator {
 
     /// Each workspace moves its own shards and plans off a machine that is draining.
     pub(super) fn drain(&mut self, name: &str, draining: bool) -> Result<Reply, Error> {
-        let Some((id, _)) = self.cx.machines().find(|(_, entry)| entry.name == name) else {
+        let Some(&id) = self.cx.members.by_name.get(name) else {
             return Err(Error::Invalid(format!("there is no machine '{name}'")));
         };
         if self.cx.is_draining(id) != draining {

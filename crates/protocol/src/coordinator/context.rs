@@ -1,6 +1,7 @@
 //! What every part of the coordinator works with.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use stepwise_planner::{MachineId, TaskId};
@@ -10,6 +11,7 @@ use super::io::{Effect, StoreCall, StoreCallId};
 use super::members::Members;
 use super::outbox::Outbox;
 use super::precedence::Precedence;
+use super::roster::Roster;
 use super::settings::{Leadership, Settings};
 use crate::control::Command;
 use crate::ledger::change::{Change, Edit};
@@ -20,6 +22,7 @@ use crate::{ChoreId, Ledger, PlanId, StreamId, Tally, WorkspaceId};
 pub(super) struct Context {
     /// The ledger with every change made so far, durable or not.
     pub ledger: Ledger,
+    pub rosters: BTreeMap<WorkspaceId, Arc<Roster>>,
     pub out: Outbox,
     pub members: Members,
     pub gauges: Gauges,
@@ -55,6 +58,7 @@ impl Context {
     pub fn new(ledger: Ledger, leadership: Leadership, settings: Settings) -> Self {
         Self {
             out: Outbox::new(ledger.tip, leadership.seed),
+            rosters: BTreeMap::new(),
             members: Members::default(),
             gauges: Gauges::default(),
             precedence: Precedence::default(),
@@ -86,6 +90,7 @@ impl Context {
     }
 
     pub fn record(&mut self, change: Change) {
+        self.drop_stale_rosters(&change);
         self.ledger.change(&change);
         self.out.add(change);
     }

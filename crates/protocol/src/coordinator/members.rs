@@ -26,6 +26,8 @@ pub(super) struct Members {
     /// By machine id.
     pub machines: Vec<Machine>,
     pub by_connection: BTreeMap<ConnectionId, MachineId>,
+    /// Those that are not retired.
+    pub by_name: BTreeMap<String, MachineId>,
     /// Every life of an agent that has joined, by name.
     pub met: BTreeSet<(String, Incarnation)>,
     /// Pairs of machines that cannot reach each other, the lower first, and when that was last reported.

@@ -24,6 +24,7 @@ mod members;
 mod outbox;
 mod precedence;
 mod recovery;
+mod roster;
 mod settings;
 mod status;
 #[cfg(test)]
@@ -96,6 +97,7 @@ impl Coordinator {
         }
         cx.inherit_absences();
         cx.members.machines.resize_with(cx.ledger.machines.len(), Machine::default);
+        cx.members.by_name = cx.machines().map(|(id, entry)| (entry.name.clone(), id)).collect();
         let mut coordinator = Self {
             workspaces: cx.ledger.workspaces.keys().map(|&id| (id, Workspace::new(&cx, id))).collect(),
             cx,

@@ -99,7 +99,7 @@ impl Declaration {
     pub fn source_of_rows(&self, saved: Option<&SavedVariable>, rows: Range<usize>) -> Source {
         let concerns = |part: &&Part| part.span.start < rows.end && rows.start < part.span.end;
         match (saved.filter(|saved| !saved.chains.is_empty()), &self.first_value) {
-            (Some(saved), _) => Source::Parts(saved.parts().filter(concerns).cloned().collect()),
+            (Some(saved), _) => Source::Parts(saved.parts_around(&rows).filter(concerns).cloned().collect()),
             (None, Some(parts)) => Source::Parts(parts.iter().filter(concerns).cloned().collect()),
             (None, None) => Source::Initializer(self.variable.init.clone()),
         }
@@ -181,6 +181,13 @@ impl SavedState {
 impl SavedVariable {
     pub fn parts(&self) -> impl Iterator<Item = &Part> {
         self.chains.iter().flat_map(|chain| &chain.parts)
+    }
+
+    /// Those of the chains that hold any of these rows.
+    fn parts_around(&self, rows: &Range<usize>) -> impl Iterator<Item = &Part> {
+        let first = self.chains.partition_point(|chain| chain.rows().end <= rows.start);
+        let chains = self.chains[first..].iter().take_while(|chain| chain.rows().start < rows.end);
+        chains.flat_map(|chain| &chain.parts)
     }
 }
 

@@ -10,12 +10,12 @@ use stepwise_planner::{Homes, MachineId, MachinePlan, Place, Plan, TaskId};
 use super::compiled::{Compiled, Fingerprint};
 use super::compiles::Compiling;
 use super::planning::{Planning, Refusal};
+use super::readiness::Holdup;
 use super::tuning::{Effort, Tuning};
 use crate::client::Explanation;
 use crate::control::{Command, Install};
 use crate::coordinator::context::Context;
 use crate::coordinator::precedence::Footprint;
-use crate::coordinator::wait::Wait;
 use crate::coordinator::workspace::Workspace;
 use crate::coordinator::workspace::faults::Fault;
 use crate::ledger::workspace::Book;
@@ -45,7 +45,8 @@ pub struct PlanEntry {
     pub layout: Option<Layout>,
     pub refusal: Option<Refusal>,
     pub tuning: Tuning,
-    installation: Option<Installation>,
+    pub(super) installation: Option<Installation>,
+    pub(super) holdup: Option<Holdup>,
     wanted_at: Duration,
 }
 
@@ -61,11 +62,11 @@ pub struct Layout {
 }
 
 #[derive(Debug)]
-struct Installation {
-    route: Arc<Route>,
-    unanswered: BTreeSet<MachineId>,
+pub(super) struct Installation {
+    pub route: Arc<Route>,
+    pub unanswered: BTreeSet<MachineId>,
     /// Whether its machines and shards are known to be ready in this epoch.
-    ready: bool,
+    pub ready: bool,
 }
 
 /// What the sequencer needs of an installed plan.
@@ -78,7 +79,7 @@ pub struct Route {
     /// How many of its steps there is memory for.
     pub most_in_flight: u32,
     /// Both ascend.
-    machines: Vec<MachineId>,
+    pub(super) machines: Vec<MachineId>,
     tasks: Vec<TaskId>,
 }
 
@@ -143,6 +144,7 @@ impl PlanEntry {
             layout: None,
             refusal: None,
             installation: None,
+            holdup: None,
             wanted_at: now,
         }
     }
@@ -171,7 +173,7 @@ impl PlanEntry {
     }
 
     /// Every installation has an id of its own, so no answer about an earlier one can be taken for its.
-    fn install(&mut self, cx: &mut Context) -> &mut Installation {
+    pub(super) fn install(&mut self, cx: &mut Context) -> &mut Installation {
         let layout = self.layout.as_ref().expect("a step is laid out before it is installed");
         let route = Route {
             plan: PlanId(cx.fresh_id()),
@@ -261,30 +263,6 @@ impl Plans {
 }
 
 impl Workspace {
-    /// Does whatever is next towards being able to launch a step, and says how to once it can be.
-    pub fn prepare(&mut self, cx: &mut Context, fingerprint: Fingerprint) -> Result<Arc<Route>, Wait> {
-        if let Some(Installation { route, ready: true, .. }) = &self.plans.entry(fingerprint).installation {
-            let route = route.clone();
-            self.improve(cx, fingerprint);
-            return Ok(route);
-        }
-        self.lay_out(cx, fingerprint)?;
-        let entry = self.plans.entry(fingerprint);
-        let installation = match &mut entry.installation {
-            Some(installation) => installation,
-            None => entry.install(cx),
-        };
-        let (route, is_installed) = (installation.route.clone(), installation.unanswered.is_empty());
-        cx.installs.insert(route.plan, self.id);
-        route.machines.iter().for_each(|&machine| self.enter(cx, machine));
-        Wait::gravest(route.variables.iter().map(|&variable| self.check_variable(cx, variable)))?;
-        if !is_installed || !route.machines.iter().all(|&machine| self.shards.has_entered(machine)) {
-            return Err(Wait::Busy);
-        }
-        self.plans.entry(fingerprint).installation.as_mut().expect("it was just installed").ready = true;
-        Ok(route)
-    }
-
     pub fn installed(&mut self, machine: MachineId, plan: PlanId) {
         let mut installations =
             self.plans.entries.values_mut().filter_map(|entry| entry.installation.as_mut());

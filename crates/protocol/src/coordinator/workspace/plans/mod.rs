@@ -10,6 +10,7 @@ mod initializers;
 mod installs;
 mod pace;
 mod planning;
+mod readiness;
 mod shunning;
 mod tuning;
 

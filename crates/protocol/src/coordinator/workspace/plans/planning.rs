@@ -153,8 +153,7 @@ impl Workspace {
         if let Some(refusal) = &self.plans.entry(fingerprint).refusal {
             refusal.check(cx)?;
         }
-        let is_settled = cx.members.assembled && cx.members.wave.is_none() && self.copies.are_settled();
-        if !is_settled || self.plans.planning.is_some() {
+        if !self.can_plan(cx) {
             return Err(Wait::Busy);
         }
         if bindings.contains(&None) {
@@ -191,6 +190,11 @@ impl Workspace {
         self.plans.effort.begin(cx.now);
         self.plans.planning = Some(Planning { compiled, bindings, declarations, growth, used });
         Ok(())
+    }
+
+    pub(super) fn can_plan(&self, cx: &Context) -> bool {
+        let is_settled = cx.members.assembled && cx.members.wave.is_none() && self.copies.are_settled();
+        is_settled && self.plans.planning.is_none()
     }
 
     fn bind(&self, cx: &Context, step: &Step) -> Result<Bindings, Wait> {

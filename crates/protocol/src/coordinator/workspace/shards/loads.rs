@@ -8,6 +8,7 @@ use super::Successors;
 use super::states::{Holding, State};
 use crate::client::Error;
 use crate::control::{Chore, ChoreError, ChoreOrder, Command};
+use crate::coordinator::TICK;
 use crate::coordinator::context::Context;
 use crate::coordinator::wait::Wait;
 use crate::coordinator::workspace::Workspace;
@@ -49,7 +50,7 @@ impl Workspace {
 
     /// Begins the loads that are due, and takes up again those that the store has failed.
     pub fn load_shards(&mut self, cx: &mut Context) {
-        if !std::mem::take(&mut self.shards.any_missing) {
+        if self.shards.load_at.take_if(|at| *at <= cx.now).is_none() {
             return;
         }
         let wanted = self.shards.states.iter().filter_map(|(&copy, state)| match state {
@@ -61,10 +62,10 @@ impl Workspace {
             if is_due && self.can_load(cx, copy) {
                 self.load(cx, copy);
             } else {
-                self.shards.any_missing = true;
+                self.shards.load_at = Some(cx.now + TICK);
             }
         }
-        if !self.shards.any_missing && self.shards.loads.is_empty() {
+        if self.shards.load_at.is_none() && self.shards.loads.is_empty() {
             self.shards.stall = None;
         }
     }
@@ -117,7 +118,6 @@ impl Workspace {
             State::Failed(error, at) if cx.now - *at < RELOAD_AFTER => Some((at, error)),
             State::Failed(..) => {
                 self.shards.want(shard, home);
-                self.load_shards(cx);
                 return Err(Wait::Busy);
             }
         };

@@ -19,15 +19,12 @@ impl Workspace {
         if self.shards.was_told(machine) || cx.members.connection(machine).is_none() {
             return;
         }
-        let state = cx.state(self.id);
-        let mut shards = Vec::new();
-        for (&variable, entry) in &state.book.catalog {
-            let here = entry.holdings().filter(|(_, home)| home.machine == machine);
-            let (sharding, version) = (entry.sharding(), entry.version);
-            let charge =
-                |index| Charge { shard: ShardId { variable, index }, rows: sharding.range(index), version };
-            shards.extend(here.map(|(index, home)| (home.index, charge(index))));
-        }
+        let (roster, state) = (cx.roster(self.id), cx.state(self.id));
+        let charge = |(task, shard): (TaskId, ShardId)| {
+            let entry = &state.book.catalog[&shard.variable];
+            (task.index, Charge { shard, rows: entry.sharding().range(shard.index), version: entry.version })
+        };
+        let shards: Vec<_> = roster.on(machine).map(charge).collect();
         if !shards.is_empty() {
             self.shards.holders.insert(machine);
         }
@@ -52,29 +49,24 @@ impl Workspace {
     }
 
     pub fn holding(&mut self, cx: &mut Context, task: TaskId, epoch: Epoch, missing: &[ShardId]) {
-        let state = cx.state(self.id);
+        let (roster, state) = (cx.roster(self.id), cx.state(self.id));
         if epoch != state.epoch {
             return;
         }
         let (mut lost, mut failovers) = (None, Vec::new());
-        for (&variable, entry) in &state.book.catalog {
-            for (index, _) in entry.holdings().filter(|&(_, holder)| holder == task) {
-                let shard = ShardId { variable, index };
-                if self.shards.states[&(shard, task)] != State::Unknown {
-                } else if !missing.contains(&shard) {
-                    self.shards.states.insert((shard, task), State::Held);
-                } else if entry.is_pristine() {
-                    self.shards.want(shard, task);
-                } else if entry.holders(index).count() > 1 {
-                    // If the others turn out to have lost theirs too, the last to say so causes the rollback.
-                    failovers.push((shard, entry.holders(index).filter(|&holder| holder != task).collect()));
-                } else {
-                    lost = Some(format!(
-                        "{} no longer has shard {index} of '{}'",
-                        cx.task_name(task),
-                        entry.name()
-                    ));
-                }
+        for (_, shard) in roster.on(task.machine).filter(|&(holder, _)| holder == task) {
+            let (entry, index) = (&state.book.catalog[&shard.variable], shard.index);
+            if self.shards.states[&(shard, task)] != State::Unknown {
+            } else if !missing.contains(&shard) {
+                self.shards.states.insert((shard, task), State::Held);
+            } else if entry.is_pristine() {
+                self.shards.want(shard, task);
+            } else if entry.holders(index).count() > 1 {
+                // If the others turn out to have lost theirs too, the last to say so causes the rollback.
+                failovers.push((shard, entry.holders(index).filter(|&holder| holder != task).collect()));
+            } else {
+                lost =
+                    Some(format!("{} no longer has shard {index} of '{}'", cx.task_name(task), entry.name()));
             }
         }
         if !failovers.is_empty() {

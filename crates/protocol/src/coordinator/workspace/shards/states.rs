@@ -24,8 +24,8 @@ pub struct Shards {
     pub made_at: BTreeMap<Holding, Version>,
     /// The machines that hold any shard, or have been asked to.
     pub(super) holders: BTreeSet<MachineId>,
-    /// Whether any might be `Missing`, or have been failed by the store.
-    pub(super) any_missing: bool,
+    /// When to look for those that are `Missing`, or that the store has failed, if there might be any.
+    pub(super) load_at: Option<Duration>,
     pub loads: BTreeMap<ChoreId, Holding>,
     /// When the store first failed a load and how, unless some load has got further since.
     pub(super) stall: Option<(Duration, ChoreError)>,
@@ -84,7 +84,7 @@ impl Shards {
     pub fn want(&mut self, shard: ShardId, task: TaskId) {
         self.forget(shard, task);
         self.states.insert((shard, task), State::Missing);
-        self.any_missing = true;
+        self.load_at = Some(Duration::ZERO);
     }
 
     /// Forgets a copy that is no longer live.
@@ -97,6 +97,11 @@ impl Shards {
     /// Whether a task has vouched for its copy in this epoch.
     pub fn is_held(&self, shard: ShardId, task: TaskId) -> bool {
         self.states.get(&(shard, task)) == Some(&State::Held)
+    }
+
+    /// Whether a task has yet to say if it holds its copy, or is loading it.
+    pub fn is_coming(&self, shard: ShardId, task: TaskId) -> bool {
+        matches!(self.states.get(&(shard, task)), Some(State::Unknown | State::Loading(_)))
     }
 
     pub fn has_failed(&self, shard: ShardId, task: TaskId) -> bool {
@@ -143,7 +148,7 @@ impl Shards {
                     tracing::warn!(%error, "a load failed, and will go on");
                     self.stall = Some((now, error.clone()));
                 }
-                self.any_missing = true;
+                self.load_at.get_or_insert(now);
             }
             Some(_) => {}
         }

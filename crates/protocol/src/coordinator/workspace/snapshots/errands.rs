@@ -49,7 +49,7 @@ struct Errand {
     unsent: Vec<usize>,
     outstanding: usize,
     patience: Patience,
-    /// When the unsent legs' shards were last looked for.
+    /// When all the unsent legs' shards were last looked for.
     looked_at: Duration,
     /// The last chore that failed, and when.
     failure: Option<(ChoreError, Duration)>,
@@ -146,16 +146,7 @@ impl Workspace {
             Some((error @ ChoreError::Gone, at)) if cx.now - *at < RETRY_AFTER => {
                 Err(Wait::Trouble(*at, error.to_string()))
             }
-            Some((ChoreError::Gone, _)) | None
-                if errand.is_full(cx) && cx.now - errand.looked_at < RETRY_AFTER =>
-            {
-                Ok(())
-            }
-            Some((ChoreError::Gone, _)) | None => {
-                errand.looked_at = cx.now;
-                let unsent = std::mem::take(&mut errand.unsent);
-                Wait::gravest(unsent.into_iter().map(|leg| self.send_leg(cx, id, &mut errand, leg)))
-            }
+            Some((ChoreError::Gone, _)) | None => self.send_legs(cx, id, &mut errand),
             Some((ChoreError::Invalid(why), _)) => Err(Wait::Hopeless(Error::Invalid(why.clone()))),
             Some((error, _)) => Err(Wait::Hopeless(Error::Checkpoint(error.to_string()))),
         };
@@ -169,6 +160,22 @@ impl Workspace {
             self.errands.errands.insert(id, errand);
             None
         }
+    }
+
+    /// Those that there is no room for are looked at only now and then, and not each time that a chore ends.
+    fn send_legs(&mut self, cx: &mut Context, id: ErrandId, errand: &mut Errand) -> Result<(), Wait> {
+        let is_thorough = cx.now - errand.looked_at >= RETRY_AFTER;
+        if is_thorough {
+            errand.looked_at = cx.now;
+        }
+        let (mut unsent, mut waits) = (std::mem::take(&mut errand.unsent).into_iter(), Vec::new());
+        while (is_thorough || !errand.is_full(cx))
+            && let Some(leg) = unsent.next()
+        {
+            waits.push(self.send_leg(cx, id, errand, leg));
+        }
+        errand.unsent.extend(unsent);
+        Wait::gravest(waits)
     }
 
     fn send_leg(
