@@ -153,9 +153,10 @@ impl Context {
         machine.and_then(|machine| machine.tasks.get(usize::from(task.index))).map_or("", |spec| &spec.name)
     }
 
-    /// It never shrinks, so no agent is slower than the leader expects.
+    /// It never shrinks, so no agent is slower than the leader expects. Nor does it grow as machines come and go under
+    /// ever new names.
     pub fn slack(&self) -> Slack {
-        Slack::of(self.ledger.machines.len())
+        Slack::of(self.ledger.most_present)
     }
 
     /// How long an agent may be silent.

@@ -37,6 +37,9 @@ pub struct Ledger {
     pub(crate) founding: u64,
     /// By machine id.
     pub(crate) machines: Vec<MachineEntry>,
+    /// How many of them are present, and the most that ever were at once.
+    present: usize,
+    pub(crate) most_present: usize,
     /// The tasks that hold shards and are out of reach, and for at least how long they have been.
     pub(crate) absences: BTreeMap<TaskId, Duration>,
     pub(crate) workspaces: BTreeMap<WorkspaceId, WorkspaceState>,
@@ -161,6 +164,12 @@ impl Ledger {
         Applied { record: record.tip(), accepted }
     }
 
+    fn count_presence(&mut self, before: Presence, after: Presence) {
+        self.present += usize::from(after == Presence::Present);
+        self.present -= usize::from(before == Presence::Present);
+        self.most_present = self.most_present.max(self.present);
+    }
+
     pub(crate) fn change(&mut self, change: &Change) {
         match change {
             Change::Found(cluster) => *self = Self { tip: self.tip, cluster: *cluster, ..Self::default() },
@@ -177,10 +186,15 @@ impl Ledger {
                     state.is_doubted = true;
                 }
             }
-            Change::AddMachine(machine) => self.machines.push(machine.clone()),
+            Change::AddMachine(machine) => {
+                self.machines.push(machine.clone());
+                self.count_presence(Presence::Away, machine.presence);
+            }
             Change::Machine { id, spare, presence } => {
                 let machine = &mut self.machines[id.index()];
-                (machine.spare, machine.presence) = (*spare, *presence);
+                machine.spare = *spare;
+                let before = std::mem::replace(&mut machine.presence, *presence);
+                self.count_presence(before, *presence);
             }
             Change::Drain(id, draining) => self.machines[id.index()].draining = *draining,
             Change::Absences(absences) => self.absences.clone_from(absences),

@@ -3,8 +3,9 @@
 use stepwise_planner::Placer;
 use stepwise_tensor::{DType, Tensor};
 
-use super::world::{Client, PARAMETER, World, adding, adding_with_copies, number, seconds, step};
+use super::world::{Agent, Client, PARAMETER, World, adding, adding_with_copies, number, seconds, step};
 use crate::client::{CompiledId, Error, Reply, Request};
+use crate::coordinator::TICK;
 
 #[test]
 fn a_step_leaves_a_few_bytes_in_the_ledger_and_its_key_is_still_good() {
@@ -100,4 +101,18 @@ fn a_key_that_is_made_to_share_anothers_hash_is_refused() {
     assert_eq!(world.run(&mut client, &first), Ok(1));
     assert_eq!(world.run(&mut client, &twin), Err(Error::KeyConflict(twin)));
     assert_eq!(world.run(&mut client, &first), Ok(1));
+}
+
+#[test]
+fn machines_that_have_come_and_gone_do_not_slow_the_noticing_of_a_fault() {
+    let mut world = World::new();
+    for machine in 3..900 {
+        world.agents.push(Agent::default());
+        world.join(machine);
+        world.disconnect(machine);
+    }
+    world.elect();
+    world.agents[PARAMETER].is_silent = true;
+    world.pass(world.settings.silence + 2 * TICK);
+    assert_eq!(world.agents[PARAMETER].connection, None);
 }
