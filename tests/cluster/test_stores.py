@@ -3,10 +3,11 @@
 import contextlib
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
-from probes import pids, state
+from probes import pids, send, state
 from seaweed import Seaweed
 from trainer import Trainer, state_after
 from waiting import eventually
@@ -222,3 +223,26 @@ def test_what_a_dead_writer_left_behind_is_swept_away(tmp_path):
         trainer.run(1, 2)
         session.save()
         eventually(lambda: not draft.exists())
+
+
+def test_a_call_fails_in_time_if_s3_freezes_during_a_restore(seaweed):
+    with sw.local(3, 3, 3, store=seaweed.url("reloading")) as cluster, cluster.session() as session:
+        trainer = Trainer(session)
+        trainer.run(0, 10)
+        session.save()
+        seaweed.process.send_signal(signal.SIGSTOP)
+        try:
+            send(cluster, "parameter-0", signal.SIGKILL)
+            eventually(lambda: session.status()["workspaces"][0]["loading_bytes"])
+            began = time.monotonic()
+            with pytest.raises(sw.Unavailable, match="does not answer"):
+                state(session)
+            assert time.monotonic() - began < 30
+        finally:
+            seaweed.process.send_signal(signal.SIGCONT)
+
+        def once_thawed():
+            with contextlib.suppress(sw.Unavailable):
+                return state(session)
+
+        assert eventually(once_thawed) == state_after(10)

@@ -80,7 +80,7 @@ impl Bucket {
         };
         tokio::select! {
             outcome = request => outcome,
-            () = silence => Err(io::Error::new(io::ErrorKind::TimedOut, "the server does not answer")),
+            () = silence => Err(no_answer()),
         }
     }
 
@@ -111,9 +111,9 @@ impl Bucket {
         .await
     }
 
-    /// Bytes that keep coming are sign enough of life. A probe would only queue behind them, and might never return.
+    /// Its own bytes are its sign of life. A probe might queue behind them, or be answered though this connection is dead.
     pub(crate) async fn fetch(&self, name: &Path, sizes: RangeInclusive<u64>) -> io::Result<Fetched> {
-        let object = match self.watched(async { Ok(self.client()?.get(name).await) }).await? {
+        let object = match promptly(self.client()?.get(name)).await? {
             Err(error) if is_missing_object(&error) => return Ok(Fetched::Missing),
             object => object?,
         };
@@ -122,7 +122,7 @@ impl Bucket {
         }
         let mut contents = buffer(object.meta.size)?;
         let (mut chunks, mut room) = (object.into_stream(), contents.bytes_mut());
-        while let Some(chunk) = self.watched(async { Ok(chunks.try_next().await?) }).await? {
+        while let Some(chunk) = promptly(chunks.try_next()).await?? {
             io::Write::write_all(&mut room, &chunk)?;
         }
         if room.is_empty() { Ok(Fetched::Whole(contents)) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
@@ -146,6 +146,14 @@ impl Bucket {
         })
         .await
     }
+}
+
+async fn promptly<T>(news: impl Future<Output = T>) -> io::Result<T> {
+    timeout(PROBE_AFTER + PROBE_TIMEOUT, news).await.map_err(|_| no_answer())
+}
+
+fn no_answer() -> io::Error {
+    io::Error::new(io::ErrorKind::TimedOut, "the server does not answer")
 }
 
 /// A missing bucket has the same status as a missing object, and is told apart only by the reply's text.

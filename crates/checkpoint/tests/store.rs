@@ -196,24 +196,41 @@ fn the_decoder_survives_files_whose_checksums_are_forged_too() {
     });
 }
 
-/// The server sends a byte a second, and like one behind a full link never gets round to a second request.
-#[tokio::test]
-async fn a_read_goes_on_while_its_bytes_keep_coming() {
+/// Reads 17 bytes from a server that sends only so many of them, one a second. It may answer other requests at once, or
+/// like one behind a full link never get round to them.
+async fn read_a_trickle(bytes: usize, answers_others: bool) -> Result<Option<Vec<u8>>, StoreError> {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    const HEAD: &[u8] = b"HTTP/1.1 200 OK\r\ncontent-length: 17\r\netag: a\r\nconnection: close\r\n\
+                          last-modified: Thu, 01 Jan 2026 00:00:00 GMT\r\n\r\n";
     let server = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let query =
         format!("endpoint=http://{}&access_key_id=a&secret_access_key=b", server.local_addr().unwrap());
     let store = Store::open(&format!("s3://bucket/run?{query}")).unwrap();
-    let serve = async {
+    let answer = async || {
         let (mut socket, _) = server.accept().await.unwrap();
         assert!(socket.read(&mut [0; 4096]).await.unwrap() > 0);
-        let head = "HTTP/1.1 200 OK\r\ncontent-length: 17\r\netag: a\r\n\
-                    last-modified: Thu, 01 Jan 2026 00:00:00 GMT\r\n\r\n";
-        socket.write_all(head.as_bytes()).await.unwrap();
-        for _ in 0..17 {
+        socket.write_all(HEAD).await.unwrap();
+        socket
+    };
+    let serve = async {
+        let mut socket = answer().await;
+        for _ in 0..bytes {
             tokio::time::sleep(std::time::Duration::from_secs(1)).await;
-            let _ = socket.write_all(b"x").await;
+            socket.write_all(b"x").await.unwrap();
+        }
+        loop {
+            if answers_others { drop(answer().await) } else { std::future::pending().await }
         }
     };
-    assert_eq!(tokio::join!(store.get("record"), serve).0, Ok(Some(vec![b'x'; 17])));
+    tokio::select! {
+        outcome = store.get("record") => outcome,
+        never = serve => never,
+    }
+}
+
+#[tokio::test]
+async fn a_read_goes_on_for_just_as_long_as_its_own_bytes_keep_coming() {
+    let (slow, dead) = tokio::join!(read_a_trickle(17, false), read_a_trickle(1, true));
+    assert_eq!(slow, Ok(Some(vec![b'x'; 17])));
+    assert!(matches!(&dead, Err(error) if error.to_string().contains("does not answer")), "{dead:?}");
 }
