@@ -1,6 +1,8 @@
-"""Times a restore from a real S3 server behind one narrow link, and counts what crossed it. It needs iproute2.
+"""Times a restore from a real S3 server behind one narrow link, and counts what crossed it.
 
-Usage: unshare --map-root-user --net scripts/uv run python scripts/measure_restore.py [--mbit 1000] [--kill-leader S]
+It needs iproute2, and a network of its own to narrow.
+
+Usage: unshare --map-root-user --net scripts/uv run python scripts/measure_restore.py [--kill-leader S]
 """
 
 import argparse
