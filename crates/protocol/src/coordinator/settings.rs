@@ -42,8 +42,8 @@ pub struct Settings {
     pub shard_grace: Duration,
     /// How many checkpoints a workspace keeps.
     pub checkpoints_kept: usize,
-    /// The most shards that work on one save or read at once, or load from the store in one workspace. A store that
-    /// must share itself among too many finishes no part in time.
+    /// The most shards that work on one save or read at once, and the most tasks that load a workspace's shards from the
+    /// store. One that must share itself among too many finishes no part in time.
     pub chores_at_once: usize,
     /// A plan's pace is measured over at least this long.
     pub spell: Duration,

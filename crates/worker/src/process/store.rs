@@ -25,12 +25,14 @@ pub(super) enum Outcome {
     Read(PartId, Result<Piece, ChoreError>),
 }
 
+/// With when its request began.
+type Timed = (Instant, Outcome);
+
 pub(super) struct StoreThreads {
     location: String,
     store: Option<Arc<Store>>,
     runtimes: BTreeMap<Niceness, Runtime>,
-    /// Each with when its request began.
-    outcomes: (mpsc::Sender<(Instant, Outcome)>, mpsc::Receiver<(Instant, Outcome)>),
+    outcomes: (mpsc::Sender<Timed>, mpsc::Receiver<Timed>),
     /// The chores bound this, and so the channel of outcomes.
     outstanding: usize,
     intake: Intake<(PartId, Part)>,

@@ -1,10 +1,12 @@
 //! Loading shards from a store that is small, or has stopped answering.
 
+use std::collections::BTreeSet;
+
 use super::world::{Client, PARAMETER, World, seconds};
 use crate::client::{Error, Reply, Request};
 use crate::control::{ChoreError, Report};
 
-/// A world in which all is saved, loads go one at a time, and none ends by itself.
+/// A world in which all is saved, tasks load one at a time, and none ends by itself.
 fn saved() -> (World, Client) {
     let mut world = World::new();
     world.settings.chores_at_once = 1;
@@ -16,8 +18,9 @@ fn saved() -> (World, Client) {
     (world, client)
 }
 
+/// How many tasks are loading.
 fn loading(world: &World) -> usize {
-    world.loads.as_ref().map_or(0, Vec::len)
+    BTreeSet::from_iter(world.loads.iter().flatten().map(|(machine, _)| machine)).len()
 }
 
 fn fail_a_load(world: &mut World) {
@@ -26,7 +29,7 @@ fn fail_a_load(world: &mut World) {
 }
 
 #[test]
-fn only_so_many_shards_load_at_once_and_a_step_waits_for_as_long_as_that_takes() {
+fn only_so_many_tasks_load_at_once_and_a_step_waits_for_as_long_as_that_takes() {
     let (mut world, mut client) = saved();
     world.restart_task(PARAMETER);
     let call = world.submit(&mut client, "b");
@@ -37,7 +40,7 @@ fn only_so_many_shards_load_at_once_and_a_step_waits_for_as_long_as_that_takes()
 }
 
 #[test]
-fn only_so_many_new_shards_of_a_reshard_load_at_once() {
+fn only_so_many_tasks_load_for_a_reshard_at_once() {
     let (mut world, mut client) = saved();
     let call = world.send(&mut client, Request::Reshard(vec![("v".into(), 4)]));
     world.pass(seconds(60));

@@ -1,5 +1,6 @@
 //! Loads the shards that are missing, and says when a step or a chore can use them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use stepwise_planner::TaskId;
@@ -58,8 +59,14 @@ impl Workspace {
             State::Failed(ChoreError::Store(_), at) => Some((copy, cx.now - *at >= RELOAD_AFTER)),
             _ => None,
         });
-        for (copy, is_due) in wanted.collect::<Vec<_>>() {
-            if is_due && self.can_load(cx, copy) {
+        // A task paces its own reads, however many shards they are for, but always has one in flight.
+        let mut loading: BTreeSet<_> = self.shards.loads.values().map(|&(_, task)| task).collect();
+        for (copy @ (shard, task), is_due) in wanted.collect::<Vec<_>>() {
+            let has_turn = loading.len() < cx.settings.chores_at_once
+                || loading.contains(&task)
+                || !is_in_store(cx.book(self.id), shard.variable);
+            if is_due && has_turn && cx.outage(task).is_none() {
+                loading.insert(task);
                 self.load(cx, copy);
             } else {
                 self.shards.load_at = Some(cx.now + TICK);
@@ -68,11 +75,6 @@ impl Workspace {
         if self.shards.load_at.is_none() && self.shards.loads.is_empty() {
             self.shards.stall = None;
         }
-    }
-
-    fn can_load(&self, cx: &Context, (shard, task): Holding) -> bool {
-        let has_room = self.shards.loads.len() < cx.settings.chores_at_once;
-        cx.outage(task).is_none() && (has_room || !is_in_store(cx.book(self.id), shard.variable))
     }
 
     /// A load that is queued or being tried again is no honest work while the store fails every one.

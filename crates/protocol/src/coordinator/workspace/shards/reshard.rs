@@ -4,7 +4,7 @@
 //! shards from that save beside the old ones, and only then records both the checkpoint and the change. Until that
 //! record the log knows nothing of it, so whatever goes wrong leaves the old shards as they were.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use stepwise_graph::Variable;
@@ -29,7 +29,7 @@ pub struct Successors {
     epoch: Epoch,
     divisions: Vec<Division>,
     /// Those that have not begun, and those that have not ended.
-    queue: VecDeque<Load>,
+    queue: BTreeMap<TaskId, Vec<Load>>,
     loads: BTreeMap<ChoreId, Load>,
     /// Their entries in [`Context::incoming`].
     reservations: Vec<StreamId>,
@@ -65,7 +65,7 @@ impl Successors {
     }
 
     fn unfinished(&self) -> impl Iterator<Item = &Load> {
-        self.loads.values().chain(&self.queue)
+        self.loads.values().chain(self.queue.values().flatten())
     }
 
     /// Only steps write later tickets in this epoch, and no rollback began it, so the version names nothing else.
@@ -222,7 +222,13 @@ impl Workspace {
                 let shard = (ShardId { variable, index }, successors.version(entry.version));
                 let bytes = entry.declaration.shard_bytes(index);
                 let id = StreamId(cx.leadership.seed.wrapping_add(cx.fresh_id()));
-                successors.queue.push_back(Load { task, shard, recipe, bytes, thousandths: 0 });
+                successors.queue.entry(task).or_default().push(Load {
+                    task,
+                    shard,
+                    recipe,
+                    bytes,
+                    thousandths: 0,
+                });
                 successors.reservations.push(id);
                 cx.incoming.insert(id, (task, bytes));
             }
@@ -233,8 +239,10 @@ impl Workspace {
 
     fn load_more_successors(&mut self, cx: &mut Context) {
         let Some(mut successors) = self.successors.take() else { return };
-        while successors.loads.len() < cx.settings.chores_at_once
-            && let Some(load) = successors.queue.pop_front()
+        let loading: BTreeSet<_> = successors.loads.values().map(|load| load.task).collect();
+        let room = cx.settings.chores_at_once.saturating_sub(loading.len());
+        for load in
+            std::iter::from_fn(|| successors.queue.pop_first()).take(room).flat_map(|(_, loads)| loads)
         {
             let chore =
                 self.give_chore(cx, load.task, load.shard, |_| Chore::LoadSuccessor(load.recipe.clone()));
