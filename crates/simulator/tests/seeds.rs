@@ -117,8 +117,8 @@ fn the_promises_hold_when_steps_overtake_each_other() {
 
 #[test]
 fn the_promises_hold_when_variables_are_resharded() {
-    let summary = kept_promises((FIRST_SEED_WITH_RESHARDS..).take(150));
-    assert!(summary.steps > 2_000 && summary.faults > 300 && summary.reshards > 500, "{summary:?}");
+    let summary = kept_promises((FIRST_SEED_WITH_RESHARDS..).take(900));
+    assert!(summary.steps > 12_000 && summary.faults > 1_800 && summary.reshards > 3_000, "{summary:?}");
 }
 
 #[test]
