@@ -30,6 +30,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Making a new copy of a shard that is being trained](streaming-a-shard.md)
 - [Writing checkpoints past the page cache](checkpoint-writes.md)
 - [Saving 8 GB every 30 s without anyone noticing](saving-under-training.md)
+- [Restoring from a small store](restoring-from-a-small-store.md)
 - [Resharding, and export](resharding-and-export.md)
 - [Signing S3 requests by the server's time](signing-by-the-servers-time.md)
 

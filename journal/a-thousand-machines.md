@@ -37,4 +37,24 @@ on that box.
 machines, whose own links then timed out, and the save failed after 43 s. Now at most 192 shards work on a save at a time. In the
 next run, two saves of 8.0 and 6.9 GB went through.
 
+**The pauses were handshakes.** We blamed the leader's looking through every shard for each machine. A profile of 4,800
+tasks on one box put that at a tenth of a second in 80. Half of the leader's thread went on P-384, which the certificate
+library picks when asked for no curve. It kept that thread busy for the 5.5 s that 960 machines took to rejoin. After each
+new plan it took about half of the 125 busy core-seconds in the next five, as agents dialled their peers, and some were so
+starved that they lost the leader. Keys are now on P-256, which is as strong as the X25519 and AES-128 beside it.
+Credentials made before still work, and are as slow as before.
+
+The work that did grow with the square went too. The leader keeps the catalog by machine, and a step that is not ready
+remembers one thing that it waits for, where it used to check every machine and shard at each answer. A save no longer goes
+through all its waiting shards as each ends, nor a load through all of its variable's parts. `scripts/rehearse 200 1000 250`,
+on 8 cores of a very busy box, old and new in turn, with all these changes together:
+
+| Seconds | Before | After |
+|---|---|---|
+| Ready | 1.6, 1.7, 1.5 | 1.1, 0.9, 1.1 |
+| First step | 2.7, 2.6, 2.9 | 1.8, 1.6, 2.2 |
+| Longest pause, of losing 5% and losing the leader | 4.2, 3.8, 4.3 | 3.1, 3.7, 3.7 |
+
+Planning is what is left on the leader: 1.4 to 2.7 s at 4,800 tasks, spread over all the passes.
+
 The figures are in docs/scaling.md.

@@ -37,8 +37,17 @@ The three masters' anonymous memory, in MiB, on a busy box; one run each:
 fetches are now serialized, where each was a whole tensor. What still grows at first is bounded: they stop at 16 MiB by
 weight, and the log is compacted at 8 MiB.
 
-Losses, empty seats and machines are still never trimmed. They grow with faults and not with steps, and losses are
-promised for good.
+**What the 50 MiB is.** It is the three masters' together. With a step that adds to a counter, each went from 4 or 5 MiB to
+between 18 and 28, and stayed there to 300,000 steps. With no fetch to keep, a follower had gained 11 MiB at 75,000 steps
+and the leader 14. So about two thirds is the log, which is held in memory until 8 MiB of it are compacted. The rest is kept
+fetches, about 4 MiB for each copy of the ledger, of which the leader has two, and the last snapshot. That split is from
+one run each, and not from a profile of the heap.
+
+Losses, empty seats and machines are still never trimmed. They grow with faults and not with steps. Losses are promised
+for good. An empty seat is one number, and without it `history()` would list a step that never committed. A machine's id is
+in checkpoints and names witnesses, so using it again would put those at risk for a few hundred bytes. The list did do one
+harm: a cluster counted as large, and waited up to twice as long for a silent machine, once 400 *names* had come and gone.
+It now goes by the most machines that it has had at once.
 
 **Session order is in the log too.** Working through lost replies showed three ways for a step sent again to
 commit behind later ones: its failure went unheard, its streak's did, or a connection that the client had given up

@@ -53,6 +53,19 @@ slow-machine test to fail under load; the one failure that we saw left no logs.
 
 A machine with no work shows nothing of its speed, so a ban simply runs out: after 30 s, doubling with each relapse.
 
+**Noisy hosts.** With 990 agents on 29 hosts, and on hosts whose cores were often taken away, many healthy machines were
+banned. One box with 1,000 agents shows it too: over 20 bans in a minute. Each was late by our rule, but so would the next
+have been, and a step waits for its slowest machine. Three things changed, and the thresholds are reasoned, not fitted:
+
+- A machine must lag twice as much as the slowest that would be left if all the allowed bans were used.
+- One machine in 20 may be banned at once, or two. Beyond that a ban replaces one with under half its lag.
+- A change of plan that leaves machines is checked against the step's measured pace, since the forecast takes any lag at
+  its word. After two in a row that gain under 20%, the step heeds no new ban for a minute, doubling up to 16. A drop in
+  pace ends that at once, so a machine that really turns slow is left two spells later than it would have been.
+
+With 250 agents on 8 busy cores, for 50 s, old and new in turn: 5, 1 and 5 bans before, and 1, 0 and 3 after. Runs so short
+never reach the third rule, which only unit tests show. None of this has run on real machines.
+
 **Not done.** Shards do not leave a slow machine by themselves. A machine's pace is one figure, so one slow task takes
 its neighbours with it. Work on the host from outside the cluster is not modelled: on a box at three times its cores'
 load, `layered` was predicted at 10 ms and ran at 50.
