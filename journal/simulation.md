@@ -101,6 +101,9 @@ the leader that had them loaded. Of 40,000 seeds, 10 failed without that rule. I
 between one record and its commands, and then a part that cannot be read again. So in the seeds of `--handovers` every fault
 waits for that record, and does both. Without the rule 1,451 of the first 4,000 fail, and with it none.
 
+A change of timing then lost the one seed that noticed a report matched by its ticket alone. `--late-reports` holds back what machines
+say while cancels end epochs, and 79 of 4,000 notice. The thinnest now is that a snapshot sees no overtaken write, with 6.
+
 ## The long run
 
 Seeds 0 to 99,999: 1,094 simulated hours, 6,488,030 steps, 546,540 faults, 101,216 rollbacks, a longest wait of
