@@ -48,8 +48,14 @@ overslept. Seed numbers are of the day: any change to the code or the scenario c
 | 1000019995 | order | A step found no room while machines were still joining, and failed alone. The next found room and went ahead. | It breaks the streak. |
 | 10000101912 | saved | A cancel and a later save were answered before the cancelled step was, and then the leader died. The client sent only the step again, and it committed. | Their answers queue behind the step's. |
 | 1001023972 | progress | Both copies of a shard failed to load, and then its home was destroyed. The standby was never tried again, and kept the shard from being rehomed. | It is, while the home is away. |
+| 30001029785 | order | A client crashed with a step running. Its successor retried the step and cancelled the retry, and its next step overtook the old attempt, which then committed. | A closed session's running steps are taken back. A step that is cancelled or fails takes every other attempt at it along, since a crash is not always noticed at once. |
+| 20001006938 | bounded | A drop waited until no save was under way, and two sessions' saves overlapped for 36 s. | It waits only for saves that have the variable, and later saves wait for it. By reading, and then a test: a busy session could starve the drop of its workspace too, so that now holds launches. |
 
 None gave wrong bits.
+
+For the last two, other cures were weighed but not built. Holding a session's later steps until the old attempt ends can
+deadlock two sessions, and waits for ever on a loop. Moving the later saves to after the drop would hold up no training, but
+a checkpoint would then include steps that its session submitted after it, with no fault to excuse that.
 
 Twice the judge was wrong. In seed 4000009540 a step queued for 10 s behind its own session's, which kept committing, and
 failed 23 s after the first fault: 31 s in all. To answer it sooner, long steps would have to give up on every change of

@@ -79,12 +79,6 @@ impl Step {
         self.graph.nodes().iter().any(|node| matches!(&node.op, Op::Pure(pure) if pure.loops()))
     }
 
-    /// Whether it has a loop, or reads files from a file system that could hang.
-    pub fn may_never_end(&self) -> bool {
-        self.loops()
-            || self.graph.nodes().iter().any(|node| matches!(node.op, Op::Pure(crate::Pure::ReadBatch(_))))
-    }
-
     /// What must hold of a step beyond each node being right.
     pub(crate) fn check_whole(&self) -> Result<(), GraphError> {
         self.check_size()?;

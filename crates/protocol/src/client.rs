@@ -96,7 +96,8 @@ pub enum Request {
     /// Sets a quota and a priority. Needs no session, but is only for an operator. Answered once the store has it.
     Allow(Subject, Allowance),
     /// Takes back the step that this call submitted, which then gets [`Error::Cancelled`] unless it has had
-    /// its outcome already. Answered by [`Reply::Done`] either way.
+    /// its outcome already. So does any other call that waits for the same key and work. Answered by [`Reply::Done`]
+    /// either way.
     Cancel(CallId),
     /// Starts or stops taking all shards and work off the machine of this name. Needs no session, but a node's
     /// credentials. Answered at once: [`MachineStatus::in_use`] says when it is done.

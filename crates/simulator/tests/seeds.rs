@@ -92,6 +92,11 @@ fn a_late_manifest_of_one_recovery_does_not_outrank_the_next_ones_saves() {
 }
 
 #[test]
+fn a_crashed_sessions_step_does_not_commit_behind_those_that_follow_its_cancel() {
+    kept_promises(once(FIRST_SEED_WITH_AMNESIA + 1_029_785));
+}
+
+#[test]
 fn quotas_outlast_the_masters_log() {
     let summary = kept_promises((FIRST_SEED_WITH_QUOTAS..).take(100));
     assert!(summary.faults > 500 && summary.rollbacks > 100, "{summary:?}");
@@ -132,6 +137,11 @@ fn the_promises_hold_when_hot_shards_are_cut() {
     let summary = kept_promises((FIRST_SEED_WITH_HEAT..).take(250));
     assert!(summary.steps > 12_500 && summary.faults > 500 && summary.cuts > 150, "{summary:?}");
     assert!(summary.rollbacks > 100 && summary.reshards > 100, "{summary:?}");
+}
+
+#[test]
+fn saves_that_overlap_do_not_starve_a_drop() {
+    kept_promises(once(FIRST_SEED_WITH_HEAT + 1_006_938));
 }
 
 #[test]

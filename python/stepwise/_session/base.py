@@ -192,7 +192,7 @@ class Session(ABC):
     def close(self, wait: bool = True) -> None:
         """Ends the session. Its steps finish first; or, without `wait`, they get `OutcomeUnknown`.
 
-        A loop that is still running when its session ends, or its program dies, is stopped.
+        A step that is still running when its session ends, or its program dies, is stopped.
         """
 
     def __enter__(self) -> Session:

@@ -1,6 +1,7 @@
 //! Scripted runs of the coordinator. Each test plays the clients, and says when the world misbehaves.
 
 mod checkpoints;
+mod drops;
 mod faults;
 mod loads;
 mod long_steps;
@@ -9,5 +10,6 @@ mod order;
 mod resharding;
 mod sharing;
 mod starvation;
+mod twins;
 mod upkeep;
 mod world;

@@ -212,6 +212,12 @@ impl World {
         self.input(Input::Confirmed);
     }
 
+    /// Commits these records, though the log stays stalled.
+    pub fn apply(&mut self, records: Vec<Record>) {
+        self.inputs.extend(records.iter().map(|record| Input::Applied(self.ledger.apply(record))));
+        self.settle();
+    }
+
     pub fn release_saves(&mut self) {
         self.saves.take().into_iter().flatten().for_each(|(machine, order)| self.chore(machine, order));
         self.settle();
@@ -500,7 +506,7 @@ impl World {
         }
     }
 
-    fn chore(&mut self, machine: usize, order: ChoreOrder) {
+    pub fn chore(&mut self, machine: usize, order: ChoreOrder) {
         self.chores.push(order.clone());
         let ChoreOrder { id, shard, version, chore, .. } = order;
         let outcome = match chore {

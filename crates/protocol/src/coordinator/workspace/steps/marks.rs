@@ -18,9 +18,17 @@ type Outcome = Result<Option<Reply>, Error>;
 
 impl Workspace {
     /// A variable cannot be dropped from under a save, nor the workspace from under the answers to its steps.
+    ///
+    /// Rule: no save begins while a variable's drop is waiting, or saves that overlap would starve it.
     pub(super) fn can_perform(&self, cx: &Context, mark: &Item) -> bool {
-        match mark.job {
-            Job::Mark(Request::DropVariable(_)) => self.saves.is_empty(),
+        match &mark.job {
+            Job::Mark(Request::DropVariable(name)) => {
+                let is_being_saved = |id| self.saves.iter().any(|save| save.cut.versions.contains_key(&id));
+                !cx.book(self.id).variable(name).is_some_and(|(id, _)| is_being_saved(id))
+            }
+            Job::Mark(Request::Save | Request::Reshard(_)) => {
+                !self.order.is_waiting(|request| matches!(request, Request::DropVariable(_)))
+            }
             Job::Mark(Request::DropWorkspace) => self.is_all_told(cx),
             _ => true,
         }

@@ -16,8 +16,8 @@ use std::time::Duration;
 use rustc_hash::FxHashSet;
 use stepwise_tensor::Tensor;
 
-use super::sessions::Item;
-use crate::client::SessionId;
+use super::sessions::{Item, Job};
+use crate::client::{Request, SessionId};
 use crate::coordinator::workspace::faults::{Suspects, Wrecks};
 use crate::coordinator::workspace::plans::Route;
 use crate::ledger::workspace::WorkspaceState;
@@ -104,6 +104,15 @@ impl Order {
 
     pub fn has_any_of(&self, session: SessionId) -> bool {
         self.slots.iter().any(|slot| slot.item.session == session)
+    }
+
+    /// Whether there is such a mark with nothing of its own session's ahead of it. It then waits for no other slot, so
+    /// they may safely wait for it.
+    pub fn is_waiting(&self, is_it: impl Fn(&Request) -> bool) -> bool {
+        self.slots.iter().enumerate().any(|(at, Slot { item, .. })| {
+            matches!(&item.job, Job::Mark(request) if is_it(request))
+                && self.slots.range(..at).all(|earlier| earlier.item.session != item.session)
+        })
     }
 
     /// How many of a session's steps are running.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::keys::KeyHash;
 use super::order::{Flight, Slot};
 use super::sessions::{Item, Submitted};
-use crate::client::{Error, Priority, SessionId};
+use crate::client::{Error, Priority, Request, SessionId};
 use crate::control::Command;
 use crate::coordinator::context::Context;
 use crate::coordinator::wait::Wait;
@@ -142,21 +142,17 @@ impl Workspace {
 
     fn place_mark(&mut self, cx: &mut Context, id: SessionId) -> Turn {
         let front = self.sessions[&id].queue.front().expect("the mark is there");
-        let can_perform = self.can_perform(cx, front);
         if self.plans.is_compiling_before(front.caller) {
-            Turn::Passed
-        } else if self.order.has_any_of(id) {
-            let item = self.next_of(id);
-            self.order.push(Slot { item, flight: None });
-            Turn::Taken
-        } else if can_perform {
-            // With nothing of its own session's to wait for, it goes ahead of the steps that are running.
-            let item = self.next_of(id);
-            self.perform(cx, item);
-            Turn::Taken
-        } else {
-            Turn::Passed
+            return Turn::Passed;
         }
+        let item = self.next_of(id);
+        if self.order.has_any_of(id) || !self.can_perform(cx, &item) {
+            self.order.push(Slot { item, flight: None });
+        } else {
+            // With nothing of its own session's to wait for, it goes ahead of the steps that are running.
+            self.perform(cx, item);
+        }
+        Turn::Taken
     }
 
     fn bear(&mut self, cx: &mut Context, id: SessionId, wait: Wait) -> Turn {
@@ -171,8 +167,7 @@ impl Workspace {
             Some(error) => {
                 let item = self.next_of(id);
                 self.discharge(&item);
-                let verdict = self.verdict(cx, item.step().expect("it was a step"), error);
-                cx.out.reply(item.caller, verdict);
+                self.drop_out(cx, item, error);
             }
         }
         Turn::Taken
@@ -207,6 +202,8 @@ impl Workspace {
         let slack = if order.filling { 1 } else { window.div_ceil(4) };
         cx.trial != Some(self.id)
             && !self.streams.hold_steps()
+            // It waits for the answers to all that has committed, and would never catch up with a busy session.
+            && !order.is_waiting(|request| matches!(request, Request::DropWorkspace))
             && own + slack <= window
             && (own < share || order.running + slack <= 2 * window)
             && order.running < MOST_WINDOWS * window

@@ -118,7 +118,7 @@ impl Workspace {
         Ok(silenced)
     }
 
-    /// Forgets what waits on a connection. Its steps that are running may still commit.
+    /// Forgets what waits on a connection, and takes back its running steps.
     pub fn close(&mut self, cx: &mut Context, id: SessionId, connection: ConnectionId) {
         if self.session_on(id, connection).is_some() {
             let queue = self.sessions.remove(&id).into_iter().flat_map(|session| session.queue);

@@ -1,0 +1,75 @@
+//! A session takes up a crashed one's run, whose steps must not commit behind its own.
+
+use stepwise_graph::NodeId;
+use stepwise_planner::Placer;
+
+use super::sharing::adding_to;
+use super::world::{COMPUTE, Client, World, number, seconds, step};
+use crate::client::{CompiledId, Error, Request};
+use crate::control::Report;
+use crate::coordinator::Input;
+use crate::step::Failure;
+
+/// Two sessions of one run, with launches held.
+fn pair() -> (World, Client, Client) {
+    let mut world = World::new();
+    let (crashed, heir) = (world.client("run"), world.client("run"));
+    world.take_launches();
+    (world, crashed, heir)
+}
+
+/// The heir runs "b", which could overtake anything, and then whatever else has been launched is staged.
+fn history_after_next_step(world: &mut World, heir: &mut Client) -> Vec<String> {
+    world.call(heir, Request::Compile(CompiledId(0), Box::new(adding_to("other")), Placer::Cost)).unwrap();
+    let held = world.launches.take().unwrap();
+    assert_eq!(world.run(heir, "b"), Ok(1));
+    held.iter().for_each(|launch| world.stage(launch));
+    world.pass(seconds(1));
+    world.history(heir)
+}
+
+#[test]
+fn a_closed_sessions_running_steps_never_commit() {
+    let (mut world, mut crashed, mut heir) = pair();
+    world.submit(&mut crashed, "a");
+    world.input(Input::Disconnected(crashed.connection));
+    assert_eq!(history_after_next_step(&mut world, &mut heir), ["b"]);
+}
+
+#[test]
+fn a_cancel_takes_back_every_attempt_at_its_request() {
+    for is_heirs_running in [false, true] {
+        let (mut world, mut crashed, mut heir) = pair();
+        let (first, retry) = if is_heirs_running {
+            let retry = world.submit(&mut heir, "a");
+            (world.submit(&mut crashed, "a"), retry)
+        } else {
+            (world.submit(&mut crashed, "a"), world.submit(&mut heir, "a"))
+        };
+        world.call(&mut heir, Request::Cancel(retry)).unwrap();
+        assert_eq!(history_after_next_step(&mut world, &mut heir), ["b"]);
+        assert_eq!(world.reply(&heir, retry), Some(Err(Error::Cancelled)));
+        assert_eq!(world.reply(&crashed, first), Some(Err(Error::Cancelled)));
+    }
+}
+
+#[test]
+fn a_retry_that_has_joined_a_step_shares_its_failure() {
+    let (mut world, mut crashed, mut heir) = pair();
+    let calls = [world.submit(&mut heir, "a"), world.submit(&mut crashed, "a")];
+    let launch = world.take_launches().remove(0);
+    world.report(COMPUTE, Report::Failed(launch.key, Failure::new(NodeId(0), "bad")));
+    assert_eq!(history_after_next_step(&mut world, &mut heir), ["b"]);
+    let outcome = world.wait(&heir, calls[0]);
+    assert!(matches!(outcome, Err(Error::StepFailed(_))));
+    assert_eq!(world.wait(&crashed, calls[1]), outcome);
+}
+
+#[test]
+fn a_cancel_spares_other_work_under_the_same_key() {
+    let (mut world, mut one, mut other) = pair();
+    let (kept, misuse) = (world.submit(&mut one, "a"), world.send(&mut other, step("a", 2, 0)));
+    world.call(&mut other, Request::Cancel(misuse)).unwrap();
+    world.take_launches().iter().for_each(|launch| world.stage(launch));
+    assert_eq!(number(world.wait(&one, kept)), Ok(1));
+}
