@@ -5,6 +5,7 @@
 //! counter is shared, so a process killed at any instruction leaves nothing for its neighbours to wait on.
 
 mod channel;
+mod huge_pages;
 mod mapping;
 mod pool;
 mod segment;

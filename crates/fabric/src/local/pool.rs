@@ -7,17 +7,13 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use stepwise_tensor::{Memory, Pool};
 
 use super::Segment;
-use super::mapping::HUGE_PAGE_BYTES;
+use super::huge_pages::HugePages;
 
 /// Anything smaller is cheaper to copy into a message than to lend.
 pub(super) const LEAST_SHARED_BYTES: usize = 512;
 /// Blocks of this size and up are page-aligned, and give their pages back when too many are idle.
 const LARGE_BYTES: usize = 256 << 10;
 const MOST_IDLE_LARGE_BYTES: usize = 64 << 20;
-/// A region earns huge pages by handing out this much, so that a process with little to do stays small.
-const BUSY_BYTES: usize = 8 << 20;
-/// They are for the start of a region, where the blocks of every step come from.
-const MOST_HUGE_BYTES: usize = 32 << 20;
 /// Four sizes to each doubling, so at most a fifth of a block is waste.
 const CLASSES: usize = 4 * usize::BITS as usize;
 
@@ -39,24 +35,19 @@ struct State {
     warm: Vec<Vec<usize>>,
     cold: Vec<Vec<usize>>,
     idle_large_bytes: usize,
-    /// What it has yet to hand out to count as busy.
-    bytes_until_busy: usize,
-    /// The pages that it may yet enlarge.
-    small_pages: Range<usize>,
+    huge_pages: HugePages,
 }
 
 impl RegionPool {
     /// A pool over the region that this process owns.
     pub fn new(segment: Arc<Segment>) -> Self {
         let (fresh, lists) = (segment.arena(), || vec![Vec::new(); CLASSES]);
-        let first_page = fresh.start / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
         let state = State {
             fresh,
             warm: lists(),
             cold: lists(),
             idle_large_bytes: 0,
-            bytes_until_busy: BUSY_BYTES,
-            small_pages: first_page..first_page + MOST_HUGE_BYTES,
+            huge_pages: HugePages::new(&segment),
         };
         Self(Arc::new(Shared { segment, state: Mutex::new(state) }))
     }
@@ -64,16 +55,6 @@ impl RegionPool {
     /// The segment that it is part of.
     pub fn segment(&self) -> &Arc<Segment> {
         &self.0.segment
-    }
-
-    /// A process that has just woken has no address translated, and each small page then costs more than reading it.
-    #[cold]
-    fn enlarge_pages(&self, state: &mut State) {
-        while state.small_pages.start < state.fresh.start.min(state.small_pages.end) {
-            self.segment().enlarge_page(state.small_pages.start);
-            state.small_pages.start += HUGE_PAGE_BYTES;
-        }
-        state.bytes_until_busy = BUSY_BYTES;
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -103,10 +84,8 @@ impl Pool for RegionPool {
             state.fresh.start = start.checked_add(size).filter(|&end| end <= state.fresh.end)?;
             start
         };
-        match state.bytes_until_busy.checked_sub(size) {
-            Some(left) => state.bytes_until_busy = left,
-            None => self.enlarge_pages(&mut state),
-        }
+        let end = state.fresh.start;
+        state.huge_pages.note_use(self.segment(), size, end);
         Some(Box::new(Block { pool: self.clone(), span: start..start + size }))
     }
 }

@@ -115,14 +115,15 @@ impl Segment {
     }
 
     /// Asks for the huge page that starts at `offset`. If the system has none, the small ones stay.
-    pub(super) fn enlarge_page(&self, offset: usize) {
+    pub(super) fn enlarge_page(&self, offset: usize) -> io::Result<()> {
         assert!(self.arena().contains(&(offset + HUGE_PAGE_BYTES - 1)));
         // The system will not make a huge page out of nothing at all.
         let _ = fallocate(&self.file, FallocateFlags::KEEP_SIZE, offset as u64, 1);
         // SAFETY: the range is mapped, and this advice changes no contents.
-        unsafe {
+        let outcome = unsafe {
             libc::madvise(self.map.as_mut_ptr().add(offset).cast(), HUGE_PAGE_BYTES, libc::MADV_COLLAPSE)
         };
+        if outcome == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
     }
 
     pub(super) fn discard(&self, span: Range<usize>) {
