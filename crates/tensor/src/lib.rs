@@ -22,5 +22,5 @@ pub use dtype::{DType, Element};
 pub use error::{Result, TensorError};
 pub use form::Form;
 pub use kernels::vectorized;
-pub use rows::{copy_row, prefetch};
+pub use rows::{copy_row, prefetch, prefetch_end};
 pub use tensor::{MAX_RANK, Shape, Tensor};

@@ -21,6 +21,13 @@ pub fn prefetch(row: &[u8]) {
     row.chunks(64).take(4).for_each(|line| prefetch_far(line.as_ptr()));
 }
 
+/// As [`prefetch`], for so many lines of whatever follows `values`, as where a vector is about to grow.
+#[inline(always)]
+pub fn prefetch_end<T>(values: &[T], lines: usize) {
+    let end = values.as_ptr_range().end.cast::<u8>();
+    (0..lines).for_each(|line| prefetch_far(end.wrapping_add(64 * line)));
+}
+
 /// Copies a row. The usual widths of embeddings take a few vector moves and no call.
 #[inline(always)]
 pub fn copy_row<T: bytemuck::Pod>(to: &mut [T], from: &[T]) {

@@ -3,6 +3,8 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use stepwise_tensor::prefetch_end;
+
 use crate::Version;
 
 /// One bit for each row of a shard.
@@ -19,6 +21,12 @@ impl Bitmap {
     #[inline]
     pub(super) fn set(&mut self, row: usize) {
         self.words[row / 64] |= 1 << (row % 64);
+    }
+
+    pub(super) fn set_each(&mut self, rows: &[usize]) {
+        // Fetching them first lets the misses overlap.
+        rows.iter().for_each(|row| prefetch_end(&self.words[..row / 64], 1));
+        rows.iter().for_each(|&row| self.set(row));
     }
 
     pub(super) fn set_all(&mut self) {

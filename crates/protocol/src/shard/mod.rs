@@ -15,7 +15,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use stepwise_graph::UpdateKind;
-use stepwise_tensor::{Result, Tensor, TensorError};
+use stepwise_tensor::{DType, Result, Tensor, TensorError};
 
 use self::changes::Changes;
 use self::past::{Overwritten, Wanted};
@@ -257,14 +257,18 @@ impl Shard {
 
     fn local_rows(&self, ids: &Tensor) -> Result<Vec<usize>> {
         let held = self.rows();
-        let mut rows = Vec::with_capacity(ids.len());
-        ids.for_each_id(|id| match usize::try_from(id) {
-            Ok(row) if held.contains(&row) => {
-                rows.push(row - held.start);
-                Ok(())
+        // Any id outside the shard, negative ones too, comes out at or beyond its length.
+        let own = |id: i64| (id as usize).wrapping_sub(held.start);
+        let rows: Vec<usize> = match ids.dtype() {
+            DType::I32 => ids.values::<i32>().iter().map(|&id| own(id.into())).collect(),
+            DType::I64 => ids.values::<i64>().iter().map(|&id| own(id)).collect(),
+            other => return Err(TensorError::Mismatch(format!("ids must be integers, not {other}"))),
+        };
+        match rows.iter().find(|&&row| row >= held.len()) {
+            Some(row) => {
+                Err(TensorError::OutOfRange { index: row.wrapping_add(held.start) as i64, size: held.end })
             }
-            _ => Err(TensorError::OutOfRange { index: id, size: held.end }),
-        })?;
-        Ok(rows)
+            None => Ok(rows),
+        }
     }
 }

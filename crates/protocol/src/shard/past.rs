@@ -60,7 +60,7 @@ impl Overwritten {
     pub(super) fn mark(&self, changed: &mut Bitmap) {
         match self {
             Self::Whole(_) => changed.set_all(),
-            Self::Rows { rows, .. } => rows.iter().for_each(|&row| changed.set(row)),
+            Self::Rows { rows, .. } => changed.set_each(rows),
         }
     }
 }

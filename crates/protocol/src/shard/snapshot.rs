@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use stepwise_tensor::Tensor;
+use stepwise_tensor::{Tensor, prefetch, prefetch_end};
 
 use super::changes::Bitmap;
 use super::past::{Overwritten, Wanted, copy_row};
@@ -16,6 +16,8 @@ const BLOCK_ROWS: usize = 1024;
 /// Old values go in chunks of about this size, so that none is ever moved and little room is left unused.
 const CHUNK_BYTES: usize = 2048;
 const MOST_CHUNK_ROWS: usize = 16;
+/// As many as one slice of a save is likely to span.
+const FETCHED_BLOCKS: usize = 4;
 
 /// It keeps each row at most once, so a long save costs memory for the rows changed and not for the steps run.
 pub(super) struct Snapshot {
@@ -26,7 +28,9 @@ pub(super) struct Snapshot {
     pub(super) first_row: usize,
     pub(super) whole: Option<Tensor>,
     /// These rows lie over `whole`.
-    blocks: Vec<Option<Box<Block>>>,
+    blocks: Vec<Block>,
+    /// A bit for each row of those blocks. They are apart so that a step finds them in few lines of the cache.
+    is_kept: Vec<u64>,
     layout: Layout,
 }
 
@@ -40,17 +44,17 @@ struct Layout {
 /// The old values of some of [`BLOCK_ROWS`] consecutive rows.
 #[derive(Default)]
 struct Block {
-    is_kept: [u64; BLOCK_ROWS / 64],
     /// Counted from the block's first, in the order of their values.
     rows: Vec<u16>,
-    chunks: Vec<Vec<u8>>,
+    full_chunks: Vec<Vec<u8>>,
+    last_chunk: Vec<u8>,
 }
 
 impl Snapshot {
     pub(super) fn new(version: Version, next: Version, width: usize) -> Self {
         let chunk_bits = (CHUNK_BYTES / width.max(1)).clamp(1, MOST_CHUNK_ROWS).ilog2();
         let (tickets, layout) = (version.ticket..next.ticket, Layout { width, chunk_bits });
-        Self { version, tickets, first_row: 0, whole: None, blocks: Vec::new(), layout }
+        Self { version, tickets, first_row: 0, whole: None, blocks: Vec::new(), is_kept: Vec::new(), layout }
     }
 
     pub(super) fn is_pinned(&self, watermark: &Watermark) -> bool {
@@ -64,7 +68,7 @@ impl Snapshot {
 
     pub(super) fn forget_before(&mut self, row: usize) {
         let passed = self.blocks.iter_mut().take(row / BLOCK_ROWS).skip(self.first_row / BLOCK_ROWS);
-        passed.for_each(|block| *block = None);
+        passed.for_each(|block| *block = Block::default());
         self.first_row = self.first_row.max(row);
     }
 
@@ -73,23 +77,49 @@ impl Snapshot {
         match overwritten {
             _ if self.whole.is_some() => {}
             Overwritten::Whole(old) => self.whole = Some(old.clone()),
-            Overwritten::Rows { rows, bytes } => {
-                let (first_row, layout, blocks) = (self.first_row, self.layout, &mut self.blocks);
-                for (position, &row) in rows.iter().enumerate().filter(|(_, row)| **row >= first_row) {
-                    if blocks.len() <= row / BLOCK_ROWS {
-                        blocks.resize_with(row / BLOCK_ROWS + 1, || None);
-                    }
-                    let old = &bytes[position * layout.width..][..layout.width];
-                    blocks[row / BLOCK_ROWS].get_or_insert_default().keep(row % BLOCK_ROWS, old, layout);
-                }
-            }
+            Overwritten::Rows { rows, bytes } => self.keep_rows(rows, bytes),
         }
+    }
+
+    /// All that it touches is cold. So it first picks the rows out, and then has many misses in flight at once.
+    fn keep_rows(&mut self, rows: &[usize], bytes: &[u8]) {
+        const AHEAD: usize = 12;
+        let (positions, layout) = (self.claim(rows), self.layout);
+        let old = |position: usize| &bytes[position * layout.width..][..layout.width];
+        for (turn, &position) in positions.iter().enumerate() {
+            if let Some(&coming) = positions.get(turn + AHEAD) {
+                prefetch(old(coming));
+                self.blocks[rows[coming] / BLOCK_ROWS].prefetch_room();
+            }
+            let row = rows[position];
+            self.blocks[row / BLOCK_ROWS].keep(row % BLOCK_ROWS, old(position), layout);
+        }
+    }
+
+    /// Marks `rows` as kept, and gives the positions of those that were wanted and not yet kept.
+    fn claim(&mut self, rows: &[usize]) -> Vec<usize> {
+        let blocks = rows.iter().max().map_or(0, |last| last / BLOCK_ROWS + 1).max(self.blocks.len());
+        self.blocks.resize_with(blocks, Block::default);
+        self.is_kept.resize(blocks * BLOCK_ROWS / 64, 0);
+        let (mut positions, mut count) = (vec![0; rows.len()], 0);
+        // With no branch, since none could be predicted.
+        for (position, &row) in rows.iter().enumerate() {
+            let wanted = row.max(self.first_row).min(blocks * BLOCK_ROWS - 1);
+            let (word, bit) =
+                (&mut self.is_kept[wanted / 64], u64::from(row >= self.first_row) << (row % 64));
+            positions[count] = position;
+            count += usize::from(bit & !*word != 0);
+            *word |= bit;
+        }
+        positions.truncate(count);
+        positions
     }
 
     /// A row's value, unless it is that of `whole` or of the unfolded version.
     pub(super) fn get(&self, row: usize) -> Option<&[u8]> {
-        let (block, row) = (self.blocks.get(row / BLOCK_ROWS)?.as_ref()?, row % BLOCK_ROWS);
-        let position = block.has(row).then(|| block.rows.iter().position(|&kept| kept as usize == row))??;
+        (self.is_kept.get(row / 64)? >> (row % 64) & 1 == 1).then_some(())?;
+        let block = &self.blocks[row / BLOCK_ROWS];
+        let position = block.rows.iter().position(|&kept| kept as usize == row % BLOCK_ROWS)?;
         Some(block.value(position, self.layout))
     }
 
@@ -98,9 +128,14 @@ impl Snapshot {
         if let Some(whole) = &self.whole {
             wanted.copy(whole, out);
         }
-        for (row, old) in self.around(wanted.span()) {
+        let span = wanted.span();
+        let blocks = self.blocks.iter().take(span.end.div_ceil(BLOCK_ROWS)).skip(span.start / BLOCK_ROWS);
+        // Chunks are too short for the hardware to see them coming.
+        let chunks = blocks.take(FETCHED_BLOCKS).flat_map(|block| &block.full_chunks);
+        chunks.flat_map(|chunk| chunk[..chunk.len().min(CHUNK_BYTES)].chunks(256)).for_each(prefetch);
+        self.around(span).for_each(|(row, old)| {
             wanted.position(row).inspect(|&to| copy_row(out, to, old, 0, self.layout.width));
-        }
+        });
     }
 
     pub(super) fn mark(&self, changed: &mut Bitmap) {
@@ -113,9 +148,7 @@ impl Snapshot {
     /// The rows that are kept in the blocks that `span` touches, with their values.
     fn around(&self, span: Range<usize>) -> impl Iterator<Item = (usize, &[u8])> {
         let blocks = self.blocks.iter().enumerate().take(span.end.div_ceil(BLOCK_ROWS));
-        let blocks =
-            blocks.skip(span.start / BLOCK_ROWS).filter_map(|(at, block)| Some((at, block.as_ref()?)));
-        blocks.flat_map(move |(at, block)| {
+        blocks.skip(span.start / BLOCK_ROWS).flat_map(move |(at, block)| {
             let rows = block.rows.iter().map(move |&row| at * BLOCK_ROWS + row as usize);
             rows.enumerate().map(move |(position, row)| (row, block.value(position, self.layout)))
         })
@@ -123,24 +156,22 @@ impl Snapshot {
 }
 
 impl Block {
-    fn has(&self, row: usize) -> bool {
-        self.is_kept[row / 64] >> (row % 64) & 1 == 1
+    fn prefetch_room(&self) {
+        prefetch_end(&self.rows, 1);
+        prefetch_end(&self.last_chunk, 2);
     }
 
     fn keep(&mut self, row: usize, old: &[u8], Layout { width, chunk_bits }: Layout) {
-        if self.has(row) {
-            return;
+        if self.rows.len().is_multiple_of(1 << chunk_bits) {
+            let full = std::mem::replace(&mut self.last_chunk, Vec::with_capacity(width << chunk_bits));
+            self.full_chunks.extend((!self.rows.is_empty()).then_some(full));
         }
-        let chunk = self.rows.len() >> chunk_bits;
-        if chunk == self.chunks.len() {
-            self.chunks.push(Vec::with_capacity(width << chunk_bits));
-        }
-        self.chunks[chunk].extend_from_slice(old);
+        self.last_chunk.extend_from_slice(old);
         self.rows.push(row as u16);
-        self.is_kept[row / 64] |= 1 << (row % 64);
     }
 
     fn value(&self, position: usize, Layout { width, chunk_bits }: Layout) -> &[u8] {
-        &self.chunks[position >> chunk_bits][(position & ((1 << chunk_bits) - 1)) * width..][..width]
+        let chunk = self.full_chunks.get(position >> chunk_bits).unwrap_or(&self.last_chunk);
+        &chunk[(position & ((1 << chunk_bits) - 1)) * width..][..width]
     }
 }
