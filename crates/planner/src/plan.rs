@@ -3,7 +3,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{EdgeId, Forecast, MachineId, Model, Program, TaskId};
+use crate::{EdgeId, Forecast, MachineId, Model, Place, Program, TaskId};
 
 /// The task that holds each of a variable's shards.
 pub type Homes = Vec<TaskId>;
@@ -56,8 +56,8 @@ pub struct MachinePlan {
     pub peers: Vec<MachineId>,
     /// The predicted bytes that it sends each of them in a step.
     pub sent_bytes: BTreeMap<MachineId, u64>,
-    /// The agent's sends to other machines that are for standbys, and so can let others go first.
-    pub mirrored: Vec<(MachineId, EdgeId)>,
+    /// The agent's sends that are for standbys, and so can let others go first.
+    pub mirrored: Vec<(Place, EdgeId)>,
     /// The agent's program.
     pub agent: Program,
     /// The program of each task that has one, by its index.

@@ -10,7 +10,7 @@ mod message;
 mod process;
 mod task;
 
-pub use agent::{Agent, AgentOutput};
+pub use agent::{Agent, AgentOutput, Hold};
 pub use executor::{Clock, Event, Executor, Shards};
 pub use message::{FromTask, PeerMessage, StreamMessage, ToTask};
 pub use process::{AgentConfig, WorkerError, WorkerHeap, run_agent, run_task};

@@ -29,8 +29,8 @@ pub(crate) fn machine_plans(
     let mut machines = BTreeMap::from([(root, MachinePlan::default())]);
     let (programs, edges) = programs::cut(net, messages, urgency);
     for (message, edge) in messages.iter().zip(edges).filter(|(message, _)| message.is_mirrored) {
-        if let (Place::Agent(from), Place::Agent(to)) = (message.from, message.to) {
-            machines.entry(from).or_default().mirrored.push((to, edge));
+        if let Place::Agent(from) = message.from {
+            machines.entry(from).or_default().mirrored.push((message.to, edge));
         }
     }
     for (place, program) in programs {

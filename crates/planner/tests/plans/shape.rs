@@ -61,8 +61,11 @@ fn a_machines_standbys_are_on_the_next_and_are_sent_only_ids_and_gradients() {
     let has_only_the_table =
         |id: &u32| homes.iter().all(|homes| homes.len() > 1 || homes[0].machine.0 != *id);
     for id in (0..10).filter(has_only_the_table) {
-        let [(to, edge)] = plan.machines[&MachineId(id)].mirrored[..] else { panic!("not one frame") };
-        assert_eq!(plan.machines[&to].agent.instructions[edge.index()].outputs.len(), 8 * 2);
+        let mirrored = plan.machines[&MachineId(id)].mirrored.iter();
+        let (frames, to_tasks): (Vec<_>, Vec<_>) = mirrored.partition(|(to, _)| to.machine().0 != id);
+        let [&(to, edge)] = frames[..] else { panic!("not one frame") };
+        assert_eq!(to_tasks.len(), 8);
+        assert_eq!(plan.machines[&to.machine()].agent.instructions[edge.index()].outputs.len(), 8 * 2);
     }
 }
 

@@ -11,6 +11,7 @@ use stepwise_planner::{MachineId, Place, TaskId};
 use stepwise_protocol::control::{Command, Host, NewEpoch, Report, RoundTrip, Welcome};
 use stepwise_protocol::{ClusterId, Incarnation, PlanId, StepKey, Tally, Term, TraceId, WorkspaceId};
 
+pub use self::layby::Hold;
 use self::layby::Layby;
 use self::probe::Prober;
 pub(crate) use self::probe::Stamp;
@@ -50,7 +51,7 @@ pub struct Agent {
     staging: BTreeMap<StepKey, Staging>,
     executor: Executor,
     prober: Prober,
-    layby: Layby,
+    laybys: [Layby; Hold::ALL.len()],
     outputs: Vec<AgentOutput>,
 }
 
@@ -58,7 +59,7 @@ impl Agent {
     /// An agent whose tasks have just started.
     pub fn new(tasks: impl IntoIterator<Item = Incarnation>) -> Self {
         let tasks = tasks.into_iter().map(|incarnation| TaskState { incarnation, resets: 0 }).collect();
-        let (parts, staging, executor, prober, layby) = Default::default();
+        let (parts, staging, executor, prober, laybys) = Default::default();
         Self {
             welcome: None,
             tallies: BTreeMap::new(),
@@ -67,7 +68,7 @@ impl Agent {
             staging,
             executor,
             prober,
-            layby,
+            laybys,
             outputs: Vec::new(),
         }
     }
@@ -152,7 +153,7 @@ impl Agent {
         self.executor.reset();
         self.parts.clear();
         self.staging.clear();
-        self.layby.take();
+        self.laybys = Default::default();
         self.tasks.iter_mut().for_each(|task| task.resets += 1);
         self.tell_tasks(AgentOutput::Task, &ToTask::Reset);
     }
@@ -206,7 +207,7 @@ impl Agent {
     pub fn peer_said(&mut self, peer: MachineId, message: PeerMessage) {
         match message {
             PeerMessage::Launch(launch) => self.launch(launch, Vec::new()),
-            PeerMessage::Transfer(transfer) => self.executor.deliver(transfer),
+            PeerMessage::Transfer(transfer) => self.receive(transfer),
             PeerMessage::Staged(key) => self.staged(key, Place::Agent(peer)),
             PeerMessage::Stream((from, to), message) => {
                 self.pass_on(

@@ -8,7 +8,7 @@ use stepwise_protocol::step::{Launch, Transfer};
 use stepwise_protocol::{PlanId, StepKey};
 use stepwise_tensor::{Tensor, TensorError};
 
-use super::{Agent, AgentOutput};
+use super::{Agent, AgentOutput, Hold};
 use crate::executor::{Event, Shards, starts_by_itself};
 use crate::{PeerMessage, ToTask};
 
@@ -17,7 +17,7 @@ pub(super) struct Part {
     parent: Option<MachineId>,
     children: Vec<MachineId>,
     pub(super) peers: Vec<MachineId>,
-    mirrored: Vec<(MachineId, EdgeId)>,
+    mirrored: Vec<(Place, EdgeId)>,
     /// Each task with a program, and whether a launch should wake it.
     tasks: Vec<(u16, bool)>,
 }
@@ -29,6 +29,13 @@ pub(super) struct Staging {
     /// The agent itself, its tasks and its children, until each has staged.
     awaited: Vec<Place>,
     fetches: Vec<Tensor>,
+}
+
+fn addressed((to, transfer): (Place, Transfer)) -> AgentOutput {
+    match to {
+        Place::Agent(peer) => AgentOutput::Peer(peer, PeerMessage::Transfer(transfer)),
+        Place::Task(task) => AgentOutput::Task(task.index, ToTask::Transfer(transfer)),
+    }
 }
 
 impl Agent {
@@ -104,41 +111,50 @@ impl Agent {
                 }
             }
         }
-        if self.layby.is_clear_ahead() {
-            self.send_held();
+        for hold in Hold::ALL {
+            if self.laybys[hold as usize].is_clear_ahead() {
+                self.send_held(hold);
+            }
         }
     }
 
     /// Whether transfers for standbys are waiting for a later step's, which may never come.
-    pub fn is_holding_back(&self) -> bool {
-        !self.layby.is_empty()
+    pub fn is_holding_back(&self, hold: Hold) -> bool {
+        !self.laybys[hold as usize].is_empty()
     }
 
-    /// Sends them now. This is due a few milliseconds after they began to wait.
-    pub fn send_held(&mut self) {
-        let send = |(peer, transfer)| AgentOutput::Peer(peer, PeerMessage::Transfer(transfer));
-        self.outputs.extend(self.layby.take().into_iter().map(send));
+    /// Sends them now. This is due once they have waited for [`Hold::longest`].
+    pub fn send_held(&mut self, hold: Hold) {
+        self.outputs.extend(self.laybys[hold as usize].take().into_iter().map(addressed));
     }
 
-    /// Whether a transfer is for a standby, and the next step is here and will want the link as this one did.
-    fn can_wait(&self, peer: MachineId, Transfer { key, edge, .. }: &Transfer) -> bool {
-        let Some(Staging { plan, .. }) = self.staging.get(key) else { return false };
-        self.parts.get(plan).is_some_and(|part| part.mirrored.contains(&(peer, *edge)))
-            && self.staging.range(key..).nth(1).is_some_and(|(_, next)| next.plan == *plan)
+    pub(super) fn receive(&mut self, transfer: Transfer) {
+        self.laybys[Hold::Cores as usize].passed_by(&transfer);
+        self.executor.deliver(transfer);
+    }
+
+    /// The plan that a transfer is part of, if it is for a standby.
+    fn mirroring_plan(&self, to: Place, Transfer { key, edge, .. }: &Transfer) -> Option<PlanId> {
+        let plan = self.staging.get(key)?.plan;
+        self.parts.get(&plan)?.mirrored.contains(&(to, *edge)).then_some(plan)
     }
 
     fn send(&mut self, to: Place, transfer: Transfer) {
-        match to {
-            Place::Agent(peer) if self.can_wait(peer, &transfer) => {
-                return self.layby.pull_in(peer, transfer);
+        let hold = if matches!(to, Place::Agent(_)) { Hold::Link } else { Hold::Cores };
+        if let Some(plan) = self.mirroring_plan(to, &transfer) {
+            // A standby falls no more than one step behind.
+            if hold == Hold::Cores && self.laybys[hold as usize].is_behind(transfer.key) {
+                self.send_held(hold);
             }
-            Place::Agent(_) => self.layby.passed_by(&transfer),
-            Place::Task(_) => {}
+            let later = self.staging.range(transfer.key..).skip(1).take(hold.steps_behind());
+            if later.filter(|(_, later)| later.plan == plan).count() == hold.steps_behind() {
+                return self.laybys[hold as usize].pull_in(to, transfer);
+            }
         }
-        self.outputs.push(match to {
-            Place::Agent(peer) => AgentOutput::Peer(peer, PeerMessage::Transfer(transfer)),
-            Place::Task(task) => AgentOutput::Task(task.index, ToTask::Transfer(transfer)),
-        });
+        if hold == Hold::Link {
+            self.laybys[hold as usize].passed_by(&transfer);
+        }
+        self.outputs.push(addressed((to, transfer)));
     }
 
     /// Rule: a step commits only when every shard has staged it. The leader hears only from the root, so this

@@ -20,11 +20,9 @@ use super::host;
 use super::leader::{self, LeaderEvent};
 use super::names::Resolver;
 use super::{AgentConfig, TICK, WorkerError, new_incarnation};
-use crate::{Agent, AgentOutput, PeerMessage};
+use crate::{Agent, AgentOutput, Hold, PeerMessage};
 
 const HEARTBEAT_TICKS: u64 = 5;
-/// The longest that transfers for standbys give way. The next step's usually follow within a millisecond.
-const LONGEST_HOLD: Duration = Duration::from_millis(5);
 
 /// Runs a machine until the leader says to stop. Tasks die with the calling thread.
 pub fn run_agent(config: AgentConfig) -> Result<(), WorkerError> {
@@ -53,7 +51,7 @@ struct AgentProcess {
     join: watch::Sender<Join>,
     next_tick: Instant,
     next_probe: Instant,
-    held_until: Option<Instant>,
+    held_until: [Option<Instant>; Hold::ALL.len()],
     ticks: u64,
     slack: Slack,
     berth: Option<Berth>,
@@ -99,7 +97,7 @@ impl AgentProcess {
             join,
             next_tick,
             next_probe: next_tick,
-            held_until: None,
+            held_until: Default::default(),
             ticks: 0,
             slack: Slack::NONE,
             berth: core.and_then(Berth::new),
@@ -107,7 +105,8 @@ impl AgentProcess {
     }
 
     fn turn(&mut self, events: &mut Events) -> Result<ControlFlow<()>, WorkerError> {
-        let wake = self.held_until.into_iter().fold(self.next_tick.min(self.next_probe), Instant::min);
+        let wake =
+            self.held_until.into_iter().flatten().fold(self.next_tick.min(self.next_probe), Instant::min);
         let idle = wake.saturating_duration_since(Instant::now());
         match self.poll.poll(events, Some(if self.agent.is_ready() { Duration::ZERO } else { idle })) {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error.into()),
@@ -141,12 +140,18 @@ impl AgentProcess {
         self.locate_peers();
         self.hear_peers();
         self.agent.advance();
-        if self.held_until.take_if(|until| now >= *until).is_some() {
-            self.agent.send_held();
-        }
-        self.held_until = self.agent.is_holding_back().then(|| self.held_until.unwrap_or(now + LONGEST_HOLD));
+        self.time_holds(now);
         self.speak();
         Ok(ControlFlow::Continue(()))
+    }
+
+    fn time_holds(&mut self, now: Instant) {
+        for (hold, until) in Hold::ALL.into_iter().zip(&mut self.held_until) {
+            if until.take_if(|until| now >= *until).is_some() {
+                self.agent.send_held(hold);
+            }
+            *until = self.agent.is_holding_back(hold).then(|| until.unwrap_or(now + hold.longest()));
+        }
     }
 
     fn hear_leader(&mut self, event: LeaderEvent) -> Result<ControlFlow<()>, WorkerError> {
