@@ -3,6 +3,9 @@
 //! Every shard of a workspace begins its save at the same instant. At full speed they take all the cores, the disk or
 //! the link that they can find, and commits stop until they are done. But the longer a save lasts, the more rows change
 //! ahead of it and have to be kept twice, and the more a failure can lose.
+//!
+//! Between two steps, a shard's task is the chain. Then the towers want every core. So slices go just before the next
+//! step is due to reach the shard, when most towers have finished and nothing waits for the task.
 
 use std::time::{Duration, Instant};
 
@@ -19,9 +22,15 @@ const QUIET: Duration = Duration::from_millis(300);
 const SHORT_REIGN: Duration = Duration::from_secs(20);
 /// Losses that are closer than this belong to one election.
 const ELECTION: Duration = Duration::from_secs(2);
+/// The lull begins this far through the usual time from one step's end to the next.
+const LULL: f64 = 0.7;
+/// A slice that is due waits no longer than this for a lull. It must be well within the arrears.
+const MOST_WAIT_FOR_LULL: Duration = Duration::from_millis(40);
 
 #[derive(Default)]
 pub(super) struct Pace {
+    /// When the last step ended here, and the usual time between two.
+    rhythm: Option<(Instant, Duration)>,
     stepped_at: Option<Instant>,
     schedule: Option<Schedule>,
     lost_leader_at: Option<Instant>,
@@ -46,6 +55,15 @@ impl Pace {
         }
     }
 
+    /// Follows the rhythm of steps, while there is a save to fit into it.
+    pub(super) fn note_step_ended(&mut self, now: impl FnOnce() -> Instant) {
+        self.rhythm = self.schedule.is_some().then(now).map(|now| match self.rhythm {
+            Some((then, Duration::ZERO)) => (now, now - then),
+            Some((then, usual)) => (now, (usual * 7 + (now - then)) / 8),
+            None => (now, Duration::ZERO),
+        });
+    }
+
     /// How long the next slice of a chore must still wait. `unsaved_bytes` is what saves have yet to copy, or 0 if
     /// there is a chore that steps are waiting for.
     pub(super) fn rest(&mut self, now: Instant, unsaved_bytes: usize, has_steps: bool) -> Duration {
@@ -59,7 +77,13 @@ impl Pace {
         }
         let schedule = self.schedule.get_or_insert_with(|| Schedule::new(now, unsaved_bytes));
         schedule.follow(now, unsaved_bytes);
-        schedule.next_slice.saturating_duration_since(now)
+        let (due, latest) = (schedule.next_slice, schedule.next_slice + MOST_WAIT_FOR_LULL);
+        let start = match self.rhythm.map(|(ended, usual)| ended + usual.mul_f64(LULL)) {
+            Some(lull) if due <= lull => lull.min(latest),
+            Some(_) => latest,
+            None => due,
+        };
+        start.saturating_duration_since(now)
     }
 }
 
@@ -106,6 +130,38 @@ mod tests {
         assert!(seconds(100_000, 60.0) < 0.01);
         assert!(seconds(100_000_000, 1.0) < 1.4);
         assert_eq!(seconds(100_000_000, 0.0), 0.0);
+    }
+
+    /// The seconds that a save takes among steps that end evenly, and the share of its slices that fall in lulls.
+    fn among_steps(mut bytes: usize, step: Duration) -> (f64, f64) {
+        let (mut pace, began) = (Pace::default(), Instant::now());
+        let (mut now, mut next_end, mut slices) = (began, began + step, Vec::new());
+        while bytes > 0 {
+            match pace.rest(now, bytes, true) {
+                Duration::ZERO => {
+                    bytes = bytes.saturating_sub(256 << 10);
+                    slices.push(next_end - now <= step.mul_f64(1.01 - LULL));
+                }
+                rest if now + rest < next_end => now += rest,
+                _ => {
+                    (now, next_end) = (next_end, next_end + step);
+                    pace.note_step_ended(|| now);
+                }
+            }
+        }
+        let in_lulls = slices.iter().filter(|&&is_in_lull| is_in_lull).count();
+        ((now - began).as_secs_f64(), in_lulls as f64 / slices.len() as f64)
+    }
+
+    #[test]
+    fn slices_wait_for_lulls_and_the_save_is_no_longer_for_it() {
+        for bytes in [100_000_000, 15_000_000_000] {
+            for millis in [1, 16, 50, 250, 5000] {
+                let (seconds, in_lulls) = among_steps(bytes, Duration::from_millis(millis));
+                assert!((7.9..8.5).contains(&seconds), "{bytes}, {millis}: {seconds}");
+                assert!(millis > 16 || in_lulls > 0.98, "{bytes}, {millis}: {in_lulls}");
+            }
+        }
     }
 
     #[test]

@@ -17,7 +17,7 @@ use super::data::DataReader;
 use super::pace::Pace;
 use super::store::{Outcome, StoreThreads};
 use super::{TICK, WorkerError};
-use crate::{Task, TaskOutput, ToTask};
+use crate::{FromTask, Task, TaskOutput, ToTask};
 
 /// The first frame that an agent writes to a new task.
 #[derive(Serialize, Deserialize)]
@@ -221,7 +221,12 @@ impl TaskProcess {
     fn carry_out(&mut self, output: TaskOutput) -> io::Result<()> {
         match output {
             TaskOutput::ReadBatch(request) => self.data.ask(request, &mut self.task),
-            TaskOutput::Agent(message) => self.channel.queue(message),
+            TaskOutput::Agent(message) => {
+                if matches!(message, FromTask::Staged(_)) {
+                    self.pace.note_step_ended(Instant::now);
+                }
+                self.channel.queue(message);
+            }
             TaskOutput::UseStore(location) => self.store.locate(location),
             TaskOutput::WritePart(id, name, piece) => self.store.write(id, name, piece)?,
             TaskOutput::ReadPart(id, part) => self.store.read(id, part)?,

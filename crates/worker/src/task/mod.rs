@@ -45,6 +45,9 @@ impl From<Event> for TaskOutput {
     }
 }
 
+/// Each launch that has not been folded keeps about one more write.
+const MOST_UNFOLDED: usize = 8;
+
 /// One task, without its pipes and its store.
 #[derive(Default)]
 pub struct Task {
@@ -52,6 +55,8 @@ pub struct Task {
     shards: Shards,
     chores: Chores,
     streams: Streams,
+    /// Watermarks that shards have yet to hear of. During a save they then copy old rows, so that waits with the chores.
+    unfolded: Vec<(WorkspaceId, Watermark)>,
     outputs: Vec<TaskOutput>,
 }
 
@@ -75,11 +80,17 @@ impl Task {
 
     /// Whether it holds nothing of any step or chore.
     pub fn is_idle(&self) -> bool {
-        self.executor.is_empty() && self.chores.is_empty() && self.streams.is_empty()
+        self.executor.is_empty()
+            && self.chores.is_empty()
+            && self.streams.is_empty()
+            && self.unfolded.is_empty()
     }
 
     /// Hears from its agent.
     pub fn handle(&mut self, message: ToTask) {
+        if !matches!(message, ToTask::Launch(_) | ToTask::Transfer(_)) {
+            self.catch_up();
+        }
         match message {
             ToTask::Store(store) => self.outputs.push(TaskOutput::UseStore(store)),
             ToTask::Reset => {
@@ -94,7 +105,10 @@ impl Task {
             ToTask::Uninstall(plan) => self.executor.uninstall(plan),
             ToTask::Launch(launch) => {
                 if self.executor.launch(&launch, Vec::new()) {
-                    self.fold(launch.key.workspace, &launch.watermark);
+                    self.unfolded.push((launch.key.workspace, launch.watermark));
+                    if self.unfolded.len() > MOST_UNFOLDED || self.unsaved_bytes().unwrap_or(0) == 0 {
+                        self.catch_up();
+                    }
                 }
             }
             ToTask::Advance(workspace, epoch, watermark) => {
@@ -149,7 +163,7 @@ impl Task {
 
     /// Whether [`Self::advance_chores`] has anything to do.
     pub fn has_chores(&self) -> bool {
-        self.chores.is_ready()
+        self.chores.is_ready() || !self.unfolded.is_empty()
     }
 
     /// What its saves have yet to copy, unless it has a chore that steps are waiting for.
@@ -164,6 +178,7 @@ impl Task {
 
     /// Does a slice of a chore, short enough that no step notices.
     pub fn advance_chores(&mut self) {
+        self.catch_up();
         if let Some((workspace, shard, version)) = self.chores.advance(&mut self.shards, &mut self.outputs) {
             self.executor.version_arrived(workspace, shard, version);
         }
@@ -205,6 +220,12 @@ impl Task {
             let missing = versions.into_keys().filter(|&id| !self.shards.contains_key(&(workspace, id)));
             self.outputs.push(TaskOutput::Agent(FromTask::Holding(workspace, epoch, missing.collect())));
         }
+    }
+
+    fn catch_up(&mut self) {
+        let mut unfolded = std::mem::take(&mut self.unfolded);
+        unfolded.drain(..).for_each(|(workspace, watermark)| self.fold(workspace, &watermark));
+        self.unfolded = unfolded;
     }
 
     fn fold(&mut self, workspace: WorkspaceId, watermark: &Watermark) {
