@@ -74,7 +74,7 @@ cores, whose host was busy: 1 to 10 of them were waiting for it. The three chang
 
 Later, with faster steps, seven full saves in a row cost 2.1, 3.2, 2.5, 3.3, 5.0, 4.3 and 1.9% of the rate, and 12 to 22
 core-seconds each, which is 1.2 to 2.3% of the cores. So the pause and the memory are cured, and **the cost is about what it
-was**. We have not found where the rest of it goes.
+was**. [Later work](pauses-and-lulls.md#lulls) found where it goes.
 
 ## Shards of 15 GB
 

@@ -57,7 +57,8 @@ of their last 5 s. **The target has no margin.**
 so no read waits for it. A machine's standbys are all on the next machine, so its writes are one frame a step. A
 parameter machine's bytes still rise by two thirds, which only idle time on its link can absorb. So its agent holds
 that frame until the next step's rows have gone, or for 5 ms (`worker/src/agent/layby.rs`); the link is then idle while the
-towers compute. **That is reasoning, not measured**: loopback has no link to contend for.
+towers compute. **That is reasoning, not measured**: loopback has no link to contend for. The standby's own agent
+then [holds it once more](pauses-and-lulls.md#lulls).
 
 **Failover.** A log record names a shard's holders, and a copy is given up only when another has answered the
 current epoch's roll call. The grace is 1 s after a broken connection, and none after the 3 s that it takes to notice

@@ -38,8 +38,8 @@ All that was kept, against `4530a06`, with two clusters of 480 tasks and 10 MB s
 | Parameter agent | 4,356, 3,814, 3,737 | 3,570, 3,237, 3,229 |
 
 A tower of `heavy` went from 484 to 380 (96 tasks, one run). `gangs` on 96 tasks was 3 to 15% quicker in four runs of 2 or 6 s,
-but its p99 was worse in all four: 91 to 136 ms against 81 to 104. We guess that this is the making of huge pages in the
-first second, and have not checked.
+but its p99 was worse in all four: 91 to 136 ms against 81 to 104. That was the making of huge pages, which has since
+[moved to another thread](pauses-and-lulls.md#the-pause).
 
 ## Pages
 
