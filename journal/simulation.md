@@ -48,7 +48,7 @@ overslept. Seed numbers are of the day: any change to the code or the scenario c
 | 1000019995 | order | A step found no room while machines were still joining, and failed alone. The next found room and went ahead. | It breaks the streak. |
 | 10000101912 | saved | A cancel and a later save were answered before the cancelled step was, and then the leader died. The client sent only the step again, and it committed. | Their answers queue behind the step's. |
 | 1001023972 | progress | Both copies of a shard failed to load, and then its home was destroyed. The standby was never tried again, and kept the shard from being rehomed. | It is, while the home is away. |
-| 30001029785 | order | A client crashed with a step running. Its successor retried the step and cancelled the retry, and its next step overtook the old attempt, which then committed. | A closed session's running steps are taken back. A step that is cancelled or fails takes every other attempt at it along, since a crash is not always noticed at once. |
+| 30001029785 | order | A client crashed with a step running. Its successor retried the step and cancelled the retry, and its next step overtook the old attempt, which then committed. | A closed session's running steps are taken back. A cancel takes every other attempt at its step along, since a crash is not always noticed at once. Our first fix shared failures too, and in seed 1007006448 a step was told of one before its session's previous step had run. |
 | 20001006938 | bounded | A drop waited until no save was under way, and two sessions' saves overlapped for 36 s. | It waits only for saves that have the variable, and later saves wait for it. By reading, and then a test: a busy session could starve the drop of its workspace too, so that now holds launches. |
 
 None gave wrong bits.

@@ -97,6 +97,11 @@ fn a_crashed_sessions_step_does_not_commit_behind_those_that_follow_its_cancel()
 }
 
 #[test]
+fn a_step_is_not_told_of_the_failure_of_a_crashed_sessions_attempt() {
+    kept_promises(once(FIRST_SEED_WITH_COPIES + 7_006_448));
+}
+
+#[test]
 fn quotas_outlast_the_masters_log() {
     let summary = kept_promises((FIRST_SEED_WITH_QUOTAS..).take(100));
     assert!(summary.faults > 500 && summary.rollbacks > 100, "{summary:?}");

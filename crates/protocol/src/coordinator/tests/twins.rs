@@ -54,15 +54,15 @@ fn a_cancel_takes_back_every_attempt_at_its_request() {
 }
 
 #[test]
-fn a_retry_that_has_joined_a_step_shares_its_failure() {
+fn an_attempt_fails_only_at_its_own_place_in_its_own_session() {
     let (mut world, mut crashed, mut heir) = pair();
-    let calls = [world.submit(&mut heir, "a"), world.submit(&mut crashed, "a")];
+    let failed = world.submit(&mut crashed, "b");
     let launch = world.take_launches().remove(0);
-    world.report(COMPUTE, Report::Failed(launch.key, Failure::new(NodeId(0), "bad")));
-    assert_eq!(history_after_next_step(&mut world, &mut heir), ["b"]);
-    let outcome = world.wait(&heir, calls[0]);
-    assert!(matches!(outcome, Err(Error::StepFailed(_))));
-    assert_eq!(world.wait(&crashed, calls[1]), outcome);
+    let calls = ["a", "b"].map(|key| world.submit(&mut heir, key));
+    world.launches = None;
+    world.report(COMPUTE, Report::Failed(launch.key, Failure::new(NodeId(0), "it needs 'a'")));
+    assert!(matches!(world.wait(&crashed, failed), Err(Error::StepFailed(_))));
+    assert_eq!(calls.map(|call| number(world.wait(&heir, call))), [Ok(1), Ok(2)]);
 }
 
 #[test]

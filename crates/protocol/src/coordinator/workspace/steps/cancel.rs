@@ -1,6 +1,6 @@
 //! Takes back steps that have not committed.
 
-use super::sessions::Item;
+use super::sessions::{Item, Submitted};
 use crate::client::{CallId, Error, SessionId};
 use crate::coordinator::context::Context;
 use crate::coordinator::workspace::Workspace;
@@ -12,9 +12,10 @@ impl Workspace {
     /// the next begins a new epoch. If the reply is lost, the client sends the step again, and the cancel after it.
     pub fn cancel(&mut self, cx: &mut Context, id: SessionId, call: CallId) {
         let is_it = |item: &Item| item.session == id && item.caller.call == call && item.step().is_some();
-        if let Some(item) = self.take_back(cx, is_it) {
-            self.drop_out(cx, item, Error::Cancelled);
-        }
+        let Some(item) = self.take_back(cx, is_it) else { return };
+        let step = item.step().expect("it was a step");
+        self.cancel_twins(cx, step);
+        cx.out.reply(item.caller, self.verdict(cx, step, Error::Cancelled));
     }
 
     /// Drops a closed session's running steps. No one is left to cancel one that never ends, and the others could
@@ -23,24 +24,14 @@ impl Workspace {
         while self.take_back(cx, |item| item.session == id && item.step().is_some()).is_some() {}
     }
 
-    /// Fails a step that has been discharged, and lets its session's later ones go on.
-    pub(super) fn drop_out(&mut self, cx: &mut Context, item: Item, error: Error) {
-        self.fail_twins(cx, &item, &error);
-        let verdict = self.verdict(cx, item.step().expect("it was a step"), error);
-        cx.out.reply(item.caller, verdict);
-    }
-
-    /// Gives every other attempt at a request the outcome of the one that has dropped out.
-    ///
-    /// Rule: a step that drops out alone takes its twins with it. One may belong to a crashed session that is not yet
+    /// Rule: a cancel takes back every attempt at its request. One may belong to a crashed session that is not yet
     /// known to be dead, and would commit behind the steps that now go ahead.
-    pub(super) fn fail_twins(&mut self, cx: &mut Context, item: &Item, error: &Error) {
-        let step = item.step().expect("it was a step");
+    ///
+    /// A failure is not shared in this way: it depends on the state, and so on the attempt's place in its own session.
+    fn cancel_twins(&mut self, cx: &mut Context, step: &Submitted) {
         let is_twin = |other: &Item| other.step().is_some_and(|other| other.request == step.request);
-        while self.keys.attempts(step.key) > 0
-            && let Some(twin) = self.take_back(cx, is_twin)
-        {
-            cx.out.reply(twin.caller, self.first_outcome(cx, step).unwrap_or_else(|| Err(error.clone())));
+        while let Some(twin) = self.take_back(cx, is_twin) {
+            cx.out.reply(twin.caller, self.first_outcome(cx, step).unwrap_or(Err(Error::Cancelled)));
         }
     }
 

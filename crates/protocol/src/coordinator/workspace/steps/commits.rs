@@ -73,9 +73,7 @@ impl Workspace {
         log_in!(info, cx.state(self.id), %error, "a step failed");
         self.discharge(&item);
         cx.edit(self.id, Edit::Session(item.session, SessionEdit::Failed(item.caller.call, error.clone())));
-        let error = Error::StepFailed(error);
-        self.fail_twins(cx, &item, &error);
-        cx.out.reply_after_log(item.caller, Err(error));
+        cx.out.reply_after_log(item.caller, Err(Error::StepFailed(error)));
     }
 
     fn seat(&mut self, cx: &mut Context, at: usize) {

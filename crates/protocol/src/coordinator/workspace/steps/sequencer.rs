@@ -167,7 +167,8 @@ impl Workspace {
             Some(error) => {
                 let item = self.next_of(id);
                 self.discharge(&item);
-                self.drop_out(cx, item, error);
+                let verdict = self.verdict(cx, item.step().expect("it was a step"), error);
+                cx.out.reply(item.caller, verdict);
             }
         }
         Turn::Taken
