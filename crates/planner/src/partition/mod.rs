@@ -2,6 +2,7 @@
 
 mod bundle;
 mod give_way;
+mod late_reads;
 mod launch;
 mod mirror;
 mod programs;

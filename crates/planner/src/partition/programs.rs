@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use rustc_hash::FxHashMap;
 
 use super::Message;
+use super::late_reads::put_off_reads;
 use crate::net::{Net, WireId, Work};
 use crate::{Action, EdgeId, Instruction, Place, Program, Slot};
 
@@ -82,6 +83,8 @@ impl Draft {
     fn finish(mut self) -> Program {
         self.instructions.sort_by_key(|(rank, _)| *rank);
         let instructions = self.instructions.into_iter().map(|(_, instruction)| instruction).collect();
-        Program { instructions, slots: self.slots }
+        let mut program = Program { instructions, slots: self.slots };
+        put_off_reads(&mut program);
+        program
     }
 }

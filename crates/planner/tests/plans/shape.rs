@@ -47,6 +47,15 @@ fn a_tower_wakes_twice_and_sends_twice() {
 }
 
 #[test]
+fn an_optimizers_rows_are_read_once_their_gradient_has_come_and_the_tables_at_once() {
+    let cluster = cluster(80, 32, 8);
+    let (plan, _) = plan(&Ranker::FULL.step(), &cluster);
+    let program = programs(&plan)[&Place::Task(cluster.tasks[9].id)];
+    let reads = program.instructions.iter().filter(|x| matches!(x.action, Action::ReadRows(_)));
+    assert_eq!(Vec::from_iter(reads.map(|x| x.after.len())), [0, 1]);
+}
+
+#[test]
 fn a_machines_standbys_are_on_the_next_and_are_sent_only_ids_and_gradients() {
     let mut sketch = Sketch::default();
     sketch.is_copied = true;

@@ -1,0 +1,51 @@
+//! Puts off reading rows that are about to be overwritten, until they can be used.
+//!
+//! An optimizer's own rows could be read as soon as their ids are known, a whole step before their gradient comes. But
+//! by then they have left the caches, and the write would fetch every one from memory again.
+
+use crate::{Action, Instruction, Program, Slot};
+
+/// Makes each such read wait for a transfer that all its readers wait for anyway, which therefore cannot depend on it.
+pub(super) fn put_off_reads(program: &mut Program) {
+    let instructions = &program.instructions;
+    let is_written =
+        |shard| instructions.iter().any(|it| matches!(it.action, Action::Write(to, _) if to == shard));
+    let is_reread = |it: &Instruction| matches!(it.action, Action::ReadRows(shard) if is_written(shard));
+    let reads: Vec<usize> = (0..instructions.len()).filter(|&at| is_reread(&instructions[at])).collect();
+    if reads.is_empty() {
+        return;
+    }
+    let arrivals = last_arrivals(program);
+    for at in reads {
+        let rows = program.instructions[at].outputs[0];
+        let readers = program.instructions.iter().filter(|reader| needs(reader).any(|slot| slot == rows));
+        let mut awaited = readers.map(|reader| last_arrival(reader, &arrivals));
+        if let Some(Some(slot)) = awaited.next()
+            && awaited.all(|other| other == Some(slot))
+            && arrivals[rows.index()] != Some(slot)
+        {
+            program.instructions[at].after.push(slot);
+        }
+    }
+}
+
+fn needs(instruction: &Instruction) -> impl Iterator<Item = Slot> {
+    instruction.inputs.iter().chain(&instruction.after).copied()
+}
+
+/// For each slot, the last in the program of the received slots that it depends on.
+fn last_arrivals(program: &Program) -> Vec<Option<Slot>> {
+    let mut arrivals = vec![None; program.slots as usize];
+    for instruction in &program.instructions {
+        let last = match instruction.action {
+            Action::Receive => instruction.outputs.first().copied(),
+            _ => last_arrival(instruction, &arrivals),
+        };
+        instruction.outputs.iter().for_each(|slot| arrivals[slot.index()] = last);
+    }
+    arrivals
+}
+
+fn last_arrival(instruction: &Instruction, arrivals: &[Option<Slot>]) -> Option<Slot> {
+    needs(instruction).filter_map(|slot| arrivals[slot.index()]).max()
+}
