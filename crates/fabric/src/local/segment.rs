@@ -21,6 +21,10 @@ const MOST_REGION_BYTES: usize = 64 << 30;
 const PULSE_BYTES: usize = 4 << 10;
 /// Then comes its nook, and then its tensors.
 const NOOK_BYTES: usize = (512 << 10) - PULSE_BYTES;
+/// Tasks that run one program put each tensor at the same place in their regions. An agent reads them side by side, and
+/// there they would compete for the same sets of its caches. So each region's tensors start this much later than the last's.
+const STAGGER_BYTES: usize = 69 * 128;
+const STAGGERED_REGIONS: usize = 32;
 
 /// What a child process needs in order to open its parent's segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,7 +115,7 @@ impl Segment {
     /// The part of the caller's region that tensors may use.
     pub(super) fn arena(&self) -> Range<usize> {
         let own = self.region(self.own);
-        own.start + PULSE_BYTES + NOOK_BYTES..own.end
+        own.start + PULSE_BYTES + NOOK_BYTES + self.own % STAGGERED_REGIONS * STAGGER_BYTES..own.end
     }
 
     /// Asks for the huge page that starts at `offset`. If the system has none, the small ones stay.
