@@ -119,6 +119,8 @@ struct Panel<T> {
     last_lanes: usize,
     /// Whether an earlier block has left its sums in the output.
     resumes: bool,
+    /// How far it is from an element of `b` to its like in the next block, or zero if there is none.
+    next_block: usize,
 }
 
 /// Writes `a × b`, densely. The rows of `b` must be dense.
@@ -133,12 +135,13 @@ pub(super) unsafe fn product<V: Lanes>(
     b: Matrix<'_, V::Element>,
 ) {
     assert!(a.columns == b.rows && output.len() == a.rows * b.columns && b.has_dense_rows());
-    let mut column = 0;
-    while column < b.columns {
-        let left = (b.columns - column).div_ceil(V::WIDTH);
-        let vectors = if V::PLENTIFUL && left >= 4 { 4 } else { left.min(2) };
-        let columns = (b.columns - column).min(vectors * V::WIDTH);
-        for step in (0..b.rows).step_by(DEPTH_BLOCK) {
+    // A block of the summed axis at a time, so that `b` is read once, from its start to its end.
+    for step in (0..b.rows).step_by(DEPTH_BLOCK) {
+        let mut column = 0;
+        while column < b.columns {
+            let left = (b.columns - column).div_ceil(V::WIDTH);
+            let vectors = if V::PLENTIFUL && left >= 4 { 4 } else { left.min(2) };
+            let columns = (b.columns - column).min(vectors * V::WIDTH);
             let panel = Panel {
                 a: a.values[step * a.column_stride..].as_ptr(),
                 a_row_stride: a.row_stride,
@@ -151,6 +154,7 @@ pub(super) unsafe fn product<V: Lanes>(
                 depth: DEPTH_BLOCK.min(b.rows - step),
                 last_lanes: columns - (vectors - 1) * V::WIDTH,
                 resumes: step > 0,
+                next_block: if step + DEPTH_BLOCK < b.rows { DEPTH_BLOCK * b.row_stride } else { 0 },
             };
             // SAFETY: the panel lies within the three matrices, whose shapes were checked above.
             unsafe {
@@ -161,8 +165,8 @@ pub(super) unsafe fn product<V: Lanes>(
                     _ => sweep::<V, 8, 1>(panel),
                 }
             }
+            column += columns;
         }
-        column += columns;
     }
 }
 
@@ -211,7 +215,7 @@ unsafe fn tile<V: Lanes, const ROWS: usize, const VECTORS: usize>(
         // Hidden from the compiler, which would otherwise work each row out from the one before, in every step.
         let rows: [_; ROWS] =
             black_box(std::array::from_fn(|row| panel.a.add((first + row) * panel.a_row_stride)));
-        // Weights come from another core. Each tile fetches half of the next block while this one is in use.
+        // Weights come from another core. Each tile fetches some of the next block while this one is in use.
         let ahead = DEPTH_BLOCK * panel.b_row_stride + first / ROWS % 2 * 2 * V::WIDTH;
         macro_rules! take_step {
             ($step:expr, $a_stride:expr, $last_lanes:expr) => {
@@ -219,6 +223,8 @@ unsafe fn tile<V: Lanes, const ROWS: usize, const VECTORS: usize>(
                 if VECTORS == 4 {
                     prefetch_far(b.wrapping_add(ahead));
                     prefetch_far(b.wrapping_add(ahead + V::WIDTH));
+                } else if VECTORS == 2 && !V::PLENTIFUL {
+                    prefetch_far(b.wrapping_add(panel.next_block));
                 }
                 multiply_add(&mut sums, |row| *rows[row].add($step * $a_stride), b, $last_lanes);
             };
