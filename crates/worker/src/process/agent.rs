@@ -242,7 +242,7 @@ impl AgentProcess {
             }
         }
         self.mesh.flush();
-        self.children.flush();
+        self.children.flush(self.berth.as_ref());
         if !doomed.is_empty() {
             self.restart(&doomed);
         }
