@@ -20,7 +20,9 @@ use crate::{Cluster, Costs, Place};
 pub struct Forecast {
     /// The time per step in the steady state.
     pub seconds: f64,
-    /// The same for people, with each of its limits.
+    /// How many steps must be in flight for that pace.
+    pub overlap: f64,
+    /// The pace for people, with each of its limits.
     pub text: String,
 }
 
@@ -64,7 +66,7 @@ impl Model {
         let mut text =
             format!("Predicted cost: {} a step, from {basis} costs. What limits it:", time(seconds));
         limits.iter().for_each(|(_, line)| text += &format!("\n  {line}"));
-        Forecast { seconds, text }
+        Forecast { seconds, overlap: latency / seconds, text }
     }
 }
 

@@ -78,6 +78,8 @@ pub struct Route {
     pub writes: Arc<[VariableId]>,
     /// How many of its steps there is memory for.
     pub most_in_flight: u32,
+    /// How many must be in flight for their full pace.
+    pub overlap: f64,
     /// Both ascend.
     pub(super) machines: Vec<MachineId>,
     tasks: Vec<TaskId>,
@@ -181,6 +183,7 @@ impl PlanEntry {
             variables: layout.variables.clone(),
             writes: self.compiled.writes.iter().map(|variable| layout.variables[variable.index()]).collect(),
             most_in_flight: layout.plan.model.most_in_flight(),
+            overlap: layout.plan.forecast.overlap,
             machines: layout.plan.machines.keys().copied().collect(),
             tasks: layout.tasks().collect(),
         };

@@ -31,7 +31,7 @@ pub struct Order {
     pub slots: VecDeque<Slot>,
     /// How many of the slots are steps.
     pub running: usize,
-    /// Whether a step has just been launched. A full window is refilled a quarter at a time, so that the work
+    /// Whether a step has just been launched. A full window is refilled several at a time, so that the work
     /// which those steps can do ahead shares its frames and wake-ups.
     pub filling: bool,
     /// How many are each session's steps, for the sessions that have any.

@@ -118,7 +118,7 @@ impl Workspace {
             Err(Wait::Busy) if goes_first => return Turn::Held,
             Err(wait) => return self.bear(cx, id, wait),
         };
-        if !self.has_room(cx, id) || self.has_enough_of(&route) || self.is_running(key) {
+        if !self.has_room(cx, id, &route) || self.has_enough_of(&route) || self.is_running(key) {
             return Turn::Passed;
         }
         let priority = cx.priority(self.id);
@@ -196,11 +196,11 @@ impl Workspace {
     }
 
     /// Each session has a share of its own, so that another's long steps cannot keep it waiting.
-    fn has_room(&self, cx: &Context, session: SessionId) -> bool {
+    fn has_room(&self, cx: &Context, session: SessionId, route: &Route) -> bool {
         let (order, window) = (&self.order, cx.settings.in_flight);
         let own = order.running_of(session);
         let share = (2 * window / (order.sessions_running() + usize::from(own == 0))).max(1);
-        let slack = if order.filling { 1 } else { window.div_ceil(4) };
+        let slack = if order.filling { 1 } else { burst(window, route) };
         cx.trial != Some(self.id)
             && !self.streams.hold_steps()
             // It waits for the answers to all that has committed, and would never catch up with a busy session.
@@ -232,4 +232,9 @@ impl Workspace {
         cx.command_at_once(route.root, Command::Launch(launch, step.feeds.clone()));
         Flight { key, route, launched: cx.now, outcome: None, seat: None }
     }
+}
+
+/// How many steps refill a full window at a time: half of it, if the rest is twice what keeps the workers busy.
+fn burst(window: usize, route: &Route) -> usize {
+    window.div_ceil(if 4.0 * route.overlap <= window as f64 { 2 } else { 4 })
 }
