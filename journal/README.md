@@ -43,6 +43,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Where it goes between real machines](main-job-on-real-links.md)
 - [A hot shard](a-hot-shard.md)
 - [The idle cores between two steps](between-two-steps.md)
+- [Waiting beside idle cores](waiting-beside-idle-cores.md)
 - [A pause at step 46, and work that can wait for a lull](pauses-and-lulls.md)
 - [Sealing TLS records ourselves](own-tls-records.md)
 - [Agents run programs too](agents-run-programs.md)
