@@ -124,11 +124,6 @@ impl<M: Cargo> Mesh<M> {
         self.links.len()
     }
 
-    /// The socket on which a peer's messages come.
-    pub fn socket(&self, peer: PeerId) -> Option<std::os::fd::BorrowedFd<'_>> {
-        Some(std::os::fd::AsFd::as_fd(&self.links.get(&self.peers.get(&peer)?.link?)?.stream.socket))
-    }
-
     /// Says where a peer listens.
     pub fn locate(&mut self, peer: PeerId, address: Address) {
         let entry = self.peers.entry(peer).or_default();

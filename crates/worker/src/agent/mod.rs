@@ -207,7 +207,7 @@ impl Agent {
     pub fn peer_said(&mut self, peer: MachineId, message: PeerMessage) {
         match message {
             PeerMessage::Launch(launch) => self.launch(launch, Vec::new()),
-            PeerMessage::Transfer(transfer) => self.deliver(Place::Agent(peer), transfer),
+            PeerMessage::Transfer(transfer) => self.receive(transfer),
             PeerMessage::Staged(key) => self.staged(key, Place::Agent(peer)),
             PeerMessage::Stream((from, to), message) => {
                 self.pass_on(
@@ -229,9 +229,7 @@ impl Agent {
         let report = match message {
             FromTask::Reset => return task.resets = task.resets.saturating_sub(1),
             _ if task.resets > 0 => return,
-            FromTask::Transfer(transfer) => {
-                return self.deliver(Place::Task(TaskId { machine: self.id(), index }), transfer);
-            }
+            FromTask::Transfer(transfer) => return self.executor.deliver(transfer),
             FromTask::Staged(key) => {
                 return self.staged(key, Place::Task(TaskId { machine: self.id(), index }));
             }

@@ -20,8 +20,6 @@ pub(super) struct Part {
     mirrored: Vec<(Place, EdgeId)>,
     /// Each task with a program, and whether a launch should wake it.
     tasks: Vec<(u16, bool)>,
-    senders: Vec<Option<(u64, Place)>>,
-    heard: u64,
 }
 
 /// A step that this machine has not yet reported.
@@ -51,8 +49,6 @@ impl Agent {
                 peers: plan.peers,
                 mirrored: plan.mirrored,
                 tasks,
-                senders: vec![None; plan.agent.instructions.len()],
-                heard: 0,
             },
         );
         let install =
@@ -87,31 +83,6 @@ impl Agent {
             launch.key,
             Staging { plan: launch.plan, parent: part.parent, awaited, fetches: Vec::new() },
         );
-    }
-
-    pub(super) fn deliver(&mut self, from: Place, transfer: Transfer) {
-        if let Some(part) =
-            self.staging.get(&transfer.key).and_then(|staging| self.parts.get_mut(&staging.plan))
-            && let Some(sender) = part.senders.get_mut(transfer.edge.index())
-        {
-            part.heard += 1;
-            *sender = Some((part.heard, from));
-        }
-        match from {
-            Place::Agent(_) => self.receive(transfer),
-            Place::Task(_) => self.executor.deliver(transfer),
-        }
-    }
-
-    /// Whom it is worth waking for.
-    pub fn awaited(&self) -> Option<Vec<Place>> {
-        let senders = &self.parts.get(&self.executor.sole_plan()?)?.senders;
-        let pivots = self.executor.pivots(|edge| senders[edge as usize].map_or(u64::MAX, |(heard, _)| heard));
-        let mut places: Vec<Place> =
-            pivots.into_iter().map(|edge| Some(senders[edge as usize]?.1)).collect::<Option<_>>()?;
-        places.sort_unstable();
-        places.dedup();
-        Some(places)
     }
 
     /// Whether [`Self::advance`] has anything to do.

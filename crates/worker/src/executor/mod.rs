@@ -214,19 +214,6 @@ impl Executor {
         !self.ready.is_empty() || !self.loops.is_empty()
     }
 
-    /// The plan of all the running steps, if there are many and they have but one.
-    pub fn sole_plan(&self) -> Option<PlanId> {
-        let plan = self.runs.values().next()?.1.claim.plan;
-        (self.runs.len() >= 4 && self.runs.values().all(|(_, run)| run.claim.plan == plan)).then_some(plan)
-    }
-
-    /// Transfers, without one of which neither of the two oldest steps can do anything.
-    pub fn pivots(&self, lateness: impl Fn(u32) -> u64) -> Vec<u32> {
-        let mut found = Vec::new();
-        self.runs.values().take(2).for_each(|(table, run)| run.last_lacking(table, &lateness, &mut found));
-        found
-    }
-
     /// Whether nothing of any step is held.
     pub fn is_empty(&self) -> bool {
         self.runs.is_empty() && self.early.is_empty()

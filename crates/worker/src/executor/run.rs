@@ -78,17 +78,6 @@ impl Run {
         None
     }
 
-    /// For each instruction that lacks nothing but transfers, the one of them that is `latest`.
-    pub(super) fn last_lacking(&self, table: &Table, lateness: &impl Fn(u32) -> u64, found: &mut Vec<u32>) {
-        for (instruction, receives) in &table.gatherings {
-            let waits = self.waits[*instruction as usize] as usize;
-            let lacking = receives.iter().copied().filter(|&receive| self.waits[receive as usize] > 0);
-            if waits > 0 && lacking.clone().count() == waits {
-                found.extend(lacking.max_by_key(|&receive| lateness(receive)));
-            }
-        }
-    }
-
     pub(super) fn input_bytes(&self, instruction: &Instruction) -> usize {
         instruction.inputs.iter().flat_map(|slot| &self.slots[slot.index()]).map(|x| x.bytes().len()).sum()
     }

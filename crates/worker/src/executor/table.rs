@@ -16,8 +16,6 @@ pub(crate) struct Table {
     pub(super) reads: Vec<u32>,
     /// The instructions that wait for nothing.
     pub(super) sources: Vec<u32>,
-    /// For each instruction that needs what receives bring, those receives, once for each slot.
-    pub(super) gatherings: Vec<(u32, Vec<u32>)>,
     /// The instructions that wait for each slot, end to end.
     waiters: Vec<u32>,
     waiter_starts: Vec<u32>,
@@ -41,19 +39,8 @@ impl Table {
             .iter()
             .for_each(|list| waiter_starts.push(waiter_starts[waiter_starts.len() - 1] + list.len() as u32));
         let sources = (0..).zip(&waits).filter(|(_, waits)| **waits == 0).map(|(index, _)| index).collect();
-        let gatherings = gatherings(&program);
         let (instructions, waiters) = (program.instructions, waiters.concat());
-        Self {
-            instructions,
-            variables,
-            waits,
-            reads,
-            sources,
-            gatherings,
-            waiters,
-            waiter_starts,
-            blocks: Vec::new(),
-        }
+        Self { instructions, variables, waits, reads, sources, waiters, waiter_starts, blocks: Vec::new() }
     }
 
     pub(super) fn with_blocks(self, blocks: Vec<Option<Box<Block>>>) -> Self {
@@ -70,18 +57,6 @@ impl Table {
         &self.waiters
             [self.waiter_starts[slot.index()] as usize..self.waiter_starts[slot.index() + 1] as usize]
     }
-}
-
-fn gatherings(program: &Program) -> Vec<(u32, Vec<u32>)> {
-    let mut receives = vec![None; program.slots as usize];
-    let gathering = |(index, Instruction { action, inputs, after, outputs, .. }): (u32, &Instruction)| {
-        if matches!(action, Action::Receive) {
-            outputs.iter().for_each(|slot| receives[slot.index()] = Some(index));
-        }
-        let needed: Vec<u32> = inputs.iter().chain(after).filter_map(|slot| receives[slot.index()]).collect();
-        (!needed.is_empty()).then_some((index, needed))
-    };
-    (0..).zip(&program.instructions).filter_map(gathering).collect()
 }
 
 /// Whether a launch alone lets `program` do anything worth waking its process for: send, write, finish, or

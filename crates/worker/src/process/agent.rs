@@ -108,26 +108,6 @@ impl AgentProcess {
         let wake =
             self.held_until.into_iter().flatten().fold(self.next_tick.min(self.next_probe), Instant::min);
         let idle = wake.saturating_duration_since(Instant::now());
-        let mut idle = idle;
-        if !self.agent.is_ready()
-            && self.berth.is_some()
-            && let Some(places) = self.agent.awaited()
-        {
-            use rustix::event::{PollFd, PollFlags, Timespec, poll};
-            let fd = |place| match place {
-                stepwise_planner::Place::Agent(peer) => self.mesh.socket(peer.0),
-                stepwise_planner::Place::Task(task) => self.children.pipe(task.index),
-            };
-            let fds: Option<Vec<_>> = places
-                .into_iter()
-                .map(|place| Some(PollFd::from_borrowed_fd(fd(place)?, PollFlags::IN)))
-                .collect();
-            if let Some(mut fds) = fds {
-                let most = idle.min(Duration::from_micros(if self.mesh.links() >= 50 { 800 } else { 6000 }));
-                let _ = poll(&mut fds, Timespec::try_from(most).ok().as_ref());
-                idle = Duration::ZERO;
-            }
-        }
         match self.poll.poll(events, Some(if self.agent.is_ready() { Duration::ZERO } else { idle })) {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error.into()),
             _ => {}

@@ -87,10 +87,6 @@ impl Children {
         Token(2 * self.specs.len())
     }
 
-    pub(super) fn pipe(&self, index: u16) -> Option<std::os::fd::BorrowedFd<'_>> {
-        Some(std::os::fd::AsFd::as_fd(&self.living.get(usize::from(index))?.as_ref()?.from))
-    }
-
     /// The tasks that need starting.
     pub(super) fn vacancies(&self) -> Vec<u16> {
         (0..).zip(&self.living).filter(|(_, child)| child.is_none()).map(|(index, _)| index).collect()
