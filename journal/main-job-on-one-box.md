@@ -34,7 +34,7 @@ Commit `3655956` has all of these behind switches.
   replica's product is still formed alone and summed along the same tree. The planner does this for any product whose
   only use is a sum over replicas, when the cost model says that making it is cheaper than moving it.
 - **Bursts.** The leader refills a full window a quarter at a time, so the work that runs ahead (drawing data, routing
-  ids) shares its frames and wake-ups among four steps.
+  ids) shares its frames and wake-ups among four steps. It is [now often half](waiting-beside-idle-cores.md).
 - **A wrong guess: pinning.** Keeping a machine's nine processes on one core should have kept the weights in its cache
   and spared the wake-ups across cores. Whatever it gained, it lost to dividing 50 machines among 32 cores.
 

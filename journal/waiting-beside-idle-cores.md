@@ -20,11 +20,26 @@ that round's mean over all variants, with its standard error. Tables cannot be c
 | Those two, and parameter tasks pinned only while they are woken | 104.5 ± 0.8 | 3,763 (3,371 to 4,076) |
 | The same for towers too | 96.1 ± 1.3 | 3,518 (2,887 to 3,723) |
 
+**A second sitting, on a quiet host, showed much less.** With all that was kept in place the rate was 101.2 ± 0.7. Without the waking
+apart it was 99.8 ± 0.7, and with bursts of four 100.2 ± 0.7 (13 spells each). So those two are worth 1 to 6% and 1 to 3%.
+
+All five changes together, against `a355989`, in alternating runs with no save:
+
+| Steps a minute | Before | After |
+|---|---|---|
+| `larkspur`, 8 s | 1,983 (the first, and cold), 3,172, 3,280 | 3,271, 3,566, 3,531 |
+| `heavy`, 6 s | 1,112 | 1,250 |
+| `gangs`, 4 s | 14,097, 14,578 | 15,059, 14,250 |
+| `null`, 2 s | 20,498, 21,200 | 20,911, 20,312 |
+| `null`, one step in flight | 10,582 | 10,641 |
+
+They were not timed between real machines, nor with a hot shard or on `irregular`.
+
 ## Kept
 
 - **Parameter tasks are woken apart.** An agent that has been given a core, which only a crowded local cluster does, confines
   each to a core of its own, wakes it, and frees it again. Unlike a lasting pin, that cannot trap a busy task.
-- **Bursts of half the window,** where the forecast says that a quarter of it keeps the workers busy. Towers take 5 to 6% less
+- **Bursts of half the window,** where the forecast says that a quarter of it keeps the workers busy. Towers take 2 to 6% less
   processor time, and ids take half as many frames. Steps that need the whole window are refilled by quarters, as before.
 - **Staggered regions.** Making and summing the dense gradient ran at a quarter of the processor's peak, whatever the order of
   its loops. Towers run one program in regions that lie 64 GiB apart, so we suspected that their factors competed for the same
@@ -33,15 +48,18 @@ that round's mean over all variants, with its standard error. Tables cannot be c
 - **Products on AVX2** had no prefetch, and crossed the weights once for every 16 columns. Read once, in order and ahead, the
   towers' products went from 44.1 to 38.0, and from 41.1 to 36.9.
 - **An optimizer's rows are read when their gradient has come.** We had [dropped this](waking-cold.md) because it put the read
-  on the chain. But the write was already paying for the same misses there. A parameter task went from 639 to 554 µs a step.
+  on the chain. But the write was already paying for the same misses there. A parameter task went from 639 to 554 µs a step,
+  though that plan was made anew and may have differed in its stripes too.
 
 ## What did not help
 
 - **Listening selectively** (LOSER). An agent slept on only the links without which its two oldest steps could do nothing.
   That halved a compute agent's wake-ups, from 15 a step to 8, but saved 2% of its time and none of the step's. This was the
   wrong guess: we had put waking at a seventh of all the work.
+- **Priorities,** in the second sitting. Short slices for parameter tasks gave 102.0 ± 0.5, and for their agents too 100.3 ± 0.8.
+  With the compute machines at `nice` 5 and one sending thread, 97.8 ± 0.7. Two stripes in place of four gave 101.6 ± 0.8.
 - **Keeping a machine's towers on their agent's core** saved 7% of a tower and nothing of a step (3,341 against 3,363; five
-  spells each, as for the rest of this list). Virtual cores move about the host, so there is no cache to keep to.
+  spells each, from here on). Virtual cores move about the host, so there is no cache to keep to.
 - **A scheduler that never leaves a core idle,** the real-time one, as a probe: 3,483 against 3,855, and 3,003 with agents
   unpinned and 6% idle. Every role then took 20 to 80% more processor time. So the idle quarter is not all there to be had.
 - **Agents that spin and yield** for 1 ms before they sleep: 3,430 against 3,855. For 10 ms, 2,884.

@@ -23,7 +23,7 @@ one such pair, and rows cannot be compared with each other.
 | Thin link-time optimization | 201 → 192 | 406 → 403 | 1,649 → 1,675 | dropped: slower builds |
 | Hot functions laid side by side, from a profile | 189 → 176 | 482 → 472 | 1,610 → 1,591 | dropped: the list would rot |
 | System calls without libc, and prefetching the heap's next block | 170 → 166 | 495 → 500 | 1,603 → 1,612 | dropped |
-| Reading the optimizer's rows only once the gradient has come | 145 → 145 | 384 → 356 | 1,295 → 1,290 | dropped: it is then on the chain |
+| Reading the optimizer's rows only once the gradient has come | 145 → 145 | 384 → 356 | 1,295 → 1,290 | dropped as being on the chain, and [taken later](waiting-beside-idle-cores.md) |
 | No address randomization | 170 → 154 | 412 → 400 | 1,579 → 1,560 | not taken |
 
 The dropped ones were a flag or a few lines each, and were not committed.
