@@ -53,7 +53,7 @@ They were not timed between real machines, nor with a hot shard or on `irregular
 
 ## What did not help
 
-- **Listening selectively** (LOSER). An agent slept on only the links without which its two oldest steps could do nothing.
+- **Listening selectively** (`763e5e0`, a rough version). An agent slept on only the links without which its two oldest steps could do nothing.
   That halved a compute agent's wake-ups, from 15 a step to 8, but saved 2% of its time and none of the step's. This was the
   wrong guess: we had put waking at a seventh of all the work.
 - **Priorities,** in the second sitting. Short slices for parameter tasks gave 102.0 ± 0.5, and for their agents too 100.3 ± 0.8.
