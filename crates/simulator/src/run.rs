@@ -66,6 +66,7 @@ fn play(scenario: &Scenario, world: &mut World, nemesis: &mut Nemesis) -> Result
     nemesis.rage(world)?;
     world.calm();
     let finished = finish_clients(world).and_then(|()| {
+        finish_steps(world)?;
         for workspace in &scenario.workspaces {
             world.add(Role::Client(Script::audit(workspace.clone())));
         }
@@ -104,6 +105,19 @@ fn finish_clients(world: &mut World) -> Result<(), Violation> {
             let last = last.map_or("nothing".into(), ToString::to_string);
             let detail =
                 format!("{run} had not finished {RECOVERY:?} after faults healed; last to fail: {last}");
+            return Err(Violation::new("progress", detail));
+        }
+        world.run_for(Duration::from_millis(100))?;
+    }
+    Ok(())
+}
+
+/// A client that crashed in silence may have left steps, and the audit takes it that none commits between its calls.
+fn finish_steps(world: &mut World) -> Result<(), Violation> {
+    let deadline = world.env.now() + RECOVERY;
+    while world.has_pending_steps() {
+        if world.env.now() >= deadline {
+            let detail = format!("a step was still pending {RECOVERY:?} after the last client had finished");
             return Err(Violation::new("progress", detail));
         }
         world.run_for(Duration::from_millis(100))?;

@@ -102,6 +102,11 @@ fn a_step_is_not_told_of_the_failure_of_a_crashed_sessions_attempt() {
 }
 
 #[test]
+fn a_crashed_sessions_steps_may_outlast_its_successor() {
+    kept_promises(once(7_025_912));
+}
+
+#[test]
 fn quotas_outlast_the_masters_log() {
     let summary = kept_promises((FIRST_SEED_WITH_QUOTAS..).take(100));
     assert!(summary.faults > 500 && summary.rollbacks > 100, "{summary:?}");

@@ -168,6 +168,11 @@ impl Coordinator {
         self.withhold_replies(effects)
     }
 
+    /// Whether any step is queued or running.
+    pub fn has_pending_steps(&self) -> bool {
+        self.workspaces.values().any(|workspace| workspace.pending_steps() > 0)
+    }
+
     fn advance_workspaces(&mut self) {
         while let Some(id) = self.stirred.pop_first().or_else(|| self.cx.precedence.call_next(self.cx.now)) {
             let Some(workspace) = self.workspaces.get_mut(&id) else { continue };

@@ -87,6 +87,10 @@ impl Master {
         }
     }
 
+    pub fn has_pending_steps(&self) -> bool {
+        self.leading.as_ref().is_some_and(|leading| leading.coordinator.has_pending_steps())
+    }
+
     fn lead(&mut self, reign: Reign, ledger: Ledger, env: &mut Env) {
         self.step_down(env);
         let leadership = Leadership {

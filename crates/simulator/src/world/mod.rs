@@ -178,6 +178,12 @@ impl World {
         })
     }
 
+    /// Whether a leader has any step queued or running.
+    pub fn has_pending_steps(&self) -> bool {
+        let mut processes = self.members.iter().flat_map(|member| &member.process);
+        processes.any(|process| matches!(process, Process::Master(master) if master.has_pending_steps()))
+    }
+
     pub fn run_for(&mut self, time: Duration) -> Result<(), Violation> {
         self.run_until(self.env.now() + time, None).map(drop)
     }
