@@ -50,10 +50,11 @@ overslept. Seed numbers are of the day: any change to the code or the scenario c
 | 1001023972 | progress | Both copies of a shard failed to load, and then its home was destroyed. The standby was never tried again, and kept the shard from being rehomed. | It is, while the home is away. |
 | 30001029785 | order | A client crashed with a step running. Its successor retried the step and cancelled the retry, and its next step overtook the old attempt, which then committed. | A closed session's running steps are taken back. A cancel takes every other attempt at its step along, since a crash is not always noticed at once. Our first fix shared failures too, and in seed 1007006448 a step was told of one before its session's previous step had run. |
 | 20001006938 | bounded | A drop waited until no save was under way, and two sessions' saves overlapped for 36 s. | It waits only for saves that have the variable, and later saves wait for it. By reading, and then a test: a busy session could starve the drop of its workspace too, so that now holds launches. |
+| 10007010398 | bounded | Each time that its connection broke, a reshard was queued again behind its own abandoned attempt, which was still written in full. It waited 44 s. | A save that is sent again takes over its earlier attempt, unless an earlier call of its session is run again too. |
 
 None gave wrong bits.
 
-For the last two, other cures were weighed but not built. Holding a session's later steps until the old attempt ends can
+For the crashed client and the starved drop, other cures were weighed but not built. Holding a session's later steps until the old attempt ends can
 deadlock two sessions, and waits for ever on a loop. Moving the later saves to after the drop would hold up no training, but
 a checkpoint would then include steps that its session submitted after it, with no fault to excuse that.
 
@@ -65,6 +66,10 @@ commit ahead of it. With the client's patience made 6 s longer, the old rule and
 In seed 20000000445 a client acknowledged a loss, crashed and opened a new session, all in one instant. The judge compared
 times, and so missed the acknowledgement. It now goes by the order of the calls. With leaders made to start a new session
 at the newest generation, one too late, or at the first, the old rule and the new fail the very same seeds: 127, 76 and 96 of 6,000.
+
+In seed 7025912 the audit was wrong. A client had crashed in silence, and its queued steps were still committing after its
+successor had finished. The audit read the history, and then a state one step later, which the judge had never heard of. It now
+begins only once the leader has no step pending, and a step that stays pending is a violation. No check was changed.
 
 ## Teeth
 

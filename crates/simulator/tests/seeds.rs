@@ -107,6 +107,11 @@ fn a_crashed_sessions_steps_may_outlast_its_successor() {
 }
 
 #[test]
+fn a_reshard_whose_connection_keeps_breaking_keeps_its_place() {
+    kept_promises(once(FIRST_SEED_WITH_RESHARDS + 7_010_398));
+}
+
+#[test]
 fn quotas_outlast_the_masters_log() {
     let summary = kept_promises((FIRST_SEED_WITH_QUOTAS..).take(100));
     assert!(summary.faults > 500 && summary.rollbacks > 100, "{summary:?}");

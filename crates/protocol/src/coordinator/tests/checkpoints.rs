@@ -68,6 +68,37 @@ fn only_so_many_shards_save_at_once() {
 }
 
 #[test]
+fn a_save_that_is_sent_again_keeps_its_place_and_its_work() {
+    let (mut world, mut client) = half_saved();
+    world.saves = Some(Vec::new());
+    let call = world.send(&mut client, Request::Save);
+    world.run(&mut client, "later").unwrap();
+    world.reconnect(&mut client);
+    world.send_as(&client, call, Request::Save);
+    world.release_saves();
+    let outcome = world.wait(&client, call);
+    assert!(matches!(outcome, Ok(Reply::Saved(Checkpoint { step: StepId(2), .. }))), "{outcome:?}");
+}
+
+#[test]
+fn a_save_that_is_sent_again_includes_an_earlier_step_that_commits_only_then() {
+    let (mut world, mut client) = half_saved();
+    world.take_launches();
+    world.saves = Some(Vec::new());
+    let (cancelled, save) = (world.submit(&mut client, "c"), world.send(&mut client, Request::Save));
+    world.send(&mut client, Request::Cancel(cancelled));
+    world.launches = None;
+
+    // No answer arrived, and this time the step is quicker than its cancel.
+    world.reconnect(&mut client);
+    world.send_as(&client, cancelled, super::world::step("c", 1, 0));
+    world.send_as(&client, save, Request::Save);
+    world.release_saves();
+    let outcome = world.wait(&client, save);
+    assert!(matches!(outcome, Ok(Reply::Saved(Checkpoint { step: StepId(3), .. }))), "{outcome:?}");
+}
+
+#[test]
 fn a_rollback_voids_the_save_under_way() {
     let (mut world, mut client) = half_saved();
     world.saves = Some(Vec::new());

@@ -70,6 +70,12 @@ impl Workspace {
         Ok(())
     }
 
+    /// Has the answer to this call go to its new connection. Says whether it is among the saves.
+    pub fn redirect_save(&mut self, session: SessionId, caller: Caller) -> bool {
+        let is_it = |save: &&mut Save| save.session == session && save.caller.call == caller.call;
+        self.saves.iter_mut().find(is_it).map(|save| save.caller = caller).is_some()
+    }
+
     /// Saves go one at a time, so the base checkpoint is a save's parent from its start to its end.
     pub fn advance_saves(&mut self, cx: &mut Context) {
         while let Some(outcome) = self.advance_first_save(cx) {

@@ -33,6 +33,8 @@ pub struct Session {
     pub queue: VecDeque<Item>,
     /// Whether replies are piling up for it. More steps would only add their fetches to the pile.
     pub is_behind: bool,
+    /// Whether anything has been queued on this connection.
+    has_queued: bool,
 }
 
 /// A request that takes a place in the order.
@@ -108,10 +110,10 @@ impl Workspace {
         }
         cx.edit(self.id, Edit::Session(open.session, SessionEdit::Opened { attempt: open.attempt }));
         let (connection, run) = (caller.connection, open.run.clone());
-        let (compiled, queue, is_behind) = Default::default();
+        let (compiled, queue, is_behind, has_queued) = Default::default();
         self.sessions.insert(
             open.session,
-            Session { connection, user, run, acknowledged, compiled, queue, is_behind },
+            Session { connection, user, run, acknowledged, compiled, queue, is_behind, has_queued },
         );
         let masters = cx.leadership.masters.clone();
         cx.out.reply_after_log(caller, Ok(Reply::Opened { generation: acknowledged, masters }));
@@ -167,6 +169,7 @@ impl Workspace {
                 self.reads.unpin(snapshot, caller.connection);
                 return cx.out.reply_after_log(caller, Ok(Reply::Done));
             }
+            Request::Save | Request::Reshard(_) if self.resume_save(cx, id, caller) => return,
             _ if self.sessions[&id].queue.len() >= cx.settings.queued_steps + QUEUED_MARKS => {
                 Err(Error::Overloaded("too many of the session's requests are waiting".into()))
             }
@@ -180,8 +183,16 @@ impl Workspace {
         }
     }
 
+    /// Lets a save that is sent again keep its place and its work. Not if an earlier call is being made again too,
+    /// since the save would miss what that does.
+    fn resume_save(&mut self, cx: &Context, id: SessionId, caller: Caller) -> bool {
+        !self.sessions[&id].has_queued && self.check_access(cx, id).is_ok() && self.redirect_save(id, caller)
+    }
+
     pub(super) fn enqueue(&mut self, item: Item) {
-        let queue = &mut self.sessions.get_mut(&item.session).expect("only an open session queues").queue;
+        let Session { queue, has_queued, .. } =
+            self.sessions.get_mut(&item.session).expect("only an open session queues");
+        *has_queued = true;
         if queue.is_empty() {
             self.turns.push_back(item.session);
         }
