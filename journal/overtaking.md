@@ -21,7 +21,7 @@ shards keep every later write.
 **The awkward corner.** A checkpoint may pass a seat that is filled later. If the log were then lost, recovery would
 lack a step that a client had seen, below the restored one. Making saves wait for readers would be exact, but a
 ten-minute export would stop checkpoints. Instead the set of empty seats is in the manifest, and such a reader is not
-answered until a newer manifest is in the store.
+answered until a newer manifest is in the store. Nor are its run's later steps, which would seem to have overtaken it.
 
 **What is left.** An epoch is still the whole workspace's, so another session's failed step restarts an evaluation, though
 [not for ever](sheltering-long-steps.md). A reader in the trainer's own session holds it back, since a session's order is a promise.

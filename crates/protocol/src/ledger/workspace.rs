@@ -219,9 +219,14 @@ impl WorkspaceState {
         lost.filter(|&step| self.is_step(step)).count() as u64
     }
 
-    /// Whether recovery from the store would bring back a checkpoint that comes after this step, and yet lack it.
+    /// Whether recovery from the store would lack this step or an earlier one of its run, and yet bring back a
+    /// checkpoint that comes after that one.
+    ///
+    /// Rule: no step is heard of while its run's last could be forgotten with no loss to cover it. It would seem to
+    /// have gone ahead of a step that never committed.
     pub fn is_unpublished(&self, step: StepId) -> bool {
-        self.filled_late.contains_key(&step)
+        let run_of = |step| self.history.get(step).map(|request| request.run);
+        self.filled_late.range(..=step).any(|(&late, _)| run_of(late) == run_of(step))
     }
 
     pub fn losses_since(&self, acknowledged: Generation) -> Vec<Loss> {

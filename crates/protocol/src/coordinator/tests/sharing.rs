@@ -94,6 +94,32 @@ fn a_reader_that_is_overtaken_keeps_its_place_and_its_versions() {
 }
 
 #[test]
+fn no_step_is_heard_of_while_recovery_would_forget_the_one_before_it_in_its_run() {
+    let mut world = World::new();
+    let mut trainer = world.client("trainer");
+    let mut reader = client_of(&mut world, "w", None, reading_v());
+    world.take_launches();
+    let first = world.submit(&mut reader, "first");
+    let held = launch_of(&mut world);
+    world.launches = None;
+    assert_eq!(world.run(&mut trainer, "saved"), Ok(2));
+    world.call(&mut trainer, Request::Save).unwrap();
+
+    world.store_is_full = true;
+    world.stage(&held);
+    let unknown = |key: &str| Err(Error::OutcomeUnknown(key.into()));
+    assert_eq!(number(world.wait(&reader, first)), unknown("first"));
+    assert_eq!(world.run(&mut reader, "second"), unknown("second"));
+    assert_eq!(world.run(&mut reader, "second"), unknown("second"), "nor is its retry");
+    assert_eq!(world.run(&mut trainer, "other"), Ok(4), "other runs go on");
+
+    world.store_is_full = false;
+    world.pass(seconds(5));
+    world.run(&mut reader, "third").unwrap();
+    assert_eq!(world.history(&mut reader), ["first", "saved", "second", "other", "third"]);
+}
+
+#[test]
 fn a_seat_that_an_epoch_ends_is_no_step() {
     let mut world = World::new();
     let mut trainer = world.client("trainer");
