@@ -18,6 +18,7 @@ struct World {
     frozen: Vec<&'static str>,
     compile_outcome: Outcome,
     open_refusal: Option<Error>,
+    holds_opens: bool,
     links: BTreeMap<LinkId, String>,
     /// What leaders have been sent, pings aside.
     seen: Vec<(LinkId, CallId, Request)>,
@@ -38,6 +39,7 @@ impl World {
             frozen: vec![],
             compile_outcome: Ok(Reply::Done),
             open_refusal: None,
+            holds_opens: false,
             links: BTreeMap::new(),
             seen: vec![],
             outcomes: BTreeMap::new(),
@@ -69,6 +71,7 @@ impl World {
             _ if master != self.leader => Some(Err(Error::NotLeader(Some(self.leader.into())))),
             Request::Ping => Some(Ok(Reply::Done)),
             Request::Compile(..) => Some(self.compile_outcome.clone()),
+            Request::Open(_) if self.holds_opens => None,
             Request::Open(_) if self.open_refusal.is_some() => self.open_refusal.clone().map(Err),
             Request::Open(_) => {
                 let masters = ["a", "b", "c"].map(String::from).into();
@@ -237,6 +240,17 @@ fn one_leader_after_another_does_not_renew_a_steps_patience() {
     }
     world.pass(1);
     assert_eq!(world.outcomes[&step], unknown("x"));
+}
+
+#[test]
+fn the_wait_for_a_session_to_open_is_not_taken_for_honest_work() {
+    let mut world = World::new();
+    let step = world.submit("x");
+    (world.leader, world.holds_opens) = ("c", true);
+    world.pass(18);
+    world.answer(CallId(1), Ok(Reply::Opened { generation: Generation(0), masters: vec![] }));
+    world.pass(8);
+    assert_eq!(world.outcomes.get(&step), Some(&unknown("x")));
 }
 
 #[test]

@@ -43,7 +43,7 @@ struct Link {
     id: LinkId,
     address: String,
     open: bool,
-    /// Since when it has answered promptly.
+    /// Since when it has been open, and answered promptly.
     prompt_since: Duration,
     /// When the last ping was sent, and whether it is still unanswered.
     pinged_at: Duration,
@@ -203,7 +203,11 @@ impl Session {
                     self.vouched_at = link.pinged_at - UNNOTICED;
                 }
             }
-            OPEN => self.opened(outcome),
+            OPEN => {
+                // The leader could not see the calls until now, and what kept the session shut was no honest work.
+                link.prompt_since = now;
+                self.opened(outcome)
+            }
             _ => {
                 if let (Some(&Request::Acknowledge(generation)), Ok(_)) = (self.calls.request(call), &outcome)
                 {
