@@ -51,6 +51,8 @@ overslept. Seed numbers are of the day: any change to the code or the scenario c
 | 30001029785 | order | A client crashed with a step running. Its successor retried the step and cancelled the retry, and its next step overtook the old attempt, which then committed. | A closed session's running steps are taken back. A cancel takes every other attempt at its step along, since a crash is not always noticed at once. Our first fix shared failures too, and in seed 1007006448 a step was told of one before its session's previous step had run. |
 | 20001006938 | bounded | A drop waited until no save was under way, and two sessions' saves overlapped for 36 s. | It waits only for saves that have the variable, and later saves wait for it. By reading, and then a test: a busy session could starve the drop of its workspace too, so that now holds launches. |
 | 10007010398 | bounded | Each time that its connection broke, a reshard was queued again behind its own abandoned attempt, which was still written in full. It waited 44 s. | A save that is sent again takes over its earlier attempt, unless an earlier call of its session is run again too. |
+| 4001008659, 4002014259 | order | A checkpoint passed a reader, and the store was full, so its client was told `OutcomeUnknown`. It did hear of its next steps. The log was then lost, and the reader with it, below the restored step where no loss covers it. We first blamed the judge, but to any client those steps had overtaken one that never committed. | The run's later answers wait for the same manifest. |
+| 4003028925 | bounded | A session waited 7 s to open, for the store, and its client counted those among the 10 calm seconds. A step waited 39 s. | They count from the opening. |
 
 None gave wrong bits.
 
@@ -58,10 +60,28 @@ For the crashed client and the starved drop, other cures were weighed but not bu
 deadlock two sessions, and waits for ever on a loop. Moving the later saves to after the drop would hold up no training, but
 a checkpoint would then include steps that its session submitted after it, with no fault to excuse that.
 
-Twice the judge was wrong. In seed 4000009540 a step queued for 10 s behind its own session's, which kept committing, and
+Three times the judge was wrong. In seed 4000009540 a step queued for 10 s behind its own session's, which kept committing, and
 failed 23 s after the first fault: 31 s in all. To answer it sooner, long steps would have to give up on every change of
 leader. A call may now take over 30 s only if it ends within 25 s of both the run's first fault and its session's last
 commit ahead of it. With the client's patience made 6 s longer, the old rule and the new both fail 42 of 3,000 seeds.
+
+That excuse held only until a seed's first fault. In seeds 4001016318 and 4002022338 a dozen steps of 2 s each were submitted after
+one, and the last committed after 30 to 36 s. The promise bounds waiting for what is unreachable, and the design lets honest work
+take minutes, so the system could have passed only by failing steps in a healthy cluster. A later calm now counts too, if the call
+spent 10 s in it, and its session never went 10 s without a commit. Seeds 4003035621 and 4003082047 then showed that a slow or a new
+machine must not end a calm. Nine broken systems ran 6,000 seeds each, half with slow steps, and the old rule and the new fail the
+very same seeds:
+
+| Broken how | Seeds that fail the bound |
+|---|---|
+| The client waits 6 s longer; for ever | 98; 98 |
+| Its patience is renewed by each new leader | 18 |
+| By each commit; and the leader never gives up either | 8; 11 |
+| By a leader that says it is troubled; and never gives up | 18; 117 |
+| A step commits before every shard has staged it | 74 |
+| A sleeping shard learns only of the last epoch | 385 |
+
+Our first try asked for no commits during the calm, and so missed one of the last row's: a hang of 24 s that ended in a commit.
 
 In seed 20000000445 a client acknowledged a loss, crashed and opened a new session, all in one instant. The judge compared
 times, and so missed the acknowledgement. It now goes by the order of the calls. With leaders made to start a new session
@@ -128,5 +148,5 @@ Seeds 0 to 99,999: 1,094 simulated hours, 6,488,030 steps, 546,540 faults, 101,2
 - Damaged manifests, lasting damage to parts, memory limits, dropped workspaces, ended runs, access control,
   cancellation and frozen clients.
 - Steps after a gap in an era whose log was lost cannot be replayed, and reads in such an era are not judged.
-- The check of the 30 s bound assumes that no honest work takes 10 s. The design allows longer, so a slow enough
-  store could make it report a wait that is within the promise.
+- The check of the 30 s bound knows no honest work but a session's backlog in a calm. The design allows more, so a slow store, or
+  a fault that does not touch the backlog, could make it report a wait that is within the promise.

@@ -136,6 +136,25 @@ fn the_promises_hold_when_steps_overtake_each_other() {
 }
 
 #[test]
+fn no_step_seems_to_overtake_a_reader_that_a_lost_log_forgot() {
+    kept_promises(once(FIRST_SEED_WITH_SLOW_STEPS + 1_008_659));
+}
+
+#[test]
+fn a_backlog_of_slow_steps_may_outlast_the_bound_after_a_fault() {
+    kept_promises(
+        [1_016_318, 2_022_338, 3_035_621, 3_082_047]
+            .into_iter()
+            .map(|seed| FIRST_SEED_WITH_SLOW_STEPS + seed),
+    );
+}
+
+#[test]
+fn a_session_that_waited_for_the_store_to_open_gives_up_in_time() {
+    kept_promises(once(FIRST_SEED_WITH_SLOW_STEPS + 3_028_925));
+}
+
+#[test]
 fn the_promises_hold_when_variables_are_resharded() {
     let summary = kept_promises((FIRST_SEED_WITH_RESHARDS..).take(900));
     assert!(summary.steps > 12_000 && summary.faults > 1_800 && summary.reshards > 3_000, "{summary:?}");

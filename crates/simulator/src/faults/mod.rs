@@ -7,6 +7,7 @@ mod network;
 mod store;
 mod tasks;
 
+use std::ops::Range;
 use std::time::Duration;
 
 pub use self::masters::{CRASH_AND_SPOIL, DEPOSE};
@@ -127,6 +128,11 @@ impl Fault {
         [masters::STOP_AND_REWIND.name, masters::REWIND_TERMS.name, masters::REWIND_A_LITTLE.name]
             .contains(&self.name)
     }
+
+    /// Whether it could put anything out of reach. Work on a slow machine is still honest.
+    fn obstructs(&self) -> bool {
+        ![machines::SLOW.name, machines::JOIN.name].contains(&self.name)
+    }
 }
 
 impl std::fmt::Debug for Fault {
@@ -189,7 +195,8 @@ fn running_machines(world: &World) -> Vec<Node> {
 
 pub struct Nemesis {
     pub struck: Vec<Fault>,
-    pub first_struck: Option<Duration>,
+    /// From when each that obstructs struck until its repair.
+    pub spells: Vec<Range<Duration>>,
     faults: Vec<Fault>,
     cue: Option<Cue>,
     copies: Copies,
@@ -209,7 +216,7 @@ impl Nemesis {
         let (faults, struck, repairs) = (scenario.faults.clone(), Vec::new(), Vec::new());
         Self {
             struck,
-            first_struck: None,
+            spells: Vec::new(),
             faults,
             cue,
             copies,
@@ -252,6 +259,8 @@ impl Nemesis {
         while !self.repairs.is_empty() {
             self.repair(world);
         }
+        self.spells.iter_mut().for_each(|spell| spell.end = spell.end.min(world.env.now()));
+        // `FULL_FOR_LONG` has no repair of its own. The others' have run by now.
         world.env.store.troubles.clear();
         Ok(())
     }
@@ -268,8 +277,8 @@ impl Nemesis {
         let Some(blow) = (fault.strike)(world, &mut self.random) else { return };
         world.env.trace(format_args!("FAULT {}: {}", fault.name, blow.target));
         self.struck.push(fault);
-        self.first_struck.get_or_insert(world.env.now());
         let until = world.env.now() + self.random.span(self.longest_fault_ms / 128, self.longest_fault_ms);
+        self.spells.extend(fault.obstructs().then_some(world.env.now()..until));
         if must_be_survived {
             self.harmed_until = until + AFTERMATH;
         }
