@@ -50,6 +50,7 @@ overslept. Seed numbers are of the day: any change to the code or the scenario c
 | 1001023972 | progress | Both copies of a shard failed to load, and then its home was destroyed. The standby was never tried again, and kept the shard from being rehomed. | It is, while the home is away. |
 | 30001029785 | order | A client crashed with a step running. Its successor retried the step and cancelled the retry, and its next step overtook the old attempt, which then committed. | A closed session's running steps are taken back. A cancel takes every other attempt at its step along, since a crash is not always noticed at once. Our first fix shared failures too, and in seed 1007006448 a step was told of one before its session's previous step had run. |
 | 20001006938 | bounded | A drop waited until no save was under way, and two sessions' saves overlapped for 36 s. | It waits only for saves that have the variable, and later saves wait for it. By reading, and then a test: a busy session could starve the drop of its workspace too, so that now holds launches. |
+| 4003064118 | order | The crashed client's attempt was still in the network when its successor cancelled the step. | Older sessions of the run are refused that key once. |
 | 10007010398 | bounded | Each time that its connection broke, a reshard was queued again behind its own abandoned attempt, which was still written in full. It waited 44 s. | A save that is sent again takes over its earlier attempt, unless an earlier call of its session is run again too. |
 | 4001008659, 4002014259 | order | A checkpoint passed a reader, and the store was full, so its client was told `OutcomeUnknown`. It did hear of its next steps. The log was then lost, and the reader with it, below the restored step where no loss covers it. We first blamed the judge, but to any client those steps had overtaken one that never committed. | The run's later answers wait for the same manifest. |
 | 4003028925 | bounded | A session waited 7 s to open, for the store, and its client counted those among the 10 calm seconds. A step waited 39 s. | They count from the opening. |

@@ -93,7 +93,7 @@ fn a_late_manifest_of_one_recovery_does_not_outrank_the_next_ones_saves() {
 
 #[test]
 fn a_crashed_sessions_step_does_not_commit_behind_those_that_follow_its_cancel() {
-    kept_promises(once(FIRST_SEED_WITH_AMNESIA + 1_029_785));
+    kept_promises([FIRST_SEED_WITH_AMNESIA + 1_029_785, FIRST_SEED_WITH_SLOW_STEPS + 3_064_118].into_iter());
 }
 
 #[test]

@@ -66,6 +66,19 @@ fn an_attempt_fails_only_at_its_own_place_in_its_own_session() {
 }
 
 #[test]
+fn an_attempt_that_arrives_after_the_cancel_is_refused_until_its_client_asks_again() {
+    let (mut world, mut old, mut heir) = pair();
+    let retry = world.submit(&mut heir, "a");
+    world.call(&mut heir, Request::Cancel(retry)).unwrap();
+    assert_eq!(history_after_next_step(&mut world, &mut heir), ["b"]);
+    for key in ["a", "c"] {
+        assert!(matches!(world.run(&mut old, key), Err(Error::Unavailable(_))));
+    }
+    old.streak += 1;
+    assert_eq!(world.run(&mut old, "a"), Ok(2));
+}
+
+#[test]
 fn a_cancel_spares_other_work_under_the_same_key() {
     let (mut world, mut one, mut other) = pair();
     let (kept, misuse) = (world.submit(&mut one, "a"), world.send(&mut other, step("a", 2, 0)));

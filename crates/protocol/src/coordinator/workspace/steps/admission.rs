@@ -33,6 +33,11 @@ impl Workspace {
             // Whether this call is the one that committed went with the log. Its retry hears of the loss.
             (Some(_), _) if may_have_run => Err(Error::OutcomeUnknown(step.request.key.to_string())),
             (_, Err(lost)) => Err(lost),
+            _ if self.take_withdrawal(session, step.key) => {
+                self.break_streak(cx, session, caller.call, step.streak);
+                let why = "a newer session of the run has cancelled this key; submit it again to run it";
+                self.verdict(cx, &step, Error::Unavailable(why.into()))
+            }
             _ => match self.check_turn(cx, session, caller.call, &step) {
                 Ok(()) => {
                     self.keys.begin_attempt(step.key);

@@ -1,9 +1,13 @@
 //! Takes back steps that have not committed.
 
+use super::keys::KeyHash;
 use super::sessions::{Item, Submitted};
 use crate::client::{CallId, Error, SessionId};
 use crate::coordinator::context::Context;
 use crate::coordinator::workspace::Workspace;
+
+/// How many of other sessions' cancels each session remembers.
+const WITHDRAWN_KEPT: usize = 1024;
 
 impl Workspace {
     /// Drops a step if it is queued or running. One that has had its outcome keeps it.
@@ -15,6 +19,7 @@ impl Workspace {
         let Some(item) = self.take_back(cx, is_it) else { return };
         let step = item.step().expect("it was a step");
         self.cancel_twins(cx, step);
+        self.withdraw(id, step.key);
         cx.out.reply(item.caller, self.verdict(cx, step, Error::Cancelled));
     }
 
@@ -33,6 +38,23 @@ impl Workspace {
         while let Some(twin) = self.take_back(cx, is_twin) {
             cx.out.reply(twin.caller, self.first_outcome(cx, step).unwrap_or(Err(Error::Cancelled)));
         }
+    }
+
+    /// A crashed session's attempt may still be in the network. So each older session of the run is refused the key
+    /// once, and one that is alive can ask again.
+    fn withdraw(&mut self, by: SessionId, key: KeyHash) {
+        let (run, connection) = (self.sessions[&by].run.clone(), self.sessions[&by].connection);
+        for older in self.sessions.values_mut().filter(|it| it.run == run && it.connection < connection) {
+            older.withdrawn.retain(|&other| other != key);
+            older.withdrawn.truncate(WITHDRAWN_KEPT - 1);
+            older.withdrawn.push_front(key);
+        }
+    }
+
+    /// Whether this is a session's first attempt at a key since it was withdrawn.
+    pub(super) fn take_withdrawal(&mut self, id: SessionId, key: KeyHash) -> bool {
+        let withdrawn = &mut self.sessions.get_mut(&id).expect("the session is open").withdrawn;
+        withdrawn.iter().position(|&other| other == key).and_then(|at| withdrawn.remove(at)).is_some()
     }
 
     /// Takes a step out of the order or out of its queue, and discharges it.

@@ -35,6 +35,8 @@ pub struct Session {
     pub is_behind: bool,
     /// Whether anything has been queued on this connection.
     has_queued: bool,
+    /// The keys that a newer session of its run has cancelled, and that it has not asked for since.
+    pub(super) withdrawn: VecDeque<KeyHash>,
 }
 
 /// A request that takes a place in the order.
@@ -110,10 +112,20 @@ impl Workspace {
         }
         cx.edit(self.id, Edit::Session(open.session, SessionEdit::Opened { attempt: open.attempt }));
         let (connection, run) = (caller.connection, open.run.clone());
-        let (compiled, queue, is_behind, has_queued) = Default::default();
+        let (compiled, queue, is_behind, has_queued, withdrawn) = Default::default();
         self.sessions.insert(
             open.session,
-            Session { connection, user, run, acknowledged, compiled, queue, is_behind, has_queued },
+            Session {
+                connection,
+                user,
+                run,
+                acknowledged,
+                compiled,
+                queue,
+                is_behind,
+                has_queued,
+                withdrawn,
+            },
         );
         let masters = cx.leadership.masters.clone();
         cx.out.reply_after_log(caller, Ok(Reply::Opened { generation: acknowledged, masters }));
