@@ -40,6 +40,10 @@ impl Patience {
         Self { arrived: now, troubled: None }
     }
 
+    pub fn waited(&self, now: Duration) -> Duration {
+        now - self.arrived
+    }
+
     /// The error to give up with, if it is time to.
     pub fn bear(&mut self, wait: Wait, cx: &Context) -> Option<Error> {
         match wait {

@@ -53,6 +53,21 @@ fn saves_are_incremental_until_the_chain_is_heavy_and_old_parts_go() {
 }
 
 #[test]
+fn saves_that_waited_for_a_silent_store_fail_together() {
+    let (mut world, mut client) = half_saved();
+    world.saves = Some(Vec::new());
+    let held_up = [(); 3].map(|()| world.send(&mut client, Request::Save));
+    world.pass(seconds(15));
+    let newcomer = world.send(&mut client, Request::Save);
+    let (machine, order) = world.saves.take().unwrap().remove(0);
+    world.report(machine, Report::Chore(order.id, Err(ChoreError::Store("it does not answer".into()))));
+    for call in held_up {
+        assert!(matches!(world.reply(&client, call), Some(Err(Error::Checkpoint(_)))));
+    }
+    assert!(matches!(world.wait(&client, newcomer), Ok(Reply::Saved(_))));
+}
+
+#[test]
 fn only_so_many_shards_save_at_once() {
     let mut world = World::new();
     world.settings.chores_at_once = 1;

@@ -79,16 +79,27 @@ impl Workspace {
     /// Saves go one at a time, so the base checkpoint is a save's parent from its start to its end.
     pub fn advance_saves(&mut self, cx: &mut Context) {
         while let Some(outcome) = self.advance_first_save(cx) {
-            let Save { caller, .. } = self.saves.pop_front().expect("it was just run");
+            let Save { caller, written, .. } = self.saves.pop_front().expect("it was just run");
             self.publisher.note_litter();
             match outcome {
                 Ok(reply) => self.publisher.reply_when_published(cx, self.id, caller, reply),
                 Err(error) => {
                     log_in!(warn, cx.state(self.id), %error, "a save failed");
-                    cx.out.refuse(caller, error);
+                    cx.out.refuse(caller, error.clone());
+                    if written.is_none() && matches!(error, Error::Checkpoint(_)) {
+                        self.fail_saves_held_up(cx, &error);
+                    }
                 }
             }
         }
+    }
+
+    /// A store that does not answer is slow to fail, so saves that each had a try in turn would wait without bound.
+    /// One that has only just come gets its own, since the store may be back.
+    fn fail_saves_held_up(&mut self, cx: &mut Context, error: &Error) {
+        let (now, long) = (cx.now, cx.settings.patience / 3);
+        let held_up = self.saves.iter().take_while(|save| save.patience.waited(now) >= long).count();
+        self.saves.drain(..held_up).for_each(|save| cx.out.refuse(save.caller, error.clone()));
     }
 
     /// Gives the answer once there is one.
