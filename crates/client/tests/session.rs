@@ -344,3 +344,13 @@ fn unanswered_steps_are_bounded() {
     world.answer(last.unwrap(), committed());
     assert!(world.session.has_room());
 }
+
+#[test]
+fn a_drop_whose_answer_went_with_the_leader_succeeds() {
+    let mut world = World::new();
+    let (dropping, after) = (world.call(Request::DropWorkspace), world.call(Request::Save));
+    world.open_refusal = Some(Error::workspace_is_gone("w"));
+    world.fail_over();
+    assert_eq!(world.outcomes[&dropping], Ok(Reply::Done));
+    assert_eq!(world.outcomes[&after], Err(Error::workspace_is_gone("w")));
+}

@@ -276,6 +276,13 @@ pub enum Error {
     Cancelled,
 }
 
+impl Error {
+    /// What a session is told when it comes back to a workspace that has been dropped for good.
+    pub fn workspace_is_gone(name: &str) -> Self {
+        Self::Invalid(format!("the workspace '{name}' no longer exists"))
+    }
+}
+
 /// What the planner made of a step.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Explanation {

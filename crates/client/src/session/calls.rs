@@ -210,6 +210,14 @@ impl Calls {
         self.finish(id, &call, outcome);
     }
 
+    /// The workspace is gone, so a drop whose answer went missing must not be told that nothing ran.
+    pub(super) fn confirm_drop(&mut self) {
+        let sent = self.pending.iter().find(|(_, call)| call.sent && call.request == Request::DropWorkspace);
+        if let Some((&id, _)) = sent {
+            self.answer(id, Ok(Reply::Done));
+        }
+    }
+
     /// Forgets what only the last link knew.
     pub(super) fn link_lost(&mut self) {
         self.cursor = OPEN;

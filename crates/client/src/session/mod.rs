@@ -313,6 +313,10 @@ impl Session {
                 self.drop_link();
                 let nonsense = || Error::Invalid("the leader did not open the session".into());
                 let refusal = other.err().unwrap_or_else(nonsense);
+                if self.identity.as_ref().is_some_and(|it| refusal == Error::workspace_is_gone(&it.workspace))
+                {
+                    self.calls.confirm_drop();
+                }
                 self.calls.abandon_all(&refusal, &refusal);
             }
         }

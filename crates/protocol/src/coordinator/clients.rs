@@ -237,7 +237,7 @@ impl Coordinator {
         }
         if open.generation.is_some() {
             // To go on in an empty workspace of the same name would drop the session's steps in silence.
-            return Err(Error::Invalid(format!("the workspace '{name}' no longer exists")));
+            return Err(Error::workspace_is_gone(&name));
         }
         let id = ledger.next_workspace;
         let book = Book { folder: new_folder(&name, ledger.cluster, id), name, owner, ..Book::default() };
