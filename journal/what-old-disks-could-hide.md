@@ -11,7 +11,7 @@ raised tally itself. It used to be left to whoever made the edit.
 | What a client hears of | Before | Now |
 |---|---|---|
 | A step, a dropped variable | Tallied | The same |
-| The loss of a shard | Told at once | Tallied |
+| The loss of a shard | Told at once | Only the store will do. Witnesses were tried first, but a recovery then [left it out of `losses()`](independent-check.md#with-a-store-that-fails) |
 | A restore | The restorer waited for the store, but other sessions were told at once | Only the store will do. Witnesses were tried first, but in seed 35000016225 the recovery then brought back steps that the restore was said to have undone |
 | A loss that leaps a thousand generations | Sessions already open heard at once, as did new ones after a recovery | Only the store will do, since the next recovery must leap past it |
 | A rollback that lost nothing | New sessions took its generation, which an old disk could give to a loss | Sessions know only the generations of losses, so reading still needs no write to the store |

@@ -154,9 +154,14 @@ fn without_the_store_saves_fail_and_training_goes_on_but_a_rollback_waits() {
     assert_eq!(world.run(&mut client, "c"), Ok(3));
 
     world.restart_task(PARAMETER);
+    let waiting = world.submit(&mut client, "b");
+    world.pass(seconds(25));
+    assert_eq!(world.reply(&client, waiting), None);
+    assert!(matches!(world.open(&mut client), Err(Error::Unavailable(why)) if why.contains("it is down")));
+    world.store_is_down = false;
+    world.pass(seconds(2));
+    world.reconnect(&mut client);
     meet_loss(&mut world, &mut client);
-    assert!(matches!(world.run(&mut client, "b"), Err(Error::Unavailable(_))));
-    (world.store_is_down, client.streak) = (false, 1);
     assert_eq!(world.run(&mut client, "b"), Ok(4));
 }
 

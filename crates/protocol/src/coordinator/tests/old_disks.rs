@@ -176,17 +176,20 @@ fn a_restore_is_not_heard_of_while_recovery_would_undo_it() {
 }
 
 #[test]
-fn witnesses_show_up_disks_that_lack_a_loss() {
+fn a_loss_is_not_heard_of_until_old_disks_would_leave_it_on_record() {
     let (mut world, mut client) = busy();
     let old = world.ledger.clone();
     world.store_is_full = true;
     world.restart_task(PARAMETER);
-    let Err(Error::StepsLost(told)) = world.run(&mut client, "c") else { panic!("no loss was told") };
+    let call = world.submit(&mut client, "c");
+    world.pass(seconds(5));
+    assert_eq!(world.reply(&client, call), None);
     world.store_is_full = false;
+    let Err(Error::StepsLost(told)) = world.wait(&client, call) else { panic!("no loss was told") };
     world.resume(old);
     let mut client = world.client("run");
     let Err(Error::StepsLost(lost)) = world.run(&mut client, "c") else { panic!("no loss was told") };
-    assert!(lost[0].generation > told[0].generation, "{lost:?}");
+    assert!(lost[0] == told[0] && lost[1].generation > told[0].generation, "{lost:?}");
 }
 
 #[test]

@@ -77,6 +77,7 @@ impl Workspace {
         self.void_saves(cx, is_loss);
         self.void_reads(cx, is_loss);
         if is_loss {
+            self.witnesses.note_loss(cx.state(self.id));
             self.keys.reindex(cx.state(self.id));
             self.refuse_queued_steps(cx);
         }

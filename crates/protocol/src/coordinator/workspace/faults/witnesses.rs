@@ -29,8 +29,8 @@ const LATE: Duration = Duration::from_secs(1);
 pub struct Witnesses {
     /// The highest tally known to be durable.
     durable: Tally,
-    /// The tally of the last restore.
-    restored: Tally,
+    /// The tally of the last loss.
+    lost: Tally,
     /// What each was last told, and on which connection.
     told: BTreeMap<Witness, (ConnectionId, Tally)>,
     answered: BTreeMap<Witness, Tally>,
@@ -49,22 +49,20 @@ struct Withheld {
 
 impl Witnesses {
     pub fn new(state: &WorkspaceState) -> Self {
-        // The log does not say which losses were restores.
         let has_unpublished_loss = state.published.is_some_and(|it| state.book.is_stale(it.generation));
-        let restored = if has_unpublished_loss { state.tally } else { Tally(0) };
-        Self { durable: state.tally, restored, ..Self::default() }
+        let lost = if has_unpublished_loss { state.tally } else { Tally(0) };
+        Self { durable: state.tally, lost, ..Self::default() }
     }
 
-    pub fn note_restore(&mut self, state: &WorkspaceState) {
-        self.restored = state.tally;
+    pub fn note_loss(&mut self, state: &WorkspaceState) {
+        self.lost = state.tally;
     }
 
     /// A log that is resting asks no machine. And one that machines show to be old is recovered from the store, which
-    /// must then leap past every generation that a session has heard of, and bring back no step that a restore undid.
+    /// must then leap past every generation that a session has heard of, keep every loss on record, and bring back no
+    /// step that a restore undid.
     fn machines_will_do(&self, state: &WorkspaceState) -> bool {
-        state.activity == Activity::Busy
-            && !has_unpublished_leap(state)
-            && state.published_tally >= self.restored
+        state.activity == Activity::Busy && !has_unpublished_leap(state) && state.published_tally >= self.lost
     }
 
     /// The highest tally that any old disk would be found to lack.

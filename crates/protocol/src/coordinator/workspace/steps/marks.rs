@@ -109,7 +109,6 @@ impl Workspace {
                 let state = state.clone();
                 self.divide_for_restore(cx, &state, counts)?;
                 self.roll_back(cx, Some(state.serial), Some(format!("the checkpoint '{id}' was restored")));
-                self.witnesses.note_restore(cx.state(self.id));
                 cx.edit(self.id, Edit::Session(session, SessionEdit::Did(caller.call)));
                 cx.book(self.id).generation()
             }
