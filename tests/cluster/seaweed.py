@@ -15,6 +15,7 @@ BUCKET = "checkpoints"
 ACCESS_KEY, SECRET_KEY = "stepwise", "not-a-real-secret"
 SERVICES = ("master", "volume", "filer", "s3")
 START_SECONDS = 120
+START_TRIES = 3
 
 
 def free_ports(count: int) -> list[int]:
@@ -30,8 +31,7 @@ class Seaweed:
     def __init__(self, folder: Path, volumes: int = 32) -> None:
         folder.mkdir(parents=True)
         self.folder, self.volumes = folder, volumes
-        flags = [f"{service}.port{kind}" for service in SERVICES for kind in ("", ".grpc")]
-        self.ports = dict(zip(flags, free_ports(len(flags)), strict=True))
+        self.ports: dict[str, int] = {}
         credentials = [{"accessKey": ACCESS_KEY, "secretKey": SECRET_KEY}]
         identity = {"name": "tests", "credentials": credentials, "actions": ["Admin"]}
         (folder / "s3.json").write_text(json.dumps({"identities": [identity]}))
@@ -42,6 +42,17 @@ class Seaweed:
         return f"s3://{bucket}/{prefix}?endpoint={endpoint}&access_key_id={ACCESS_KEY}&secret_access_key={secret}"
 
     def start(self) -> None:
+        """Another process may take a port between our finding it free and the server's binding it."""
+        flags = [f"{service}.port{kind}" for service in SERVICES for kind in ("", ".grpc")]
+        for tries_left in reversed(range(START_TRIES)):
+            self.ports = dict(zip(flags, free_ports(len(flags)), strict=True))
+            try:
+                return self._start_on_these_ports()
+            except RuntimeError:
+                if not tries_left or "address already in use" not in (self.folder / "log").read_text():
+                    raise
+
+    def _start_on_these_ports(self) -> None:
         options = {
             **self.ports,
             "dir": self.folder,
