@@ -54,6 +54,7 @@ overslept. Seed numbers are of the day: any change to the code or the scenario c
 | 10007010398 | bounded | Each time that its connection broke, a reshard was queued again behind its own abandoned attempt, which was still written in full. It waited 44 s. | A save that is sent again takes over its earlier attempt, unless an earlier call of its session is run again too. |
 | 4001008659, 4002014259 | order | A checkpoint passed a reader, and the store was full, so its client was told `OutcomeUnknown`. It did hear of its next steps. The log was then lost, and the reader with it, below the restored step where no loss covers it. We first blamed the judge, but to any client those steps had overtaken one that never committed. | The run's later answers wait for the same manifest. |
 | 4003028925 | bounded | A session waited 7 s to open, for the store, and its client counted those among the 10 calm seconds. A step waited 39 s. | They count from the opening. |
+| 30000011851 | order | A step was refused as overloaded, and the masters came back on disks that lacked the break in its streak. The client sent the next step again, and it went ahead. | The client knows of the break, and says so with each step that it sends again. Not sending them was tried first, and turned a plain refusal into `OutcomeUnknown`. |
 
 None gave wrong bits.
 

@@ -354,3 +354,18 @@ fn a_drop_whose_answer_went_with_the_leader_succeeds() {
     assert_eq!(world.outcomes[&dropping], Ok(Reply::Done));
     assert_eq!(world.outcomes[&after], Err(Error::workspace_is_gone("w")));
 }
+
+#[test]
+fn the_next_leader_is_told_which_steps_follow_a_refused_one() {
+    let mut world = World::new();
+    let [_, refused, _] = ["a", "b", "c"].map(|key| world.submit(key));
+    world.answer(refused, unavailable());
+    world.session.notice(refused);
+    world.submit("b");
+    world.fail_over();
+    let doomed = world.seen.iter().filter_map(|(.., request)| match request {
+        Request::Submit(step) => Some((step.key.as_str(), step.doomed)),
+        _ => None,
+    });
+    assert_eq!(doomed.collect::<Vec<_>>(), [("a", false), ("c", true), ("b", false)]);
+}

@@ -185,6 +185,8 @@ pub struct Submit {
     pub streak: u64,
     /// Whether this very call went out on an earlier connection. A leader that has lost its log cannot tell.
     pub resent: bool,
+    /// Whether the client knows that an earlier step has broken its streak. A leader on an old disk may not.
+    pub doomed: bool,
 }
 
 /// The answer to a request that succeeded.

@@ -112,6 +112,11 @@ fn a_reshard_whose_connection_keeps_breaking_keeps_its_place() {
 }
 
 #[test]
+fn no_step_overtakes_a_refused_one_when_old_disks_forget_the_refusal() {
+    kept_promises(once(FIRST_SEED_WITH_AMNESIA + 11_851));
+}
+
+#[test]
 fn quotas_outlast_the_masters_log() {
     let summary = kept_promises((FIRST_SEED_WITH_QUOTAS..).take(100));
     assert!(summary.faults > 500 && summary.rollbacks > 100, "{summary:?}");

@@ -124,7 +124,7 @@ impl Calls {
         key: String,
         feeds: Vec<Tensor>,
     ) -> CallId {
-        let step = Submit { compiled, key, feeds, streak: self.streak.number, resent: false };
+        let step = Submit { compiled, key, feeds, streak: self.streak.number, resent: false, doomed: false };
         let mut refusal = self.streak.broken_by.clone().map(|(_, error)| error);
         self.feed_bytes += feed_bytes(&step);
         match self.compiled.get_mut(&compiled) {
@@ -238,7 +238,21 @@ impl Calls {
         self.finish(id, &call, Err(call.abandoned(cause)));
     }
 
+    /// Marks the steps that fall with one that has failed, in case they are sent again.
+    fn doom_followers(&mut self, failed: CallId, streak: u64) {
+        for (_, call) in self.pending.range_mut(failed..) {
+            if let Request::Submit(step) = &mut call.request {
+                step.doomed |= step.streak == streak;
+            }
+        }
+    }
+
     fn finish(&mut self, id: CallId, call: &Call, outcome: Outcome) {
+        if let (Some(step), Err(error)) = (call.step(), &outcome)
+            && is_contagious(error)
+        {
+            self.doom_followers(id, step.streak);
+        }
         if let (Some(step), Err(error)) = (call.step(), &outcome)
             && step.streak == self.streak.number
             && is_contagious(error)

@@ -552,6 +552,7 @@ impl World {
 pub fn step(key: &str, feed: i64, streak: u64) -> Request {
     Request::Submit(Submit {
         resent: false,
+        doomed: false,
         compiled: CompiledId(0),
         key: key.into(),
         feeds: vec![Tensor::scalar(feed)],

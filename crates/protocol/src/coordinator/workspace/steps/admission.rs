@@ -14,12 +14,13 @@ use crate::ledger::history::Request;
 use crate::ledger::workspace::weight;
 
 const KEY_BYTES: usize = 1024;
+const STREAK_IS_BROKEN: &str = "an earlier step of the session could not be run";
 
 impl Workspace {
     pub(super) fn submit(&mut self, cx: &mut Context, session: SessionId, caller: Caller, submit: Submit) {
         let (book, acknowledged) = (cx.book(self.id), self.sessions[&session].acknowledged);
         let is_forgotten = book.losses.iter().any(|loss| loss.generation > acknowledged && !loss.exact);
-        let may_have_run = submit.resent && is_forgotten;
+        let (may_have_run, is_doomed) = (submit.resent && is_forgotten, submit.doomed);
         let step = match self.examine(cx, session, submit) {
             Ok(step) => step,
             Err(error) => return cx.out.refuse(caller, error),
@@ -33,6 +34,7 @@ impl Workspace {
             // Whether this call is the one that committed went with the log. Its retry hears of the loss.
             (Some(_), _) if may_have_run => Err(Error::OutcomeUnknown(step.request.key.to_string())),
             (_, Err(lost)) => Err(lost),
+            _ if is_doomed => self.verdict(cx, &step, Error::Unavailable(STREAK_IS_BROKEN.into())),
             _ if self.take_withdrawal(session, step.key) => {
                 self.break_streak(cx, session, caller.call, step.streak);
                 let why = "a newer session of the run has cancelled this key; submit it again to run it";
@@ -157,7 +159,7 @@ impl Workspace {
                 ));
             }
             if trace.is_broken(step.streak, call) {
-                return Err(Error::Unavailable("an earlier step of the session could not be run".into()));
+                return Err(Error::Unavailable(STREAK_IS_BROKEN.into()));
             }
         }
         let (steps, bytes) = (self.order.pending_steps, self.order.pending_bytes);
