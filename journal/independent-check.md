@@ -78,3 +78,41 @@ were checked again.
 - That came back with a record that had two losses of the masters' log between two restores. Once it was doctored so
   that no one was told, the tree broke, and `told` was never tried. That rule's first half needs no tree, and now runs
   without one.
+
+## With a store that fails
+
+```
+PYTHONPATH=tests python -m independent.stored run FOLDER                # storms and ambushes, under load
+PYTHONPATH=tests python -m independent.stored run FOLDER --clients 0    # ambushes alone, with nothing to give old disks away
+```
+
+No check had failed the store together with the nodes, and none did much but step, read and save. This one runs the clients and
+the checker above on a real S3 server, which is frozen, cut off, or made to act on requests without answering, along with one or two
+of the other faults. Beside them, *clerks* each make one kind of change and later look for it. In an *ambush* the masters' disks are
+copied, one change is confirmed, and at once all the masters return on those copies or on empty disks, with or without the workers.
+
+| Promise | Rule |
+|---|---|
+| A confirmed restore stays, and stays on record | `restores_stand` |
+| Saved steps stay, and others until a loss is told | `steps_stand` |
+| Lookups in a scan and a branch train to the serial bits | `serial` |
+| A confirmed quota holds | `quotas_stand` |
+| A named run that was only opened is told of later losses | `idle_runs_are_told` |
+| A variable stays made or dropped, unless a loss is told | `variables_stand` |
+| A dropped workspace does not come back, even as its namesake | `drops_stand` |
+| A guest who was shut out stays out | `guests_stay_out` |
+| Every call ends within 30 s, with an error that fits | `bounded`, `errors` |
+
+Each rule has a doctored record. A build that neither read quotas from the store nor waited to store a new run broke both of
+those rules within a minute. The same build did not tally variables, but stuck on its quota before that could show.
+
+It found three faults, all mended:
+
+- **Queued saves failed one by one.** A frozen store takes 15 s to fail a save, and the next then had its own try, so the third
+  waited 41 s. A wait of 29 s in a record gave it away, and random storms seldom reach it, so each run now begins with a plain outage.
+  Saves that have waited 4 s fail with the one ahead. Those behind a reshard that fails while *loading* still have their own try.
+- **A loss went off the record.** A shard's loss was told on its witnesses' word while the store was mute. The masters then came back
+  on old disks, and `losses()` had only the recovery, which covered the same steps. Now a loss is told only once the store has it.
+  No step could have run before that anyway, but a call now waits and fails where it used to get `StepsLost` at once.
+- **A drop that worked raised `InvalidRequest`,** which means that nothing ran. Its answer had gone with the leader, and the session
+  could not be opened again. It now succeeds.

@@ -1,0 +1,98 @@
+"""Making a record on a local cluster with a real S3 server, and judging it."""
+
+import contextlib
+import dataclasses
+import json
+import random
+import shutil
+import threading
+import time
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+from cluster.seaweed import Seaweed
+
+import stepwise as sw
+
+from .. import checker as load_checker
+from ..clients import Job
+from ..record import load, new_job
+from ..record import record as record_load
+from ..workload import Size
+from .checker import check
+from .clerks import CLERKS, Clerk, Saver
+from .faults import StoreFaults
+from .gate import Gate
+
+
+@dataclasses.dataclass
+class Site:
+    cluster: sw.LocalCluster
+    job: Job
+    faults: StoreFaults
+
+    def hire(self, team: str, kinds: Iterable[type[Clerk]] = CLERKS) -> list[Clerk]:
+        job = dataclasses.replace(self.job, folder=self.job.folder / "clerks")
+        job.folder.mkdir(exist_ok=True)
+        (job.folder / "size.json").write_text(json.dumps(dataclasses.asdict(job.size)))
+        others = self.cluster.data / "credentials" / "node", self.cluster.credentials_of("eve")
+        return [kind(job, f"{team}{n}-{kind.__name__.lower()}", *others) for n, kind in enumerate(kinds)]
+
+
+@contextlib.contextmanager
+def site(folder: Path, size: Size, seed: int, machines: int) -> Iterator[Site]:
+    job = new_job(folder, "", None, size, seed)
+    with contextlib.ExitStack() as stack:
+        server = Seaweed(folder / "s3")
+        stack.callback(shutil.rmtree, server.folder)
+        stack.callback(server.stop)
+        server.start()
+        gate = stack.enter_context(contextlib.closing(Gate(server.ports["s3.port"])))
+        store = server.url("stored").replace(f":{gate.target}", f":{gate.port}")
+        options = {"tls": True, "spares": 1, "shard_grace": 6, "store": store}
+        cluster = sw.local(size.shards, size.replicas, machines, 3, folder / "cluster", **options)
+        stack.enter_context(cluster)
+        job = dataclasses.replace(
+            job, addresses=cluster.address, credentials=str(cluster.credentials_of("ada"))
+        )
+        yield Site(cluster, job, StoreFaults(cluster, folder, seed, server.process, gate))
+
+
+@contextlib.contextmanager
+def working(clerks: list[Clerk], seed: int) -> Iterator[None]:
+    stop = threading.Event()
+
+    def work(clerk: Clerk) -> None:
+        rng = random.Random(f"{seed}/{clerk.workspace}/{clerk.run}")
+        while not stop.is_set():
+            clerk.attempt(clerk.change)
+            time.sleep(rng.random())
+            clerk.insist(clerk.look)
+
+    threads = [threading.Thread(target=work, args=(clerk,), daemon=True) for clerk in clerks]
+    for thread in threads:
+        thread.start()
+    try:
+        yield
+    finally:
+        stop.set()
+    for thread in threads:
+        thread.join()
+
+
+def record(folder: Path, size: Size, seed: int, seconds: float, machines: int) -> None:
+    with site(folder, size, seed, machines) as it:
+
+        def meanwhile() -> None:
+            with working(it.hire("busy", [*CLERKS, *[Saver] * 4]) if size.clients else [], seed):
+                it.faults.alternate(seconds, it.hire("ambushed"), storms=size.clients > 0)
+
+        record_load(it.job, meanwhile, str(it.cluster.credentials_of("eve")) if size.clients else None)
+
+
+def judge(folder: Path) -> tuple[dict[str, list], dict]:
+    violations, summary = load_checker.check(*load(folder))
+    more, clerks = check(load(folder / "clerks")[1])
+    faults = sum("healed" not in line for line in (folder / "faults.txt").read_text().splitlines())
+    violations |= {f"clerks' {rule}": found for rule, found in more.items()}
+    return violations, {**summary, "faults": faults, "clerks": clerks}
