@@ -106,7 +106,7 @@ copied, one change is confirmed, and at once all the masters return on those cop
 Each rule has a doctored record. A build that neither read quotas from the store nor waited to store a new run broke both of
 those rules within a minute. The same build did not tally variables, but stuck on its quota before that could show.
 
-It found three faults, all mended:
+It found four faults, all mended:
 
 - **Queued saves failed one by one.** A frozen store takes 15 s to fail a save, and the next then had its own try, so the third
   waited 41 s. A wait of 29 s in a record gave it away, and random storms seldom reach it, so each run now begins with a plain outage.
@@ -116,3 +116,6 @@ It found three faults, all mended:
   No step could have run before that anyway, but a call now waits and fails where it used to get `StepsLost` at once.
 - **A drop that worked raised `InvalidRequest`,** which means that nothing ran. Its answer had gone with the leader, and the session
   could not be opened again. It now succeeds.
+- **A restore that worked raised `Unavailable`,** after 25 s of a frozen store, and undid another client's acknowledged checkpoint.
+  A restore that may have run now says `OutcomeUnknown`. The simulator's judge had excused a lost save by any restore at all, and now
+  only by one that was not refused.

@@ -369,3 +369,12 @@ fn the_next_leader_is_told_which_steps_follow_a_refused_one() {
     });
     assert_eq!(doomed.collect::<Vec<_>>(), [("a", false), ("c", true), ("b", false)]);
 }
+
+#[test]
+fn a_restore_that_may_have_run_is_not_called_unavailable() {
+    let mut world = World::new();
+    let restore = world.call(Request::Restore("step-1".into()));
+    world.frozen.push(world.leader);
+    world.pass(30);
+    assert_eq!(world.outcomes[&restore], unknown("step-1"));
+}

@@ -20,7 +20,7 @@ from stepwise._session import export
 from stepwise._session.records import Checkpoint, Commit, Explanation, Result, VariableInfo
 from stepwise._session.snapshot import Snapshot
 from stepwise._session.step import Committed, CompiledStep
-from stepwise.errors import InvalidRequest, Loss, StepsLost
+from stepwise.errors import InvalidRequest, Loss, StepsLost, Unavailable
 
 PLACERS = ("cost", "greedy", "round_robin")
 
@@ -109,12 +109,17 @@ class Session(ABC):
 
         It waits while the shards load, all at once, with a `progress` bar by default on a terminal. A shard
         that cannot be loaded fails the next call that needs it. `shards` is as for `reshard`, by name.
+        After `OutcomeUnknown` it may have happened, and if so a later call gets `StepsLost`.
         """
         if not isinstance(checkpoint, Checkpoint | str):
             raise TypeError(f"restore takes one of session.checkpoints(), or its id, not {checkpoint!r}")
         counts = self._shard_counts(shards) if shards else None
         loss = self._restore(checkpoint if isinstance(checkpoint, str) else checkpoint.id, counts)
-        self.acknowledge(loss)
+        try:
+            self.acknowledge(loss)
+        except Unavailable:
+            # It has happened, so this must not raise. The next call is told of the loss instead.
+            return loss
         self._await_loads(progress)
         return loss
 

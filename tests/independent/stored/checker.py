@@ -10,7 +10,7 @@ ANY_CALL = {"ok", "Unavailable", "OutcomeUnknown", "StepsLost"}
 ALSO = {
     "exceed": {"PlacementError"},
     "knock": {"Denied"},
-    **{op: {"CheckpointError"} for op in ("save", "shelf", "restore", "share", "allow", "drop workspace")},
+    **{op: {"CheckpointError"} for op in ("save", "shelf", "share", "allow", "drop workspace")},
 }
 LOOKS = ("audit", "exceed", "return", "shelf", "namesake", "knock")
 

@@ -27,8 +27,15 @@ impl Call {
             Some(step) if self.sent || matches!(cause, Error::OutcomeUnknown(_)) => {
                 Error::OutcomeUnknown(step.key.clone())
             }
+            _ if self.sent => self.doubt_of_restore().unwrap_or_else(|| cause.clone()),
             _ => cause.clone(),
         }
+    }
+
+    /// A restore undoes others' saves, so like a step it is never called unapplied while it may have run.
+    fn doubt_of_restore(&self) -> Option<Error> {
+        let (Request::Restore(id) | Request::RestoreOnto(id, _)) = &self.request else { return None };
+        Some(Error::OutcomeUnknown(id.clone()))
     }
 }
 
@@ -202,6 +209,10 @@ impl Calls {
                 return self.finished.push_back((id, outcome));
             }
             (&Request::Compile(compiled, ..), Err(_)) => self.tidying.push(Request::Release(compiled)),
+            // An earlier leader may have done what this one cannot get to.
+            (_, Err(error @ Error::Unavailable(_))) => {
+                *error = call.doubt_of_restore().unwrap_or_else(|| error.clone())
+            }
             (Request::Pin, Ok(Reply::Pinned(snapshot, _))) => {
                 self.snapshots.insert(SnapshotId(id.0), std::mem::replace(snapshot, SnapshotId(id.0)));
             }

@@ -31,6 +31,7 @@ pub fn check(evidence: &Evidence) -> Verdict {
             }
             // The checkpoint may no longer be kept.
             (Some(Error::Checkpoint(_)), Ask::Restore(..)) => true,
+            (Some(Error::OutcomeUnknown(_)), Ask::Restore(..)) => is_stormy,
             (Some(Error::Unavailable(_) | Error::Checkpoint(_)), _) => is_stormy,
             (Some(Error::NotLeader(_)), Ask::Read { .. }) => is_stormy,
             _ => false,

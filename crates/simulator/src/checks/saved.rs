@@ -1,7 +1,7 @@
 //! Promise 3: a checkpoint holds all that came before its save, and once it is acknowledged only a deliberate
 //! restore undoes any of that.
 
-use stepwise_protocol::client::Reply;
+use stepwise_protocol::client::{Error, Reply};
 
 use super::{Evidence, Verdict, require};
 use crate::faults::Harm;
@@ -39,6 +39,7 @@ fn is_deliberate(evidence: &Evidence, era: usize) -> bool {
     let loss = &evidence.losses[era];
     evidence.calls.iter().any(|call| {
         matches!(&call.ask, Ask::Restore(checkpoint, _) if checkpoint.step == loss.restored_step)
+            && !matches!(call.error(), Some(Error::Unavailable(_) | Error::Checkpoint(_)))
             && evidence.era(call) == era
             && loss.exact
     })

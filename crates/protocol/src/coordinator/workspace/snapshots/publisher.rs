@@ -243,11 +243,12 @@ impl Workspace {
 
 impl Waiter {
     fn give_up(self, cx: &mut Context, workspace: WorkspaceId) {
-        let request = match self.reply {
-            Reply::Committed(step, _) => cx.state(workspace).history.get(step),
+        let subject = match self.reply {
+            Reply::Committed(step, _) => cx.state(workspace).history.get(step).map(|it| it.key.to_string()),
+            Reply::Losses(_) => Some("the restore".into()),
             _ => None,
         };
-        let unknown = request.map(|request| Error::OutcomeUnknown(request.key.to_string()));
+        let unknown = subject.map(Error::OutcomeUnknown);
         cx.out.refuse(self.caller, unknown.unwrap_or_else(|| Error::Checkpoint(cx.store_trouble())));
     }
 }
