@@ -44,6 +44,9 @@ have heard.
 - Seeds 30001002674 and 30001028787 lost acknowledged saves with no old disk at all: one recovery's manifest, numbered high by its
   failed tries, landed after the next recovery had made the same leap. The first manifest after a leap now keeps the lowest name, and
   leaps go to the next round thousand.
+- Seed 35013002086 left a workspace that could not be loaded. An old disk that was still in doubt swept away the parts of a save that
+  it had forgotten. That save's manifest then landed, with a higher serial number, and the recovery used it. No part is now removed
+  until doubt has ended, and the serial number has leapt.
 
 **An empty namesake.** A first manifest may be on its way when the log is lost, and land after the next cluster has made the
 workspace again. The next leader took it for proof of an old log, and rolled everything back. With the tally as it now is, a folder

@@ -117,6 +117,11 @@ fn no_step_overtakes_a_refused_one_when_old_disks_forget_the_refusal() {
 }
 
 #[test]
+fn an_old_disk_does_not_sweep_away_the_parts_of_a_manifest_on_its_way() {
+    kept_promises(once(FIRST_SEED_WITH_QUOTAS + 13_002_086));
+}
+
+#[test]
 fn quotas_outlast_the_masters_log() {
     let summary = kept_promises((FIRST_SEED_WITH_QUOTAS..).take(100));
     assert!(summary.faults > 500 && summary.rollbacks > 100, "{summary:?}");

@@ -230,7 +230,9 @@ impl Workspace {
         }
         let (serial, reserved) = (book.serial, StepId(book.committed.0 + RESERVED_STEPS));
         let saving = self.saves.front().and_then(|save| save.writing).map(|(serial, _)| serial);
-        let parts = match std::mem::take(&mut self.publisher.littered) {
+        // Rule: a log that is in doubt removes no part. Until its serial number has leapt, a manifest that it has
+        // forgotten may yet land, outrank this one, and need them.
+        let parts = match !cx.state(self.id).is_doubted && std::mem::take(&mut self.publisher.littered) {
             true => vec![Sweep::of_parts(&book, saving), Sweep::of_initializers(&book, self.uploads.paths())],
             false => Vec::new(),
         };
