@@ -73,3 +73,12 @@ box, a killed parameter machine cost 2.3 s.
 half a second for reports to come in. But the first report ends the plan, and with it the reports: each end had one
 cut, the isolated home was kept, and steps failed until the cut healed. Now the leader asks which end has gone on
 hearing echoes from other peers. If both have, both copies stay and the plan goes round the cut.
+
+**A record that came 35 s late.** In the simulator's seed 1012006442, on `8e3a3b5`, a leader gave up a frozen copy just after it
+had lost its quorum. The task woke, the other copy's machine was destroyed, and then the masters came back and the record committed.
+The next leader told the task to drop the only copy left, and the workspace rolled back. Asking for a quorum before proposing
+would only narrow that window, since any record can commit late (reasoning; not built). So the ledger remembers the copies that
+were given up with no step committed since, and each new term makes them standbys again. The roll call then shows which are
+whole. The price is that a new leader may wait out the grace once more, for a copy that is still away. Other changes have
+since taken the late record out of that seed, so the coordinator's tests script it. On `8e3a3b5` with this change alone, the
+record still commits late and nothing is lost.

@@ -55,6 +55,7 @@ overslept. Seed numbers are of the day: any change to the code or the scenario c
 | 4001008659, 4002014259 | order | A checkpoint passed a reader, and the store was full, so its client was told `OutcomeUnknown`. It did hear of its next steps. The log was then lost, and the reader with it, below the restored step where no loss covers it. We first blamed the judge, but to any client those steps had overtaken one that never committed. | The run's later answers wait for the same manifest. |
 | 4003028925 | bounded | A session waited 7 s to open, for the store, and its client counted those among the 10 calm seconds. A step waited 39 s. | They count from the opening. |
 | 30000011851 | order | A step was refused as overloaded, and the masters came back on disks that lacked the break in its streak. The client sent the next step again, and it went ahead. | The client knows of the break, and says so with each step that it sends again. Not sending them was tried first, and turned a plain refusal into `OutcomeUnknown`. |
+| 1012006442 | saved | A record that gave up a frozen copy committed after the other copy's machine was destroyed. | [A new leader takes the copy back](second-copies.md), if no step has committed since. |
 
 None gave wrong bits.
 
@@ -84,6 +85,10 @@ very same seeds:
 | A sleeping shard learns only of the last epoch | 385 |
 
 Our first try asked for no commits during the calm, and so missed one of the last row's: a hang of 24 s that ended in a commit.
+
+Five later seeds still fail this check, and [each kept the promise as worded](../docs/promises.md#known-gaps). Faults that their backlogs
+never felt, such as another client's crash or a slow store, leave the judge no calm of 10 s. A leader cannot see all of those, so to
+pass it would have to fail steps that are making progress. A judge that counts only the faults that touch a call has not been written.
 
 In seed 20000000445 a client acknowledged a loss, crashed and opened a new session, all in one instant. The judge compared
 times, and so missed the acknowledgement. It now goes by the order of the calls. With leaders made to start a new session

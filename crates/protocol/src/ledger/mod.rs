@@ -6,6 +6,7 @@
 pub(crate) mod catalog;
 pub(crate) mod change;
 pub(crate) mod fetches;
+mod given_up;
 pub(crate) mod history;
 pub(crate) mod manifest;
 pub(crate) mod packed;
@@ -176,7 +177,7 @@ impl Ledger {
             Change::Recovered(recovered) => self.recovered = *recovered,
             Change::Term => {
                 self.incoming = History::default();
-                self.workspaces.values_mut().for_each(WorkspaceState::begin_epoch);
+                self.workspaces.values_mut().for_each(WorkspaceState::begin_term);
             }
             Change::Resumed { founding } => {
                 self.founding = *founding;

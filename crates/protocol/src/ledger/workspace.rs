@@ -10,6 +10,7 @@ use stepwise_tensor::Tensor;
 use super::catalog::{Entry, SavedState};
 use super::change::{Commit, Edit, RollBack, SessionEdit};
 use super::fetches::KeptFetches;
+use super::given_up::GivenUp;
 use super::history::{History, Request, RunId};
 use super::manifest::{RESERVED_STEPS, SERIAL_LEAP, Serial};
 use super::sessions::Sessions;
@@ -44,6 +45,7 @@ pub(crate) struct WorkspaceState {
     /// Those that an old disk could still take for witnesses, until there is a manifest newer than this.
     pub dismissed: BTreeMap<Witness, Serial>,
     pub fetches: KeptFetches,
+    given_up: GivenUp,
 }
 
 /// One life of an agent, whose memory no old disk can undo.
@@ -200,6 +202,7 @@ impl WorkspaceState {
             witnesses: BTreeSet::new(),
             dismissed: BTreeMap::new(),
             fetches: KeptFetches::default(),
+            given_up: GivenUp::default(),
         }
     }
 
@@ -248,7 +251,13 @@ impl WorkspaceState {
         self.epoch = self.epoch.next();
     }
 
+    pub(super) fn begin_term(&mut self) {
+        self.given_up.reinstate(&mut self.book);
+        self.begin_epoch();
+    }
+
     pub(super) fn edit(&mut self, edit: &Edit) {
+        self.given_up.follow(edit, &self.book);
         if edit.is_tallied() {
             self.tally = self.tally.next();
         }

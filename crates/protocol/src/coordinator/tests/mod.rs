@@ -1,6 +1,7 @@
 //! Scripted runs of the coordinator. Each test plays the clients, and says when the world misbehaves.
 
 mod checkpoints;
+mod copies;
 mod drops;
 mod faults;
 mod loads;
