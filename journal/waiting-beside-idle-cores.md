@@ -33,7 +33,8 @@ All five changes together, against `a355989`, in alternating runs with no save:
 | `null`, 2 s | 20,498, 21,200 | 20,911, 20,312 |
 | `null`, one step in flight | 10,582 | 10,641 |
 
-They were not timed between real machines, nor with a hot shard or on `irregular`.
+Later, in two alternating pairs of 35 s with a checkpoint, `830c8c3` made 3,504 and 3,848, and `e88a3ac` 4,114 and 4,139. With a
+hot shard, over 8 s, they were level: 2,667 against 2,662. They were not timed between real machines, nor on `irregular`.
 
 ## Kept
 
