@@ -157,6 +157,7 @@ fn without_the_store_saves_fail_and_training_goes_on_but_a_rollback_waits() {
     let waiting = world.submit(&mut client, "b");
     world.pass(seconds(25));
     assert_eq!(world.reply(&client, waiting), None);
+    assert!(world.closed.contains(&client.connection));
     assert!(matches!(world.open(&mut client), Err(Error::Unavailable(why)) if why.contains("it is down")));
     world.store_is_down = false;
     world.pass(seconds(2));

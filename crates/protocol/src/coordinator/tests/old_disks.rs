@@ -189,7 +189,7 @@ fn a_loss_is_not_heard_of_until_old_disks_would_leave_it_on_record() {
     world.resume(old);
     let mut client = world.client("run");
     let Err(Error::StepsLost(lost)) = world.run(&mut client, "c") else { panic!("no loss was told") };
-    assert!(lost[0] == told[0] && lost[1].generation > told[0].generation, "{lost:?}");
+    assert!(lost.len() == 2 && lost[0] == told[0] && lost[1].generation > told[0].generation, "{lost:?}");
 }
 
 #[test]

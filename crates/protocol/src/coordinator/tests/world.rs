@@ -68,6 +68,8 @@ pub struct World {
     /// And the same for loads.
     pub loads: Option<Vec<(usize, ChoreOrder)>>,
     pub chores: Vec<ChoreOrder>,
+    /// The connections that the leader has hung up on, which ends their calls.
+    pub closed: Vec<ConnectionId>,
     replies: BTreeMap<(ConnectionId, CallId), Outcome>,
     inputs: VecDeque<Input>,
 }
@@ -137,6 +139,7 @@ impl World {
             saves: None,
             loads: None,
             chores: Vec::new(),
+            closed: Vec::new(),
             replies: BTreeMap::new(),
             inputs: VecDeque::new(),
         };
@@ -410,6 +413,7 @@ impl World {
                 machine_on(connection).into_iter().for_each(|machine| self.obey(machine, command.clone()));
             }
             Effect::Close(connection) => {
+                self.closed.push(connection);
                 machine_on(connection).into_iter().for_each(|machine| self.agents[machine].connection = None);
             }
             Effect::Propose(record) => match &mut self.stalled {
