@@ -58,3 +58,18 @@ on 8 cores of a very busy box, old and new in turn, with all these changes toget
 Planning is what is left on the leader: 1.4 to 2.7 s at 4,800 tasks, spread over all the passes.
 
 The figures are in docs/scaling.md.
+
+## On 153 real machines, and fitting a model
+
+**A wrong guess.** With 990 agents on 29 machines we made 180 steps a minute, and blamed the shared links by arithmetic: each carried 26 MB a
+step. A model of the busiest link and the square root of the agents agreed, and predicted about 130 ms for the same agents on 153 machines. They
+took 286, with 5 MB a link and cores a quarter busy: no better than on 29. The 480-agent job did gain, from 356 to 1,042.
+
+What the slow runs share is the traffic as a whole, 770 MB a step, and the packets sent again, about 600 a step. So the model gained a term
+for all bytes. We tried three forms for the agents' term, judged by leaving out each size in turn: the logarithm is 28% off, the square root 33%
+and proportion 49%. Without the new term they were 33, 29 and 49% off, on three fewer runs, so the runs barely choose. We kept the least wrong.
+It was chosen after seeing those runs, which flatters its error.
+
+**What we tried against the miss at 4,800 tasks:** relays in the exchange, striped and flatter trees, a short retransmission timeout, and packing
+the job on 150 agents (311 MB a step, and 252 steps a minute) in place of 990. None comes near 900. Not tried: sending the chain's frames twice,
+and taking cold rows off the chain.
