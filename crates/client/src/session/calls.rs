@@ -263,13 +263,10 @@ impl Calls {
             && is_contagious(error)
         {
             self.doom_followers(id, step.streak);
-        }
-        if let (Some(step), Err(error)) = (call.step(), &outcome)
-            && step.streak == self.streak.number
-            && is_contagious(error)
-            && self.streak.broken_by.as_ref().is_none_or(|(first, _)| id < *first)
-        {
-            self.streak.broken_by = Some((id, error.clone()));
+            let is_first = self.streak.broken_by.as_ref().is_none_or(|(first, _)| id < *first);
+            if step.streak == self.streak.number && is_first {
+                self.streak.broken_by = Some((id, error.clone()));
+            }
         }
         self.finished.push_back((id, outcome));
     }
