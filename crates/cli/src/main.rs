@@ -12,8 +12,8 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use commands::{
-    allow, completion, credentials, export, inspect, launch, maintain, masters, nodes, python, simulate, up,
-    watch, workspaces,
+    allow, completion, credentials, export, inspect, launch, maintain, masters, nodes, python, up, watch,
+    workspaces,
 };
 use mimalloc::MiMalloc;
 use stepwise_worker::WorkerHeap;
@@ -86,8 +86,6 @@ enum Command {
     /// Check the promises on real processes, under faults
     #[command(disable_help_flag = true)]
     Chaos(python::Forwarded),
-    /// Check the promises on a simulated cluster, under seeded faults
-    Simulate(simulate::Simulate),
     /// Print a script that lets a shell complete these commands
     Completion(completion::Completion),
 }
@@ -139,7 +137,6 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Credentials(credentials) => credentials.run(),
         Command::Bench(arguments) => arguments.run("stepwise.bench"),
         Command::Chaos(arguments) => arguments.run("stepwise.chaos"),
-        Command::Simulate(simulate) => simulate.run(),
         Command::Completion(completion) => completion.run(config::configure(Arguments::command(), &[])?),
     }
 }

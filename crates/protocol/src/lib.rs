@@ -5,6 +5,7 @@
 pub mod client;
 pub mod control;
 pub mod coordinator;
+pub mod coverage;
 mod ids;
 pub mod ledger;
 mod part;

@@ -10,7 +10,6 @@ pub mod maintain;
 pub mod masters;
 pub mod nodes;
 pub mod python;
-pub mod simulate;
 pub mod up;
 pub mod watch;
 pub mod workspaces;

@@ -352,6 +352,7 @@ impl WorkspaceState {
     fn commit(&mut self, commit: &Commit) {
         let step = commit.seat.unwrap_or_else(|| self.append(&commit.request));
         if self.book.empty_seats.remove(&step) && step <= self.book.saved_step() {
+            crate::coverage::Probe::ReaderCommittedBehindCheckpoint.hit();
             self.filled_late.insert(step, self.book.serial);
         }
         self.ticket = self.ticket.max(commit.ticket);

@@ -17,26 +17,40 @@ use crate::random::Random;
 use crate::workloads::{Habits, OPERATE, RESHARD, RESHARD_AND_RESTORE, RESTORE, SHUFFLE, Script, WORKLOADS};
 use crate::world::Cue;
 
-/// From here on, seeds have second copies, moves and drains.
-pub const FIRST_SEED_WITH_COPIES: u64 = 1_000_000_000;
-/// From here on, masters also come back on old disks, and clients fall behind.
-pub const FIRST_SEED_WITH_OLD_DISKS: u64 = 2_000_000_000;
-/// From here on, machines sleep through epochs while runs that do not need them go on.
-pub const FIRST_SEED_WITH_SLEEPERS: u64 = 3_000_000_000;
-/// From here on, machines are slow to report, while cancels end one epoch after another.
-pub const FIRST_SEED_WITH_LATE_REPORTS: u64 = 3_500_000_000;
-/// From here on, seeds have many clients in one workspace, and slow steps for the others to overtake.
-pub const FIRST_SEED_WITH_SLOW_STEPS: u64 = 4_000_000_000;
-/// From here on, variables are resharded.
-pub const FIRST_SEED_WITH_RESHARDS: u64 = 10_000_000_000;
-/// From here on, the leader dies just as new shards take the old ones' place, and the store cannot give them again.
-pub const FIRST_SEED_WITH_HANDOVERS: u64 = 15_000_000_000;
-/// From here on, ids crowd into a few rows, and the leader cuts and moves shards for that.
-pub const FIRST_SEED_WITH_HEAT: u64 = 20_000_000_000;
-/// From here on, the masters lose their log or its end again and again, while the store fails and clients restore.
-pub const FIRST_SEED_WITH_AMNESIA: u64 = 30_000_000_000;
-/// From here on, an operator also sets quotas meanwhile, and leaders are deposed.
-pub const FIRST_SEED_WITH_QUOTAS: u64 = 35_000_000_000;
+/// A kind of scenario. A family and a seed together decide everything that happens in a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
+pub enum Family {
+    /// Every shard has one copy, and any of the ordinary faults may strike.
+    Plain,
+    /// Shards have second copies, and clients move them and drain machines.
+    Copies,
+    /// Masters also come back on old disks, and clients fall behind.
+    OldDisks,
+    /// Machines sleep through epochs while runs that do not need them go on.
+    Sleepers,
+    /// Machines are slow to report, while cancels end one epoch after another.
+    LateReports,
+    /// Many clients share one workspace, with slow steps for the others to overtake.
+    SlowSteps,
+    /// Variables are resharded, at times with a store that spoils what it is given.
+    Reshards,
+    /// The leader dies just as new shards take the old ones' place, and the store cannot give them again.
+    Handovers,
+    /// Ids crowd into a few rows, and the leader cuts and moves shards for that.
+    Hot,
+    /// The masters lose their log or its end again and again, while the store fails and clients restore.
+    Amnesia,
+    /// As in `amnesia`, while an operator sets quotas and leaders are deposed.
+    Quotas,
+}
+
+impl std::fmt::Display for Family {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let name = clap::ValueEnum::to_possible_value(self).expect("no family is hidden");
+        f.write_str(name.get_name())
+    }
+}
+
 /// With copies, this many machines are never drained or destroyed, so that there is somewhere to put them.
 pub const STEADFAST_MACHINES: usize = 2;
 
@@ -94,39 +108,29 @@ pub struct Pace {
 }
 
 impl Scenario {
-    pub fn draw(seed: u64, random: &mut Random) -> Self {
-        if seed >= FIRST_SEED_WITH_QUOTAS {
-            return Self::draw_with_quotas(random);
+    pub fn draw(family: Family, random: &mut Random) -> Self {
+        match family {
+            Family::Plain => Self::draw_plain(0.0, random),
+            Family::Copies => Self::draw_with_copies(random),
+            Family::OldDisks => Self::draw_with_old_disks(random),
+            Family::Sleepers => Self::draw_sleepers(random),
+            Family::LateReports => Self::draw_with_late_reports(random),
+            Family::SlowSteps => Self::draw_with_slow_steps(random),
+            Family::Reshards => Self::draw_with_reshards(random),
+            Family::Handovers => Self::draw_with_handovers(random),
+            Family::Hot => Self::draw_with_heat(random),
+            Family::Amnesia => Self::draw_with_amnesia(random),
+            Family::Quotas => Self::draw_with_quotas(random),
         }
-        if seed >= FIRST_SEED_WITH_AMNESIA {
-            return Self::draw_with_amnesia(random);
-        }
-        if seed >= FIRST_SEED_WITH_HEAT {
-            return Self::draw_with_heat(random);
-        }
-        if seed >= FIRST_SEED_WITH_HANDOVERS {
-            return Self::draw_with_handovers(random);
-        }
-        if seed >= FIRST_SEED_WITH_RESHARDS {
-            return Self::draw_with_reshards(random);
-        }
-        if seed >= FIRST_SEED_WITH_SLOW_STEPS {
-            return Self::draw_with_slow_steps(random);
-        }
-        if seed >= FIRST_SEED_WITH_LATE_REPORTS {
-            return Self::draw_with_late_reports(random);
-        }
-        if seed >= FIRST_SEED_WITH_SLEEPERS {
-            return Self::draw_sleepers(random);
-        }
-        if seed >= FIRST_SEED_WITH_OLD_DISKS {
-            let mut scenario = Self { has_old_disks: true, ..Self::draw_plain(0.0, random) };
-            scenario.faults.extend(LATER_FAULTS);
-            return scenario;
-        }
-        if seed < FIRST_SEED_WITH_COPIES {
-            return Self::draw_plain(0.0, random);
-        }
+    }
+
+    fn draw_with_old_disks(random: &mut Random) -> Self {
+        let mut scenario = Self { has_old_disks: true, ..Self::draw_plain(0.0, random) };
+        scenario.faults.extend(LATER_FAULTS);
+        scenario
+    }
+
+    fn draw_with_copies(random: &mut Random) -> Self {
         let copies = random.one_of([Copies::Some, Copies::Enough]);
         let copied = if copies == Copies::Enough { 1.0 } else { random.one_of([0.0, 0.5, 1.0, 1.0]) };
         let mut scenario = Self { copies, ..Self::draw_plain(copied, random) };
@@ -169,15 +173,8 @@ impl Scenario {
 
     /// Adds a hot spot to one of the other kinds.
     fn draw_with_heat(random: &mut Random) -> Self {
-        let (copied, reshards) = (FIRST_SEED_WITH_COPIES, FIRST_SEED_WITH_RESHARDS);
-        let kind = random.one_of([
-            0,
-            copied,
-            copied,
-            FIRST_SEED_WITH_OLD_DISKS,
-            FIRST_SEED_WITH_SLOW_STEPS,
-            reshards,
-        ]);
+        use Family::{Copies, OldDisks, Plain, Reshards, SlowSteps};
+        let kind = random.one_of([Plain, Copies, Copies, OldDisks, SlowSteps, Reshards]);
         let suits = |it: &Self| it.machines.len() >= 2 && it.workspaces[0].can_heat();
         let mut scenario =
             std::iter::repeat_with(|| Self::draw(kind, random)).find(suits).expect("there is no end");
@@ -191,9 +188,8 @@ impl Scenario {
 
     /// Adds resharding to one of the other kinds. In some the store cannot be trusted, and no fault needs it to be.
     fn draw_with_reshards(random: &mut Random) -> Self {
-        let copied = FIRST_SEED_WITH_COPIES;
-        let kind =
-            random.one_of([0, 0, copied, copied, FIRST_SEED_WITH_OLD_DISKS, FIRST_SEED_WITH_SLOW_STEPS]);
+        use Family::{Copies, OldDisks, Plain, SlowSteps};
+        let kind = random.one_of([Plain, Plain, Copies, Copies, OldDisks, SlowSteps]);
         let mut scenario = Self::draw(kind, random);
         let is_spoilt = !scenario.has_old_disks && random.chance(0.4);
         if is_spoilt {

@@ -20,12 +20,8 @@ mod workloads;
 mod world;
 
 pub use checks::Violation;
-pub use run::Outcome;
-pub use scenario::{
-    FIRST_SEED_WITH_AMNESIA, FIRST_SEED_WITH_COPIES, FIRST_SEED_WITH_HANDOVERS, FIRST_SEED_WITH_HEAT,
-    FIRST_SEED_WITH_LATE_REPORTS, FIRST_SEED_WITH_OLD_DISKS, FIRST_SEED_WITH_QUOTAS,
-    FIRST_SEED_WITH_RESHARDS, FIRST_SEED_WITH_SLEEPERS, FIRST_SEED_WITH_SLOW_STEPS,
-};
+pub use run::{Case, Outcome};
+pub use scenario::Family;
 pub use sweep::{Summary, replay, sweep};
 
 /// A value as the other end of a connection, or a reader of the disk, would have it.

@@ -3,10 +3,12 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
+use stepwise_protocol::coverage::{self, Hits};
+
 use crate::checks::{self, Violation};
 use crate::faults::Nemesis;
 use crate::random::Random;
-use crate::scenario::{Copies, Scenario};
+use crate::scenario::{Copies, Family, Scenario};
 use crate::workloads::Script;
 use crate::world::{Role, World};
 
@@ -15,6 +17,28 @@ use crate::world::{Role, World};
 const RECOVERY: Duration = Duration::from_secs(120);
 /// How long workers have to tidy up once the last client has gone.
 const TIDYING: Duration = Duration::from_secs(30);
+
+/// One run of the simulator, which can be repeated exactly.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Case {
+    /// The kind of scenario.
+    pub family: Family,
+    /// The seed of every random choice.
+    pub seed: u64,
+}
+
+impl Family {
+    /// The cases of this family that have the given seeds.
+    pub fn cases<I: IntoIterator<Item = u64>>(self, seeds: I) -> impl Iterator<Item = Case> + use<I> {
+        seeds.into_iter().map(move |seed| Case { family: self, seed })
+    }
+}
+
+impl std::fmt::Display for Case {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "--family {} --trace {}", self.family, self.seed)
+    }
+}
 
 /// What came of one seed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -33,15 +57,17 @@ pub struct Outcome {
     pub longest_wait: Duration,
     /// The time that passed in the simulation.
     pub simulated: Duration,
+    /// How often the code passed each probe.
+    pub probes: Hits,
     /// The first promise found broken.
     pub violation: Option<Violation>,
     /// Everything that happened, a line each, if that was asked for.
     pub trace: Vec<String>,
 }
 
-pub fn run(seed: u64, traced: bool) -> Outcome {
+pub fn run(Case { family, seed }: Case, traced: bool) -> Outcome {
     let mut random = Random::new(seed);
-    let scenario = Scenario::draw(seed, &mut random);
+    let scenario = Scenario::draw(family, &mut random);
     let mut world = World::new(&scenario, random.fork(), traced);
     let mut nemesis = Nemesis::new(&scenario, random.fork());
     let verdict = catch_unwind(AssertUnwindSafe(|| play(&scenario, &mut world, &mut nemesis)));
@@ -56,6 +82,7 @@ pub fn run(seed: u64, traced: bool) -> Outcome {
         cuts: world.env.log.cuts,
         longest_wait: waits.max().unwrap_or_default(),
         simulated: world.env.now(),
+        probes: coverage::take_hits(),
         violation,
         trace,
     }

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::time::Duration;
 
+use stepwise_protocol::coverage::Hits;
+
 use crate::run::run;
-use crate::{Outcome, Violation};
+use crate::{Case, Outcome, Violation};
 
 /// What came of many seeds.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -26,13 +28,15 @@ pub struct Summary {
     pub longest_wait: Duration,
     /// The time that passed in all the simulations.
     pub simulated: Duration,
+    /// How often the code passed each probe.
+    pub probes: Hits,
     /// The seeds that failed, and how.
-    pub violations: BTreeMap<u64, Violation>,
+    pub violations: BTreeMap<Case, Violation>,
 }
 
 impl Summary {
     /// Counts one more seed.
-    pub fn add(&mut self, seed: u64, outcome: Outcome) {
+    pub fn add(&mut self, case: Case, outcome: Outcome) {
         self.seeds += 1;
         self.steps += outcome.steps;
         self.faults += outcome.faults;
@@ -41,23 +45,24 @@ impl Summary {
         self.cuts += outcome.cuts;
         self.longest_wait = self.longest_wait.max(outcome.longest_wait);
         self.simulated += outcome.simulated;
-        self.violations.extend(outcome.violation.map(|violation| (seed, violation)));
+        self.probes.add(&outcome.probes);
+        self.violations.extend(outcome.violation.map(|violation| (case, violation)));
     }
 }
 
 /// Runs the seeds on this many threads, and shows `progress` the summary so far after each.
 pub fn sweep(
-    seeds: impl Iterator<Item = u64> + Send,
+    cases: impl Iterator<Item = Case> + Send,
     threads: usize,
     progress: impl Fn(&Summary) + Sync,
 ) -> Summary {
-    let (seeds, summary) = (Mutex::new(seeds), Mutex::new(Summary::default()));
-    let next = || seeds.lock().expect("nothing panics with it").next();
+    let (cases, summary) = (Mutex::new(cases), Mutex::new(Summary::default()));
+    let next = || cases.lock().expect("nothing panics with it").next();
     let work = || {
-        while let Some(seed) = next() {
-            let outcome = run(seed, false);
+        while let Some(case) = next() {
+            let outcome = run(case, false);
             let mut summary = summary.lock().expect("`progress` has panicked");
-            summary.add(seed, outcome);
+            summary.add(case, outcome);
             progress(&summary);
         }
     };
@@ -66,8 +71,8 @@ pub fn sweep(
 }
 
 /// Runs one seed exactly as [`sweep`] does, and keeps its trace.
-pub fn replay(seed: u64) -> Outcome {
-    alone(|| run(seed, true))
+pub fn replay(case: Case) -> Outcome {
+    alone(|| run(case, true))
 }
 
 /// In a pool of one, the serial interpreter never hands work to another thread.

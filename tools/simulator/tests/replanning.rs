@@ -4,7 +4,7 @@
 use std::io::Write;
 use std::sync::Mutex;
 
-use stepwise_simulator::sweep;
+use stepwise_simulator::{Family, sweep};
 
 static LOG: Mutex<Vec<u8>> = Mutex::new(Vec::new());
 
@@ -24,8 +24,12 @@ impl Write for Log {
 fn the_promises_hold_while_plans_are_replaced_and_taken_back() {
     tracing_subscriber::fmt().with_writer(|| Log).with_ansi(false).init();
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
-    let summary = sweep(400..1200, threads, |_| {});
-    assert_eq!(summary.violations.first_key_value(), None, "see `stepwise simulate --trace SEED`");
+    let summary = sweep(Family::Plain.cases(400..1200), threads, |_| {});
+    assert_eq!(
+        summary.violations.first_key_value(),
+        None,
+        "see `./run simulate --family plain --trace SEED`"
+    );
     let log = String::from_utf8(LOG.lock().unwrap().clone()).unwrap();
     for event in ["changes=true", "changes=false", "went back to", "a machine is slow"] {
         assert!(log.contains(event), "no seed logged {event}");

@@ -1,0 +1,70 @@
+//! Probes, which let a test show that it reached the rare case that it is named for.
+//!
+//! A seed that once met a bug usually stops meeting it as soon as any timing changes, and its test then passes for
+//! ever. So the code that handles a rare case calls [`Probe::hit`], and the test requires that it was called. Hits are
+//! counted for each thread, since a simulation runs on one. A probe belongs on a rare path, and changes no behaviour.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+/// A rare case that the code handles.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Probe {
+    // Steps and sessions.
+    /// A reader committed after a checkpoint had passed the number that was reserved for it.
+    ReaderCommittedBehindCheckpoint,
+    // Durability.
+
+    // Saves and loads.
+
+    // Shards and copies.
+
+    // Plans.
+
+    // Workers.
+}
+
+thread_local! {
+    static HITS: RefCell<Hits> = RefCell::default();
+}
+
+impl Probe {
+    /// Records that this thread has met the case.
+    pub fn hit(self) {
+        HITS.with_borrow_mut(|hits| *hits.0.entry(self).or_default() += 1);
+    }
+
+    /// Records that this thread has met the case if `condition` holds, and returns `condition`.
+    pub fn hit_if(self, condition: bool) -> bool {
+        if condition {
+            self.hit();
+        }
+        condition
+    }
+}
+
+/// How often each probe was hit.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Hits(BTreeMap<Probe, u64>);
+
+impl Hits {
+    /// How often this probe was hit.
+    pub fn count(&self, probe: Probe) -> u64 {
+        self.0.get(&probe).copied().unwrap_or_default()
+    }
+
+    /// Each probe that was hit, and how often.
+    pub fn iter(&self) -> impl Iterator<Item = (Probe, u64)> {
+        self.0.iter().map(|(&probe, &count)| (probe, count))
+    }
+
+    /// Adds the hits of another run.
+    pub fn add(&mut self, other: &Self) {
+        other.iter().for_each(|(probe, count)| *self.0.entry(probe).or_default() += count);
+    }
+}
+
+/// Returns this thread's hits, and starts counting from zero.
+pub fn take_hits() -> Hits {
+    HITS.take()
+}
