@@ -86,9 +86,10 @@ very same seeds:
 
 Our first try asked for no commits during the calm, and so missed one of the last row's: a hang of 24 s that ended in a commit.
 
-Five later seeds still fail this check, and [each kept the promise as worded](../docs/promises.md#known-gaps). Faults that their backlogs
+Five later seeds still failed this check, though each kept the promise as worded. Faults that their backlogs
 never felt, such as another client's crash or a slow store, leave the judge no calm of 10 s. A leader cannot see all of those, so to
-pass it would have to fail steps that are making progress. A judge that counts only the faults that touch a call has not been written.
+pass it would have to fail steps that are making progress. A judge that counts only the faults that touch a call has
+[since replaced this one](judging-the-time-bound.md).
 
 In seed 20000000445 a client acknowledged a loss, crashed and opened a new session, all in one instant. The judge compared
 times, and so missed the acknowledgement. It now goes by the order of the calls. With leaders made to start a new session

@@ -19,6 +19,8 @@ pub struct Call {
     pub generation: Option<Generation>,
     pub ask: Ask,
     pub began: Duration,
+    /// The last time that a call ahead of it succeeded while all that it needs was within reach.
+    pub backlog_moved: Option<Duration>,
     /// When it was answered, or when its client crashed.
     pub ended: Option<Duration>,
     pub outcome: Option<Outcome>,

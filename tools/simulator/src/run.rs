@@ -100,7 +100,7 @@ fn play(scenario: &Scenario, world: &mut World, nemesis: &mut Nemesis) -> Result
         finish_clients(world)
     });
     // A call that hangs says more than that its client never finished.
-    checks::bounded::check(&world.history.borrow(), &nemesis.spells, world.env.now())?;
+    checks::bounded::check(&world.history.borrow(), world.env.now())?;
     finished?;
     for workspace in &scenario.workspaces {
         checks::check(workspace, &world.history.borrow(), &nemesis.struck, world.env.log.founding() > 0)?;

@@ -106,6 +106,10 @@ impl Record {
 pub struct ShardCopies<'a> {
     /// The shard.
     pub shard: (WorkspaceId, ShardId),
+    /// Its workspace's name.
+    pub workspace: &'a str,
+    /// Its variable's name.
+    pub variable: &'a str,
     /// How many it should have.
     pub wanted: u32,
     /// The machine's name and the task's index, for its home and then for each standby.
@@ -140,6 +144,8 @@ impl Ledger {
                 };
                 ShardCopies {
                     shard: (workspace, ShardId { variable, index }),
+                    workspace: &self.workspaces[&workspace].book.name,
+                    variable: entry.name(),
                     wanted: entry.copies,
                     holders: machines().map(|(machine, task)| (machine.name.as_str(), task)).collect(),
                     is_draining: machines().any(|(machine, _)| machine.draining),

@@ -1,108 +1,151 @@
-//! Promise 5: every call ends within 30 seconds. The only honest work here that takes long is a session's own backlog.
+//! Promise 5: a call that needs something unreachable ends within 30 seconds, and no call hangs.
+//!
+//! The promise does not bound honest work, and the only honest work that takes long here is a session's own backlog. So a
+//! call's clock starts when it is made, and starts again when an earlier call of its session succeeds at a moment when all
+//! that the call needs is within reach. A fault that put none of that out of reach neither stops nor starts the clock.
 
-use std::ops::Range;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::{Verdict, require};
-use crate::history::Call;
+use crate::history::{Ask, Call};
+use crate::programs::Workspace;
+use crate::world::{Trouble, World};
 
 const BOUND: Duration = Duration::from_secs(30);
-/// From the end of an honest wait, which is all that a client should need.
+/// The bound after the clock has started again. It is less than is promised, and all that a client should need.
 const BOUND_AFTER_BACKLOG: Duration = Duration::from_secs(25);
-/// Once there has been a fault, a shorter wait may be only its aftermath, and one as long with no commit is a hang.
-const LEAST_BACKLOG: Duration = Duration::from_secs(10);
 
-/// `spells` are the times from each fault to its repair, in the order that they struck.
-pub fn check(history: &[Call], spells: &[Range<Duration>], now: Duration) -> Verdict {
-    let calms = calms(spells, now);
-    for (position, call) in history.iter().enumerate() {
+/// Something that a call may need, besides the leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Need<'a> {
+    Store,
+    Variable(&'a str),
+}
+
+pub fn check(history: &[Call], now: Duration) -> Verdict {
+    for call in history {
         let ended = call.ended.unwrap_or(now);
         let waited = ended - call.began;
-        let is_excused = || {
-            let ahead =
-                history[..position].iter().filter(|it| it.session == call.session && it.run == call.run);
-            let mut commits: Vec<_> =
-                ahead.filter(|it| it.step().is_some()).filter_map(|it| it.ended).collect();
-            commits.sort();
-            let until = end_of_honest_wait(call.began, &commits, &calms);
-            until.is_some_and(|until| ended.saturating_sub(until) <= BOUND_AFTER_BACKLOG)
-        };
-        require!(waited <= BOUND || is_excused(), "bounded", "{call} waited {waited:.1?}");
+        let is_excused = call.backlog_moved.is_some_and(|moved| ended - moved <= BOUND_AFTER_BACKLOG);
+        require!(waited <= BOUND || is_excused, "bounded", "{call} waited {waited:.1?}");
     }
     Ok(())
 }
 
-/// The times with no fault in force.
-fn calms(spells: &[Range<Duration>], now: Duration) -> Vec<Range<Duration>> {
-    let (mut calms, mut healed) = (Vec::new(), Duration::ZERO);
-    for spell in spells {
-        calms.extend((healed <= spell.start).then_some(healed..spell.start));
-        healed = healed.max(spell.end);
-    }
-    calms.push(healed..now);
-    calms
+/// Takes note that the call at this position in the history has just ended.
+pub fn note_end(world: &World, workspace: &Workspace, position: usize) {
+    let history = &mut world.history.borrow_mut()[position..];
+    restart_clocks(history, |ask| needs(workspace, ask), out_of_reach(world, workspace));
 }
 
-/// The last moment at which a call waited for nothing but the steps ahead of it, which made these commits.
-fn end_of_honest_wait(began: Duration, commits: &[Duration], calms: &[Range<Duration>]) -> Option<Duration> {
-    let last = *commits.last()?;
-    calms.iter().enumerate().rev().find_map(|(index, calm)| {
-        let (from, until) = (calm.start.max(began), calm.end.min(last));
-        let during = commits.iter().copied().filter(|commit| (from..until).contains(commit));
-        let moments: Vec<_> = [from].into_iter().chain(during).chain([until]).collect();
-        let is_backlog = || moments.windows(2).all(|pair| pair[1] - pair[0] < LEAST_BACKLOG);
-        (index == 0 || until >= from + LEAST_BACKLOG && is_backlog()).then_some(until)
-    })
+/// Restarts the clocks of the calls that were queued behind the first of `history`, if that has succeeded.
+fn restart_clocks<'a>(
+    history: &mut [Call],
+    needs: impl Fn(&Ask) -> BTreeSet<Need<'a>>,
+    mut out_of_reach: BTreeSet<Need<'a>>,
+) {
+    let (ended, later) = history.split_first_mut().expect("a call has ended");
+    let is_save = matches!(ended.ask, Ask::Save) && ended.reply().is_some();
+    if ended.step().is_none() && !is_save {
+        return;
+    }
+    // A success proves that what it needed was within reach, if only by a detour.
+    let reached = if is_save { [Need::Store].into() } else { needs(&ended.ask) };
+    out_of_reach.retain(|need| !reached.contains(need));
+    for call in later.iter_mut().filter(|call| call.session == ended.session && call.ended.is_none()) {
+        let needs = needs(&call.ask);
+        // Steps do not queue behind saves.
+        let was_behind = !is_save || needs.contains(&Need::Store);
+        if was_behind && needs.is_disjoint(&out_of_reach) {
+            call.backlog_moved = ended.ended;
+        }
+    }
+}
+
+/// A step needs the variables that it uses. Any other call is taken to need everything.
+fn needs<'a>(workspace: &'a Workspace, ask: &Ask) -> BTreeSet<Need<'a>> {
+    let (variables, store) = match ask {
+        Ask::Submit(work) | Ask::Misuse(work) => {
+            (workspace.programs[work.program].0.step.graph.variables(), None)
+        }
+        _ => (&workspace.variables[..], Some(Need::Store)),
+    };
+    variables.iter().map(|variable| Need::Variable(&variable.name)).chain(store).collect()
+}
+
+/// The store if it is absent, and each variable of which any copy is on a task that is not responsive.
+fn out_of_reach<'a>(world: &'a World, workspace: &Workspace) -> BTreeSet<Need<'a>> {
+    let shards = world.env.log.ledger().copies().filter(|copies| copies.workspace == workspace.name);
+    let unreachable = shards
+        .filter(|copies| !copies.holders.iter().all(|&(machine, task)| world.is_responsive(machine, task)))
+        .map(|copies| Need::Variable(copies.variable));
+    unreachable.chain(world.env.store.troubles.contains(&Trouble::Absent).then_some(Need::Store)).collect()
 }
 
 #[cfg(test)]
 mod tests {
     use stepwise_protocol::StepId;
-    use stepwise_protocol::client::Reply;
+    use stepwise_protocol::client::{Error, Reply};
 
     use super::*;
-    use crate::history::Ask;
 
-    /// Session 0 commits steps, and a call that `session` made at second 1 ends after them. Times are in seconds.
-    fn passes_among(session: u64, committed: &[u64], spells: &[(u64, u64)], ended: u64) -> bool {
-        let at = Duration::from_secs;
-        let call = |session, ended, outcome| Call {
-            workspace: "space".into(),
-            run: "run".into(),
-            session,
-            generation: None,
-            ask: Ask::Save,
-            began: at(1),
-            ended: Some(at(ended)),
-            outcome,
-        };
-        let commit = |&ended| call(0, ended, Some(Ok(Reply::Committed(StepId(1), Vec::new()))));
-        let history: Vec<_> = committed.iter().map(commit).chain([call(session, ended, None)]).collect();
-        let spells: Vec<_> = spells.iter().map(|&(struck, healed)| at(struck)..at(healed)).collect();
-        check(&history, &spells, at(100)).is_ok()
+    const X: Need = Need::Variable("x");
+    const Y: Need = Need::Variable("y");
+
+    /// At second 20, a call that needs `x` ends. Another needs `x` and `y`, and has waited since second 0.
+    struct Case {
+        outcome: Result<Reply, Error>,
+        session: u64,
+        out_of_reach: Vec<Need<'static>>,
     }
 
-    fn passes(session: u64, committed: u64, first_fault: u64, ended: u64) -> bool {
-        passes_among(session, &[committed], &[(first_fault, 100)], ended)
+    impl Case {
+        fn new() -> Self {
+            Self {
+                outcome: Ok(Reply::Committed(StepId(1), Vec::new())),
+                session: 0,
+                out_of_reach: Vec::new(),
+            }
+        }
+
+        fn may_wait_until(&self, second: u64) -> bool {
+            let call = |session, ask, ended, outcome| Call {
+                workspace: "space".into(),
+                run: "run".into(),
+                session,
+                generation: None,
+                ask,
+                began: Duration::ZERO,
+                backlog_moved: None,
+                ended,
+                outcome,
+            };
+            let first =
+                call(self.session, Ask::Open, Some(Duration::from_secs(20)), Some(self.outcome.clone()));
+            let mut history = [first, call(0, Ask::Pin, None, None)];
+            let needs = |ask: &Ask| if matches!(ask, Ask::Open) { [X].into() } else { [X, Y].into() };
+            restart_clocks(&mut history, needs, self.out_of_reach.iter().copied().collect());
+            check(&history, Duration::from_secs(second)).is_ok()
+        }
+
+        fn ends_by(&self, second: u64) -> bool {
+            self.may_wait_until(second) && !self.may_wait_until(second + 1)
+        }
     }
 
     #[test]
-    fn after_a_fault_it_takes_ten_calm_seconds_of_backlog() {
-        assert!(passes_among(0, &[9, 14], &[(2, 4)], 39) && !passes_among(0, &[9, 14], &[(2, 4)], 40));
-        assert!(!passes_among(0, &[9, 13], &[(2, 4)], 32), "nine are too few");
-        assert!(!passes_among(0, &[15, 16], &[(2, 4)], 32), "a hang that ends in commits is no backlog");
-        assert!(!passes_among(0, &[9, 14, 20], &[(2, 4), (12, 12)], 32), "calms do not add up");
-        assert!(!passes_among(0, &[9, 14, 20], &[(2, 30), (3, 4)], 32), "one fault outlasts another");
-        assert!(!passes_among(0, &[9, 14, 30], &[(2, 4), (14, 50)], 40), "the next fault starts the clock");
-        assert!(!passes_among(1, &[9, 14], &[(2, 4)], 32), "another session's commit is no excuse");
+    fn a_commit_ahead_of_a_call_restarts_its_clock() {
+        assert!(Case::new().ends_by(45));
+        assert!(Case { out_of_reach: vec![Need::Store], ..Case::new() }.ends_by(45), "it needs no store");
+        assert!(Case { out_of_reach: vec![X], ..Case::new() }.ends_by(45), "the commit reached x");
     }
 
     #[test]
-    fn only_its_own_backlog_before_any_fault_lets_a_call_take_longer() {
-        assert!(passes(1, 10, 10, 31) && passes(0, 10, 10, 35));
-        assert!(!passes(0, 10, 10, 36));
-        assert!(!passes(1, 10, 10, 32), "another session's commit is no excuse");
-        assert!(!passes(0, 20, 5, 32), "nor is a commit after a fault");
-        assert!(!passes(0, 5, 20, 32), "nor is calm in which nothing commits");
+    fn nothing_else_does() {
+        assert!(Case { out_of_reach: vec![Y], ..Case::new() }.ends_by(30), "it needs an unreachable shard");
+        assert!(Case { session: 1, ..Case::new() }.ends_by(30), "another session's commit is no excuse");
+        assert!(Case { outcome: Err(Error::Unavailable(String::new())), ..Case::new() }.ends_by(30));
+        assert!(Case { outcome: Ok(Reply::Done), ..Case::new() }.ends_by(30));
     }
 }

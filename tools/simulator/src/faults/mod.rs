@@ -7,7 +7,6 @@ mod network;
 mod store;
 mod tasks;
 
-use std::ops::Range;
 use std::time::Duration;
 
 pub use self::masters::{CRASH_AND_SPOIL, DEPOSE};
@@ -128,11 +127,6 @@ impl Fault {
         [masters::STOP_AND_REWIND.name, masters::REWIND_TERMS.name, masters::REWIND_A_LITTLE.name]
             .contains(&self.name)
     }
-
-    /// Whether it could put anything out of reach. Work on a slow machine is still honest.
-    fn obstructs(&self) -> bool {
-        ![machines::SLOW.name, machines::JOIN.name].contains(&self.name)
-    }
 }
 
 impl std::fmt::Debug for Fault {
@@ -195,8 +189,6 @@ fn running_machines(world: &World) -> Vec<Node> {
 
 pub struct Nemesis {
     pub struck: Vec<Fault>,
-    /// From when each that obstructs struck until its repair.
-    pub spells: Vec<Range<Duration>>,
     faults: Vec<Fault>,
     cue: Option<Cue>,
     copies: Copies,
@@ -216,7 +208,6 @@ impl Nemesis {
         let (faults, struck, repairs) = (scenario.faults.clone(), Vec::new(), Vec::new());
         Self {
             struck,
-            spells: Vec::new(),
             faults,
             cue,
             copies,
@@ -259,7 +250,6 @@ impl Nemesis {
         while !self.repairs.is_empty() {
             self.repair(world);
         }
-        self.spells.iter_mut().for_each(|spell| spell.end = spell.end.min(world.env.now()));
         // `FULL_FOR_LONG` has no repair of its own. The others' have run by now.
         world.env.store.troubles.clear();
         Ok(())
@@ -278,7 +268,6 @@ impl Nemesis {
         world.env.trace(format_args!("FAULT {}: {}", fault.name, blow.target));
         self.struck.push(fault);
         let until = world.env.now() + self.random.span(self.longest_fault_ms / 128, self.longest_fault_ms);
-        self.spells.extend(fault.obstructs().then_some(world.env.now()..until));
         if must_be_survived {
             self.harmed_until = until + AFTERMATH;
         }

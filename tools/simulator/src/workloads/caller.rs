@@ -173,6 +173,7 @@ impl Caller {
             generation: desk.generation,
             ask,
             began: desk.now,
+            backlog_moved: None,
             ended: None,
             outcome: None,
         });

@@ -22,6 +22,8 @@ pub struct Client {
     job: Option<Job>,
     links: BTreeMap<LinkId, Socket>,
     is_ticking: bool,
+    /// The positions in the history of the calls that have ended during the current signal.
+    ended: Vec<usize>,
 }
 
 impl Client {
@@ -29,7 +31,7 @@ impl Client {
         let caller = Caller::new(script.clone(), env.master_addresses(), history.clone(), env.random.fork());
         let job = Some((script.workload.start)(caller.clone()));
         env.post(me, Duration::ZERO, Signal::Turn);
-        Self { me, caller, job, links: BTreeMap::new(), is_ticking: false }
+        Self { me, caller, job, links: BTreeMap::new(), is_ticking: false, ended: Vec::new() }
     }
 
     pub fn has_finished(&self) -> bool {
@@ -45,7 +47,8 @@ impl Client {
         self.caller.desk().abandon(now);
     }
 
-    pub fn handle(&mut self, signal: Signal, env: &mut Env) {
+    /// Returns the positions in the history of the calls that this has ended.
+    pub fn handle(&mut self, signal: Signal, env: &mut Env) -> Vec<usize> {
         let mut is_due = matches!(signal, Signal::Turn);
         self.hear(signal, env);
         is_due |= self.speak(env);
@@ -61,6 +64,7 @@ impl Client {
         if !desk.session.is_idle() && !std::mem::replace(&mut self.is_ticking, true) {
             env.post(self.me, TICK, Signal::Tick);
         }
+        std::mem::take(&mut self.ended)
     }
 
     fn hear(&mut self, signal: Signal, env: &Env) {
@@ -97,6 +101,7 @@ impl Client {
                 Output::Finish(call, outcome) => {
                     let position = desk.finish(call, outcome);
                     env.trace_at(self.me.node, format_args!("ends {}", desk.history.borrow()[position]));
+                    self.ended.push(position);
                     has_news = true;
                 }
             }

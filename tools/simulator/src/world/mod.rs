@@ -24,6 +24,7 @@ use self::network::Socket;
 use self::signal::Signal;
 pub use self::store::Trouble;
 use crate::Violation;
+use crate::checks::bounded;
 use crate::history::Call;
 use crate::random::Random;
 use crate::scenario::{Copies, MachineSpec, STEADFAST_MACHINES, Scenario};
@@ -160,6 +161,17 @@ impl World {
         })
     }
 
+    /// Whether a task is running, on a machine that is cut off neither from the leader nor from any other machine.
+    pub fn is_responsive(&self, machine: &str, task: u16) -> bool {
+        let machines = self.nodes(|role| matches!(role, Role::Machine(_)));
+        let Some(&node) = machines.iter().find(|&&node| self.env.name(node) == machine) else { return false };
+        let Some(Process::Machine(process)) = &self.members[node.0].process else { return false };
+        let mut peers = machines.iter().copied().chain(self.env.log.leader());
+        self.env.is_running(node)
+            && process.is_task_running(task.into())
+            && peers.all(|peer| self.env.network.joins(node, peer))
+    }
+
     /// Tells the clients that the storm is over, so that they do their last work and stop.
     pub fn calm(&mut self) {
         self.env.trace(format_args!("every fault has healed"));
@@ -223,7 +235,14 @@ impl World {
         match &mut member.process {
             Some(Process::Master(master)) => master.handle(signal, env),
             Some(Process::Machine(machine)) => machine.handle(signal, env),
-            Some(Process::Client(client)) => client.handle(signal, env),
+            Some(Process::Client(client)) => {
+                for position in client.handle(signal, env) {
+                    let Role::Client(script) = &self.members[node.0].role else {
+                        unreachable!("it is a client")
+                    };
+                    bounded::note_end(self, &script.workspace, position);
+                }
+            }
             None => {}
         }
     }

@@ -67,6 +67,10 @@ impl Machine {
         self.tasks.iter().map(|process| &process.task)
     }
 
+    pub fn is_task_running(&self, index: usize) -> bool {
+        self.tasks[index].is_running()
+    }
+
     pub fn kill_task(&mut self, index: usize, env: &mut Env) {
         self.tasks[index].die(env);
     }

@@ -62,6 +62,10 @@ impl TaskProcess {
         }
     }
 
+    pub fn is_running(&self) -> bool {
+        matches!(self.state, State::Running)
+    }
+
     pub fn health(&self) -> TaskHealth {
         let frozen = self.ticks_since_beat >= FROZEN_TICKS;
         TaskHealth { incarnation: self.incarnation, frozen, ..TaskHealth::default() }

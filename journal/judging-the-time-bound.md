@@ -1,0 +1,17 @@
+# Judging the time bound
+
+**Problem.** About one simulator seed in 50,000 failed the check of the fifth promise. In all five that we had (1007008473, 4012008514,
+4009029732, 4011005830 and 4007011616), a call had queued behind its own session's slow steps or saves, which kept succeeding, and ended
+30 to 37 s after it was made. Those that failed did so 15 to 20 s after the fault that stopped them.
+
+**The system or the judge?** The promise bounds the wait for something unreachable, and the design says that honest work may take minutes.
+The old judge excused a backlog only during 10 s with no fault anywhere, even a fault of another client's. To pass it, the client would
+have had to fail steps that were making progress, because of faults that no part of the system can see. In 4007011616 it would have had to
+fail a step that went on to commit. So the judge asked for what was never promised, and we replaced it.
+
+**The new judge** asks what the promise asks. A call has 30 s. Its clock starts again, with 25 s, only when an earlier step or save of the same
+session succeeds at a moment when everything that the call needs is within reach. The simulator knows that for a fact: each copy of each
+variable that the call uses is on a running task, whose machine is cut off from nobody, and the store is there if the call is not a step.
+
+A simpler judge would start the clock again at every commit ahead of the call. We rejected it, because it would let a step wait without
+end for an unreachable shard, as long as the steps ahead of it used other variables.
