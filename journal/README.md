@@ -57,12 +57,13 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 ## Running it
 
 - [Local clusters](local-clusters.md), and [launchers](launchers.md)
+- [Waiting for parameter tasks](waiting-for-parameter-tasks.md)
 - [The dashboard](watching.md)
 - [A first use, from the README alone](first-use.md)
 
 ## Checking it
 
-- [The simulator](simulation.md)
+- [The simulator](simulation.md), and [how it judges the time bound](judging-the-time-bound.md)
 - [Chaos](chaos.md)
 - [A failure that did not come back](a-failure-unseen.md)
 - [The first independent check](independent-check.md), and [the second](lossless-check.md)

@@ -137,3 +137,9 @@ def test_a_machine_that_is_known_by_a_name_is_found():
                 assert session.compile(doubled).run().value == 40
             finally:
                 agent.kill()
+
+
+def test_a_cluster_that_is_to_have_no_parameter_tasks_keeps_variables_on_compute_tasks():
+    with sw.local(0, 2) as cluster, cluster.session() as session:
+        Trainer(session).run(0, 2)
+        assert state(session) == state_after(2)

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rustc_hash::FxHashSet;
+use stepwise_graph::TaskKind;
 
 use crate::{Cluster, Homes, MachineId};
 
@@ -48,13 +49,16 @@ impl Links {
         found
     }
 
-    /// The part of the cluster that one plan can use: what the existing shards can reach, or else the largest.
+    /// The part of the cluster that one plan can use: what the existing shards can reach, or else the largest part that
+    /// has a parameter task for the new ones.
     pub fn island(&self, cluster: &Cluster, homes: &[Option<Homes>]) -> Cluster {
         let mut best = BTreeMap::new();
         if let Some(home) = homes.iter().flatten().flatten().next() {
             best = self.search(home.machine, None);
         } else {
-            for &machine in &self.machines {
+            let holders = cluster.tasks.iter().filter(|task| task.spec.kind == TaskKind::Parameter);
+            let holders: Vec<_> = holders.map(|task| task.id.machine).collect();
+            for &machine in if holders.is_empty() { &self.machines } else { &holders } {
                 if 2 * best.len() < self.machines.len() && !best.contains_key(&machine) {
                     best = std::cmp::max_by_key(self.search(machine, None), best, BTreeMap::len);
                 }

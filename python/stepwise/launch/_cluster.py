@@ -142,7 +142,9 @@ class LaunchedCluster:
             f"--advertise={host}:{port}",
             f"--peers={self.address}",
         )
-        keeping = f"--store={self.store}", f"--shard-grace={self._plan.shard_grace}"
+        keeping = [f"--store={self.store}", f"--shard-grace={self._plan.shard_grace}"]
+        if not any(machine.parameter for machine in self._plan.machines):
+            keeping.append("--no-parameter-tasks")
         return self._command("master", *where, *keeping, f"--data={self.data}/master-{index}")
 
     def _agent_command(self, machine: Machine, place: Place) -> list[str]:

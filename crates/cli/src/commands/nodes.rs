@@ -82,6 +82,9 @@ pub struct Master {
     /// How long a shard may be unreachable before its workspace rolls back to a checkpoint
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     shard_grace: Option<Duration>,
+    /// Keep variables on compute tasks while no parameter task has joined, instead of waiting for one
+    #[arg(long)]
+    no_parameter_tasks: bool,
     #[command(flatten)]
     node: Node,
 }
@@ -94,7 +97,7 @@ impl Master {
     pub fn run(self) -> anyhow::Result<()> {
         let security = self.node.prepare()?;
         let Self { listen, peers, data, store, node: Node { advertise, insecure, .. }, .. } = self;
-        let mut settings = Settings::default();
+        let mut settings = Settings { has_parameter_tasks: !self.no_parameter_tasks, ..Settings::default() };
         settings.shard_grace = self.shard_grace.unwrap_or(settings.shard_grace);
         let config = MasterConfig { listen, advertise, peers, data, store, security, insecure, settings };
         Ok(stepwise_master::run(config)?)

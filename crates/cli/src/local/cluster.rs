@@ -131,6 +131,9 @@ impl Cluster {
             format!("--store={}", self.store),
         ];
         flags.extend(self.shard_grace.map(|grace| format!("--shard-grace={}", grace.as_secs_f64())));
+        if self.record.machines.iter().all(|machine| machine.parameter.is_empty()) {
+            flags.push("--no-parameter-tasks".into());
+        }
         let (address, log) = (self.record.masters[index].clone(), self.folder.log(&name));
         self.nodes.push(Node { role: Role::Master, name, address, pid: None, data: Some(data), log, flags });
         self.spawn(self.nodes.len() - 1)

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use stepwise_graph::{Cuts, GraphError, Origin, Step, VariableRef};
+use stepwise_graph::{Cuts, GraphError, Origin, Step, TaskKind, VariableRef};
 use stepwise_planner::{
     Calibration, Cluster, Costs, Forecast, Homes, MachineId, Model, Observation, Placer, Plan, Request,
     Spent, Standbys,
@@ -129,7 +129,9 @@ impl Search {
     fn run(&self) -> Result<(Plan, Vec<Homes>), Unplanned> {
         self.plan_on(&self.cluster).or_else(|error| {
             if !self.cluster.cuts.is_empty()
-                && let Ok(planned) = self.plan_on(&self.without_cut_machines())
+                && let reduced = self.without_cut_machines()
+                && self.keeps_a_parameter_task(&reduced)
+                && let Ok(planned) = self.plan_on(&reduced)
             {
                 return Ok(planned);
             }
@@ -169,6 +171,13 @@ impl Search {
         Ok((plan, homes))
     }
 
+    /// Whether new variables would still find a parameter task in a part of the cluster, if they do in all of it.
+    fn keeps_a_parameter_task(&self, part: &Cluster) -> bool {
+        let has_one =
+            |cluster: &Cluster| cluster.tasks.iter().any(|task| task.spec.kind == TaskKind::Parameter);
+        !self.homes.contains(&None) || has_one(part) || !has_one(&self.cluster)
+    }
+
     /// Leaves out one end of each cut where it can: the end with the most cuts that holds none of the shards.
     fn without_cut_machines(&self) -> Cluster {
         let holders = self.homes.iter().flatten().chain(self.standbys.iter().flatten()).flatten();
@@ -190,7 +199,7 @@ impl Search {
 #[cfg(test)]
 mod tests {
     use stepwise_graph::ops::Gather;
-    use stepwise_graph::{Graph, Op, Pure, TaskKind};
+    use stepwise_graph::{Graph, Op, Pure};
     use stepwise_planner::{Task, TaskId, TaskSpec};
     use stepwise_tensor::{DType, Tensor};
 

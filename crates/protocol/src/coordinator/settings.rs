@@ -40,6 +40,8 @@ pub struct Settings {
     pub patience: Duration,
     /// How long a shard may be unreachable before its workspace rolls back.
     pub shard_grace: Duration,
+    /// False if the operator has said that the cluster has no parameter tasks, so that compute tasks hold its variables.
+    pub has_parameter_tasks: bool,
     /// How many checkpoints a workspace keeps.
     pub checkpoints_kept: usize,
     /// The most shards that work on one save or read at once, and the most tasks that load a workspace's shards from the
@@ -64,6 +66,7 @@ impl Default for Settings {
             silence: Duration::from_secs(3),
             patience: Duration::from_secs(12),
             shard_grace: Duration::from_secs(45),
+            has_parameter_tasks: true,
             checkpoints_kept: 5,
             chores_at_once: 192,
             spell: Duration::from_millis(500),

@@ -8,6 +8,7 @@ mod loads;
 mod long_steps;
 mod old_disks;
 mod order;
+mod parameter_tasks;
 mod resharding;
 mod sharing;
 mod starvation;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stepwise_graph::{Cuts, Sharding, Step, TaskKind, Variable};
-use stepwise_planner::{Forecast, Homes, Plan, Standbys, TaskId};
+use stepwise_planner::{Forecast, Homes, Plan, Standbys, Task, TaskId};
 
 use super::compiled::{Compiled, Fingerprint};
 use super::installs::{Layout, PlanEntry};
@@ -156,9 +156,11 @@ impl Workspace {
         if !self.can_plan(cx) {
             return Err(Wait::Busy);
         }
-        if bindings.contains(&None) {
-            await_parameter_tasks(cx)?;
-        }
+        let variables = compiled.step.graph.variables().iter().zip(&bindings);
+        await_parameter_tasks(
+            cx,
+            variables.filter(|(_, bound)| bound.is_none()).map(|(variable, _)| variable),
+        )?;
         let new = (0..).zip(&bindings).filter(|(_, bound)| bound.is_none());
         let cuts = cuts(compiled.step.graph.variables(), &bindings);
         let declarations: Vec<_> =
@@ -289,23 +291,38 @@ fn cuts(variables: &[Variable], bindings: &Bindings) -> Vec<Cuts> {
     variables.iter().zip(bindings).map(cuts).collect()
 }
 
-/// With no parameter task up, new shards would go to compute tasks, and stay there. So that happens only in a
-/// cluster that has none, once no more machines are arriving.
-pub fn await_parameter_tasks(cx: &Context) -> Result<(), Wait> {
-    let tasks = cx.whole_cluster().tasks;
-    let holders = || tasks.iter().filter(|task| task.spec.kind == TaskKind::Parameter && !task.spare);
-    if holders().any(|task| cx.outage(task.id).is_none()) {
-        Ok(())
-    } else if let Some(task) = holders().next() {
-        Err(Wait::Trouble(
-            cx.now,
-            format!("{} cannot be reached, nor any other parameter task", task.spec.name),
-        ))
-    } else if cx.quiet() < SETTLING {
-        Err(Wait::Busy)
-    } else {
-        Ok(())
+/// Checks that shards of these variables may be placed now.
+///
+/// Rule: the planner puts shards on compute tasks if it is shown no parameter task, so it is not asked until one is up.
+/// The leader cannot tell a cluster that has no parameter tasks from one in which they are late, however long it waits.
+/// So only the user's constraint, or the operator's setting, lifts this.
+pub fn await_parameter_tasks<'a>(
+    cx: &Context,
+    variables: impl IntoIterator<Item = &'a Variable>,
+) -> Result<(), Wait> {
+    let is_pinned = |Variable { constraint, .. }: &Variable| {
+        !constraint.tasks.is_empty()
+            || constraint.kind == Some(TaskKind::Compute)
+            || constraint.near.is_some()
+    };
+    let Some(variable) = variables.into_iter().find(|variable| !is_pinned(variable)) else { return Ok(()) };
+    let is_parameter = |task: &&Task| task.spec.kind == TaskKind::Parameter;
+    let usable = cx.cluster().tasks;
+    if let Some(only_spares) = usable.iter().filter(is_parameter).map(|task| task.spare).min() {
+        // Ordinary machines may be about to join, and the spares should stay in reserve if so.
+        return if only_spares && cx.quiet() < SETTLING { Err(Wait::Busy) } else { Ok(()) };
     }
+    let why = match cx.whole_cluster().tasks.iter().find(is_parameter) {
+        Some(task) => format!("{} cannot be used, nor any other parameter task", task.spec.name),
+        None if cx.settings.has_parameter_tasks => format!(
+            "no parameter task has joined to hold '{}'. Start an agent with --parameter-tasks, or the masters with \
+             --no-parameter-tasks",
+            variable.name
+        ),
+        None if cx.quiet() < SETTLING => return Err(Wait::Busy),
+        None => return Ok(()),
+    };
+    Err(Wait::Trouble(cx.now, why))
 }
 
 /// Whether new variables' homes are still up, and still have room if other workspaces have taken any of it.

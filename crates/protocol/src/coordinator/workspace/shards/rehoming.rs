@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use stepwise_graph::TaskKind;
 use stepwise_planner::{Cluster, Homes, TaskId, place_shards};
 
 use crate::coordinator::context::Context;
 use crate::coordinator::members::Outage;
 use crate::coordinator::workspace::Workspace;
+use crate::coordinator::workspace::plans::await_parameter_tasks;
 use crate::ledger::catalog::Entry;
 use crate::ledger::change::Edit;
 use crate::{ShardId, VariableId};
@@ -38,12 +38,12 @@ impl Workspace {
             let stays = |shard| entry.holders(shard).any(|task| !is_given_up(cx, task, is_painless));
             let kept: Vec<_> = entry.shards().map(|(shard, home)| stays(shard).then_some(home)).collect();
             let Some(shard) = kept.iter().position(Option::is_none) else { continue };
+            if await_parameter_tasks(cx, [&entry.declaration.variable]).is_err() {
+                continue;
+            }
             let cluster = cluster.get_or_insert_with(|| cx.cluster());
             let beside = moves.iter().find(|(other, _)| book.catalog[other].homes == entry.homes);
             let Some(homes) = rehome(entry, &kept, beside.map(|(_, homes)| homes), cluster) else { continue };
-            if entry.homes.iter().zip(&homes).any(|(&old, &new)| is_demotion(cx, old, new)) {
-                continue;
-            }
             moves.push((id, homes));
             if !entry.is_pristine() {
                 let task = cx.task_name(entry.homes[shard]);
@@ -69,19 +69,6 @@ impl Workspace {
         // The next epoch tells the old home to let go, should it only have been frozen.
         self.order.broken = true;
     }
-}
-
-/// Whether a shard would land on a compute task only because no parameter task is up. It would stay there, and
-/// every loss of that task would be a rollback, so it waits for a parameter task instead.
-fn is_demotion(cx: &Context, old: TaskId, new: TaskId) -> bool {
-    let kind = |task: TaskId| {
-        let machine = cx.ledger.machines.get(task.machine.index())?;
-        machine.tasks.get(usize::from(task.index)).map(|spec| spec.kind)
-    };
-    // The kind of a former cluster's task is not known, so the wait for a parameter task has to end.
-    let wants_parameter =
-        kind(old).map_or(cx.now < cx.settings.shard_grace, |kind| kind == TaskKind::Parameter);
-    wants_parameter && kind(new) == Some(TaskKind::Compute)
 }
 
 fn is_given_up(cx: &Context, task: TaskId, is_painless: bool) -> bool {

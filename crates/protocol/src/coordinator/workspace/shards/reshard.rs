@@ -193,7 +193,9 @@ impl Workspace {
         if changed.is_empty() {
             return Ok(Vec::new());
         }
-        if let Err(Wait::Trouble(_, why)) = await_parameter_tasks(cx) {
+        if let Err(Wait::Trouble(_, why)) =
+            await_parameter_tasks(cx, changed.iter().map(|(_, variable)| variable))
+        {
             return Err(Error::Unavailable(why));
         }
         let book = cx.book(self.id);
