@@ -33,13 +33,13 @@ impl Coordinator {
             Report::Join(_) => self.lose(machine),
             Report::Progress(progress, tallies) => {
                 self.cx.members.machines[machine.index()].remembers = true;
-                self.compare_progress(machine, &progress, &tallies);
+                self.durability.compare_progress(&mut self.cx, machine, &progress, &tallies);
             }
             Report::Witnessed(id, tally) => {
-                self.visit(id, |workspace, cx| workspace.witnessed(cx, machine, tally))
+                self.visit(id, |workspace, cx| workspace.durability.note_witnessed(cx, machine, tally))
             }
             // A leader that really was deposed can commit nothing, so for it this comes to nothing.
-            Report::Superseded => self.cx.distrust_log("a machine's term"),
+            Report::Superseded => self.durability.note_later_term(&mut self.cx),
             Report::Heartbeat(health) => self.heartbeat(machine, health),
             Report::LinkBroke(peer) => self.tell_all(Fault::LinkBroke(machine, peer)),
             Report::Entered(id, epoch) => {

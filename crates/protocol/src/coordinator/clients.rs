@@ -6,18 +6,17 @@ use std::time::Duration;
 use super::Coordinator;
 use super::io::{ConnectionId, Effect};
 use super::outbox::Caller;
-use super::recovery::has_unpublished_leap;
 use super::workspace::Workspace;
 use crate::WorkspaceId;
 use crate::client::{CallId, Error, Open, Reply, Request, SessionId};
 use crate::ledger::change::Change;
-use crate::ledger::manifest::{folder_stem, new_folder};
+use crate::ledger::manifest::{new_folder, stem_of_folder, stem_of_name};
 use crate::ledger::workspace::Book;
 
 /// The longest name of a workspace, a run or a user.
 pub(super) const NAME_BYTES: usize = 255;
 /// How long a new leader keeps sessions waiting while it compares its log with the store.
-const SURVEY_WAIT: Duration = Duration::from_secs(1);
+const FENCE_WAIT: Duration = Duration::from_secs(1);
 /// How long a new session waits to learn whether its workspace is about to roll back.
 const ROLL_CALL_WAIT: Duration = Duration::from_secs(5);
 
@@ -50,9 +49,7 @@ impl Coordinator {
                 self.cx.out.reply(caller, Ok(Reply::Troubled))
             }
             // A wait for the store is no honest work, and must not renew the client's patience.
-            (Request::Ping, _)
-                if self.grants.keeps(caller.connection) || self.burials.keeps(caller.connection) =>
-            {
+            (Request::Ping, _) if self.durability.holds_request(&self.cx, caller.connection) => {
                 self.cx.out.reply(caller, Ok(Reply::Troubled))
             }
             (Request::Ping, _) => self.cx.out.reply(caller, Ok(Reply::Done)),
@@ -74,7 +71,7 @@ impl Coordinator {
                 self.cx.out.refuse(caller, Error::Denied(why.into()));
             }
             (Request::Allow(subject, allowance), _) => {
-                self.grants.ask(&mut self.cx, caller, subject, allowance)
+                self.durability.allow(&mut self.cx, caller, subject, allowance)
             }
             (Request::Watch(watch, on_behalf_of), _) => {
                 let user = client.user.clone().or(on_behalf_of);
@@ -109,8 +106,7 @@ impl Coordinator {
         }
     }
 
-    /// Keeps back what a session may not hear yet, and adds what it now may. Every reply passes through here, since a
-    /// retry, a read or a list of losses tells of a step as surely as its own answer does.
+    /// Hands every reply to a session to the gate, and adds those that the gate now lets through.
     pub(super) fn withhold_replies(&mut self, mut effects: Vec<Effect>) -> Vec<Effect> {
         let replies = effects.extract_if(.., |effect| {
             let Effect::Reply(connection, call, _) = effect else { return false };
@@ -122,16 +118,13 @@ impl Coordinator {
             if let Effect::Reply(connection, ..) = reply
                 && let Some(&Client { binding: Binding::Session(id, _), .. }) = self.clients.get(&connection)
             {
-                let workspace = self.workspaces.get_mut(&id).expect("it was just found");
-                workspace.withhold(&self.cx, connection, reply);
-                self.withholding.insert(id);
+                self.workspaces[&id].durability.reply_when_witnessed(&mut self.cx, reply);
             }
         }
-        let mut overdue = BTreeSet::new();
-        self.withholding.retain(|id| {
-            let workspace = self.workspaces.get_mut(id);
-            workspace.is_some_and(|workspace| workspace.release(&self.cx, &mut effects, &mut overdue))
-        });
+        let (ledger, now, patience) = (&self.cx.ledger, self.cx.now, self.cx.settings.patience);
+        let proven = |id| self.workspaces[&id].durability.proven_tally(&ledger.workspaces[&id]);
+        let overdue =
+            self.cx.gate.release_witnessed(proven, |since| now - since >= 2 * patience, &mut effects);
         // As when a leader dies, the client will ask again for whatever it still wants.
         for connection in overdue {
             effects.push(Effect::Close(connection));
@@ -176,11 +169,12 @@ impl Coordinator {
         if [&open.workspace, &open.run].iter().any(|name| name.is_empty() || name.len() > NAME_BYTES) {
             return Err(Error::Invalid(format!("workspaces and runs have names of 1 to {NAME_BYTES} bytes")));
         }
-        let (cx, stem) = (&self.cx, folder_stem(&open.workspace));
+        let (cx, stem) = (&self.cx, stem_of_name(&open.workspace));
         let named = cx.ledger.workspace_named(&open.workspace);
-        let unburied = cx.ledger.dropped.iter().any(|(folder, buried)| folder.starts_with(&stem) && !buried);
-        let surveying = !cx.surveyed && (cx.now < SURVEY_WAIT || named.is_none());
-        if !cx.ledger.recovered || unburied || surveying {
+        let mut dropped = cx.ledger.dropped.iter();
+        let awaits_tombstone = dropped.any(|(folder, it)| stem_of_folder(folder) == stem && it.is_none());
+        let awaits_fence = !cx.fence.is_checked() && (cx.now < FENCE_WAIT || named.is_none());
+        if !cx.ledger.recovered || awaits_tombstone || awaits_fence {
             return self.await_store(waited);
         }
         let id = match named {
@@ -193,20 +187,22 @@ impl Coordinator {
         if self.cx.state(id).is_doubted {
             return self.await_witness(waited);
         }
-        if has_unpublished_leap(self.cx.state(id)) {
+        let workspace = self.workspaces.get_mut(&id).expect("each workspace in the ledger is running");
+        // Rule: after the masters restart, a workspace opens only once it has a new manifest, which outranks any that
+        // is still on its way.
+        if self.cx.state(id).published.is_none() {
             self.stirred.insert(id);
             return self.await_store(waited);
         }
-        let workspace = self.workspaces.get_mut(&id).expect("each workspace in the ledger is running");
         // Its answer would be withheld, and the client would never learn why.
-        if self.cx.store_error.is_some() && workspace.needs_store_as_witness(&self.cx) {
+        if self.cx.store_error.is_some() && workspace.durability.needs_store_as_witness(&self.cx) {
             return Err(Error::Unavailable(self.cx.store_trouble()));
         }
         if open.generation.is_none() && waited < ROLL_CALL_WAIT && workspace.is_calling_roll(&self.cx) {
             return Ok(None);
         }
         self.stirred.insert(id);
-        if !workspace.enrol_run(&mut self.cx, &open.run) {
+        if !workspace.durability.enrol_run(&mut self.cx, &open.run) {
             return self.await_store(waited);
         }
         if let Some(silenced) = workspace.open(&mut self.cx, caller, open, user)? {
@@ -222,7 +218,7 @@ impl Coordinator {
     }
 
     fn await_witness(&self, waited: Duration) -> Result<Option<WorkspaceId>, Error> {
-        if self.cx.surveyed && waited >= self.cx.settings.patience {
+        if self.cx.fence.is_checked() && waited >= self.cx.settings.patience {
             let why = "the masters have restarted, and are waiting for the machines that held the workspace";
             return Err(Error::Unavailable(why.into()));
         }
@@ -231,16 +227,23 @@ impl Coordinator {
 
     fn create_workspace(&mut self, open: &Open, owner: Option<String>) -> Result<WorkspaceId, Error> {
         let (ledger, name) = (&self.cx.ledger, open.workspace.clone());
-        let stem = folder_stem(&name);
-        if let Some((_, reason)) = ledger.damaged.iter().find(|(folder, _)| folder.starts_with(&stem)) {
+        let stem = stem_of_name(&name);
+        // Earlier versions of the format had longer stems.
+        if let Some((_, reason)) = ledger.damaged.iter().find(|(other, _)| other.starts_with(&stem)) {
             return Err(Error::Checkpoint(format!("the workspace '{name}' cannot be recovered: {reason}")));
         }
         if open.generation.is_some() {
             // To go on in an empty workspace of the same name would drop the session's steps in silence.
             return Err(Error::workspace_is_gone(&name));
         }
-        let id = ledger.next_workspace;
-        let book = Book { folder: new_folder(&name, ledger.cluster, id), name, owner, ..Book::default() };
+        if ledger.workspaces.values().any(|state| stem_of_folder(&state.book.folder) == stem) {
+            return Err(Error::Invalid(format!(
+                "the store cannot tell '{name}' from another workspace's name"
+            )));
+        }
+        self.cx.record(Change::Serial);
+        let (id, serial) = (self.cx.ledger.next_workspace, self.cx.ledger.serial);
+        let book = Book { folder: new_folder(&name, serial), name, owner, serial, ..Book::default() };
         self.cx.record(Change::AddWorkspace(Box::new(book)));
         self.workspaces.insert(id, Workspace::new(&self.cx, id));
         Ok(id)

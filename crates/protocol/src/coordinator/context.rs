@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use stepwise_planner::{MachineId, TaskId};
 
+use super::durability::{Fence, Gate};
 use super::gauges::Gauges;
 use super::io::{Effect, StoreCall, StoreCallId};
 use super::members::Members;
@@ -31,8 +32,8 @@ pub(super) struct Context {
     pub settings: Settings,
     /// How long this leader has been awake. Its own stalls do not count, so they are blamed on no one else.
     pub now: Duration,
-    /// Whether the store is known to hold nothing newer than the ledger. Until then no manifest is written.
-    pub surveyed: bool,
+    pub fence: Fence,
+    pub gate: Gate,
     /// Whether the leader only waits for the log to record that it cannot be trusted.
     pub is_resigning: bool,
     /// What the store last said when it failed, unless it has worked since.
@@ -66,7 +67,8 @@ impl Context {
             leadership,
             settings,
             now: Duration::ZERO,
-            surveyed: false,
+            fence: Fence::default(),
+            gate: Gate::default(),
             is_resigning: false,
             store_error: None,
             chores: BTreeMap::new(),
@@ -96,6 +98,13 @@ impl Context {
     }
 
     pub fn edit(&mut self, id: WorkspaceId, edit: Edit) {
+        if matches!(edit, Edit::Serial | Edit::Vouched | Edit::RollBack(_)) && self.state(id).is_doubted {
+            // An old disk's next serial numbers may name objects already, so it needs a token of its own first.
+            assert!(
+                self.fence.is_checked(),
+                "a log in doubt goes on only after it is compared with the store"
+            );
+        }
         let is_tallied = edit.is_tallied();
         self.record(Change::In(id, edit));
         if is_tallied {

@@ -6,24 +6,22 @@
 //! `clients` and `agents` take in what arrives, and pass most of it to a `workspace`. Whatever is decided changes the
 //! ledger in the `context`, and whatever is said waits in the `outbox` until that change is durable. The rest
 //! concerns the cluster as a whole: its `members` and their `absences`, its speed (`gauges`), who may use how much (`allowances`,
-//! `precedence`), and the store (`recovery`, `burial`, `grants`).
+//! `precedence`), and what must outlast the log (`durability`).
 //!
 //! The code that keeps each of the protocol's rules is marked with a comment that starts `Rule:`.
 
 mod absences;
 mod agents;
 mod allowances;
-mod burial;
 mod clients;
 mod context;
+mod durability;
 mod gauges;
-mod grants;
 mod io;
 mod job;
 mod members;
 mod outbox;
 mod precedence;
-mod recovery;
 mod roster;
 mod settings;
 mod status;
@@ -40,17 +38,15 @@ pub use io::{ConnectionId, Effect, Input, StoreCall, StoreCallId, StoreOutput};
 pub use job::{PlanJob, Planned};
 pub use settings::{Leadership, Settings};
 
-use self::burial::Burials;
 use self::clients::{Binding, Client};
 use self::context::Context;
-use self::grants::Grants;
+use self::durability::ClusterDurability;
 use self::job::Outcome;
 use self::members::Machine;
 use self::outbox::Caller;
-use self::recovery::Recovery;
 use self::workspace::Workspace;
 use crate::ledger::change::Change;
-use crate::{ClusterId, Epoch, Ledger, WorkspaceId};
+use crate::{ClusterId, Ledger, WorkspaceId};
 
 /// How often a coordinator wants an [`Input::Tick`].
 pub const TICK: Duration = Duration::from_millis(50);
@@ -70,13 +66,7 @@ pub struct Coordinator {
     clients: BTreeMap<ConnectionId, Client>,
     /// The clients whose `Open` is not yet answered.
     opening: BTreeSet<ConnectionId>,
-    /// The workspaces with replies that wait for their witnesses.
-    withholding: BTreeSet<WorkspaceId>,
-    /// Each workspace's epoch at the end of the last term.
-    inherited: BTreeMap<WorkspaceId, Epoch>,
-    recovery: Recovery,
-    burials: Burials,
-    grants: Grants,
+    durability: ClusterDurability,
     /// The driver's time at the last input.
     last_input: Duration,
 }
@@ -85,7 +75,7 @@ impl Coordinator {
     /// Starts from a copy of the ledger, taken once every record of earlier terms has been applied. `now` is
     /// the time since any fixed moment, on a monotonic clock.
     pub fn new(ledger: Ledger, leadership: Leadership, settings: Settings, now: Duration) -> Self {
-        let inherited = ledger.workspaces.iter().map(|(&id, state)| (id, state.epoch)).collect();
+        let durability = ClusterDurability::new(&ledger);
         let mut cx = Context::new(ledger, leadership, settings);
         cx.record(if cx.ledger.recovered {
             Change::Term
@@ -104,11 +94,7 @@ impl Coordinator {
             stirred: BTreeSet::new(),
             clients: BTreeMap::new(),
             opening: BTreeSet::new(),
-            withholding: BTreeSet::new(),
-            inherited,
-            recovery: Recovery::starting_at(Duration::ZERO),
-            burials: Burials::default(),
-            grants: Grants::default(),
+            durability,
             last_input: now,
         };
         coordinator.tick();
@@ -138,7 +124,7 @@ impl Coordinator {
             Input::Applied(applied) => {
                 self.cx.out.applied(applied);
                 while let Some((id, tally)) = self.cx.next_durable_tally() {
-                    self.visit(id, |workspace, _| workspace.tally_is_durable(tally));
+                    self.visit(id, |workspace, _| workspace.durability.note_durable_tally(tally));
                 }
                 let waiting = self.workspaces.iter().filter(|(_, workspace)| workspace.awaits_log());
                 self.stirred.extend(waiting.map(|(id, _)| id));
@@ -177,12 +163,9 @@ impl Coordinator {
         while let Some(id) = self.stirred.pop_first().or_else(|| self.cx.precedence.call_next(self.cx.now)) {
             let Some(workspace) = self.workspaces.get_mut(&id) else { continue };
             if let Some(caller) = workspace.advance(&mut self.cx) {
-                self.burials.await_tombstone(self.cx.book(id).folder.clone(), caller, self.cx.now);
-                for &machine in self.cx.members.by_connection.values() {
-                    self.burials.release_witness(machine, id);
-                }
+                let folder = self.cx.book(id).folder.clone();
                 self.workspaces.remove(&id).expect("it was just advanced").dissolve(&mut self.cx);
-                self.burials.advance(&mut self.cx);
+                self.durability.finish_drop(&mut self.cx, id, folder, caller);
             }
         }
     }
@@ -194,9 +177,7 @@ impl Coordinator {
             (self.cx.slack(), self.cx.members.by_connection.len());
         self.cx.gauges.tick(self.cx.now);
         self.cx.precedence.tick(self.cx.now);
-        self.survey_when_due();
-        self.burials.advance(&mut self.cx);
-        self.grants.advance(&mut self.cx);
+        self.durability.tick(&mut self.cx);
         self.workspaces.values_mut().for_each(|workspace| workspace.tick(&mut self.cx));
         self.stirred.extend(self.workspaces.keys());
     }
@@ -205,13 +186,17 @@ impl Coordinator {
         if let (Err(error), None) = (&outcome, &self.cx.store_error) {
             tracing::warn!(error, "the checkpoint store failed");
         }
-        self.cx.store_error = outcome.as_ref().err().cloned();
+        self.cx.store_error = self.cx.fence.error().or_else(|| outcome.as_ref().err().cloned());
         match self.cx.store_calls.remove(&call).flatten() {
             Some(id) => self.visit(id, |workspace, cx| workspace.stored(cx, call, outcome)),
             None => {
-                self.recovery_heard(call, &outcome);
-                self.grants.heard(&mut self.cx, call, &outcome);
-                self.burials.heard(&mut self.cx, call, outcome);
+                let (first_new, was_checked) = (self.cx.ledger.next_workspace, self.cx.fence.is_checked());
+                self.durability.on_store_answer(&mut self.cx, call, &outcome);
+                let recovered = self.cx.ledger.workspaces.range(first_new..).map(|(&id, _)| id);
+                self.workspaces.extend(recovered.map(|id| (id, Workspace::new(&self.cx, id))));
+                if self.cx.fence.is_checked() && !was_checked {
+                    self.stirred.extend(self.workspaces.keys());
+                }
             }
         }
     }

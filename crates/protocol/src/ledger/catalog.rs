@@ -172,8 +172,8 @@ impl Entry {
 
 impl SavedState {
     pub fn summary(&self) -> Checkpoint {
-        let Serial { generation, count } = self.serial;
-        let id = format!("step-{}.{generation}.{count}", self.step);
+        let Serial { token, count } = self.serial;
+        let id = format!("step-{}.{token}.{count}", self.step);
         Checkpoint { id, step: self.step, bytes: self.bytes }
     }
 }

@@ -11,9 +11,9 @@ use stepwise_tensor::Tensor;
 
 use super::catalog::{Declaration, Division, SavedState};
 use super::history::Request;
-use super::manifest::Serial;
+use super::manifest::{Serial, Token};
 use super::packed::Packed;
-use super::workspace::{Activity, Book, Witness};
+use super::workspace::{Activity, Archive, Book, Witness};
 use super::{MachineEntry, Presence};
 use crate::client::{Allowance, CallId, SessionId, Subject};
 use crate::{ClusterId, Generation, ShardId, StepId, Tally, VariableId, Version, WorkspaceId};
@@ -31,6 +31,12 @@ pub(crate) enum Change {
     Resumed {
         founding: u64,
     },
+    /// Changes nothing. A leader commits it before it claims a token, which shows that it has not been deposed.
+    Claiming,
+    /// The leader holds this token, and the store has no manifest that the ledger lacks.
+    Fenced(Token),
+    /// Takes the next serial number, for something that belongs to no workspace in the ledger.
+    Serial,
     AddMachine(MachineEntry),
     Machine {
         id: MachineId,
@@ -45,19 +51,20 @@ pub(crate) enum Change {
     /// Some history for the next workspace to be added.
     Incoming(Arc<Packed>),
     AddWorkspace(Box<Book>),
+    /// The workspace with this stem cannot be recovered.
     Damaged {
-        folder: String,
+        stem: String,
         reason: String,
     },
     DropWorkspace(WorkspaceId),
-    /// A dropped workspace's tombstone is in the store.
-    Buried(String),
-    /// Nothing else of it is.
-    Erased(String),
+    /// An earlier cluster began to drop the workspace with this folder, and this one will finish.
+    ResumeDrop(String),
+    /// The dropped workspace with this folder has a tombstone, with this serial number.
+    TombstoneWritten(String, Serial),
+    /// A dropped workspace's files are deleted. Only its tombstone remains.
+    FilesDeleted(String),
     Allow(Subject, Allowance),
     In(WorkspaceId, Edit),
-    /// Drops a folder that was never taken in, and never used.
-    DropStray(String),
 }
 
 /// One decision about a workspace.
@@ -91,11 +98,12 @@ pub(crate) enum Edit {
         state: Arc<SavedState>,
         keep: usize,
     },
-    /// The store holds the history up to this step.
-    Archived(StepId),
+    /// The store holds the next file of history.
+    Archived(Archive),
     /// The store holds this manifest, which reserves the step numbers up to `reserved`.
     Published {
         serial: Serial,
+        generation: Generation,
         reserved: StepId,
         tally: Tally,
     },

@@ -6,6 +6,7 @@
 pub(crate) mod catalog;
 pub(crate) mod change;
 pub(crate) mod fetches;
+pub(crate) mod format;
 mod given_up;
 pub(crate) mod history;
 pub(crate) mod manifest;
@@ -20,8 +21,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stepwise_planner::{TaskId, TaskSpec};
 
-use self::change::Change;
+use self::change::{Change, Edit};
 use self::history::History;
+use self::manifest::Serial;
 use self::workspace::WorkspaceState;
 use crate::client::{Allowance, Subject};
 use crate::{ClusterId, ShardId, WorkspaceId};
@@ -36,6 +38,8 @@ pub struct Ledger {
     pub(crate) recovered: bool,
     /// The masters' founding, as of the last term.
     pub(crate) founding: u64,
+    /// The last serial number taken. It is in the log before anything in the store is named by it.
+    pub(crate) serial: Serial,
     /// By machine id.
     pub(crate) machines: Vec<MachineEntry>,
     /// How many of them are present, and the most that ever were at once.
@@ -46,9 +50,9 @@ pub struct Ledger {
     pub(crate) workspaces: BTreeMap<WorkspaceId, WorkspaceState>,
     pub(crate) next_workspace: WorkspaceId,
     pub(crate) allowances: BTreeMap<Subject, Allowance>,
-    /// The folders of dropped workspaces that the store may still hold, and whether each has its tombstone.
-    pub(crate) dropped: BTreeMap<String, bool>,
-    /// The folders that could not be recovered, and why.
+    /// The folders of dropped workspaces that the store may still hold, each with its tombstone once it has one.
+    pub(crate) dropped: BTreeMap<String, Option<Serial>>,
+    /// The stems of the workspaces that could not be recovered, and why.
     pub(crate) damaged: BTreeMap<String, String>,
     /// The history of a workspace that is being recovered, which is too large for one record.
     incoming: History,
@@ -121,14 +125,8 @@ pub struct ShardCopies<'a> {
 }
 
 impl Ledger {
-    /// Rule: of two with one name, it is the one that has been used. The survey drops a stray namesake, so there are
-    /// two only if the log was lost once more before that one had its tombstone, and it got a second manifest.
     pub(crate) fn workspace_named(&self, name: &str) -> Option<WorkspaceId> {
-        let namesakes = self.workspaces.iter().filter(|(_, state)| state.book.name == name);
-        let used = namesakes.max_by_key(|(_, WorkspaceState { book, .. })| {
-            (!book.checkpoints.is_empty(), book.next_variable, book.runs.len(), book.committed)
-        });
-        used.map(|(&id, _)| id)
+        self.workspaces.iter().find(|(_, state)| state.book.name == name).map(|(&id, _)| id)
     }
 
     /// Every shard of every workspace.
@@ -179,7 +177,9 @@ impl Ledger {
 
     pub(crate) fn change(&mut self, change: &Change) {
         match change {
-            Change::Found(cluster) => *self = Self { tip: self.tip, cluster: *cluster, ..Self::default() },
+            Change::Found(cluster) => {
+                *self = Self { tip: self.tip, serial: self.serial, cluster: *cluster, ..Self::default() }
+            }
             Change::Recovered(recovered) => self.recovered = *recovered,
             Change::Term => {
                 self.incoming = History::default();
@@ -191,8 +191,17 @@ impl Ledger {
                 self.absences.clear();
                 for state in self.workspaces.values_mut() {
                     state.is_doubted = true;
+                    state.published = None;
                 }
             }
+            Change::Claiming => {}
+            Change::Fenced(token) => {
+                assert!(*token > self.serial.token, "tokens only grow");
+                self.serial = Serial { token: *token, count: 0 };
+                // Each is about to be read again, and may have been repaired or removed.
+                self.damaged.clear();
+            }
+            Change::Serial => self.serial.count += 1,
             Change::AddMachine(machine) => {
                 self.machines.push(machine.clone());
                 self.count_presence(Presence::Away, machine.presence);
@@ -208,24 +217,31 @@ impl Ledger {
             Change::Returned(tasks) => self.absences.retain(|task, _| !tasks.contains(task)),
             Change::Incoming(stretch) => self.incoming.insert(stretch.clone()),
             Change::AddWorkspace(book) => {
-                self.damaged.remove(&book.folder);
                 let state = WorkspaceState::new((**book).clone(), std::mem::take(&mut self.incoming));
                 self.workspaces.insert(self.next_workspace, state);
                 self.next_workspace = self.next_workspace.next();
             }
-            Change::Damaged { folder, reason } => drop(self.damaged.insert(folder.clone(), reason.clone())),
+            Change::Damaged { stem, reason } => drop(self.damaged.insert(stem.clone(), reason.clone())),
             Change::DropWorkspace(id) => {
-                self.dropped.extend(self.workspaces.remove(id).map(|state| (state.book.folder, false)));
+                self.dropped.extend(self.workspaces.remove(id).map(|state| (state.book.folder, None)));
             }
-            Change::DropStray(folder) => drop(self.dropped.insert(folder.clone(), false)),
-            Change::Buried(folder) => drop(self.dropped.insert(folder.clone(), true)),
-            Change::Erased(folder) => drop(self.dropped.remove(folder)),
+            Change::ResumeDrop(folder) => _ = self.dropped.insert(folder.clone(), None),
+            Change::TombstoneWritten(folder, serial) => {
+                self.dropped.insert(folder.clone(), Some(*serial));
+            }
+            Change::FilesDeleted(folder) => _ = self.dropped.remove(folder),
             Change::Allow(subject, allowance) if *allowance == Allowance::default() => {
                 self.allowances.remove(subject);
             }
             Change::Allow(subject, allowance) => drop(self.allowances.insert(subject.clone(), *allowance)),
             Change::In(id, edit) => {
-                self.workspaces.get_mut(id).expect("only a workspace that exists is edited").edit(edit);
+                let state = self.workspaces.get_mut(id).expect("only a workspace that exists is edited");
+                if let Edit::Serial = edit {
+                    self.serial.count += 1;
+                    state.book.serial = self.serial;
+                } else {
+                    state.edit(edit);
+                }
             }
         }
     }

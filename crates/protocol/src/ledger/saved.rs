@@ -2,7 +2,8 @@
 
 use stepwise_graph::Variable;
 
-use super::manifest::{self, MANIFESTS, Manifest, Serial, TOMBSTONE};
+use super::format::decode_manifest;
+use super::manifest::{self, ManifestName};
 use crate::client::Checkpoint;
 use crate::control::Source;
 
@@ -17,22 +18,18 @@ pub struct Contents {
 
 /// How the names of a workspace's manifests start.
 pub fn manifests_prefix(workspace: &str) -> String {
-    format!("{MANIFESTS}{}", manifest::folder_stem(workspace))
+    manifest::manifests_of(&manifest::stem_of_name(workspace))
 }
 
 /// The one that describes the workspace, among the names that start with its [`manifests_prefix`].
 pub fn newest_manifest(names: &[String]) -> Option<&String> {
-    let newest = names.iter().filter_map(|name| {
-        let (folder, file) = name.rsplit_once('/')?;
-        let is_dropped = names.contains(&format!("{folder}/{TOMBSTONE}"));
-        Serial::under("", file).filter(|_| !is_dropped).map(|serial| (serial, name))
-    });
-    newest.max().map(|(_, name)| name)
+    let (newest, path) = names.iter().filter_map(|path| Some((ManifestName::parse(path)?, path))).max()?;
+    (!newest.is_tombstone).then_some(path)
 }
 
 /// The checkpoint with this id in a manifest, or else the one last saved or restored.
 pub fn contents(manifest: &[u8], id: Option<&str>) -> Result<Contents, String> {
-    let book = Manifest::decode(manifest).map_err(|flaw| format!("its manifest is damaged: {flaw}"))?.book;
+    let book = decode_manifest(manifest).map_err(|flaw| format!("its manifest is damaged: {flaw}"))?;
     let state = match id {
         None => book.base().ok_or("it has never been saved")?,
         Some(id) => book.checkpoints.iter().find(|state| state.summary().id == id).ok_or_else(|| {

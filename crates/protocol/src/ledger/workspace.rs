@@ -12,7 +12,7 @@ use super::change::{Commit, Edit, RollBack, SessionEdit};
 use super::fetches::KeptFetches;
 use super::given_up::GivenUp;
 use super::history::{History, Request, RunId};
-use super::manifest::{RESERVED_STEPS, SERIAL_LEAP, Serial};
+use super::manifest::{RESERVED_STEPS, Serial, Token};
 use super::sessions::Sessions;
 use crate::client::{Loss, UNNAMED_RUN};
 use crate::{Epoch, Generation, Incarnation, StepId, Tally, VariableId, Version};
@@ -30,8 +30,10 @@ pub(crate) struct WorkspaceState {
     pub ticket: StepId,
     /// The seats that were filled after a checkpoint had passed them, until a manifest newer than this says so.
     filled_late: BTreeMap<StepId, Serial>,
-    /// The newest manifest that this cluster has written.
+    /// The newest manifest that has been written since the masters last started from their disks, or from the store.
     pub published: Option<Serial>,
+    /// The generation that it has.
+    pub published_generation: Generation,
     /// No step may take a number above this, since recovery from the store would use it again.
     pub reserved: StepId,
     pub activity: Activity,
@@ -40,6 +42,8 @@ pub(crate) struct WorkspaceState {
     pub tally: Tally,
     /// The tally when the newest manifest was begun.
     pub published_tally: Tally,
+    /// The tally just after the last loss.
+    pub loss_tally: Tally,
     /// Each hears of a step before any client does, unless the store has.
     pub witnesses: BTreeSet<Witness>,
     /// Those that an old disk could still take for witnesses, until there is a manifest newer than this.
@@ -74,8 +78,9 @@ pub(crate) struct Book {
     /// There is none when security is off.
     pub owner: Option<String>,
     pub shared: Vec<String>,
-    /// Its generation, and the last serial number taken.
+    /// The last of the cluster's serial numbers that it took.
     pub serial: Serial,
+    pub generation: Generation,
     /// The highest step number used.
     pub committed: StepId,
     /// The last step that stands. It is `committed`, except just after a rollback.
@@ -92,8 +97,16 @@ pub(crate) struct Book {
     pub checkpoints: Vec<Arc<SavedState>>,
     /// The checkpoint last saved or restored: the next save's parent, and where a rollback goes.
     pub base: Option<Serial>,
-    /// The last step of each file of history in the store.
-    pub archives: Vec<StepId>,
+    /// The files of history in the store, in order.
+    pub archives: Vec<Archive>,
+}
+
+/// A file of history. It starts after the last step of the one before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Archive {
+    /// That of the leader who wrote it.
+    pub token: Token,
+    pub last: StepId,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -122,7 +135,7 @@ pub(crate) fn weight(tensors: &[Tensor]) -> usize {
 
 impl Book {
     pub fn generation(&self) -> Generation {
-        self.serial.generation
+        self.generation
     }
 
     pub fn admits(&self, user: Option<&str>) -> bool {
@@ -169,7 +182,7 @@ impl Book {
     }
 
     pub fn archived(&self) -> StepId {
-        self.archives.last().copied().unwrap_or_default()
+        self.archives.last().map_or(StepId(0), |archive| archive.last)
     }
 
     /// The newest generation that sessions hear of. Any later one lost nothing, so an old disk may lack it unnoticed
@@ -194,11 +207,13 @@ impl WorkspaceState {
             sessions: Sessions::default(),
             epoch: Epoch(1),
             published: None,
+            published_generation: Generation(0),
             reserved: StepId(0),
             activity: Activity::Resting,
             is_doubted: false,
             tally: Tally(0),
             published_tally: Tally(0),
+            loss_tally: Tally(0),
             witnesses: BTreeSet::new(),
             dismissed: BTreeMap::new(),
             fetches: KeptFetches::default(),
@@ -230,6 +245,11 @@ impl WorkspaceState {
     pub fn is_unpublished(&self, step: StepId) -> bool {
         let run_of = |step| self.history.get(step).map(|request| request.run);
         self.filled_late.range(..=step).any(|(&late, _)| run_of(late) == run_of(step))
+    }
+
+    /// Whether the history lists a step that recovery from the store would leave out, with no loss to cover it.
+    pub fn has_unpublished_reader(&self) -> bool {
+        !self.filled_late.is_empty()
     }
 
     pub fn losses_since(&self, acknowledged: Generation) -> Vec<Loss> {
@@ -313,10 +333,15 @@ impl WorkspaceState {
                 book.runs.entry(run.clone()).and_modify(|run| run.ended = true);
             }
             Edit::Session(session, edit) => self.sessions.edit(*session, edit, book.generation()),
-            Edit::Serial => book.serial.count += 1,
+            Edit::Serial => unreachable!("the ledger gives out serial numbers"),
             Edit::Saved { state, keep } => self.add_checkpoint(state, *keep),
-            Edit::Archived(step) => book.archives.push(*step),
-            Edit::Published { serial, reserved, tally } => {
+            Edit::Archived(archive) => {
+                assert!(archive.last > book.archived(), "files of history follow each other");
+                book.archives.push(*archive);
+            }
+            Edit::Published { serial, generation, reserved, tally } => {
+                assert!(self.published < Some(*serial) && *serial <= book.serial, "manifests are in order");
+                self.published_generation = *generation;
                 (self.published, self.reserved, self.published_tally) = (Some(*serial), *reserved, *tally);
                 self.dismissed.retain(|_, after| *after >= *serial);
                 if matches!(self.activity, Activity::Waking(after) if after < *serial) {
@@ -331,10 +356,7 @@ impl WorkspaceState {
                 self.dismissed.retain(|witness, _| !witnesses.contains(witness));
                 self.witnesses.clone_from(witnesses);
             }
-            Edit::Vouched => {
-                self.is_doubted = false;
-                book.serial.count += SERIAL_LEAP;
-            }
+            Edit::Vouched => self.is_doubted = false,
         }
     }
 
@@ -390,11 +412,13 @@ impl WorkspaceState {
         self.begin_epoch();
         let version = self.load_version();
         let book = &mut self.book;
-        book.serial.generation = rollback.generation;
+        assert!(rollback.generation > book.generation, "generations only grow");
+        book.generation = rollback.generation;
         book.base = rollback.checkpoint;
         let (from, to) = (book.head, book.saved_step());
         book.head = to;
         if let Some(reason) = rollback.reason.clone() {
+            self.loss_tally = self.tally;
             book.losses.push(LossEntry {
                 generation: rollback.generation,
                 from,

@@ -62,7 +62,7 @@ fn no_interleaving_loses_what_was_acknowledged() {
 }
 
 #[test]
-#[ignore = "it takes minutes and several gigabytes"]
+#[ignore = "it takes half a minute"]
 fn nor_does_any_in_a_larger_model() {
     expect_safe(3, 3);
     expect_safe(2, 4);
@@ -84,7 +84,9 @@ fn each_rule_is_needed() {
         Rule::KeepTombstones,
     ] {
         match check(Config { leaders: 3, manifests: 2, without: Some(rule) }) {
-            Verdict::Broken { promise, trace } => println!("without {rule:?}, {promise}: {}", trace.join("; ")),
+            Verdict::Broken { promise, trace } => {
+                println!("without {rule:?}, {promise}: {}", trace.join("; "))
+            }
             safe => panic!("nothing goes wrong without {rule:?}: {safe:?}"),
         }
     }

@@ -133,7 +133,8 @@ impl State {
 
     pub fn successors(&self, config: &Config) -> Successors {
         let mut next = Vec::new();
-        if self.leaders.len() < config.leaders && self.leaders.iter().all(|it| it.phase != Phase::ListFences) {
+        if self.leaders.len() < config.leaders && self.leaders.iter().all(|it| it.phase != Phase::ListFences)
+        {
             let mut state = self.clone();
             state.leaders.push(Leader { phase: Phase::ListFences, token: 0, log: Log::default() });
             next.push(("a leader starts", state));

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use stepwise_planner::Placer;
 use stepwise_tensor::Tensor;
 
+use super::old_disks::still_on_their_way;
 use super::world::{Client, PARAMETER, World, adding, seconds};
 use crate::client::{Checkpoint, CompiledId, Error, Loss, Reply, Request};
 use crate::control::{Chore, ChoreError, Recipe, Report, Source};
@@ -274,7 +275,8 @@ fn a_dropped_workspace_leaves_only_a_tombstone_and_never_comes_back() {
     let before = world.store.clone();
     world.call(&mut client, Request::DropWorkspace).unwrap();
     world.pass(seconds(1));
-    assert_eq!(paths(&world, ""), paths(&world, "/dropped"));
+    assert_eq!(paths(&world, ".dropped").len(), 1);
+    assert_eq!(paths(&world, ""), [paths(&world, "fences/"), paths(&world, ".dropped")].concat());
 
     // As if a deposed leader's writes had landed late.
     world.store.extend(before);
@@ -302,12 +304,13 @@ fn resharding_puts_no_shard_on_a_compute_task_while_the_parameter_tasks_are_away
 /// The masters lose their log as "w" is first made. Gives its manifest, which has yet to reach the store.
 fn lose_log_and_first_manifest(world: &mut World) -> BTreeMap<String, Vec<u8>> {
     let mut client = world.stranger("run", None);
-    // The manifest is the first still, though it has to be tried several times.
+    // The manifest has to be tried several times.
     world.store_is_full = true;
     world.open(&mut client).unwrap_err();
     world.store_is_full = false;
     world.pass(seconds(2));
-    let late = std::mem::take(&mut world.store);
+    let late = still_on_their_way(world, BTreeMap::new());
+    assert_eq!(late.len(), 1);
     world.ledger = Ledger::default();
     world.elect();
     late
@@ -318,7 +321,7 @@ fn an_empty_namesake_costs_no_rollback_and_is_cleared_away() {
     for is_log_lost_again in [false, true] {
         let mut world = World::new();
         let late = lose_log_and_first_manifest(&mut world);
-        let stray = late.keys().next().unwrap().rsplit_once('/').unwrap().0.to_owned();
+        let stray = late.keys().next().unwrap().clone();
         let mut client = world.client("run");
         world.run(&mut client, "a").unwrap();
         save(&mut world, &mut client);
@@ -331,7 +334,7 @@ fn an_empty_namesake_costs_no_rollback_and_is_cleared_away() {
         world.reconnect(&mut client);
         assert_eq!(world.history(&mut client), ["a", "b"][..if is_log_lost_again { 1 } else { 2 }]);
         assert_eq!(world.ledger.workspaces.len(), 1);
-        assert_eq!(paths(&world, &stray), [format!("{stray}/dropped")]);
+        assert!(!world.store.contains_key(&stray));
     }
 }
 

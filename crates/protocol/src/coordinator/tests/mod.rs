@@ -4,6 +4,7 @@ mod checkpoints;
 mod copies;
 mod drops;
 mod faults;
+mod fence;
 mod loads;
 mod long_steps;
 mod old_disks;

@@ -9,10 +9,11 @@ use super::world::{Client, PARAMETER, World, adding, number, seconds};
 use crate::client::{CompiledId, Error, Open, Reply, Request};
 use crate::control::Report;
 use crate::coordinator::{Input, TICK};
+use crate::ledger::manifest::FENCES;
 use crate::{Ledger, StepId, StepKey, WorkspaceId};
 
 /// A world where "a" is saved as step 1, and so at rest.
-fn resting() -> (World, Client) {
+pub fn resting() -> (World, Client) {
     let mut world = World::new();
     let mut client = world.client("run");
     world.run(&mut client, "a").unwrap();
@@ -21,7 +22,7 @@ fn resting() -> (World, Client) {
 }
 
 /// The same after "b", with no manifest still to come.
-fn busy() -> (World, Client) {
+pub fn busy() -> (World, Client) {
     let (mut world, mut client) = resting();
     world.run(&mut client, "b").unwrap();
     world.pass(seconds(2));
@@ -29,7 +30,7 @@ fn busy() -> (World, Client) {
 }
 
 /// A new session of the run, which remembers nothing, is told of a loss and never gets a number that was `seen`.
-fn expect_loss(world: &mut World, seen: u64) {
+pub fn expect_loss(world: &mut World, seen: u64) {
     let mut client = world.client("run");
     let outcome = world.run(&mut client, "probe");
     let Err(Error::StepsLost(losses)) = outcome else { panic!("step {seen} went in silence: {outcome:?}") };
@@ -204,7 +205,7 @@ fn a_session_does_not_hold_a_generation_that_an_old_disk_could_give_to_a_loss() 
 }
 
 #[test]
-fn a_recovery_is_not_heard_of_until_the_next_would_leap_past_it() {
+fn a_recovery_is_not_heard_of_until_the_store_has_it() {
     let (mut world, mut client) = busy();
     (world.store_is_full, world.ledger) = (true, Ledger::default());
     world.elect();
@@ -214,7 +215,7 @@ fn a_recovery_is_not_heard_of_until_the_next_would_leap_past_it() {
 }
 
 #[test]
-fn witnesses_do_not_stand_in_for_the_store_after_a_leap() {
+fn witnesses_do_not_stand_in_for_the_store_after_a_blind_rollback() {
     let (mut world, mut client) = busy();
     let mut onlooker = world.client("onlooker");
     world.store_is_full = true;
@@ -240,9 +241,11 @@ fn witnesses_remember_a_dropped_workspace_until_it_has_its_tombstone() {
     assert!(!is_remembered(&world));
 }
 
-/// Takes out of the store whatever has been put there since it held `before`.
-fn still_on_their_way(world: &mut World, before: BTreeMap<String, Vec<u8>>) -> BTreeMap<String, Vec<u8>> {
+/// Takes out of the store whatever has been put there since it held `before`. Fences stay, since a leader writes
+/// nothing else until its own has landed.
+pub fn still_on_their_way(world: &mut World, before: BTreeMap<String, Vec<u8>>) -> BTreeMap<String, Vec<u8>> {
     let mut late = std::mem::replace(&mut world.store, before);
+    world.store.extend(late.extract_if(.., |path, _| path.starts_with(FENCES)));
     late.retain(|path, _| !world.store.contains_key(path));
     late
 }

@@ -17,6 +17,7 @@ use crate::control::{
 use crate::coordinator::{
     ConnectionId, Coordinator, Effect, Input, Leadership, Settings, StoreCall, StoreOutput, TICK,
 };
+use crate::ledger::manifest::FENCES;
 use crate::step::Launch;
 use crate::{
     ClusterId, Generation, Incarnation, Ledger, Part, Record, Rows, ShardId, StepId, Tally, Term, Version,
@@ -55,7 +56,7 @@ pub struct World {
     pub agents: Vec<Agent>,
     pub store: BTreeMap<String, Vec<u8>>,
     pub store_is_down: bool,
-    /// It can be read, and takes no manifest.
+    /// It can be read and fenced, and takes no manifest.
     pub store_is_full: bool,
     /// While the log is stalled, records wait here and leadership is not confirmed.
     pub stalled: Option<Vec<Record>>,
@@ -426,7 +427,9 @@ impl World {
             Effect::Store(id, call) => {
                 let outcome = match call {
                     _ if self.store_is_down => Err("it is down".into()),
-                    StoreCall::Create(..) if self.store_is_full => Err("it is full".into()),
+                    StoreCall::Create(path, _) if self.store_is_full && !path.starts_with(FENCES) => {
+                        Err("it is full".into())
+                    }
                     call => Ok(self.call_store(call)),
                 };
                 self.inputs.push_back(Input::Stored(id, outcome));

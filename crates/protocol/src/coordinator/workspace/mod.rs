@@ -23,19 +23,19 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 pub(super) use self::faults::Fault;
-use self::faults::{Doubt, Witnesses};
 use self::monitoring::{Meter, Tracing};
 use self::plans::{Plans, Uploads};
 use self::shards::{Copies, Heat, Moves, Shards, Streams, Successors};
-use self::snapshots::{Errands, Publisher, Reads, Save};
+use self::snapshots::{Errands, Reads, Save};
 use self::steps::{Keys, Order, Session};
 use super::context::Context;
+use super::durability::{Unrecorded, Verdict, WorkspaceDurability};
 use super::io::{StoreCallId, StoreOutput};
 use super::outbox::Caller;
 use super::wait::Wait;
 use crate::client::{Error, STEADY, SessionId};
 use crate::control::{ChoreError, ChoreOutput, Command, NewEpoch};
-use crate::ledger::change::Change;
+use crate::ledger::change::{Change, Edit};
 use crate::{ChoreId, Epoch, WorkspaceId};
 
 #[derive(Debug)]
@@ -59,10 +59,9 @@ pub(super) struct Workspace {
     saves: VecDeque<Save>,
     /// The new shards that are loading from it, if it is for a reshard.
     successors: Option<Successors>,
-    publisher: Publisher,
+    /// The coordinator asks it directly about sessions, witnesses and replies.
+    pub durability: WorkspaceDurability,
     meter: Meter,
-    doubt: Doubt,
-    witnesses: Witnesses,
     tracing: Option<Tracing>,
     /// When a fault last ended an epoch or held a request up.
     troubled_at: Option<Duration>,
@@ -91,9 +90,7 @@ impl Workspace {
             saves: VecDeque::new(),
             successors: None,
             meter: Meter::default(),
-            publisher: Publisher::new(cx.now),
-            doubt: Doubt::default(),
-            witnesses: Witnesses::new(state),
+            durability: WorkspaceDurability::new(cx, id),
             tracing: None,
             troubled_at: None,
             dropped_by: None,
@@ -102,7 +99,7 @@ impl Workspace {
 
     /// Does all that can be done now. If the workspace is to be dropped, gives the request that said so.
     pub fn advance(&mut self, cx: &mut Context) -> Option<Caller> {
-        self.weigh_doubt(cx);
+        self.resolve_doubt(cx);
         self.end_broken_epoch(cx);
         self.drop_failed_streams(cx);
         self.apply_remedies(cx);
@@ -120,9 +117,7 @@ impl Workspace {
             self.answer_moves(cx);
             self.advance_reads(cx);
             self.advance_saves(cx);
-            self.inform_witnesses(cx);
-            self.rest_if_saved(cx);
-            self.publish(cx);
+            self.advance_durability(cx);
             self.advance_trace(cx);
         }
         self.dropped_by
@@ -138,6 +133,42 @@ impl Workspace {
         self.leave_draining_machines(cx);
         self.spread_watermark(cx);
         self.appoint_witnesses(cx);
+    }
+
+    /// Checks that a step which committed now could be proved to have, and sets that going if it could not.
+    fn check_durability(&mut self, cx: &mut Context) -> Result<(), Wait> {
+        if self.durability.end_rest(cx) {
+            self.appoint_witnesses(cx);
+        }
+        self.durability.check_witnesses(cx)
+    }
+
+    fn appoint_witnesses(&mut self, cx: &mut Context) {
+        let Some(chosen) = self.durability.choose_witnesses(cx) else { return };
+        // They then know its epochs too.
+        chosen.iter().for_each(|witness| self.enter(cx, witness.machine));
+        cx.edit(self.id, Edit::Witnesses(chosen));
+        self.durability.note_change();
+    }
+
+    fn resolve_doubt(&mut self, cx: &mut Context) {
+        match self.durability.resolve_doubt(cx) {
+            // The next roll call finds the shard missing again, and then the loss is exact.
+            Some(Verdict::LogIsWhole { misses_shard }) => self.order.broken |= misses_shard,
+            Some(Verdict::Unknowable) => self.roll_back_unvouched(cx),
+            None => {}
+        }
+    }
+
+    fn advance_durability(&mut self, cx: &mut Context) {
+        let unrecorded = || Unrecorded {
+            save: self.saves.front().and_then(|save| save.writing).map(|(serial, _)| serial),
+            uploads: self.uploads.paths().cloned().collect(),
+        };
+        self.durability.advance(cx, self.order.pending_steps > 0, unrecorded);
+        if self.durability.is_stalled(cx) {
+            self.troubled_at = Some(cx.now);
+        }
     }
 
     pub fn is_troubled(&self, cx: &Context) -> bool {
@@ -170,7 +201,7 @@ impl Workspace {
         if self.uploads.awaits(call) {
             self.uploads.heard(call, outcome, cx.now);
         } else {
-            self.publisher_heard(cx, call, outcome);
+            self.durability.on_store_answer(cx, call, &outcome);
         }
     }
 
@@ -183,8 +214,9 @@ impl Workspace {
         let mut callers = self.plans.abandon_compiles();
         callers.extend(self.sessions.values().flat_map(|session| &session.queue).map(|item| item.caller));
         callers.extend(self.saves.iter().map(|save| save.caller));
-        callers.extend(self.reads.callers().chain(self.publisher.callers()).chain(self.moves.callers()));
+        callers.extend(self.reads.callers().chain(self.moves.callers()));
         callers.extend(self.tracing.as_ref().and_then(Tracing::caller));
+        callers.extend(self.durability.dissolve(cx));
         let machines = self.shards.machines();
         cx.record(Change::DropWorkspace(self.id));
         callers.into_iter().for_each(|caller| cx.out.refuse(caller, error.clone()));

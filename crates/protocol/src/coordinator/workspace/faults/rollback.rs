@@ -1,9 +1,8 @@
 //! Goes back to a checkpoint, when a shard is lost or a client asks to.
 
-use super::doubt::UNVOUCHED;
 use crate::client::{Error, Open};
 use crate::coordinator::context::Context;
-use crate::coordinator::recovery::leap_from;
+use crate::coordinator::durability::blind_generation;
 use crate::coordinator::workspace::Workspace;
 use crate::coordinator::workspace::steps::Job;
 use crate::ledger::change::{Edit, RollBack};
@@ -13,7 +12,7 @@ impl Workspace {
     /// Rolls back because the last copy of a shard is gone.
     pub fn lose_shard(&mut self, cx: &mut Context, reason: String) {
         if cx.state(self.id).is_doubted {
-            return self.roll_back_blindly(cx, UNVOUCHED);
+            return self.roll_back_unvouched(cx);
         }
         // A step that killed the task is charged with it first.
         self.end_broken_epoch(cx);
@@ -36,7 +35,7 @@ impl Workspace {
         if open.seen <= book.committed && open.generation <= Some(book.generation()) {
             return Ok(());
         }
-        if !cx.surveyed {
+        if !cx.fence.is_checked() {
             return Err(Error::Unavailable(cx.store_trouble()));
         }
         // Its workspace may have been dropped, and this one made under the same name.
@@ -51,11 +50,18 @@ impl Workspace {
         Ok(())
     }
 
+    /// Rolls back because the masters have resumed, and no witness can say that their disks lack nothing.
+    pub fn roll_back_unvouched(&mut self, cx: &mut Context) {
+        let reason =
+            "the cluster stopped while steps were running, and the masters' disks may lack the last of them";
+        self.roll_back_blindly(cx, reason);
+    }
+
     /// Rolls back without knowing what is undone, and so past any step number or generation that was seen.
-    pub(super) fn roll_back_blindly(&mut self, cx: &mut Context, reason: &str) {
+    fn roll_back_blindly(&mut self, cx: &mut Context, reason: &str) {
         let book = cx.book(self.id);
         log_in!(warn, cx.state(self.id), to = book.saved_step().0, reason, "rolling back");
-        let generation = leap_from(book.generation());
+        let generation = blind_generation(cx, book);
         let rollback =
             RollBack { checkpoint: book.base, generation, reason: Some(reason.into()), exact: false };
         self.begin_generation(cx, rollback);
@@ -69,7 +75,7 @@ impl Workspace {
         self.shards.start_over();
         self.announce_epoch(cx);
         self.plans.check_variables(cx.book(self.id));
-        self.publisher.note_urgent_change(cx.now);
+        self.durability.note_rollback(cx.now);
         // Rule: a rollback voids the checkpoints under way.
         self.errands.clear(cx);
         self.close_streams(cx);
@@ -77,7 +83,6 @@ impl Workspace {
         self.void_saves(cx, is_loss);
         self.void_reads(cx, is_loss);
         if is_loss {
-            self.witnesses.note_loss(cx.state(self.id));
             self.keys.reindex(cx.state(self.id));
             self.refuse_queued_steps(cx);
         }

@@ -8,8 +8,8 @@ use stepwise_tensor::Tensor;
 
 use super::compiled::{Compiled, Fingerprint};
 use crate::coordinator::context::Context;
+use crate::coordinator::durability::STORE_RETRY;
 use crate::coordinator::io::{StoreCall, StoreCallId, StoreOutput};
-use crate::coordinator::recovery::STORE_RETRY;
 use crate::coordinator::wait::Wait;
 use crate::coordinator::workspace::Workspace;
 use crate::ledger::catalog::Declaration;

@@ -296,8 +296,8 @@ impl Workspace {
         });
         self.plans.uninstall_retired(cx);
         if self.uploads.keep_only(|fingerprint| self.plans.entries.contains_key(&fingerprint)) {
-            self.publisher.note_litter();
-            self.publisher.note_change();
+            self.durability.note_garbage();
+            self.durability.note_change();
         }
     }
 }

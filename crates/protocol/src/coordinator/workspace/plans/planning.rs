@@ -236,7 +236,7 @@ impl Workspace {
                 cx.edit(self.id, Edit::Holders(shard, holders));
             }
         }
-        self.publisher.note_change();
+        self.durability.note_change();
     }
 }
 

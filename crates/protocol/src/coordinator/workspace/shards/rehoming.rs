@@ -25,8 +25,8 @@ impl Workspace {
         if cx.now - self.shards.watched_at < WATCH_EVERY || cx.quiet() < QUIET || !cx.members.assembled {
             return;
         }
-        // A new generation would hide from the survey that the store is ahead.
-        if !cx.surveyed && cx.state(self.id).is_doubted {
+        // A rollback would end the doubt before the log had been compared with the store.
+        if !cx.fence.is_checked() && cx.state(self.id).is_doubted {
             return;
         }
         self.shards.watched_at = cx.now;

@@ -87,7 +87,7 @@ impl Workspace {
         self.check_losses(cx, session)?;
         let changed = changes(cx.book(self.id), &counts)?;
         if changed.is_empty() {
-            self.publisher.reply_when_published(cx, self.id, caller, Reply::Done);
+            self.durability.reply_when_published(cx, caller, Reply::Done);
             return Ok(());
         }
         // What cannot fit is refused before anything is written.

@@ -76,7 +76,7 @@ impl Workspace {
         }
         if let Some(reason) = lost {
             if cx.state(self.id).is_doubted {
-                return self.doubt.note_missing_shard();
+                return self.durability.note_missing_shard();
             }
             self.lose_shard(cx, reason);
         }

@@ -80,9 +80,9 @@ impl Workspace {
     pub fn advance_saves(&mut self, cx: &mut Context) {
         while let Some(outcome) = self.advance_first_save(cx) {
             let Save { caller, written, .. } = self.saves.pop_front().expect("it was just run");
-            self.publisher.note_litter();
+            self.durability.note_garbage();
             match outcome {
-                Ok(reply) => self.publisher.reply_when_published(cx, self.id, caller, reply),
+                Ok(reply) => self.durability.reply_when_published(cx, caller, reply),
                 Err(error) => {
                     log_in!(warn, cx.state(self.id), %error, "a save failed");
                     cx.out.refuse(caller, error.clone());

@@ -98,7 +98,7 @@ impl Workspace {
         self.meter.latency.record(cx.now - step.arrived);
         let reply = Reply::Committed(number, fetches);
         if cx.state(self.id).is_unpublished(number) {
-            self.publisher.reply_when_published(cx, self.id, caller, reply);
+            self.durability.reply_when_published(cx, caller, reply);
         } else {
             cx.out.reply_after_log(caller, Ok(reply));
         }

@@ -29,7 +29,7 @@ impl Workspace {
             Job::Mark(Request::Save | Request::Reshard(_)) => {
                 !self.order.is_waiting(|request| matches!(request, Request::DropVariable(_)))
             }
-            Job::Mark(Request::DropWorkspace) => self.is_all_told(cx),
+            Job::Mark(Request::DropWorkspace) => self.durability.is_all_told(cx),
             _ => true,
         }
     }
@@ -53,6 +53,12 @@ impl Workspace {
         self.check_access(cx, session)?;
         let state = cx.state(self.id);
         Ok(Some(match request {
+            // Rule: the history lists no reader that a lost log would take out of it again.
+            Request::History(after) if state.has_unpublished_reader() => {
+                let page = Reply::History(self.history_page(cx, after));
+                self.durability.reply_when_published(cx, caller, page);
+                return Ok(None);
+            }
             Request::History(after) => Reply::History(self.history_page(cx, after)),
             Request::Losses => Reply::Losses(state.losses_since(Generation(0))),
             Request::Checkpoints => {
@@ -72,7 +78,7 @@ impl Workspace {
                     cx.edit(self.id, Edit::BeginRun(run.clone()));
                 }
                 cx.edit(self.id, Edit::EndRun(run.clone()));
-                self.publisher.note_change();
+                self.durability.note_change();
                 Reply::Done
             }
             Request::DropWorkspace => {
@@ -115,7 +121,7 @@ impl Workspace {
         };
         let mut losses = cx.state(self.id).losses_since(Generation(generation.0.saturating_sub(1)));
         losses.truncate(1);
-        self.publisher.reply_when_published(cx, self.id, caller, Reply::Losses(losses));
+        self.durability.reply_when_published(cx, caller, Reply::Losses(losses));
         Ok(None)
     }
 
@@ -127,8 +133,8 @@ impl Workspace {
             cx.edit(self.id, Edit::DropVariable(variable));
             cx.edit(self.id, Edit::Session(session, SessionEdit::Did(caller.call)));
             self.plans.check_variables(cx.book(self.id));
-            self.publisher.note_change();
-            self.publisher.note_litter();
+            self.durability.note_change();
+            self.durability.note_garbage();
             self.end_epoch(cx);
         }
         Ok(Some(Reply::Done))
@@ -141,7 +147,7 @@ impl Workspace {
             return Err(Error::Invalid("there are too many users, or a name is too long".into()));
         }
         cx.edit(self.id, Edit::Share(users));
-        self.publisher.reply_when_published(cx, self.id, caller, Reply::Done);
+        self.durability.reply_when_published(cx, caller, Reply::Done);
         Ok(None)
     }
 

@@ -110,10 +110,9 @@ impl Workspace {
         }
         let (key, fingerprint) = (step.key, step.compiled.fingerprint);
         let goes_first = step.setbacks.has_head_start(cx.now);
-        let prepared = self.check_store(cx).and_then(|()| self.prepare(cx, fingerprint));
-        let route = match prepared
-            .and_then(|route| self.wake(cx).and_then(|()| self.check_witnesses(cx)).map(|()| route))
-        {
+        let prepared =
+            self.durability.check_store(cx, self.next_step(cx)).and_then(|()| self.prepare(cx, fingerprint));
+        let route = match prepared.and_then(|route| self.check_durability(cx).map(|()| route)) {
             Ok(route) => route,
             Err(Wait::Busy) if goes_first => return Turn::Held,
             Err(wait) => return self.bear(cx, id, wait),

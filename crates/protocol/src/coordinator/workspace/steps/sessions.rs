@@ -246,7 +246,7 @@ impl Workspace {
         session.acknowledged = session.acknowledged.max(generation);
         if cx.book(self.id).runs.get(&session.run).is_some_and(|run| run.acknowledged < generation) {
             cx.edit(self.id, Edit::Acknowledge(session.run.clone(), generation));
-            self.publisher.note_change();
+            self.durability.note_change();
         }
         cx.out.reply(caller, Ok(Reply::Done));
     }

@@ -1,0 +1,117 @@
+//! Keeps the allowances in the store, so that neither an old disk nor a lost log undoes one that was confirmed.
+//!
+//! Each file has them all. A leader starts from the newest, whatever its log says, since any change that only the log
+//! has was never confirmed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::fence::FencedWrite;
+use super::gate::{self, Awaited};
+use super::sweep::{Garbage, Sweep, advance_sweeps};
+use super::{Progress, STORE_RETRY, StoreResult};
+use crate::client::{Allowance, Error, Reply, Subject};
+use crate::coordinator::context::Context;
+use crate::coordinator::io::{ConnectionId, StoreCallId};
+use crate::coordinator::outbox::Caller;
+use crate::ledger::change::Change;
+use crate::ledger::format::{decode_allowances, encode_allowances};
+use crate::ledger::manifest::{ALLOWANCES, ManifestName};
+
+/// The most requests that wait at once.
+const WAITING: usize = 1024;
+
+#[derive(Debug, Default)]
+pub(super) struct AllowanceWriter {
+    /// The requests that wait for the fence. Recovery would undo them if they were recorded before it.
+    requests: Vec<Request>,
+    /// Whether the ledger has changes that no write under way has.
+    is_stale: bool,
+    writing: Option<FencedWrite>,
+    sweeps: Vec<Sweep>,
+    retry_at: Duration,
+}
+
+#[derive(Debug)]
+struct Request {
+    caller: Caller,
+    since: Duration,
+    subject: Subject,
+    allowance: Allowance,
+}
+
+impl AllowanceWriter {
+    pub fn request(&mut self, cx: &mut Context, caller: Caller, subject: Subject, allowance: Allowance) {
+        if self.requests.len() + cx.gate.callers(&Awaited::Allowances).count() >= WAITING {
+            return cx.out.refuse(caller, Error::Overloaded("too many allowances are waiting".into()));
+        }
+        self.requests.push(Request { caller, since: cx.now, subject, allowance });
+        self.advance(cx);
+    }
+
+    /// Whether a request on this connection waits for the fence.
+    pub fn holds(&self, connection: ConnectionId) -> bool {
+        self.requests.iter().any(|request| request.caller.connection == connection)
+    }
+
+    pub fn advance(&mut self, cx: &mut Context) {
+        let (now, patience) = (cx.now, cx.settings.patience);
+        for request in self.requests.extract_if(.., |request| now - request.since >= patience) {
+            cx.out.refuse(request.caller, Error::Unavailable(cx.store_trouble()));
+        }
+        gate::give_up_on_store(cx, &Awaited::Allowances, patience);
+        if cx.fence.token().is_none() {
+            return;
+        }
+        for Request { caller, since, subject, allowance } in std::mem::take(&mut self.requests) {
+            match cx.allow(subject, allowance) {
+                Ok(()) => {
+                    self.is_stale = true;
+                    gate::hold_for_store(cx, Awaited::Allowances, caller, Reply::Done, since);
+                }
+                Err(error) => cx.out.refuse(caller, error),
+            }
+        }
+        if self.is_stale && self.writing.is_none() && now >= self.retry_at {
+            self.is_stale = false;
+            cx.record(Change::Serial);
+            let name =
+                ManifestName { stem: ALLOWANCES.into(), serial: cx.ledger.serial, is_tombstone: false };
+            let bytes = encode_allowances(&cx.ledger.allowances);
+            self.writing = Some(FencedWrite::start(cx, None, name, bytes));
+        }
+    }
+
+    pub fn on_answer(&mut self, cx: &mut Context, call: StoreCallId, answer: &StoreResult) {
+        advance_sweeps(cx, &mut self.sweeps, call, answer);
+        let Some(write) = self.writing.as_mut().filter(|write| write.awaits(call)) else { return };
+        match write.on_answer(cx, answer) {
+            Progress::Pending => return,
+            Progress::Done => {
+                cx.gate.release_stored(&Awaited::Allowances, write.name().serial, &mut cx.out);
+                self.sweeps.push(Sweep::start(cx, None, Garbage::manifests_before(write.name())));
+            }
+            Progress::Failed => {
+                self.is_stale = true;
+                self.retry_at = cx.now + STORE_RETRY;
+            }
+        }
+        self.writing = None;
+        self.advance(cx);
+    }
+}
+
+/// Makes the ledger's allowances those of a file. A damaged one must not keep every workspace closed.
+pub(super) fn adopt_allowances(cx: &mut Context, path: &str, bytes: &[u8]) {
+    let stored = match decode_allowances(bytes) {
+        Ok(stored) => stored,
+        Err(flaw) => return tracing::error!(path, flaw, "the allowances are damaged, so the log's will do"),
+    };
+    let cleared = cx.ledger.allowances.keys().map(|subject| (subject.clone(), Allowance::default()));
+    let wanted: BTreeMap<_, _> = cleared.chain(stored).collect();
+    for (subject, allowance) in wanted {
+        if cx.ledger.allowances.get(&subject) != Some(&allowance) {
+            cx.record(Change::Allow(subject, allowance));
+        }
+    }
+}

@@ -1,0 +1,47 @@
+//! Makes sure that what clients are told outlasts the masters' log.
+//!
+//! Raft keeps the log while a quorum of masters keeps running. It cannot help when they all return on old or empty
+//! disks, and it cannot stop a write that is already on its way to the store. This folder answers three questions:
+//!
+//! - *Which manifest is the truth?* The one with the highest serial number, because of the `fence`. `recovery`
+//!   compares the log with it at the start of each term. The `publisher`, `tombstones` and `allowances` write new ones,
+//!   and each then has a `sweep` delete what is obsolete.
+//! - *Do the masters' disks lack steps that no manifest has?* The `witnesses` know.
+//! - *When may a reply leave?* The `gate` holds each until the store or the witnesses know what it says.
+//!
+//! [`ClusterDurability`] and [`WorkspaceDurability`] own that state. Both use the [`Fence`] and the [`Gate`], which are
+//! therefore kept in the context.
+
+mod allowances;
+mod cluster;
+mod fence;
+mod gate;
+mod publisher;
+mod recovery;
+mod sweep;
+mod tombstones;
+mod witnesses;
+mod workspace;
+
+use std::time::Duration;
+
+pub(super) use self::cluster::ClusterDurability;
+pub(super) use self::fence::Fence;
+pub(super) use self::gate::Gate;
+pub(super) use self::publisher::Unrecorded;
+pub(super) use self::recovery::blind_generation;
+pub(super) use self::workspace::{Verdict, WorkspaceDurability};
+use super::io::StoreOutput;
+
+/// How soon a failed store is tried again.
+pub(super) const STORE_RETRY: Duration = Duration::from_secs(1);
+
+type StoreResult = Result<StoreOutput, String>;
+
+/// Where a task of several store calls stands after an answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Progress {
+    Pending,
+    Done,
+    Failed,
+}

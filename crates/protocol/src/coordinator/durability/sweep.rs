@@ -1,0 +1,102 @@
+//! Deletes what a manifest has made obsolete.
+
+use std::collections::BTreeSet;
+
+use super::{Progress, StoreResult};
+use crate::WorkspaceId;
+use crate::coordinator::context::Context;
+use crate::coordinator::io::{StoreCall, StoreCallId, StoreOutput};
+use crate::ledger::manifest::{self, ManifestName, Serial};
+use crate::ledger::workspace::Book;
+
+/// What may go from a folder, once a manifest counts.
+///
+/// Rule: it is settled when that manifest is begun, and spares every later serial number. So however late a deletion
+/// reaches the store, it removes nothing that a later manifest needs.
+#[derive(Debug)]
+pub(super) struct Garbage {
+    folder: String,
+    /// Only what has an older serial number goes. With none, everything does.
+    before: Option<Serial>,
+    needed: BTreeSet<String>,
+}
+
+/// Lists a folder and deletes its garbage.
+#[derive(Debug)]
+pub(super) struct Sweep {
+    garbage: Garbage,
+    listener: Option<WorkspaceId>,
+    call: StoreCallId,
+}
+
+impl Garbage {
+    pub fn manifests_before(newest: &ManifestName) -> Self {
+        let folder = manifest::manifests_of(&newest.stem);
+        Self { folder, before: Some(newest.serial), needed: BTreeSet::new() }
+    }
+
+    /// No other workspace ever has a dropped one's folder.
+    pub fn dropped_workspace(folder: &str) -> Self {
+        Self { folder: manifest::data_of(folder), before: None, needed: BTreeSet::new() }
+    }
+
+    /// Spares all that the save which is under way has written.
+    pub fn parts(book: &Book, saving: Option<Serial>) -> Self {
+        let saved = book.checkpoints.iter().flat_map(|state| state.variables.values());
+        let needed = saved.flat_map(|saved| saved.parts()).map(|part| part.path.clone()).collect();
+        Self { folder: manifest::parts_of(&book.folder), before: Some(saving.unwrap_or(book.serial)), needed }
+    }
+
+    /// A rollback brings a dropped variable back, so a checkpoint keeps its first value too.
+    pub fn first_values(book: &Book, uploads: Vec<String>) -> Self {
+        let saved =
+            book.checkpoints.iter().flat_map(|state| state.variables.values()).map(|it| &it.declaration);
+        let declarations = book.catalog.values().map(|entry| &entry.declaration).chain(saved);
+        let parts = declarations.flat_map(|declaration| declaration.first_value.iter().flatten());
+        let needed = parts.map(|part| part.path.clone()).chain(uploads).collect();
+        Self { folder: manifest::initializers_of(&book.folder), before: Some(book.serial), needed }
+    }
+
+    fn includes(&self, path: &str) -> bool {
+        let is_older = |before| Serial::under(&self.folder, path).is_some_and(|serial| serial < before);
+        self.before.is_none_or(is_older) && !self.needed.contains(path)
+    }
+}
+
+impl Sweep {
+    pub fn start(cx: &mut Context, listener: Option<WorkspaceId>, garbage: Garbage) -> Self {
+        let call = cx.store(listener, StoreCall::List(garbage.folder.clone()));
+        Self { garbage, listener, call }
+    }
+
+    pub fn awaits(&self, call: StoreCallId) -> bool {
+        self.call == call
+    }
+
+    pub fn on_answer(&mut self, cx: &mut Context, answer: &StoreResult) -> Progress {
+        match answer {
+            Ok(StoreOutput::Listed(paths)) => {
+                let paths: Vec<_> =
+                    paths.iter().filter(|path| self.garbage.includes(path)).cloned().collect();
+                if paths.is_empty() {
+                    return Progress::Done;
+                }
+                self.call = cx.store(self.listener, StoreCall::Delete(paths));
+                Progress::Pending
+            }
+            Ok(_) => Progress::Done,
+            Err(_) => Progress::Failed,
+        }
+    }
+}
+
+/// Passes an answer to the sweep that awaits it, if any does, and forgets that sweep once it ends. Garbage that one
+/// fails to delete is left for the next.
+pub(super) fn advance_sweeps(
+    cx: &mut Context,
+    sweeps: &mut Vec<Sweep>,
+    call: StoreCallId,
+    answer: &StoreResult,
+) {
+    sweeps.retain_mut(|sweep| !sweep.awaits(call) || sweep.on_answer(cx, answer) == Progress::Pending);
+}
