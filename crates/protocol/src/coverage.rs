@@ -14,7 +14,14 @@ pub enum Probe {
     /// A reader committed after a checkpoint had passed the number that was reserved for it.
     ReaderCommittedBehindCheckpoint,
     // Durability.
-
+    /// A leader found that the fence it tried to create was there already.
+    TokenTaken,
+    /// The store had a manifest that the masters' log lacked.
+    StoreAheadOfLog,
+    /// The simulator's store took a manifest after one with a later token, and the same stem.
+    LateManifestOutranked,
+    /// A list of the history waited for the manifest that has its last reader.
+    HistoryAwaitedManifest,
     // Saves and loads.
 
     // Shards and copies.

@@ -9,12 +9,14 @@ use stepwise_planner::TaskSpec;
 use stepwise_protocol::coordinator::Settings;
 
 use crate::faults::{
-    AMNESIA, CRASH_AND_SPOIL, DELAY_REPORTS, DEPOSE, FAULTS, Fault, Harm, LATER_FAULTS, SPOILT, STRAND,
-    SURVIVABLE,
+    AMNESIA, CRASH_AND_SPOIL, DELAY_REPORTS, DEPOSE, FAULTS, Fault, Harm, LATE_WRITES, LATER_FAULTS, SPOILT,
+    STRAND, SURVIVABLE, UNPUBLISHED_LOSSES,
 };
 use crate::programs::Workspace;
 use crate::random::Random;
-use crate::workloads::{Habits, OPERATE, RESHARD, RESHARD_AND_RESTORE, RESTORE, SHUFFLE, Script, WORKLOADS};
+use crate::workloads::{
+    Habits, LIST, OPERATE, RESHARD, RESHARD_AND_RESTORE, RESTORE, SHUFFLE, Script, WORKLOADS,
+};
 use crate::world::Cue;
 
 /// A kind of scenario. A family and a seed together decide everything that happens in a run.
@@ -42,6 +44,10 @@ pub enum Family {
     Amnesia,
     /// As in `amnesia`, while an operator sets quotas and leaders are deposed.
     Quotas,
+    /// As in `quotas`, while manifests land long after their leaders have gone.
+    LateWrites,
+    /// As in `slow-steps`, while a client keeps listing the history and the masters lose their log.
+    Listings,
 }
 
 impl std::fmt::Display for Family {
@@ -121,6 +127,8 @@ impl Scenario {
             Family::Hot => Self::draw_with_heat(random),
             Family::Amnesia => Self::draw_with_amnesia(random),
             Family::Quotas => Self::draw_with_quotas(random),
+            Family::LateWrites => Self::draw_with_late_writes(random),
+            Family::Listings => Self::draw_with_listings(random),
         }
     }
 
@@ -156,6 +164,21 @@ impl Scenario {
         scenario.clients.push(Script { workload: OPERATE, workspace, run: "operator".into(), habits });
         scenario.faults.extend([DEPOSE; 3]);
         scenario
+    }
+
+    fn draw_with_late_writes(random: &mut Random) -> Self {
+        Self { faults: LATE_WRITES.to_vec(), ..Self::draw_with_quotas(random) }
+    }
+
+    /// A reader can go from the history only if a checkpoint has passed it, so these clients save often.
+    fn draw_with_listings(random: &mut Random) -> Self {
+        let mut scenario = Self::draw_with_slow_steps(random);
+        scenario.clients.iter_mut().for_each(Script::save_often);
+        let (workspace, habits) =
+            (scenario.workspaces[0].clone(), Habits::draw(scenario.storm, None, random));
+        scenario.clients.push(Script { workload: LIST, workspace, run: "lister".into(), habits });
+        let longest_gap_ms = scenario.storm.as_millis() as u64 / 8;
+        Self { faults: UNPUBLISHED_LOSSES.to_vec(), longest_gap_ms, longest_fault_ms: 8_000, ..scenario }
     }
 
     /// Only what a client hears while the store takes nothing can be hidden, so that is most of the time here.

@@ -1,5 +1,6 @@
 //! A short run of the simulator. `./run simulate` makes long ones.
 
+use stepwise_protocol::coverage::Probe;
 use stepwise_simulator::Family::*;
 use stepwise_simulator::{Case, Summary, replay, sweep};
 
@@ -194,4 +195,18 @@ fn a_seed_replays_exactly() {
         let untraced = sweep(std::iter::once(case), 1, |_| {});
         assert_eq!((untraced.steps, untraced.simulated), (first.steps, first.simulated));
     }
+}
+
+#[test]
+fn the_promises_hold_when_manifests_land_long_after_their_leaders_have_gone() {
+    let summary = kept_promises(LateWrites.cases(0..200));
+    for probe in [Probe::LateManifestOutranked, Probe::TokenTaken, Probe::StoreAheadOfLog] {
+        assert!(summary.probes.count(probe) > 0, "{probe:?}: {summary:?}");
+    }
+}
+
+#[test]
+fn a_lost_log_takes_no_reader_out_of_the_history() {
+    let summary = kept_promises(Listings.cases(0..200));
+    assert!(summary.probes.count(Probe::HistoryAwaitedManifest) > 0 && summary.rollbacks > 50, "{summary:?}");
 }

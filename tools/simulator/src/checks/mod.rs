@@ -7,6 +7,7 @@ pub mod copies;
 mod errors;
 mod evidence;
 pub mod leftovers;
+mod listings;
 mod losses;
 mod once;
 mod order;
@@ -25,9 +26,10 @@ use crate::programs::Workspace;
 
 type Verdict = Result<(), Violation>;
 
-const CHECKS: [fn(&Evidence) -> Verdict; 8] = [
+const CHECKS: [fn(&Evidence) -> Verdict; 9] = [
     once::check,
     losses::check,
+    listings::check,
     saved::check,
     serial::check,
     atomic::check,

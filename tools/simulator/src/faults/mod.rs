@@ -78,6 +78,20 @@ pub const AMNESIA: &[Fault] = &[
     clients::CRASH,
 ];
 
+/// Those that let a manifest outlast the leader, the log or the disks that it came from.
+pub const LATE_WRITES: &[Fault] = &[
+    store::DELAYING,
+    store::DELAYING,
+    store::DELAYING,
+    masters::STOP_AND_REWIND,
+    masters::REWIND_A_LITTLE,
+    masters::LOSE_LOG,
+    masters::DEPOSE,
+];
+
+/// Those that lose the log while the newest manifest is behind it.
+pub const UNPUBLISHED_LOSSES: &[Fault] = &[store::FULL_FOR_LONG, store::SLOW, masters::LOSE_LOG];
+
 /// Those that harm one machine at most.
 pub const SURVIVABLE: &[Fault] = &[
     clients::CRASH,

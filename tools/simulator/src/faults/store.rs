@@ -29,6 +29,12 @@ pub const FORGETFUL: Fault = Fault {
     strike: |world, _| trouble(world, Trouble::Forgetful),
 };
 
+pub const DELAYING: Fault = Fault {
+    name: "delay the store's writes",
+    harm: Harm::Time,
+    strike: |world, _| trouble(world, Trouble::Delaying),
+};
+
 pub const SLOW: Fault =
     Fault { name: "slow the store", harm: Harm::Time, strike: |world, _| trouble(world, Trouble::Slow) };
 

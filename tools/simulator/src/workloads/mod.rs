@@ -3,6 +3,7 @@
 mod audit;
 mod caller;
 mod fit;
+mod list;
 mod operate;
 mod reshard;
 mod rewind;
@@ -15,6 +16,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 pub use self::caller::Caller;
+pub use self::list::LIST;
 pub use self::operate::OPERATE;
 pub use self::reshard::{RESHARD, RESHARD_AND_RESTORE};
 pub use self::rewind::RESTORE;
@@ -81,6 +83,10 @@ impl Script {
 
     pub fn cancel_often(&mut self) {
         self.habits.cancels = 0.3;
+    }
+
+    pub fn save_often(&mut self) {
+        self.habits.saves = 0.5;
     }
 
     pub fn train_faster(&mut self, factor: u32) {

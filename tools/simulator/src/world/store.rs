@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use stepwise_protocol::control::ChoreError;
 use stepwise_protocol::coordinator::{StoreCall, StoreOutput};
+use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{Part, Piece, Rows};
 
 use super::env::Life;
@@ -21,6 +22,8 @@ pub enum Trouble {
     Full,
     /// Some calls are said to have failed, and take effect all the same, perhaps afterwards.
     Forgetful,
+    /// Most records are said to have failed, and land up to a minute later.
+    Delaying,
     /// Some calls take seconds.
     Slow,
     /// Some parts do not read back as they were written.
@@ -58,6 +61,7 @@ impl Store {
             }
             StoreCall::Create(path, _) if self.objects.contains_key(&path) => StoreOutput::Created(false),
             StoreCall::Create(path, bytes) => {
+                Probe::LateManifestOutranked.hit_if(self.has_later_leaders_manifest(&path));
                 self.objects.insert(path, Object::Bytes(bytes));
                 StoreOutput::Created(true)
             }
@@ -76,6 +80,15 @@ impl Store {
                 StoreOutput::Deleted
             }
         })
+    }
+
+    fn has_later_leaders_manifest(&self, path: &str) -> bool {
+        let Some((folder, file)) = path.rsplit_once('/').filter(|_| path.starts_with("manifests/")) else {
+            return false;
+        };
+        // A name starts with its token and a dash, and a full stop sorts just after a dash.
+        let token = file.split('-').next().unwrap_or_default();
+        self.objects.range(format!("{folder}/{token}.")..format!("{folder}0")).next().is_some()
     }
 
     fn write_part(&mut self, path: String, piece: Piece) -> Part {
@@ -122,6 +135,14 @@ impl Env {
         match &call {
             StoreCall::Create(path, _) => self.trace_at(caller.node, format_args!("creates {path}")),
             call => self.trace_at(caller.node, format_args!("asks the store to {call:?}")),
+        }
+        let may_be_delayed =
+            matches!(call, StoreCall::Create(..)) && self.store.troubles.contains(&Trouble::Delaying);
+        if may_be_delayed && self.random.chance(0.6) {
+            let (failure, landing) = (self.random.span(1, 500), self.random.span(100, 60_000));
+            self.later(landing, |env| drop(env.store.perform(call)));
+            self.post(caller, failure, answer(Err(FAILURE.into())));
+            return;
         }
         self.use_store(caller, FAILURE.into(), |store| store.perform(call), answer);
     }

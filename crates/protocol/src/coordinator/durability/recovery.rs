@@ -11,6 +11,7 @@ use super::{STORE_RETRY, StoreResult};
 use crate::Generation;
 use crate::coordinator::context::Context;
 use crate::coordinator::io::{Effect, StoreCall, StoreCallId, StoreOutput};
+use crate::coverage::Probe;
 use crate::ledger::change::{Change, Edit, RollBack};
 use crate::ledger::format::{self, Flaw};
 use crate::ledger::manifest::{self, ALLOWANCES, FENCES, MANIFESTS, ManifestName, Token};
@@ -93,7 +94,10 @@ impl Recovery {
             }
             // Rule: a leader holds a token only if it created the fence, and lists the manifests only then.
             (Stage::CreateFence(token), Ok(StoreOutput::Created(true))) => Stage::ListManifests(token),
-            (Stage::CreateFence(_), Ok(_)) => Stage::ListFences,
+            (Stage::CreateFence(_), Ok(_)) => {
+                Probe::TokenTaken.hit();
+                Stage::ListFences
+            }
             (Stage::ListManifests(token), Ok(StoreOutput::Listed(paths))) => compare(cx, token, paths),
             (Stage::ReadManifests(mut rest), Ok(StoreOutput::Got(Some(bytes)))) => {
                 let name = rest.pop().expect("one is being read");
@@ -197,6 +201,7 @@ fn compare(cx: &mut Context, token: Token, paths: &[String]) -> Stage {
     // old. The allowances are always taken from the store, so a log that lacks only those will do.
     let ledger = &cx.ledger;
     if ledger.recovered && newest().any(|name| name.stem != ALLOWANCES && name.serial > ledger.serial) {
+        Probe::StoreAheadOfLog.hit();
         distrust_log(cx, "the store");
         return Stage::Done;
     }

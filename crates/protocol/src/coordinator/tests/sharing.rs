@@ -112,6 +112,8 @@ fn no_step_is_heard_of_while_recovery_would_forget_the_one_before_it_in_its_run(
     assert_eq!(world.run(&mut reader, "second"), unknown("second"));
     assert_eq!(world.run(&mut reader, "second"), unknown("second"), "nor is its retry");
     assert_eq!(world.run(&mut trainer, "other"), Ok(4), "other runs go on");
+    let listed = world.call(&mut trainer, Request::History(StepId(0)));
+    assert!(matches!(listed, Err(Error::Unavailable(_))), "a lost log would shorten {listed:?}");
 
     world.store_is_full = false;
     world.pass(seconds(5));

@@ -7,6 +7,7 @@ use crate::coordinator::context::Context;
 use crate::coordinator::outbox::Caller;
 use crate::coordinator::workspace::Workspace;
 use crate::coordinator::workspace::snapshots::Purpose;
+use crate::coverage::Probe;
 use crate::ledger::change::{Edit, SessionEdit};
 use crate::{Generation, StepId};
 
@@ -55,6 +56,7 @@ impl Workspace {
         Ok(Some(match request {
             // Rule: the history lists no reader that a lost log would take out of it again.
             Request::History(after) if state.has_unpublished_reader() => {
+                Probe::HistoryAwaitedManifest.hit();
                 let page = Reply::History(self.history_page(cx, after));
                 self.durability.reply_when_published(cx, caller, page);
                 return Ok(None);
