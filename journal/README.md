@@ -25,6 +25,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [A master never trusts its own disk](masters-rejoin.md)
 - [When the masters' log is gone, or old](when-the-log-is-gone-or-old.md)
 - [What else old disks could hide](what-old-disks-could-hide.md)
+- [One fence in the store](one-fence.md), and [the stored format](stored-format.md)
 - [A hot standby, or only the changed rows](second-copies.md)
 - [A shard's grace outlasts the leader](a-grace-across-leaders.md)
 - [Making a new copy of a shard that is being trained](streaming-a-shard.md)

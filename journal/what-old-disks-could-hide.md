@@ -1,5 +1,8 @@
 # What else old disks could hide
 
+> The rules here about leaps, late manifests, files of history and namesakes were replaced by [one fence](one-fence.md). The table of
+> what is tallied still holds.
+
 [Witnesses](when-the-log-is-gone-or-old.md) guarded steps and dropped variables. Seed 10000015144 showed a restore that was
 heard of and then forgotten. The first guess was that rollbacks did not raise the tally. That was true, but not that seed's
 cause: a workspace that had just been recovered was open to sessions before the store had its manifest, so the next recovery

@@ -1,5 +1,7 @@
 # When the masters' log is gone, or old
 
+> How manifests are named, compared and deleted was replaced by [one fence](one-fence.md). Witnesses, doubt and rest are as described here.
+
 **Gone.** A manifest is the ledger's whole record of a workspace, less its sessions and kept fetches. It also
 reserves the next ten million step numbers, and is renewed when half are left; so there is one mechanism, not
 two, and the store can be away for minutes at any rate we aim at. Recovery rolls back to the manifest's checkpoint,

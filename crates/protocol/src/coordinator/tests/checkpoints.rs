@@ -334,6 +334,8 @@ fn an_empty_namesake_costs_no_rollback_and_is_cleared_away() {
         world.reconnect(&mut client);
         assert_eq!(world.history(&mut client), ["a", "b"][..if is_log_lost_again { 1 } else { 2 }]);
         assert_eq!(world.ledger.workspaces.len(), 1);
+        // It goes with the other old manifests, once the new leader has written one.
+        world.pass(seconds(2));
         assert!(!world.store.contains_key(&stray));
     }
 }

@@ -60,11 +60,12 @@ fn a_late_manifest_loses_however_often_the_masters_return_on_old_disks() {
 
 #[test]
 fn disks_from_an_abandoned_history_are_not_believed() {
-    let (mut world, mut client) = resting();
+    let (mut world, _) = resting();
     let older = world.ledger.clone();
     // These disks go on for a long time, and none of their manifests reaches the store.
     world.store_is_full = true;
-    world.send(&mut client, Request::Share(vec!["guest".into()]));
+    let mut newcomer = world.stranger("newcomer", None);
+    world.open(&mut newcomer).unwrap_err();
     world.pass(seconds(60));
     let abandoned = world.ledger.clone();
 
