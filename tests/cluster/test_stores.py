@@ -63,6 +63,28 @@ def test_a_cluster_with_no_disks_recovers_from_the_store_alone(request, tmp_path
         assert state(session) == state_after(40)
 
 
+@pytest.mark.parametrize("kind", ["folder", "s3"])
+def test_a_second_cluster_fences_the_first_out_of_their_store(request, tmp_path, kind):
+    store = request.getfixturevalue("seaweed").url("fenced") if kind == "s3" else tmp_path / "store"
+    with sw.local(3, 3, store=store) as first, first.session("night", "run") as fenced:
+        trainer = Trainer(fenced)
+        trainer.run(0, 10)
+        fenced.save()
+        trainer.run(10, 15)
+
+        with sw.local(3, 3, store=store) as second, second.session("night", "heir") as session:
+            assert state(session) == state_after(10)
+            Trainer(session).run(10, 30)
+            session.save()
+
+        for _ in range(2):
+            with pytest.raises(sw.Error, match="another cluster has taken it over"):
+                fenced.save()
+
+    with sw.local(3, 3, store=store) as third, third.session("night") as session:
+        assert state(session) == state_after(30)
+
+
 @pytest.mark.parametrize("harm", ["flip", "truncate", "remove"])
 def test_a_damaged_part_is_named_and_nothing_older_passes_for_it(tmp_path, harm):
     store = tmp_path / "store"
