@@ -53,3 +53,7 @@ def test_second_copies_lose_no_step_through_failovers_rebuilds_and_moves():
 
 def test_a_shard_fails_over_from_a_home_that_is_killed_frozen_or_cut_off(tmp_path):
     in_private_network("lost_holder.py", tmp_path)
+
+
+def test_an_impaired_link_really_is_slow_or_lossy_until_it_is_repaired(tmp_path):
+    in_private_network("impaired_link.py", tmp_path)

@@ -125,6 +125,9 @@ def storm_own_cluster(options: argparse.Namespace, folder: Path) -> None:
     kinds = [kind for kind in options.only if network.can_cut or not FAULTS[kind].cuts]
     if not network.can_cut:
         say("no links will be cut: that takes unshare, nsenter, ip and the right to make a network namespace")
+    kinds = [kind for kind in kinds if network.can_impair or not FAULTS[kind].impairs]
+    if not network.can_impair:
+        say("no links will be slow or lossy: that also takes tc, and a kernel with HTB and u32 filters")
     if not kinds:
         raise sw.LaunchError("none of the faults asked for can be made here")
     with contextlib.ExitStack() as stack:

@@ -15,6 +15,7 @@ from typing import NamedTuple
 
 from stepwise._session.connection import Connection
 from stepwise.chaos.cluster import Node
+from stepwise.chaos.network import Impairment
 from stepwise.chaos.strike import Strike
 from stepwise.errors import Unavailable
 
@@ -25,14 +26,17 @@ class Fault(NamedTuple):
     course: Callable[[Strike], Course]
     weight: float
     cuts: bool
+    impairs: bool
 
 
 FAULTS: dict[str, Fault] = {}
 
 
-def fault(weight: float, cuts: bool = False) -> Callable[[Callable[[Strike], Course]], None]:
+def fault(
+    weight: float, cuts: bool = False, impairs: bool = False
+) -> Callable[[Callable[[Strike], Course]], None]:
     """Adds a fault under its function's name. `weight` is how often it is drawn."""
-    return lambda course: FAULTS.update({course.__name__: Fault(course, weight, cuts)})
+    return lambda course: FAULTS.update({course.__name__: Fault(course, weight, cuts, impairs)})
 
 
 def _kill(strike: Strike, nodes: Sequence[Node]) -> Course:
@@ -75,6 +79,17 @@ def _cut(strike: Strike, ours: Iterable[str], theirs: Iterable[str], one_way: bo
 def _isolate(strike: Strike, nodes: Sequence[Node], one_way: bool) -> Course:
     others = [node.host for node in strike.cluster.nodes if node not in nodes]
     return _cut(strike, _hosts(nodes), [*others, strike.cluster.client_host], one_way)
+
+
+def _impair(strike: Strike, impairment: Impairment) -> Course:
+    """Strikes the cable of one machine, of the leader, or of every node."""
+    aims = (lambda: [strike.machine()], lambda: [strike.leader()], lambda: strike.aim(strike.cluster.nodes))
+    hosts = _hosts(strike.dice.choices(aims, weights=(3, 1, 1))[0]())
+    for host in hosts:
+        strike.cluster.network.impair(host, impairment)
+    yield strike.seconds()
+    for host in hosts:
+        strike.cluster.network.repair(host, impairment)
 
 
 def _hosts(nodes: Iterable[Node]) -> list[str]:
@@ -256,6 +271,18 @@ def partition(strike: Strike) -> Course:
     strike.may_lose_steps = True
     side = strike.aim(strike.dice.sample(nodes, strike.dice.randint(1, len(nodes) // 2)))
     return _isolate(strike, side, one_way=strike.dice.random() < 0.3)
+
+
+@fault(3, impairs=True)
+def slow_link(strike: Strike) -> Course:
+    """Queues build up, so messages come late and in bursts."""
+    return _impair(strike, Impairment(rate_kbit=strike.dice.choice((100, 1_000, 20_000))))
+
+
+@fault(3, impairs=True)
+def lossy_link(strike: Strike) -> Course:
+    """Some connections stall while others go on, so messages pass each other."""
+    return _impair(strike, Impairment(loss=strike.dice.choice((0.005, 0.05, 0.25))))
 
 
 @fault(6)

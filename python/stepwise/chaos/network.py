@@ -2,7 +2,8 @@
 
 This process enters a new network namespace and becomes its router. Each host is a further namespace, joined
 to the router by a virtual cable. A cut is a routing rule that drops packets silently, as a real one does, so
-it needs no help from the nodes. Nothing outside is touched, and it all ends with this process.
+it needs no help from the nodes. A cable can also be made slow or lossy, with the kernel's traffic control.
+Nothing outside is touched, and it all ends with this process.
 """
 
 from __future__ import annotations
@@ -13,6 +14,7 @@ import subprocess
 import sys
 from collections import Counter
 from collections.abc import Iterable
+from dataclasses import dataclass
 from pathlib import Path
 
 UNSHARE = ["unshare", "--map-root-user", "--net"]
@@ -20,6 +22,36 @@ INSIDE = "STEPWISE_CHAOS_NETWORK"
 FORWARD = "echo 1 > /proc/sys/net/ipv4/ip_forward"
 Link = tuple[str, str]
 """From one host's address to another's."""
+FULL_RATE_KBIT = 10_000_000
+MTU = 1500
+
+
+@dataclass(frozen=True)
+class Impairment:
+    """What is wrong with a host's cable, in both directions."""
+
+    rate_kbit: int = FULL_RATE_KBIT
+    loss: float = 0
+    """The share of packets that are dropped. It is rounded down to a multiple of 1/256."""
+
+    def commands(self, device: str) -> list[str]:
+        """The `tc` commands that impair what a device sends.
+
+        Many kernels lack `netem`, so this uses only HTB and a u32 filter. The filter draws its lots from the
+        last byte of the IP header's checksum, which changes with every packet, even one that is sent again.
+        """
+        rate = f"rate {self.rate_kbit}kbit quantum {MTU}"
+        commands = [
+            f"qdisc add dev {device} root handle 1: htb default 1",
+            f"class add dev {device} parent 1: classid 1:1 htb {rate}",
+            f"qdisc add dev {device} parent 1:1 pfifo limit 200",
+            f"class add dev {device} parent 1: classid 1:2 htb {rate}",
+            f"qdisc add dev {device} parent 1:2 pfifo limit 0",
+        ]
+        # Consecutive packets have consecutive checksums, so the values that are dropped are spread out.
+        dropped = (lot * 157 % 256 for lot in range(int(self.loss * 256)))
+        match = f"filter add dev {device} parent 1: protocol ip prio 1 u32 match u8"
+        return commands + [f"{match} {value} 0xff at 11 flowid 1:2" for value in dropped]
 
 
 def enter_private_network() -> None:
@@ -43,6 +75,7 @@ class Loopback:
     """What is left without namespaces: hosts are addresses on loopback, and nothing can be cut."""
 
     can_cut = False
+    can_impair = False
 
     def __init__(self) -> None:
         self._prefix = f"127.{1 + secrets.randbelow(254)}.{secrets.randbelow(64) * 4}"
@@ -65,8 +98,11 @@ class Routed:
     def __init__(self) -> None:
         self._holders: dict[str, subprocess.Popen] = {}
         self._cuts: Counter[Link] = Counter()
+        self._cables: dict[str, str] = {}
+        self._impairments: dict[str, list[Impairment]] = {}
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
         _ip(["link set lo up"])
+        self.can_impair = _can_impair()
 
     def add_host(self) -> str:
         """Gives its address."""
@@ -78,7 +114,7 @@ class Routed:
             ["unshare", "--net", "sh", "-c", "echo; read _"], **pipes
         )
         holder.stdout.readline()
-        cable = f"host{number}"
+        self._cables[host] = cable = f"host{number}"
         _ip([f"link add {cable} type veth peer name eth0 netns {holder.pid}", *_bring_up(cable, router)])
         inside = ["link set lo up", *_bring_up("eth0", host), f"route add default via {router}"]
         _ip(inside, self.wrap(host, []))
@@ -94,6 +130,25 @@ class Routed:
 
     def mend(self, links: Iterable[Link]) -> None:
         self._change(self._cuts - Counter(links))
+
+    def impair(self, host: str, impairment: Impairment) -> None:
+        """Makes a host's cable slow or lossy. Where impairments overlap, the worst of each kind holds."""
+        self._set_impairments(host, [*self._impairments.get(host, []), impairment])
+
+    def repair(self, host: str, impairment: Impairment) -> None:
+        remaining = self._impairments[host].copy()
+        remaining.remove(impairment)
+        self._set_impairments(host, remaining)
+
+    def _set_impairments(self, host: str, impairments: list[Impairment]) -> None:
+        for device, prefix in ((self._cables[host], []), ("eth0", self.wrap(host, []))):
+            commands = [f"qdisc del dev {device} root"] if self._impairments.get(host) else []
+            if impairments:
+                rate_kbit = min(impairment.rate_kbit for impairment in impairments)
+                loss = max(impairment.loss for impairment in impairments)
+                commands += Impairment(rate_kbit, loss).commands(device)
+            _tc(commands, prefix)
+        self._impairments[host] = impairments
 
     def _change(self, cuts: Counter[Link]) -> None:
         changes = {"add": cuts.keys() - self._cuts.keys(), "del": self._cuts.keys() - cuts.keys()}
@@ -111,3 +166,19 @@ def _bring_up(device: str, address: str) -> list[str]:
 
 def _ip(commands: Iterable[str], prefix: Iterable[str] = ()) -> None:
     subprocess.run([*prefix, "ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+
+
+def _tc(commands: Iterable[str], prefix: Iterable[str] = ()) -> None:
+    subprocess.run([*prefix, "tc", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+
+
+def _can_impair() -> bool:
+    """Tries it on a cable that leads nowhere."""
+    _ip(["link add trial type veth"])
+    try:
+        _tc(Impairment(loss=0.5).commands("trial"))
+    except (OSError, subprocess.CalledProcessError):
+        return False
+    finally:
+        _ip(["link del trial"])
+    return True
