@@ -14,7 +14,7 @@ use crate::validate::instructions;
 use crate::{cluster, plan, plan_with};
 
 /// Costs under which even tiny tensors are striped, or even small exchanges get relays.
-fn odd_costs(dice: &mut Dice) -> Costs {
+pub fn odd_costs(dice: &mut Dice) -> Costs {
     match dice.below(3) {
         0 => Costs::default(),
         1 => Costs { network_bytes_per_second: dice.pick(&[1e3, 1e5, 1e6]), ..Costs::default() },
@@ -22,7 +22,7 @@ fn odd_costs(dice: &mut Dice) -> Costs {
     }
 }
 
-fn random_cluster(dice: &mut Dice) -> Cluster {
+pub fn random_cluster(dice: &mut Dice) -> Cluster {
     let mut cluster = cluster(1 + dice.below(10), dice.below(40), dice.pick(&[1, 1, 2, 3, 4, 8]));
     cluster.tasks.iter_mut().for_each(|task| task.spec.speed = dice.pick(&[1.0, 1.0, 1.0, 0.3]));
     let machines = cluster.tasks.last().unwrap().id.machine.0 as usize + 1;
@@ -33,7 +33,7 @@ fn random_cluster(dice: &mut Dice) -> Cluster {
 }
 
 /// `STEPWISE_SEEDS` asks for a longer run.
-fn seeds(usual: u64) -> std::ops::Range<u64> {
+pub fn seeds(usual: u64) -> std::ops::Range<u64> {
     0..std::env::var("STEPWISE_SEEDS").map_or(usual, |seeds| seeds.parse().unwrap())
 }
 

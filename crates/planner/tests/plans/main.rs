@@ -2,11 +2,14 @@
 
 mod equivalence;
 mod models;
+mod pipeline;
 mod placement;
 mod random_graph;
+mod random_trainer;
 mod runner;
 mod shape;
 mod sketch;
+mod streams;
 mod validate;
 
 use stepwise_graph::{GraphError, Step, TaskKind};

@@ -13,7 +13,7 @@ use stepwise_worker::{Event, Executor, Shards};
 
 use crate::validate::{holders, programs};
 
-const WORKSPACE: WorkspaceId = WorkspaceId(0);
+pub const WORKSPACE: WorkspaceId = WorkspaceId(0);
 const EPOCH: Epoch = Epoch(1);
 
 pub struct Runner<'a> {
@@ -40,10 +40,47 @@ fn shards(step: &Step) -> impl Iterator<Item = (&Variable, ShardRef)> {
     })
 }
 
+/// The processes that hold shards, with those shards as their initializers make them.
+pub fn first_shards(step: &Step, plan: &Plan, homes: &[Homes]) -> BTreeMap<Place, (Executor, Shards)> {
+    let mut processes: BTreeMap<Place, (Executor, Shards)> = BTreeMap::new();
+    for (variable, shard) in shards(step) {
+        let rows = variable.sharding().range(shard.index);
+        let value = variable.init.rows(variable.dtype, &variable.shape, rows.clone()).unwrap();
+        let value = value.reshaped(shape_of(variable, &value)).unwrap();
+        for holder in holders(plan, homes, shard) {
+            let copy = Shard::new(rows.start, value.clone(), Version::default());
+            processes.entry(holder).or_default().1.insert(shard_id(shard), copy);
+        }
+    }
+    processes
+}
+
+/// Requires every copy of every shard to equal the serial run's.
+pub fn assert_shards_equal(
+    step: &Step,
+    plan: &Plan,
+    homes: &[Homes],
+    processes: &BTreeMap<Place, (Executor, Shards)>,
+    serial: &Interpreter,
+) {
+    for (variable, shard) in shards(step) {
+        let (whole, rows) = (serial.read(&variable.name).unwrap(), variable.sharding().range(shard.index));
+        let expected = &whole.bytes()[rows.start * whole.row_bytes()..rows.end * whole.row_bytes()];
+        for holder in holders(plan, homes, shard) {
+            let held = processes[&holder].1[&shard_id(shard)].value();
+            assert!(held.bytes() == expected, "'{}' differs on {holder:?}", variable.name);
+        }
+    }
+}
+
+pub fn launch_of(key: StepKey, plan: PlanId, versions: Vec<Version>) -> Launch {
+    Launch { priority: Default::default(), key, plan, versions, watermark: Watermark::default(), trace: None }
+}
+
 impl<'a> Runner<'a> {
     pub fn new(step: &'a Step, plan: &'a Plan, homes: &'a [Homes], mut serial: Interpreter) -> Self {
         let variables = step.graph.variables();
-        let mut processes: BTreeMap<Place, (Executor, Shards)> = BTreeMap::new();
+        let mut processes = first_shards(step, plan, homes);
         for (place, program) in programs(plan) {
             let (executor, _) = processes.entry(place).or_default();
             executor.install(
@@ -52,15 +89,6 @@ impl<'a> Runner<'a> {
                 (0..variables.len() as u32).map(VariableId).collect(),
             );
             executor.enter(WORKSPACE, EPOCH);
-        }
-        for (variable, shard) in shards(step) {
-            let rows = variable.sharding().range(shard.index);
-            let value = variable.init.rows(variable.dtype, &variable.shape, rows.clone()).unwrap();
-            let value = value.reshaped(shape_of(variable, &value)).unwrap();
-            for holder in holders(plan, homes, shard) {
-                let copy = Shard::new(rows.start, value.clone(), Version::default());
-                processes.entry(holder).or_default().1.insert(shard_id(shard), copy);
-            }
         }
         serial.declare(variables).unwrap();
         let (versions, [sent_bytes, received_bytes]) =
@@ -74,15 +102,7 @@ impl<'a> Runner<'a> {
         feeds.iter().for_each(|feeds| self.launch(feeds));
         assert_eq!(self.drain().unwrap(), expected);
         assert!(self.processes.values().all(|(executor, _)| executor.is_empty()));
-        for (variable, shard) in shards(self.step) {
-            let (whole, rows) =
-                (self.serial.read(&variable.name).unwrap(), variable.sharding().range(shard.index));
-            let expected = &whole.bytes()[rows.start * whole.row_bytes()..rows.end * whole.row_bytes()];
-            for holder in holders(self.plan, self.homes, shard) {
-                let held = self.processes[&holder].1[&shard_id(shard)].value();
-                assert!(held.bytes() == expected, "'{}' differs on {holder:?}", variable.name);
-            }
-        }
+        assert_shards_equal(self.step, self.plan, self.homes, &self.processes, &self.serial);
     }
 
     /// Runs a step that fails serially, and gives the message with which it fails here.
@@ -95,14 +115,7 @@ impl<'a> Runner<'a> {
     fn launch(&mut self, feeds: &[Tensor]) {
         self.launched += 1;
         let key = StepKey { workspace: WORKSPACE, epoch: EPOCH, ticket: StepId(self.launched) };
-        let launch = Launch {
-            priority: Default::default(),
-            key,
-            plan: PlanId(0),
-            versions: self.versions.clone(),
-            watermark: Watermark::default(),
-            trace: None,
-        };
+        let launch = launch_of(key, PlanId(0), self.versions.clone());
         for (&place, (executor, _)) in &mut self.processes {
             executor.launch(
                 &launch,
