@@ -12,6 +12,13 @@ bytes that it will never deliver, and it would be on every step's path. So each 
 is a `blackhole` rule on the router between them. That drops packets, one way if asked. Where namespaces are not allowed,
 the run says so and cuts nothing.
 
+**Slow and lossy links.** `netem` is the usual tool, but our kernel lacks it, as those of many containers do. So a cable
+is slowed by an HTB class with a queue of 200 packets, and loses packets to a u32 filter that matches some values of the
+IP checksum's last byte and sends them to a queue of length zero. There is no fixed delay, only the queue's. Rates are 0.1
+to 20 Mbit/s and losses 0.4 to 25%, on one machine, on the leader, or everywhere. The first run with only these faults
+(`--seed 5 --faults 14 --only slow_link,lossy_link --width 5000 --workspaces 2 --clients 2 --longest-fault 20`) had 2,475
+steps, 20 faults, no violation and a longest wait of 10.9 s.
+
 **Lost steps are replayed too.** Checking only the final history would pass a cluster that gave wrong results and then
 rolled back. Step numbers only grow, so results and loss reports together give one timeline with every step that ever
 committed. The cluster's own history is only a claim, which the replay and the final reads must bear out.

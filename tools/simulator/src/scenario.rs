@@ -48,6 +48,8 @@ pub enum Family {
     LateWrites,
     /// As in `slow-steps`, while a client keeps listing the history and the masters lose their log.
     Listings,
+    /// Most steps are of one training plan, with many in flight, among the clients and faults of another family.
+    Training,
 }
 
 impl std::fmt::Display for Family {
@@ -129,6 +131,7 @@ impl Scenario {
             Family::Quotas => Self::draw_with_quotas(random),
             Family::LateWrites => Self::draw_with_late_writes(random),
             Family::Listings => Self::draw_with_listings(random),
+            Family::Training => Self::draw_with_training(random),
         }
     }
 
@@ -192,6 +195,21 @@ impl Scenario {
         scenario.faults = AMNESIA.iter().copied().filter(|_| random.chance(0.6)).collect();
         let longest_gap_ms = scenario.storm.as_millis() as u64 / random.one_of([8, 32]);
         Self { longest_gap_ms, longest_fault_ms: random.one_of([1_000, 8_000]), ..scenario }
+    }
+
+    fn draw_with_training(random: &mut Random) -> Self {
+        use Family::{Copies, Hot, LateReports, OldDisks, Plain, Reshards, SlowSteps};
+        let kind = random.one_of([Plain, Copies, Copies, OldDisks, LateReports, SlowSteps, Reshards, Hot]);
+        let mut scenario = std::iter::repeat_with(|| Self::draw(kind, random))
+            .find(|it| it.machines.len() >= 3)
+            .expect("there is no end");
+        let workspace = Rc::new(scenario.workspaces[0].with_training(random));
+        for client in scenario.clients.iter_mut().filter(|client| client.workspace.name == workspace.name) {
+            client.workspace = workspace.clone();
+            client.fill_the_window();
+        }
+        (scenario.workspaces[0], scenario.settings.in_flight) = (workspace, 16);
+        scenario
     }
 
     /// Adds a hot spot to one of the other kinds.

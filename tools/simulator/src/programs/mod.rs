@@ -4,6 +4,7 @@
 mod builder;
 mod dawdle;
 mod exchange;
+mod nudge;
 mod observe;
 mod ring;
 mod scribble;
@@ -154,6 +155,29 @@ impl Workspace {
         self.programs = slow.into_iter().chain(quick).collect();
         self.programs.iter_mut().for_each(|(program, _)| program.step = over_the_wire(&program.step));
         Self { runs_specialize: true, ..self }
+    }
+
+    /// A workspace with the same variables, in which most steps train and this one's programs run among them.
+    pub fn with_training(&self, random: &mut Random) -> Self {
+        let recipe = |build: Build, random: &mut Random| {
+            (build, Random::new(random.bits()), Placer::Random(random.bits()))
+        };
+        let mut chosen = vec![recipe(towers::build, random); random.one_of([4, 12])];
+        chosen.extend([recipe(towers::build, random), recipe(nudge::build, random)]);
+        let own = self.recipes.iter().zip(&self.programs);
+        chosen.extend(own.map(|((build, random), (_, placer))| (*build, random.clone(), *placer)));
+        let make = |(build, random, placer): &(Build, Random, Placer)| {
+            let program = build(Builder::new(&self.variables), &mut random.clone());
+            (Program { step: over_the_wire(&program.step), ..program }, *placer)
+        };
+        Self {
+            name: self.name.clone(),
+            variables: self.variables.clone(),
+            programs: chosen.iter().map(make).collect(),
+            recipes: chosen.into_iter().map(|(build, random, _)| (build, random)).collect(),
+            hot_spell: self.hot_spell.clone(),
+            ..*self
+        }
     }
 
     /// A program's step, declaring as many shards as the `existing` variables have.

@@ -81,6 +81,14 @@ impl Script {
         self.habits.in_flight = 1;
     }
 
+    /// Keeps many steps in flight, unless it keeps just one.
+    pub fn fill_the_window(&mut self) {
+        if self.habits.in_flight > 1 {
+            self.habits.rest = self.habits.rest * 12 / self.habits.in_flight as u32;
+            self.habits.in_flight = 12;
+        }
+    }
+
     pub fn cancel_often(&mut self) {
         self.habits.cancels = 0.3;
     }
