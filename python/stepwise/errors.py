@@ -38,7 +38,7 @@ class Cancelled(StepFailed, CancelledError):
 
 
 class Unavailable(Error):
-    """Something that the call needs cannot be reached. A step that gets this was not applied."""
+    """Something that the call needs cannot be reached. It was not applied, and never will be."""
 
 
 class Overloaded(Error):
@@ -66,7 +66,11 @@ class ResultExpired(Error):
 
 
 class OutcomeUnknown(Error):
-    """The step may or may not have been applied. Run it again with `key` to settle it."""
+    """The call may or may not take effect. Make it again to settle it: a step, under `key`.
+
+    Any call that changes something can get this: a save, restore, reshard, move, drop, share, quota or drain
+    too. For those `key` is None. Every other error of theirs means that nothing has changed.
+    """
 
     def __init__(self, message: str, key: str | None = None) -> None:
         super().__init__(message)
@@ -82,9 +86,9 @@ class Loss:
     restored_step: int
     """The last step that stands."""
     steps: list[int] = field(repr=False)
-    """The steps undone, in order."""
+    """The steps undone, in order, whichever runs they belong to."""
     keys: list[str] = field(repr=False)
-    """Their keys."""
+    """The key of each of those steps, as `session.history()` listed it."""
     exact: bool
     """False if the masters' log was lost or may be old, so that `steps` may lack some after `restored_step`.
 
@@ -92,6 +96,8 @@ class Loss:
     """
     reason: str
     """What happened."""
+    keys_to_redo: list[str] = field(default_factory=list, repr=False, compare=False)
+    """Those of `keys` that are this run's, and had not committed again when it was told."""
 
     @classmethod
     def from_wire(cls, fields: dict[str, Any]) -> Loss:
@@ -103,16 +109,19 @@ class Loss:
 class StepsLost(Error):
     """The workspace rolled back, and this call was not applied. Call `session.acknowledge(error)` to go on.
 
-    `steps` and `keys` say what was undone, and `restored_step` is the last step that stands. `losses` has
-    each rollback by itself, since there may have been several.
+    `keys` are this run's keys to run again, in order. They leave out other runs' keys, and any that has
+    committed again. `steps` are the numbers of all the steps undone, whoever ran them, and `restored_step` is
+    the last step that stands. `losses` has each rollback by itself, since there may have been several.
     """
 
     def __init__(self, message: str, losses: Sequence[Loss] = ()) -> None:
         super().__init__(message)
         self.losses = list(losses)
+        self.steps = sorted(step for loss in losses for step in loss.steps)
+        # A later rollback may go further back, so the order is that of the steps and not of the losses.
         undone = sorted(pair for loss in losses for pair in zip(loss.steps, loss.keys, strict=True))
-        self.steps = [step for step, _ in undone]
-        self.keys = [key for _, key in undone]
+        to_redo = {key for loss in losses for key in loss.keys_to_redo}
+        self.keys = list(dict.fromkeys(key for _, key in undone if key in to_redo))
         self.restored_step = min((loss.restored_step for loss in losses), default=0)
         self.generation = max((loss.generation for loss in losses), default=0)
         self.exact = all(loss.exact for loss in losses)
@@ -130,7 +139,7 @@ class StepsLost(Error):
 
 
 class CheckpointError(Error):
-    """A checkpoint could not be written or read. Training can go on."""
+    """A checkpoint could not be written or read. Nothing has changed, and training can go on."""
 
 
 class Denied(Error):

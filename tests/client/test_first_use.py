@@ -1,6 +1,9 @@
 """Habits from other libraries, and slips, get an error that says what to do instead."""
 
+import concurrent.futures
 import multiprocessing
+import os
+import signal
 import warnings
 
 import pytest
@@ -85,3 +88,28 @@ def test_a_fork_is_refused_its_parents_session_and_does_it_no_harm():
         process.join()
         step.run()
         assert (process.exitcode, session.read(count)) == (0, 11)
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_a_future_that_is_pending_at_a_fork_settles_on_both_sides():
+    count = sw.Graph().variable("count", (), "int64")
+    with sw.local(1, 1) as cluster, cluster.session("counts") as session:
+        step = session.compile(updates=count.add(1))
+        step.run()
+        task = cluster.nodes("parameter")[0]
+        os.kill(task.pid, signal.SIGSTOP)
+        pending, saving = step.submit(key="pending"), session.start_save()
+
+        def child():
+            assert not concurrent.futures.wait([pending, saving], timeout=10).not_done
+            assert isinstance(saving.exception(), sw.OutcomeUnknown)
+            with pytest.raises(sw.OutcomeUnknown, match="forked") as unknown:
+                pending.result()
+            assert unknown.value.key == "pending"
+
+        process = multiprocessing.get_context("fork").Process(target=child, daemon=True)
+        process.start()
+        os.kill(task.pid, signal.SIGCONT)
+        process.join()
+        assert process.exitcode == 0
+        assert saving.result().step == pending.result().step

@@ -32,7 +32,7 @@ def test_with_no_leader_a_step_is_unknown_and_its_key_settles_it():
         os.kill(master.pid, signal.SIGSTOP)
         pending, saving = step.submit(), session.start_save()
         assert isinstance(pending.exception(), sw.OutcomeUnknown)
-        assert isinstance(saving.exception(), sw.Unavailable)
+        assert isinstance(saving.exception(), sw.OutcomeUnknown)
         os.kill(master.pid, signal.SIGCONT)
         assert step.run(key=pending.exception().key).value == 0
         assert session.read("count") == 1

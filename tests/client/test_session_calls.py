@@ -143,3 +143,23 @@ def test_another_session_is_told_of_a_restore(cluster):
         assert (told.value.steps, told.value.keys) == ([lost.step], ["lost"])
         other.acknowledge(told.value)
         assert step.run({"x": 1})["before"] == 0
+
+
+def test_a_run_is_told_only_of_its_own_keys_that_do_not_stand(cluster):
+    first, second = cluster.session("keys", run="a"), cluster.session("keys", run="a")
+    with first, second, cluster.session("keys", run="b") as other:
+        mine, theirs = adder(first), adder(other)
+        mine.run({"x": 1}, key="both")
+        checkpoint = first.save()
+        undone = [
+            step.run({"x": 1}, key=key).step for step, key in [(theirs, "both"), (mine, "x"), (mine, "y")]
+        ]
+        assert other.restore(checkpoint).keys_to_redo == ["both"]
+        with pytest.raises(sw.StepsLost) as told:
+            first.read("total")
+        assert (told.value.steps, told.value.keys) == (undone, ["x", "y"])
+        first.acknowledge(told.value)
+        mine.run({"x": 1}, key="x")
+        with pytest.raises(sw.StepsLost) as told:
+            second.read("total")
+        assert (told.value.steps, told.value.keys) == (undone, ["y"])

@@ -6,7 +6,9 @@ use std::time::Duration;
 use stepwise_client::session::{Identity, Limits, LinkId, Outcome, Output, Session, TICK};
 use stepwise_graph::{Graph, Step};
 use stepwise_planner::Placer;
-use stepwise_protocol::client::{CallId, CompiledId, Error, Reply, Request, SessionId, SnapshotId};
+use stepwise_protocol::client::{
+    Allowance, CallId, CompiledId, Error, Move, Reply, Request, SessionId, SnapshotId, Subject,
+};
 use stepwise_protocol::{Generation, Rows, StepId};
 use stepwise_tensor::Tensor;
 
@@ -206,7 +208,7 @@ fn with_no_leader_every_call_ends_within_thirty_seconds_and_the_session_lives_on
     assert!(world.outcomes.is_empty());
     world.pass(6);
     assert_eq!(world.outcomes[&step], unknown("x"));
-    assert!(matches!(world.outcomes[&save], Err(Error::Unavailable(_))));
+    assert!(matches!(world.outcomes[&save], Err(Error::Unconfirmed(_))));
     assert!(world.links.is_empty());
 
     world.frozen.clear();
@@ -352,7 +354,9 @@ fn a_drop_whose_answer_went_with_the_leader_succeeds() {
     world.open_refusal = Some(Error::workspace_is_gone("w"));
     world.fail_over();
     assert_eq!(world.outcomes[&dropping], Ok(Reply::Done));
-    assert_eq!(world.outcomes[&after], Err(Error::workspace_is_gone("w")));
+    assert!(
+        matches!(&world.outcomes[&after], Err(Error::Unconfirmed(why)) if why.contains("no longer exists"))
+    );
 }
 
 #[test]
@@ -371,10 +375,49 @@ fn the_next_leader_is_told_which_steps_follow_a_refused_one() {
 }
 
 #[test]
-fn a_restore_that_may_have_run_is_not_called_unavailable() {
+fn a_change_is_refused_outright_only_if_no_other_attempt_may_have_run() {
+    let changes = [
+        Request::Save,
+        Request::Restore("step-1".into()),
+        Request::Reshard(vec![("v".into(), 2)]),
+        Request::Acknowledge(Generation(1)),
+        Request::DropVariable("v".into()),
+        Request::DropWorkspace,
+        Request::EndRun,
+        Request::Share(vec!["ada".into()]),
+        Request::Move(Move { shards: vec![("v".into(), 0)], to: None }),
+        Request::Allow(Subject::EachUser, Allowance::default()),
+        Request::Drain("m".into(), true),
+    ];
+    let refusal = || Err(Error::Invalid("there is no such thing".into()));
+    for change in changes {
+        let mut world = World::new();
+        let only = world.call(change.clone());
+        world.answer(only, refusal());
+        assert_eq!(world.outcomes[&only], refusal());
+
+        let resent = world.call(change.clone());
+        world.fail_over();
+        world.answer(resent, refusal());
+        assert!(matches!(world.outcomes[&resent], Err(Error::Unconfirmed(_))), "{change:?}");
+
+        let (unanswered, question) = (world.call(change.clone()), world.call(Request::Losses));
+        world.frozen.push(world.leader);
+        world.pass(30);
+        assert!(matches!(world.outcomes[&unanswered], Err(Error::Unconfirmed(_))), "{change:?}");
+        assert!(matches!(world.outcomes[&question], Err(Error::Unavailable(_))));
+
+        let unsent = world.call(change.clone());
+        world.pass(30);
+        assert!(matches!(world.outcomes[&unsent], Err(Error::Unavailable(_))), "{change:?}");
+    }
+}
+
+#[test]
+fn a_resent_step_that_is_turned_away_unread_may_have_committed() {
     let mut world = World::new();
-    let restore = world.call(Request::Restore("step-1".into()));
-    world.frozen.push(world.leader);
-    world.pass(30);
-    assert_eq!(world.outcomes[&restore], unknown("step-1"));
+    let step = world.submit("first");
+    world.fail_over();
+    world.answer(step, Err(Error::Denied("it is no longer shared with you".into())));
+    assert_eq!(world.outcomes[&step], unknown("first"));
 }

@@ -106,6 +106,53 @@ pub enum Request {
     Watch(Watch, Option<String>),
 }
 
+/// What a request may leave behind, which decides what its caller is told when no leader can confirm it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Consequence<'a> {
+    /// Nothing that matters if it happens unannounced. Opening and compiling are here, since they only declare.
+    None,
+    /// The step with this key. Leaders remember keys, so they can settle a step that is sent again.
+    Step(&'a str),
+    /// Any other change, as a phrase for messages.
+    Change(&'static str),
+}
+
+impl Request {
+    /// What it may leave behind.
+    pub fn consequence(&self) -> Consequence<'_> {
+        match self {
+            Self::Submit(submit) => Consequence::Step(&submit.key),
+            Self::Save => Consequence::Change("the save"),
+            Self::Restore(_) | Self::RestoreOnto(..) => Consequence::Change("the restore"),
+            Self::Reshard(_) => Consequence::Change("the reshard"),
+            Self::Acknowledge(_) => Consequence::Change("the acknowledgement"),
+            Self::DropVariable(_) | Self::DropWorkspace => Consequence::Change("the drop"),
+            Self::EndRun => Consequence::Change("the end of the run"),
+            Self::Share(_) => Consequence::Change("the change of users"),
+            Self::Move(_) => Consequence::Change("the move"),
+            Self::Allow(..) => Consequence::Change("the allowance"),
+            Self::Drain(..) => Consequence::Change("the drain"),
+            // The step's own outcome says whether it was cancelled.
+            Self::Cancel(_) => Consequence::None,
+            Self::Open(_)
+            | Self::Ping
+            | Self::Compile(..)
+            | Self::Release(_)
+            | Self::Pin
+            | Self::Read(..)
+            | Self::Unpin(_)
+            | Self::History(_)
+            | Self::Losses
+            | Self::Checkpoints
+            | Self::Variables
+            | Self::Trace(_)
+            | Self::Explain(_)
+            | Self::Status
+            | Self::Watch(..) => Consequence::None,
+        }
+    }
+}
+
 /// Shards to move.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Move {
@@ -276,6 +323,10 @@ pub enum Error {
     /// The client took the step back. Not applied.
     #[error("the step was cancelled, and was not applied")]
     Cancelled,
+    /// A change other than a step may have taken effect, or may yet. A leader that has begun a change and cannot
+    /// finish it says this, since every other error means that nothing has changed.
+    #[error("{0}. It may or may not take effect; make the call again to settle it")]
+    Unconfirmed(String),
 }
 
 impl Error {
@@ -320,8 +371,10 @@ pub struct Loss {
     pub generation: Generation,
     /// The last step that stands.
     pub restored_step: StepId,
-    /// The steps undone, with their keys.
+    /// The steps undone, with their keys, whichever runs they belong to.
     pub steps: Vec<(StepId, String)>,
+    /// Those of the keys that belong to the caller's run, and that no step holds at the time of the answer.
+    pub keys_to_redo: Vec<String>,
     /// False if the masters' log was lost too, so that `steps` may lack some of those after `restored_step`.
     pub exact: bool,
     /// What happened.

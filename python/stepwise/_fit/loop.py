@@ -174,7 +174,7 @@ class Loop:
             self._back_off(error)
 
     def _note(self, loss: Loss) -> None:
-        lost = self._indices(loss.keys)
+        lost = self._indices(loss.keys_to_redo)
         self.report.losses.append(loss)
         self.report.lost_steps += len(lost)
         self.done = min([self.done, *lost])

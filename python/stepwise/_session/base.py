@@ -20,7 +20,7 @@ from stepwise._session import export
 from stepwise._session.records import Checkpoint, Commit, Explanation, Result, VariableInfo
 from stepwise._session.snapshot import Snapshot
 from stepwise._session.step import Committed, CompiledStep
-from stepwise.errors import InvalidRequest, Loss, StepsLost, Unavailable
+from stepwise.errors import Error, InvalidRequest, Loss, StepsLost
 
 PLACERS = ("cost", "greedy", "round_robin")
 
@@ -117,7 +117,7 @@ class Session(ABC):
         loss = self._restore(checkpoint if isinstance(checkpoint, str) else checkpoint.id, counts)
         try:
             self.acknowledge(loss)
-        except Unavailable:
+        except Error:
             # It has happened, so this must not raise. The next call is told of the loss instead.
             return loss
         self._await_loads(progress)

@@ -2,20 +2,27 @@
 
 from __future__ import annotations
 
+import os
 import threading
+import weakref
 from collections.abc import Callable
 from concurrent.futures import Future, wait
 from typing import Any
 
 from stepwise import _core
-from stepwise.errors import Cancelled
+from stepwise.errors import Cancelled, OutcomeUnknown
+
+_FUTURES: weakref.WeakSet[Cancellable] = weakref.WeakSet()
+"""Every future of this process, for a fork to settle."""
 
 
 class Cancellable(Future):
     """A future whose work has begun, and so can be taken back only by whoever is doing it."""
 
-    def __init__(self) -> None:
+    def __init__(self, key: str | None = None) -> None:
         super().__init__()
+        _FUTURES.add(self)
+        self._key = key
         self.set_running_or_notify_cancel()
         self._ask_to_stop: Callable[[], None] | None = None
         self._settled_by: threading.Thread | None = None
@@ -33,6 +40,25 @@ class Cancellable(Future):
 
     def cancelled(self) -> bool:
         return self.done() and isinstance(Future.exception(self), Cancelled)
+
+    def _settle_in_fork(self) -> None:
+        """Ends the copy that a forked process has, since the thread that would have is not there."""
+        # A thread of the parent's may hold the lock, and the waiters and callbacks are the parent's too.
+        self._condition, self._waiters, self._done_callbacks = threading.Condition(), [], []
+        self._ask_to_stop = None
+        if not self.done():
+            message = (
+                "the call was made before this process was forked, and only the parent learns its outcome"
+            )
+            self.set_exception(OutcomeUnknown(message, self._key))
+
+
+def _settle_all_in_fork() -> None:
+    for future in list(_FUTURES):
+        future._settle_in_fork()
+
+
+os.register_at_fork(after_in_child=_settle_all_in_fork)
 
 
 class Background(Cancellable):

@@ -2,17 +2,18 @@
 
 from __future__ import annotations
 
+import contextlib
 import json
 import os
 import re
 import threading
 import weakref
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 from stepwise import _core
 from stepwise._session.cancellable import Cancellable
-from stepwise.errors import InvalidRequest
+from stepwise.errors import Error, InvalidRequest, OutcomeUnknown
 
 Addresses = str | Iterable[str]
 Folder = str | os.PathLike[str]
@@ -25,8 +26,13 @@ class BadAddresses(InvalidRequest, ValueError):
 class Call(Cancellable):
     """A call under way."""
 
-    def __init__(self, connection: Connection, finish: Callable[[Any], Any] = lambda value: value) -> None:
-        super().__init__()
+    def __init__(
+        self,
+        connection: Connection,
+        finish: Callable[[Any], Any] = lambda value: value,
+        key: str | None = None,
+    ) -> None:
+        super().__init__(key)
         self._settled_by = connection._settler
         self._connection = connection
         self._finish = finish
@@ -90,6 +96,15 @@ class Connection:
                 self._settler.join()
         finally:
             self._close()
+
+
+@contextlib.contextmanager
+def following_up(change: str) -> Iterator[None]:
+    """For the calls that follow a change and report on it. Their errors must not say that nothing changed."""
+    try:
+        yield
+    except Error as error:
+        raise OutcomeUnknown(f"{change} was accepted, but its result could not be read: {error}") from error
 
 
 def _masters(addresses: Addresses) -> list[str]:

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import time
 
-from stepwise._session.connection import Addresses, Connection, Folder
+from stepwise._session.connection import Addresses, Connection, Folder, following_up
 
 POLL_SECONDS = 0.1
 
@@ -27,10 +27,11 @@ def drain(
     try:
         connection.call({"Drain": [machine, not undo]})
         deadline = time.monotonic() + (0 if undo else wait)
-        while any(it["name"] == machine and it["in_use"] for it in connection.call("Status")["machines"]):
-            if time.monotonic() >= deadline:
-                return False
-            time.sleep(POLL_SECONDS)
+        with following_up("the drain"):
+            while any(it["name"] == machine and it["in_use"] for it in connection.call("Status")["machines"]):
+                if time.monotonic() >= deadline:
+                    return False
+                time.sleep(POLL_SECONDS)
         return True
     finally:
         connection.close(wait=False)

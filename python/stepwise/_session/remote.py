@@ -16,7 +16,7 @@ import numpy as np
 from stepwise import _core
 from stepwise._graph.variable import Variable
 from stepwise._session.base import Session, T, name_of
-from stepwise._session.connection import Addresses, Call, Connection, Folder, StepCall
+from stepwise._session.connection import Addresses, Call, Connection, Folder, StepCall, following_up
 from stepwise._session.progress import bytes_bar
 from stepwise._session.records import Checkpoint, Commit, Explanation, Result, VariableInfo
 from stepwise._session.snapshot import Rows, Snapshot
@@ -79,7 +79,8 @@ class RemoteSession(Session):
             raise InvalidRequest(f"the workspace has no shard {shard} of {name!r}")
         state = [it for it, home in before.items() if it.startswith(f"{name}/") and home == before[name]]
         self._connection.call({"Move": {"shards": [(it, int(shard)) for it in (name, *state)], "to": to}})
-        return homes()[name]
+        with following_up("the move"):
+            return homes()[name]
 
     def start_save(self) -> Future[Checkpoint]:
         return self._connection.start("Save", lambda fields: Checkpoint(**fields))
@@ -134,7 +135,7 @@ class RemoteSession(Session):
     def _submit(
         self, handle: int, key: str, feeds: _core.Feeds, finish: Callable[[Committed], Result]
     ) -> Future[Result]:
-        call = StepCall(self._connection, finish)
+        call = StepCall(self._connection, finish, key)
         number = self._native.submit(call, handle, key, feeds)
         call._ask_to_stop = functools.partial(self._native.cancel, number)
         return call

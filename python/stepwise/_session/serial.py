@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import dataclasses
 import itertools
 import math
 import threading
@@ -88,7 +89,10 @@ class SerialSession(Session):
             return [Commit(done.step, key) for key, done in self._keys.items()]
 
     def losses(self) -> list[Loss]:
-        return list(self._losses)
+        return [
+            dataclasses.replace(loss, keys_to_redo=[key for key in loss.keys if key not in self._keys])
+            for loss in self._losses
+        ]
 
     def checkpoints(self) -> list[Checkpoint]:
         with self._turn():
@@ -212,9 +216,8 @@ class SerialSession(Session):
             now = {info.name: info for info in _variables(_resharded(interpreter, counts or {}))}
             undone = {key: done.step for key, done in self._keys.items() if keys.get(key) is not done}
             reason = f"checkpoint {checkpoint.id} was restored"
-            loss = Loss(
-                len(self._losses) + 1, checkpoint.step, list(undone.values()), list(undone), True, reason
-            )
+            steps, to_redo = list(undone.values()), [key for key in undone if key not in keys]
+            loss = Loss(len(self._losses) + 1, checkpoint.step, steps, list(undone), True, reason, to_redo)
             self._losses.append(loss)
             restored = variables.copy()
             for info in _variables(restored):

@@ -59,7 +59,29 @@ pub enum Ask {
     Checkpoints,
 }
 
+impl Ask {
+    /// Whether it changes something, and is not a step.
+    pub fn is_change(&self) -> bool {
+        matches!(
+            self,
+            Self::Save
+                | Self::DropScratch
+                | Self::Move(_)
+                | Self::Drain(..)
+                | Self::Allow(_)
+                | Self::Restore(..)
+                | Self::Reshard(_)
+                | Self::Acknowledge(_)
+        )
+    }
+}
+
 impl Call {
+    /// Whether it asked for a change, and was told that nothing has changed.
+    pub fn is_refused_change(&self) -> bool {
+        self.ask.is_change() && self.error().is_some_and(|error| !matches!(error, Error::Unconfirmed(_)))
+    }
+
     pub fn work(&self) -> Option<&Rc<Work>> {
         if let Ask::Submit(work) = &self.ask { Some(work) } else { None }
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use stepwise_protocol::client::{CallId, CompiledId, Error, Reply, Request, SnapshotId, Submit};
+use stepwise_protocol::client::{CallId, CompiledId, Consequence, Error, Reply, Request, SnapshotId, Submit};
 use stepwise_tensor::Tensor;
 
 use super::{LinkId, OPEN, Outcome, Output};
@@ -12,8 +12,8 @@ use super::{LinkId, OPEN, Outcome, Output};
 struct Call {
     request: Request,
     began: Duration,
-    /// Whether any leader may have seen it.
-    sent: bool,
+    /// How many links it has gone out on. A leader may have acted on each.
+    attempts: u32,
 }
 
 impl Call {
@@ -21,21 +21,29 @@ impl Call {
         if let Request::Submit(submit) = &self.request { Some(submit) } else { None }
     }
 
-    /// What to say when the client ends the call itself, without claiming more than it knows.
-    fn abandoned(&self, cause: &Error) -> Error {
-        match self.step() {
-            Some(step) if self.sent || matches!(cause, Error::OutcomeUnknown(_)) => {
-                Error::OutcomeUnknown(step.key.clone())
-            }
-            _ if self.sent => self.doubt_of_restore().unwrap_or_else(|| cause.clone()),
-            _ => cause.clone(),
+    /// What to say when `cause` ends the call, and an attempt that was never answered may have taken effect.
+    ///
+    /// Rule: no error says "not applied" of a call that may be.
+    fn in_doubt(&self, cause: Error) -> Error {
+        match self.request.consequence() {
+            Consequence::None => cause,
+            Consequence::Step(key) => Error::OutcomeUnknown(key.into()),
+            Consequence::Change(_) if matches!(cause, Error::Unconfirmed(_)) => cause,
+            Consequence::Change(change) => Error::Unconfirmed(format!("{change} was not confirmed: {cause}")),
         }
     }
 
-    /// A restore undoes others' saves, so like a step it is never called unapplied while it may have run.
-    fn doubt_of_restore(&self) -> Option<Error> {
-        let (Request::Restore(id) | Request::RestoreOnto(id, _)) = &self.request else { return None };
-        Some(Error::OutcomeUnknown(id.clone()))
+    /// What to say when the client ends the call itself.
+    fn abandoned(&self, cause: Error) -> Error {
+        let may_have_run = self.attempts > 0 || matches!(cause, Error::OutcomeUnknown(_));
+        if may_have_run { self.in_doubt(cause) } else { cause }
+    }
+
+    /// What to say when a leader refuses the last attempt. That speaks for earlier attempts too only if the leader has
+    /// looked up a step's key, which it does unless it turns the caller or the request away unread.
+    fn refused(&self, refusal: Error) -> Error {
+        let covers_all = self.step().is_some() && !matches!(refusal, Error::Denied(_) | Error::Invalid(_));
+        if self.attempts > 1 && !covers_all { self.in_doubt(refusal) } else { refusal }
     }
 }
 
@@ -120,7 +128,7 @@ impl Calls {
 
     pub(super) fn add(&mut self, now: Duration, request: Request) -> CallId {
         self.last = self.last.next();
-        self.pending.insert(self.last, Call { request, began: now, sent: false });
+        self.pending.insert(self.last, Call { request, began: now, attempts: 0 });
         self.last
     }
 
@@ -181,7 +189,7 @@ impl Calls {
         while let Some((&id, call)) = self.pending.range_mut(self.cursor..).next() {
             let mut request = call.request.clone();
             if let Request::Submit(step) = &mut request {
-                step.resent = call.sent;
+                step.resent = call.attempts > 0;
                 let compiled = self.compiled.get_mut(&step.compiled).expect("held by this step");
                 if !std::mem::replace(&mut compiled.on_link, true) {
                     // The answer does not matter: if the plan cannot be made, the step is told so itself.
@@ -194,7 +202,8 @@ impl Calls {
                 };
                 *snapshot = leaders;
             }
-            (call.sent, self.cursor) = (true, id.next());
+            call.attempts += 1;
+            self.cursor = id.next();
             out.push_back(Output::Send(link, id, request));
         }
     }
@@ -209,10 +218,7 @@ impl Calls {
                 return self.finished.push_back((id, outcome));
             }
             (&Request::Compile(compiled, ..), Err(_)) => self.tidying.push(Request::Release(compiled)),
-            // An earlier leader may have done what this one cannot get to.
-            (_, Err(error @ Error::Unavailable(_))) => {
-                *error = call.doubt_of_restore().unwrap_or_else(|| error.clone())
-            }
+            (_, Err(error)) => *error = call.refused(error.clone()),
             (Request::Pin, Ok(Reply::Pinned(snapshot, _))) => {
                 self.snapshots.insert(SnapshotId(id.0), std::mem::replace(snapshot, SnapshotId(id.0)));
             }
@@ -223,8 +229,8 @@ impl Calls {
 
     /// The workspace is gone, so a drop whose answer went missing must not be told that nothing ran.
     pub(super) fn confirm_drop(&mut self) {
-        let sent = self.pending.iter().find(|(_, call)| call.sent && call.request == Request::DropWorkspace);
-        if let Some((&id, _)) = sent {
+        let is_sent_drop = |call: &Call| call.attempts > 0 && call.request == Request::DropWorkspace;
+        if let Some((&id, _)) = self.pending.iter().find(|(_, call)| is_sent_drop(call)) {
             self.answer(id, Ok(Reply::Done));
         }
     }
@@ -246,7 +252,7 @@ impl Calls {
 
     fn abandon(&mut self, id: CallId, cause: &Error) {
         let call = self.remove(id).expect("only a pending call is abandoned");
-        self.finish(id, &call, Err(call.abandoned(cause)));
+        self.finish(id, &call, Err(call.abandoned(cause.clone())));
     }
 
     /// Marks the steps that fall with one that has failed, in case they are sent again.

@@ -252,17 +252,21 @@ impl WorkspaceState {
         !self.filled_late.is_empty()
     }
 
-    pub fn losses_since(&self, acknowledged: Generation) -> Vec<Loss> {
+    /// The losses after a generation. `is_to_redo` picks the undone requests that the caller should run again.
+    pub fn losses_since(&self, acknowledged: Generation, is_to_redo: impl Fn(&Request) -> bool) -> Vec<Loss> {
         let losses = self.book.losses.iter().filter(|loss| loss.generation > acknowledged);
-        let undone = |loss: &LossEntry| {
-            self.history.undone(loss.from, loss.to).filter(|(step, _)| self.is_step(*step))
-        };
-        let describe = |loss: &LossEntry| Loss {
-            generation: loss.generation,
-            restored_step: loss.to,
-            steps: undone(loss).map(|(step, request)| (step, request.key.into())).collect(),
-            exact: loss.exact,
-            reason: loss.reason.clone(),
+        let describe = |loss: &LossEntry| {
+            let undone = self.history.undone(loss.from, loss.to).filter(|(step, _)| self.is_step(*step));
+            let undone: Vec<_> = undone.collect();
+            let to_redo = undone.iter().filter(|(_, request)| is_to_redo(request));
+            Loss {
+                generation: loss.generation,
+                restored_step: loss.to,
+                keys_to_redo: to_redo.map(|(_, request)| request.key.to_string()).collect(),
+                steps: undone.into_iter().map(|(step, request)| (step, request.key.into())).collect(),
+                exact: loss.exact,
+                reason: loss.reason.clone(),
+            }
         };
         losses.map(describe).collect()
     }

@@ -51,6 +51,7 @@ pub(super) fn exception(py: Python<'_>, error: Error) -> PyErr {
             Error::KeyConflict(key) => errors.call_method1("KeyConflict", (&text, key)),
             Error::ResultExpired(step) => errors.call_method1("ResultExpired", (&text, step.0)),
             Error::OutcomeUnknown(key) => errors.call_method1("OutcomeUnknown", (&text, key)),
+            Error::Unconfirmed(_) => errors.call_method1("OutcomeUnknown", (&text,)),
             Error::StepsLost(losses) => steps_lost(&errors, losses),
             Error::Checkpoint(_) => errors.call_method1("CheckpointError", (&text,)),
             Error::Denied(_) => errors.call_method1("Denied", (&text,)),

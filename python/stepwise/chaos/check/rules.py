@@ -18,8 +18,9 @@ ANY_CALL_MAY_GET = ("Unavailable", "Overloaded", "StepsLost")
 MAY_ALSO_GET = {
     "step": ("OutcomeUnknown", "ResultExpired"),
     "repeat": ("OutcomeUnknown", "ResultExpired"),
-    "save": ("CheckpointError",),
-    "restore": ("CheckpointError",),
+    "save": ("CheckpointError", "OutcomeUnknown"),
+    "restore": ("CheckpointError", "OutcomeUnknown"),
+    "acknowledge": ("OutcomeUnknown",),
 }
 CATCH_UP_SECONDS = 5
 

@@ -21,7 +21,7 @@ pub fn check(evidence: &Evidence) -> Verdict {
             (Some(Error::Invalid(why)), ask) if asks_to_divide(ask) => why.contains(SCRATCH),
             (Some(Error::Invalid(why)), Ask::Move(_) | Ask::Drain(..)) => why.contains("there is no"),
             // There may be nowhere to go, or another client may have drained the place or chosen another.
-            (Some(Error::Placement(_) | Error::Unavailable(_)), Ask::Move(_)) => true,
+            (Some(Error::Placement(_) | Error::Unavailable(_) | Error::Unconfirmed(_)), Ask::Move(_)) => true,
             // Only one machine may ever have joined.
             (Some(Error::Placement(why)), _) => is_stormy && why.message.contains("2 copies"),
             // It may follow a step that was turned away, or be told so when another attempt still waits.
@@ -31,7 +31,7 @@ pub fn check(evidence: &Evidence) -> Verdict {
             }
             // The checkpoint may no longer be kept.
             (Some(Error::Checkpoint(_)), Ask::Restore(..)) => true,
-            (Some(Error::OutcomeUnknown(_)), Ask::Restore(..)) => is_stormy,
+            (Some(Error::Unconfirmed(_)), ask) => is_stormy && ask.is_change(),
             (Some(Error::Unavailable(_) | Error::Checkpoint(_)), _) => is_stormy,
             (Some(Error::NotLeader(_)), Ask::Read { .. }) => is_stormy,
             _ => false,
@@ -43,10 +43,11 @@ pub fn check(evidence: &Evidence) -> Verdict {
 
 /// Each of these errors needs its cause to have come at the right time, and not just somewhere in the history.
 fn is_due_to_resharding(evidence: &Evidence, call: &Call) -> bool {
-    // A call that was not answered with success may take effect at any later time.
+    // A call that was not answered with success may take effect at any later time, unless it was a change and refused.
     let met_since = |since: Duration, is_cause: fn(&Ask) -> bool| {
         evidence.calls.iter().any(|other| {
             is_cause(&other.ask)
+                && !other.is_refused_change()
                 && Some(other.began) <= call.ended
                 && (other.reply().is_none() || other.ended >= Some(since))
         })

@@ -16,6 +16,7 @@ pub fn check(evidence: &Evidence) -> Verdict {
             require!(evidence.tree.stands(step, era), "losses", "{call} was not a step of its generation");
         }
         check_report(evidence, call)?;
+        check_keys_to_redo(evidence, call)?;
         check_freshness(evidence, call)?;
         if let (Ask::Open, Some(_)) = (&call.ask, call.reply()) {
             check_resumption(evidence, call)?;
@@ -53,7 +54,9 @@ fn check_report(evidence: &Evidence, call: &Call) -> Verdict {
     // An old disk may lack the record of a loss and no step. The same loss then happens again, in other words.
     let is_rewound = evidence.faults.iter().any(Fault::rewinds_log);
     let is_same = |one: &Loss, other: &Loss| {
-        one == other || is_rewound && *one == Loss { reason: one.reason.clone(), ..other.clone() }
+        // Each run has its own keys to redo, which `check_keys_to_redo` judges.
+        let other = Loss { keys_to_redo: one.keys_to_redo.clone(), ..other.clone() };
+        *one == other || is_rewound && *one == Loss { reason: one.reason.clone(), ..other }
     };
     for loss in told {
         let next = losses.iter().find(|recorded| recorded.generation >= loss.generation);
@@ -79,6 +82,33 @@ fn check_report(evidence: &Evidence, call: &Call) -> Verdict {
             "losses",
             "{call} is not the news"
         );
+    }
+    Ok(())
+}
+
+/// A run is told to redo its own lost keys and no others, except for those that have committed again.
+fn check_keys_to_redo(evidence: &Evidence, call: &Call) -> Verdict {
+    let Evidence { tree, losses, attempts, .. } = evidence;
+    let Some(newest) = reported(call).last() else { return Ok(()) };
+    let era = losses.partition_point(|loss| loss.generation <= newest.generation);
+    // A restore reports its own loss alone, and a loss that went with the log has no era.
+    let is_current =
+        !matches!(call.ask, Ask::Restore(..)) && era > 0 && losses[era - 1].generation == newest.generation;
+    for loss in reported(call) {
+        for (_, key) in &loss.steps {
+            let attempts = attempts.get(key.as_str()).map_or(&[][..], Vec::as_slice);
+            let is_own = attempts.iter().any(|attempt| attempt.run == call.run);
+            if loss.keys_to_redo.contains(key) {
+                let stands = |attempt: &&Call| {
+                    attempt.precedes(call) && attempt.step().is_some_and(|step| tree.stands(step, era))
+                };
+                require!(is_own, "losses", "{call} was told to redo '{key}', which is another run's");
+                require!(!is_current || !attempts.iter().any(stands), "losses", "{call}: '{key}' stands");
+            } else if is_own && is_current && evidence.is_exact(era) {
+                let stands = tree.lineages[era].iter().any(|step| tree.nodes[step].key == key);
+                require!(stands, "losses", "{call} was not told to redo '{key}'");
+            }
+        }
     }
     Ok(())
 }

@@ -39,7 +39,7 @@ fn is_deliberate(evidence: &Evidence, era: usize) -> bool {
     let loss = &evidence.losses[era];
     evidence.calls.iter().any(|call| {
         matches!(&call.ask, Ask::Restore(checkpoint, _) if checkpoint.step == loss.restored_step)
-            && matches!(call.error(), None | Some(Error::OutcomeUnknown(_) | Error::StepsLost(_)))
+            && matches!(call.error(), None | Some(Error::Unconfirmed(_)))
             && evidence.era(call) == era
             && loss.exact
     })

@@ -156,13 +156,12 @@ fn refusal(cx: &Context, awaited: &Awaited, reply: &Reply) -> Error {
             Error::OutcomeUnknown(request.key.into())
         }
         (Awaited::Workspace(_), Reply::History(_)) => Error::Unavailable(trouble),
-        (Awaited::Workspace(_), Reply::Losses(_)) => Error::OutcomeUnknown("the restore".into()),
-        (Awaited::Workspace(_), _) => Error::Checkpoint(trouble),
+        (Awaited::Workspace(_), _) => Error::Unconfirmed(trouble),
         (Awaited::Tombstone(_), _) => {
-            Error::Checkpoint(format!("the workspace is dropped, but not yet from the store: {trouble}"))
+            Error::Unconfirmed(format!("the workspace is dropped, but not yet from the store: {trouble}"))
         }
         (Awaited::Allowances, _) => {
-            Error::Checkpoint(format!("the allowance is set, but may not outlast this leader: {trouble}"))
+            Error::Unconfirmed(format!("the allowance is set, but may not outlast this leader: {trouble}"))
         }
     }
 }

@@ -232,7 +232,7 @@ fn witnesses_remember_a_dropped_workspace_until_it_has_its_tombstone() {
     let (mut world, mut client) = busy();
     let is_remembered = |world: &World| world.agents.iter().any(|agent| !agent.tallies.is_empty());
     world.store_is_full = true;
-    assert!(matches!(world.call(&mut client, Request::DropWorkspace), Err(Error::Checkpoint(_))));
+    assert!(matches!(world.call(&mut client, Request::DropWorkspace), Err(Error::Unconfirmed(_))));
     world.elect();
     world.pass(seconds(2));
     assert!(is_remembered(&world));

@@ -221,7 +221,7 @@ fn an_allowance_is_confirmed_only_once_no_old_or_empty_disk_can_undo_it() {
     world.store_is_full = true;
     let request = Request::Allow(ada(), Allowance { memory_bytes: Some(4), priority: None });
     assert!(
-        matches!(world.call(&mut operator, request), Err(Error::Checkpoint(why)) if why.contains("full"))
+        matches!(world.call(&mut operator, request), Err(Error::Unconfirmed(why)) if why.contains("full"))
     );
     world.store_is_full = false;
     world.pass(seconds(2));

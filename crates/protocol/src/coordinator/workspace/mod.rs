@@ -214,12 +214,16 @@ impl Workspace {
         let mut callers = self.plans.abandon_compiles();
         callers.extend(self.sessions.values().flat_map(|session| &session.queue).map(|item| item.caller));
         callers.extend(self.saves.iter().map(|save| save.caller));
-        callers.extend(self.reads.callers().chain(self.moves.callers()));
+        callers.extend(self.reads.callers());
         callers.extend(self.tracing.as_ref().and_then(Tracing::caller));
-        callers.extend(self.durability.dissolve(cx));
+        let mut begun = self.durability.dissolve(cx);
+        begun.extend(self.moves.callers());
         let machines = self.shards.machines();
         cx.record(Change::DropWorkspace(self.id));
         callers.into_iter().for_each(|caller| cx.out.refuse(caller, error.clone()));
+        for caller in begun {
+            cx.out.refuse(caller, Error::Unconfirmed(error.to_string()));
+        }
         for machine in machines {
             let last = NewEpoch { workspace: self.id, epoch: Epoch(u64::MAX), shards: Vec::new() };
             cx.command(machine, Command::Enter(last));

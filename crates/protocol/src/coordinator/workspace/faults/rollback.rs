@@ -71,6 +71,10 @@ impl Workspace {
         let is_loss = rollback.reason.is_some();
         self.abort(cx);
         cx.edit(self.id, Edit::RollBack(rollback));
+        if is_loss {
+            // It comes before any caller is told, since the keys to redo are looked up in it.
+            self.keys.reindex(cx.state(self.id));
+        }
         self.order.note_recorded(cx.out.position(), cx.state(self.id).ticket);
         self.shards.start_over();
         self.announce_epoch(cx);
@@ -83,7 +87,6 @@ impl Workspace {
         self.void_saves(cx, is_loss);
         self.void_reads(cx, is_loss);
         if is_loss {
-            self.keys.reindex(cx.state(self.id));
             self.refuse_queued_steps(cx);
         }
     }

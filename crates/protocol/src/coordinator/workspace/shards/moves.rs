@@ -109,7 +109,8 @@ impl Workspace {
                 Err(None) => self.moves.waiting.push(waiting),
                 Err(Some(error)) => {
                     self.moves.destinations.retain(|&shard, task| !waiting.shards.contains(&(shard, *task)));
-                    cx.out.refuse(waiting.caller, error);
+                    // Others of its shards may have moved already.
+                    cx.out.refuse(waiting.caller, Error::Unconfirmed(error.to_string()));
                 }
             }
         }

@@ -57,6 +57,16 @@ impl Keys {
         state.steps(StepId(0)).for_each(|(step, request)| self.commit(state, KeyHash::of(&request), step));
     }
 
+    /// Whether a step that stands has used up a key.
+    pub fn is_used(&self, key: KeyHash) -> bool {
+        self.series_of(key).is_some()
+    }
+
+    fn series_of(&self, key: KeyHash) -> Option<(&KeyHash, &Series)> {
+        let nearest = self.committed.range(..=key).next_back();
+        nearest.filter(|(first, series)| first.stem == key.stem && key.number <= series.last_number)
+    }
+
     /// The step that has used up a request's key, and what it was asked for as.
     pub fn committed(
         &self,
@@ -64,10 +74,7 @@ impl Keys {
         key: KeyHash,
         retry: &Request,
     ) -> Option<(StepId, Request)> {
-        let (first, series) = self.committed.range(..=key).next_back()?;
-        if first.stem != key.stem || series.last_number < key.number {
-            return None;
-        }
+        let (first, series) = self.series_of(key)?;
         // The series' other keys take a step each. If no one else's came between, that leaves just one to look at.
         let earliest = StepId(series.first_step.0 + (key.number - first.number));
         let latest = StepId(series.last_step.0 - (series.last_number - key.number));

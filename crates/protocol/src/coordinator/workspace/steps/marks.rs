@@ -62,7 +62,7 @@ impl Workspace {
                 return Ok(None);
             }
             Request::History(after) => Reply::History(self.history_page(cx, after)),
-            Request::Losses => Reply::Losses(state.losses_since(Generation(0))),
+            Request::Losses => Reply::Losses(self.losses_for(cx, session, Generation(0))),
             Request::Checkpoints => {
                 Reply::Checkpoints(state.book.checkpoints.iter().map(|c| c.summary()).collect())
             }
@@ -121,7 +121,7 @@ impl Workspace {
                 cx.book(self.id).generation()
             }
         };
-        let mut losses = cx.state(self.id).losses_since(Generation(generation.0.saturating_sub(1)));
+        let mut losses = self.losses_for(cx, session, Generation(generation.0.saturating_sub(1)));
         losses.truncate(1);
         self.durability.reply_when_published(cx, caller, Reply::Losses(losses));
         Ok(None)

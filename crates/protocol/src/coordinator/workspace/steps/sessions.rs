@@ -8,7 +8,7 @@ use stepwise_tensor::Tensor;
 
 use super::keys::KeyHash;
 use crate::Generation;
-use crate::client::{CompiledId, Error, Open, Reply, Request, SessionId};
+use crate::client::{CompiledId, Error, Loss, Open, Reply, Request, SessionId};
 use crate::coordinator::context::Context;
 use crate::coordinator::io::ConnectionId;
 use crate::coordinator::outbox::Caller;
@@ -227,10 +227,17 @@ impl Workspace {
     pub fn check_losses(&self, cx: &Context, id: SessionId) -> Result<(), Error> {
         let (state, acknowledged) = (cx.state(self.id), self.sessions[&id].acknowledged);
         if state.book.is_stale(acknowledged) {
-            Err(Error::StepsLost(state.losses_since(acknowledged)))
+            Err(Error::StepsLost(self.losses_for(cx, id, acknowledged)))
         } else {
             Ok(())
         }
+    }
+
+    /// The losses after a generation, as they concern a session's run now.
+    pub(super) fn losses_for(&self, cx: &Context, id: SessionId, after: Generation) -> Vec<Loss> {
+        let state = cx.state(self.id);
+        let run = state.book.run_id(&self.sessions[&id].run);
+        state.losses_since(after, |request| request.run == run && !self.keys.is_used(KeyHash::of(request)))
     }
 
     fn acknowledge(&mut self, cx: &mut Context, id: SessionId, caller: Caller, generation: Generation) {
