@@ -17,7 +17,7 @@ TOLERANCE = 1e-4
 
 def main(weights: str | None = None) -> None:
     g = sw.Graph()
-    model = sw.onnx.load(HERE / "dlrm.onnx", g, shards=3)
+    model = sw.onnx.load(HERE / "dlrm.onnx", g, shards=3, trainable=True)
     dense = g.input("dense", (None, clicks.DENSE_FEATURES))
     ids = g.input("ids", (None, len(clicks.TABLE_ROWS), clicks.BAG), "int64")
     labels = g.input("labels", (None,))

@@ -11,6 +11,7 @@ import dataclasses
 import hashlib
 import json
 import os
+import warnings
 from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
@@ -170,6 +171,21 @@ class _Order(NamedTuple):
     seed: int | None
 
 
+class _Pass(NamedTuple):
+    """What a position was counted in. The variable `NAME/order` holds these three numbers."""
+
+    order: int
+    """A hash of all that decides which examples a position stands for. The files may move, or be copied."""
+    contents: int
+    """A hash of the files' names, sizes and footers."""
+    steps: int
+    """The batches in all epochs, or -1 if they never end."""
+
+
+def _hash(value: Any) -> int:
+    return int.from_bytes(hashlib.sha256(json.dumps(value).encode()).digest()[:8], "little", signed=True)
+
+
 class Dataset:
     """Examples, and how far a workspace has come through them. Make one with `sw.data.parquet`."""
 
@@ -202,6 +218,7 @@ class Dataset:
         """How many batches have been taken. It suits a schedule, or a random operation's counter."""
         # A new context is outside `sw.replicate`, where every replica would add one.
         self._advance = contextvars.Context().run(self.position.add, 1)
+        graph._side_effects.add(self.position.name)
 
     def __repr__(self) -> str:
         return f"<Dataset {self.name!r}: {self.rows:,} rows in {len(self._files)} files of {self._folder}>"
@@ -215,16 +232,52 @@ class Dataset:
         if self._batch is None:
             self._lanes = lanes
             self._batch = self._read()
+            self._graph._datasets.append(self)
         elif lanes != self._lanes:
             raise self._error("it is already read by another number of replicas; make a second dataset")
         return dict(self._batch)
 
     def restart(self, session: Session) -> None:
-        """Goes back to the start of the first epoch, as before a second evaluation or on new files."""
+        """Goes back to the start of the first epoch, as before a second evaluation.
+
+        `sw.fit` does this by itself when the files are new.
+        """
         if self._batch is None:
             raise self._error("nothing reads it yet: call batch() first")
-        order = self._graph.variables[f"{self.name}/order"]
-        session.compile(updates=[self.position.assign(0), order.assign(self._fingerprint())]).run()
+        self._record(session, position=0)
+
+    def _begin(self, session: Session, key: str, has_moved: bool) -> None:
+        """Restarts if the position was counted in other files. A step that this takes runs under `key`."""
+        position, last, this = int(session.read(self.position)), self._last_pass(session), self._pass()
+        has_ended = 0 <= last.steps <= position
+        # New files can have the old ones' footers, as when only labels differ. So files that have moved count
+        # as the same only while there is still some of them to read.
+        if last.contents != this.contents or (has_ended and has_moved):
+            if 0 < position < last.steps:
+                warnings.warn(
+                    f"dataset {self.name!r} has new files, and begins at their first batch. The files before "
+                    f"were left at batch {position} of {last.steps}; any that are still there are read again",
+                    RuntimeWarning,
+                    stacklevel=1,
+                )
+            self._record(session, position=0, key=key)
+        elif last.order == this.order and last != this:
+            self._record(session, position=None, key=key)
+
+    def _remaining(self, session: Session) -> int | None:
+        """How many of its batches are left, or None if the position is another order's or they never end."""
+        if self.steps is None or self._last_pass(session).order != self._pass().order:
+            return None
+        return max(0, self.steps - int(session.read(self.position)))
+
+    def _last_pass(self, session: Session) -> _Pass:
+        return _Pass(*session.read(f"{self.name}/order").tolist())
+
+    def _record(self, session: Session, position: int | None, key: str | None = None) -> None:
+        """Makes this the pass that the position is counted in, and sets the position if one is given."""
+        updates = [self._graph.variables[f"{self.name}/order"].assign(np.array(self._pass()))]
+        updates += [] if position is None else [self.position.assign(position)]
+        session.compile(updates=updates).run(key=key)
 
     def _read(self) -> dict[str, Tensor | Bag]:
         (batch_size, drop_remainder, window, seed), lanes = self._order, self._lanes or 1
@@ -253,24 +306,30 @@ class Dataset:
         """A position means nothing in another order: examples would be repeated and missed in silence."""
         with self._graph.place(near=self.position):
             order = self._graph.variable(
-                f"{self.name}/order", (), "int64", self._fingerprint(), trainable=False
+                f"{self.name}/order", len(_Pass._fields), "int64", np.array(self._pass()), trainable=False
             )
         changed = (
             f"the files, batch size, replicas, window or seed of dataset {self.name!r} are not those that "
-            "its position was counted in; `restart(session)` begins it afresh"
+            "its position was counted in; `restart(session)` begins it afresh, as `sw.fit` does for new files"
         )
         with self._graph.place():
-            position = pure("check", order == self._fingerprint(), self.position, message=changed)
+            position = pure("check", order[:1] == self._pass().order, self.position, message=changed)
             if self.steps is not None:
                 ended = f"the dataset {self.name!r} has ended, after {self.epochs} epoch(s)"
                 position = pure("check", position < self.steps, position, message=ended)
         return position
 
-    def _fingerprint(self) -> int:
-        """Of all that decides which examples a position stands for. The files may move, or be copied."""
-        files = [(file["name"], file["rows"], file["footer"]) for file in self._files]
-        digest = hashlib.sha256(json.dumps([files, self._order, self._lanes or 1]).encode()).digest()
-        return int.from_bytes(digest[:8], "little", signed=True)
+    def _pass(self) -> _Pass:
+        contents = [(file["name"], file["rows"], file["footer"]) for file in self._files]
+        return _Pass(
+            order=_hash([contents, self._order, self._lanes or 1]),
+            contents=_hash(contents),
+            steps=-1 if self.steps is None else self.steps,
+        )
+
+    def _location(self) -> str:
+        """A hash of the files together with their folder and times of modification."""
+        return f"{_hash([self._folder, self._files]) % 2**48:012x}"
 
     def _error(self, message: str) -> Exception:
         return graph_error(f"dataset {self.name!r}", message)

@@ -32,6 +32,9 @@ class PlacementError(_OperationError):
 class StepFailed(_OperationError):
     """The step failed by its own fault, such as a bad feed or a false check. It was not applied."""
 
+    batch: int | None = None
+    """The index of its batch, if `sw.fit` ran it."""
+
 
 class Cancelled(StepFailed, CancelledError):
     """The step was taken back, by `future.cancel()` or by its `timeout`. It was not applied."""

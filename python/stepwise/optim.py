@@ -1,10 +1,13 @@
 """Optimizers, written on the public API alone. To make another, subclass `Optimizer` and write `update`.
 
 Where a gradient is `SparseRows`, they read and write only those rows, of the variable and of its state alike.
+
+By default a step fails, and changes nothing, if its loss or a gradient is not finite.
 """
 
 from __future__ import annotations
 
+import math
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, SupportsFloat
@@ -18,12 +21,26 @@ __all__ = [
     "global_norm",
 ]  # fmt: skip
 
+_MOST_NAMED = 8
 
-@dataclass(frozen=True)
+
+@dataclass
 class Rows:
     """The rows that a gradient touches, or all if `ids` is None. One rule then serves sparse and dense."""
 
     ids: sw.Tensor | None
+    _checks_finite: bool = False
+    _is_checked: bool = False
+
+    def checked(self, variable: sw.Variable, value: sw.Tensor) -> sw.Tensor:
+        """`value`, which is made from the gradient of `variable`, behind a check that it is finite.
+
+        An optimizer that calls this spares the check of the gradient itself. So pass it a value that cannot
+        be finite unless the gradient is, such as a sum of squares, and that also shows any overflow.
+        """
+        self._is_checked = True
+        message = f"the gradient of {variable.name!r} is not finite, or is so large that its update overflows"
+        return sw.check_finite(value, message) if self._checks_finite else value
 
     def read(self, variable: sw.Variable) -> sw.Tensor:
         """These rows of `variable`."""
@@ -36,6 +53,23 @@ class Rows:
     def add(self, variable: sw.Variable, value: sw.Tensor) -> sw.Update:
         """Adds to these rows of `variable`."""
         return variable.add(value) if self.ids is None else variable.scatter_add(self.ids, value)
+
+
+def _checked_gradient(gradient: Any, variable: sw.Variable) -> Any:
+    """The gradient, dense or sparse, behind a check that runs wherever its rows are summed."""
+    if isinstance(gradient, sw.SparseRows):
+        return sw.SparseRows(gradient.ids, _checked_gradient(gradient.values, variable), gradient.shape)
+    if gradient is None:
+        return None
+    return sw.check_finite(gradient, f"the gradient of {variable.name!r} is not finite")
+
+
+def _checked_loss(loss: sw.Tensor, variables: Sequence[sw.Variable]) -> sw.Tensor:
+    """No update waits for this check. They need not, since a step that fails is undone as a whole."""
+    names = ", ".join(repr(variable.name) for variable in variables[:_MOST_NAMED])
+    more = f" and {len(variables) - _MOST_NAMED} more" if len(variables) > _MOST_NAMED else ""
+    with loss.graph.place(near=loss):
+        return sw.check_finite(loss, f"the loss that trains {names}{more} is not finite")
 
 
 def global_norm(gradients: Iterable[Any] | Mapping[Any, Any]) -> sw.Tensor:
@@ -68,6 +102,8 @@ class Optimizer:
             raise TypeError(
                 f"the learning rate comes first, not {learning_rate!r:.80}; variables go to minimize"
             )
+        if not isinstance(learning_rate, sw.Tensor) and not math.isfinite(learning_rate):
+            raise ValueError(f"the learning rate must be finite, not {learning_rate!r}")
         self.learning_rate, self.weight_decay = learning_rate, float(weight_decay)
 
     def __repr__(self) -> str:
@@ -85,10 +121,12 @@ class Optimizer:
         variables: Iterable[sw.Variable] | None = None,
         *,
         clip_norm: float | None = None,
+        check_finite: bool = True,
     ) -> sw.Update:
         """One step down the gradient of `loss`, by default for every trainable variable that it uses.
 
-        With `clip_norm`, the gradients first go through `clip_by_global_norm`.
+        With `clip_norm`, the gradients first go through `clip_by_global_norm`. With `check_finite`, a step
+        whose loss or gradient is NaN or infinite raises `StepFailed`, which names the variable.
         """
         if not isinstance(loss, sw.Tensor) or loss.graph is None or loss.replicas is not None:
             raise graph_error(
@@ -97,19 +135,27 @@ class Optimizer:
         if variables is None:
             variables = [v for v in loss.graph.variables.values() if v.trainable and v.dtype.kind == "f"]
         variables = [variables] if isinstance(variables, sw.Variable) else list(dict.fromkeys(variables))
-        gradients = sw.grad_or_none(loss, variables)
-        if all(gradient is None for gradient in gradients):
+        found = zip(variables, sw.grad_or_none(loss, variables), strict=True)
+        gradients = {variable: gradient for variable, gradient in found if gradient is not None}
+        if not gradients:
             raise graph_error("minimize", "the loss has no gradient with respect to any of the variables")
         if clip_norm is not None:
+            if check_finite:
+                # Clipping spreads one NaN over every gradient, which would hide the variable that had it.
+                gradients = {v: _checked_gradient(gradient, v) for v, gradient in gradients.items()}
             gradients = clip_by_global_norm(gradients, clip_norm)
-        return self.apply_gradients(zip(gradients, variables, strict=True))
+        update = self.apply_gradients([(g, v) for v, g in gradients.items()], check_finite=check_finite)
+        return sw.group(update, _checked_loss(loss, list(gradients))) if check_finite else update
 
     def apply_gradients(
-        self, pairs: Iterable[tuple[sw.Tensor | sw.SparseRows | None, sw.Variable]]
+        self,
+        pairs: Iterable[tuple[sw.Tensor | sw.SparseRows | None, sw.Variable]],
+        *,
+        check_finite: bool = True,
     ) -> sw.Update:
         """The step for (gradient, variable) pairs, for when the gradients need clipping or scaling first.
 
-        A variable whose gradient is None is left alone.
+        A variable whose gradient is None is left alone. `check_finite` is as for `minimize`.
         """
         if replicas.current.get() is not None:
             # There every replica would add the whole step, and count one for itself.
@@ -122,12 +168,19 @@ class Optimizer:
                 raise graph_error("apply_gradients", f"{variable!r} is not a variable")
             if gradient is None:
                 continue
-            sparse = isinstance(gradient, sw.SparseRows)
-            rows, values = (Rows(gradient.ids), gradient.values) if sparse else (Rows(None), gradient)
-            values = sw.asarray(values, variable.dtype)
+            if variable._refusal:
+                raise graph_error("optimizer", f"it will not train {variable.name!r}: {variable._refusal}")
+            ids, values = (
+                (gradient.ids, gradient.values) if isinstance(gradient, sw.SparseRows) else (None, gradient)
+            )
+            rows, values = Rows(ids, check_finite), sw.asarray(values, variable.dtype)
             if self.weight_decay:
                 values += self.weight_decay * rows.read(variable)
             updates += self.update(variable, rows, values)
+            if check_finite and not rows._is_checked:
+                updates.append(_checked_gradient(values, variable))
+        if check_finite and updates and isinstance(rate := getattr(self, "learning_rate", None), sw.Tensor):
+            updates.append(sw.check_finite(rate, "the learning rate is not finite"))
         return sw.group(updates)
 
     def state(
@@ -176,11 +229,12 @@ class SGD(Optimizer):
 
     def update(self, variable: sw.Variable, rows: Rows, gradient: sw.Tensor) -> list[sw.Update]:
         if not self.momentum:
-            return [rows.add(variable, -self.rate(variable) * gradient)]
+            return [rows.add(variable, rows.checked(variable, -self.rate(variable) * gradient))]
         state = self.state(variable, "momentum")
         velocity = self.momentum * rows.read(state) + gradient
         step = gradient + self.momentum * velocity if self.nesterov else velocity
-        return [rows.assign(state, velocity), rows.add(variable, -self.rate(variable) * step)]
+        change = rows.checked(variable, -self.rate(variable) * step)
+        return [rows.assign(state, velocity), rows.add(variable, change)]
 
 
 class Adagrad(Optimizer):
@@ -200,10 +254,14 @@ class Adagrad(Optimizer):
         super().__init__(learning_rate, weight_decay=weight_decay)
         self.initial_accumulator = initial_accumulator
         self.epsilon = float(epsilon if epsilon is not None else 0 if initial_accumulator else 1e-10)
+        if initial_accumulator < 0 or (not initial_accumulator and self.epsilon <= 0):
+            raise ValueError(
+                "initial_accumulator or epsilon must be positive, or a gradient of 0 would give NaN"
+            )
 
     def update(self, variable: sw.Variable, rows: Rows, gradient: sw.Tensor) -> list[sw.Update]:
         state = self.state(variable, "adagrad", self.initial_accumulator)
-        total = rows.read(state) + sw.square(gradient)
+        total = rows.checked(variable, rows.read(state) + sw.square(gradient))
         return [rows.assign(state, total), rows.add(variable, self._change(variable, gradient, total))]
 
     def _change(self, variable: sw.Variable, gradient: sw.Tensor, total: sw.Tensor) -> sw.Tensor:
@@ -217,7 +275,7 @@ class RowAdagrad(Adagrad):
     def update(self, variable: sw.Variable, rows: Rows, gradient: sw.Tensor) -> list[sw.Update]:
         state = self.state(variable, "row_adagrad", self.initial_accumulator, variable.shape[:1])
         within_row = range(1, variable.ndim)
-        total = rows.read(state) + sw.square(gradient).mean(within_row)
+        total = rows.checked(variable, rows.read(state) + sw.square(gradient).mean(within_row))
         change = self._change(variable, gradient, sw.expand_dims(total, within_row))
         return [rows.assign(state, total), rows.add(variable, change)]
 
@@ -239,12 +297,15 @@ class Adam(Optimizer):
     ) -> None:
         super().__init__(learning_rate, weight_decay=weight_decay)
         self.beta1, self.beta2, self.epsilon = float(beta1), float(beta2), float(epsilon)
+        if not (0 <= self.beta1 < 1 and 0 <= self.beta2 < 1 and self.epsilon > 0):
+            raise ValueError("each beta must be at least 0 and under 1, and epsilon must be positive")
 
     def update(self, variable: sw.Variable, rows: Rows, gradient: sw.Tensor) -> list[sw.Update]:
         first, second = self.state(variable, "adam_m"), self.state(variable, "adam_v")
         steps = self.state(variable, "adam_steps", shape=(), dtype="int64")
         mean = self.beta1 * rows.read(first) + (1 - self.beta1) * gradient
         power = self.beta2 * rows.read(second) + (1 - self.beta2) * sw.square(gradient)
+        power = rows.checked(variable, power)
         bias1, bias2 = ((1 - beta ** (steps + 1)).astype(variable.dtype) for beta in (self.beta1, self.beta2))
         change = (-self.rate(variable) / bias1) * mean / (sw.sqrt(power / bias2) + self.epsilon)
         return [

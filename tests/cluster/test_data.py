@@ -273,14 +273,15 @@ def test_a_fit_ends_with_the_data_wherever_it_begins(session, folder):
     assert sw.fit(counter.step, counter.data, steps=30).steps == 30
     assert sw.fit(counter.step, counter.data, steps=50, name="night").steps == 50
     assert sw.fit(counter.step, counter.data, name="night").steps == 252 - 31
-    assert sw.fit(counter.step, counter.data).steps == 0
+    with pytest.raises(sw.InvalidRequest, match="nothing to train on"):
+        sw.fit(counter.step, counter.data)
     assert state(session) == calm_state(folder)
 
 
 def test_steps_that_committed_behind_a_failed_one_do_not_shorten_the_epoch(session, folder):
     g = sw.Graph()
     data = sw.data.parquet(g, "data", write(folder), COLUMNS, 64)
-    step = session.compile(data.batch()["row"])
+    step = session.compile(data.batch()["row"], g.variable("steps", ()).add(1))
     # As a loop leaves them when its fourth step alone has failed.
     for index in (0, 1, 2, 4, 5, 6):
         step.run(key=f"{session.run}/night/{index}")

@@ -126,7 +126,7 @@ def test_weights_can_be_frozen_renamed_and_indexed_from_the_end():
     g = sw.Graph()
     ids = g.input("ids", (None,), "int32")
     plain, tuned = (
-        sw.onnx.load(proto),
+        sw.onnx.load(proto, trainable=True),
         sw.onnx.load(proto.SerializeToString(), g, trainable=["scale"], prefix="b/"),
     )
     loss = (plain(ids) + tuned(ids=ids)).sum()
@@ -141,7 +141,7 @@ def test_a_model_with_no_graph_gives_the_weights_that_another_trained(tmp_path):
     proto = parse(
         "m (float[1] x) => (float[1] y) { y = Mul(x, w) }", w=np.ones(1, "float32"), unused=np.ones(2)
     )
-    loss = sw.onnx.load(proto)(sw.Graph().constant([3], "float32")).sum()
+    loss = sw.onnx.load(proto, trainable=True)(sw.Graph().constant([3], "float32")).sum()
     with sw.serial() as session:
         session.compile(updates=sw.optim.SGD(1).minimize(loss)).run()
         exporter = sw.onnx.load(proto)

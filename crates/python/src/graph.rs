@@ -237,6 +237,16 @@ impl PyStep {
             .collect()
     }
 
+    /// The name of the variable that each of its updates changes.
+    fn updated_variables(&self) -> Vec<&str> {
+        let graph = &self.step.graph;
+        let updated = graph.nodes().iter().filter_map(|node| match node.op {
+            Op::Update(variable, _) => Some(&*graph.variables()[variable.index()].name),
+            _ => None,
+        });
+        updated.collect()
+    }
+
     /// The name and the replicas of each node, in order.
     fn operations(&self) -> Vec<(String, Option<u32>)> {
         self.step.graph.nodes().iter().map(|node| (node.op.name(&self.step.graph), node.replicas)).collect()

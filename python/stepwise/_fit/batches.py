@@ -8,10 +8,9 @@ from collections import deque
 from collections.abc import Callable, Iterable, Mapping, Sized
 from typing import Any
 
-from stepwise._session.base import NoSuchVariable
 from stepwise._session.step import CompiledStep, Work
 from stepwise.data import Dataset
-from stepwise.errors import Error
+from stepwise.errors import Error, InvalidRequest
 
 # An iterator's batches are kept until a checkpoint holds them. At the first size a save is called for early,
 # and at the second the loop waits for it.
@@ -49,24 +48,26 @@ class Epochs(Batches):
 
     def __init__(self, step: CompiledStep, dataset: Dataset) -> None:
         super().__init__(step, lambda _: {}, None)
+        if dataset not in step._datasets():
+            raise ValueError(f"the step does not read {dataset!r}")
         self._dataset = dataset
 
     def count_done(self, committed: Callable[[], list[int]]) -> int:
+        dataset, session = self._dataset, self._step.session
         # Other loops may have moved the position. And a crashed one's last steps may still be committing.
         while True:
-            position, indices = self._position(), committed()
-            if position == self._position():
+            remaining, indices = dataset._remaining(session), committed()
+            if remaining == dataset._remaining(session):
                 break
-        if self._dataset.steps is not None:
-            # Steps that committed behind a failed one have had their batches, and will not take another.
-            self.length = _nth_missing(indices, max(0, self._dataset.steps - position))
+        if remaining == 0 and not indices:
+            raise InvalidRequest(
+                f"{dataset!r} has already been read to the end of its {dataset.epochs} epoch(s), so there is "
+                "nothing to train on. To go through the same files again, call its restart(session)"
+            )
+        # Steps that committed behind a failed one have had their batches, and will not take another. If the
+        # position is another order's, either this loop ended earlier, or its next step fails and says why.
+        self.length = dataset.steps if remaining is None else _nth_missing(indices, remaining)
         return _nth_missing(indices, 0)
-
-    def _position(self) -> int:
-        try:
-            return int(self._step.session.read(self._dataset.position.name))
-        except NoSuchVariable:
-            raise ValueError(f"the step does not read {self._dataset!r}") from None
 
 
 class Buffered(Batches):

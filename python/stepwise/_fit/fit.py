@@ -17,6 +17,8 @@ from stepwise._fit.display import Display
 from stepwise._fit.loop import Loop
 from stepwise._fit.report import FitReport
 from stepwise._fit.saves import Period, Saver
+from stepwise._fit.skips import Skips
+from stepwise._graph.origin import graph_error
 from stepwise._session.base import Session
 from stepwise._session.records import Result
 from stepwise._session.step import CompiledStep
@@ -36,16 +38,19 @@ def fit(
     name: str | None = None,
     final_save: bool = True,
     patience: float = 600.0,
+    skip_nonfinite: bool = False,
 ) -> FitReport:
     """Runs `step` on each batch in order, and saves. Failures cost time, and change no bit.
 
     Steps that the cluster could not take are retried, and steps lost in a rollback are run again. If the
     program itself crashes, run it again on a session of the same named run: it carries on where it stopped.
-    A step that fails by its own fault raises `StepFailed`, once the steps in flight behind it have ended.
-    Those may have committed; on resuming, the failed batch then runs after them.
+    A step that fails by its own fault raises `StepFailed`, with its index as `batch`, once the steps in
+    flight behind it have ended. Those may have committed; on resuming, the failed batch then runs after them.
+
+    A dataset whose files are not those of the last night begins again at its first batch.
 
     Args:
-        step: What to run.
+        step: What to run. It must update some variable.
         batches: A sequence or an iterable of feeds; a function from the index to its feeds, or to None at the
             end; or a count, for a step that takes no feeds. An index must always give the same feeds. An
             iterable's are kept in memory until a checkpoint holds them. Or the `sw.data` dataset that the
@@ -63,11 +68,21 @@ def fit(
             on one session, as from `on_result`, need a name each.
         final_save: Whether to save at the end.
         patience: Gives up, raising the last error, after this many seconds of nothing but failures.
+        skip_nonfinite: Whether to leave out a batch whose loss or gradient is NaN or infinite, and count it
+            in the report's `skipped`. After 100 in a row it raises, since the model is then the likely cause.
     """
     if not isinstance(step, CompiledStep):
         raise TypeError(f"fit takes a step from session.compile(fetch, updates), not {step!r}")
     if in_flight < 1:
         raise ValueError(f"in_flight must be at least 1, not {in_flight}")
+    if not step._trains():
+        raise graph_error(
+            "fit",
+            "the step updates no variable, so nothing would be trained. Compile it as "
+            "session.compile(fetch, optimizer.minimize(loss)); to evaluate, use step.run or step.submit",
+        )
+    # Other files are other work, even in a run of the same name.
+    suffix = "".join(f"@{data._location()}" for data in step._datasets() if name is None)
     source, saver = by_index(step, batches), Saver(step.session, save_every, final_save)
     with _claimed(step.session, name) as name, contextlib.closing(Display(progress, logdir)) as display:
         loop = Loop(
@@ -75,10 +90,11 @@ def fit(
             source,
             saver,
             display,
-            prefix=f"{step.session.run}/{name}/",
+            prefix=f"{step.session.run}/{name}{suffix}/",
             in_flight=in_flight,
             on_result=on_result,
             patience=patience,
+            skips=Skips(step, skip_nonfinite),
             end=math.inf if steps is None else steps,
             deadline=math.inf if seconds is None else time.monotonic() + seconds,
         )

@@ -7,6 +7,8 @@ history says where the loop stands: at the start, and after every rollback.
 from __future__ import annotations
 
 import math
+import re
+import secrets
 import time
 import warnings
 from collections import deque
@@ -18,9 +20,10 @@ from stepwise._fit.batches import FULL_BYTES, HURRY_BYTES, Batches
 from stepwise._fit.display import Display
 from stepwise._fit.report import FitReport
 from stepwise._fit.saves import Saver
+from stepwise._fit.skips import SKIPPED, Skips
 from stepwise._session.cancellable import abandon
 from stepwise._session.records import Result
-from stepwise._session.step import CompiledStep
+from stepwise._session.step import CompiledStep, Work
 from stepwise.errors import (
     Error,
     KeyConflict,
@@ -28,6 +31,7 @@ from stepwise.errors import (
     OutcomeUnknown,
     Overloaded,
     ResultExpired,
+    StepFailed,
     StepsLost,
     Unavailable,
 )
@@ -43,6 +47,7 @@ class Loop:
     batches: Batches
     saver: Saver
     display: Display
+    skips: Skips
     prefix: str
     in_flight: int
     on_result: Callable[[int, Result], object] | None
@@ -61,6 +66,8 @@ class Loop:
     unsure: bool = True
     """Whether `done` has to be held against the history."""
     unacknowledged: StepsLost | None = None
+    is_exhausted: bool = False
+    """Whether the batches have run out."""
     failing_since: float | None = None
 
     def run(self) -> FitReport:
@@ -69,8 +76,14 @@ class Loop:
         if self.done < self.batches.first:
             message = f"batch {self.done} was undone, and is no longer kept for replay"
             raise StepsLost(message, self.report.losses)
-        self.report.steps, self.report.saves = self.done, self.saver.count
-        self.report.checkpoint = self.saver.last
+        self.report.skipped_batches = self.skips.before(self.done)
+        self.report.steps = self.done - self.report.skipped
+        self.report.saves, self.report.checkpoint = self.saver.count, self.saver.last
+        if self.report.skipped:
+            message = f"fit skipped {self.report.skipped} of {self.done} batches, which were not finite"
+            warnings.warn(message, RuntimeWarning, stacklevel=1)
+        elif not self.done and self.is_exhausted:
+            warnings.warn("fit was given no batches, so nothing was trained", RuntimeWarning, stacklevel=1)
         return self.report
 
     def _attempt(self) -> bool:
@@ -115,8 +128,9 @@ class Loop:
         index = self.done + len(self.window)
         if time.monotonic() >= self.deadline:
             self.end = min(self.end, self.reached)
-        work = self.batches.get(index) if index < self.end else None
+        work = self._work(index) if index < self.end else None
         if work is None:
+            self.is_exhausted |= index < self.end
             # A known length needs no remembering, and a dataset's grows if steps before this loop are lost.
             self.end = min(self.end, index if self.batches.length is None else math.inf)
             return False
@@ -129,15 +143,49 @@ class Loop:
         self.reached = max(self.reached, index + 1)
         return True
 
+    def _work(self, index: int) -> Work | None:
+        """What to submit for a batch, or None past the end."""
+        try:
+            work = self.batches.get(index)
+        except StepFailed as error:
+            _name_batch(error, index)
+            raise
+        return self.skips.work() if work is not None and index in self.skips else work
+
     def _take_oldest(self) -> None:
-        result = self._await(self.window[0])
+        try:
+            result = self._await(self.window[0])
+        except StepFailed as error:
+            self._skip_or_raise(error)
+            return
         self.window.popleft()
+        if self.done in self.skips:
+            result = None
         if result is not None:
             self.report.last = result
             if self.on_result is not None:
                 self.on_result(self.done, result)
         self.display.advance(self.done, result)
         self.done, self.failing_since = self.done + 1, None
+
+    def _skip_or_raise(self, error: StepFailed) -> None:
+        """Deals with the failure of the oldest step in the window."""
+        if (advice := self.skips.refusal(error, self.done)) is not None:
+            _name_batch(error, self.done, advice)
+            raise error
+        if self.skips.reads_datasets:
+            # The position has not moved, so the steps behind this one have met the same batch.
+            outcomes = [future.exception() for future in self.window]
+            self.window.clear()
+            if not all(isinstance(outcome, StepFailed) for outcome in outcomes):
+                # One of them may have trained on it after all, if another session changed the weights.
+                self.unsure = True
+                self._recover()
+                return
+        self.skips.add(self.done)
+        self.display.say(f"Skipping batch {self.done}: {error}")
+        if self.window:
+            self.window[0] = self.step._submit(self.skips.work(), self._key(self.done))
 
     def _await(self, future: Future[Result]) -> Result | None:
         """None if the step committed, but its fetches have expired."""
@@ -182,7 +230,7 @@ class Loop:
         self.display.say(
             f"Rolled back to step {loss.restored_step}, so {count} batches run again: {loss.reason}"
         )
-        if others := len(loss.keys) - len(lost):
+        if others := sum(not key.startswith(self.prefix) for key in loss.keys):
             message = f"a rollback also undid {others} steps that are not this loop's; see session.losses()"
             warnings.warn(message, RuntimeWarning, stacklevel=1)
 
@@ -192,6 +240,9 @@ class Loop:
             self.unacknowledged = None
         if not self.unsure:
             return
+        if self.step._datasets() and not self._committed():
+            # This is repeated after a rollback to before the loop's first step, which may have undone it.
+            self._begin_datasets()
         standing = self.batches.count_done(self._committed)
         if self.reached is None:
             self._check_is_same_work(standing)
@@ -205,11 +256,20 @@ class Loop:
         self.display.restart(self.done, min(self.end, length))
         self.unsure = False
 
+    def _begin_datasets(self) -> None:
+        """Restarts the datasets that have new files. Earlier loops' keys say where their files were."""
+        session = self.step.session
+        prefixes = {key.removesuffix(SKIPPED).rpartition("/")[0] for _, key in session.history()}
+        seen = {location for prefix in prefixes for location in re.findall(r"@([0-9a-f]{12})", prefix)}
+        for dataset in self.step._datasets():
+            has_moved = bool(seen) and dataset._location() in self.prefix and dataset._location() not in seen
+            dataset._begin(session, f"{self.prefix}begin-{secrets.token_hex(4)}", has_moved)
+
     def _check_is_same_work(self, standing: int) -> None:
         """Submits the last batch from before resuming again. Other work under its key is refused."""
         if standing <= self.batches.first:
             return
-        work, key = self.batches.get(standing - 1), self._key(standing - 1)
+        work, key = self._work(standing - 1), self._key(standing - 1)
         if work is None:
             raise KeyConflict(
                 f"{standing} batches have committed under '{self.prefix}', and these are fewer, so they are "
@@ -219,11 +279,20 @@ class Loop:
         self._await(self.step._submit(work, key))
 
     def _committed(self) -> list[int]:
-        return self._indices(key for _, key in self.step.session.history())
+        """The indices in the history, whether trained on or skipped. Takes note of the skipped ones."""
+        keys = [key for _, key in self.step.session.history()]
+        self.skips.reconcile(self._indices(key for key in keys if key.endswith(SKIPPED)))
+        return self._indices(keys)
 
     def _key(self, index: int) -> str:
-        return f"{self.prefix}{index}"
+        return f"{self.prefix}{index}{SKIPPED if index in self.skips else ''}"
 
     def _indices(self, keys: Iterable[str]) -> list[int]:
-        tails = (key.removeprefix(self.prefix) for key in keys if key.startswith(self.prefix))
+        ours = (key.removeprefix(self.prefix) for key in keys if key.startswith(self.prefix))
+        tails = (tail.removesuffix(SKIPPED) for tail in ours)
         return [int(tail) for tail in tails if tail.isdecimal()]
+
+
+def _name_batch(error: StepFailed, index: int, advice: str = "") -> None:
+    error.batch = index
+    error.args = (f"batch {index}: {error}{advice}",)

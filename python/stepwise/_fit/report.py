@@ -14,8 +14,10 @@ class FitReport:
 
     steps: int = 0
     """The batches that stand committed, counting any from before it resumed."""
+    skipped_batches: list[int] = field(default_factory=list)
+    """The indices of the batches that were left out for not being finite. `steps` does not count them."""
     resumed_from: int = 0
-    """How many of them were there when it began."""
+    """How many batches had committed or been skipped when it began."""
     lost_steps: int = 0
     """Its steps that rollbacks undid, and that it ran again."""
     losses: list[Loss] = field(default_factory=list)
@@ -28,3 +30,8 @@ class FitReport:
     """The last of them."""
     last: Result | None = None
     """The last result that it saw."""
+
+    @property
+    def skipped(self) -> int:
+        """How many batches were left out for not being finite."""
+        return len(self.skipped_batches)

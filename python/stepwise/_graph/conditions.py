@@ -24,7 +24,7 @@ def when(condition: Like) -> Iterator[None]:
 
     In other steps they change no bit, and their ids may be out of range. Their operands are still computed.
 
-        with sw.when(sw.isfinite(loss)):
+        with sw.when(counter % 2 == 0):
             update = optimizer.minimize(loss)
     """
     condition, outer = as_condition(condition, "when"), current.get()

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from stepwise._graph import dtypes
 from stepwise._graph.arguments import as_int, as_lengths
@@ -15,6 +15,9 @@ from stepwise._graph.update import effect_nodes, flatten_effects
 from stepwise._graph.variable import Variable
 from stepwise._ops.base import constant
 from stepwise.init import Initializer
+
+if TYPE_CHECKING:
+    from stepwise.data import Dataset
 
 
 class Graph:
@@ -30,6 +33,9 @@ class Graph:
         """The inputs, by name."""
         self.variables: dict[str, Variable] = {}
         """The variables, by name, optimizers' state among them."""
+        self._datasets: list[Dataset] = []
+        self._side_effects: set[str] = set()
+        """The variables that a step updates without being asked to, such as a dataset's position."""
 
     def __repr__(self) -> str:
         return f"Graph({len(self._nodes.native)} operations, {len(self.variables)} variables)"

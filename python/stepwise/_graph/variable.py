@@ -26,7 +26,7 @@ class Variable(Tensor):
     An update that is made under `sw.when` applies only if its condition holds.
     """
 
-    __slots__ = ("_index", "copies", "name", "origin", "shards", "trainable")
+    __slots__ = ("_index", "_refusal", "copies", "name", "origin", "shards", "trainable")
 
     def __new__(cls, *args: Any, **kwargs: Any) -> Variable:
         if not args or not isinstance(args[0], Nodes):
@@ -47,6 +47,8 @@ class Variable(Tensor):
         super().__init__(nodes, read)
         self._index, self.name, self.shards, self.copies = index, name, shards, copies
         self.trainable, self.origin = trainable, origin
+        self._refusal: str | None = None
+        """Why optimizers must refuse to train it, if an importer knows that its gradient may be wrong."""
 
     def __repr__(self) -> str:
         return f"Variable({self.name!r}, {self.dtype}, shape={self.shape}, shards={self.shards})"

@@ -6,14 +6,15 @@ import math
 from collections.abc import Callable
 from typing import Any
 
-from stepwise._graph import dtypes
+from stepwise._graph import conditions, dtypes
 from stepwise._graph.tensor import Tensor, emit
 from stepwise._ops.base import Like, cast, promoted, pure, spec, tensor
 
 __all__ = [
     "abs", "absolute", "add", "astype", "bitwise_and", "bitwise_not", "bitwise_or", "bitwise_xor", "ceil",
-    "check", "clip", "cos", "divide", "equal", "erf", "exp", "expm1", "floor", "floor_divide", "greater",
-    "greater_equal", "hash", "identity", "invert", "isfinite", "isinf", "isnan", "left_shift", "less",
+    "check", "check_finite", "clip", "cos", "divide", "equal", "erf", "exp", "expm1", "floor",
+    "floor_divide", "greater", "greater_equal", "hash", "identity", "invert", "isfinite", "isinf", "isnan",
+    "left_shift", "less",
     "less_equal", "log", "log1p", "log2", "log10", "logical_and", "logical_not", "logical_or", "logical_xor",
     "maximum", "minimum", "mod", "multiply", "negative", "not_equal", "pow", "power", "reciprocal", "relu",
     "remainder", "right_shift", "rint", "round", "rsqrt", "sigmoid", "sign", "sin", "softplus", "sqrt",
@@ -163,3 +164,13 @@ def check(condition: Like, message: str, value: Like | None = None) -> Tensor:
     return pure(
         "check", condition, condition if value is None else tensor(value, "check"), message=str(message)
     )
+
+
+def check_finite(x: Like, message: str = "a value is not finite") -> Tensor:
+    """Passes `x` through, or fails the step with `message` if any element is NaN or infinite.
+
+    It runs wherever the rows of `x` are. Under `sw.when`, it is made only in steps where the condition holds.
+    """
+    condition = conditions.current.get()
+    enabled = [] if condition is None else [condition]
+    return pure("check_finite", tensor(x, "check_finite"), *enabled, message=str(message))

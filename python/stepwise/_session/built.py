@@ -120,7 +120,8 @@ def _warn_if_idle(nodes: Nodes, effects: list[Tensor]) -> None:
     if not effects:
         return
     operations = nodes.native.prune([], [], [nodes.value(x)[0] for x in effects]).operations()
-    if not any(name in ("check", "cond", "scan", "while_loop") or " to '" in name for name, _ in operations):
+    may_act = ("check", "check_finite", "cond", "scan", "while_loop")
+    if not any(name in may_act or " to '" in name for name, _ in operations):
         advice = "A variable is changed by v.assign(x) or v.add(x), and not by `v += x`"
         warnings.warn(
             f"compile at {user_line()}: {effects[0]!r} is in updates=, but updates nothing. {advice}",

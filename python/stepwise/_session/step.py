@@ -20,6 +20,7 @@ from stepwise.errors import Error
 
 if TYPE_CHECKING:
     from stepwise._session.base import Session
+    from stepwise.data import Dataset
 
 Feeds = Mapping[Any, Any]
 Committed = tuple[int, list[np.ndarray]]
@@ -78,7 +79,7 @@ class CompiledStep:
         if timeout is not None:
             return wait_or_cancel(self._submit(self._prepare(feeds), self.session._key(key)), timeout)
         key, (variant, copied) = self.session._key(key), self._prepare(feeds)
-        finish = self._finisher(key)
+        finish = self._finisher(variant, key)
         return finish(self.session._run(variant.handle, key, copied))
 
     def submit(self, feeds: Feeds | None = None, key: str | None = None) -> Future[Result]:
@@ -142,6 +143,21 @@ class CompiledStep:
         known = self._plain.explanation
         return f"<CompiledStep of {known.operations} operations on {known.tasks} tasks>"
 
+    def _trains(self) -> bool:
+        """Whether it updates any variable because it was asked to."""
+        built = self._plain.built
+        return built.graph is not None and not built.graph._side_effects.issuperset(
+            built.native.updated_variables()
+        )
+
+    def _datasets(self) -> list[Dataset]:
+        """The datasets that it reads."""
+        built = self._plain.built
+        updated = set(built.native.updated_variables())
+        return [
+            data for data in (built.graph._datasets if built.graph else []) if data.position.name in updated
+        ]
+
     def _explanation(self) -> Explanation:
         self._plain.explanation = self.session._explain(self._plain.handle) or self._plain.explanation
         return self._plain.explanation
@@ -166,13 +182,13 @@ class CompiledStep:
         return self._variants[extra]
 
     def _submit(self, work: Work, key: str) -> Future[Result]:
-        return self.session._submit(work.variant.handle, key, work.feeds, self._finisher(key))
+        return self.session._submit(work.variant.handle, key, work.feeds, self._finisher(work.variant, key))
 
-    def _finisher(self, key: str) -> Callable[[Committed], Result]:
+    def _finisher(self, variant: Variant, key: str) -> Callable[[Committed], Result]:
         start = time.perf_counter()
 
         def finish(committed: Committed) -> Result:
-            fetches = dict(zip(self._plain.built.fetch_keys, committed[1], strict=True))
+            fetches = dict(zip(variant.built.fetch_keys, committed[1], strict=True))
             return Result(committed[0], key, time.perf_counter() - start, fetches, self._form)
 
         return finish

@@ -5,7 +5,7 @@ from __future__ import annotations
 import itertools
 import os
 from collections.abc import Collection, Mapping
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import onnx
@@ -17,10 +17,13 @@ from stepwise._graph.origin import graph_error
 from stepwise.onnx._bags import with_bags_pooled
 from stepwise.onnx._support import UnsupportedModel, survey
 from stepwise.onnx._tracer import Tracer
+from stepwise.onnx._training import NEEDS_WORD, dangers
 from stepwise.onnx._values import DTYPES, Value, as_tensor
 from stepwise.onnx._weights import parameters, shard_tables
 
 Source = str | os.PathLike[str] | bytes | ModelProto
+
+_USE_TORCH = ". A PyTorch model trains as it is through sw.torch.load"
 
 
 def load(
@@ -28,7 +31,9 @@ def load(
     graph: sw.Graph | None = None,
     *,
     shards: int | Mapping[str, int] | None = None,
-    trainable: Collection[str] | None = None,
+    trainable: bool | Collection[str] | None = None,
+    padding_idx: Mapping[str, int] | None = None,
+    frozen_batch_norm: bool = False,
     prefix: str = "",
     dropout_counter: sw.Tensor | None = None,
 ) -> Model:
@@ -42,15 +47,33 @@ def load(
         shards: How many shards each embedding table gets, or a count for each weight by name. By default a
             table gets one for every 32 MiB. A table is a weight whose rows a `Gather` picks. Only those rows
             are read and updated, unless the model also uses it whole.
-        trainable: The weights that optimizers train. By default, those that PyTorch's exporter marked as
+        trainable: The weights that optimizers train. ONNX does not say which are frozen, so until this is
+            given an optimizer refuses them all. True means those that PyTorch's exporter marked as
             parameters; or, with no marks, all floats but scalars, infinite masks and running statistics.
+            Whatever is given, an optimizer refuses a model whose file shows that it would train wrongly.
+        padding_idx: For tables by name, the row that gets no gradient. Needed only if the file does not say.
+        frozen_batch_norm: Allows training around `BatchNormalization` whose statistics stay as they are.
         prefix: Goes before each variable's name, to keep two models apart in one workspace.
         dropout_counter: An integer scalar that differs in each step. `Dropout` needs it in training mode.
     """
-    return Model(with_bags_pooled(_read(source)), graph, shards, trainable, prefix, dropout_counter)
+    proto = with_bags_pooled(_read(source))
+    training = _Training(trainable, dict(padding_idx or {}), frozen_batch_norm)
+    return Model(proto, graph, shards, training, prefix, dropout_counter)
+
+
+class _Training(NamedTuple):
+    """What the user has said of how to train a model."""
+
+    trainable: bool | Collection[str] | None
+    padding: dict[str, int]
+    frozen_batch_norm: bool
 
 
 def _read(source: Source) -> ModelProto:
+    if hasattr(source, "state_dict"):
+        raise graph_error(
+            "onnx.load", "it takes a file. For a PyTorch module, use sw.torch.load(module, inputs)"
+        )
     try:
         if not isinstance(source, ModelProto):
             source = (
@@ -71,7 +94,7 @@ class Model:
         proto: ModelProto,
         graph: sw.Graph | None,
         shards: int | Mapping[str, int] | None,
-        trainable: Collection[str] | None,
+        training: _Training,
         prefix: str,
         dropout_counter: sw.Tensor | None,
     ) -> None:
@@ -83,7 +106,12 @@ class Model:
         self.variables: dict[str, sw.Variable] = {}
         """Its weights under their original names, once it has a graph."""
         self.graph: sw.Graph | None = None
-        self._trainable = parameters(proto, self._arrays) if trainable is None else set(trainable)
+        trainable, self._padding = training.trainable, training.padding
+        self._trainable = (
+            parameters(proto, self._arrays) if trainable in (None, True) else set(trainable or ())
+        )
+        found = dangers(proto, self._arrays, training.frozen_batch_norm)
+        self._refusal = "; ".join(found) + _USE_TORCH if found else NEEDS_WORD if trainable is None else None
         self._weights = [
             name
             for name, x in self._arrays.items()
@@ -94,7 +122,7 @@ class Model:
         )
         if missing := survey(proto) | self._rehearse():
             raise UnsupportedModel(missing)
-        if unknown := sorted({*self._trainable, *self._shards} - {*self._weights}):
+        if unknown := sorted({*self._trainable, *self._shards, *self._padding} - {*self._weights}):
             raise graph_error("onnx.load", f"the model has no weights {unknown}, only {self._weights}")
         self._calls = itertools.count()
         if graph is not None:
@@ -116,6 +144,7 @@ class Model:
                 raise graph_error("ONNX model", "no input belongs to a graph: pass one to sw.onnx.load")
             self._declare(graphs[0] if graphs else None)
         tracer = Tracer(self._proto, self._counter)
+        tracer.padding = self._padding
         # Each call drops other elements.
         tracer.draws = itertools.count(next(self._calls) << 32)
         outputs = tracer.trace(self._arrays | self.variables | tensors)
@@ -157,6 +186,7 @@ class Model:
             variables[name] = graph.variable(
                 self._prefix + name, x.shape, x.dtype, x, shards, name in self._trainable
             )
+            variables[name]._refusal = self._refusal
         return variables
 
     def _declare(self, graph: sw.Graph | None) -> None:

@@ -16,7 +16,8 @@ from stepwise._graph.origin import graph_error
 from stepwise.onnx._folding import Folder
 from stepwise.onnx._rules import RULES
 from stepwise.onnx._support import EXPANDED, is_standard, opset_of
-from stepwise.onnx._values import Lacking, Value, Varies
+from stepwise.onnx._training import is_detach, padding_of
+from stepwise.onnx._values import Lacking, Value, Varies, as_tensor
 
 
 class Tracer:
@@ -26,6 +27,8 @@ class Tracer:
         self.model, self.counter, self.problems = model, counter, problems
         self.functions = {(function.domain, function.name): function for function in model.functions}
         self.draws, self.folder = itertools.count(), Folder()
+        self.padding: Mapping[str, int] = {}
+        """For some tables, the row that gets no gradient."""
 
     def trace(self, values: Mapping[str, Value]) -> list[Value | None]:
         """The model's outputs, given its inputs and initializers. One that a problem prevents is None."""
@@ -92,12 +95,24 @@ class Scope:
             and attributes.keys() <= RULES[node.op_type].parameters.keys()
         ):
             outputs = self._apply(node, inputs, attributes)
+            if isinstance(outputs[0], sw.Tensor):
+                outputs[0] = self._with_gradient_stopped(node, inputs, outputs[0])
         else:
             raise Undefined(f"the operation {node.op_type}")
         for name, output in itertools.zip_longest(node.output, outputs[: len(node.output)]):
             if name and output is None:
                 raise Lacking(f"{len(node.output)} outputs")
             self.values[name] = output
+
+    def _with_gradient_stopped(self, node: NodeProto, inputs: list[Any], output: sw.Tensor) -> sw.Tensor:
+        """The output of a node, through which no gradient passes where none would have in PyTorch."""
+        if is_detach(node):
+            return sw.stop_gradient(output)
+        if (padding := padding_of(node, self.tracer.padding)) is None:
+            return output
+        rows, ids = sw.size(inputs[0], 0), as_tensor(inputs[1])
+        is_padding = sw.expand_dims(ids % rows == padding % rows, range(ids.ndim, output.ndim))
+        return sw.where(is_padding, sw.stop_gradient(output), output)
 
     def _attributes(self, node: NodeProto) -> dict[str, AttributeProto]:
         pairs = (

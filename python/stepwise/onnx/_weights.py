@@ -13,18 +13,17 @@ from onnx import ModelProto
 from stepwise.onnx._support import walk
 
 SHARD_BYTES = 32 << 20
-_SIGNATURE = "pkg.torch.export.ExportedProgram.graph_signature"
-_FOLDED_FROM = "pkg.onnxscript.optimizer.folded_from"
+SIGNATURE = "pkg.torch.export.ExportedProgram.graph_signature"
+FOLDED_FROM = "pkg.onnxscript.optimizer.folded_from"
 
 
 def parameters(proto: ModelProto, arrays: Mapping[str, np.ndarray]) -> set[str]:
     """The initializers that should be trained."""
     floats = {name: x for name, x in arrays.items() if x.dtype.kind == "f"}
-    if marked := set(re.findall(r"PARAMETER target='([^']*)'", note(proto.graph, _SIGNATURE))):
+    if marked := set(re.findall(r"PARAMETER target='([^']*)'", note(proto.graph, SIGNATURE))):
         # The exporter gives a transposed weight and attention's fixed scale the same kind of name.
         sources = {
-            value.name: re.findall(r"'([^']*)'", note(value, _FOLDED_FROM))
-            for value in proto.graph.value_info
+            value.name: re.findall(r"'([^']*)'", note(value, FOLDED_FROM)) for value in proto.graph.value_info
         }
         if found := {name for name in floats if marked & {name, *sources.get(name, ())}}:
             return found

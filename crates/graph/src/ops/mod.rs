@@ -11,6 +11,7 @@ mod basic;
 mod binary;
 pub(crate) mod control;
 mod data;
+mod finite;
 mod index;
 mod layout;
 mod matmul;
@@ -34,6 +35,7 @@ pub use self::basic::{Cast, Check, Identity, Select, StopGradient};
 pub use self::binary::Binary;
 pub use self::control::{Body, Cond, Execution, Scan, While};
 pub use self::data::{Cell, Column, DataFile, Dataset, ReadBatch};
+pub use self::finite::CheckFinite;
 pub use self::index::{Gather, OneHot, Scatter, TakeAlongAxis};
 pub use self::layout::{Concat, Pad, Slice, Transpose, Unslice};
 pub use self::matmul::Matmul;
@@ -141,6 +143,7 @@ operations! {
     Scan = "scan",
     ReadBatch = "read_batch",
     TopK = "top_k",
+    CheckFinite = "check_finite",
 }
 
 impl Pure {

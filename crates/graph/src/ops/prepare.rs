@@ -3,7 +3,7 @@
 use stepwise_tensor::kernels::prepared::{self, Kernel};
 use stepwise_tensor::{DType, Form, Tensor, ensure};
 
-use super::{Binary, Cast, Matmul, Pure, Reduce, Unary};
+use super::{Binary, Cast, CheckFinite, Matmul, Pure, Reduce, Unary};
 
 /// An operation without a prepared kernel of its own is given copies of its inputs, if they are this small.
 const MOST_COPIED_BYTES: usize = 4 << 10;
@@ -41,6 +41,7 @@ impl Pure {
             (Self::Identity(_) | Self::StopGradient(_) | Self::Reshape(_), [_])
             | (Self::ExpandDims(_) | Self::Squeeze(_), [_]) => return Some(Prepared::View),
             (Self::Cast(Cast { dtype }), [x]) => prepared::cast(x, *dtype),
+            (Self::CheckFinite(_), [x, ..]) => Some(CheckFinite::prepared(x.dtype)),
             (Self::Unary(Unary { op }), [x]) => prepared::unary(*op, x),
             (Self::Binary(Binary { op }), &[a, b]) => prepared::binary(*op, [a, b], output),
             (Self::SigmoidCrossEntropy(_), _) => prepared::sigmoid_cross_entropy(output),

@@ -161,6 +161,12 @@ impl Dice {
                 .into(),
             1 => Identity {}.into(),
             2 if self.values == Values::Hostile => StopGradient {}.into(),
+            3 if self.one_in(2) => {
+                if self.one_in(2) {
+                    inputs.push(self.tensor(DType::Bool, &[]));
+                }
+                CheckFinite { message: "not finite".into() }.into()
+            }
             3 => {
                 operand(self, DType::Bool);
                 Check { message: "refused".into() }.into()

@@ -19,6 +19,7 @@ mod loops;
 mod binary;
 mod checks;
 mod elementwise;
+mod finite;
 mod index;
 mod isa;
 mod layout;
@@ -37,6 +38,7 @@ pub use checks::{
     AxisSet, check_axis, check_condition, check_float, check_ids, check_permutation, integer_scalar,
 };
 pub use elementwise::{cast, select};
+pub use finite::all_finite;
 pub use index::{arange, gather, one_hot, repeat, scatter, segment_sum, take_along_axis};
 pub use isa::{Isa, vectorized};
 pub use layout::{Stride, broadcast_to, concat, pad, slice, transpose, unslice};

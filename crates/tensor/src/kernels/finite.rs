@@ -1,0 +1,26 @@
+//! Finds NaNs and infinities in one pass, without making a tensor.
+
+use super::vectorized;
+use crate::DType;
+
+/// Whether no element is NaN or infinite. `bytes` are the elements of a tensor of type `dtype`.
+pub fn all_finite(dtype: DType, bytes: &[u8]) -> bool {
+    // With the sign cleared, the bits of infinity and of every NaN are greater than those of any finite number.
+    // Taking the maximum has no branch, so it runs at the speed of the cache.
+    macro_rules! magnitudes_below_infinity {
+        ($float:ty, $bits:ty) => {{
+            let elements: &[$bits] = bytemuck::cast_slice(bytes);
+            let greatest = vectorized(
+                #[inline(always)]
+                || elements.iter().fold(0, |greatest: $bits, bits| greatest.max(bits & (<$bits>::MAX >> 1))),
+            );
+            greatest < <$float>::INFINITY.to_bits()
+        }};
+    }
+    match dtype {
+        _ if bytes.is_empty() => true,
+        DType::F32 => magnitudes_below_infinity!(f32, u32),
+        DType::F64 => magnitudes_below_infinity!(f64, u64),
+        _ => true,
+    }
+}

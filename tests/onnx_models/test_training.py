@@ -1,0 +1,66 @@
+"""What ONNX drops that training needs is put right, refused, or left to the user's explicit word."""
+
+from pathlib import Path
+
+import numpy as np
+import onnx
+import pytest
+
+import stepwise as sw
+
+FIXTURES = Path(__file__).parent / "fixtures"
+
+
+def gradients(source, name="traps", **options):
+    """What a step of SGD at a rate of 1 subtracts from each weight, on the fixture's inputs."""
+    expected, g = np.load(FIXTURES / f"{name}.npz"), sw.Graph()
+    model = sw.onnx.load(source, g, **options)
+    loss = (model(expected["ids"]) * expected["direction"]).sum() * g.variable("head", (), init=1)
+    with sw.serial() as session:
+        before = model.weights(session)
+        session.compile(updates=sw.optim.SGD(1).minimize(loss)).run()
+        return {key: before[key] - after for key, after in model.weights(session).items()}
+
+
+def test_padding_and_detach_are_honoured_where_the_file_shows_them():
+    expected, actual = np.load(FIXTURES / "traps.npz"), gradients(FIXTURES / "traps.onnx", trainable=True)
+    assert (expected["ids"] == 0).any() and not actual["items.weight"][0].any()
+    assert actual.keys() == set(expected) - {"ids", "output", "direction"}
+    for key, value in actual.items():
+        np.testing.assert_allclose(value, expected[key], rtol=1e-4, atol=2e-5, err_msg=key)
+
+
+def test_the_user_can_say_what_the_file_does_not():
+    proto = onnx.load(FIXTURES / "traps.onnx")
+    for node in proto.graph.node:
+        node.ClearField("metadata_props")
+    assert gradients(proto, trainable=True)["items.weight"][0].any()
+    changes = gradients(proto, trainable=["items.weight"], padding_idx={"items.weight": 0})
+    assert not changes["items.weight"][0].any()
+    assert [key for key, change in changes.items() if change.any()] == ["items.weight"]
+
+
+def test_training_needs_the_users_word_even_beside_other_variables():
+    with pytest.raises(sw.GraphError, match=r"will not train 'items\.weight'.*trainable=True"):
+        gradients(FIXTURES / "traps.onnx")
+    assert not any(change.any() for change in gradients(FIXTURES / "traps.onnx", trainable=False).values())
+
+
+@pytest.mark.parametrize(
+    ("name", "reason"),
+    [
+        ("traps_optimized", r"merged or folded the weights \['second.bias', 'second.weight'\]"),
+        ("traps_optimized", "dropped a detach"),
+        ("traps_torchscript", r"merged or folded the weights \['second.bias', 'second.weight'\]"),
+        ("transformer_optimized", "merged or folded"),
+        ("normalized", "BatchNormalization was exported for inference"),
+    ],
+)
+def test_what_would_train_wrongly_is_refused_whatever_the_user_says(name, reason):
+    with pytest.raises(sw.GraphError, match=reason):
+        gradients(FIXTURES / f"{name}.onnx", name, trainable=True)
+
+
+def test_batch_norm_can_be_frozen_on_purpose():
+    changes = gradients(FIXTURES / "normalized.onnx", "normalized", trainable=True, frozen_batch_norm=True)
+    assert changes["norm.weight"].any() and not changes["norm.running_mean"].any()
