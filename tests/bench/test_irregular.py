@@ -22,8 +22,8 @@ def test_every_placer_runs_the_same_graph_and_gets_the_serial_result(cluster, fa
     ]
     assert runs[0]["verified"]
     [(operations, _)] = {(found["operations_as_written"], str(found.get("last_losses"))) for found in runs}
-    # About 3,000, and a check of each gradient.
-    assert 3200 < operations < 3550
+    # About 3,000, and a check for each variable that an optimizer trains.
+    assert 2900 < operations < 3550
 
 
 def test_the_executors_benchmark_runs_every_operation():
