@@ -73,7 +73,7 @@ def test_a_small_run_equals_the_serial_one(capsys, cluster, arguments):
 def test_verify_finds_one_wrong_bit_or_a_wrong_fetch(capsys, cluster, monkeypatch, seed_of_replay):
     differences = harness.verify.differences
 
-    def against_another_job(session, _, record, progress):
+    def against_another_job(session, _, record, given):
         options = Options(shard_mb=0.5, seed=seed_of_replay)
         tasks = harness.Tasks(["parameter"] * 4, ["compute"] * 16)
         (client,) = BENCHMARKS["larkspur"](options, tasks)
@@ -81,13 +81,33 @@ def test_verify_finds_one_wrong_bit_or_a_wrong_fetch(capsys, cluster, monkeypatc
         state = client.fetch["loss"].graph.variables["table/adagrad"]
         nudge = state.scatter_assign([state.shape[0] - 1], np.nextafter(np.float32(0.1), np.float32(1)))
         return differences(
-            session, [dataclasses.replace(client, updates=[*client.updates, nudge])], record, progress
+            session, [dataclasses.replace(client, updates=[*client.updates, nudge])], record, given
         )
 
     monkeypatch.setattr(harness.verify, "differences", against_another_job)
     status, found = bench(capsys, cluster, "larkspur")
     assert (status, found["verified"]) == (1, False)
     assert found["differences"][0].startswith("variable 'table/adagrad'" if seed_of_replay == 1 else "step ")
+
+
+def test_variables_too_large_to_read_whole_are_checked_by_a_sample(capsys, cluster, monkeypatch):
+    monkeypatch.setattr(harness.verify, "LARGEST_WHOLE_MB", 10)
+    status, found = bench(capsys, cluster, "larkspur", "--shard-mb=20", "--record-mb=8", "--save-every=0")
+    assert (status, found["differences"], found["share_of_rows_hashed"]) == (0, [], 0.1)
+
+
+def test_the_main_job_at_its_true_size_replays_in_one_process():
+    tasks = harness.Tasks(["parameter"] * 80, ["compute"] * 400)
+    (client,) = BENCHMARKS["larkspur"](Options(shard_mb=7500), tasks)
+    with sw.serial() as serial:
+        step = serial.compile(fetch=client.fetch, updates=client.updates)
+        losses = [float(step.run()["loss"]) for _ in range(10)]
+        assert sum(np.prod(it.shape) * it.dtype.itemsize for it in serial.variables()) > 1.2e12
+        assert losses[-1] < losses[0]
+        # The most popular row of the last feature has been written, and its neighbour has not.
+        first = 25 * (80 * 58_593_750 // FEATURES)
+        written, untouched = serial.read("table/adagrad", [first, first + 1])
+    assert (written > np.float32(0.1)).all() and (untouched == np.float32(0.1)).all()
 
 
 def generated_ids(clicks: Clicks, steps: int) -> list[np.ndarray]:

@@ -111,7 +111,8 @@ def parser() -> argparse.ArgumentParser:
         "--record-mb",
         type=POSITIVE,
         metavar="MB",
-        help="of a larger variable, hash evenly spaced rows; default 256",
+        help="--record hashes evenly spaced rows of a larger variable, and so do --verify and --hash if it "
+        "is also over 4 GB; default 256",
     )
     add("--verify-record", metavar="FILE", help="run nothing, but check such a file against a serial replay")
     add("--trace", metavar="FILE", help="trace a few steps of the run, and show their critical path")

@@ -79,7 +79,7 @@ def crowd(options: Options) -> dict[str, Any]:
         found = meter.read(record) | _main_job(record, arrival, span)
         found |= _small_jobs(solitary, together, beside, span)
         if options.verify:
-            differences = next(verify.differences(site.session, clients, record, options.progress), None)
+            differences = next(verify.differences(site.session, clients, record, options), None)
             found["verified"] = differences is None and all(visit.is_serial for visit in together + beside)
         priorities = {it["name"]: it["priority"] for it in site.session.status()["workspaces"]}
         return found | {"users": options.users, "priority": priorities[site.workspace]}

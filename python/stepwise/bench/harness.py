@@ -49,7 +49,7 @@ def run(options: Options) -> dict[str, Any]:
 
 
 def verify_record(path: str, progress: bool | None = None) -> dict[str, Any]:
-    """Checks a run that was recorded. It needs no cluster, but memory for all the variables."""
+    """Checks a run that was recorded. It needs no cluster, and memory only for the rows that were written."""
     recorded = recording.Recording(path)
     with files.with_folder(recorded.options) as options:
         clients = BENCHMARKS[options.name](options, recorded.tasks)
@@ -57,7 +57,7 @@ def verify_record(path: str, progress: bool | None = None) -> dict[str, Any]:
     return {
         "benchmark": recorded.options.name,
         "steps": len(recorded.steps),
-        "share_of_rows_hashed": round(recorded.share_hashed(), 4),
+        "share_of_rows_hashed": round(recorded.share_hashed(), 6),
         "differences": shown,
         "verified": not shown,
     }
@@ -90,11 +90,12 @@ def measure(site: Site, options: Options) -> dict[str, Any]:
     if options.final_save:
         found["saved_step"] = site.session.save().step
     if options.hash or options.verify or (options.faults and not options.record):
-        found["final_hash"] = verify.final_hash(site.session)
+        found["final_hash"] = verify.final_hash(site.session, options.record_mb)
+        found["share_of_rows_hashed"] = round(verify.share_checked(site.session, options.record_mb), 6)
     if options.record:
         recording.write(options.record, site.session, options, tasks, record)
     if options.verify:
-        differences = verify.differences(site.session, clients, record, options.progress)
+        differences = verify.differences(site.session, clients, record, options)
         found["differences"] = list(itertools.islice(differences, DIFFERENCES_SHOWN))
         found["verified"] = not found["differences"]
     return found

@@ -5,7 +5,6 @@ from __future__ import annotations
 import dataclasses
 import hashlib
 import json
-import math
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
@@ -16,7 +15,7 @@ import stepwise as sw
 from stepwise.bench.job import Client, Tasks
 from stepwise.bench.options import Options
 from stepwise.bench.training import Record, parse_key
-from stepwise.bench.verify import chunks, order_differences, replay
+from stepwise.bench.verify import chunks, order_differences, replay, sample_stride
 
 PRIVATE_OPTIONS = {"connect", "credentials", "data", "store", "input_folder", "record", "trace"}
 
@@ -86,7 +85,7 @@ def _variable_hashes(session: sw.Session, most_mb: float) -> dict[str, dict[str,
     hashes = {}
     for variable in session.variables():
         name, shape = variable.name, variable.shape
-        stride = max(1, math.ceil(math.prod(shape) * variable.dtype.itemsize / (most_mb * 1e6)))
+        stride = sample_stride(variable.dtype, shape, most_mb)
         digest = hashlib.sha256(f"{variable.dtype} {shape}".encode())
         for rows in chunks(variable.dtype, shape, stride):
             digest.update(np.ascontiguousarray(session.read(name, rows)).data)

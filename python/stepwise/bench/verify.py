@@ -11,20 +11,23 @@ from tqdm.auto import tqdm
 
 import stepwise as sw
 from stepwise.bench.job import Client
+from stepwise.bench.options import Options
 from stepwise.bench.training import Record, parse_key
 
 CHUNK_BYTES = 64 << 20
+LARGEST_WHOLE_MB = 4096
+"""Reads pass through the leader, so a larger variable is checked by a sample of its rows."""
 
 
 def differences(
-    session: sw.Session, clients: Sequence[Client], record: Record, progress: bool | None
+    session: sw.Session, clients: Sequence[Client], record: Record, options: Options
 ) -> Iterator[str]:
     """Replays the committed order, and tells of each way in which the cluster's run differs from it."""
     history = session.history()
     yield from order_differences(history, record)
     seen = {result.key: result for _, result in record.seen}
     with sw.serial() as serial:
-        results = replay(serial, clients, [parse_key(key) for _, key in history], progress)
+        results = replay(serial, clients, [parse_key(key) for _, key in history], options.progress)
         for (number, key), expected in zip(history, results, strict=True):
             got = seen.get(key)
             if got is None or got.step != number:
@@ -33,7 +36,7 @@ def differences(
             for name, value in expected.items():
                 if not _identical(got[name], value):
                     yield f"step {number} fetched {name} = {got[name]}, and the serial run {value}"
-        yield from _variable_differences(session, serial)
+        yield from _variable_differences(session, serial, options.record_mb)
 
 
 def replay(
@@ -47,13 +50,31 @@ def replay(
         yield steps[client].run(make and make(index))
 
 
-def final_hash(session: sw.Session) -> str:
-    """Stands for every bit of every variable, so that two runs of as many steps can be compared."""
+def final_hash(session: sw.Session, sample_mb: float) -> str:
+    """Covers every bit of the rows that are checked, so that runs of as many steps can be compared."""
     digest = hashlib.sha256()
     for variable in sorted(session.variables(), key=lambda variable: variable.name):
-        for rows in chunks(variable.dtype, variable.shape):
+        for rows in _checked_chunks(variable.dtype, variable.shape, sample_mb):
             digest.update(session.read(variable.name, rows).tobytes())
     return digest.hexdigest()[:32]
+
+
+def share_checked(session: sw.Session, sample_mb: float) -> float:
+    """The least share of any variable's rows that `differences` and `final_hash` cover."""
+    return 1 / max((_checked_stride(v.dtype, v.shape, sample_mb) for v in session.variables()), default=1)
+
+
+def sample_stride(dtype: np.dtype, shape: Sequence[int], most_mb: float) -> int:
+    """How far apart rows must be, for a sample of at most `most_mb`."""
+    return max(1, math.ceil(math.prod(shape) * dtype.itemsize / (most_mb * 1e6)))
+
+
+def _checked_stride(dtype: np.dtype, shape: Sequence[int], sample_mb: float) -> int:
+    return 1 if sample_stride(dtype, shape, LARGEST_WHOLE_MB) == 1 else sample_stride(dtype, shape, sample_mb)
+
+
+def _checked_chunks(dtype: np.dtype, shape: Sequence[int], sample_mb: float) -> list[slice | None]:
+    return chunks(dtype, shape, _checked_stride(dtype, shape, sample_mb))
 
 
 def chunks(dtype: np.dtype, shape: Sequence[int], stride: int = 1) -> list[slice | None]:
@@ -70,13 +91,13 @@ def order_differences(history: Sequence[tuple[int, str]], record: Record) -> Ite
             yield f"the history does not hold client {client}'s {report.steps} steps once each and in order"
 
 
-def _variable_differences(session: sw.Session, serial: sw.Session) -> Iterator[str]:
+def _variable_differences(session: sw.Session, serial: sw.Session, sample_mb: float) -> Iterator[str]:
     held, expected = ({v.name: (v.dtype, v.shape) for v in side.variables()} for side in (session, serial))
     if held != expected:
         yield f"the cluster has the variables {held}, and the serial run {expected}"
         return
     for name, (dtype, shape) in expected.items():
-        for rows in chunks(dtype, shape):
+        for rows in _checked_chunks(dtype, shape, sample_mb):
             if not _identical(session.read(name, rows), serial.read(name, rows)):
                 yield f"variable {name!r} differs" + (f" in rows {rows.start} to {rows.stop}" if rows else "")
 

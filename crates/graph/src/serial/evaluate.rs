@@ -7,6 +7,7 @@ use smallvec::{SmallVec, smallvec};
 use stepwise_tensor::{Result, Tensor, TensorError};
 
 use super::update::Update;
+use super::value::VariableValue;
 use super::{BatchReader, rows, sums};
 use crate::ops::{Execution, Outputs};
 use crate::{GraphError, Node, Op, Pure, Step, Value, VariableRef};
@@ -19,7 +20,7 @@ type Updates = Vec<(VariableRef, Update)>;
 pub(super) fn evaluate(
     step: &Step,
     feeds: &[Tensor],
-    variables: &[&Tensor],
+    variables: &[&VariableValue],
     stop: &AtomicBool,
     reader: Option<&BatchReader>,
 ) -> std::result::Result<(Vec<Tensor>, Updates), GraphError> {
@@ -30,6 +31,9 @@ pub(super) fn evaluate(
     }
     for id in step.graph.ids() {
         let node = step.graph.node(id);
+        if matches!(node.op, Op::Read(_)) && live.held(id.into()).uses_left == 0 {
+            continue;
+        }
         let inputs = node.inputs.iter().map(|&input| live.take(input)).collect();
         let outputs = run(node, inputs, variables, &mut updates, stop, reader)
             .map_err(|error| step.graph.blame(id, error))?;
@@ -43,7 +47,7 @@ pub(super) fn evaluate(
 fn run(
     node: &Node,
     mut inputs: Vec<Replicas>,
-    variables: &[&Tensor],
+    variables: &[&VariableValue],
     updates: &mut Updates,
     stop: &AtomicBool,
     reader: Option<&BatchReader>,
@@ -57,12 +61,15 @@ fn run(
         }
         Op::Pure(ref pure) => in_each_replica(node, inputs, |arguments| pure.eval(arguments))?,
         Op::Input { .. } => Vec::new(),
-        Op::Read(variable) => vec![vec![variables[variable.index()].clone()]],
-        Op::Lookup(variable) => in_each_replica(node, inputs, |ids| {
-            Ok(smallvec![rows::gather(variables[variable.index()], &ids[0])?])
-        })?,
+        Op::Read(variable) => vec![vec![variables[variable.index()].whole()?]],
+        Op::Lookup(variable) => {
+            in_each_replica(node, inputs, |ids| Ok(smallvec![variables[variable.index()].gather(&ids[0])?]))?
+        }
         Op::Update(variable, kind) => {
-            updates.push((variable, Update::check(variables[variable.index()], kind, inputs.concat())?));
+            updates.push((
+                variable,
+                Update::check(variables[variable.index()].table_type(), kind, inputs.concat())?,
+            ));
             Vec::new()
         }
         Op::ReplicaIndex { replicas } => vec![(0..i64::from(replicas)).map(Tensor::scalar).collect()],
@@ -73,7 +80,8 @@ fn run(
         Op::Join => vec![vec![rows::join(&inputs[0])?]],
         Op::ReplicaSum => vec![vec![sums::sum_replicas(inputs.remove(0))?]],
         Op::SumRows { variable } => {
-            let (ids, sums) = sums::sum_rows(variables[variable.index()], &inputs[0], &inputs[1])?;
+            let (ids, sums) =
+                sums::sum_rows(variables[variable.index()].table_type(), &inputs[0], &inputs[1])?;
             vec![vec![ids], vec![sums]]
         }
     })

@@ -6,16 +6,17 @@ mod evaluate;
 mod rows;
 mod sums;
 mod update;
+mod value;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use rayon::prelude::*;
 use stepwise_tensor::{Tensor, TensorError};
 
+use self::value::VariableValue;
 use crate::ops::{Outputs, ReadBatch};
-use crate::{GraphError, Step, Variable};
+use crate::{GraphError, Op, Step, UpdateKind, Variable, VariableRef};
 
 /// Runs a [`ReadBatch`] on its inputs, waiting for as long as that takes.
 pub type BatchReader = dyn Fn(&ReadBatch, &[Tensor]) -> Result<Outputs, TensorError> + Send + Sync;
@@ -28,7 +29,7 @@ const MAX_THREADS: usize = 16;
 /// A clone is a snapshot, and costs nothing until one side writes to a variable.
 #[derive(Clone)]
 pub struct Interpreter {
-    variables: BTreeMap<String, (Variable, Tensor)>,
+    variables: BTreeMap<String, (Variable, VariableValue)>,
     /// Its own and not rayon's global pool, which a forked child would inherit without the threads.
     threads: Threads,
     reader: Option<Arc<BatchReader>>,
@@ -105,7 +106,13 @@ impl Interpreter {
         self.declare(declared)?;
         let variables = &mut self.variables;
         self.threads.install(|| {
-            let before: Vec<&Tensor> = declared.iter().map(|variable| &variables[&variable.name].1).collect();
+            for used in used_whole(step) {
+                let (variable, value) =
+                    variables.get_mut(&declared[used.index()].name).expect("declared above");
+                value.make_dense().map_err(|error| variable.blame(error))?;
+            }
+            let before: Vec<&VariableValue> =
+                declared.iter().map(|variable| &variables[&variable.name].1).collect();
             let (fetches, updates) = evaluate::evaluate(step, feeds, &before, stop, self.reader.as_deref())?;
             for (variable, update) in updates {
                 let (_, value) = variables.get_mut(&declared[variable.index()].name).expect("declared above");
@@ -116,13 +123,13 @@ impl Interpreter {
     }
 
     /// A variable's whole value. While the result is held, the next write to the variable copies it.
-    pub fn read(&self, name: &str) -> Option<Tensor> {
-        self.variables.get(name).map(|(_, value)| value.clone())
+    pub fn read(&self, name: &str) -> Option<Result<Tensor, TensorError>> {
+        self.variables.get(name).map(|(_, value)| self.threads.install(|| value.whole()))
     }
 
     /// Some of a variable's rows, shaped as the ids and then a row.
     pub fn read_rows(&self, name: &str, ids: &Tensor) -> Option<Result<Tensor, TensorError>> {
-        self.variables.get(name).map(|(_, value)| rows::gather(value, ids))
+        self.variables.get(name).map(|(_, value)| value.gather(ids))
     }
 
     /// The variables that exist, in order of name.
@@ -145,20 +152,21 @@ impl Interpreter {
     }
 }
 
-fn initialize(variable: &Variable) -> Result<Tensor, GraphError> {
-    const CHUNK_BYTES: usize = 64 << 10;
+/// The variables that a step reads or updates whole. A read that nothing uses is there only to guide placement.
+fn used_whole(step: &Step) -> impl Iterator<Item = VariableRef> {
+    let nodes = step.graph.nodes();
+    let used_values = nodes.iter().flat_map(|node| &node.inputs).chain(&step.fetches);
+    let read = used_values.filter_map(|value| match nodes[value.node.index()].op {
+        Op::Read(variable) => Some(variable),
+        _ => None,
+    });
+    read.chain(nodes.iter().filter_map(|node| match node.op {
+        Op::Update(variable, UpdateKind::Assign | UpdateKind::Add) => Some(variable),
+        _ => None,
+    }))
+}
+
+fn initialize(variable: &Variable) -> Result<VariableValue, GraphError> {
     variable.check()?;
-    let Variable { dtype, shape, init, .. } = variable;
-    let mut value = Tensor::private(*dtype, shape).map_err(|error| variable.blame(error))?;
-    if init.is_zero() || value.is_empty() {
-        return Ok(value);
-    }
-    let row_bytes = value.row_bytes();
-    let chunk_rows = CHUNK_BYTES.div_ceil(row_bytes);
-    value.bytes_mut().par_chunks_mut(chunk_rows * row_bytes).enumerate().try_for_each(|(index, chunk)| {
-        let first = index * chunk_rows;
-        let rows = init.rows(*dtype, shape, first..first + chunk.len() / row_bytes);
-        rows.map(|rows| chunk.copy_from_slice(rows.bytes())).map_err(|error| variable.blame(error))
-    })?;
-    Ok(value)
+    VariableValue::initial(variable).map_err(|error| variable.blame(error))
 }

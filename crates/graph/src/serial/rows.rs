@@ -2,9 +2,26 @@
 
 use stepwise_tensor::{DType, Result, Tensor, TensorError};
 
+/// A variable's type and shape, without its value.
+#[derive(Clone, Copy)]
+pub(super) struct TableType<'a> {
+    pub(super) dtype: DType,
+    pub(super) shape: &'a [usize],
+}
+
+impl<'a> TableType<'a> {
+    pub(super) fn row_shape(self) -> &'a [usize] {
+        self.shape.get(1..).unwrap_or_default()
+    }
+
+    pub(super) fn row_bytes(self) -> usize {
+        self.row_shape().iter().product::<usize>() * self.dtype.size()
+    }
+}
+
 /// The ids as positions among the rows of `table`.
-pub(super) fn positions(table: &Tensor, ids: &Tensor) -> Result<Vec<usize>> {
-    let size = table.rows();
+pub(super) fn positions(table: TableType, ids: &Tensor) -> Result<Vec<usize>> {
+    let size = table.shape.first().copied().unwrap_or(1);
     let position = |index: i64| {
         usize::try_from(index).ok().filter(|&row| row < size).ok_or(TensorError::OutOfRange { index, size })
     };
@@ -16,7 +33,7 @@ pub(super) fn positions(table: &Tensor, ids: &Tensor) -> Result<Vec<usize>> {
 }
 
 /// Checks that `values` holds one row of `table` for each id.
-pub(super) fn check_values(table: &Tensor, ids: &Tensor, values: &Tensor) -> Result<()> {
+pub(super) fn check_values(table: TableType, ids: &Tensor, values: &Tensor) -> Result<()> {
     let expected = [ids.shape(), table.row_shape()].concat();
     if values.shape() == expected {
         return Ok(());
@@ -25,17 +42,6 @@ pub(super) fn check_values(table: &Tensor, ids: &Tensor, values: &Tensor) -> Res
     Err(TensorError::Mismatch(format!(
         "ids of shape {ids:?} need values of shape {expected:?}, not {values:?}"
     )))
-}
-
-pub(super) fn gather(table: &Tensor, ids: &Tensor) -> Result<Tensor> {
-    stepwise_tensor::ensure!(!table.shape().is_empty(), "a scalar has no rows");
-    let positions = positions(table, ids)?;
-    let mut rows = Tensor::scratch(table.dtype(), &[ids.shape(), table.row_shape()].concat())?;
-    let (source, width) = (table.bytes(), table.row_bytes());
-    for (row, position) in rows.bytes_mut().chunks_exact_mut(width.max(1)).zip(positions) {
-        row.copy_from_slice(&source[position * width..][..width]);
-    }
-    Ok(rows)
 }
 
 pub(super) fn split_evenly(whole: &Tensor, parts: usize) -> Result<Vec<Tensor>> {

@@ -5,7 +5,7 @@ use stepwise_tensor::{Result, Tensor};
 
 pub(super) use stepwise_tensor::sum::add_bytes as add;
 
-use super::rows;
+use super::rows::{self, TableType};
 
 /// [`crate::Op::ReplicaSum`].
 pub(super) fn sum_replicas(mut terms: Vec<Tensor>) -> Result<Tensor> {
@@ -33,7 +33,7 @@ struct Term {
 }
 
 /// [`crate::Op::SumRows`].
-pub(super) fn sum_rows(table: &Tensor, ids: &[Tensor], values: &[Tensor]) -> Result<(Tensor, Tensor)> {
+pub(super) fn sum_rows(table: TableType, ids: &[Tensor], values: &[Tensor]) -> Result<(Tensor, Tensor)> {
     let mut terms = Vec::new();
     for (replica, (ids, values)) in ids.iter().zip(values).enumerate() {
         rows::check_values(table, ids, values)?;
@@ -43,7 +43,7 @@ pub(super) fn sum_rows(table: &Tensor, ids: &[Tensor], values: &[Tensor]) -> Res
     terms.par_sort_unstable();
     let groups: Vec<&[Term]> = terms.chunk_by(|a, b| a.row == b.row).collect();
     let distinct: Vec<i64> = groups.iter().map(|group| group[0].row as i64).collect();
-    let mut sums = Tensor::scratch(table.dtype(), &[&[groups.len()], table.row_shape()].concat())?;
+    let mut sums = Tensor::scratch(table.dtype, &[&[groups.len()], table.row_shape()].concat())?;
     let rows = sums.bytes_mut().par_chunks_mut(table.row_bytes().max(1));
     rows.zip(groups).for_each(|(sum, group)| sum_terms(group, values, sum));
     Ok((Tensor::from_slice(&[distinct.len()], &distinct)?, sums))

@@ -2,7 +2,9 @@
 
 use stepwise_tensor::{Result, Tensor, TensorError};
 
-use super::{rows, sums};
+use super::rows::{self, TableType};
+use super::sums;
+use super::value::VariableValue;
 use crate::UpdateKind;
 use crate::initializer::repeat;
 
@@ -15,17 +17,17 @@ pub(super) struct Update {
 }
 
 impl Update {
-    pub(super) fn check(variable: &Tensor, kind: UpdateKind, mut operands: Vec<Tensor>) -> Result<Self> {
+    pub(super) fn check(variable: TableType, kind: UpdateKind, mut operands: Vec<Tensor>) -> Result<Self> {
         let mut value = operands.pop().expect("every update takes a value");
         let mut positions = Vec::new();
         if let Some(ids) = operands.first() {
             rows::check_values(variable, ids, &value)?;
             positions = rows::positions(variable, ids)?;
         } else if value.shape().is_empty() {
-            let scalar = std::mem::replace(&mut value, Tensor::scratch(variable.dtype(), variable.shape())?);
+            let scalar = std::mem::replace(&mut value, Tensor::scratch(variable.dtype, variable.shape)?);
             repeat(scalar.bytes(), value.bytes_mut());
-        } else if value.shape() != variable.shape() {
-            let (variable, value) = (variable.shape(), value.shape());
+        } else if value.shape() != variable.shape {
+            let (variable, value) = (variable.shape, value.shape());
             return Err(TensorError::Mismatch(format!(
                 "the variable has shape {variable:?}, but the value {value:?}"
             )));
@@ -33,21 +35,21 @@ impl Update {
         Ok(Self { kind, positions, value })
     }
 
-    pub(super) fn apply(self, variable: &mut Tensor) {
-        let dtype = variable.dtype();
-        match self.kind {
-            UpdateKind::Assign => *variable = self.value,
-            UpdateKind::Add => sums::add(dtype, variable.bytes_mut(), self.value.bytes()),
-            UpdateKind::ScatterAssign => self.each_row(variable, <[u8]>::copy_from_slice),
-            UpdateKind::ScatterAdd => self.each_row(variable, |row, term| sums::add(dtype, row, term)),
-        }
-    }
-
-    fn each_row(&self, variable: &mut Tensor, change: impl Fn(&mut [u8], &[u8])) {
-        let width = variable.row_bytes();
-        let table = variable.bytes_mut();
-        for (position, value) in self.positions.iter().zip(self.value.bytes().chunks_exact(width.max(1))) {
-            change(&mut table[position * width..][..width], value);
+    /// A variable that is updated whole must be dense.
+    pub(super) fn apply(self, variable: &mut VariableValue) {
+        let (dtype, Self { kind, positions, value }) = (variable.table_type().dtype, self);
+        match (kind, variable) {
+            (UpdateKind::Assign, variable) => *variable = VariableValue::Dense(value),
+            (UpdateKind::Add, VariableValue::Dense(whole)) => {
+                sums::add(dtype, whole.bytes_mut(), value.bytes())
+            }
+            (UpdateKind::Add, VariableValue::Sparse(_)) => unreachable!("it was made dense before the step"),
+            (UpdateKind::ScatterAssign, variable) => {
+                variable.scatter(&positions, &value, <[u8]>::copy_from_slice)
+            }
+            (UpdateKind::ScatterAdd, variable) => {
+                variable.scatter(&positions, &value, |row, term| sums::add(dtype, row, term))
+            }
         }
     }
 }

@@ -74,7 +74,7 @@ impl PyInterpreter {
         let invalid = |message| exception(py, Error::Invalid(message));
         let rows = match ids {
             Some(ids) => self.0.read_rows(name, &to_tensor(ids)?),
-            None => self.0.read(name).map(Ok),
+            None => self.0.read(name),
         };
         let rows = rows.ok_or_else(|| invalid(format!("there is no variable '{name}'")))?;
         to_numpy(py, &rows.map_err(|error| invalid(error.to_string()))?)
