@@ -32,6 +32,7 @@ from stepwise._session.maintenance import drain
 from stepwise._session.records import Checkpoint, Commit, Result, VariableInfo
 from stepwise._session.remote import RemoteSession, connect
 from stepwise._session.serial import serial
+from stepwise._session.slow_steps import Cause, SlowStep
 from stepwise._session.step import CompiledStep
 from stepwise._session.trace import Trace
 from stepwise.errors import (
@@ -63,6 +64,7 @@ __all__ = [
     "launch", "layers", "local", "metrics", "nn", "optim", "random", "replica_count", "replica_index",
     "replicate", "scan", "schedules", "serial", "when", "while_loop",
 ]  # fmt: skip
+__all__ += ["Cause", "SlowStep"]
 __all__ += _creation.__all__
 __all__ += _einsum.__all__
 __all__ += _elementwise.__all__

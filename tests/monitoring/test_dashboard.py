@@ -70,6 +70,7 @@ def test_it_answers_its_four_questions_while_a_machine_and_then_the_leader_die(p
         page.get_by_label(f"{victim['name']}: down").click()
         expect(page.locator("#closeup tr", has_text=victim["tasks"][0]["name"])).to_contain_text("down")
         expect(page.locator(".figure.lost b")).to_have_text(NONZERO)
+        expect(page.locator("#slowest")).to_contain_text(victim["name"])
         expect(page.locator("#verdict")).to_have_text("On schedule")
 
         history = "fetch('api/history?workspace=night').then((answer) => answer.json())"

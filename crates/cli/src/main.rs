@@ -62,6 +62,8 @@ enum Command {
     Checkpoints(workspaces::ShowCheckpoints),
     /// Show what a step is waiting for, and write its timeline
     Trace(watch::TraceSteps),
+    /// Show the slowest steps of the last hour, and the machine, link or queue that held each up
+    SlowSteps(watch::ShowSlowSteps),
     /// Watch the cluster in a browser
     Dashboard(watch::Dashboard),
     /// Write a checkpoint as one plain safetensors file, with no cluster needed
@@ -125,6 +127,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Status(status) => status.run(),
         Command::Workspaces(workspaces) => workspaces.run(),
         Command::Checkpoints(checkpoints) => checkpoints.run(),
+        Command::SlowSteps(show) => show.run(),
         Command::Trace(trace) => trace.run(),
         Command::Dashboard(dashboard) => dashboard.run(),
         Command::Export(export) => export.run(),

@@ -14,6 +14,7 @@ const FILES: &[(&str, &str)] = files![
     "machines.js",
     "placement.js",
     "schedule.js",
+    "slow.js",
     "timeline.js",
     "vendor/uPlot.LICENSE",
     "vendor/uPlot.iife.min.js",

@@ -71,6 +71,9 @@ async fn route(monitor: &Monitor, user: Option<String>, request: Request) -> Res
         },
         (&Method::GET, "/api/tasks") => json(&monitor.state().fleet.tasks(&parameter("machine"))),
         (&Method::GET, "/api/plans") => present(monitor.ask(Watch::Plans(workspace), user).await).await,
+        (&Method::GET, "/api/slow-steps") => {
+            present(monitor.ask(Watch::SlowSteps { workspace, seconds: 3600, count: 10 }, user).await).await
+        }
         (&Method::POST, "/api/trace") if request.headers().contains_key(SAME_ORIGIN) => {
             present(monitor.ask(Watch::Trace(workspace, TRACED_STEPS), user).await).await
         }
@@ -115,6 +118,7 @@ fn overview(state: &State, this: &str, user: Option<&str>) -> serde_json::Value 
 async fn present(outcome: Result<Reply, Error>) -> Response {
     match outcome {
         Ok(Reply::Plans(plans)) => json(&plans),
+        Ok(Reply::SlowSteps(steps)) => json(&steps),
         // A large trace takes long enough to keep a health check waiting.
         Ok(Reply::Traced(trace)) => tokio::task::spawn_blocking(|| json(&timeline::view(*trace)))
             .await

@@ -5,7 +5,7 @@ use std::time::Duration;
 use mio::{Events, Poll, Token};
 use serde::{Deserialize, Serialize};
 use stepwise_fabric::Cargo;
-use stepwise_fabric::remote::{Mesh, MeshEvent, PeerId};
+use stepwise_fabric::remote::{LinkDelay, Mesh, MeshEvent, PeerId};
 use stepwise_tensor::Tensor;
 use stepwise_transport::{Security, credentials};
 
@@ -128,4 +128,24 @@ fn a_link_that_no_plan_needs_is_closed_with_no_alarm() {
         nodes.iter_mut().for_each(Node::turn);
     }
     assert!(nodes.iter().all(|node| node.mesh.links() == 0 && node.heard.is_empty()));
+}
+
+#[test]
+fn both_ends_notice_a_receiver_that_stops_reading() {
+    const PAUSE: Duration = Duration::from_millis(300);
+    let mut nodes = exchange(Security::from_folder(None).unwrap());
+    // A small frame on an idle link shows the link's best latency.
+    nodes[0].mesh.queue(2, parcel(1));
+    while nodes[1].heard.is_empty() {
+        nodes.iter_mut().for_each(Node::turn);
+    }
+    nodes.iter_mut().for_each(|node| drop(node.mesh.delays()));
+    nodes[0].mesh.queue(2, parcel(10_000_000));
+    nodes[0].turn();
+    std::thread::sleep(PAUSE);
+    while nodes[1].heard.len() < 2 {
+        nodes.iter_mut().for_each(Node::turn);
+    }
+    assert!(nodes[0].mesh.delays().any(|it| matches!(it, LinkDelay::SendQueue(2, took) if took >= PAUSE)));
+    assert!(nodes[1].mesh.delays().any(|it| matches!(it, LinkDelay::Arrival(1, late) if late >= PAUSE / 2)));
 }

@@ -10,7 +10,7 @@ use stepwise_graph::{GraphError, Step, TaskKind};
 use stepwise_planner::Placer;
 use stepwise_tensor::{Tensor, id};
 
-use crate::watch::{PlanView, Pulse, Watch};
+use crate::watch::{PlanView, Pulse, SlowStep, Watch};
 use crate::{Generation, Rows, StepId};
 
 id! {
@@ -276,6 +276,8 @@ pub enum Reply {
     Pulse(Pulse),
     /// A workspace's installed plans.
     Plans(Vec<PlanView>),
+    /// A workspace's slowest steps, slowest first.
+    SlowSteps(Vec<SlowStep>),
 }
 
 /// Why a request failed. Each says whether a step happened.

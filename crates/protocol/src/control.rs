@@ -5,6 +5,7 @@
 //! running steps, but never a shard, and the leader starts new epochs.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stepwise_graph::Initializer;
@@ -72,6 +73,8 @@ pub enum Report {
     Superseded,
     /// Twice a second, and at once when a task dies or a peer's reachability changes.
     Heartbeat(Health),
+    /// When the report before it was sent, by the agent's clock. It follows each [`Report::Staged`] and each heartbeat.
+    SentAt(stepwise_trace::lateness::Stamp),
     /// A connection to this peer broke, so transfers in either direction may have been lost.
     LinkBroke(MachineId),
     /// The agent has entered the epoch, and each task will before it sees any later message.
@@ -167,6 +170,39 @@ pub struct Health {
     pub task_nanos: u64,
     /// The probes that have come back since the last heartbeat.
     pub round_trips: Vec<RoundTrip>,
+    /// The longest delays that the agent has seen since then.
+    pub delays: Vec<Delay>,
+}
+
+/// A time for which something kept an agent waiting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delay {
+    /// What it was.
+    pub source: DelaySource,
+    /// How long it lasted.
+    pub length: Duration,
+    /// The time from its end to the heartbeat.
+    pub ended_ago: Duration,
+}
+
+impl Delay {
+    /// Shorter delays are not reported.
+    pub const SHORTEST: Duration = Duration::from_millis(10);
+}
+
+/// What kept an agent waiting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum DelaySource {
+    /// The agent was due to run, and did not: its process or its machine was paused, or it had no core.
+    NotRunning,
+    /// One turn of the agent's loop was all work.
+    AgentBusy,
+    /// This task had its inputs, and had not answered.
+    Task(u16),
+    /// A frame from this peer was later than the link's best.
+    LinkFrom(MachineId),
+    /// Frames for this peer waited for room in the socket.
+    SendQueueTo(MachineId),
 }
 
 /// A probe, to another agent and back.

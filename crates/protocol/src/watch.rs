@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::client::{Checkpoint, WorkspaceStatus};
-use crate::{PlanId, Term};
+use crate::{PlanId, StepId, Term};
 
 /// A question for the leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,6 +16,71 @@ pub enum Watch {
     Plans(String),
     /// Traces the named workspace's next few steps. Answered by `Reply::Traced`.
     Trace(String, u32),
+    /// Why a workspace's slowest steps were slow. Answered by `Reply::SlowSteps`.
+    SlowSteps {
+        /// The workspace's name.
+        workspace: String,
+        /// How far back to look. The leader keeps an hour.
+        seconds: u32,
+        /// How many steps to give at most.
+        count: u32,
+    },
+}
+
+/// A step that held its workspace up.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SlowStep {
+    /// Its number.
+    pub step: StepId,
+    /// The time from its arrival, or from the commit before it if that is later, until its own commit was durable.
+    pub seconds: f64,
+    /// The mean of that time over the steps before it.
+    pub usual_seconds: f64,
+    /// How long ago it committed.
+    pub seconds_ago: f64,
+    /// The delays within that time, longest first. They may overlap.
+    pub causes: Vec<Cause>,
+}
+
+/// Something that was late while a slow step waited.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cause {
+    /// What sort of thing it is.
+    pub kind: CauseKind,
+    /// The name of the machine, task or master, or `FROM -> TO` for a link.
+    pub name: String,
+    /// The same, as a sentence.
+    pub description: String,
+    /// How much of the step's time it covers.
+    pub seconds: f64,
+}
+
+impl Cause {
+    pub(crate) fn new(kind: CauseKind, name: String, description: String, length: Duration) -> Self {
+        Self { kind, name, description, seconds: length.as_secs_f64() }
+    }
+}
+
+/// The sorts of thing that can hold a step up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum CauseKind {
+    /// A machine's agent was paused, had no core, or was busy.
+    Machine,
+    /// A task was computing, or not running.
+    Task,
+    /// Frames from one machine to another were late.
+    Link,
+    /// Several links of one machine were late together.
+    Network,
+    /// A link's send queue, or the leader's queue of steps.
+    Queue,
+    /// The masters' replicated log.
+    Log,
+    /// The leader was paused or busy.
+    Leader,
+    /// Something failed, and the step had to wait or run again.
+    Fault,
 }
 
 /// How every workspace is doing.

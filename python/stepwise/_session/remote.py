@@ -5,6 +5,7 @@ from __future__ import annotations
 import concurrent.futures
 import contextlib
 import functools
+import math
 import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
@@ -19,6 +20,7 @@ from stepwise._session.base import Session, T, name_of
 from stepwise._session.connection import Addresses, Call, Connection, Folder, StepCall, following_up
 from stepwise._session.progress import bytes_bar
 from stepwise._session.records import Checkpoint, Commit, Explanation, Result, VariableInfo
+from stepwise._session.slow_steps import SlowStep
 from stepwise._session.snapshot import Rows, Snapshot
 from stepwise._session.step import Committed
 from stepwise._session.trace import Trace
@@ -62,6 +64,17 @@ class RemoteSession(Session):
     def trace(self, steps: int = 3) -> Future[Trace]:
         """Traces the workspace's next steps on every process, whoever submits them, waiting up to 10 s."""
         return self._connection.start({"Trace": steps}, lambda texts: Trace(*texts))
+
+    def slow_steps(self, count: int = 10, seconds: float = 3600) -> list[SlowStep]:
+        """The workspace's slowest steps of the last `seconds`, each with the machine, link or queue at fault.
+
+        The leader keeps the 20 slowest of each minute for an hour, and a new leader starts afresh.
+        """
+        if count < 0 or not seconds >= 0:
+            raise ValueError(f"count and seconds cannot be negative, and are {count} and {seconds}")
+        bounds = {"count": int(min(count, 2**31)), "seconds": math.ceil(min(seconds, 2**31))}
+        question = {"SlowSteps": {"workspace": self.workspace, **bounds}}
+        return [SlowStep.from_wire(fields) for fields in self._connection.call({"Watch": [question, None]})]
 
     def move(self, variable: Variable | str, shard: int = 0, to: str | None = None) -> str:
         """Gives a shard a new home while steps go on, and returns that task's name once it is there.

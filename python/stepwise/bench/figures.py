@@ -14,6 +14,7 @@ from stepwise.bench.training import Record
 
 LOSS_WINDOW = 100
 TIMELINE_SECONDS = 5
+SLOW_STEPS_SHOWN = 10
 
 
 class Meter:
@@ -37,6 +38,7 @@ class Meter:
             **plan(record),
             **learning(record),
             **traffic(record, self._traffic, site.traffic()),
+            "slowest_steps": [str(step) for step in site.session.slow_steps(SLOW_STEPS_SHOWN)],
             "memory_gib": memory_bytes and round(memory_bytes / 2**30, 3),
             "tasks": len(self._tasks.parameter) + len(self._tasks.compute),
             "machines": len(self._machines),

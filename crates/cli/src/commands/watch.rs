@@ -1,4 +1,4 @@
-//! `stepwise trace` and `stepwise dashboard`.
+//! `stepwise trace`, `stepwise slow-steps` and `stepwise dashboard`.
 
 use std::path::PathBuf;
 
@@ -9,16 +9,23 @@ use stepwise_client::session::Limits;
 use stepwise_client::{Client, Config};
 use stepwise_dashboard::gateway::Gateway;
 use stepwise_protocol::client::{Reply, Request};
-use stepwise_protocol::watch::{Vitals, Watch};
+use stepwise_protocol::watch::{SlowStep, Vitals, Watch};
 
 use super::inspect::{Target, show};
 use super::workspaces::pulse;
+use crate::table::{Table, count, span};
 
 const TRACE_EXAMPLES: &str = "\
 Examples:
   stepwise trace
   stepwise trace night --steps 8 --output night.json
   stepwise trace night --json | jq '.critical_path | max_by(.worked)'";
+
+const SLOW_STEPS_EXAMPLES: &str = "\
+Examples:
+  stepwise slow-steps
+  stepwise slow-steps night --minutes 5 --count 20
+  stepwise slow-steps night --count 1000 --json | jq -r '.slow_steps[].causes[0].name' | sort | uniq -c";
 
 const DASHBOARD_EXAMPLES: &str = "\
 Examples:
@@ -64,13 +71,59 @@ impl TraceSteps {
     }
 }
 
+#[derive(Args)]
+#[command(after_help = SLOW_STEPS_EXAMPLES)]
+pub struct ShowSlowSteps {
+    /// The workspace [default: the only one that is running steps]
+    workspace: Option<String>,
+    /// How far back to look. The leader keeps an hour
+    #[arg(long, default_value_t = 60)]
+    minutes: u32,
+    /// How many steps to show
+    #[arg(long, default_value_t = 10)]
+    count: u32,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl ShowSlowSteps {
+    pub fn run(self) -> anyhow::Result<()> {
+        let config = self.target.config()?;
+        let workspace = self.workspace.map_or_else(|| only_running(config.clone()), Ok)?;
+        let seconds = self.minutes.saturating_mul(60);
+        let question = Watch::SlowSteps { workspace: workspace.clone(), seconds, count: self.count };
+        let steps = match Client::start(config)?.call(Request::Watch(question, None)).wait()? {
+            Reply::SlowSteps(steps) => steps,
+            other => bail!("the leader answered with {other:?}"),
+        };
+        if self.target.json {
+            return show(format!("{}\n", json!({"workspace": workspace, "slow_steps": steps})));
+        }
+        if steps.is_empty() {
+            return show(format!("This leader has seen no step of '{workspace}' take 10 ms in that time.\n"));
+        }
+        show(Table::new(["step", "ago", "took", "usually", "why"], steps.iter().flat_map(rows)).to_string())
+    }
+}
+
+/// One row for each cause, and the step's own figures on the first.
+fn rows(step: &SlowStep) -> Vec<[String; 5]> {
+    let mut reasons =
+        step.causes.iter().map(|cause| format!("{}: {}", span(cause.seconds), cause.description));
+    let why = reasons.next().unwrap_or_else(|| "no machine reported a delay".into());
+    let first =
+        [count(step.step.0), span(step.seconds_ago), span(step.seconds), span(step.usual_seconds), why];
+    let further = reasons.map(|why| [String::new(), String::new(), String::new(), String::new(), why]);
+    std::iter::once(first).chain(further).collect()
+}
+
 fn only_running(config: Config) -> anyhow::Result<String> {
     let is_running = |vitals: &Vitals| vitals.steps_per_minute > 0.0 || vitals.status.pending > 0;
     let running = pulse(config)?.workspaces.into_iter().filter(is_running);
     match running.map(|vitals| vitals.status.name).collect::<Vec<_>>().as_slice() {
         [] => bail!("no workspace that you may open is running steps"),
         [only] => Ok(only.clone()),
-        several => bail!("say which to trace: {}", several.join(", ")),
+        several => bail!("say which workspace: {}", several.join(", ")),
     }
 }
 

@@ -5,6 +5,7 @@ import { byName, plural } from "./format.js";
 import { showMachines } from "./machines.js";
 import { showPlacement } from "./placement.js";
 import { showSchedule } from "./schedule.js";
+import { showSlowSteps } from "./slow.js";
 import { offerTrace } from "./timeline.js";
 
 const REFRESH_MILLISECONDS = 2000;
@@ -53,6 +54,7 @@ async function show() {
   else notice(overview.store_error ? `The checkpoint store is failing: ${overview.store_error}` : "", false);
   // Each section keeps what it has if its own question fails, and asks again next time.
   if (overview.fresh) showPlacement(current);
+  if (overview.fresh) showSlowSteps(current?.status.name);
   await Promise.all([showSchedule(overview, current, choose), showMachines(overview.machines)]);
 }
 

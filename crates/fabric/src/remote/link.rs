@@ -1,9 +1,11 @@
 //! One connection between two agents.
 
 use std::io;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use stepwise_tensor::Tensor;
+use stepwise_trace::lateness::{Lateness, Stamp};
 
 use super::PeerId;
 use super::frame::{Decoder, Outbox};
@@ -15,8 +17,8 @@ pub(super) enum Packet<M> {
     /// The dialler's first frame, and the answer to it. Nothing else is sent until both have passed.
     Hello(Hello),
     /// Sent when there is nothing else to say, so that silence means trouble.
-    Ping,
-    Message(M),
+    Ping(Stamp),
+    Message(Stamp, M),
 }
 
 /// Its layout must never change: it is how two releases tell each other apart.
@@ -31,8 +33,8 @@ pub(super) struct Hello {
 impl<M: Cargo> Cargo for Packet<M> {
     fn tensors(&mut self) -> Option<&mut Vec<Tensor>> {
         match self {
-            Self::Message(message) => message.tensors(),
-            Self::Hello(_) | Self::Ping => None,
+            Self::Message(_, message) => message.tensors(),
+            Self::Hello(_) | Self::Ping(_) => None,
         }
     }
 }
@@ -46,20 +48,38 @@ pub(super) struct Link<M> {
     pub(super) greeted: bool,
     pub(super) ticks_since_read: u32,
     pub(super) ticks_since_write: u32,
+    pub(super) lateness: Lateness,
+    /// Since when the socket has had no room for all of the outbox.
+    full_since: Option<Instant>,
 }
 
 impl<M: Cargo> Link<M> {
     pub(super) fn new(stream: Stream, peer: Option<PeerId>, checksum: bool) -> Self {
         let (decoder, outbox) = (Decoder::new(checksum), Outbox::default());
-        Self { stream, decoder, outbox, peer, greeted: false, ticks_since_read: 0, ticks_since_write: 0 }
+        Self {
+            stream,
+            decoder,
+            outbox,
+            peer,
+            greeted: false,
+            ticks_since_read: 0,
+            ticks_since_write: 0,
+            lateness: Lateness::default(),
+            full_since: None,
+        }
     }
 
-    /// Sends what the socket will take.
-    pub(super) fn write(&mut self, traffic: &mut Traffic) -> io::Result<()> {
+    /// Sends what the socket will take. If that ends a backlog, gives how long it lasted.
+    pub(super) fn write(&mut self, traffic: &mut Traffic) -> io::Result<Option<Duration>> {
         if !self.outbox.is_empty() {
             self.ticks_since_write = 0;
         }
-        self.stream.write(&mut self.outbox, traffic)
+        self.stream.write(&mut self.outbox, traffic)?;
+        if self.outbox.is_empty() {
+            return Ok(self.full_since.take().map(|since| since.elapsed()));
+        }
+        self.full_since.get_or_insert_with(Instant::now);
+        Ok(None)
     }
 
     /// Reads once. True if there may be more.

@@ -6,10 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;
+use std::time::{Duration, Instant};
 
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token};
 use rustc_hash::FxHashMap;
+use stepwise_trace::lateness::{self, Stamp};
 use stepwise_transport::{PROTOCOL_VERSION, Security};
 
 use super::crew;
@@ -32,6 +34,7 @@ const PROBE_TICKS: u32 = 6000;
 /// A link that no plan needs is kept for this long. For good, they would add up to one with every machine.
 const IDLE_TICKS: u32 = 600;
 const MOST_STRANGERS: usize = 2048;
+const SHORTEST_DELAY: Duration = Duration::from_millis(2);
 
 /// What the mesh has to tell its agent.
 #[derive(Debug, PartialEq)]
@@ -40,6 +43,15 @@ pub enum MeshEvent<M> {
     Message(PeerId, M),
     /// Messages to or from this wanted peer may have been lost.
     Broke(PeerId),
+}
+
+/// A delay on a link, which has just ended.
+#[derive(Debug, PartialEq)]
+pub enum LinkDelay {
+    /// A frame from this peer took so much longer than the link's best.
+    Arrival(PeerId, Duration),
+    /// Frames for this peer waited so long for room in the socket.
+    SendQueue(PeerId, Duration),
 }
 
 #[derive(Default)]
@@ -69,6 +81,9 @@ pub struct Mesh<M> {
     links: FxHashMap<Token, Link<M>>,
     unflushed: Vec<Token>,
     events: Vec<MeshEvent<M>>,
+    delays: Vec<LinkDelay>,
+    /// The zero of its frames' stamps.
+    origin: Instant,
     traffic: Traffic,
     /// What the times between pings, and of silence, are multiplied by.
     slack: u32,
@@ -96,6 +111,8 @@ impl<M: Cargo> Mesh<M> {
             links: FxHashMap::default(),
             unflushed: Vec::new(),
             events: Vec::new(),
+            delays: Vec::new(),
+            origin: Instant::now(),
             traffic: Traffic::default(),
             slack: 1,
         })
@@ -166,8 +183,18 @@ impl<M: Cargo> Mesh<M> {
         self.events.drain(..)
     }
 
+    /// The delays since the last call, apart from very short ones.
+    pub fn delays(&mut self) -> std::vec::Drain<'_, LinkDelay> {
+        self.delays.drain(..)
+    }
+
+    fn stamp(&self) -> Stamp {
+        lateness::stamp(self.origin, Instant::now())
+    }
+
     /// Adds a message to the next flush.
     pub fn queue(&mut self, to: PeerId, message: M) {
+        let packet = Packet::Message(self.stamp(), message);
         let (checksum, peer) = (self.checksums(), self.peers.entry(to).or_default());
         match peer
             .link
@@ -178,9 +205,9 @@ impl<M: Cargo> Mesh<M> {
                 if link.outbox.is_empty() {
                     self.unflushed.push(token);
                 }
-                link.outbox.push(Packet::Message(message), checksum);
+                link.outbox.push(packet, checksum);
             }
-            None => peer.waiting.push(Packet::Message(message), checksum),
+            None => peer.waiting.push(packet, checksum),
         }
     }
 
@@ -191,13 +218,13 @@ impl<M: Cargo> Mesh<M> {
         if links.map(|link| link.outbox.bytes()).sum::<usize>() < crew::WORTHWHILE_BYTES {
             return tokens.into_iter().for_each(|token| self.write(token));
         }
-        let take = |token| Some((token, self.links.remove(&token)?, Traffic::default(), Ok(())));
+        let take = |token| Some((token, self.links.remove(&token)?, Traffic::default(), Ok(None)));
         let mut jobs: Vec<_> = tokens.into_iter().filter_map(take).collect();
         crew::share(&mut jobs, |(_, link, traffic, outcome)| *outcome = link.write(traffic));
         for (token, link, traffic, outcome) in jobs {
             self.links.insert(token, link);
             self.traffic.sent += traffic.sent;
-            outcome.unwrap_or_else(|error| self.close(token, &error));
+            self.note_written(token, outcome);
         }
     }
 
@@ -221,7 +248,7 @@ impl<M: Cargo> Mesh<M> {
 
     /// Pings, redials, and gives up on the silent.
     pub fn tick(&mut self) {
-        let checksum = self.checksums();
+        let (checksum, stamp) = (self.checksums(), self.stamp());
         for token in self.links.keys().copied().collect::<Vec<_>>() {
             let link = self.links.get_mut(&token).expect("only this turn of the loop closes it");
             link.ticks_since_read += 1;
@@ -232,7 +259,7 @@ impl<M: Cargo> Mesh<M> {
                 && link.ticks_since_write >= PING_TICKS * self.slack
                 && link.outbox.is_empty()
             {
-                link.outbox.push(Packet::<M>::Ping, checksum);
+                link.outbox.push(Packet::<M>::Ping(stamp), checksum);
                 self.write(token);
             }
         }
@@ -318,7 +345,18 @@ impl<M: Cargo> Mesh<M> {
 
     fn write(&mut self, token: Token) {
         let Some(link) = self.links.get_mut(&token) else { return };
-        link.write(&mut self.traffic).unwrap_or_else(|error| self.close(token, &error));
+        let outcome = link.write(&mut self.traffic);
+        self.note_written(token, outcome);
+    }
+
+    fn note_written(&mut self, token: Token, outcome: io::Result<Option<Duration>>) {
+        match outcome {
+            Ok(Some(backlog)) if backlog >= SHORTEST_DELAY => {
+                self.delays.extend(self.links[&token].peer.map(|peer| LinkDelay::SendQueue(peer, backlog)))
+            }
+            Ok(_) => {}
+            Err(error) => self.close(token, &error),
+        }
     }
 
     fn read(&mut self, token: Token) -> io::Result<()> {
@@ -326,12 +364,19 @@ impl<M: Cargo> Mesh<M> {
         while let Some(link) = self.links.get_mut(&token) {
             let more = link.read(&mut self.traffic, &mut packets)?;
             let mut from = link.peer.filter(|_| link.greeted);
+            let now = lateness::stamp(self.origin, Instant::now());
+            let lateness = |packet: &Packet<M>| match *packet {
+                Packet::Message(sent, _) | Packet::Ping(sent) => link.lateness.measure(sent, now),
+                Packet::Hello(_) => Duration::ZERO,
+            };
+            let latest = packets.iter().map(lateness).max().filter(|&late| late >= SHORTEST_DELAY);
+            self.delays.extend(from.zip(latest).map(|(peer, late)| LinkDelay::Arrival(peer, late)));
             for packet in packets.drain(..) {
                 match (packet, from) {
-                    (Packet::Message(message), Some(from)) => {
+                    (Packet::Message(_, message), Some(from)) => {
                         self.events.push(MeshEvent::Message(from, message))
                     }
-                    (Packet::Ping, Some(_)) => {}
+                    (Packet::Ping(_), Some(_)) => {}
                     (Packet::Hello(hello), None) => from = Some(self.greet(token, hello)?),
                     _ => return Err(malformed("a frame came out of turn")),
                 }

@@ -11,4 +11,4 @@ mod stream;
 mod tls;
 mod tuning;
 
-pub use mesh::{Address, Mesh, MeshEvent, PeerId};
+pub use mesh::{Address, LinkDelay, Mesh, MeshEvent, PeerId};

@@ -64,7 +64,8 @@ pub fn assert_shards_equal(
     serial: &Interpreter,
 ) {
     for (variable, shard) in shards(step) {
-        let (whole, rows) = (serial.read(&variable.name).unwrap().unwrap(), variable.sharding().range(shard.index));
+        let (whole, rows) =
+            (serial.read(&variable.name).unwrap().unwrap(), variable.sharding().range(shard.index));
         let expected = &whole.bytes()[rows.start * whole.row_bytes()..rows.end * whole.row_bytes()];
         for holder in holders(plan, homes, shard) {
             let held = processes[&holder].1[&shard_id(shard)].value();

@@ -6,6 +6,7 @@ use stepwise_planner::{MachineId, TaskId};
 
 use super::Coordinator;
 use super::context::Context;
+use super::delays;
 use super::io::{ConnectionId, Effect};
 use super::members::{Machine, shard_bytes};
 use super::workspace::Fault;
@@ -41,6 +42,7 @@ impl Coordinator {
             // A leader that really was deposed can commit nothing, so for it this comes to nothing.
             Report::Superseded => self.durability.note_later_term(&mut self.cx),
             Report::Heartbeat(health) => self.heartbeat(machine, health),
+            Report::SentAt(stamp) => self.cx.delays.time_report(machine, stamp, self.last_input, self.cx.now),
             Report::LinkBroke(peer) => self.tell_all(Fault::LinkBroke(machine, peer)),
             Report::Entered(id, epoch) => {
                 self.visit(id, |workspace, cx| workspace.entered(cx, machine, epoch))
@@ -92,6 +94,7 @@ impl Coordinator {
         let members = &mut self.cx.members;
         let Some(connection) = members.machines[id.index()].connection.take() else { return };
         members.by_connection.remove(&connection);
+        self.cx.delays.forget_clock(id);
         members.cuts.retain(|&(one, other), _| one != id && other != id);
         self.cx.out.at_once(Effect::Close(connection));
         tracing::warn!(machine = self.cx.ledger.machines[id.index()].name, "lost a machine");
@@ -223,6 +226,7 @@ impl Coordinator {
         }
         cx.pong(id);
         cx.gauges.hear(id, &health.round_trips, cx.now);
+        cx.delays.hear(id, &health.delays, cx.now);
         cx.gauges.hear_load(id, health.agent_nanos, cx.now);
         cx.members.machines[id.index()].has_testified = true;
         cx.members.machines[id.index()].heard_at_step = cx.gauges.steps;
@@ -311,6 +315,8 @@ impl Coordinator {
     }
 
     fn tell_all(&mut self, fault: Fault) {
+        let (name, description) = delays::describe(fault, &self.cx.ledger);
+        self.cx.delays.note_fault(name, description, self.cx.now);
         let is_shared = self.workspaces.values().filter(|workspace| workspace.is_hit_by(fault)).count() > 1;
         self.workspaces.values_mut().for_each(|workspace| workspace.suffer(&mut self.cx, fault, is_shared));
         self.stirred.extend(self.workspaces.keys());

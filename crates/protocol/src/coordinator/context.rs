@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use stepwise_planner::{MachineId, TaskId};
 
+use super::delays::Delays;
 use super::durability::{Fence, Gate};
 use super::gauges::Gauges;
 use super::io::{Effect, StoreCall, StoreCallId};
@@ -27,6 +28,7 @@ pub(super) struct Context {
     pub out: Outbox,
     pub members: Members,
     pub gauges: Gauges,
+    pub delays: Delays,
     pub precedence: Precedence,
     pub leadership: Leadership,
     pub settings: Settings,
@@ -62,6 +64,7 @@ impl Context {
             rosters: BTreeMap::new(),
             members: Members::default(),
             gauges: Gauges::default(),
+            delays: Delays::default(),
             precedence: Precedence::default(),
             ledger,
             leadership,

@@ -15,6 +15,7 @@ mod agents;
 mod allowances;
 mod clients;
 mod context;
+mod delays;
 mod durability;
 mod gauges;
 mod io;
@@ -103,7 +104,11 @@ impl Coordinator {
 
     /// Takes in one event.
     pub fn handle(&mut self, now: Duration, input: Input) {
-        self.cx.now += now.saturating_sub(self.last_input).min(LONGEST_GAP);
+        let gap = now.saturating_sub(self.last_input);
+        self.cx.now += gap.min(LONGEST_GAP);
+        if gap >= 2 * TICK {
+            self.cx.delays.note_leader_pause(gap - TICK, gap.saturating_sub(LONGEST_GAP), self.cx.now);
+        }
         self.last_input = self.last_input.max(now);
         if self.cx.is_resigning && !matches!(input, Input::Applied(_)) {
             return;

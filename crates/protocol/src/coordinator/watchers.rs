@@ -1,5 +1,7 @@
 //! Answers those who watch.
 
+use std::time::Duration;
+
 use super::Coordinator;
 use super::outbox::Caller;
 use crate::WorkspaceId;
@@ -12,6 +14,14 @@ impl Coordinator {
             Watch::Pulse => Reply::Pulse(self.pulse(user)),
             Watch::Plans(name) => {
                 Reply::Plans(self.workspaces[&self.find(&name, user)?].plan_views(&self.cx))
+            }
+            Watch::SlowSteps { workspace, seconds, count } => {
+                let slow_steps = self.workspaces[&self.find(&workspace, user)?].slow_steps();
+                Reply::SlowSteps(slow_steps.slowest(
+                    &self.cx,
+                    Duration::from_secs(seconds.into()),
+                    count as usize,
+                ))
             }
             Watch::Trace(name, steps) => {
                 let id = self.find(&name, user)?;

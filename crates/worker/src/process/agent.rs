@@ -8,14 +8,16 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use mio::{Events, Poll, Token, Waker};
-use stepwise_fabric::remote::{Mesh, MeshEvent};
+use stepwise_fabric::remote::{LinkDelay, Mesh, MeshEvent};
 use stepwise_planner::MachineId;
 use stepwise_protocol::Slack;
-use stepwise_protocol::control::{Command, Health, Join, Report};
+use stepwise_protocol::control::{Command, DelaySource, Health, Join, Report};
+use stepwise_trace::lateness;
 use tokio::sync::{mpsc, watch};
 
 use super::berth::Berth;
 use super::children::Children;
+use super::delays::DelayLog;
 use super::host;
 use super::leader::{self, LeaderEvent};
 use super::names::Resolver;
@@ -49,11 +51,13 @@ struct AgentProcess {
     reports: Option<mpsc::UnboundedSender<Report>>,
     /// What the next leader will be told.
     join: watch::Sender<Join>,
+    started: Instant,
     next_tick: Instant,
     next_probe: Instant,
     held_until: [Option<Instant>; Hold::ALL.len()],
     ticks: u64,
     slack: Slack,
+    delays: DelayLog,
     berth: Option<Berth>,
 }
 
@@ -63,6 +67,7 @@ impl AgentProcess {
         let AgentConfig { name, join: masters, advertise, tasks, spare, security, read_roots, core, .. } =
             config;
         let poll = Poll::new()?;
+        let task_count = tasks.len();
         let mut children = Children::new(tasks.clone(), read_roots, poll.registry())?;
         let leader_token = children.end_token();
         let mesh = Mesh::bind(listen, security.clone(), poll.registry(), Token(leader_token.0 + 1))?;
@@ -95,11 +100,13 @@ impl AgentProcess {
             leader_events,
             reports: None,
             join,
+            started: next_tick,
             next_tick,
             next_probe: next_tick,
             held_until: Default::default(),
             ticks: 0,
             slack: Slack::NONE,
+            delays: DelayLog::new(task_count, next_tick),
             berth: core.and_then(Berth::new),
         })
     }
@@ -107,17 +114,22 @@ impl AgentProcess {
     fn turn(&mut self, events: &mut Events) -> Result<ControlFlow<()>, WorkerError> {
         let wake =
             self.held_until.into_iter().flatten().fold(self.next_tick.min(self.next_probe), Instant::min);
-        let idle = wake.saturating_duration_since(Instant::now());
-        match self.poll.poll(events, Some(if self.agent.is_ready() { Duration::ZERO } else { idle })) {
+        let now = Instant::now();
+        self.delays.end_turn(now);
+        let idle = if self.agent.is_ready() { Duration::ZERO } else { wake.saturating_duration_since(now) };
+        match self.poll.poll(events, Some(idle)) {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error.into()),
             _ => {}
         }
+        self.delays.begin_turn(now + idle, Instant::now());
         for event in events.iter() {
             if event.token() > self.leader_token {
                 self.mesh.ready(event);
             } else if event.token() < self.leader_token
-                && let Some(task) =
-                    self.children.ready(event, |task, message| self.agent.task_said(task, message))
+                && let Some(task) = self.children.ready(event, |task, message| {
+                    self.delays.note_heard(task, &message);
+                    self.agent.task_said(task, message)
+                })
             {
                 self.restart(&[task]);
             }
@@ -128,6 +140,7 @@ impl AgentProcess {
             }
         }
         let now = Instant::now();
+        self.note_link_delays(now);
         if now >= self.next_tick {
             self.tick();
         }
@@ -227,9 +240,22 @@ impl AgentProcess {
         }
     }
 
+    fn note_link_delays(&mut self, now: Instant) {
+        for delay in self.mesh.delays() {
+            let (source, length) = match delay {
+                LinkDelay::Arrival(peer, length) => (DelaySource::LinkFrom(MachineId(peer)), length),
+                LinkDelay::SendQueue(peer, length) => (DelaySource::SendQueueTo(MachineId(peer)), length),
+            };
+            self.delays.record(source, length, now);
+        }
+    }
+
     fn speak(&mut self) {
         let mut doomed = Vec::new();
         for output in self.agent.outputs() {
+            if let AgentOutput::Task(task, message) | AgentOutput::TaskLater(task, message) = &output {
+                self.delays.note_sent(*task, message);
+            }
             match output {
                 AgentOutput::Leader(report) => self.report(report),
                 AgentOutput::Peer(peer, message) => self.mesh.queue(peer.0, message),
@@ -250,8 +276,12 @@ impl AgentProcess {
 
     fn report(&self, report: Report) {
         if let Some(reports) = &self.reports {
+            let is_timed = matches!(report, Report::Staged(..) | Report::Heartbeat(_));
             // If the connection has just ended, word of that is on its way.
             let _ = reports.send(report);
+            if is_timed {
+                let _ = reports.send(Report::SentAt(lateness::stamp(self.started, Instant::now())));
+            }
         }
     }
 
@@ -297,7 +327,8 @@ impl AgentProcess {
         let (health, round_trips) = (health(&self.children, &self.mesh), self.agent.take_round_trips());
         self.join
             .send_modify(|join| (join.health, join.workspaces) = (health.clone(), self.agent.workspaces()));
-        self.report(Report::Heartbeat(Health { round_trips, ..health }));
+        let delays = self.delays.take(Instant::now());
+        self.report(Report::Heartbeat(Health { round_trips, delays, ..health }));
     }
 }
 
@@ -316,6 +347,7 @@ fn health(children: &Children, mesh: &Mesh<PeerMessage>) -> Health {
         agent_nanos,
         task_nanos,
         round_trips: Vec::new(),
+        delays: Vec::new(),
     }
 }
 

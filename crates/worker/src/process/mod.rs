@@ -6,6 +6,7 @@ mod berth;
 mod children;
 mod code_pages;
 mod data;
+mod delays;
 mod heap;
 mod host;
 mod intake;

@@ -23,7 +23,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 pub(super) use self::faults::Fault;
-use self::monitoring::{Meter, Tracing};
+use self::monitoring::{Meter, SlowSteps, Tracing};
 use self::plans::{Plans, Uploads};
 use self::shards::{Copies, Heat, Moves, Shards, Streams, Successors};
 use self::snapshots::{Errands, Reads, Save};
@@ -62,6 +62,7 @@ pub(super) struct Workspace {
     /// The coordinator asks it directly about sessions, witnesses and replies.
     pub durability: WorkspaceDurability,
     meter: Meter,
+    slow_steps: SlowSteps,
     tracing: Option<Tracing>,
     /// When a fault last ended an epoch or held a request up.
     troubled_at: Option<Duration>,
@@ -91,6 +92,7 @@ impl Workspace {
             successors: None,
             meter: Meter::default(),
             durability: WorkspaceDurability::new(cx, id),
+            slow_steps: SlowSteps::default(),
             tracing: None,
             troubled_at: None,
             dropped_by: None,
@@ -128,6 +130,7 @@ impl Workspace {
         self.adjourn_trial(cx);
         self.watch_homes(cx);
         self.meter.tick(cx.now);
+        self.slow_steps.tick(cx, &cx.book(self.id).name);
         self.expire_snapshots(cx);
         self.tidy_plans(cx);
         self.leave_draining_machines(cx);
@@ -175,7 +178,12 @@ impl Workspace {
         self.troubled_at.is_some_and(|at| cx.now - at < STEADY)
     }
 
+    pub fn slow_steps(&self) -> &SlowSteps {
+        &self.slow_steps
+    }
+
     fn note_wait(&mut self, cx: &Context, wait: &Wait) {
+        self.slow_steps.note_wait(wait, !self.shards.loads.is_empty(), cx.now);
         if matches!(wait, Wait::Trouble(..)) {
             self.troubled_at = Some(cx.now);
         }

@@ -1,7 +1,9 @@
-//! What can be seen of a workspace: its `vitals`, and `traces` of its steps.
+//! What can be seen of a workspace: its `vitals`, its `slow_steps`, and `traces` of its next steps.
 
+mod slow_steps;
 mod traces;
 mod vitals;
 
+pub(super) use self::slow_steps::{SlowSteps, StepTimes};
 pub(super) use self::traces::Tracing;
 pub(super) use self::vitals::Meter;

@@ -9,6 +9,7 @@ use crate::StepKey;
 use crate::client::{Error, Reply};
 use crate::coordinator::context::Context;
 use crate::coordinator::workspace::Workspace;
+use crate::coordinator::workspace::monitoring::StepTimes;
 use crate::ledger::change::{Commit, Edit, SessionEdit};
 use crate::ledger::workspace::{KEPT_BYTES_A_STEP, weight};
 use crate::step::Failure;
@@ -37,6 +38,7 @@ impl Workspace {
         }
         self.clear_wrecks(cx);
         self.order.note_durable(|position| cx.out.is_durable(position));
+        self.slow_steps.note_durable(cx);
     }
 
     fn settle(&mut self, cx: &mut Context, at: usize) {
@@ -95,6 +97,9 @@ impl Workspace {
         self.keys.commit(cx.state(self.id), step.key, number);
         self.order.suspects.acquit(step.key);
         self.order.note_recorded(cx.out.position(), ticket);
+        let (root, launched) = (flight.route.root, flight.launched);
+        let times = StepTimes { number, root, arrived: step.arrived, launched, recorded: cx.now };
+        self.slow_steps.note_recorded(cx.out.position(), times);
         self.meter.latency.record(cx.now - step.arrived);
         let reply = Reply::Committed(number, fetches);
         if cx.state(self.id).is_unpublished(number) {

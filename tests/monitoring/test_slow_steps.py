@@ -1,0 +1,78 @@
+"""After a real process has held steps up, the cluster names it."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+
+import pytest
+from waiting import eventually
+from watched import command, fetch, gateway, training
+
+import stepwise as sw
+
+# Long enough to stand out on a busy machine, and shorter than any silence that counts as a failure.
+PAUSE_SECONDS = 1.5
+
+
+@pytest.fixture
+def cluster():
+    with sw.local(2, 4, machines=4, masters=3) as cluster:
+        yield cluster
+
+
+def last_step(session: sw.RemoteSession) -> int:
+    return session.status()["workspaces"][0]["step"]
+
+
+def blamed(session: sw.RemoteSession, kind: str, name: str, least_seconds: float) -> sw.SlowStep:
+    """Waits for a slow step whose first cause is this one."""
+
+    def matching() -> list[sw.SlowStep]:
+        return [
+            step
+            for step in session.slow_steps(100)
+            for cause in step.causes[:1]
+            if (cause.kind, cause.name) == (kind, name) and cause.seconds >= least_seconds
+        ]
+
+    return eventually(matching)[0]
+
+
+def pause(session: sw.RemoteSession, *pids: int) -> None:
+    first = last_step(session)
+    eventually(lambda: last_step(session) > first + 20)
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    time.sleep(PAUSE_SECONDS)
+    for pid in pids:
+        os.kill(pid, signal.SIGCONT)
+
+
+def test_a_paused_task_and_a_paused_machine_are_named_everywhere(cluster):
+    with training(cluster, "night") as session, cluster.session("night") as asking, gateway(cluster) as url:
+        (home, _) = next(it for it in session.variables() if it.name == "table").homes
+        task = next(node for node in cluster.nodes() if node.name == home)
+        pause(asking, task.pid)
+        step = blamed(asking, "task", task.name, PAUSE_SECONDS / 2)
+        assert step.seconds >= step.causes[0].seconds and task.machine in str(step)
+
+        pause(asking, next(node.pid for node in cluster.nodes("agent") if node.name == task.machine))
+        blamed(asking, "machine", task.machine, PAUSE_SECONDS / 2)
+
+        assert task.name in subprocess.check_output(command(cluster, "slow-steps", "night"), text=True)
+        printed = json.loads(subprocess.check_output(command(cluster, "slow-steps", "--json")))["slow_steps"]
+        served = json.loads(fetch(f"{url}api/slow-steps?workspace=night")[1])
+        assert all(step.step in [it["step"] for it in listed] for listed in (printed, served))
+        assert step.step not in [it.step for it in asking.slow_steps(100, seconds=1)]
+
+
+def test_a_task_that_died_is_named(cluster):
+    with training(cluster, "night") as session, cluster.session("night") as asking:
+        victim = cluster.nodes("compute")[0]
+        eventually(lambda: last_step(session) > 20)
+        os.kill(victim.pid, signal.SIGSTOP)
+        time.sleep(PAUSE_SECONDS)
+        os.kill(victim.pid, signal.SIGKILL)
+        blamed(asking, "fault", victim.name, PAUSE_SECONDS / 2)
