@@ -1,5 +1,7 @@
 # Writing checkpoints past the page cache
 
+> Chains of increments and periodic full saves have been replaced by [layers](checkpoints-as-layers.md).
+
 `larkspur` saves 8 GB every 30 s on a box whose cores are all training, and checkpoints may cost 3% of the
 rate: about 29 core-seconds a save on 32 cores. So what matters is CPU for each byte, more than speed.
 

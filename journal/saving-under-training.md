@@ -1,5 +1,7 @@
 # Saving 8 GB every 30 s without anyone noticing
 
+> Chains of increments and periodic full saves have been replaced by [layers](checkpoints-as-layers.md).
+
 **Problem.** On one box, each of `larkspur`'s saves stopped commits for a third of a second, where 100 ms is allowed. It
 took memory past 1.5 times the variables, and about 3% of the rate, which is all that it may.
 

@@ -73,6 +73,13 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.workspace }} is training, and has saved nothing for 15 minutes."
+      - alert: StepwiseCheckpointDamaged
+        # The next save replaces the damaged parts, so this lasts only while nothing is saved.
+        expr: max by (workspace) (stepwise_checkpoint_damaged) == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: The newest checkpoint of {{ $labels.workspace }} is damaged. Save it again now.
       - alert: StepwiseMissingCopies
         expr: max by (workspace) (stepwise_missing_copies) > 0
         for: 10m

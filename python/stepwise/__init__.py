@@ -29,7 +29,7 @@ from stepwise._ops.reductions import *
 from stepwise._session.allowances import allow
 from stepwise._session.base import Session
 from stepwise._session.maintenance import drain
-from stepwise._session.records import Checkpoint, Commit, Result, VariableInfo
+from stepwise._session.records import Checkpoint, Commit, DamagedPart, Result, VariableInfo
 from stepwise._session.remote import RemoteSession, connect
 from stepwise._session.serial import serial
 from stepwise._session.slow_steps import Cause, SlowStep
@@ -49,15 +49,18 @@ from stepwise.errors import (
     Overloaded,
     PlacementError,
     ResultExpired,
+    SaveUnfinished,
     StepFailed,
     StepsLost,
     Unavailable,
 )
 
 __all__ = [
-    "Cancelled", "Checkpoint", "CheckpointError", "Commit", "CompiledStep", "Denied", "Error", "FitReport",
+    "Cancelled", "Checkpoint", "CheckpointError", "Commit", "CompiledStep", "DamagedPart", "Denied", "Error",
+    "FitReport",
     "Graph", "GraphError", "InvalidRequest", "KeyConflict", "LaunchError", "LocalCluster", "Loss", "Node",
-    "OutcomeUnknown", "Overloaded", "PlacementError", "RemoteSession", "Result", "ResultExpired", "Session",
+    "OutcomeUnknown", "Overloaded", "PlacementError", "RemoteSession", "Result", "ResultExpired",
+    "SaveUnfinished", "Session",
     "SparseRows", "StepFailed", "StepsLost", "Tensor", "Trace", "Unavailable", "Update", "Variable",
     "VariableInfo", "all_gather", "all_mean", "all_sum", "allow", "bool_", "cond", "connect", "data",
     "drain", "fit", "float32", "float64", "grad", "grad_or_none", "group", "init", "int32", "int64",

@@ -145,6 +145,10 @@ class CheckpointError(Error):
     """A checkpoint could not be written or read. Nothing has changed, and training can go on."""
 
 
+class SaveUnfinished(CheckpointError, OutcomeUnknown):
+    """The store has kept a save waiting for too long. The save may yet finish, and training can go on."""
+
+
 class Denied(Error):
     """The user may not do this. Nothing ran."""
 

@@ -49,17 +49,18 @@ def export(*arguments: object) -> subprocess.CompletedProcess:
     return subprocess.run([executable(), "export", *map(str, arguments)], capture_output=True, text=True)
 
 
-def test_chains_are_compacted_and_the_store_stays_bounded(tmp_path):
+def test_saves_are_even_and_the_store_stays_bounded(tmp_path):
     with sw.local(3, 3, store=tmp_path) as cluster, cluster.session() as session:
         trainer, written = Trainer(session), []
-        for batch in range(60):
+        size = session.save(full=True).bytes
+        for batch in range(200):
             trainer.run(batch, batch + 1)
             written.append(session.save().bytes)
-        full = [index for index, size in enumerate(written) if size > written[0] / 2]
-        assert full == [0, 17, 34, 51]
-        assert max(written[1:17]) < written[0] / 20
-        # The last checkpoints share one chain, and the three before it are swept away in the background.
-        eventually(lambda: stored_bytes(tmp_path) <= sum(written[51:]))
+        assert max(written) < min(size / 10, 1.5 * np.median(written))
+        # What no kept checkpoint needs is swept away in the background.
+        eventually(lambda: stored_bytes(tmp_path) <= size + sum(written[-50:]))
+        send(cluster, "parameter-0", signal.SIGKILL)
+        assert state(session) == state_after(200)
 
 
 def test_training_goes_on_through_any_numbers_of_shards(session):
@@ -160,15 +161,17 @@ def test_other_shards_are_refused_with_the_way_to_get_them(session):
 def test_a_restore_shows_its_progress(cluster, capsys):
     with cluster.session("progress") as session:
         table = sw.Graph().variable("table", (3 << 20, 32), init=sw.init.uniform(0, 1))
-        session.compile(updates=table.scatter_add([0], np.ones((1, 32)))).run()
-        session._restore(session.save().id)
+        step = session.compile(updates=table.scatter_add([0], np.ones((1, 32))))
+        # Shards go back to the newest checkpoint from memory, so each restore is of the other one.
+        older, newer = [(step.run(), session.save())[1] for _ in range(2)]
+        session._restore(older.id)
         seen = []
         while left := session._loading()[1]:
             seen.append(left)
         assert seen == sorted(seen, reverse=True) and seen[0] <= 384 << 20
         assert len(set(seen)) > 1
         session.acknowledge(session.losses()[-1])
-        session.restore(session.save(), progress=True)
+        session.restore(newer, progress=True)
         assert session._loading() == (384 << 20, 0)
         assert "Loading" in capsys.readouterr().err
         session.drop_workspace()
@@ -242,7 +245,7 @@ def test_a_long_save_holds_one_step_while_rows_change_behind_it_and_ahead(is_int
             tasks = (task for machine in cluster.status()["machines"] for task in machine["tasks"])
             return next(task["up"] for task in tasks if task["name"] == "parameter-0")
 
-        first, saving = step.run().step, session.start_save()
+        first, saving = step.run().step, session.start_save(full=True)
         train_until(lambda: parts() >= 3)
         if is_interrupted:
             send(cluster, "parameter-0", signal.SIGSTOP)

@@ -3,10 +3,12 @@
 import contextlib
 import signal
 import subprocess
+import threading
 import time
 from pathlib import Path
 
 import pytest
+from flaky_store import FAULTS, FlakyStore
 from probes import pids, send, state
 from seaweed import Seaweed
 from trainer import Trainer, state_after
@@ -193,6 +195,19 @@ def test_a_frozen_s3_server_fails_only_the_save(seaweed):
             seaweed.process.send_signal(signal.SIGCONT)
 
     saving_fails_and_training_goes_on(seaweed.url("frozen"), frozen(), "does not answer")
+
+
+def test_saves_outlive_requests_that_fail_or_hang(seaweed):
+    proxy = FlakyStore(seaweed.ports["s3.port"], share=0)
+    threading.Thread(target=proxy.serve, daemon=True).start()
+    store = seaweed.url("flaky").replace(f":{seaweed.ports['s3.port']}", f":{proxy.port}")
+    with contextlib.closing(proxy), sw.local(3, 3, 3, store=store) as cluster, cluster.session() as session:
+        trainer, batch, proxy.share = Trainer(session), 0, 0.03
+        while len(proxy.struck) <= len(set(FAULTS)):
+            trainer.run(batch, batch := batch + 1)
+            session.save(full=batch % 3 == 0)
+        send(cluster, "parameter-0", signal.SIGKILL)
+        assert state(session) == state_after(batch)
 
 
 def test_s3_is_used_whatever_the_nodes_clocks_say(seaweed, tmp_path, monkeypatch):

@@ -12,7 +12,7 @@ NOT_APPLIED = {"Unavailable", "Overloaded", "StepFailed", "KeyConflict"}
 ANY_CALL = {"ok", "Unavailable", "Overloaded", "OutcomeUnknown", "StepsLost"}
 ALSO = {
     "step": {"ResultExpired", "StepFailed", "KeyConflict"},
-    "save": {"CheckpointError"},
+    "save": {"CheckpointError", "SaveUnfinished"},
     "restore": {"CheckpointError"},
     "intrude": {"Denied"},
 }

@@ -11,12 +11,13 @@ use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
-    BackoffConfig, ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+    BackoffConfig, ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig,
 };
 use stepwise_tensor::Tensor;
 use tokio::time::{sleep, timeout};
 use url::Url;
 
+use crate::hedge::Hedge;
 use crate::skew;
 use crate::store::{Created, Fetched, Mode, buffer};
 
@@ -24,6 +25,7 @@ use crate::store::{Created, Fetched, Mode, buffer};
 const PROBE_AFTER: Duration = Duration::from_secs(3);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(12);
 const RETRY_FOR: Duration = Duration::from_secs(10);
+const LARGE_BYTES: usize = 1 << 20;
 const CLIENT_DEFAULTS: [(ClientConfigKey, &str); 2] =
     [(ClientConfigKey::ConnectTimeout, "3s"), (ClientConfigKey::Timeout, "120s")];
 
@@ -33,6 +35,9 @@ pub struct Bucket {
     prefix: Path,
     /// Built on first use, since that loads the system's certificates.
     client: OnceLock<PrefixStore<AmazonS3>>,
+    brief_requests: Hedge,
+    large_writes: Hedge,
+    listings: Hedge,
 }
 
 impl Bucket {
@@ -54,7 +59,8 @@ impl Bucket {
             settings = settings.with_allow_http(true);
         }
         let prefix = Path::from_url_path(url.path()).map_err(|error| error.to_string())?;
-        Ok(Self { settings, prefix, client: OnceLock::new() })
+        let [brief_requests, large_writes, listings] = [0, 2, 1].map(Duration::from_secs).map(Hedge::new);
+        Ok(Self { settings, prefix, client: OnceLock::new(), brief_requests, large_writes, listings })
     }
 
     /// The client, whose paths are relative to the prefix.
@@ -72,9 +78,10 @@ impl Bucket {
     /// Runs a request for as long as the server shows signs of life.
     pub async fn watched<T>(&self, request: impl Future<Output = io::Result<T>>) -> io::Result<T> {
         let (client, probe) = (self.client()?, Path::from("probe"));
+        let ask = || async { Ok(client.head(&probe).await.is_ok()) };
         let silence = async {
             sleep(PROBE_AFTER).await;
-            while timeout(PROBE_TIMEOUT, client.head(&probe)).await.is_ok() {
+            while timeout(PROBE_TIMEOUT, self.brief_requests.run(ask)).await.is_ok() {
                 sleep(PROBE_AFTER).await;
             }
         };
@@ -92,14 +99,16 @@ impl Bucket {
         mode: Mode,
     ) -> io::Result<Created> {
         let body = body.map(|tensor| Bytes::from_owner(Contents(tensor)));
-        let payload = [Bytes::from(head)].into_iter().chain(body).collect();
+        let payload: PutPayload = [Bytes::from(head)].into_iter().chain(body).collect();
         let mode = match mode {
             Mode::Replace => PutMode::Overwrite,
             Mode::IfAbsent => PutMode::Create,
         };
         let conditional = mode == PutMode::Create;
-        self.watched(async {
-            match self.client()?.put_opts(name, payload, mode.into()).await {
+        let hedge =
+            if payload.content_length() < LARGE_BYTES { &self.brief_requests } else { &self.large_writes };
+        self.watched(hedge.run(|| async {
+            match self.client()?.put_opts(name, payload.clone(), mode.clone().into()).await {
                 Ok(_) => Ok(Created::New),
                 // A conflict that outlasts the retries looks the same, though nothing may have been written.
                 Err(Error::AlreadyExists { .. }) if conditional => {
@@ -107,15 +116,20 @@ impl Bucket {
                 }
                 Err(error) => Err(error.into()),
             }
-        })
+        }))
         .await
     }
 
     /// Its own bytes are its sign of life. A probe might queue behind them, or be answered though this connection is dead.
     pub(crate) async fn fetch(&self, name: &Path, sizes: RangeInclusive<u64>) -> io::Result<Fetched> {
-        let object = match promptly(self.client()?.get(name)).await? {
-            Err(error) if is_missing_object(&error) => return Ok(Fetched::Missing),
-            object => object?,
+        let request = || async {
+            match self.client()?.get(name).await {
+                Err(error) if is_missing_object(&error) => Ok(None),
+                object => Ok(Some(object?)),
+            }
+        };
+        let Some(object) = promptly(self.brief_requests.run(request)).await?? else {
+            return Ok(Fetched::Missing);
         };
         if !sizes.contains(&object.meta.size) {
             return Ok(Fetched::WrongSize(object.meta.size));
@@ -131,19 +145,22 @@ impl Bucket {
     pub(crate) async fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
         let folder = prefix.rsplit_once('/').map(|(folder, _)| Path::parse(folder));
         let folder = folder.transpose().map_err(io::Error::other)?;
-        let names = self.client()?.list(folder.as_ref()).map_ok(|object| object.location.to_string());
-        let mut names: Vec<String> = self.watched(async { Ok(names.try_collect().await?) }).await?;
+        let request = || async {
+            let names = self.client()?.list(folder.as_ref()).map_ok(|object| object.location.to_string());
+            Ok(names.try_collect().await?)
+        };
+        let mut names: Vec<String> = self.watched(self.listings.run(request)).await?;
         names.retain(|name| name.starts_with(prefix));
         Ok(names)
     }
 
     pub(crate) async fn delete(&self, name: &Path) -> io::Result<()> {
-        self.watched(async {
+        self.watched(self.brief_requests.run(|| async {
             match self.client()?.delete(name).await {
                 Err(error) if !is_missing_object(&error) => Err(error.into()),
                 _ => Ok(()),
             }
-        })
+        }))
         .await
     }
 }

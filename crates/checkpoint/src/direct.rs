@@ -7,11 +7,13 @@ use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 
 use crate::stride::Stride;
+use crate::watchdog::note_progress;
 
 /// What direct I/O needs of addresses, offsets and lengths.
 pub(crate) const BLOCK_BYTES: usize = 4096;
 /// Bytes at an unsuitable address pass through a buffer of this size. Smaller files are not worth the trouble.
 const BOUNCE_BYTES: usize = 1 << 20;
+const TURN_BYTES: usize = 8 << 20;
 
 /// Writes `head` and then `body` to an empty file. The caller syncs it.
 pub(crate) fn write(mut file: &File, head: &[u8], body: &[u8], mut stride: Stride) -> io::Result<()> {
@@ -28,7 +30,7 @@ pub(crate) fn write(mut file: &File, head: &[u8], body: &[u8], mut stride: Strid
         }
     }
     file.write_all(head)?;
-    file.write_all(body)
+    body.chunks(TURN_BYTES).try_for_each(|chunk| file.write_all(chunk).inspect(|()| note_progress()))
 }
 
 /// Fills `contents` from the start of a file.
@@ -38,10 +40,19 @@ pub(crate) fn read(file: &File, contents: &mut [u8]) -> io::Result<()> {
     if is_suitable && set_direct(file, true).is_ok() {
         let blocks = contents.len() - contents.len() % BLOCK_BYTES;
         // If this is refused, or fails, the plain read below does it all and has the last word.
-        done = file.read_exact_at(&mut contents[..blocks], 0).map_or(0, |()| blocks);
+        done = read_in_turns(file, &mut contents[..blocks], 0).map_or(0, |()| blocks);
         set_direct(file, false)?;
     }
-    file.read_exact_at(&mut contents[done..], done as u64)
+    read_in_turns(file, &mut contents[done..], done)
+}
+
+/// One long read could not be told from a hang.
+fn read_in_turns(file: &File, contents: &mut [u8], offset: usize) -> io::Result<()> {
+    for (index, chunk) in contents.chunks_mut(TURN_BYTES).enumerate() {
+        file.read_exact_at(chunk, (offset + index * TURN_BYTES) as u64)?;
+        note_progress();
+    }
+    Ok(())
 }
 
 fn write_blocks(file: &File, bytes: &[u8], offset: usize, stride: &mut Stride) -> io::Result<()> {

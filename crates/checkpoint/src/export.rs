@@ -10,7 +10,7 @@ use futures_util::{StreamExt, stream};
 use serde_json::json;
 use stepwise_graph::Variable;
 use stepwise_protocol::client::Checkpoint;
-use stepwise_protocol::control::Source;
+use stepwise_protocol::control::{Recipe, Source};
 use stepwise_protocol::ledger::saved::{self, Contents};
 use stepwise_protocol::{Piece, Rows};
 
@@ -110,25 +110,36 @@ impl Export {
         let header = self.header()?;
         file.write_all_at(&header, 0)?;
         let mut start = header.len();
-        for (variable, source) in &self.contents.variables {
-            let (target, rows) = (Target { file, variable, start }, variable.sharding().rows);
-            match source {
-                Source::Parts(parts) => {
-                    let mut pieces =
-                        stream::iter(parts).map(|part| self.store.read_part(part)).buffered(PARTS_IN_FLIGHT);
-                    while let Some(piece) = pieces.next().await {
-                        progress(target.lay(&piece.map_err(io::Error::other)?)?);
-                    }
-                }
+        for (variable, Recipe { source, implicit, saved, .. }) in &self.contents.variables {
+            let target = Target { file, variable, start };
+            let mut told = 0;
+            let mut tell = |written: u64| {
+                let news = written.min(bytes(variable) as u64 - told);
+                told += news;
+                progress(news);
+            };
+            file.set_len((start + bytes(variable)) as u64)?;
+            let first_parts = match source {
+                Source::Parts(parts) => &parts[..],
                 Source::Initializer(init) => {
                     let count = INITIALIZED_BYTES.div_ceil(row_bytes(variable).max(1));
-                    for rows in (0..rows).step_by(count).map(|first| first..rows.min(first + count)) {
-                        let values = init
-                            .rows(variable.dtype, &variable.shape, rows.clone())
-                            .map_err(io::Error::other)?;
-                        progress(target.lay(&Piece { rows: Rows::Range(rows), values })?);
+                    let slices = implicit.iter().flat_map(|rows| {
+                        rows.clone().step_by(count).map(|first| first..rows.end.min(first + count))
+                    });
+                    for rows in slices {
+                        let values = init.rows(variable.dtype, &variable.shape, rows.clone());
+                        tell(target.lay(&Piece {
+                            rows: Rows::Range(rows),
+                            values: values.map_err(io::Error::other)?,
+                        })?);
                     }
+                    &[]
                 }
+            };
+            let parts = stream::iter(first_parts.iter().chain(saved));
+            let mut pieces = parts.map(|part| self.store.read_part(part)).buffered(PARTS_IN_FLIGHT);
+            while let Some(piece) = pieces.next().await {
+                tell(target.lay(&piece.map_err(io::Error::other)?)?);
             }
             start += bytes(variable);
         }

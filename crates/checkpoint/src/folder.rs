@@ -4,12 +4,12 @@ use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, PoisonError};
 
 use crate::direct;
 use crate::store::{Created, Fetched, Mode, buffer};
 use crate::stride::Disk;
+use crate::watchdog::{Watchdog, note_progress};
 
 /// These end the name of a file that is being written, or whose writer died.
 const PART_DRAFT: &str = ".unfinished";
@@ -17,7 +17,7 @@ const RECORD_DRAFT: &str = ".unpublished";
 
 pub(crate) struct Folder {
     root: PathBuf,
-    established: AtomicBool,
+    pub watchdog: Watchdog,
     disk: Disk,
     /// A part whose folders have all been synced.
     anchor: Mutex<Option<PathBuf>>,
@@ -25,22 +25,14 @@ pub(crate) struct Folder {
 
 impl Folder {
     pub fn new(root: PathBuf) -> Self {
-        Self { root, established: AtomicBool::new(false), disk: Disk::default(), anchor: Mutex::default() }
+        Self { root, watchdog: Watchdog::default(), disk: Disk::default(), anchor: Mutex::default() }
     }
 
-    /// Makes the root, but only once: one that vanishes later has taken checkpoints with it, as when a file
-    /// system is unmounted, and an empty folder must not pass for it.
-    pub fn establish(&self) -> io::Result<()> {
-        if !self.established.load(Ordering::Relaxed) {
-            fs::create_dir_all(&self.root)?;
-            // A folder that we may not open is not one that we made.
-            let folders = self.root.ancestors().filter_map(|folder| File::open(folder).ok());
-            for folder in folders {
-                ignoring(folder.sync_all(), ErrorKind::InvalidInput)?;
-            }
-            self.established.store(true, Ordering::Relaxed);
-        }
-        Ok(())
+    pub fn make_root(&self) -> io::Result<()> {
+        fs::create_dir_all(&self.root)?;
+        // A folder that we may not open is not one that we made.
+        let mut folders = self.root.ancestors().filter_map(|folder| File::open(folder).ok());
+        folders.try_for_each(|folder| ignoring(folder.sync_all(), ErrorKind::InvalidInput))
     }
 
     fn require_root(&self) -> io::Result<()> {
@@ -76,6 +68,7 @@ impl Folder {
         let sibling = anchor().clone().filter(|part| *part != path && part.parent() == path.parent());
         let levels = if sibling.is_some_and(|part| part.exists()) { 1 } else { usize::MAX };
         for folder in self.folders_above(&path).chain([self.root.as_path()]).take(levels) {
+            note_progress();
             File::open(folder)?.sync_all()?;
         }
         if matches!(mode, Mode::Replace) {
@@ -126,6 +119,7 @@ impl Folder {
             };
             for entry in entries {
                 let entry = entry?;
+                note_progress();
                 let name = format!("{folder}{}", entry.file_name().to_string_lossy());
                 match (name.starts_with(prefix), entry.file_type()?.is_dir()) {
                     (true, true) => folders.push(name + "/"),

@@ -10,9 +10,12 @@ mod error;
 mod export;
 mod folder;
 mod format;
+mod hedge;
+mod identity;
 mod skew;
 mod store;
 mod stride;
+mod watchdog;
 
 pub use bucket::Bucket;
 pub use error::{Result, StoreError};

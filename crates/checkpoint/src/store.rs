@@ -2,19 +2,24 @@
 
 use std::io;
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::{Duration, Instant};
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
-use stepwise_protocol::{Part, Piece};
+use stepwise_protocol::{Part, Piece, StoreId};
 use stepwise_tensor::{DType, Tensor};
 use url::Url;
 
 use crate::bucket::Bucket;
 use crate::folder::Folder;
 use crate::format::{self, Encoded};
-use crate::{Result, StoreError};
+use crate::{Result, StoreError, identity};
 
 const MAX_RECORD_BYTES: u64 = 1 << 30;
+const DELETES_AT_ONCE: usize = 16;
+/// For this long after a bucket has proved its identity, writes to it begin without asking again.
+const PROOF_LASTS: Duration = Duration::from_secs(5);
 
 /// Where checkpoints are kept. Cheap to clone. Its methods need a Tokio runtime with time and I/O enabled.
 ///
@@ -24,6 +29,9 @@ pub struct Store {
     backend: Backend,
     /// For messages, so without the query that may hold credentials.
     location: Arc<str>,
+    /// The identity that it must show, and when it last did.
+    identity: Option<StoreId>,
+    proved_at: Arc<Mutex<Option<Instant>>>,
 }
 
 #[derive(Clone)]
@@ -65,8 +73,7 @@ impl Store {
     /// S3 is set up by the usual `AWS_*` variables, or by a query such as
     /// `?endpoint=http://host:8333&access_key_id=…&secret_access_key=…`.
     ///
-    /// A folder is made by the first use of a record, which is the leader's. Parts never make it, so a machine
-    /// that does not share the folder fails instead of saving where no one will look.
+    /// A folder is made only by [`Self::identify`].
     pub fn open(location: &str) -> Result<Self> {
         let public =
             location.split_once('?').filter(|_| location.contains("://")).map_or(location, |(url, _)| url);
@@ -83,7 +90,35 @@ impl Store {
             }
             Some(_) => return Err(invalid("give a folder or an s3:// URL".into())),
         };
-        Ok(Self { backend, location: public.trim_end_matches('/').into() })
+        Ok(Self {
+            backend,
+            location: public.trim_end_matches('/').into(),
+            identity: None,
+            proved_at: Arc::default(),
+        })
+    }
+
+    /// The same store, but unavailable whenever it does not show this identity.
+    ///
+    /// Nothing is written to another store, and nothing that another store says is believed: not that a record has been
+    /// created, nor that something is missing or damaged.
+    #[must_use]
+    pub fn expecting(&self, identity: Option<StoreId>) -> Self {
+        let proved_at = if identity == self.identity { self.proved_at.clone() } else { Arc::default() };
+        Self { identity, proved_at, ..self.clone() }
+    }
+
+    /// The store's identity. A store that has none is given the one proposed.
+    pub async fn identify(&self, proposed: StoreId) -> Result<StoreId> {
+        if let Backend::Folder(folder) = &self.backend {
+            blocking(folder, Folder::make_root).await.map_err(|error| self.unavailable("", error))?;
+        }
+        if self.read_record(identity::NAME).await?.is_none() {
+            let _ = self.put(identity::NAME, identity::encode(proposed), None, Mode::IfAbsent).await?;
+        }
+        let found = self.read_record(identity::NAME).await?.as_deref().and_then(identity::decode);
+        found
+            .ok_or_else(|| self.unavailable(identity::NAME, io::Error::other("it is not a store's identity")))
     }
 
     /// The store's location, without any credentials.
@@ -104,6 +139,8 @@ impl Store {
             (head, values, checksum)
         })
         .await;
+        parse(name)?;
+        self.prove_identity_before_writing().await?;
         let _ = self.put(name, head, Some(values), Mode::Replace).await?;
         Ok(Part { path: name.into(), span, bytes, checksum })
     }
@@ -118,18 +155,29 @@ impl Store {
                 aside(part.bytes, move || verify(&expected, file)).await
             }
         };
+        if piece.is_err() {
+            self.prove_identity().await?;
+        }
         piece.map_err(|reason| StoreError::Damaged { place: self.place(&part.path), reason })
     }
 
     /// Writes a record durably, unless the name is taken. Of any that race, one wins.
     pub async fn create(&self, name: &str, contents: impl Into<Vec<u8>>) -> Result<Created> {
-        self.establish().await?;
-        self.put(name, contents.into(), None, Mode::IfAbsent).await
+        self.prove_identity_before_writing().await?;
+        let created = self.put(name, contents.into(), None, Mode::IfAbsent).await?;
+        self.prove_identity().await.map(|()| created)
     }
 
     /// A record's contents, if there is one.
     pub async fn get(&self, name: &str) -> Result<Option<Vec<u8>>> {
-        self.establish().await?;
+        let contents = self.read_record(name).await;
+        if !matches!(contents, Err(StoreError::Unavailable { .. })) {
+            self.prove_identity().await?;
+        }
+        contents
+    }
+
+    async fn read_record(&self, name: &str) -> Result<Option<Vec<u8>>> {
         match self.fetch(name, 0..=MAX_RECORD_BYTES).await? {
             Fetched::Missing => Ok(None),
             Fetched::Whole(contents) => Ok(Some(contents.bytes().to_vec())),
@@ -145,19 +193,26 @@ impl Store {
     /// also gets those whose writers died. A record shows only once it is whole.
     pub async fn list(&self, prefix: &str) -> Result<Vec<String>> {
         parse(&format!("{prefix}*"))?;
-        self.establish().await?;
         let owned = prefix.to_string();
         let names = match &self.backend {
             Backend::Folder(folder) => blocking(folder, move |folder| folder.list(&owned)).await,
             Backend::Bucket(bucket) => bucket.list(prefix).await,
         };
         let mut names = names.map_err(|error| self.unavailable(prefix, error))?;
+        self.prove_identity().await?;
         names.sort_unstable();
         Ok(names)
     }
 
-    /// Removes a part or record, if it is there.
-    pub async fn delete(&self, name: &str) -> Result<()> {
+    /// Removes those of these parts and records that are there, in any order.
+    pub async fn delete(&self, names: Vec<String>) -> Result<()> {
+        self.prove_identity_before_writing().await?;
+        let deletions = stream::iter(names).map(|name| async move { self.delete_one(&name).await });
+        deletions.buffer_unordered(DELETES_AT_ONCE).try_collect::<()>().await?;
+        self.prove_identity().await
+    }
+
+    async fn delete_one(&self, name: &str) -> Result<()> {
         let path = parse(name)?;
         let outcome = match &self.backend {
             Backend::Folder(folder) => blocking(folder, move |folder| folder.delete(path.as_ref())).await,
@@ -166,9 +221,24 @@ impl Store {
         outcome.map_err(|error| self.unavailable(name, error))
     }
 
-    async fn establish(&self) -> Result<()> {
-        let Backend::Folder(folder) = &self.backend else { return Ok(()) };
-        blocking(folder, Folder::establish).await.map_err(|error| self.unavailable("", error))
+    /// Rule: a store proves that it is this cluster's to every process that writes to it or believes it.
+    async fn prove_identity(&self) -> Result<()> {
+        let Some(expected) = self.identity else { return Ok(()) };
+        let mismatch = identity::mismatch(expected, self.read_record(identity::NAME).await?.as_deref());
+        *self.proved_at.lock().unwrap_or_else(PoisonError::into_inner) =
+            mismatch.is_none().then(Instant::now);
+        mismatch.map_or(Ok(()), |reason| {
+            Err(StoreError::Unavailable { place: self.location.to_string(), reason })
+        })
+    }
+
+    /// This only keeps litter out of other stores. A write counts once a later call has found the identity too.
+    async fn prove_identity_before_writing(&self) -> Result<()> {
+        let proved_at = *self.proved_at.lock().unwrap_or_else(PoisonError::into_inner);
+        match (&self.backend, proved_at) {
+            (Backend::Bucket(_), Some(at)) if at.elapsed() < PROOF_LASTS => Ok(()),
+            _ => self.prove_identity().await,
+        }
     }
 
     async fn put(&self, name: &str, head: Vec<u8>, body: Option<Tensor>, mode: Mode) -> Result<Created> {
@@ -246,6 +316,6 @@ async fn blocking<T: Send + 'static>(
     folder: &Arc<Folder>,
     work: impl FnOnce(&Folder) -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
-    let folder = folder.clone();
-    tokio::task::spawn_blocking(move || work(&folder)).await?
+    let own = folder.clone();
+    folder.watchdog.run(move || work(&own)).await
 }

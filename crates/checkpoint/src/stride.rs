@@ -10,6 +10,8 @@ use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use crate::watchdog::note_progress;
+
 /// Smaller writes than this cost too much processor time.
 const LEAST_BYTES: usize = 128 << 10;
 const FIRST_BYTES: usize = 256 << 10;
@@ -47,6 +49,7 @@ impl Stride<'_> {
         while !bytes.is_empty() {
             let ((now, later), began) = (bytes.split_at(self.bytes.min(bytes.len())), Instant::now());
             file.write_all_at(now, offset as u64)?;
+            note_progress();
             self.learn(now.len(), began.elapsed());
             (bytes, offset) = (later, offset + now.len());
         }

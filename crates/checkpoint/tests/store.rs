@@ -4,7 +4,7 @@ use std::fs;
 
 use proptest::prelude::*;
 use stepwise_checkpoint::{Created, Store, StoreError};
-use stepwise_protocol::{Part, Piece, Rows};
+use stepwise_protocol::{Part, Piece, Rows, StoreId};
 use stepwise_tensor::{DType, Tensor};
 use tempfile::TempDir;
 
@@ -109,10 +109,8 @@ async fn listing_and_deleting_go_by_prefix() {
     let names = store.list("w/").await.unwrap();
     assert_eq!(names, ["w/a/deep/1", "w/a/part.0123.unfinished", "w/b-1", "w/b-2"]);
     assert_eq!(store.list("w/b-").await.unwrap(), ["w/b-1", "w/b-2"]);
-    store.delete("never/there").await.unwrap();
-    for name in names {
-        store.delete(&name).await.unwrap();
-    }
+    store.delete(vec!["never/there".into()]).await.unwrap();
+    store.delete(names).await.unwrap();
     assert_eq!(store.list("").await.unwrap(), ["wide"]);
     assert!(!root.path().join("w").exists());
 }
@@ -131,6 +129,46 @@ async fn a_vanished_folder_is_not_an_empty_store() {
         store.list("").await.err(),
     ];
     assert!(errors.iter().all(|error| matches!(error, Some(StoreError::Unavailable { .. }))), "{errors:?}");
+}
+
+#[tokio::test]
+async fn a_store_that_lacks_the_identity_is_neither_written_to_nor_believed() {
+    let (root, store) = folder();
+    assert_eq!(store.identify(StoreId(7)).await, Ok(StoreId(7)));
+    assert_eq!(store.identify(StoreId(8)).await, Ok(StoreId(7)));
+    let store = store.expecting(Some(StoreId(7)));
+    let part = store.write_part("part", &small_piece()).await.unwrap();
+    fs::remove_file(root.path().join("part")).unwrap();
+    let marker = root.path().join("identity");
+    for other in [Some("0000000000000008\n"), Some("nonsense"), None] {
+        other.map_or_else(|| fs::remove_file(&marker), |text| fs::write(&marker, text)).unwrap();
+        let errors = [
+            store.read_part(&part).await.err(),
+            store.write_part("part", &small_piece()).await.err(),
+            store.create("record", "x").await.err(),
+            store.get("record").await.err(),
+            store.list("").await.err(),
+            store.delete(vec!["identity".into()]).await.err(),
+        ];
+        let is_refusal = |it: &Option<_>| matches!(it, Some(StoreError::Unavailable { reason, .. }) if reason.contains("0000000000000007"));
+        assert!(errors.iter().all(is_refusal), "{errors:?}");
+        assert_eq!(fs::read_dir(root.path()).unwrap().count(), other.iter().len());
+    }
+    fs::write(&marker, "7").unwrap();
+    assert!(matches!(store.read_part(&part).await, Err(StoreError::Damaged { .. })));
+}
+
+/// Opening a pipe that no one writes to hangs just as a dead file server does.
+#[tokio::test]
+async fn a_file_system_that_hangs_is_an_error() {
+    let (root, store) = folder();
+    let pipe = root.path().join("record");
+    rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).unwrap();
+    let outcome = store.get("record").await;
+    drop(fs::File::options().write(true).open(&pipe));
+    assert!(
+        matches!(&outcome, Err(StoreError::Unavailable { reason, .. }) if reason.contains("does not answer"))
+    );
 }
 
 #[tokio::test]
@@ -180,7 +218,7 @@ fn mutants(good: Vec<u8>) -> impl Strategy<Value = Vec<u8>> {
 #[test]
 fn the_decoder_survives_files_whose_checksums_are_forged_too() {
     let (root, store) = folder();
-    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
     let good = runtime.block_on(store.write_part("part", &small_piece())).unwrap();
     let path = root.path().join("part");
     let noise = prop::collection::vec(any::<u8>(), 0..64);

@@ -13,7 +13,7 @@ pub const TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 /// A name, which ends in `_total` for a counter, what it means, and how to read it.
 type Metric<T> = (&'static str, &'static str, fn(&T) -> f64);
 
-const OF_WORKSPACES: [Metric<Vitals>; 11] = [
+const OF_WORKSPACES: [Metric<Vitals>; 14] = [
     ("steps_committed_total", "Steps committed under this leader.", |it| it.latency.count() as f64),
     ("steps_lost_total", "Steps undone by rollbacks.", |it| it.status.lost_steps as f64),
     ("rollbacks_total", "Rollbacks that lost steps.", |it| it.rollbacks.into()),
@@ -24,6 +24,15 @@ const OF_WORKSPACES: [Metric<Vitals>; 11] = [
     ("checkpoints", "Checkpoints that are kept.", |it| it.checkpoints.len() as f64),
     ("variable_bytes", "The size of the variables.", |it| it.status.bytes as f64),
     ("loading_bytes", "How much of them tasks are still loading.", |it| it.status.loading_bytes as f64),
+    ("saving_bytes", "What the saves under way are known to have left to write.", |it| {
+        it.status.saving.map_or(0, |progress| progress.left_bytes) as f64
+    }),
+    ("damaged_parts", "Parts that kept checkpoints need, and that are missing or corrupt.", |it| {
+        it.status.damaged_parts.into()
+    }),
+    ("checkpoint_damaged", "Whether a rollback would need a damaged part.", |it| {
+        it.status.is_checkpoint_damaged.into()
+    }),
     ("missing_copies", "Shards with fewer copies than they should have.", |it| {
         it.status.missing_copies.into()
     }),

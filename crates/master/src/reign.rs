@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
+use stepwise_checkpoint::Store;
 use stepwise_consensus::{Event, Leadership};
 use stepwise_protocol::Term;
 use stepwise_protocol::client::Reply;
@@ -29,9 +30,9 @@ const PLANNERS: usize = 4;
 type End = &'static str;
 
 struct Reign {
-    master: Arc<Master>,
     leadership: Leadership<Replicated>,
     coordinator: Coordinator,
+    store: Store,
     began: Instant,
     /// The processor time that had been taken by then.
     cpu_before: f64,
@@ -62,7 +63,7 @@ impl Reign {
         let Replicated(ledger) = std::mem::take(&mut leadership.state);
         Self {
             coordinator: Coordinator::new(ledger, terms, master.settings.clone(), Duration::ZERO),
-            master,
+            store: Store::clone(&master.store),
             leadership,
             began: Instant::now(),
             cpu_before: cpu_seconds(),
@@ -162,7 +163,8 @@ impl Reign {
             Effect::Confirm => self.leadership.confirm(),
             Effect::Plan(job) => self.spawn(plan(job, self.planners.clone())),
             Effect::Store(id, call) => {
-                let store = self.master.store.clone();
+                self.store = self.store.expecting(self.coordinator.store_identity());
+                let store = self.store.clone();
                 self.spawn(async move { Input::Stored(id, store::call(&store, call).await) });
             }
             Effect::Resign => return Break("the coordinator resigned"),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use stepwise_checkpoint::{Created, Store, StoreError};
 use stepwise_protocol::coordinator::{StoreCall, StoreOutput};
 
-/// A last resort, for a folder on a file system that hangs. A bucket gives up sooner by itself.
+/// A last resort, for a store that keeps a call barely alive. It gives up on a silent one sooner by itself.
 const TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(crate) async fn call(store: &Store, call: StoreCall) -> Result<StoreOutput, String> {
@@ -18,6 +18,7 @@ pub(crate) async fn call(store: &Store, call: StoreCall) -> Result<StoreOutput, 
 
 async fn perform(store: &Store, call: StoreCall) -> Result<StoreOutput, StoreError> {
     Ok(match call {
+        StoreCall::Identify(proposed) => StoreOutput::Identified(store.identify(proposed).await?),
         StoreCall::Create(path, bytes) => {
             StoreOutput::Created(store.create(&path, bytes).await? == Created::New)
         }
@@ -30,9 +31,7 @@ async fn perform(store: &Store, call: StoreCall) -> Result<StoreOutput, StoreErr
             StoreOutput::Listed(store.list(&folder).await?)
         }
         StoreCall::Delete(paths) => {
-            for path in paths {
-                store.delete(&path).await?;
-            }
+            store.delete(paths).await?;
             StoreOutput::Deleted
         }
     })

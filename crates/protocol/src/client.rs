@@ -59,6 +59,11 @@ pub enum Request {
     Unpin(SnapshotId),
     /// Answered by [`Reply::Saved`], once the checkpoint is durable.
     Save,
+    /// Like `Save`, but the checkpoint needs no initializer and no part from before the full save began. A large one is
+    /// written in stages, with other saves between them, and is of the workspace as it was at the last stage.
+    SaveFull,
+    /// Reads back all that the kept checkpoints need. Answered by [`Reply::Scrubbed`].
+    Scrub,
     /// Goes back to a checkpoint, by its id. Answered by [`Reply::Losses`], with the one that this caused.
     Restore(String),
     /// Like `Restore`, and divides each named variable into that many shards.
@@ -122,7 +127,7 @@ impl Request {
     pub fn consequence(&self) -> Consequence<'_> {
         match self {
             Self::Submit(submit) => Consequence::Step(&submit.key),
-            Self::Save => Consequence::Change("the save"),
+            Self::Save | Self::SaveFull => Consequence::Change("the save"),
             Self::Restore(_) | Self::RestoreOnto(..) => Consequence::Change("the restore"),
             Self::Reshard(_) => Consequence::Change("the reshard"),
             Self::Acknowledge(_) => Consequence::Change("the acknowledgement"),
@@ -139,6 +144,7 @@ impl Request {
             | Self::Compile(..)
             | Self::Release(_)
             | Self::Pin
+            | Self::Scrub
             | Self::Read(..)
             | Self::Unpin(_)
             | Self::History(_)
@@ -258,6 +264,8 @@ pub enum Reply {
     Rows(Tensor),
     /// The checkpoint is durable.
     Saved(Checkpoint),
+    /// The parts that are damaged.
+    Scrubbed(Vec<DamagedPart>),
     /// Committed steps and their keys, in order.
     History(Vec<(StepId, String)>),
     /// Losses, oldest first.
@@ -316,6 +324,9 @@ pub enum Error {
     /// A checkpoint could not be written or read.
     #[error("{0}")]
     Checkpoint(String),
+    /// The store has kept a save waiting for too long. The save may yet finish.
+    #[error("the save has not finished, but may once the store is back: {0}")]
+    SaveUnfinished(String),
     /// The user may not do this.
     #[error("{0}")]
     Denied(String),
@@ -364,6 +375,28 @@ pub struct Checkpoint {
     pub step: StepId,
     /// The bytes written for it, not counting its parents'.
     pub bytes: u64,
+}
+
+/// A file that a kept checkpoint needs, and that is missing or is not what was written.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DamagedPart {
+    /// Its name in the store.
+    pub path: String,
+    /// The variable that it is of.
+    pub variable: String,
+    /// A range that covers its rows.
+    pub rows: std::ops::Range<usize>,
+    /// What is wrong with it.
+    pub reason: String,
+}
+
+/// How far a save has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SaveProgress {
+    /// What is durable.
+    pub written_bytes: u64,
+    /// What is known to be left. Shards that have not begun may add to it.
+    pub left_bytes: u64,
 }
 
 /// One rollback.
@@ -503,4 +536,10 @@ pub struct WorkspaceStatus {
     pub loading_bytes: u64,
     /// Shards that have fewer copies than they should, until those are rebuilt.
     pub missing_copies: u32,
+    /// How far its saves have come, while there are any.
+    pub saving: Option<SaveProgress>,
+    /// The damaged parts that its kept checkpoints need.
+    pub damaged_parts: u32,
+    /// Whether the checkpoint that a rollback would go back to needs one of them. The next save ends that.
+    pub is_checkpoint_damaged: bool,
 }

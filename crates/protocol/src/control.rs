@@ -12,10 +12,11 @@ use stepwise_graph::Initializer;
 use stepwise_planner::{MachineId, MachinePlan, TaskId, TaskSpec};
 use stepwise_tensor::{DType, Tensor};
 
+use crate::client::SaveProgress;
 use crate::step::{Failure, Launch, Watermark};
 use crate::{
-    ChoreId, ClusterId, Epoch, Incarnation, Part, PlanId, Rows, ShardId, StepKey, StreamId, Tally, Term,
-    TraceId, VariableId, Version, WorkspaceId,
+    ChoreId, ClusterId, Epoch, Incarnation, Part, PlanId, Rewrite, Rows, ShardId, StepKey, StoreId, StreamId,
+    Tally, Term, TraceId, VariableId, Version, WorkspaceId,
 };
 
 /// From the leader to an agent.
@@ -102,6 +103,8 @@ pub enum Report {
     Timeline(WorkspaceId, TraceId, stepwise_trace::Timeline),
     /// A long [`Chore::Load`] has come this many thousandths of the way.
     Loading(ChoreId, u16),
+    /// A [`Chore::Save`] has come this far.
+    Saving(ChoreId, SaveProgress),
     /// A chore's outcome.
     Chore(ChoreId, Result<ChoreOutput, ChoreError>),
 }
@@ -253,6 +256,10 @@ pub struct Charge {
     pub rows: Range<usize>,
     /// Its last committed version.
     pub version: Version,
+    /// An older version with the same value, after a rollback. A shard that can go back to it need not be loaded.
+    pub restored_from: Option<Version>,
+    /// The version that is being saved. What an earlier leader had begun of any other save is dropped.
+    pub saving: Option<Version>,
 }
 
 /// A machine's part of a plan, and what its references mean.
@@ -281,6 +288,8 @@ pub struct ChoreOrder {
     pub shard: ShardId,
     /// The version to make, or the committed and pinned version to read.
     pub version: Version,
+    /// The identity that the checkpoint store must show, once the leader knows it.
+    pub store: Option<StoreId>,
     /// What to do.
     pub chore: Chore,
 }
@@ -293,13 +302,12 @@ pub enum Chore {
     /// Makes the shard, and sets it aside. Its version is of the present epoch. If the next epoch that the task
     /// enters names that version, it replaces any shard with the same id. Otherwise it is thrown away.
     LoadSuccessor(Recipe),
-    /// Writes the shard to the store, as parts whose names start with `prefix`.
-    Save {
-        /// The start of each part's name.
-        prefix: String,
-        /// The version in the parent checkpoint, if only the rows changed since then are wanted.
-        since: Option<Version>,
-    },
+    /// Writes the shard to the store.
+    Save(SaveOrder),
+    /// Drops what is left of the workspace's save, whichever shard the order names. It is not answered.
+    CancelSave,
+    /// Reads a part back from the store. The task need not hold the shard.
+    Verify(Part),
     /// Reads some of the shard's rows. A scalar comes back with shape `[1]`.
     Read(Rows),
     /// Fetches from another task the rows that it has not sent yet, or has changed since it did.
@@ -317,8 +325,33 @@ pub struct Recipe {
     pub shape: Vec<usize>,
     /// The shard's rows.
     pub rows: Range<usize>,
-    /// Where their values come from.
+    /// Where the variable's first value comes from.
     pub source: Source,
+    /// The ranges of rows that start from the first value, in ascending order. `saved` holds every other row.
+    pub implicit: Vec<Range<usize>>,
+    /// The parts of a checkpoint, each laid over the first value and over those before it.
+    pub saved: Vec<Part>,
+}
+
+/// What a shard is to write for a checkpoint.
+///
+/// A task that is given the same `folder` and version again goes on from where it was, or gives the same answer again.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SaveOrder {
+    /// Where the save's parts go, with a `/` at the end.
+    pub folder: String,
+    /// The start of each part's name in that folder. No other order has it.
+    pub prefix: String,
+    /// The version in the parent checkpoint. Every row that has changed since then is written.
+    pub since: Version,
+    /// Ranges that must be rewritten.
+    pub required: Vec<Rewrite>,
+    /// The rest of the shard's rows, in the order in which compaction should rewrite them.
+    pub oldest_first: Vec<Rewrite>,
+    /// Whether to compact even if no row has changed.
+    pub compacts_if_unchanged: bool,
+    /// Compaction rewrites at least this much, so that a small shard is not spread over many tiny parts.
+    pub least_compaction_bytes: u64,
 }
 
 /// One sweep over a shard, toward a new copy of it.
@@ -338,12 +371,12 @@ pub struct Pass {
     pub is_last: bool,
 }
 
-/// Where a shard's values come from.
+/// Where a variable's first value comes from.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Source {
-    /// The variable's first value.
+    /// It is computed.
     Initializer(Initializer),
-    /// These parts, each laid over those before it. Together they must cover every row.
+    /// These parts, each laid over those before it. Together they must cover every row that needs them.
     Parts(Vec<Part>),
 }
 
@@ -358,9 +391,11 @@ pub enum ChoreOutput {
     Saved {
         /// The parts.
         parts: Vec<Part>,
-        /// Whether they hold every row, which a task may choose even when asked for less.
-        complete: bool,
+        /// The ranges for which they hold everything that is needed.
+        rewritten: Vec<Rewrite>,
     },
+    /// The part is what was written.
+    Verified,
     /// The rows.
     Rows(Tensor),
 }

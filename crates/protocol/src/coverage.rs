@@ -23,7 +23,18 @@ pub enum Probe {
     /// A list of the history waited for the manifest that has its last reader.
     HistoryAwaitedManifest,
     // Saves and loads.
-
+    /// A save found that the store lacked a part that it built on, or that one was damaged, and began again.
+    SaveFoundFlaw,
+    /// A scrub found a damaged part.
+    ScrubFoundDamage,
+    /// A full save needed another stage.
+    FullSaveStaged,
+    /// A save's caller was told that the store is away, and the save went on.
+    SaveOutlivedCaller,
+    /// A task went on with a save that had lost its leader or its store.
+    SaveResumed,
+    /// A shard followed a rollback by putting back the rows that had changed.
+    ShardRewound,
     // Shards and copies.
 
     // Plans.

@@ -6,6 +6,10 @@ id! {
     ClusterId(u64)
 }
 id! {
+    /// A checkpoint store's identity: random, and written into the store by the first cluster that uses it.
+    StoreId(u64)
+}
+id! {
     /// Grows with each new leader.
     Term(u64)
 }

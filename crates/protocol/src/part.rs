@@ -35,3 +35,12 @@ pub struct Part {
     /// A hash of all its bytes.
     pub checksum: u64,
 }
+
+/// A range of rows for which a save needs nothing that an earlier save wrote.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rewrite {
+    /// The range.
+    pub rows: Range<usize>,
+    /// Whether the save holds every row of it. Otherwise the rows that it lacks have the variable's first value.
+    pub is_dense: bool,
+}

@@ -38,6 +38,9 @@ pub struct Watermark {
     /// The pins of the checkpoint that is being written. They are like the others, except that they keep only the rows
     /// that have yet to be saved.
     pub saving: Vec<StepId>,
+    /// The ticket as of which the shards had the values that a rollback would bring back. A shard keeps that version
+    /// too, for as long as doing so takes little memory.
+    pub restore_point: Option<StepId>,
 }
 
 impl Watermark {

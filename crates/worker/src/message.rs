@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use stepwise_fabric::Cargo;
 use stepwise_planner::{Place, Program, TaskId};
+use stepwise_protocol::client::SaveProgress;
 use stepwise_protocol::control::{Charge, ChoreError, ChoreOrder, ChoreOutput};
 use stepwise_protocol::step::{Failure, Launch, Transfer, Watermark};
 use stepwise_protocol::{
@@ -18,7 +19,7 @@ use crate::agent::Stamp;
 pub enum ToTask {
     /// Where checkpoints go.
     Store(String),
-    /// The leader is gone: drop plans, steps and chores, but no shard, nor what has been loaded of one.
+    /// The leader is gone: drop plans, steps and chores, but no shard, nor what has been loaded or saved of one.
     /// Answered by [`FromTask::Reset`].
     Reset,
     /// An epoch starts, and these are the task's shards in it, each at its last committed version.
@@ -58,6 +59,8 @@ pub enum FromTask {
     Timeline(WorkspaceId, TraceId, Timeline),
     /// A long load has come this many thousandths of the way.
     Loading(ChoreId, u16),
+    /// A save has come this far.
+    Saving(ChoreId, SaveProgress),
     /// A chore's outcome.
     Chore(ChoreId, Result<ChoreOutput, ChoreError>),
     /// For the task at the other end of a stream.

@@ -17,7 +17,7 @@ from stepwise import _core
 from stepwise._graph.origin import graph_error
 from stepwise._graph.variable import Variable
 from stepwise._session import export
-from stepwise._session.records import Checkpoint, Commit, Explanation, Result, VariableInfo
+from stepwise._session.records import Checkpoint, Commit, DamagedPart, Explanation, Result, VariableInfo
 from stepwise._session.snapshot import Snapshot
 from stepwise._session.step import Committed, CompiledStep
 from stepwise.errors import Error, InvalidRequest, Loss, StepsLost
@@ -90,13 +90,33 @@ class Session(ABC):
         self.compile(variable[np.zeros(0, np.int64)] if variable.shape else variable)
         return self._with_snapshot(read)
 
-    def save(self) -> Checkpoint:
-        """Saves the workspace as of the session's earlier steps, and returns once that is durable."""
-        return self.start_save().result()
+    def save(self, *, full: bool = False, progress: bool | None = None) -> Checkpoint:
+        """Saves the workspace as of the session's earlier steps, and returns once that is durable.
+
+        It writes the rows that have changed since the last checkpoint, and a few others to keep restores
+        short. A `full` save writes every row, so that its checkpoint needs no initializer and nothing from
+        before it began. A large one goes in stages, with other saves between them, and its checkpoint is of
+        the workspace at the last stage. There is a `progress` bar by default on a terminal.
+
+        If the store is away, this raises `SaveUnfinished`, and the save may still finish when it is back.
+        """
+        saved = self.start_save(full=full)
+        self._await_save(saved, progress)
+        return saved.result()
 
     @abstractmethod
-    def start_save(self) -> Future[Checkpoint]:
+    def start_save(self, *, full: bool = False) -> Future[Checkpoint]:
         """Like `save`, but returns at once. Later steps run while the checkpoint is written."""
+
+    def _await_save(self, saved: Future[Checkpoint], progress: bool | None) -> None:  # noqa: B027
+        """Shows the progress of a save that takes a while."""
+
+    @abstractmethod
+    def scrub(self) -> list[DamagedPart]:
+        """Reads back all that the kept checkpoints need, and returns the parts that are damaged.
+
+        The next save writes their rows afresh from the shards. The cluster also scrubs slowly by itself.
+        """
 
     def restore(
         self,

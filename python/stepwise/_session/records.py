@@ -88,6 +88,25 @@ class Checkpoint:
 
 
 @dataclass(frozen=True)
+class DamagedPart:
+    """A file that a kept checkpoint needs, and that is missing or is not what was written."""
+
+    path: str
+    """Its name in the checkpoint store."""
+    variable: str
+    """The variable that it is of."""
+    rows: range
+    """A range that covers its rows."""
+    reason: str
+    """What is wrong with it."""
+
+    @classmethod
+    def from_wire(cls, fields: dict[str, Any]) -> DamagedPart:
+        """Makes one from the leader's reply."""
+        return cls(**fields | {"rows": range(fields["rows"]["start"], fields["rows"]["end"])})
+
+
+@dataclass(frozen=True)
 class VariableInfo:
     """A variable that exists in a workspace."""
 

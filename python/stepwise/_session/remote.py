@@ -19,7 +19,7 @@ from stepwise._graph.variable import Variable
 from stepwise._session.base import Session, T, name_of
 from stepwise._session.connection import Addresses, Call, Connection, Folder, StepCall, following_up
 from stepwise._session.progress import bytes_bar
-from stepwise._session.records import Checkpoint, Commit, Explanation, Result, VariableInfo
+from stepwise._session.records import Checkpoint, Commit, DamagedPart, Explanation, Result, VariableInfo
 from stepwise._session.slow_steps import SlowStep
 from stepwise._session.snapshot import Rows, Snapshot
 from stepwise._session.step import Committed
@@ -28,6 +28,7 @@ from stepwise.errors import Error, InvalidRequest, Loss, StepsLost
 
 CHUNKS_IN_FLIGHT = 16
 LOADING_POLL_SECONDS = 0.1
+SAVING_POLL_SECONDS = 0.5
 
 
 def connect(
@@ -95,8 +96,11 @@ class RemoteSession(Session):
         with following_up("the move"):
             return homes()[name]
 
-    def start_save(self) -> Future[Checkpoint]:
-        return self._connection.start("Save", lambda fields: Checkpoint(**fields))
+    def start_save(self, *, full: bool = False) -> Future[Checkpoint]:
+        return self._connection.start("SaveFull" if full else "Save", lambda fields: Checkpoint(**fields))
+
+    def scrub(self) -> list[DamagedPart]:
+        return [DamagedPart.from_wire(fields) for fields in self._connection.call("Scrub")]
 
     def acknowledge(self, error: StepsLost | Loss) -> None:
         self._connection.call({"Acknowledge": error.generation})
@@ -179,13 +183,27 @@ class RemoteSession(Session):
                 time.sleep(pause := min(1.5 * pause, LOADING_POLL_SECONDS))
                 total, left = self._loading()
 
+    def _await_save(self, saved: Future[Checkpoint], progress: bool | None) -> None:
+        if not concurrent.futures.wait([saved], SAVING_POLL_SECONDS).not_done:
+            return
+        with bytes_bar("Saving", None, progress) as bar:
+            while not bar.disable and concurrent.futures.wait([saved], SAVING_POLL_SECONDS).not_done:
+                if saving := self._own_status().get("saving"):
+                    bar.total = saving["written_bytes"] + saving["left_bytes"]
+                    bar.update(saving["written_bytes"] - bar.n)
+
     def _loading(self) -> tuple[int, int]:
-        """The size of the variables, and how much is left to load. Trouble is for the next call to report."""
+        """The size of the variables, and how much is left to load."""
+        status = self._own_status()
+        return status.get("bytes", 0), status.get("loading_bytes", 0)
+
+    def _own_status(self) -> dict[str, Any]:
+        """What the leader says of this workspace, or nothing. Trouble is for the next call to report."""
         with contextlib.suppress(Error):
             for workspace in self.status()["workspaces"]:
                 if workspace["name"] == self.workspace:
-                    return workspace["bytes"], workspace["loading_bytes"]
-        return 0, 0
+                    return workspace
+        return {}
 
     def _with_snapshot(self, use: Callable[[Snapshot], T]) -> T:
         while True:

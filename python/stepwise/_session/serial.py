@@ -18,7 +18,7 @@ import numpy as np
 from stepwise import _core
 from stepwise._session.base import NoSuchVariable, Session, T
 from stepwise._session.cancellable import Background, abandon, wait_or_cancel
-from stepwise._session.records import Checkpoint, Commit, Explanation, Result, VariableInfo
+from stepwise._session.records import Checkpoint, Commit, DamagedPart, Explanation, Result, VariableInfo
 from stepwise._session.snapshot import Rows, Snapshot
 from stepwise._session.step import Committed, failed
 from stepwise.errors import (
@@ -72,7 +72,7 @@ class SerialSession(Session):
         self._saved: dict[str, _Saved] = {}
         self._losses: list[Loss] = []
 
-    def start_save(self) -> Future[Checkpoint]:
+    def start_save(self, *, full: bool = False) -> Future[Checkpoint]:
         size = sum(math.prod(info.shape) * info.dtype.itemsize for info in self.variables())
         with self._turn() as interpreter:
             step = next(reversed(self._keys.values())).step if self._keys else 0
@@ -80,6 +80,10 @@ class SerialSession(Session):
             self._saved[checkpoint.id] = _Saved(checkpoint, interpreter.copy(), dict(self._keys))
             self._saved = dict(list(self._saved.items())[-CHECKPOINTS_KEPT:])
         return _resolved(checkpoint)
+
+    def scrub(self) -> list[DamagedPart]:
+        """Finds nothing: checkpoints here are copies in memory."""
+        return []
 
     def acknowledge(self, error: StepsLost | Loss) -> None:
         """Does nothing: the only losses here are the session's own restores."""

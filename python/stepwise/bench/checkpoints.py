@@ -71,7 +71,7 @@ def checkpoints(options: Options) -> dict[str, Any]:
         size = large.rows * ROW_BYTES
         figures = _steps(small, large, (options.seconds or 2.0 * ROUNDS) / (2 * ROUNDS))
         figures |= _save_while_training(large, [node.pid for node in cluster.nodes("parameter")])
-        # Only a workspace's first save is sure to be a full one, and the disk may have room for just one.
+        # The disk may have room for just one full save.
         large.session.drop_workspace()
         while any(Path(cluster.store).glob("workspaces/large-*")):
             time.sleep(0.1)
@@ -97,7 +97,7 @@ def _steps(small: Trainer, large: Trainer, seconds: float) -> dict[str, Any]:
 
 def _save_while_training(trainer: Trainer, pids: list[int]) -> dict[str, Any]:
     before = peak = _resident_bytes(pids)
-    began, saving = time.monotonic(), trainer.session.start_save()
+    began, saving = time.monotonic(), trainer.session.start_save(full=True)
     while not saving.done():
         for step in [trainer.step.submit() for _ in range(16)]:
             step.result()
@@ -111,7 +111,7 @@ def _save_while_training(trainer: Trainer, pids: list[int]) -> dict[str, Any]:
 
 def _saves(trainer: Trainer, disk_speed: float) -> dict[str, Any]:
     """A full save, and then an incremental one."""
-    speed = trainer.rows * ROW_BYTES / _seconds(trainer.session.save)
+    speed = trainer.rows * ROW_BYTES / _seconds(lambda: trainer.session.save(full=True))
     changed = len(trainer.touch(INCREMENT_STEPS)) * ROW_BYTES
     return {
         "save_gb_s": speed / 1e9,
@@ -129,13 +129,17 @@ def _restores(trainer: Trainer, disk_speed: Callable[[], float]) -> dict[str, An
     # The first rank of each feature changes in every step, so these rows tell one state from the next.
     rows = np.union1d(sample, np.arange(FEATURES) * (trainer.rows // FEATURES))
     saved = session.read("table", rows)
-    trainer.touch(1)
 
     def restore() -> None:
         session.restore(checkpoint, progress=False)
         session.read("table", sample[:: len(sample) // 64])
 
-    pairs = [(trainer.rows * ROW_BYTES / _seconds(restore), disk_speed()) for _ in range(RESTORES)]
+    pairs = []
+    for _ in range(RESTORES):
+        # Shards go back to the newest checkpoint from memory, so another must come after this one.
+        trainer.touch(1)
+        session.save()
+        pairs.append((trainer.rows * ROW_BYTES / _seconds(restore), disk_speed()))
     count = min(trainer.rows, READ_BYTES // ROW_BYTES)
     return {
         "restore_gb_s": statistics.median(ours for ours, _ in pairs) / 1e9,

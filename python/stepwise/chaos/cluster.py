@@ -186,16 +186,21 @@ class Cluster:
         logs = (self._folder / "logs").iterdir()
         return sum(log.read_text(errors="replace").count("balancing a variable") for log in logs)
 
+    @property
+    def store(self) -> Path:
+        """The folder that holds its checkpoints."""
+        return self._folder / "store"
+
     def close(self) -> None:
         for node in self.nodes:
             node.kill()
 
     def _master(self, name: str, host: str, shard_grace: float) -> Node:
-        data, store = self._folder / name, self._folder / "store"
+        data = self._folder / name
         flags = [
             f"--peers={self.address}",
             f"--data={data}",
-            f"--store={store}",
+            f"--store={self.store}",
             f"--shard-grace={shard_grace}",
         ]
         node = self._start(name, host, ["master", *flags])

@@ -9,9 +9,11 @@ from __future__ import annotations
 import contextlib
 import itertools
 import os
+import shutil
 import signal
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from typing import NamedTuple
+from pathlib import Path
+from typing import BinaryIO, NamedTuple
 
 from stepwise._session.connection import Connection
 from stepwise.chaos.cluster import Node
@@ -314,6 +316,77 @@ def drain_machine(strike: Strike) -> Course:
             yield 0.1
         if not isinstance(undone.exception(), Unavailable):
             return connection.close(wait=False)
+
+
+@contextlib.contextmanager
+def _store_replaced(strike: Strike) -> Iterator[Path | None]:
+    """Puts the store aside, and gives the empty folder that takes its place, unless it is aside already."""
+    store = strike.cluster.store
+    aside = store.with_name("real-store")
+    if aside.exists() or not (store / "identity").is_file():
+        yield None
+        return
+    store.rename(aside)
+    store.mkdir(exist_ok=True)
+    yield store
+    # A write that had already begun may make the folder again.
+    while aside.exists():
+        shutil.rmtree(store, ignore_errors=True)
+        with contextlib.suppress(OSError):
+            aside.rename(store)
+
+
+@fault(1.5)
+def unmount_store(strike: Strike) -> Course:
+    """The mount drops, and leaves an empty folder."""
+    with _store_replaced(strike):
+        yield strike.seconds()
+
+
+@fault(1)
+def swap_store(strike: Strike) -> Course:
+    """Another cluster's store is mounted in its place."""
+    with _store_replaced(strike) as folder:
+        if folder:
+            (folder / "identity").write_text("0123456789abcdef\n")
+        yield strike.seconds()
+
+
+@fault(1)
+def hang_store(strike: Strike) -> Course:
+    """Every call opens the store's identity, and opening a pipe hangs until it has a writer."""
+    with _store_replaced(strike) as folder:
+        if folder:
+            os.mkfifo(folder / "identity")
+        yield strike.seconds()
+        writer = folder and os.open(folder / "identity", os.O_RDWR)
+    if writer:
+        os.close(writer)
+
+
+@fault(1)
+def flip_bits(strike: Strike) -> Course:
+    """Some parts read back wrongly for a while."""
+    parts = sorted(
+        Path(folder, name)
+        for folder, _, names in os.walk(strike.cluster.store)
+        for name in names
+        if name.endswith(".safetensors")
+    )
+    with contextlib.ExitStack() as flipped:
+        for part in strike.dice.sample(parts, min(3, len(parts))):
+            with contextlib.suppress(FileNotFoundError):
+                file = flipped.enter_context(part.open("r+b", buffering=0))
+                _flip_last_bit(file)
+                flipped.callback(_flip_last_bit, file)
+        yield strike.seconds()
+
+
+def _flip_last_bit(file: BinaryIO) -> None:
+    file.seek(-1, os.SEEK_END)
+    byte = file.read(1)[0]
+    file.seek(-1, os.SEEK_END)
+    file.write(bytes([byte ^ 1]))
 
 
 MOVES = ("move_shard", "drain_machine")

@@ -10,7 +10,8 @@ ANY_CALL = {"ok", "Unavailable", "OutcomeUnknown", "StepsLost"}
 ALSO = {
     "exceed": {"PlacementError"},
     "knock": {"Denied"},
-    **{op: {"CheckpointError"} for op in ("save", "shelf", "share", "allow", "drop workspace")},
+    **{op: {"CheckpointError"} for op in ("share", "allow", "drop workspace")},
+    **{op: {"CheckpointError", "SaveUnfinished"} for op in ("save", "shelf")},
 }
 LOOKS = ("audit", "exceed", "return", "shelf", "namesake", "knock")
 

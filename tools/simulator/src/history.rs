@@ -43,6 +43,8 @@ pub enum Ask {
         rows: Vec<i64>,
     },
     Save,
+    SaveFull,
+    Scrub,
     DropScratch,
     Move(Move),
     Drain(String, bool),
@@ -65,6 +67,7 @@ impl Ask {
         matches!(
             self,
             Self::Save
+                | Self::SaveFull
                 | Self::DropScratch
                 | Self::Move(_)
                 | Self::Drain(..)
@@ -79,7 +82,10 @@ impl Ask {
 impl Call {
     /// Whether it asked for a change, and was told that nothing has changed.
     pub fn is_refused_change(&self) -> bool {
-        self.ask.is_change() && self.error().is_some_and(|error| !matches!(error, Error::Unconfirmed(_)))
+        self.ask.is_change()
+            && self
+                .error()
+                .is_some_and(|error| !matches!(error, Error::Unconfirmed(_) | Error::SaveUnfinished(_)))
     }
 
     pub fn work(&self) -> Option<&Rc<Work>> {

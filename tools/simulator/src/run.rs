@@ -6,7 +6,7 @@ use std::time::Duration;
 use stepwise_protocol::coverage::{self, Hits};
 
 use crate::checks::{self, Violation};
-use crate::faults::Nemesis;
+use crate::faults::{CORRUPT, Nemesis};
 use crate::random::Random;
 use crate::scenario::{Copies, Family, Scenario};
 use crate::workloads::Script;
@@ -70,7 +70,7 @@ pub fn run(Case { family, seed }: Case, traced: bool) -> Outcome {
     let scenario = Scenario::draw(family, &mut random);
     let mut world = World::new(&scenario, random.fork(), traced);
     let mut nemesis = Nemesis::new(&scenario, random.fork());
-    let verdict = catch_unwind(AssertUnwindSafe(|| play(&scenario, &mut world, &mut nemesis)));
+    let verdict = catch_unwind(AssertUnwindSafe(|| play(family, &scenario, &mut world, &mut nemesis)));
     let violation = verdict.unwrap_or_else(|panic| Err(Violation::from_panic(&*panic))).err();
     let (trace, history) = (world.env.take_trace(), world.history.borrow());
     let waits = history.iter().filter_map(|call| Some(call.ended? - call.began));
@@ -88,12 +88,20 @@ pub fn run(Case { family, seed }: Case, traced: bool) -> Outcome {
     }
 }
 
-fn play(scenario: &Scenario, world: &mut World, nemesis: &mut Nemesis) -> Result<(), Violation> {
+fn play(
+    family: Family,
+    scenario: &Scenario,
+    world: &mut World,
+    nemesis: &mut Nemesis,
+) -> Result<(), Violation> {
     world.env.trace(format_args!("{scenario:#?}"));
     nemesis.rage(world)?;
     world.calm();
     let finished = finish_clients(world).and_then(|()| {
         finish_steps(world)?;
+        if family == Family::Stores {
+            save_and_restart(scenario, world, nemesis)?;
+        }
         for workspace in &scenario.workspaces {
             world.add(Role::Client(Script::audit(workspace.clone())));
         }
@@ -115,6 +123,22 @@ fn play(scenario: &Scenario, world: &mut World, nemesis: &mut Nemesis) -> Result
             return Err(violation);
         }
         world.run_for(Duration::from_millis(250))?;
+    }
+    Ok(())
+}
+
+/// Leaves the audit nothing to read but what the last checkpoints hold.
+fn save_and_restart(scenario: &Scenario, world: &mut World, nemesis: &Nemesis) -> Result<(), Violation> {
+    let scrubs = nemesis.struck.iter().any(|fault| fault.name == CORRUPT.name);
+    for workspace in &scenario.workspaces {
+        world.add(Role::Client(Script::last_save(workspace.clone(), scrubs)));
+    }
+    finish_clients(world)?;
+    for machine in world.nodes(|role| matches!(role, Role::Machine(_))) {
+        if world.env.is_running(machine) {
+            world.crash(machine, false);
+            world.start(machine);
+        }
     }
     Ok(())
 }

@@ -10,12 +10,12 @@ use stepwise_protocol::coordinator::Settings;
 
 use crate::faults::{
     AMNESIA, CRASH_AND_SPOIL, DELAY_REPORTS, DEPOSE, FAULTS, Fault, Harm, LATE_WRITES, LATER_FAULTS, SPOILT,
-    STRAND, SURVIVABLE, UNPUBLISHED_LOSSES,
+    STORE_LOSSES, STORE_OUTAGES, STRAND, SURVIVABLE, UNPUBLISHED_LOSSES,
 };
 use crate::programs::Workspace;
 use crate::random::Random;
 use crate::workloads::{
-    Habits, LIST, OPERATE, RESHARD, RESHARD_AND_RESTORE, RESTORE, SHUFFLE, Script, WORKLOADS,
+    Habits, KEEP, LIST, OPERATE, RESHARD, RESHARD_AND_RESTORE, RESTORE, SHUFFLE, Script, WORKLOADS,
 };
 use crate::world::Cue;
 
@@ -50,6 +50,9 @@ pub enum Family {
     Listings,
     /// Most steps are of one training plan, with many in flight, among the clients and faults of another family.
     Training,
+    /// The store hangs, is unmounted or loses parts, among full saves and scrubs. In the end every machine restarts, and
+    /// the workspace must come back from its last checkpoint.
+    Stores,
 }
 
 impl std::fmt::Display for Family {
@@ -132,6 +135,7 @@ impl Scenario {
             Family::LateWrites => Self::draw_with_late_writes(random),
             Family::Listings => Self::draw_with_listings(random),
             Family::Training => Self::draw_with_training(random),
+            Family::Stores => Self::draw_with_store_faults(random),
         }
     }
 
@@ -157,6 +161,21 @@ impl Scenario {
         if copies == Copies::Enough {
             scenario.faults = SURVIVABLE.iter().copied().filter(|_| random.chance(0.5)).collect();
         }
+        scenario
+    }
+
+    /// If parts are destroyed, nothing else may make a shard load before the last save has replaced them.
+    fn draw_with_store_faults(random: &mut Random) -> Self {
+        let mut scenario = Self::draw_plain(0.0, random);
+        let loses_parts = random.chance(0.6);
+        if loses_parts {
+            scenario.clients.retain(|client| !client.restores());
+            scenario.faults = STORE_LOSSES.iter().copied().filter(|_| random.chance(0.6)).collect();
+        }
+        scenario.faults.extend(STORE_OUTAGES.iter().copied().filter(|_| random.chance(0.4)));
+        let (workspace, habits) =
+            (scenario.workspaces[0].clone(), Habits::draw(scenario.storm, None, random));
+        scenario.clients.push(Script { workload: KEEP, workspace, run: "keeper".into(), habits });
         scenario
     }
 
@@ -325,6 +344,9 @@ impl Scenario {
                 spell: Duration::ZERO,
                 spell_steps: random.one_of([1, 2, 16]),
                 least_gain_percent: random.one_of([-100, -100, 12]),
+                // Shards are tiny here, and would otherwise always be saved whole and at once.
+                least_compaction_bytes: 0,
+                first_stage_bytes: 64,
                 ..Settings::default()
             }),
             pace: Pace::draw(random),

@@ -210,3 +210,14 @@ fn a_lost_log_takes_no_reader_out_of_the_history() {
     let summary = kept_promises(Listings.cases(0..200));
     assert!(summary.probes.count(Probe::HistoryAwaitedManifest) > 0 && summary.rollbacks > 50, "{summary:?}");
 }
+
+#[test]
+fn the_last_checkpoint_restores_whatever_the_store_has_lost() {
+    use stepwise_protocol::coverage::Probe::*;
+    let summary = kept_promises(Stores.cases(0..300));
+    for probe in
+        [SaveFoundFlaw, ScrubFoundDamage, FullSaveStaged, SaveOutlivedCaller, SaveResumed, ShardRewound]
+    {
+        assert!(summary.probes.count(probe) > 0, "{probe:?}");
+    }
+}

@@ -81,6 +81,18 @@ pub(super) fn describe(pulse: &Pulse) -> String {
         if status.missing_copies > 0 {
             text += &format!("{}: {} shards have missing copies\n", status.name, status.missing_copies);
         }
+        if let Some(progress) = status.saving.filter(|progress| progress.left_bytes > 0) {
+            let (written, left) = (ByteSize(progress.written_bytes), ByteSize(progress.left_bytes));
+            text += &format!("{}: saving: {written} written, {left} to go\n", status.name);
+        }
+        if status.damaged_parts > 0 {
+            let which = match status.is_checkpoint_damaged {
+                true => "its newest checkpoint cannot be restored, so save now",
+                false => "only older checkpoints need them",
+            };
+            text +=
+                &format!("{}: {} checkpoint parts are damaged: {which}\n", status.name, status.damaged_parts);
+        }
         text.extend(last_rollback.iter().map(|why| format!("{}: last rolled back: {why}\n", status.name)));
     }
     text.extend(pulse.store_error.iter().map(|error| format!("The checkpoint store is failing: {error}\n")));

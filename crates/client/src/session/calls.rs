@@ -28,7 +28,9 @@ impl Call {
         match self.request.consequence() {
             Consequence::None => cause,
             Consequence::Step(key) => Error::OutcomeUnknown(key.into()),
-            Consequence::Change(_) if matches!(cause, Error::Unconfirmed(_)) => cause,
+            Consequence::Change(_) if matches!(cause, Error::Unconfirmed(_) | Error::SaveUnfinished(_)) => {
+                cause
+            }
             Consequence::Change(change) => Error::Unconfirmed(format!("{change} was not confirmed: {cause}")),
         }
     }

@@ -20,6 +20,7 @@ function verdict(workspace, isFresh) {
   if (stalled >= STALLED_SECONDS) {
     return ["bad", "Stalled", `${plural(status.pending, "step")} waiting, and none has committed for ${span(stalled)}`];
   }
+  if (status.is_checkpoint_damaged) return ["bad", "Checkpoint damaged", "save now, to replace the damaged parts"];
   if (!rate && !status.pending) return ["idle", "Idle", "no steps are being submitted"];
   const copies = status.missing_copies ? `rebuilding ${plural(status.missing_copies, "shard")}` : "";
   if (!goal) return ["good", "Running", copies];
@@ -30,6 +31,13 @@ function verdict(workspace, isFresh) {
 function lastSave({ status, saved_seconds_ago: ago }) {
   if (!status.checkpoint) return "never";
   return ago == null ? `step ${count(status.checkpoint.step)}` : `${span(Math.max(1, Math.round(ago)))} ago`;
+}
+
+function saveNote({ status, unsaved_steps: unsaved }) {
+  const notes = [`${plural(unsaved, "step")} since`];
+  if (status.saving?.left_bytes) notes.push(`saving, ${bytes(status.saving.left_bytes)} to go`);
+  if (status.damaged_parts) notes.unshift(`${plural(status.damaged_parts, "damaged part")} in kept checkpoints`);
+  return notes.join(" · ");
 }
 
 function progress(workspace) {
@@ -49,7 +57,7 @@ function figures(workspace) {
     figure("rate", "Steps a minute", count(workspace.steps_per_minute), "over the last 10 seconds"),
     figure("latency", "Median latency", span(workspace.p50), `p99 ${span(workspace.p99)}`),
     figure("step", "Step", count(status.step), progress(workspace)),
-    figure("saved", "Last checkpoint", lastSave(workspace), `${plural(workspace.unsaved_steps, "step")} since`),
+    figure(status.damaged_parts ? "saved.warn" : "saved", "Last checkpoint", lastSave(workspace), saveNote(workspace)),
     figure(status.lost_steps ? "lost.warn" : "lost", "Lost steps", count(status.lost_steps), losses),
   ];
 }

@@ -74,6 +74,11 @@ impl Coordinator {
                     self.visit(id, |workspace, _| workspace.load_progressed(chore, thousandths));
                 }
             }
+            Report::Saving(chore, progress) => {
+                if let Some(&id) = self.cx.chores.get(&chore) {
+                    self.visit(id, |workspace, _| workspace.save_progressed(chore, progress));
+                }
+            }
             Report::Chore(chore, outcome) => {
                 if let Some(id) = self.cx.chores.remove(&chore) {
                     self.visit(id, |workspace, cx| workspace.chore_ended(cx, chore, outcome));

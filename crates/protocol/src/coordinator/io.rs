@@ -6,7 +6,7 @@ use super::job::{PlanJob, Planned};
 use crate::client::{CallId, Error, Reply, Request};
 use crate::control::{Command, Report};
 use crate::ledger::{Applied, Record};
-use crate::{Part, Piece};
+use crate::{Part, Piece, StoreId};
 
 id! {
     /// A client's or an agent's connection. The driver chooses it, and never uses one twice.
@@ -75,6 +75,9 @@ pub enum Effect {
 /// A call to the checkpoint store. Paths are relative to its root, with `/` between their parts.
 #[derive(Clone, Debug, PartialEq)]
 pub enum StoreCall {
+    /// Asks for the store's identity, and gives it this one if it has none. Every other call must fail unless the store
+    /// shows [`Coordinator::store_identity`](super::Coordinator::store_identity).
+    Identify(StoreId),
     /// Durably writes an object, only if there is none at the path.
     Create(String, Vec<u8>),
     /// Durably writes a part, replacing any at the path.
@@ -90,6 +93,8 @@ pub enum StoreCall {
 /// What a [`StoreCall`] gave.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum StoreOutput {
+    /// The identity that the store has.
+    Identified(StoreId),
     /// Whether the object was written: false if there was one already.
     Created(bool),
     /// The part is durable.

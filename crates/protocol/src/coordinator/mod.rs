@@ -47,7 +47,7 @@ use self::members::Machine;
 use self::outbox::Caller;
 use self::workspace::Workspace;
 use crate::ledger::change::Change;
-use crate::{ClusterId, Ledger, WorkspaceId};
+use crate::{ClusterId, Ledger, StoreId, WorkspaceId};
 
 /// How often a coordinator wants an [`Input::Tick`].
 pub const TICK: Duration = Duration::from_millis(50);
@@ -157,6 +157,11 @@ impl Coordinator {
         }
         let effects = self.cx.out.take(self.cx.now);
         self.withhold_replies(effects)
+    }
+
+    /// The identity that the store must show at every call, once it is known.
+    pub fn store_identity(&self) -> Option<StoreId> {
+        self.cx.ledger.store
     }
 
     /// Whether any step is queued or running.

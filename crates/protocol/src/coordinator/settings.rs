@@ -47,6 +47,10 @@ pub struct Settings {
     /// The most shards that work on one save or read at once, and the most tasks that load a workspace's shards from the
     /// store. One that must share itself among too many finishes no part in time.
     pub chores_at_once: usize,
+    /// A save of a shard that has changed rewrites at least this much of it, so a small shard is always saved whole.
+    pub least_compaction_bytes: u64,
+    /// What a task writes in the first stage of a full save. Later stages follow the store's speed.
+    pub first_stage_bytes: u64,
     /// A plan's pace is measured over at least this long.
     pub spell: Duration,
     /// And over at least this many steps.
@@ -69,6 +73,8 @@ impl Default for Settings {
             has_parameter_tasks: true,
             checkpoints_kept: 5,
             chores_at_once: 192,
+            least_compaction_bytes: 16 << 10,
+            first_stage_bytes: 256 << 20,
             spell: Duration::from_millis(500),
             spell_steps: 16,
             least_gain_percent: 12,

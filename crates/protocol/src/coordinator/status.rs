@@ -83,6 +83,9 @@ impl Coordinator {
                 bytes: book.bytes(),
                 loading_bytes: self.workspaces[id].loading_bytes(&self.cx),
                 missing_copies: book.catalog.values().map(|entry| entry.missing_copies()).sum(),
+                saving: self.workspaces[id].save_progress(),
+                damaged_parts: state.saving.damaged().len() as u32,
+                is_checkpoint_damaged: book.base().is_some_and(|base| state.saving.damage_in(base).is_some()),
             }
         });
         statuses.collect()

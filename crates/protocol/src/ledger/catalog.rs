@@ -8,9 +8,11 @@ use serde::{Deserialize, Serialize};
 use stepwise_graph::{Cuts, Sharding, Variable};
 use stepwise_planner::{Homes, Standbys, TaskId};
 
+use super::layers::Layers;
 use super::manifest::Serial;
 use crate::client::Checkpoint;
 use crate::control::{Recipe, Source};
+use crate::ranges::overlap;
 use crate::{Part, StepId, VariableId, Version};
 
 /// What a variable was created as.
@@ -53,6 +55,8 @@ pub(crate) struct SavedState {
     pub step: StepId,
     /// Written for it, not counting its parents'.
     pub bytes: u64,
+    /// Whether no client was told of it: it is a stage of a full save, or its caller had stopped waiting.
+    pub is_interim: bool,
     pub variables: BTreeMap<VariableId, SavedVariable>,
 }
 
@@ -63,16 +67,8 @@ pub(crate) struct SavedVariable {
     pub homes: Homes,
     /// Its version when it was saved.
     pub version: Version,
-    /// One for each shard that it had when they were written, or none if it still had its first value.
-    pub chains: Vec<Chain>,
-}
-
-/// A full save of a shard, and the increments laid over it.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Chain {
-    pub parts: Vec<Part>,
-    pub increments: u32,
-    pub full_bytes: u64,
+    /// What saves have laid over its first value.
+    pub layers: Layers,
 }
 
 impl Declaration {
@@ -90,19 +86,25 @@ impl Declaration {
 
     /// How to make a shard, given how the variable was last saved.
     pub fn recipe(&self, saved: Option<&SavedVariable>, shard: u32) -> Recipe {
-        let (variable, rows) = (&self.variable, self.variable.sharding().range(shard));
-        let source = self.source_of_rows(saved, rows.clone());
-        Recipe { dtype: variable.dtype, shape: variable.shape.clone(), rows, source }
+        self.recipe_for_rows(saved, self.variable.sharding().range(shard))
     }
 
-    /// Parts are chosen by their rows, so it does not matter how many shards wrote them.
-    pub fn source_of_rows(&self, saved: Option<&SavedVariable>, rows: Range<usize>) -> Source {
-        let concerns = |part: &&Part| part.span.start < rows.end && rows.start < part.span.end;
-        match (saved.filter(|saved| !saved.chains.is_empty()), &self.first_value) {
-            (Some(saved), _) => Source::Parts(saved.parts_around(&rows).filter(concerns).cloned().collect()),
-            (None, Some(parts)) => Source::Parts(parts.iter().filter(concerns).cloned().collect()),
-            (None, None) => Source::Initializer(self.variable.init.clone()),
-        }
+    pub fn recipe_for_rows(&self, saved: Option<&SavedVariable>, rows: Range<usize>) -> Recipe {
+        let none = Layers::default();
+        let makeup = saved.map_or(&none, |saved| &saved.layers).makeup(rows.clone());
+        let implicit = makeup.implicit();
+        let source = match self.first_value {
+            Some(_) => Source::Parts(self.first_parts_for(&implicit).into_iter().cloned().collect()),
+            None => Source::Initializer(self.variable.init.clone()),
+        };
+        let (dtype, shape) = (self.variable.dtype, self.variable.shape.clone());
+        Recipe { dtype, shape, rows, source, implicit, saved: makeup.parts.into_iter().cloned().collect() }
+    }
+
+    /// The parts of its first value that hold any of these rows.
+    pub fn first_parts_for(&self, ranges: &[Range<usize>]) -> Vec<&Part> {
+        let parts = self.first_value.iter().flatten();
+        parts.filter(|part| ranges.iter().any(|rows| overlap(rows, &part.span))).collect()
     }
 }
 
@@ -176,46 +178,4 @@ impl SavedState {
         let id = format!("step-{}.{token}.{count}", self.step);
         Checkpoint { id, step: self.step, bytes: self.bytes }
     }
-}
-
-impl SavedVariable {
-    pub fn parts(&self) -> impl Iterator<Item = &Part> {
-        self.chains.iter().flat_map(|chain| &chain.parts)
-    }
-
-    /// Those of the chains that hold any of these rows.
-    fn parts_around(&self, rows: &Range<usize>) -> impl Iterator<Item = &Part> {
-        let first = self.chains.partition_point(|chain| chain.rows().end <= rows.start);
-        let chains = self.chains[first..].iter().take_while(|chain| chain.rows().start < rows.end);
-        chains.flat_map(|chain| &chain.parts)
-    }
-}
-
-impl Chain {
-    /// More increments than this make a restore slow, however small they are.
-    const LONGEST: u32 = 16;
-
-    /// Whether the next save should start afresh. A restore then never reads much over twice the shard.
-    pub fn is_spent(&self) -> bool {
-        self.increments >= Self::LONGEST || bytes_of(&self.parts) >= self.full_bytes.saturating_mul(2)
-    }
-
-    /// The rows of the shard that wrote it, which its full save covers.
-    pub fn rows(&self) -> Range<usize> {
-        let spans = || self.parts.iter().map(|part| &part.span);
-        spans().next().map_or(0, |span| span.start)..spans().map(|span| span.end).max().unwrap_or(0)
-    }
-
-    pub fn full(parts: Vec<Part>) -> Self {
-        Self { full_bytes: bytes_of(&parts), increments: 0, parts }
-    }
-
-    pub fn extended(&self, increment: Vec<Part>) -> Self {
-        let increments = self.increments + u32::from(!increment.is_empty());
-        Self { parts: [self.parts.clone(), increment].concat(), increments, full_bytes: self.full_bytes }
-    }
-}
-
-pub(crate) fn bytes_of(parts: &[Part]) -> u64 {
-    parts.iter().fold(0, |bytes, part| bytes.saturating_add(part.bytes))
 }

@@ -13,16 +13,19 @@ use super::catalog::{Declaration, Division, SavedState};
 use super::history::Request;
 use super::manifest::{Serial, Token};
 use super::packed::Packed;
+use super::saving::SavingEdit;
 use super::workspace::{Activity, Archive, Book, Witness};
 use super::{MachineEntry, Presence};
 use crate::client::{Allowance, CallId, SessionId, Subject};
-use crate::{ClusterId, Generation, ShardId, StepId, Tally, VariableId, Version, WorkspaceId};
+use crate::{ClusterId, Generation, ShardId, StepId, StoreId, Tally, VariableId, Version, WorkspaceId};
 
 /// One decision about the cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Change {
     /// Starts from nothing, under an identity that fences the workers of any earlier cluster.
     Found(ClusterId),
+    /// The checkpoint store has this identity.
+    Store(StoreId),
     /// Says whether the ledger can be trusted. If not, the next coordinator founds a new cluster.
     Recovered(bool),
     /// A new leader starts a new epoch in every workspace.
@@ -93,13 +96,17 @@ pub(crate) enum Edit {
     Session(SessionId, SessionEdit),
     /// Takes the next serial number, for a save or a manifest.
     Serial,
-    /// A checkpoint's parts are durable. Only the newest `keep` checkpoints stay.
+    Saving(SavingEdit),
+    /// A checkpoint's parts are durable. `state` has only its own layers, which go over those of the base checkpoint.
+    /// Only the newest `keep` checkpoints stay.
     Saved {
         state: Arc<SavedState>,
         keep: usize,
     },
     /// The store holds the next file of history.
     Archived(Archive),
+    /// The store has lost the file of history that follows this many. It and all later ones are to be written again.
+    Unarchived(usize),
     /// The store holds this manifest, which reserves the step numbers up to `reserved`.
     Published {
         serial: Serial,
@@ -136,7 +143,9 @@ impl Edit {
             Self::Epoch | Self::Seat(_) | Self::Session(..) => false,
             // No client hears of these.
             Self::Serial
+            | Self::Saving(_)
             | Self::Archived(_)
+            | Self::Unarchived(_)
             | Self::Published { .. }
             | Self::Activity(_)
             | Self::Witnesses(_)

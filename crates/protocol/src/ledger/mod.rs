@@ -5,13 +5,16 @@
 
 pub(crate) mod catalog;
 pub(crate) mod change;
+mod checkpoints;
 pub(crate) mod fetches;
 pub(crate) mod format;
 mod given_up;
 pub(crate) mod history;
+pub(crate) mod layers;
 pub(crate) mod manifest;
 pub(crate) mod packed;
 pub mod saved;
+pub(crate) mod saving;
 pub(crate) mod sessions;
 pub(crate) mod workspace;
 
@@ -26,7 +29,7 @@ use self::history::History;
 use self::manifest::Serial;
 use self::workspace::WorkspaceState;
 use crate::client::{Allowance, Subject};
-use crate::{ClusterId, ShardId, WorkspaceId};
+use crate::{ClusterId, ShardId, StoreId, WorkspaceId};
 
 /// The state that the masters' log builds. A snapshot is its serde form; a clone is cheap.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -34,6 +37,8 @@ pub struct Ledger {
     /// The last record that was accepted.
     pub(crate) tip: Tip,
     pub(crate) cluster: ClusterId,
+    /// The identity of the checkpoint store, once it is known. No other store is ever used.
+    pub(crate) store: Option<StoreId>,
     /// Whether every workspace in the store has been taken in. Until then, none is served.
     pub(crate) recovered: bool,
     /// The masters' founding, as of the last term.
@@ -178,8 +183,10 @@ impl Ledger {
     pub(crate) fn change(&mut self, change: &Change) {
         match change {
             Change::Found(cluster) => {
-                *self = Self { tip: self.tip, serial: self.serial, cluster: *cluster, ..Self::default() }
+                let Self { tip, serial, store, .. } = *self;
+                *self = Self { tip, serial, store, cluster: *cluster, ..Self::default() }
             }
+            Change::Store(store) => self.store = Some(*store),
             Change::Recovered(recovered) => self.recovered = *recovered,
             Change::Term => {
                 self.incoming = History::default();
@@ -192,6 +199,7 @@ impl Ledger {
                 for state in self.workspaces.values_mut() {
                     state.is_doubted = true;
                     state.published = None;
+                    state.saving.forget_progress();
                 }
             }
             Change::Claiming => {}

@@ -5,7 +5,7 @@ use stepwise_graph::Variable;
 use super::format::decode_manifest;
 use super::manifest::{self, ManifestName};
 use crate::client::Checkpoint;
-use crate::control::Source;
+use crate::control::Recipe;
 
 /// A checkpoint, and where the values of each of its variables are.
 #[derive(Clone, Debug)]
@@ -13,7 +13,7 @@ pub struct Contents {
     /// Which checkpoint.
     pub checkpoint: Checkpoint,
     /// In the order that they were created.
-    pub variables: Vec<(Variable, Source)>,
+    pub variables: Vec<(Variable, Recipe)>,
 }
 
 /// How the names of a workspace's manifests start.
@@ -39,7 +39,7 @@ pub fn contents(manifest: &[u8], id: Option<&str>) -> Result<Contents, String> {
     };
     let variables = state.variables.values().map(|saved| {
         let variable = &saved.declaration.variable;
-        (variable.clone(), saved.declaration.source_of_rows(Some(saved), 0..variable.sharding().rows))
+        (variable.clone(), saved.declaration.recipe_for_rows(Some(saved), saved.rows()))
     });
     Ok(Contents { checkpoint: state.summary(), variables: variables.collect() })
 }

@@ -13,6 +13,7 @@ use super::fetches::KeptFetches;
 use super::given_up::GivenUp;
 use super::history::{History, Request, RunId};
 use super::manifest::{RESERVED_STEPS, Serial, Token};
+use super::saving::Saving;
 use super::sessions::Sessions;
 use crate::client::{Loss, UNNAMED_RUN};
 use crate::{Epoch, Generation, Incarnation, StepId, Tally, VariableId, Version};
@@ -49,6 +50,7 @@ pub(crate) struct WorkspaceState {
     /// Those that an old disk could still take for witnesses, until there is a manifest newer than this.
     pub dismissed: BTreeMap<Witness, Serial>,
     pub fetches: KeptFetches,
+    pub saving: Saving,
     given_up: GivenUp,
 }
 
@@ -217,6 +219,7 @@ impl WorkspaceState {
             witnesses: BTreeSet::new(),
             dismissed: BTreeMap::new(),
             fetches: KeptFetches::default(),
+            saving: Saving::default(),
             given_up: GivenUp::default(),
         }
     }
@@ -338,7 +341,12 @@ impl WorkspaceState {
             }
             Edit::Session(session, edit) => self.sessions.edit(*session, edit, book.generation()),
             Edit::Serial => unreachable!("the ledger gives out serial numbers"),
-            Edit::Saved { state, keep } => self.add_checkpoint(state, *keep),
+            Edit::Saving(edit) => self.saving.edit(edit),
+            Edit::Saved { state, keep } => {
+                book.add_checkpoint(state, *keep);
+                self.saving.note_checkpoint(state, book);
+            }
+            Edit::Unarchived(kept) => book.archives.truncate(*kept),
             Edit::Archived(archive) => {
                 assert!(archive.last > book.archived(), "files of history follow each other");
                 book.archives.push(*archive);
@@ -393,16 +401,6 @@ impl WorkspaceState {
         }
     }
 
-    fn add_checkpoint(&mut self, state: &Arc<SavedState>, keep: usize) {
-        let book = &mut self.book;
-        for (id, saved) in &state.variables {
-            book.catalog.entry(*id).and_modify(|entry| entry.saved = saved.version);
-        }
-        book.base = Some(state.serial);
-        book.checkpoints.push(state.clone());
-        book.checkpoints.drain(..book.checkpoints.len().saturating_sub(keep.max(1)));
-    }
-
     fn roll_back(&mut self, rollback: &RollBack) {
         if !rollback.exact {
             if std::mem::take(&mut self.is_doubted) {
@@ -415,6 +413,7 @@ impl WorkspaceState {
         }
         self.begin_epoch();
         let version = self.load_version();
+        self.saving.note_rollback(rollback, &self.book, version);
         let book = &mut self.book;
         assert!(rollback.generation > book.generation, "generations only grow");
         book.generation = rollback.generation;

@@ -7,19 +7,22 @@ use stepwise_tensor::prefetch_end;
 
 use crate::Version;
 
-/// One bit for each row of a shard.
-pub(super) struct Bitmap {
+/// One bit for each row of a shard, counted from its first.
+#[derive(Clone)]
+pub struct Bitmap {
     words: Vec<u64>,
     all: bool,
 }
 
 impl Bitmap {
-    pub(super) fn new(rows: usize) -> Self {
+    /// With no bit set.
+    pub fn new(rows: usize) -> Self {
         Self { words: vec![0; rows.div_ceil(64)], all: false }
     }
 
+    /// Sets one bit.
     #[inline]
-    pub(super) fn set(&mut self, row: usize) {
+    pub fn set(&mut self, row: usize) {
         self.words[row / 64] |= 1 << (row % 64);
     }
 
@@ -27,6 +30,37 @@ impl Bitmap {
         // Fetching them first lets the misses overlap.
         rows.iter().for_each(|row| prefetch_end(&self.words[..row / 64], 1));
         rows.iter().for_each(|&row| self.set(row));
+    }
+
+    /// Sets these bits.
+    pub fn set_range(&mut self, rows: Range<usize>) {
+        masks(rows).for_each(|(index, mask)| self.words[index] |= mask);
+    }
+
+    pub(super) fn count(&self, rows: Range<usize>) -> usize {
+        masks(rows).map(|(index, mask)| (self.word(index) & mask).count_ones() as usize).sum()
+    }
+
+    /// The set rows from `start` on. If all are set, it may go past the last row.
+    pub(super) fn iter_from(&self, start: usize) -> impl Iterator<Item = usize> {
+        masks(start..self.words.len() * 64).flat_map(|(index, mask)| {
+            let first = self.word(index) & mask;
+            let rest = std::iter::successors(Some(first), |word| Some(word & word.wrapping_sub(1)));
+            rest.take_while(|&word| word != 0).map(move |word| index * 64 + word.trailing_zeros() as usize)
+        })
+    }
+
+    /// The set row that has `count` others before it from `start` on. There must be one.
+    pub(super) fn nth_from(&self, start: usize, count: usize) -> usize {
+        self.iter_from(start).nth(count).expect("more rows than that are set")
+    }
+
+    pub(super) fn include_range(&mut self, other: &Self, rows: Range<usize>) {
+        masks(rows).for_each(|(index, mask)| self.words[index] |= other.word(index) & mask);
+    }
+
+    fn word(&self, index: usize) -> u64 {
+        if self.all { u64::MAX } else { self.words[index] }
     }
 
     pub(super) fn set_all(&mut self) {
@@ -67,6 +101,16 @@ impl Bitmap {
     }
 }
 
+/// The index of each word that holds any of `rows`, and the bits of it that do.
+fn masks(rows: Range<usize>) -> impl Iterator<Item = (usize, u64)> {
+    let words = if rows.is_empty() { 0..0 } else { rows.start / 64..rows.end.div_ceil(64) };
+    words.map(move |index| {
+        let (before, after) =
+            (rows.start.saturating_sub(index * 64), (index * 64 + 64).saturating_sub(rows.end));
+        (index, (u64::MAX << before) & (u64::MAX >> after))
+    })
+}
+
 /// A shard cannot know which of its saves were published, so it remembers this many.
 const SAVES_REMEMBERED: usize = 4;
 
@@ -74,11 +118,25 @@ const SAVES_REMEMBERED: usize = 4;
 pub(super) struct Changes {
     /// Each holds the rows written from its version until the next one's. Never empty.
     stretches: VecDeque<(Version, Bitmap)>,
+    /// The rows that may have differed from the variable's first value when the first stretch began.
+    inherited: Bitmap,
 }
 
 impl Changes {
-    pub(super) fn new(rows: usize, loaded: Version) -> Self {
-        Self { stretches: [(loaded, Bitmap::new(rows))].into() }
+    pub(super) fn new(loaded: Version, inherited: Bitmap) -> Self {
+        Self { stretches: [(loaded, Bitmap::new(inherited.words.len() * 64))].into(), inherited }
+    }
+
+    /// The oldest version whose changes it knows.
+    pub(super) fn start(&self) -> Version {
+        self.stretches[0].0
+    }
+
+    /// At least the rows that differ from the variable's first value, or ever have in a checkpoint that it builds on.
+    pub(super) fn written(&self) -> Bitmap {
+        let mut written = self.inherited.clone();
+        self.stretches.iter().for_each(|(_, rows)| written.include(rows));
+        written
     }
 
     /// Where new writes are marked.
@@ -100,10 +158,10 @@ impl Changes {
     }
 
     /// At least the rows written after `version`, or `None` if that could be any of them.
-    pub(super) fn since(&self, version: Version) -> Option<Vec<u64>> {
+    pub(super) fn since(&self, version: Version) -> Option<Bitmap> {
         let first = self.stretches.iter().rposition(|(start, _)| *start <= version)?;
         let mut changed = Bitmap::new(self.stretches[0].1.words.len() * 64);
         self.stretches.range(first..).for_each(|(_, rows)| changed.include(rows));
-        (!changed.all).then_some(changed.words)
+        (!changed.all).then_some(changed)
     }
 }

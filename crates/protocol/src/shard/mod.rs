@@ -4,7 +4,10 @@
 //! and pays nothing; an older one is rebuilt from the leftovers, and an abort puts them back.
 
 mod changes;
+#[cfg(test)]
+mod compaction_tests;
 mod past;
+mod selection;
 mod snapshot;
 #[cfg(test)]
 mod tests;
@@ -17,12 +20,17 @@ use std::ops::Range;
 use stepwise_graph::UpdateKind;
 use stepwise_tensor::{DType, Result, Tensor, TensorError};
 
+pub use self::changes::Bitmap;
 use self::changes::Changes;
 use self::past::{Overwritten, Wanted};
+pub(crate) use self::selection::COMPACTION_CYCLE;
+pub use self::selection::{Run, Selection};
 use self::snapshot::Snapshot;
 pub use self::unsent::Consignment;
 use self::unsent::Unsent;
 use crate::Version;
+use crate::control::SaveOrder;
+use crate::coverage::Probe;
 use crate::step::Watermark;
 
 /// A range of one variable's rows. Row ids given to it are those of the whole variable.
@@ -49,10 +57,31 @@ struct Write {
     overwritten: Vec<Overwritten>,
 }
 
+/// Whether a rollback would go back to this snapshot. A variable that is younger than the restore point goes back to
+/// the version that it was `loaded` at.
+fn is_restore_point(snapshot: &Snapshot, watermark: &Watermark, loaded: Version) -> bool {
+    let is_at = |point| snapshot.tickets.contains(&point);
+    let precedes = |point| snapshot.version == loaded && point < snapshot.tickets.start;
+    watermark.restore_point.is_some_and(|point| is_at(point) || precedes(point))
+}
+
+/// The most bytes of old rows that a shard of this size keeps for its restore point. Past that, so much has changed
+/// that a rollback loads the shard instead.
+fn restore_point_limit(shard_bytes: usize) -> usize {
+    (shard_bytes / 8).max((shard_bytes / 2).min(1 << 20))
+}
+
 impl Shard {
-    /// A shard that holds only `version`.
+    /// A shard that holds only `version`, of which any row may differ from the variable's first value.
     pub fn new(first_row: usize, value: Tensor, version: Version) -> Self {
-        let changes = Changes::new(value.rows(), version);
+        let mut written = Bitmap::new(value.rows());
+        written.set_all();
+        Self::loaded(first_row, value, version, written)
+    }
+
+    /// A shard that holds only `version`, which is the variable's first value except in the `written` rows.
+    pub fn loaded(first_row: usize, value: Tensor, version: Version, written: Bitmap) -> Self {
+        let changes = Changes::new(version, written);
         Self {
             first_row,
             value,
@@ -85,9 +114,9 @@ impl Shard {
         self.value
     }
 
-    /// Whether it keeps any version but the newest.
+    /// Whether it keeps any version but the newest, and the one that a rollback would go back to.
     pub fn has_past(&self) -> bool {
-        !self.writes.is_empty() || !self.snapshots.is_empty()
+        !self.writes.is_empty() || !matches!(&self.snapshots[..], [] | [Snapshot { is_optional: true, .. }])
     }
 
     /// Whether it can answer for `version`.
@@ -168,39 +197,65 @@ impl Shard {
         true
     }
 
-    /// Forgets the versions that `watermark` has passed, except the pinned ones. Of a version that is pinned only for
-    /// a save, it forgets the rows that have been saved.
+    /// Follows a rollback, which gave the value of version `old` the name `new`. It puts back only the rows that have
+    /// changed since. False if it no longer holds that version, and so must be loaded.
+    #[must_use]
+    pub fn restore(&mut self, old: Version, new: Version) -> bool {
+        let Some((newer, _)) = self.past(old) else { return false };
+        for write in self.writes.split_off(newer).iter().rev() {
+            self.undo(write);
+        }
+        Probe::ShardRewound.hit_if(self.head != old);
+        let mut value = std::mem::replace(&mut self.value, Tensor::scalar(0u8));
+        if let Some(snapshot) = self.snapshots.iter().find(|kept| kept.version == old) {
+            snapshot.put_back_in(&Wanted::Range(0..value.rows()), value.bytes_mut());
+        }
+        *self = Self::loaded(self.first_row, value, new, self.changes.written());
+        true
+    }
+
+    /// Forgets the versions that `watermark` has passed, except the pinned ones and the restore point. Of a version that
+    /// is pinned only for a save, and is too costly to be the next restore point, it forgets the rows that are saved.
     pub fn fold(&mut self, watermark: &Watermark) {
-        // Watermarks can overtake each other. One that has not passed a snapshot may predate its pin.
-        self.snapshots.retain(|kept| !watermark.has_passed(kept.tickets.end) || kept.is_pinned(watermark));
         while let Some(write) = self.writes.pop_front_if(|write| watermark.has_passed(write.after.ticket)) {
             let snapshot = Snapshot::new(write.before, write.after, self.value.row_bytes());
-            if snapshot.is_pinned(watermark) {
+            if snapshot.is_pinned(watermark) || is_restore_point(&snapshot, watermark, self.changes.start()) {
                 self.snapshots.push(snapshot);
             }
             for snapshot in &mut self.snapshots {
                 write.overwritten.iter().for_each(|overwritten| snapshot.keep(overwritten));
             }
         }
+        let limit = restore_point_limit(self.value.bytes().len());
+        // Watermarks can overtake each other. One that has not passed a snapshot may predate its pin.
+        self.snapshots.retain_mut(|kept| {
+            if !watermark.has_passed(kept.tickets.end) {
+                return true;
+            }
+            kept.is_optional = !kept.is_pinned(watermark);
+            !kept.is_optional
+                || is_restore_point(kept, watermark, self.changes.start()) && kept.fits_in(limit)
+        });
         if let Some((version, rows)) = self.saved
             && let Some(snapshot) = self.snapshots.iter_mut().find(|kept| kept.version == version)
             && snapshot.is_only_for_saving(watermark)
+            && !(watermark.restore_point.is_some() && snapshot.fits_in(limit))
         {
             snapshot.forget_before(rows);
         }
     }
 
-    /// Begins a save of `version`. Gives at least the rows changed between `since` and it, as a bitmap over
-    /// the shard, or `None` if only all rows will do.
-    pub fn begin_save(&mut self, version: Version, since: Option<Version>) -> Option<Vec<u64>> {
+    /// Begins a save of `version`, and chooses the rows to write. `None` if it does not hold that version.
+    pub fn begin_save(&mut self, version: Version, order: &SaveOrder) -> Option<Selection> {
         let (newer, snapshot) = self.past(version)?;
         // Writes after `version` belong to the next save as well.
-        let mut later = changes::Bitmap::new(self.value.rows());
+        let mut later = Bitmap::new(self.value.rows());
         self.overwritten_since(newer).for_each(|overwritten| overwritten.mark(&mut later));
         snapshot.inspect(|snapshot| snapshot.mark(&mut later));
         self.changes.cut(version, later);
         self.saved = Some((version, 0));
-        self.changes.since(since?)
+        let (changed, written) = (self.changes.since(order.since), self.changes.written());
+        Some(Selection::new(self.rows(), self.value.row_bytes(), changed, &written, order))
     }
 
     /// Notes that the save of `version` needs no row with an id below `end`.

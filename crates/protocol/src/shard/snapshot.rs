@@ -32,6 +32,9 @@ pub(super) struct Snapshot {
     /// A bit for each row of those blocks. They are apart so that a step finds them in few lines of the cache.
     is_kept: Vec<u64>,
     layout: Layout,
+    kept_rows: usize,
+    /// Whether nothing pins it, and it is kept only so that a rollback can go back to it.
+    pub(super) is_optional: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -54,7 +57,18 @@ impl Snapshot {
     pub(super) fn new(version: Version, next: Version, width: usize) -> Self {
         let chunk_bits = (CHUNK_BYTES / width.max(1)).clamp(1, MOST_CHUNK_ROWS).ilog2();
         let (tickets, layout) = (version.ticket..next.ticket, Layout { width, chunk_bits });
-        Self { version, tickets, first_row: 0, whole: None, blocks: Vec::new(), is_kept: Vec::new(), layout }
+        let (whole, blocks, is_kept) = Default::default();
+        Self {
+            version,
+            tickets,
+            first_row: 0,
+            whole,
+            blocks,
+            is_kept,
+            layout,
+            kept_rows: 0,
+            is_optional: false,
+        }
     }
 
     pub(super) fn is_pinned(&self, watermark: &Watermark) -> bool {
@@ -64,6 +78,11 @@ impl Snapshot {
     /// Rule: a save uses a version up only if nothing else has it pinned, or ever will.
     pub(super) fn is_only_for_saving(&self, watermark: &Watermark) -> bool {
         watermark.has_passed(self.tickets.end) && !watermark.pins.iter().any(|pin| self.tickets.contains(pin))
+    }
+
+    /// Whether it is complete, and holds no more than `limit` bytes of old rows.
+    pub(super) fn fits_in(&self, limit: usize) -> bool {
+        self.first_row == 0 && self.whole.is_none() && self.kept_rows * self.layout.width <= limit
     }
 
     pub(super) fn forget_before(&mut self, row: usize) {
@@ -85,6 +104,7 @@ impl Snapshot {
     fn keep_rows(&mut self, rows: &[usize], bytes: &[u8]) {
         const AHEAD: usize = 12;
         let (positions, layout) = (self.claim(rows), self.layout);
+        self.kept_rows += positions.len();
         let old = |position: usize| &bytes[position * layout.width..][..layout.width];
         for (turn, &position) in positions.iter().enumerate() {
             if let Some(&coming) = positions.get(turn + AHEAD) {

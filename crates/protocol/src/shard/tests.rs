@@ -3,7 +3,7 @@
 use proptest::prelude::*;
 
 use super::*;
-use crate::{Epoch, StepId, StreamId};
+use crate::{Epoch, Rewrite, StepId, StreamId};
 
 const FIRST: usize = 10;
 const ROWS: usize = 6;
@@ -115,9 +115,15 @@ proptest! {
                 }
                 Move::Save { published } => {
                     let saved = mark.pins.last().map_or(committed, |pin| pin.index()).max(parent);
-                    let changed = shard.begin_save(versions[saved].0, Some(versions[parent].0));
+                    let oldest_first = vec![Rewrite { rows: shard.rows(), is_dense: false }];
+                    let order = SaveOrder { since: versions[parent].0, oldest_first, ..SaveOrder::default() };
+                    let Some(selection) = shard.begin_save(versions[saved].0, &order) else { continue };
+                    let holds = |run: &Run, id| match run.is_dense {
+                        true => run.rows.contains(&id),
+                        false => selection.list(run.rows.start).take(run.count).any(|listed| listed == id),
+                    };
                     for row in (0..ROWS).filter(|&row| versions[saved].1[row] != versions[parent].1[row]) {
-                        prop_assert!(changed.as_ref().is_none_or(|words| words[0] >> row & 1 == 1));
+                        prop_assert!(selection.runs().iter().any(|run| holds(run, FIRST + row)));
                     }
                     parent = if published { saved } else { parent };
                 }
@@ -148,7 +154,7 @@ proptest! {
         let mut shard = Shard::new(FIRST, vector(&saved), pinned);
         let pins = Vec::from_iter(is_shared.then_some(pinned.ticket));
         let mut mark = Watermark { pins, saving: vec![pinned.ticket], ..Watermark::default() };
-        shard.begin_save(pinned, None);
+        shard.begin_save(pinned, &SaveOrder::default());
         let mut start = 0;
         for (ticket, (rows, count)) in (1..).zip(turns) {
             let mut inputs = [ids(rows.clone()), vector(&vec![7; rows.len()])];
@@ -172,5 +178,27 @@ proptest! {
         }
         prop_assert_eq!(shard.has_spent(pinned), !is_shared);
         prop_assert_eq!(shard.read(pinned), is_shared.then(|| vector(&saved)));
+    }
+}
+
+proptest! {
+    #[test]
+    fn a_rollback_puts_back_the_changed_rows_unless_they_are_too_many(
+        steps in prop::collection::vec(prop::collection::vec(0..3000usize, 0..200), 1..20),
+    ) {
+        let (first, old) = (vector(&Vec::from_iter(0..3000i64)), Version::default());
+        let mut shard = Shard::new(FIRST, first.clone(), old);
+        let mut mark = Watermark { restore_point: Some(old.ticket), ..Watermark::default() };
+        for (ticket, rows) in (1..).zip(&steps) {
+            let mut inputs = [ids(rows.clone()), vector(&vec![7; rows.len()])];
+            let version = Version { epoch: Epoch(1), ticket: StepId(ticket) };
+            shard.stage(version, &[UpdateKind::ScatterAdd], &mut inputs).unwrap();
+            mark.committed = StepId(ticket - 1);
+            shard.fold(&mark);
+        }
+        let folded: std::collections::BTreeSet<_> = steps[..steps.len() - 1].iter().flatten().collect();
+        let new = Version { epoch: Epoch(2), ticket: mark.committed };
+        prop_assert_eq!(shard.restore(old, new), folded.len() <= 1500);
+        prop_assert!(folded.len() > 1500 || shard.read(new) == Some(first) && !shard.has_past());
     }
 }

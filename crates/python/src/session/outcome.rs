@@ -54,6 +54,7 @@ pub(super) fn exception(py: Python<'_>, error: Error) -> PyErr {
             Error::Unconfirmed(_) => errors.call_method1("OutcomeUnknown", (&text,)),
             Error::StepsLost(losses) => steps_lost(&errors, losses),
             Error::Checkpoint(_) => errors.call_method1("CheckpointError", (&text,)),
+            Error::SaveUnfinished(_) => errors.call_method1("SaveUnfinished", (&text,)),
             Error::Denied(_) => errors.call_method1("Denied", (&text,)),
             Error::Invalid(_) => errors.call_method1("InvalidRequest", (&text,)),
             Error::Cancelled => errors.call_method1("Cancelled", (&text,)),

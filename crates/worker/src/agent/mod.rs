@@ -239,6 +239,7 @@ impl Agent {
             FromTask::Failed(key, failure) => Report::Failed(key, failure),
             FromTask::Timeline(workspace, trace, timeline) => Report::Timeline(workspace, trace, timeline),
             FromTask::Loading(chore, thousandths) => Report::Loading(chore, thousandths),
+            FromTask::Saving(chore, progress) => Report::Saving(chore, progress),
             FromTask::Chore(chore, outcome) => Report::Chore(chore, outcome),
             FromTask::Holding(workspace, epoch, missing) => {
                 Report::Holding { task: index, incarnation: task.incarnation, workspace, epoch, missing }

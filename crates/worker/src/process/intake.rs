@@ -1,6 +1,6 @@
-//! How many parts a task asks the store for at once: more while they come quickly, and fewer when they do not.
+//! How many parts a task reads from the store at once, or writes to it: more while they come quickly, and fewer when they do not.
 //!
-//! After a rollback every task reads at the same moment. If each keeps its own reads brief, all those in flight add up
+//! Every task loads or saves at the same moment. If each keeps its own requests brief, all those in flight add up
 //! to a few seconds of the store's time, whatever its size and however many tasks there are. A store that is asked for
 //! much more than that drops packets and lets requests time out, and delivers less.
 

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use stepwise_checkpoint::Store;
 use stepwise_protocol::control::ChoreError;
-use stepwise_protocol::{Part, Piece};
+use stepwise_protocol::{Part, Piece, StoreId};
 use tokio::runtime::Runtime;
 
 use super::bell::Bell;
@@ -19,24 +19,28 @@ type Niceness = i32;
 /// Steps come before saves. But they are waiting for loads, which must not starve on a busy machine.
 const WRITING: Niceness = 10;
 const READING: Niceness = 0;
+/// Smaller writes are no load on the store or the link, and go at once.
+const LARGE_BYTES: usize = 1 << 20;
 
 pub(super) enum Outcome {
     Written(PartId, Result<Part, ChoreError>),
     Read(PartId, Result<Piece, ChoreError>),
 }
 
-/// With when its request began.
-type Timed = (Instant, Outcome);
+/// With when its request began, if it had waited for its turn in an [`Intake`].
+type Timed = (Option<Instant>, Outcome);
 
 pub(super) struct StoreThreads {
     location: String,
+    identity: Option<StoreId>,
     store: Option<Arc<Store>>,
     runtimes: BTreeMap<Niceness, Runtime>,
     outcomes: (mpsc::Sender<Timed>, mpsc::Receiver<Timed>),
     /// The chores bound this, and so the channel of outcomes.
     outstanding: usize,
     intake: Intake<(PartId, Part)>,
-    /// The outcomes of reads that were never begun.
+    large_writes: Intake<(PartId, String, Piece)>,
+    /// The outcomes of requests that were never begun.
     refused: VecDeque<Outcome>,
     bell: Bell,
 }
@@ -44,14 +48,16 @@ pub(super) struct StoreThreads {
 impl StoreThreads {
     /// They ring `bell` after each outcome.
     pub(super) fn new(bell: Bell) -> Self {
-        let (location, runtimes, intake, refused) = Default::default();
+        let (location, runtimes, intake, large_writes, refused) = Default::default();
         Self {
             location,
+            identity: None,
             store: None,
             runtimes,
             outcomes: mpsc::channel(),
             outstanding: 0,
             intake,
+            large_writes,
             refused,
             bell,
         }
@@ -63,10 +69,30 @@ impl StoreThreads {
         }
     }
 
+    pub(super) fn expect(&mut self, identity: StoreId) {
+        self.identity = Some(identity);
+        self.store = None;
+    }
+
     pub(super) fn write(&mut self, id: PartId, name: String, piece: Piece) -> io::Result<()> {
+        if piece.values.bytes().len() < LARGE_BYTES {
+            return self.begin_write((id, name, piece), false);
+        }
+        self.large_writes.push((id, name, piece), Instant::now());
+        self.begin_large_writes()
+    }
+
+    fn begin_large_writes(&mut self) -> io::Result<()> {
+        while let Some(write) = self.large_writes.admit() {
+            self.begin_write(write, true)?;
+        }
+        Ok(())
+    }
+
+    fn begin_write(&mut self, (id, name, piece): (PartId, String, Piece), is_large: bool) -> io::Result<()> {
         let store = self.store();
         let write = async move { Ok(store?.write_part(&name, &piece).await?) };
-        self.spawn(WRITING, async move { Outcome::Written(id, write.await) })
+        self.spawn(WRITING, is_large, async move { Outcome::Written(id, write.await) })
     }
 
     pub(super) fn read(&mut self, id: PartId, part: Part) -> io::Result<()> {
@@ -78,7 +104,7 @@ impl StoreThreads {
         while let Some((id, part)) = self.intake.admit() {
             let store = self.store();
             let read = async move { Ok(store?.read_part(&part).await?) };
-            self.spawn(READING, async move { Outcome::Read(id, read.await) })?;
+            self.spawn(READING, true, async move { Outcome::Read(id, read.await) })?;
         }
         Ok(())
     }
@@ -95,13 +121,24 @@ impl StoreThreads {
             return Ok(self.refused.pop_front());
         };
         self.outstanding -= 1;
-        if let Outcome::Read(_, piece) = &outcome {
-            self.intake.ended(began, Instant::now());
-            if let Err(error @ ChoreError::Store(_)) = piece {
-                let refuse = |(id, _)| Outcome::Read(id, Err(error.clone()));
-                self.refused.extend(self.intake.give_up().into_iter().map(refuse));
+        match (began, &outcome) {
+            (None, _) => {}
+            (Some(began), Outcome::Read(_, piece)) => {
+                self.intake.ended(began, Instant::now());
+                if let Err(error @ ChoreError::Store(_)) = piece {
+                    let refuse = |(id, _)| Outcome::Read(id, Err(error.clone()));
+                    self.refused.extend(self.intake.give_up().into_iter().map(refuse));
+                }
+                self.begin_reads()?;
             }
-            self.begin_reads()?;
+            (Some(began), Outcome::Written(_, part)) => {
+                self.large_writes.ended(began, Instant::now());
+                if let Err(error @ ChoreError::Store(_)) = part {
+                    let refuse = |(id, _, _)| Outcome::Written(id, Err(error.clone()));
+                    self.refused.extend(self.large_writes.give_up().into_iter().map(refuse));
+                }
+                self.begin_large_writes()?;
+            }
         }
         Ok(Some(outcome))
     }
@@ -109,13 +146,16 @@ impl StoreThreads {
     fn store(&mut self) -> Result<Arc<Store>, ChoreError> {
         match &self.store {
             Some(store) => Ok(store.clone()),
-            None => Ok(self.store.insert(Arc::new(Store::open(&self.location)?)).clone()),
+            None => {
+                Ok(self.store.insert(Arc::new(Store::open(&self.location)?.expecting(self.identity))).clone())
+            }
         }
     }
 
     fn spawn(
         &mut self,
         niceness: Niceness,
+        was_admitted: bool,
         request: impl Future<Output = Outcome> + Send + 'static,
     ) -> io::Result<()> {
         let (outcomes, bell) = (self.outcomes.0.clone(), self.bell.clone());
@@ -125,7 +165,7 @@ impl StoreThreads {
         };
         runtime.spawn(async move {
             // It fails only when the process is on its way out.
-            let _ = outcomes.send((Instant::now(), request.await));
+            let _ = outcomes.send((was_admitted.then(Instant::now), request.await));
             bell.ring();
         });
         self.outstanding += 1;

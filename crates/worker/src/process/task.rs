@@ -228,6 +228,7 @@ impl TaskProcess {
                 self.channel.queue(message);
             }
             TaskOutput::UseStore(location) => self.store.locate(location),
+            TaskOutput::ExpectStore(identity) => self.store.expect(identity),
             TaskOutput::WritePart(id, name, piece) => self.store.write(id, name, piece)?,
             TaskOutput::ReadPart(id, part) => self.store.read(id, part)?,
         }

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::task::Poll;
 
-use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder, ChoreOutput};
+use stepwise_protocol::control::{Charge, Chore, ChoreError, ChoreOrder, ChoreOutput, SaveOrder};
+use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::shard::Shard;
 use stepwise_protocol::{ChoreId, Epoch, Part, Piece, Rows, ShardId, Version, WorkspaceId};
 use stepwise_tensor::{Tensor, TensorError};
@@ -23,10 +24,21 @@ const SMALL_SAVES_BYTES: usize = 4 << 20;
 
 /// One request to the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct PartId {
-    /// Unlike a [`ChoreId`], this is not used again under another leader.
-    pub(super) job: u64,
-    pub(super) position: usize,
+pub enum PartId {
+    /// For a load or a save.
+    Job {
+        /// Unlike a [`ChoreId`], this is not used again under another leader.
+        job: u64,
+        /// Which of the job's parts it is.
+        position: usize,
+    },
+    /// For a [`Chore::Verify`].
+    Verification {
+        /// The chore.
+        chore: ChoreId,
+        /// How many leaders the task had lost when it was given the chore.
+        resets: u64,
+    },
 }
 
 enum Work {
@@ -42,8 +54,8 @@ enum Destination {
 
 struct Job {
     number: u64,
-    /// More than one if the leader asked for the same load again. With none, it is a load that has lost its leader or
-    /// its store, and keeps what it has until it is asked for again.
+    /// More than one if the leader asked for the same thing again. With none, it has lost its leader or its store,
+    /// and keeps what it has until it is asked for again.
     chores: Vec<ChoreId>,
     shard: (WorkspaceId, ShardId),
     version: Version,
@@ -55,6 +67,15 @@ impl Job {
         matches!(self.work, Work::Load(_, Destination::InUse))
     }
 
+    fn is_save(&self) -> bool {
+        matches!(self.work, Work::Save(_))
+    }
+
+    /// Whether it waits to be asked for again when it loses its leader or its store.
+    fn is_resumable(&self) -> bool {
+        self.is_load() || self.is_save()
+    }
+
     fn is_wanted(&self) -> bool {
         !self.chores.is_empty()
     }
@@ -64,6 +85,9 @@ impl Job {
 pub(super) struct Chores {
     jobs: VecDeque<Job>,
     last_job: u64,
+    resets: u64,
+    /// Each shard's last finished save, in case the leader that was told of it has gone: its folder, version and output.
+    saved: BTreeMap<(WorkspaceId, ShardId), (String, Version, ChoreOutput)>,
     /// What [`Chore::LoadSuccessor`] has made. They outlive a leader, since the log may already count on them.
     successors: Shards,
 }
@@ -96,6 +120,11 @@ impl Chores {
         let work = match chore {
             Chore::Copy(_) | Chore::CloseStream(_) => unreachable!("streams need no queue"),
             Chore::Read(rows) => return answer(&[id], &read(shards.get(&key), version, rows), outputs),
+            Chore::Verify(part) => {
+                let request = PartId::Verification { chore: id, resets: self.resets };
+                return outputs.push(TaskOutput::ReadPart(request, part));
+            }
+            Chore::CancelSave => return self.drop_saves(|(owner, _)| owner == workspace),
             Chore::Load(_) if shards.get(&key).is_some_and(|held| held.head() >= version) => {
                 return answer(&[id], &Ok(ChoreOutput::Loaded), outputs);
             }
@@ -115,14 +144,16 @@ impl Chores {
             Chore::LoadSuccessor(recipe) => {
                 Load::new(recipe).map(|load| Work::Load(load, Destination::Successor))
             }
-            Chore::Save { prefix, since } => {
-                self.abandon_saves(key);
+            Chore::Save(order) if self.resume_save(id, key, version, &order, outputs) => return,
+            Chore::Save(order) => {
+                // A workspace's saves go one at a time, so the leader has given up on any earlier one.
+                self.drop_saves(|other| other == key);
                 match shards.get_mut(&key) {
-                    Some(held) if held.holds(version) => {
-                        Ok(Work::Save(Save::new(held, version, since, prefix)))
-                    }
                     Some(held) if held.has_spent(version) => Err(ChoreError::Spent),
-                    _ => Err(ChoreError::Gone),
+                    held => held
+                        .and_then(|it| Save::new(it, version, order))
+                        .map(Work::Save)
+                        .ok_or(ChoreError::Gone),
                 }
             }
         };
@@ -139,23 +170,67 @@ impl Chores {
         }
     }
 
-    /// A workspace's saves go one at a time. So when another begins the leader has given up on any earlier one,
-    /// which would only hold it up.
-    fn abandon_saves(&mut self, shard: (WorkspaceId, ShardId)) {
-        for job in self.jobs.iter_mut().filter(|job| job.shard == shard) {
-            if let Work::Save(save) = &mut job.work {
-                save.abandon();
+    /// Takes up a save that this task has begun or finished already. False if there is none.
+    fn resume_save(
+        &mut self,
+        chore: ChoreId,
+        shard: (WorkspaceId, ShardId),
+        version: Version,
+        order: &SaveOrder,
+        outputs: &mut Vec<TaskOutput>,
+    ) -> bool {
+        if let Some((folder, saved, output)) = self.saved.get(&shard)
+            && (folder, *saved) == (&order.folder, version)
+        {
+            answer(&[chore], &Ok(output.clone()), outputs);
+            return true;
+        }
+        for job in self.jobs.iter_mut().filter(|job| (job.shard, job.version) == (shard, version)) {
+            if let Work::Save(save) = &mut job.work
+                && save.folder() == order.folder
+            {
+                Probe::SaveResumed.hit();
+                save.resume();
+                job.chores.push(chore);
+                return true;
             }
         }
+        false
+    }
+
+    fn drop_saves(&mut self, is_chosen: impl Fn((WorkspaceId, ShardId)) -> bool) {
+        self.jobs.retain(|job| !is_chosen(job.shard) || !job.is_save());
+    }
+
+    /// Drops what it has kept of the workspace's saves, except of those that the leader may yet ask for again.
+    pub(super) fn keep_saving_only(
+        &mut self,
+        workspace: WorkspaceId,
+        charges: &[Charge],
+        outputs: &mut Vec<TaskOutput>,
+    ) {
+        let saving: BTreeMap<_, _> = charges.iter().map(|charge| (charge.shard, charge.saving)).collect();
+        let stays =
+            |(owner, shard), version| owner != workspace || saving.get(&shard) == Some(&Some(version));
+        self.jobs.retain(|job| {
+            let is_wanted = job.is_wanted() && saving.contains_key(&job.shard.1);
+            let keep = !job.is_save() || is_wanted || stays(job.shard, job.version);
+            if !keep {
+                answer(&job.chores, &Err(ChoreError::Gone), outputs);
+            }
+            keep
+        });
+        self.saved.retain(|&shard, (_, version, _)| stays(shard, *version));
     }
 
     pub(super) fn is_empty(&self) -> bool {
         self.jobs.is_empty() && self.successors.is_empty()
     }
 
-    /// The leader is gone. The next will most likely want the same loads.
+    /// The leader is gone. The next will most likely want the same loads and saves.
     pub(super) fn reset(&mut self) {
-        self.jobs.retain(Job::is_load);
+        self.resets += 1;
+        self.jobs.retain(Job::is_resumable);
         self.jobs.iter_mut().for_each(|job| job.chores.clear());
     }
 
@@ -195,19 +270,34 @@ impl Chores {
     }
 
     pub(super) fn part_written(&mut self, id: PartId, outcome: Result<Part, ChoreError>) {
-        if let Some(Job { work: Work::Save(save), .. }) =
-            self.jobs.iter_mut().find(|job| job.number == id.job)
+        if let PartId::Job { job, position } = id
+            && let Some(Work::Save(save)) = self.work_of(job)
         {
-            save.written(id.position, outcome);
+            save.written(position, outcome);
         }
     }
 
-    pub(super) fn part_read(&mut self, id: PartId, outcome: Result<Piece, ChoreError>) {
-        if let Some(Job { work: Work::Load(load, _), .. }) =
-            self.jobs.iter_mut().find(|job| job.number == id.job)
-        {
-            load.arrived(id.position, outcome);
+    pub(super) fn part_read(
+        &mut self,
+        id: PartId,
+        outcome: Result<Piece, ChoreError>,
+        outputs: &mut Vec<TaskOutput>,
+    ) {
+        match id {
+            PartId::Verification { chore, resets } if resets == self.resets => {
+                answer(&[chore], &outcome.map(|_| ChoreOutput::Verified), outputs)
+            }
+            PartId::Verification { .. } => {}
+            PartId::Job { job, position } => {
+                if let Some(Work::Load(load, _)) = self.work_of(job) {
+                    load.arrived(position, outcome);
+                }
+            }
         }
+    }
+
+    fn work_of(&mut self, number: u64) -> Option<&mut Work> {
+        self.jobs.iter_mut().find(|job| job.number == number).map(|job| &mut job.work)
     }
 
     pub(super) fn is_ready(&self) -> bool {
@@ -226,9 +316,10 @@ impl Chores {
     fn first_ready(&self) -> Option<usize> {
         let (mut saves, mut bytes) = (0, 0);
         self.jobs.iter().position(|job| match &job.work {
-            Work::Load(load, _) => job.is_wanted() && load.is_ready(),
+            _ if !job.is_wanted() => false,
+            Work::Load(load, _) => load.is_ready(),
             Work::Save(save) => {
-                (saves, bytes) = (saves + 1, bytes + save.piece_bytes);
+                (saves, bytes) = (saves + 1, bytes + save.piece_bytes());
                 (saves == 1 || saves <= MOST_SAVES_AT_ONCE && bytes <= SMALL_SAVES_BYTES) && save.is_ready()
             }
         })
@@ -244,27 +335,47 @@ impl Chores {
         let Job { number, chores, shard, version, work } = &mut self.jobs[position];
         let progress = match work {
             Work::Save(save) => save.advance(*number, shards.get_mut(shard), *version, outputs),
-            Work::Load(load, destination) => load.advance(*number, outputs).map_ok(|(first_row, value)| {
+            Work::Load(load, destination) => load.advance(*number, *version, outputs).map_ok(|loaded| {
                 let shards = if *destination == Destination::InUse { shards } else { &mut self.successors };
                 if shards.get(shard).is_none_or(|held| held.head() < *version) {
-                    shards.insert(*shard, Shard::new(first_row, value, *version));
+                    shards.insert(*shard, loaded);
                 }
                 ChoreOutput::Loaded
             }),
         };
         let Poll::Ready(outcome) = progress else {
-            if let Work::Load(load, _) = work
-                && let Some(done) = load.take_news()
-            {
-                outputs.extend(chores.iter().map(|&chore| TaskOutput::Agent(FromTask::Loading(chore, done))));
-            }
+            let news: Vec<_> = match work {
+                Work::Load(load, _) => {
+                    let done = load.take_news()?;
+                    chores.iter().map(|&chore| FromTask::Loading(chore, done)).collect()
+                }
+                Work::Save(save) => {
+                    let progress = save.take_news()?;
+                    chores.iter().map(|&chore| FromTask::Saving(chore, progress)).collect()
+                }
+            };
+            outputs.extend(news.into_iter().map(TaskOutput::Agent));
             return None;
         };
         answer(&std::mem::take(chores), &outcome, outputs);
-        if self.jobs[position].is_load() && matches!(outcome, Err(ChoreError::Store(_))) {
+        if self.jobs[position].is_resumable() && matches!(outcome, Err(ChoreError::Store(_))) {
+            self.hold_back_saves(&outcome, outputs);
             return None;
         }
         let job = self.jobs.remove(position)?;
-        (job.is_load() && outcome.is_ok()).then_some((job.shard.0, job.shard.1, job.version))
+        let output = outcome.ok()?;
+        if let Work::Save(save) = &job.work {
+            self.saved.insert(job.shard, (save.folder().into(), job.version, output));
+        }
+        job.is_load().then_some((job.shard.0, job.shard.1, job.version))
+    }
+
+    /// The saves that have not begun share the store's failure. Otherwise each would fill its buffers and then wait.
+    fn hold_back_saves(&mut self, failure: &Result<ChoreOutput, ChoreError>, outputs: &mut Vec<TaskOutput>) {
+        for job in &mut self.jobs {
+            if matches!(&job.work, Work::Save(save) if !save.has_begun()) {
+                answer(&std::mem::take(&mut job.chores), failure, outputs);
+            }
+        }
     }
 }

@@ -1,4 +1,4 @@
-//! Making a shard where it lives, from its initializer or from a checkpoint's parts.
+//! Making a shard where it lives, from the variable's first value and a checkpoint's parts.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -6,7 +6,8 @@ use std::sync::Mutex;
 use std::task::Poll;
 
 use stepwise_protocol::control::{ChoreError, Recipe, Source};
-use stepwise_protocol::{Part, Piece, Rows};
+use stepwise_protocol::shard::{Bitmap, Shard};
+use stepwise_protocol::{Part, Piece, Rows, Version};
 use stepwise_tensor::Tensor;
 
 use super::TaskOutput;
@@ -20,56 +21,58 @@ const NEWS_BYTES: usize = 64 << 20;
 const NEWS_BYTES_OF_PARTS: usize = 4 << 20;
 
 pub(super) struct Load {
-    source: Source,
-    whole_shape: Vec<usize>,
-    rows: Range<usize>,
+    recipe: Recipe,
     value: Tensor,
+    /// The ranges that the initializer has yet to fill, last first. It goes before any part is laid down.
+    unfilled: Vec<Range<usize>>,
     /// The ranges of rows that have been given values.
     covered: Vec<Range<usize>>,
+    /// The rows that the checkpoint's parts have held.
+    written: Bitmap,
     /// How many parts have been asked for, and how many laid down.
     asked: usize,
     laid: usize,
     arrived: BTreeMap<usize, Result<Piece, ChoreError>>,
     /// Those that the store has failed, to be asked for again when the load goes on.
     failed: Vec<usize>,
+    /// What has been filled or laid down, and what there is in all.
+    done_bytes: u64,
+    total_bytes: u64,
     /// Laid down since the leader last heard.
     untold_bytes: usize,
 }
 
 impl Load {
-    pub(super) fn new(
-        Recipe { dtype, shape: whole_shape, rows, mut source }: Recipe,
-    ) -> Result<Self, ChoreError> {
-        let mut shape = whole_shape.clone();
-        shape.first_mut().into_iter().for_each(|length| *length = rows.len());
-        let value = Tensor::private(dtype, &shape).map_err(invalid)?;
-        if let Source::Parts(parts) = &mut source {
-            parts.retain(|part| concerns(part, &rows));
-        }
+    pub(super) fn new(recipe: Recipe) -> Result<Self, ChoreError> {
+        let mut shape = recipe.shape.clone();
+        shape.first_mut().into_iter().for_each(|length| *length = recipe.rows.len());
+        let value = Tensor::private(recipe.dtype, &shape).map_err(invalid)?;
+        let unfilled: Vec<_> = match recipe.source {
+            Source::Initializer(_) => recipe.implicit.iter().rev().cloned().collect(),
+            Source::Parts(_) => Vec::new(),
+        };
+        let to_fill = unfilled.iter().map(|rows| (rows.len() * value.row_bytes()) as u64);
+        let to_read = first_parts(&recipe).iter().chain(&recipe.saved).map(|part| part.bytes);
         let (covered, arrived, failed) = Default::default();
         Ok(Self {
-            source,
-            whole_shape,
-            rows,
+            total_bytes: to_fill.chain(to_read).sum(),
+            written: Bitmap::new(recipe.rows.len()),
+            recipe,
             value,
+            unfilled,
             covered,
             asked: 0,
             laid: 0,
             arrived,
             failed,
+            done_bytes: 0,
             untold_bytes: 0,
         })
     }
 
     /// Whether this recipe would have it do just what it is doing.
-    pub(super) fn follows(&self, Recipe { rows, source, .. }: &Recipe) -> bool {
-        *rows == self.rows
-            && match (source, &self.source) {
-                (Source::Parts(parts), Source::Parts(own)) => {
-                    parts.iter().filter(|part| concerns(part, rows)).eq(own)
-                }
-                _ => *source == self.source,
-            }
+    pub(super) fn follows(&self, recipe: &Recipe) -> bool {
+        *recipe == self.recipe
     }
 
     pub(super) fn arrived(&mut self, position: usize, outcome: Result<Piece, ChoreError>) {
@@ -84,58 +87,81 @@ impl Load {
     }
 
     pub(super) fn is_ready(&self) -> bool {
-        self.asked == self.laid || !self.failed.is_empty() || self.arrived.contains_key(&self.laid)
+        !self.unfilled.is_empty()
+            || self.asked == self.laid
+            || !self.failed.is_empty()
+            || self.arrived.contains_key(&self.laid)
     }
 
     /// How many thousandths are done, if that is worth telling.
     pub(super) fn take_news(&mut self) -> Option<u16> {
-        let worth = if matches!(self.source, Source::Parts(_)) { NEWS_BYTES_OF_PARTS } else { NEWS_BYTES };
+        let worth = if self.laid > 0 { NEWS_BYTES_OF_PARTS } else { NEWS_BYTES };
         self.untold_bytes = (self.untold_bytes >= worth).then_some(0)?;
-        let bytes = |parts: &[Part]| parts.iter().map(|part| part.bytes as f64).sum::<f64>();
-        let share = match &self.source {
-            Source::Parts(parts) => bytes(&parts[..self.laid]) / bytes(parts),
-            Source::Initializer(_) => {
-                (self.covered.last()?.end - self.rows.start) as f64 / self.rows.len() as f64
-            }
-        };
-        Some((share * 1000.0) as u16)
+        Some((1000.0 * self.done_bytes as f64 / self.total_bytes as f64) as u16)
     }
 
-    /// Does one slice. In the end it gives the shard's first row and its value. It can go on after the store has failed.
+    /// Does one slice. In the end it gives the shard, as this version. It can go on after the store has failed.
     pub(super) fn advance(
         &mut self,
         job: u64,
+        version: Version,
         outputs: &mut Vec<TaskOutput>,
-    ) -> Poll<Result<(usize, Tensor), ChoreError>> {
-        match &self.source {
-            Source::Initializer(init) => {
-                let start = self.covered.pop().map_or(self.rows.start, |done| done.end);
-                let end = self.rows.end.min(start + SLICE_BYTES.div_ceil(self.value.row_bytes().max(1)));
-                let values = init.rows(self.value.dtype(), &self.whole_shape, start..end).map_err(invalid)?;
-                self.lay(&Piece { rows: Rows::Range(start..end), values }).map_err(ChoreError::Invalid)?;
-                if end < self.rows.end {
-                    return Poll::Pending;
-                }
+    ) -> Poll<Result<Shard, ChoreError>> {
+        let count = first_parts(&self.recipe).len() + self.recipe.saved.len();
+        let until = count.min(self.laid + READ_AHEAD);
+        for position in std::mem::take(&mut self.failed).into_iter().chain(self.asked..until) {
+            outputs.push(TaskOutput::ReadPart(PartId::Job { job, position }, self.part(position).clone()));
+        }
+        self.asked = until;
+        if !self.unfilled.is_empty() {
+            self.fill_slice()?;
+        } else if let Some(piece) = self.arrived.remove(&self.laid) {
+            let piece = piece.inspect_err(|_| self.failed.push(self.laid))?;
+            let Part { path, bytes, .. } = self.part(self.laid).clone();
+            self.lay(&piece).map_err(|why| ChoreError::Damaged(format!("the part {path} {why}")))?;
+            if self.laid >= first_parts(&self.recipe).len() {
+                self.mark_written(&piece.rows);
             }
-            Source::Parts(parts) => {
-                let (count, current) = (parts.len(), parts.get(self.laid).map(|part| part.path.clone()));
-                let until = count.min(self.laid + READ_AHEAD);
-                let ask =
-                    |position: usize| TaskOutput::ReadPart(PartId { job, position }, parts[position].clone());
-                outputs.extend(self.failed.drain(..).chain(self.asked..until).map(ask));
-                self.asked = until;
-                if let (Some(path), Some(piece)) = (current, self.arrived.remove(&self.laid)) {
-                    let piece = piece.inspect_err(|_| self.failed.push(self.laid))?;
-                    self.lay(&piece).map_err(|why| ChoreError::Damaged(format!("the part {path} {why}")))?;
-                    self.laid += 1;
-                }
-                if self.laid < count {
-                    return Poll::Pending;
-                }
-                self.check_coverage()?;
+            self.laid += 1;
+            self.done_bytes += bytes;
+        }
+        if !self.unfilled.is_empty() || self.laid < count {
+            return Poll::Pending;
+        }
+        self.check_coverage()?;
+        let value = std::mem::replace(&mut self.value, Tensor::scalar(0u8));
+        let written = std::mem::replace(&mut self.written, Bitmap::new(0));
+        Poll::Ready(Ok(Shard::loaded(self.recipe.rows.start, value, version, written)))
+    }
+
+    /// The first value's parts come before the checkpoint's.
+    fn part(&self, position: usize) -> &Part {
+        let first = first_parts(&self.recipe);
+        first.get(position).unwrap_or_else(|| &self.recipe.saved[position - first.len()])
+    }
+
+    fn fill_slice(&mut self) -> Result<(), ChoreError> {
+        let (Source::Initializer(init), Some(left)) = (&self.recipe.source, self.unfilled.last_mut()) else {
+            return Ok(());
+        };
+        let rows = left.start..left.end.min(left.start + SLICE_BYTES.div_ceil(self.value.row_bytes().max(1)));
+        left.start = rows.end;
+        self.unfilled.pop_if(|left| left.start == left.end);
+        let values = init.rows(self.recipe.dtype, &self.recipe.shape, rows.clone()).map_err(invalid)?;
+        self.done_bytes += values.bytes().len() as u64;
+        self.lay(&Piece { rows: Rows::Range(rows), values }).map_err(ChoreError::Invalid)
+    }
+
+    fn mark_written(&mut self, rows: &Rows) {
+        let own = &self.recipe.rows;
+        let local = |row: usize| row.clamp(own.start, own.end) - own.start;
+        match rows {
+            Rows::Range(range) => self.written.set_range(local(range.start)..local(range.end)),
+            Rows::Listed(ids) => {
+                let rows = ids.values::<i64>().iter().map(|&id| id as usize);
+                rows.filter(|row| own.contains(row)).for_each(|row| self.written.set(local(row)));
             }
         }
-        Poll::Ready(Ok((self.rows.start, std::mem::replace(&mut self.value, Tensor::scalar(0u8)))))
     }
 
     /// Copies in those of the piece's rows that are this shard's.
@@ -154,7 +180,7 @@ impl Load {
             ));
         }
         self.untold_bytes += values.bytes().len();
-        let (own, width) = (self.rows.clone(), values.row_bytes());
+        let (own, width) = (self.recipe.rows.clone(), values.row_bytes());
         let (to, from) = (self.value.bytes_mut(), values.bytes());
         match rows {
             Rows::Range(range) => {
@@ -162,7 +188,10 @@ impl Load {
                 let bytes = |first: usize| (shared.start - first) * width..(shared.end - first) * width;
                 if !shared.is_empty() {
                     copy_into_new_pages(&mut to[bytes(own.start)], &from[bytes(range.start)]);
-                    self.covered.push(shared);
+                    match self.covered.last_mut() {
+                        Some(last) if last.end == shared.start => last.end = shared.end,
+                        _ => self.covered.push(shared),
+                    }
                 }
                 Ok(())
             }
@@ -186,15 +215,18 @@ impl Load {
         self.covered.sort_by_key(|range| range.start);
         let extend =
             |end: usize, range: &Range<usize>| if range.start <= end { end.max(range.end) } else { end };
-        match self.covered.iter().fold(self.rows.start, extend) {
-            end if end >= self.rows.end => Ok(()),
+        match self.covered.iter().fold(self.recipe.rows.start, extend) {
+            end if end >= self.recipe.rows.end => Ok(()),
             row => Err(ChoreError::Damaged(format!("no part of the checkpoint holds row {row}"))),
         }
     }
 }
 
-fn concerns(part: &Part, rows: &Range<usize>) -> bool {
-    part.span.start < rows.end && rows.start < part.span.end
+fn first_parts(recipe: &Recipe) -> &[Part] {
+    match &recipe.source {
+        Source::Initializer(_) => &[],
+        Source::Parts(parts) => parts,
+    }
 }
 
 /// A page's first touch costs more than the copy, and one thread's worth of it is slower than a good disk.

@@ -11,7 +11,7 @@ mod tests;
 use stepwise_graph::ops::Outputs;
 use stepwise_protocol::control::{Charge, Chore, ChoreError, ChoreOrder};
 use stepwise_protocol::step::Watermark;
-use stepwise_protocol::{Epoch, Part, Piece, ShardId, VariableId, WorkspaceId};
+use stepwise_protocol::{Epoch, Part, Piece, ShardId, StoreId, VariableId, WorkspaceId};
 
 use self::chores::Chores;
 pub use self::chores::PartId;
@@ -26,6 +26,8 @@ pub enum TaskOutput {
     Agent(FromTask),
     /// Use this store from now on.
     UseStore(String),
+    /// The store must show this identity from now on.
+    ExpectStore(StoreId),
     /// Write a piece under this name, and then call [`Task::part_written`].
     WritePart(PartId, String, Piece),
     /// Read a part, and then call [`Task::part_read`].
@@ -55,6 +57,7 @@ pub struct Task {
     shards: Shards,
     chores: Chores,
     streams: Streams,
+    store: Option<StoreId>,
     /// Watermarks that shards have yet to hear of. During a save they then copy old rows, so that waits with the chores.
     unfolded: Vec<(WorkspaceId, Watermark)>,
     outputs: Vec<TaskOutput>,
@@ -136,7 +139,7 @@ impl Task {
 
     /// The store has finished with a [`TaskOutput::ReadPart`].
     pub fn part_read(&mut self, id: PartId, outcome: Result<Piece, ChoreError>) {
-        self.chores.part_read(id, outcome);
+        self.chores.part_read(id, outcome, &mut self.outputs);
     }
 
     /// Whether [`Self::advance`] has anything to do.
@@ -186,6 +189,9 @@ impl Task {
 
     fn begin_chore(&mut self, order: ChoreOrder) {
         let shard = (order.workspace, order.shard);
+        if let Some(store) = order.store.filter(|&store| self.store.replace(store) != Some(store)) {
+            self.outputs.push(TaskOutput::ExpectStore(store));
+        }
         match order.chore {
             Chore::Copy(pass) => {
                 self.outputs.push(self.streams.begin_pass(shard, (pass, order.id, order.version)))
@@ -216,6 +222,7 @@ impl Task {
             recut::take_up(workspace, wanted, &mut self.shards);
         }
         self.chores.keep_loading_only(workspace, &versions, &self.shards, &mut self.outputs);
+        self.chores.keep_saving_only(workspace, wanted, &mut self.outputs);
         if !wanted.is_empty() {
             let missing = versions.into_keys().filter(|&id| !self.shards.contains_key(&(workspace, id)));
             self.outputs.push(TaskOutput::Agent(FromTask::Holding(workspace, epoch, missing.collect())));

@@ -19,7 +19,7 @@ pub(super) fn take_up(workspace: WorkspaceId, charges: &[Charge], shards: &mut S
     charges.iter().for_each(|charge| variables.entry(charge.shard.variable).or_default().0.push(charge));
     for ((_, id), mut shard) in shards.extract_if(.., |(owner, _), _| *owner == workspace) {
         if let Some((charges, held)) = variables.get_mut(&id.variable)
-            && shard.rewind(charges[0].version)
+            && bring_to_version(&mut shard, charges[0])
         {
             held.push(shard);
         }
@@ -37,12 +37,17 @@ pub(super) fn take_up(workspace: WorkspaceId, charges: &[Charge], shards: &mut S
             }
         }
         let mut scraps = Scraps::of(held.into_values(), &others);
-        for Charge { shard, rows, version } in others {
+        for Charge { shard, rows, version, .. } in others {
             if let Some(Ok(value)) = scraps.take(rows) {
                 shards.insert((workspace, *shard), Shard::new(rows.start, value, *version));
             }
         }
     }
+}
+
+/// False if the shard's past does not have that value.
+fn bring_to_version(shard: &mut Shard, charge: &Charge) -> bool {
+    shard.rewind(charge.version) || charge.restored_from.is_some_and(|old| shard.restore(old, charge.version))
 }
 
 fn by_first_row(shards: Vec<Shard>) -> BTreeMap<usize, Shard> {

@@ -1,10 +1,15 @@
 //! Streaming one version of a shard to the store, while steps go on changing it.
+//!
+//! A save never gives up by itself. When the store fails a part, the save says so and keeps that piece, and when it is
+//! asked again it sends the piece again and goes on.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::task::Poll;
 
-use stepwise_protocol::control::{ChoreError, ChoreOutput};
-use stepwise_protocol::shard::Shard;
+use stepwise_protocol::client::SaveProgress;
+use stepwise_protocol::control::{ChoreError, ChoreOutput, SaveOrder};
+use stepwise_protocol::shard::{Run, Selection, Shard};
 use stepwise_protocol::{Part, Piece, Rows, Version};
 use stepwise_tensor::Tensor;
 
@@ -20,80 +25,119 @@ const LEAST_PIECE_BYTES: usize = 4 << 20;
 const MOST_PIECE_BYTES: usize = 32 << 20;
 
 pub(super) struct Save {
+    folder: String,
     prefix: String,
-    /// The rows still to be copied, in order, unless they are all those up to `end`.
-    changed: Option<Box<dyn Iterator<Item = usize> + Send>>,
-    end: usize,
+    selection: Selection,
+    /// What is left to copy of the selection's runs, last first.
+    runs: Vec<Run>,
     rows_left: usize,
     row_bytes: usize,
     most_buffers: usize,
     piece_rows: usize,
-    pub(super) piece_bytes: usize,
     /// The piece being filled, how many rows are in it so far, and their ids if they are listed.
     filling: Option<Tensor>,
     filled: usize,
     ids: Vec<i64>,
-    /// Those of earlier pieces, each free again once the store has let go of it.
+    /// Those of earlier pieces, each free again once its piece is durable.
     buffers: Vec<Tensor>,
     /// One for each piece handed over, filled in when it is durable.
     parts: Vec<Option<Part>>,
-    writing: usize,
+    /// The pieces that are not durable yet, by position, and the positions of those that the store has failed.
+    pending: BTreeMap<usize, Piece>,
+    failed: Vec<usize>,
+    /// What the leader has yet to hear.
     error: Option<ChoreError>,
+    has_news: bool,
 }
 
 impl Save {
-    pub(super) fn new(shard: &mut Shard, version: Version, since: Option<Version>, prefix: String) -> Self {
-        let all = shard.rows();
-        let count = |words: &[u64]| words.iter().map(|word| word.count_ones() as usize).sum::<usize>();
-        // Past half, all the rows cost at most twice as much, and end the chain that a restore must follow.
-        let changed = shard.begin_save(version, since).filter(|words| 2 * count(words) <= all.len());
-        let (rows_left, bytes) = (changed.as_deref().map_or(all.len(), count), shard.value().bytes().len());
-        let changed = changed.map(|words| Box::new(set_bits(words).map(move |row| all.start + row)) as _);
+    /// `None` if the shard does not hold that version.
+    pub(super) fn new(shard: &mut Shard, version: Version, order: SaveOrder) -> Option<Self> {
+        let selection = shard.begin_save(version, &order)?;
+        let runs: Vec<_> = selection.runs().iter().rev().cloned().collect();
+        let (bytes, row_bytes) = (shard.value().bytes().len(), shard.value().row_bytes());
         let piece_bytes = (bytes / 128).clamp(LEAST_PIECE_BYTES, MOST_PIECE_BYTES);
-        let most_buffers = (bytes / BUFFERS_SHARE / piece_bytes).clamp(*BUFFERS.start(), *BUFFERS.end());
-        let piece_rows = piece_bytes.div_ceil(shard.value().row_bytes().max(1)).min(rows_left);
-        let (filling, ids, buffers, parts, error) = Default::default();
-        Self {
-            prefix,
-            changed,
-            end: all.end,
-            rows_left,
-            row_bytes: shard.value().row_bytes(),
-            most_buffers,
-            piece_rows,
-            piece_bytes: piece_rows * shard.value().row_bytes(),
+        let longest_run = runs.iter().map(|run| run.count).max().unwrap_or(0);
+        let (filling, ids, buffers, parts, pending, failed, error) = Default::default();
+        Some(Self {
+            folder: order.folder,
+            prefix: order.prefix,
+            selection,
+            rows_left: runs.iter().map(|run| run.count).sum(),
+            runs,
+            row_bytes,
+            most_buffers: (bytes / BUFFERS_SHARE / piece_bytes).clamp(*BUFFERS.start(), *BUFFERS.end()),
+            piece_rows: piece_bytes.div_ceil(row_bytes.max(1)).min(longest_run),
             filling,
             filled: 0,
             ids,
             buffers,
             parts,
-            writing: 0,
+            pending,
+            failed,
             error,
-        }
+            has_news: true,
+        })
+    }
+
+    /// Tells it from any other save of the same version.
+    pub(super) fn folder(&self) -> &str {
+        &self.folder
+    }
+
+    pub(super) fn piece_bytes(&self) -> usize {
+        self.piece_rows * self.row_bytes
+    }
+
+    /// Whether it holds any memory yet.
+    pub(super) fn has_begun(&self) -> bool {
+        self.filling.is_some() || !self.parts.is_empty()
     }
 
     pub(super) fn written(&mut self, position: usize, outcome: Result<Part, ChoreError>) {
-        self.writing -= 1;
         match outcome {
-            Ok(part) => self.parts[position] = Some(part),
-            Err(error) => self.error = Some(error),
+            Ok(part) => {
+                self.pending.remove(&position);
+                self.parts[position] = Some(part);
+                self.has_news = true;
+            }
+            Err(error) => {
+                self.failed.push(position);
+                self.error = Some(error);
+            }
         }
+    }
+
+    /// It is asked for again, so what failed before is no news.
+    pub(super) fn resume(&mut self) {
+        self.error = None;
     }
 
     /// What it has yet to copy.
     pub(super) fn bytes_left(&self) -> usize {
-        if self.error.is_some() { 0 } else { self.rows_left * self.row_bytes }
+        self.rows_left * self.row_bytes
     }
 
-    pub(super) fn abandon(&mut self) {
-        self.error.get_or_insert(ChoreError::Gone);
-    }
-
-    /// It ends only once the store is quiet, so that nothing is written after a failed save is cleared away.
     pub(super) fn is_ready(&self) -> bool {
-        self.writing == 0 || (self.rows_left > 0 && self.error.is_none() && self.writing < self.most_buffers)
+        self.error.is_some()
+            || self.has_news
+            || !self.failed.is_empty()
+            || self.pending.is_empty()
+            || self.can_copy()
     }
 
+    /// How far it has come, if that has changed. The leader hears of a save of one piece only when it ends.
+    pub(super) fn take_news(&mut self) -> Option<SaveProgress> {
+        let pending: usize = self.pending.values().map(|piece| piece.values.bytes().len()).sum();
+        let left_bytes = (self.bytes_left() + self.filled * self.row_bytes + pending) as u64;
+        let is_worth_telling = self.parts.len() > 1 || self.rows_left + self.filled > self.piece_rows;
+        (std::mem::take(&mut self.has_news) && is_worth_telling).then(|| SaveProgress {
+            written_bytes: self.parts.iter().flatten().map(|part| part.bytes).sum(),
+            left_bytes,
+        })
+    }
+
+    /// Does one slice. It can go on after the store has failed.
     pub(super) fn advance(
         &mut self,
         job: u64,
@@ -101,42 +145,56 @@ impl Save {
         version: Version,
         outputs: &mut Vec<TaskOutput>,
     ) -> Poll<Result<ChoreOutput, ChoreError>> {
-        if self.rows_left > 0 && self.error.is_none() {
-            let copied = shard.ok_or(ChoreError::Gone).and_then(|shard| self.copy_slice(shard, version));
-            self.error = copied.and_then(|()| self.hand_over(job, outputs)).err();
+        self.error.take().map_or(Ok(()), Err)?;
+        for position in std::mem::take(&mut self.failed) {
+            outputs.push(self.write(job, position));
+        }
+        if self.can_copy() {
+            self.copy_slice(shard.ok_or(ChoreError::Gone)?, version)?;
+            outputs.extend(self.finish_piece()?.map(|position| self.write(job, position)));
             return Poll::Pending;
         }
-        shard
-            .into_iter()
-            .filter(|_| self.error.is_none())
-            .for_each(|shard| shard.advance_save(version, self.end));
-        let parts = self.parts.drain(..).flatten().collect();
-        Poll::Ready(
-            self.error.take().map_or(Ok(ChoreOutput::Saved { parts, complete: self.changed.is_none() }), Err),
-        )
+        if !self.pending.is_empty() {
+            return Poll::Pending;
+        }
+        shard.into_iter().for_each(|shard| shard.advance_save(version, shard.rows().end));
+        let parts = self.parts.drain(..).map(|part| part.expect("no piece is pending")).collect();
+        Poll::Ready(Ok(ChoreOutput::Saved { parts, rewritten: self.selection.rewritten().to_vec() }))
+    }
+
+    fn can_copy(&self) -> bool {
+        self.rows_left > 0 && self.pending.len() < self.most_buffers
+    }
+
+    fn write(&self, job: u64, position: usize) -> TaskOutput {
+        let name = format!("{}{}{position}.safetensors", self.folder, self.prefix);
+        TaskOutput::WritePart(PartId::Job { job, position }, name, self.pending[&position].clone())
     }
 
     fn copy_slice(&mut self, shard: &mut Shard, version: Version) -> Result<(), ChoreError> {
         let (like, start) = (shard.value(), self.filled);
-        let count =
-            SLICE_BYTES.div_ceil(like.row_bytes().max(8)).min(self.piece_rows - start).min(self.rows_left);
         let mut piece = match self.filling.take().or_else(|| self.free_buffer()) {
             Some(piece) => piece,
             None => Tensor::private(like.dtype(), &[&[self.piece_rows], like.row_shape()].concat())
                 .map_err(invalid)?,
         };
+        let run = self.runs.last_mut().expect("rows are left");
+        let count = SLICE_BYTES.div_ceil(self.row_bytes.max(8)).min(self.piece_rows - start).min(run.count);
         let room = &mut piece.bytes_mut()[start * self.row_bytes..][..count * self.row_bytes];
-        let end = if let Some(changed) = &mut self.changed {
-            self.ids.extend(changed.take(count).map(|row| row as i64));
+        run.rows.start = if run.is_dense {
+            let rows = run.rows.start..run.rows.start + count;
+            shard.copy_range(version, rows.clone(), room).ok_or(ChoreError::Gone)?;
+            rows.end
+        } else {
+            self.ids.extend(self.selection.list(run.rows.start).take(count).map(|row| row as i64));
             shard.copy_listed(version, &self.ids[start..], room).ok_or(ChoreError::Gone)?;
             self.ids[start + count - 1] as usize + 1
-        } else {
-            let first = self.end - self.rows_left;
-            shard.copy_range(version, first..first + count, room).ok_or(ChoreError::Gone)?;
-            first + count
         };
-        shard.advance_save(version, end);
-        (self.filling, self.filled, self.rows_left) = (Some(piece), start + count, self.rows_left - count);
+        shard.advance_save(version, run.rows.start);
+        run.count -= count;
+        self.rows_left -= count;
+        self.filled += count;
+        self.filling = Some(piece);
         Ok(())
     }
 
@@ -145,31 +203,23 @@ impl Save {
         Some(self.buffers.swap_remove(free))
     }
 
-    /// Gives the piece to the store, if it is full or the last.
-    fn hand_over(&mut self, job: u64, outputs: &mut Vec<TaskOutput>) -> Result<(), ChoreError> {
-        let count = self.filled;
-        let Some(buffer) = self.filling.take_if(|_| count == self.piece_rows || self.rows_left == 0) else {
-            return Ok(());
+    /// Closes the piece if it is full or ends its run, and gives its position.
+    fn finish_piece(&mut self) -> Result<Option<usize>, ChoreError> {
+        let (run, count) = (self.runs.last().expect("a slice of it was just copied"), self.filled);
+        let Some(buffer) = self.filling.take_if(|_| count == self.piece_rows || run.count == 0) else {
+            return Ok(None);
         };
-        let rows = match self.end - self.rows_left {
-            next if self.changed.is_none() => Rows::Range(next - count..next),
-            _ => Rows::Listed(Tensor::from_slice(&[count], &self.ids).map_err(invalid)?),
+        let rows = match run.is_dense {
+            true => Rows::Range(run.rows.start - count..run.rows.start),
+            false => Rows::Listed(Tensor::from_slice(&[count], &self.ids).map_err(invalid)?),
         };
-        let (position, piece) = (self.parts.len(), Piece { rows, values: buffer.slice_rows(0..count) });
-        let name = format!("{}{position:05}.safetensors", self.prefix);
-        outputs.push(TaskOutput::WritePart(PartId { job, position }, name, piece));
+        let position = self.parts.len();
+        self.pending.insert(position, Piece { rows, values: buffer.slice_rows(0..count) });
+        self.runs.pop_if(|run| run.count == 0);
         self.buffers.push(buffer);
         self.parts.push(None);
         self.ids.clear();
         self.filled = 0;
-        self.writing += 1;
-        Ok(())
+        Ok(Some(position))
     }
-}
-
-fn set_bits(words: Vec<u64>) -> impl Iterator<Item = usize> {
-    words.into_iter().enumerate().flat_map(|(index, word)| {
-        let rest = std::iter::successors(Some(word), |word| Some(word & word.wrapping_sub(1)));
-        rest.take_while(|&word| word != 0).map(move |word| index * 64 + word.trailing_zeros() as usize)
-    })
 }

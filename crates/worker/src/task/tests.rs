@@ -14,10 +14,18 @@ const ROWS: usize = 20;
 /// Each row is a part, and holds its id plus the number of the save.
 fn ask_to_load(task: &mut Task, save: u64) {
     let part = |row| Part { path: format!("{save}-{row}"), span: row..row + 1, bytes: 8, checksum: save };
-    let source = Source::Parts((0..ROWS).map(part).collect());
-    let chore = Chore::Load(Recipe { dtype: DType::I64, shape: vec![ROWS], rows: 0..ROWS, source });
-    let order =
-        ChoreOrder { id: ChoreId(1), task: 0, workspace: WORKSPACE, shard: SHARD, version: VERSION, chore };
+    let (source, implicit, saved) = (Source::Parts(Vec::new()), Vec::new(), (0..ROWS).map(part).collect());
+    let chore =
+        Chore::Load(Recipe { dtype: DType::I64, shape: vec![ROWS], rows: 0..ROWS, source, implicit, saved });
+    let order = ChoreOrder {
+        id: ChoreId(1),
+        task: 0,
+        workspace: WORKSPACE,
+        shard: SHARD,
+        version: VERSION,
+        store: None,
+        chore,
+    };
     task.handle(ToTask::Chore(Box::new(order)));
 }
 
@@ -25,7 +33,7 @@ fn enter(task: &mut Task, epoch: u64, version: Version) {
     task.handle(ToTask::Enter(
         WORKSPACE,
         Epoch(epoch),
-        vec![Charge { shard: SHARD, rows: 0..ROWS, version }],
+        vec![Charge { shard: SHARD, rows: 0..ROWS, version, restored_from: None, saving: None }],
     ));
 }
 

@@ -18,7 +18,7 @@ ANY_CALL_MAY_GET = ("Unavailable", "Overloaded", "StepsLost")
 MAY_ALSO_GET = {
     "step": ("OutcomeUnknown", "ResultExpired"),
     "repeat": ("OutcomeUnknown", "ResultExpired"),
-    "save": ("CheckpointError", "OutcomeUnknown"),
+    "save": ("CheckpointError", "SaveUnfinished", "OutcomeUnknown"),
     "restore": ("CheckpointError", "OutcomeUnknown"),
     "acknowledge": ("OutcomeUnknown",),
 }
@@ -37,8 +37,19 @@ def calls_are_answered_in_time(evidence: Evidence, _: Timeline) -> Violations:
 def errors_are_deserved(evidence: Evidence, _: Timeline) -> Violations:
     for call in evidence.calls:
         deserved = call.error == "StepFailed" and call.key and must_fail(call.key)
+        deserved = deserved or _met_flipped_bits(call, evidence)
         if not deserved and call.error not in (None, *ANY_CALL_MAY_GET, *MAY_ALSO_GET.get(call.what, ())):
             yield Violation("errors", f"{call} got {call.error} at {call.end:.1f}: {call.message}")
+
+
+def _met_flipped_bits(call: Call, evidence: Evidence) -> bool:
+    """Whether it needed a shard that had to be loaded from a part while that was damaged."""
+    if call.error != "CheckpointError" or "checksum is wrong" not in call.message:
+        return False
+    flips = (event for event in evidence.events or () if event.get("kind") == "flip_bits")
+    return any(
+        it["at"] < call.end and call.start < it["at"] + it["seconds"] + CATCH_UP_SECONDS for it in flips
+    )
 
 
 def refused_steps_are_not_applied(evidence: Evidence, _: Timeline) -> Violations:

@@ -31,6 +31,7 @@ pub fn check(evidence: &Evidence) -> Verdict {
             }
             // The checkpoint may no longer be kept.
             (Some(Error::Checkpoint(_)), Ask::Restore(..)) => true,
+            (Some(Error::SaveUnfinished(_)), Ask::Save | Ask::SaveFull) => is_stormy,
             (Some(Error::Unconfirmed(_)), ask) => is_stormy && ask.is_change(),
             (Some(Error::Unavailable(_) | Error::Checkpoint(_)), _) => is_stormy,
             (Some(Error::NotLeader(_)), Ask::Read { .. }) => is_stormy,

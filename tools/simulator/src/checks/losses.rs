@@ -117,7 +117,13 @@ fn check_keys_to_redo(evidence: &Evidence, call: &Call) -> Verdict {
 fn check_freshness(evidence: &Evidence, call: &Call) -> Verdict {
     let is_guarded = matches!(
         call.ask,
-        Ask::Submit(_) | Ask::Pin | Ask::Read { .. } | Ask::Save | Ask::Reshard(_) | Ask::Restore(..)
+        Ask::Submit(_)
+            | Ask::Pin
+            | Ask::Read { .. }
+            | Ask::Save
+            | Ask::SaveFull
+            | Ask::Reshard(_)
+            | Ask::Restore(..)
     );
     let next = evidence.losses.get(evidence.era(call)).filter(|_| is_guarded && call.reply().is_some());
     let Some(next) = next else { return Ok(()) };

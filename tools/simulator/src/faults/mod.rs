@@ -11,7 +11,7 @@ use std::time::Duration;
 
 pub use self::masters::{CRASH_AND_SPOIL, DEPOSE};
 pub use self::network::{DELAY_REPORTS, STRAND};
-pub use self::store::SPOILT;
+pub use self::store::{CORRUPT, SPOILT};
 pub use self::tasks::POISON;
 use crate::Violation;
 use crate::checks::copies::could_lose_a_machine;
@@ -91,6 +91,13 @@ pub const LATE_WRITES: &[Fault] = &[
 
 /// Those that lose the log while the newest manifest is behind it.
 pub const UNPUBLISHED_LOSSES: &[Fault] = &[store::FULL_FOR_LONG, store::SLOW, masters::LOSE_LOG];
+
+/// Those that keep saves from the store for a while, or take their leader away.
+pub const STORE_OUTAGES: &[Fault] =
+    &[store::HUNG, store::UNMOUNTED, store::ABSENT, store::FULL, store::FORGETFUL, masters::CRASH];
+
+/// Those that destroy parts for good.
+pub const STORE_LOSSES: &[Fault] = &[store::UNSHARED, store::PUT_BACK, store::CORRUPT];
 
 /// Those that harm one machine at most.
 pub const SURVIVABLE: &[Fault] = &[

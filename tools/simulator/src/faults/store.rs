@@ -1,7 +1,7 @@
 //! The checkpoint store misbehaves for a while. None of this may cost a step.
 
-use super::{Blow, Fault, Harm};
-use crate::world::{Trouble, World};
+use super::{Blow, Fault, Harm, running, running_machines};
+use crate::world::{Role, Trouble, World};
 
 pub const ABSENT: Fault =
     Fault { name: "lose the store", harm: Harm::Time, strike: |world, _| trouble(world, Trouble::Absent) };
@@ -49,6 +49,43 @@ pub const SPOILT: Fault = Fault {
     strike: |world, random| {
         world.env.store.spoil_parts(|| random.chance(0.5));
         trouble(world, Trouble::Spoiling)
+    },
+};
+
+pub const HUNG: Fault =
+    Fault { name: "hang the store", harm: Harm::Time, strike: |world, _| trouble(world, Trouble::Hung) };
+
+pub const UNMOUNTED: Fault = Fault {
+    name: "drop a host's mount of the store",
+    harm: Harm::Time,
+    strike: |world, random| {
+        let node = random.pick(&running(world, |role| !matches!(role, Role::Client(_))))?;
+        trouble(world, Trouble::Unmounted(node))
+    },
+};
+
+/// Like those that follow, it costs only time while nothing needs loading from a checkpoint.
+pub const UNSHARED: Fault = Fault {
+    name: "give a machine a private copy of the store",
+    harm: Harm::Time,
+    strike: |world, random| trouble(world, Trouble::Unshared(random.pick(&running_machines(world))?)),
+};
+
+pub const PUT_BACK: Fault = Fault {
+    name: "back the parts up, and later put the backup in their place",
+    harm: Harm::Time,
+    strike: |world, _| {
+        let put_back = world.env.store.back_up_parts();
+        Blow::new("the store", move |world| put_back(&mut world.env.store))
+    },
+};
+
+pub const CORRUPT: Fault = Fault {
+    name: "flip a bit in some parts",
+    harm: Harm::Time,
+    strike: |world, random| {
+        world.env.store.corrupt_parts(|| random.chance(0.3));
+        Blow::passing("the store")
     },
 };
 

@@ -97,6 +97,8 @@ impl Desk {
             ),
             Ask::Status => Request::Status,
             Ask::Save => Request::Save,
+            Ask::SaveFull => Request::SaveFull,
+            Ask::Scrub => Request::Scrub,
             Ask::Restore(checkpoint, counts) if counts.is_empty() => Request::Restore(checkpoint.id.clone()),
             Ask::Restore(checkpoint, counts) => Request::RestoreOnto(checkpoint.id.clone(), counts.clone()),
             Ask::Reshard(counts) => Request::Reshard(counts.clone()),

@@ -137,7 +137,7 @@ impl Loop {
             (Waiting::Pin, _) => self.caller.read(ticket, false).await?,
             (_, Ok(_) | Err(Error::KeyConflict(_) | Error::ResultExpired(_))) => {}
             // A save that fails does not stop the training.
-            (Waiting::Other, Err(Error::Checkpoint(_))) => {}
+            (Waiting::Other, Err(Error::Checkpoint(_) | Error::SaveUnfinished(_))) => {}
             (_, Err(error)) => return Err(error),
         }
         Ok(())

@@ -3,6 +3,7 @@
 mod audit;
 mod caller;
 mod fit;
+mod keep;
 mod list;
 mod operate;
 mod reshard;
@@ -16,6 +17,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 pub use self::caller::Caller;
+pub use self::keep::KEEP;
 pub use self::list::LIST;
 pub use self::operate::OPERATE;
 pub use self::reshard::{RESHARD, RESHARD_AND_RESTORE};
@@ -105,6 +107,12 @@ impl Script {
 
     pub fn restores(&self) -> bool {
         self.workload.name == rewind::REWIND.name
+    }
+
+    /// The client that makes the last checkpoint, from which the workspace is then recovered.
+    pub fn last_save(workspace: Rc<Workspace>, scrubs: bool) -> Self {
+        let workload = if scrubs { keep::SCRUB_AND_SAVE } else { keep::SAVE };
+        Self { workload, run: "last-save".into(), workspace, habits: Habits::default() }
     }
 
     /// The client that comes last, and asks for the workspace's own account of itself.

@@ -80,7 +80,7 @@ impl Signal {
                 Command::Enter(_) => Some(Cue::NewEpoch),
                 Command::Chore(order) => Some(match order.chore {
                     Chore::Load(_) | Chore::LoadSuccessor(_) => Cue::Load,
-                    Chore::Save { .. } => Cue::Save,
+                    Chore::Save(_) | Chore::CancelSave | Chore::Verify(_) => Cue::Save,
                     Chore::Copy(Pass { is_last: false, .. }) => Cue::Copy,
                     Chore::Copy(_) | Chore::CloseStream(_) => Cue::Seal,
                     Chore::Read(_) => Cue::Read,

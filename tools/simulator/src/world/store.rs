@@ -7,11 +7,11 @@ use std::time::Duration;
 use stepwise_protocol::control::ChoreError;
 use stepwise_protocol::coordinator::{StoreCall, StoreOutput};
 use stepwise_protocol::coverage::Probe;
-use stepwise_protocol::{Part, Piece, Rows};
+use stepwise_protocol::{Part, Piece, Rows, StoreId};
 
 use super::env::Life;
 use super::signal::Signal;
-use super::{Cue, Env};
+use super::{Cue, Env, Node};
 
 /// What is wrong with the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,8 +30,15 @@ pub enum Trouble {
     Damaged,
     /// Some of the parts that are saved now never will.
     Spoiling,
+    /// Every call is silent until its caller gives up, and may take effect afterwards.
+    Hung,
+    /// This host finds an empty folder in the store's place. Its driver refuses that, for want of the identity.
+    Unmounted(Node),
+    /// This machine has a copy of the store, identity and all, and so writes parts where no one else sees them.
+    Unshared(Node),
 }
 
+#[derive(Clone)]
 enum Object {
     Bytes(Vec<u8>),
     Part(Part, Piece),
@@ -42,9 +49,13 @@ pub struct Store {
     pub troubles: Vec<Trouble>,
     objects: BTreeMap<String, Object>,
     parts_written: u64,
+    identity: Option<StoreId>,
 }
 
 const FAILURE: &str = "the store did not answer";
+
+/// How long a driver waits for a store that is silent.
+const SILENCE: Duration = Duration::from_secs(15);
 
 /// Where saves go. The parts elsewhere are first values.
 const SAVED: &str = "/parts/";
@@ -54,8 +65,25 @@ impl Store {
         self.objects.retain(|path, _| !(path.contains(SAVED) && is_chosen()));
     }
 
+    /// Leaves them in their places, where only reading them shows the damage.
+    pub fn corrupt_parts(&mut self, mut is_chosen: impl FnMut() -> bool) {
+        let chosen = self.objects.iter_mut().filter(|(path, _)| path.contains(SAVED) && is_chosen());
+        chosen.for_each(|(_, object)| *object = Object::Bytes(Vec::new()));
+    }
+
+    /// Gives a function that puts the saves' parts back as they are now.
+    pub fn back_up_parts(&self) -> impl FnOnce(&mut Self) + use<> {
+        let mut backup = self.objects.clone();
+        backup.retain(|path, _| path.contains(SAVED));
+        move |store| {
+            store.spoil_parts(|| true);
+            store.objects.extend(backup);
+        }
+    }
+
     fn perform(&mut self, call: StoreCall) -> Result<StoreOutput, String> {
         Ok(match call {
+            StoreCall::Identify(proposed) => StoreOutput::Identified(*self.identity.get_or_insert(proposed)),
             StoreCall::Create(..) | StoreCall::WritePart(..) if self.troubles.contains(&Trouble::Full) => {
                 return Err("the store is full".into());
             }
@@ -144,7 +172,15 @@ impl Env {
             self.post(caller, failure, answer(Err(FAILURE.into())));
             return;
         }
-        self.use_store(caller, FAILURE.into(), |store| store.perform(call), answer);
+        let is_unshared = self.store.troubles.contains(&Trouble::Unshared(caller.node));
+        let perform = move |store: &mut Store| {
+            let outcome = store.perform(call);
+            if let (true, Ok(StoreOutput::Written(part))) = (is_unshared, &outcome) {
+                store.objects.remove(&part.path);
+            }
+            outcome
+        };
+        self.use_store(caller, FAILURE.into(), perform, answer);
     }
 
     pub(super) fn read_part(
@@ -169,7 +205,13 @@ impl Env {
         answer: impl FnOnce(Result<T, E>) -> Signal + 'static,
     ) {
         let (there, back) = (self.store_delay(), self.store_delay());
-        if self.store.troubles.contains(&Trouble::Absent) {
+        if self.store.troubles.contains(&Trouble::Hung) {
+            let delay = self.random.span(1, 40_000);
+            self.later(delay, |env| drop(perform(&mut env.store)));
+            self.post(caller, SILENCE, answer(Err(failure)));
+        } else if self.store.troubles.contains(&Trouble::Unmounted(caller.node)) {
+            self.post(caller, there + back, answer(Err(failure)));
+        } else if self.store.troubles.contains(&Trouble::Absent) {
             let delay = self.random.span(1, 5_000);
             self.post(caller, delay, answer(Err(failure)));
         } else if self.store.troubles.contains(&Trouble::Forgetful) && self.random.chance(0.4) {

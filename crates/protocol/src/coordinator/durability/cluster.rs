@@ -7,6 +7,7 @@ use stepwise_planner::MachineId;
 use super::StoreResult;
 use super::allowances::AllowanceWriter;
 use super::gate::{self, Awaited};
+use super::identity::Identification;
 use super::recovery::{Recovery, distrust_log};
 use super::tombstones::Tombstones;
 use crate::client::{Allowance, Reply, Subject};
@@ -18,6 +19,7 @@ use crate::{Epoch, Ledger, StepKey, Tally, WorkspaceId};
 /// Recovery, dropped workspaces and allowances, for one term.
 #[derive(Debug)]
 pub struct ClusterDurability {
+    identification: Identification,
     recovery: Recovery,
     tombstones: Tombstones,
     allowances: AllowanceWriter,
@@ -29,6 +31,7 @@ impl ClusterDurability {
     /// Takes the ledger as the last term left it.
     pub fn new(ledger: &Ledger) -> Self {
         Self {
+            identification: Identification::default(),
             recovery: Recovery::default(),
             tombstones: Tombstones::default(),
             allowances: AllowanceWriter::default(),
@@ -37,6 +40,9 @@ impl ClusterDurability {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
+        if !self.identification.advance(cx) {
+            return;
+        }
         self.recovery.advance(cx);
         self.tombstones.advance(cx);
         self.allowances.advance(cx);
@@ -44,6 +50,9 @@ impl ClusterDurability {
 
     /// Takes the answer to a store call that was made for no workspace. It may add workspaces to the ledger.
     pub fn on_store_answer(&mut self, cx: &mut Context, call: StoreCallId, answer: &StoreResult) {
+        if self.identification.heard(cx, call, answer) {
+            return self.tick(cx);
+        }
         self.recovery.on_answer(cx, call, answer);
         self.tombstones.on_answer(cx, call, answer);
         self.allowances.on_answer(cx, call, answer);

@@ -156,6 +156,7 @@ fn refusal(cx: &Context, awaited: &Awaited, reply: &Reply) -> Error {
             Error::OutcomeUnknown(request.key.into())
         }
         (Awaited::Workspace(_), Reply::History(_)) => Error::Unavailable(trouble),
+        (Awaited::Workspace(_), Reply::Saved(_)) => Error::SaveUnfinished(trouble),
         (Awaited::Workspace(_), _) => Error::Unconfirmed(trouble),
         (Awaited::Tombstone(_), _) => {
             Error::Unconfirmed(format!("the workspace is dropped, but not yet from the store: {trouble}"))

@@ -16,6 +16,7 @@ mod allowances;
 mod cluster;
 mod fence;
 mod gate;
+mod identity;
 mod publisher;
 mod recovery;
 mod sweep;

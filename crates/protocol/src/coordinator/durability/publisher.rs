@@ -69,6 +69,13 @@ impl Publisher {
         self.has_garbage = true;
     }
 
+    /// Writes the history again from the file that follows `intact` others, before any further manifest.
+    pub fn rewrite_history(&mut self, cx: &mut Context, intact: usize) {
+        self.writing.take_if(|writing| matches!(writing, Writing::History(..)));
+        self.has_changed = true;
+        cx.edit(self.id, Edit::Unarchived(intact));
+    }
+
     /// Begins the next write, if a manifest is due or `is_wanted` at once.
     pub fn advance(&mut self, cx: &mut Context, is_wanted: bool, unrecorded: impl FnOnce() -> Unrecorded) {
         let Some(token) = cx.fence.token() else { return };

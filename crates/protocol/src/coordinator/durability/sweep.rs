@@ -42,8 +42,7 @@ impl Garbage {
 
     /// Spares all that the save which is under way has written.
     pub fn parts(book: &Book, saving: Option<Serial>) -> Self {
-        let saved = book.checkpoints.iter().flat_map(|state| state.variables.values());
-        let needed = saved.flat_map(|saved| saved.parts()).map(|part| part.path.clone()).collect();
+        let needed = book.needed_parts().map(|(_, part)| part.path.clone()).collect();
         Self { folder: manifest::parts_of(&book.folder), before: Some(saving.unwrap_or(book.serial)), needed }
     }
 

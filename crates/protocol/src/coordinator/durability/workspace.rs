@@ -71,6 +71,11 @@ impl WorkspaceDurability {
         self.publisher.note_garbage();
     }
 
+    /// Follows the loss of the file of history that comes after `intact` others.
+    pub fn rewrite_history(&mut self, cx: &mut Context, intact: usize) {
+        self.publisher.rewrite_history(cx, intact);
+    }
+
     /// Notes a new generation, whose manifest steps will wait for.
     pub fn note_rollback(&mut self, now: Duration) {
         self.publisher.note_change();

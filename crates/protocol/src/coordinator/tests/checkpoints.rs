@@ -40,7 +40,7 @@ fn paths(world: &World, within: &str) -> Vec<String> {
 }
 
 #[test]
-fn saves_are_incremental_until_the_chain_is_heavy_and_old_parts_go() {
+fn old_parts_go_once_all_their_rows_have_been_rewritten() {
     let mut world = World::new();
     world.settings.checkpoints_kept = 1;
     world.elect();
@@ -49,7 +49,7 @@ fn saves_are_incremental_until_the_chain_is_heavy_and_old_parts_go() {
         world.run(&mut client, key).unwrap();
         (save(&mut world, &mut client).bytes, paths(&world, "/parts/").len())
     });
-    assert_eq!(sizes, [(2000, 2), (800, 4), (800, 6), (800, 8), (2000, 2)]);
+    assert_eq!(sizes, [(2000, 2), (2000, 4), (2000, 4), (2000, 4), (2000, 4)]);
     assert_eq!(paths(&world, "manifests/").len(), 1);
 }
 
@@ -60,10 +60,11 @@ fn saves_that_waited_for_a_silent_store_fail_together() {
     let held_up = [(); 3].map(|()| world.send(&mut client, Request::Save));
     world.pass(seconds(15));
     let newcomer = world.send(&mut client, Request::Save);
-    let (machine, order) = world.saves.take().unwrap().remove(0);
-    world.report(machine, Report::Chore(order.id, Err(ChoreError::Store("it does not answer".into()))));
+    for (machine, order) in world.saves.take().unwrap() {
+        world.report(machine, Report::Chore(order.id, Err(ChoreError::Store("it does not answer".into()))));
+    }
     for call in held_up {
-        assert!(matches!(world.reply(&client, call), Some(Err(Error::Checkpoint(_)))));
+        assert!(matches!(world.reply(&client, call), Some(Err(Error::SaveUnfinished(_)))));
     }
     assert!(matches!(world.wait(&client, newcomer), Ok(Reply::Saved(_))));
 }
@@ -149,7 +150,7 @@ fn a_save_that_finds_its_version_spent_moves_to_the_present_and_spends_no_more()
 fn without_the_store_saves_fail_and_training_goes_on_but_a_rollback_waits() {
     let (mut world, mut client) = half_saved();
     world.store_is_down = true;
-    assert!(matches!(world.call(&mut client, Request::Save), Err(Error::Checkpoint(_))));
+    assert!(matches!(world.call(&mut client, Request::Save), Err(Error::SaveUnfinished(_))));
     world.elect();
     world.reconnect(&mut client);
     assert_eq!(world.run(&mut client, "c"), Ok(3));

@@ -11,8 +11,8 @@ use stepwise_tensor::{DType, Tensor};
 
 use crate::client::{CallId, CompiledId, Error, Open, Reply, Request, SessionId, Submit};
 use crate::control::{
-    Chore, ChoreError, ChoreOrder, ChoreOutput, Command, Health, Join, NewEpoch, Recipe, Report, Source,
-    TaskHealth,
+    Chore, ChoreError, ChoreOrder, ChoreOutput, Command, Health, Join, NewEpoch, Recipe, Report, SaveOrder,
+    Source, TaskHealth,
 };
 use crate::coordinator::{
     ConnectionId, Coordinator, Effect, Input, Leadership, Settings, StoreCall, StoreOutput, TICK,
@@ -440,6 +440,7 @@ impl World {
 
     fn call_store(&mut self, call: StoreCall) -> StoreOutput {
         match call {
+            StoreCall::Identify(_) => StoreOutput::Identified(crate::StoreId(7)),
             StoreCall::Create(path, _) if self.store.contains_key(&path) => StoreOutput::Created(false),
             StoreCall::Create(path, bytes) => StoreOutput::Created(self.store.insert(path, bytes).is_none()),
             StoreCall::WritePart(path, piece) => {
@@ -517,9 +518,8 @@ impl World {
         self.chores.push(order.clone());
         let ChoreOrder { id, shard, version, chore, .. } = order;
         let outcome = match chore {
-            Chore::Load(Recipe { source: Source::Parts(ref parts), .. })
-            | Chore::LoadSuccessor(Recipe { source: Source::Parts(ref parts), .. })
-                if let Some(part) = parts.iter().find(|part| !self.store.contains_key(&part.path)) =>
+            Chore::Load(ref recipe) | Chore::LoadSuccessor(ref recipe)
+                if let Some(part) = parts_of(recipe).find(|part| !self.store.contains_key(&part.path)) =>
             {
                 Err(ChoreError::Damaged(format!("{} is missing", part.path)))
             }
@@ -532,16 +532,27 @@ impl World {
                 Ok(ChoreOutput::Loaded)
             }
             Chore::Save { .. } if self.store_is_down => Err(ChoreError::Store("it is down".into())),
-            Chore::Save { prefix, since } => {
-                let (start, complete) = (2 * shard.index as usize, since.is_none());
-                let part = self.write_part(prefix + "0", start..start + 2, if complete { 1000 } else { 400 });
-                Ok(ChoreOutput::Saved { parts: vec![part], complete })
+            // Every row has changed, and one more than is required is compacted.
+            Chore::Save(SaveOrder { folder, prefix, required: mut rewritten, oldest_first, .. }) => {
+                let ranges = || rewritten.iter().chain(&oldest_first).map(|range| &range.rows);
+                let span =
+                    ranges().map(|it| it.start).min().unwrap()..ranges().map(|it| it.end).max().unwrap();
+                let oldest = oldest_first.into_iter().next();
+                rewritten
+                    .extend(oldest.map(|it| crate::Rewrite { rows: it.rows.start..it.rows.start + 1, ..it }));
+                rewritten.sort_by_key(|range| range.rows.start);
+                Ok(ChoreOutput::Saved {
+                    parts: vec![self.write_part(folder + &prefix, span, 1000)],
+                    rewritten,
+                })
             }
             Chore::Copy(pass) => {
                 self.agents[machine].versions.extend(pass.is_last.then(|| (shard, [version].into())));
                 Ok(ChoreOutput::Copied)
             }
-            Chore::CloseStream(_) => return,
+            Chore::Verify(part) if self.store.contains_key(&part.path) => Ok(ChoreOutput::Verified),
+            Chore::Verify(part) => Err(ChoreError::Damaged(format!("{} is missing", part.path))),
+            Chore::CloseStream(_) | Chore::CancelSave => return,
             // Each row holds a hundred times the step that wrote it, plus its id.
             Chore::Read(rows) => {
                 let ids = match rows {
@@ -554,6 +565,11 @@ impl World {
         };
         self.queue_report(machine, Report::Chore(id, outcome));
     }
+}
+
+fn parts_of(recipe: &Recipe) -> impl Iterator<Item = &Part> {
+    let first = if let Source::Parts(parts) = &recipe.source { &parts[..] } else { &[] };
+    first.iter().chain(&recipe.saved)
 }
 
 pub fn step(key: &str, feed: i64, streak: u64) -> Request {

@@ -26,14 +26,14 @@ pub(super) use self::faults::Fault;
 use self::monitoring::{Meter, SlowSteps, Tracing};
 use self::plans::{Plans, Uploads};
 use self::shards::{Copies, Heat, Moves, Shards, Streams, Successors};
-use self::snapshots::{Errands, Reads, Save};
+use self::snapshots::{Errands, Reads, Saves, Scrubber};
 use self::steps::{Keys, Order, Session};
 use super::context::Context;
 use super::durability::{Unrecorded, Verdict, WorkspaceDurability};
 use super::io::{StoreCallId, StoreOutput};
 use super::outbox::Caller;
 use super::wait::Wait;
-use crate::client::{Error, STEADY, SessionId};
+use crate::client::{Error, STEADY, SaveProgress, SessionId};
 use crate::control::{ChoreError, ChoreOutput, Command, NewEpoch};
 use crate::ledger::change::{Change, Edit};
 use crate::{ChoreId, Epoch, WorkspaceId};
@@ -55,9 +55,9 @@ pub(super) struct Workspace {
     heat: Heat,
     errands: Errands,
     reads: Reads,
-    /// Only the first is being written.
-    saves: VecDeque<Save>,
-    /// The new shards that are loading from it, if it is for a reshard.
+    saves: Saves,
+    scrubber: Scrubber,
+    /// The new shards that are loading from the first save, if it is for a reshard.
     successors: Option<Successors>,
     /// The coordinator asks it directly about sessions, witnesses and replies.
     pub durability: WorkspaceDurability,
@@ -88,7 +88,8 @@ impl Workspace {
             heat: Heat::default(),
             errands: Errands::default(),
             reads: Reads::default(),
-            saves: VecDeque::new(),
+            saves: Saves::new(&state.saving, cx.now),
+            scrubber: Scrubber::new(id, cx.now),
             successors: None,
             meter: Meter::default(),
             durability: WorkspaceDurability::new(cx, id),
@@ -119,6 +120,7 @@ impl Workspace {
             self.answer_moves(cx);
             self.advance_reads(cx);
             self.advance_saves(cx);
+            self.scrubber.advance(cx, self.meter.saved_at);
             self.advance_durability(cx);
             self.advance_trace(cx);
         }
@@ -165,7 +167,7 @@ impl Workspace {
 
     fn advance_durability(&mut self, cx: &mut Context) {
         let unrecorded = || Unrecorded {
-            save: self.saves.front().and_then(|save| save.writing).map(|(serial, _)| serial),
+            save: self.saves.serial_under_way(),
             uploads: self.uploads.paths().cloned().collect(),
         };
         self.durability.advance(cx, self.order.pending_steps > 0, unrecorded);
@@ -201,13 +203,20 @@ impl Workspace {
         match self.shards.loads.remove(&chore) {
             Some(copy) => self.shards.load_ended(copy, outcome.err(), cx.now),
             None if self.streams.awaits(chore) => self.streams.pass_ended(chore, outcome.err()),
+            None if self.scrubber.awaits(chore) => self.scrubber.chore_ended(cx, chore, outcome),
             None => self.errands.chore_ended(chore, outcome, cx.now),
         }
+    }
+
+    pub fn save_progressed(&mut self, chore: ChoreId, progress: SaveProgress) {
+        self.errands.save_progressed(chore, progress);
     }
 
     pub fn stored(&mut self, cx: &mut Context, call: StoreCallId, outcome: Result<StoreOutput, String>) {
         if self.uploads.awaits(call) {
             self.uploads.heard(call, outcome, cx.now);
+        } else if self.saves.awaits_store(call) {
+            self.saves.heard_from_store(outcome, cx.now);
         } else {
             self.durability.on_store_answer(cx, call, &outcome);
         }
@@ -221,7 +230,7 @@ impl Workspace {
         self.dismiss_successors(cx);
         let mut callers = self.plans.abandon_compiles();
         callers.extend(self.sessions.values().flat_map(|session| &session.queue).map(|item| item.caller));
-        callers.extend(self.saves.iter().map(|save| save.caller));
+        callers.extend(self.saves.callers().chain(self.scrubber.callers()));
         callers.extend(self.reads.callers());
         callers.extend(self.tracing.as_ref().and_then(Tracing::caller));
         let mut begun = self.durability.dissolve(cx);

@@ -10,8 +10,9 @@ use stepwise_tensor::{DType, Tensor};
 
 use super::*;
 use crate::client::{Allowance, Priority, Subject};
-use crate::ledger::catalog::{Chain, Declaration, Entry, SavedState, SavedVariable};
+use crate::ledger::catalog::{Declaration, Entry, SavedState, SavedVariable};
 use crate::ledger::history::{Request, RunId, Stretch};
+use crate::ledger::layers::Layer;
 use crate::ledger::manifest::{self, ManifestName, Serial, Token};
 use crate::ledger::workspace::{Archive, Book, LossEntry, Run};
 use crate::{Generation, Part, StepId, Term, VariableId, Version};
@@ -68,12 +69,18 @@ fn declarations() -> Vec<Declaration> {
 
 fn checkpoint(catalog: &BTreeMap<VariableId, Entry>) -> SavedState {
     let Entry { declaration, homes, .. } = catalog[&VariableId(0)].clone();
-    let chains = vec![Chain::full(vec![part("full", 0..6)]).extended(vec![part("increment", 2..4)])];
-    let saved = SavedVariable { declaration, homes, version: Version::default(), chains };
+    let layer = |count, rows, is_dense, part| {
+        let rewritten = vec![crate::Rewrite { rows, is_dense }];
+        Arc::new(Layer { serial: serial(2, count), rewritten, parts: vec![part] })
+    };
+    let layers = [layer(3, 0..4, true, part("dense", 0..4)), layer(5, 4..6, false, part("listed", 2..5))];
+    let layers = layers.into_iter().collect();
+    let saved = SavedVariable { declaration, homes, version: Version::default(), layers };
     SavedState {
         serial: serial(2, 5),
         step: StepId(8),
         bytes: 4096,
+        is_interim: false,
         variables: [(VariableId(0), saved)].into(),
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::checkpoint::StoredCheckpoint;
+use super::checkpoint::{LayerTable, StoredCheckpoint, StoredLayer};
 use super::variable::{Declarations, StoredDeclaration, StoredVariable};
 use super::{Flaw, decode, decode_all, encode};
 use crate::ledger::catalog::Entry;
@@ -37,6 +37,7 @@ struct StoredManifest {
     next_variable: u32,
     declarations: Vec<StoredDeclaration>,
     catalog: Vec<StoredEntry>,
+    layers: Vec<StoredLayer>,
     /// Oldest first.
     checkpoints: Vec<StoredCheckpoint>,
     /// The serial number of the checkpoint that was last saved or restored.
@@ -87,8 +88,9 @@ pub(crate) fn encode_manifest(book: &Book, reserved: StepId) -> Vec<u8> {
         copies: entry.copies,
     };
     let catalog = book.catalog.iter().map(store_entry).collect();
+    let mut layers = LayerTable::default();
     let checkpoints =
-        book.checkpoints.iter().map(|it| StoredCheckpoint::new(it, &mut declarations)).collect();
+        book.checkpoints.iter().map(|it| StoredCheckpoint::new(it, &mut declarations, &mut layers)).collect();
     let store_run = |(name, run): (&String, &Run)| StoredRun {
         name: name.clone(),
         id: run.id.0,
@@ -122,6 +124,7 @@ pub(crate) fn encode_manifest(book: &Book, reserved: StepId) -> Vec<u8> {
         next_variable: book.next_variable.0,
         declarations: declarations.finish(),
         catalog,
+        layers: layers.finish(),
         checkpoints,
         base: book.base.map(|serial| serial.to_string()),
     };
@@ -132,6 +135,7 @@ pub(crate) fn encode_manifest(book: &Book, reserved: StepId) -> Vec<u8> {
 pub(crate) fn decode_manifest(bytes: &[u8]) -> Result<Book, Flaw> {
     let stored: StoredManifest = decode("manifest", bytes)?;
     let declarations: Vec<_> = decode_all(stored.declarations, StoredDeclaration::load)?;
+    let layers: Vec<_> = decode_all(stored.layers, StoredLayer::load)?;
     let load_entry = |StoredEntry { variable, copies }| {
         let (id, declaration, homes) = variable.load(&declarations)?;
         Ok((id, Entry { copies, ..Entry::new(declaration, homes, Version::default()) }))
@@ -161,7 +165,7 @@ pub(crate) fn decode_manifest(bytes: &[u8]) -> Result<Book, Flaw> {
         next_variable: VariableId(stored.next_variable),
         runs: stored.runs.into_iter().map(load_run).collect(),
         losses: stored.losses.into_iter().map(load_loss).collect(),
-        checkpoints: decode_all(stored.checkpoints, |checkpoint| checkpoint.load(&declarations))?,
+        checkpoints: decode_all(stored.checkpoints, |checkpoint| checkpoint.load(&declarations, &layers))?,
         base: stored.base.map(|serial| serial.parse()).transpose()?,
         archives: stored.history.into_iter().map(load_archive).collect(),
     };

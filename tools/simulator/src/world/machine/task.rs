@@ -160,7 +160,7 @@ impl TaskProcess {
                 }
                 self.said.push(message);
             }
-            TaskOutput::UseStore(_) => {}
+            TaskOutput::UseStore(_) | TaskOutput::ExpectStore(_) => {}
             TaskOutput::ReadBatch(_) => unreachable!("no simulated workload reads files"),
             TaskOutput::WritePart(id, path, piece) => {
                 env.call_store(self.machine, StoreCall::WritePart(path, piece), move |outcome| {

@@ -74,6 +74,7 @@ impl Workspace {
         self.plans.suffer(fault);
         self.shards.interrupt(cx, fault);
         self.errands.interrupt(cx, fault);
+        self.scrubber.interrupt(cx, fault);
         self.streams.interrupt(fault);
     }
 

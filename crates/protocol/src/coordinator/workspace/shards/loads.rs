@@ -171,7 +171,15 @@ impl Workspace {
         self.shards.holders.insert(home.machine);
         let (id, workspace) = (ChoreId(cx.fresh_id()), self.id);
         cx.chores.insert(id, workspace);
-        let order = ChoreOrder { id, task: home.index, workspace, shard, version, chore: chore(id) };
+        let order = ChoreOrder {
+            id,
+            task: home.index,
+            workspace,
+            shard,
+            version,
+            store: cx.ledger.store,
+            chore: chore(id),
+        };
         cx.command(home.machine, Command::Chore(order));
         id
     }
@@ -191,6 +199,6 @@ impl Workspace {
 /// Whether loading a variable reads parts.
 fn is_in_store(book: &Book, variable: VariableId) -> bool {
     let saved = book.base().and_then(|base| base.variables.get(&variable));
-    saved.is_some_and(|saved| !saved.chains.is_empty())
+    saved.is_some_and(|saved| !saved.layers.is_empty())
         || book.catalog[&variable].declaration.first_value.is_some()
 }

@@ -131,7 +131,7 @@ impl Workspace {
             return Some(Ok(()));
         };
         self.note_wait(cx, &wait);
-        let error = self.saves[0].patience.bear(wait, cx)?;
+        let error = self.saves.patience().bear(wait, cx)?;
         if self.dismiss_successors(cx).is_some() {
             self.end_epoch(cx);
         }
@@ -212,6 +212,7 @@ impl Workspace {
 
     fn begin_loading(&mut self, cx: &mut Context, written: &SavedState, divisions: Vec<Division>) {
         self.end_epoch(cx);
+        let written = written.stacked_on(cx.book(self.id).base());
         let (epoch, (queue, loads, reservations, failure)) = (cx.state(self.id).epoch, Default::default());
         let mut successors =
             Successors { epoch, divisions: divisions.clone(), queue, loads, reservations, failure };
@@ -264,7 +265,7 @@ impl Workspace {
             cx.edit(self.id, Edit::Reshard(division.clone(), new));
             self.redirect_reads(cx, variable, old, new);
             // Those behind this one are of the same value, since nothing has written it.
-            self.saves.iter_mut().for_each(|save| _ = save.cut.follow(variable, old, new));
+            self.saves.follow(variable, old, new);
         }
         self.plans.check_variables(cx.book(self.id));
         self.end_epoch(cx);

@@ -22,7 +22,11 @@ impl Workspace {
         let (roster, state) = (cx.roster(self.id), cx.state(self.id));
         let charge = |(task, shard): (TaskId, ShardId)| {
             let entry = &state.book.catalog[&shard.variable];
-            (task.index, Charge { shard, rows: entry.sharding().range(shard.index), version: entry.version })
+            let (rows, version) = (entry.sharding().range(shard.index), entry.version);
+            let restored_from = state.saving.restored_from(shard.variable, version);
+            let saving =
+                state.saving.under_way().and_then(|(_, cut)| cut.versions.get(&shard.variable).copied());
+            (task.index, Charge { shard, rows, version, restored_from, saving })
         };
         let shards: Vec<_> = roster.on(machine).map(charge).collect();
         if !shards.is_empty() {

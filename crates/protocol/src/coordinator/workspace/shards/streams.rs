@@ -181,7 +181,7 @@ impl Workspace {
         for end in [stream.from, stream.to] {
             let (id, chore) = (ChoreId(cx.fresh_id()), Chore::CloseStream(stream.id));
             let (workspace, version) = (self.id, Version::default());
-            let order = ChoreOrder { id, task: end.index, workspace, shard, version, chore };
+            let order = ChoreOrder { id, task: end.index, workspace, shard, version, store: None, chore };
             cx.command(end.machine, Command::Chore(order));
             cx.command(end.machine, Command::Uninstall(stream.link));
         }

@@ -1,19 +1,21 @@
 //! Runs a chore on each of some shards, at versions that are committed and pinned, and gathers the outputs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stepwise_planner::TaskId;
 
-use crate::client::Error;
-use crate::control::{Chore, ChoreError, ChoreOutput};
+use super::store_watch::StoreWatch;
+use crate::client::{Error, SaveProgress};
+use crate::control::{Chore, ChoreError, ChoreOrder, ChoreOutput, Command};
 use crate::coordinator::context::Context;
 use crate::coordinator::wait::{Patience, Wait};
 use crate::coordinator::workspace::Workspace;
 use crate::coordinator::workspace::faults::Fault;
 use crate::coordinator::workspace::steps::Order;
+use crate::ledger::saving::Cut;
 use crate::ledger::workspace::WorkspaceState;
-use crate::{ChoreId, ShardId, StepId, VariableId, Version};
+use crate::{ChoreId, ShardId, VariableId, Version};
 
 stepwise_tensor::id! {
     /// A save's or a read's work on the shards.
@@ -22,16 +24,6 @@ stepwise_tensor::id! {
 
 /// How soon a task that lacked its shard is asked again. By then the leader has usually learnt why.
 const RETRY_AFTER: Duration = Duration::from_millis(250);
-
-/// The workspace between two commits.
-#[derive(Clone, Debug)]
-pub struct Cut {
-    /// The tickets to pin.
-    pub pins: Vec<StepId>,
-    /// The last step in it, which is an earlier one just after a rollback.
-    pub head: StepId,
-    pub versions: BTreeMap<VariableId, Version>,
-}
 
 /// An errand's business with one shard.
 #[derive(Debug)]
@@ -53,6 +45,12 @@ struct Errand {
     looked_at: Duration,
     /// The last chore that failed, and when.
     failure: Option<(ChoreError, Duration)>,
+    /// The legs that the store has failed. They are sent again when [`Errands::pass_news_of_store`] says so.
+    stalled: Vec<usize>,
+    /// What has happened at the store since that was last called: the bytes of each success, or a failure.
+    store_news: Vec<Result<u64, String>>,
+    /// How far each leg of a save has come.
+    progress: BTreeMap<usize, SaveProgress>,
 }
 
 #[derive(Debug, Default)]
@@ -62,14 +60,14 @@ pub struct Errands {
 }
 
 impl Cut {
-    pub fn of(state: &WorkspaceState, order: &Order) -> Self {
+    pub(in crate::coordinator::workspace) fn of(state: &WorkspaceState, order: &Order) -> Self {
         let book = &state.book;
         let versions = book.catalog.iter().map(|(&id, entry)| (id, entry.version)).collect();
         Self { pins: order.pins_of_present(state), head: book.head, versions }
     }
 
     /// Follows a rollback that lost nothing. Says whether the state that this cut names is still there.
-    pub fn renew(&mut self, state: &WorkspaceState, order: &Order) -> bool {
+    pub(in crate::coordinator::workspace) fn renew(&mut self, state: &WorkspaceState, order: &Order) -> bool {
         let mut renewed = Self::of(state, order);
         renewed.versions.retain(|id, _| self.versions.contains_key(id));
         std::mem::replace(self, renewed).head == state.book.head
@@ -82,6 +80,13 @@ impl Cut {
 }
 
 impl Errand {
+    fn note_progress(&mut self, leg: usize, progress: SaveProgress) {
+        let before = self.progress.insert(leg, progress).unwrap_or_default();
+        if progress.written_bytes > before.written_bytes {
+            self.store_news.push(Ok(progress.written_bytes - before.written_bytes));
+        }
+    }
+
     fn is_full(&self, cx: &Context) -> bool {
         self.outstanding >= cx.settings.chores_at_once
     }
@@ -91,7 +96,19 @@ impl Errands {
     pub fn start(&mut self, cx: &mut Context, legs: Vec<Leg>, patience: Patience) -> ErrandId {
         let id = ErrandId(cx.fresh_id());
         let unsent = (0..legs.len()).collect();
-        let errand = Errand { legs, unsent, outstanding: 0, patience, looked_at: cx.now, failure: None };
+        let (failure, stalled, store_news, progress) = Default::default();
+        let looked_at = cx.now;
+        let errand = Errand {
+            legs,
+            unsent,
+            outstanding: 0,
+            patience,
+            looked_at,
+            failure,
+            stalled,
+            store_news,
+            progress,
+        };
         self.errands.insert(id, errand);
         id
     }
@@ -105,6 +122,34 @@ impl Errands {
 
     pub fn has_found_spent(&self, id: ErrandId) -> bool {
         self.errands.get(&id).is_some_and(|errand| matches!(errand.failure, Some((ChoreError::Spent, _))))
+    }
+
+    /// Tells `watch` how the store has treated a save's chores, and lets those that it failed go again if it is time.
+    pub fn pass_news_of_store(&mut self, id: ErrandId, watch: &mut StoreWatch, now: Duration) {
+        let errand = self.errands.get_mut(&id).expect("an errand is run until it ends");
+        for news in errand.store_news.drain(..) {
+            match news {
+                Ok(bytes) => watch.note_success(bytes, now),
+                Err(why) => watch.note_failure(why, now),
+            }
+        }
+        if watch.may_retry(now) {
+            errand.unsent.splice(..0, errand.stalled.drain(..));
+        }
+    }
+
+    pub fn progress(&self, id: ErrandId) -> SaveProgress {
+        let legs = || self.errands.get(&id).into_iter().flat_map(|errand| errand.progress.values());
+        let written_bytes = legs().map(|leg| leg.written_bytes).sum();
+        SaveProgress { written_bytes, left_bytes: legs().map(|leg| leg.left_bytes).sum() }
+    }
+
+    pub fn save_progressed(&mut self, chore: ChoreId, progress: SaveProgress) {
+        if let Some((_, id, leg)) = self.chores.get(&chore)
+            && let Some(errand) = self.errands.get_mut(id)
+        {
+            errand.note_progress(*leg, progress);
+        }
     }
 
     pub fn clear(&mut self, cx: &mut Context) {
@@ -127,8 +172,16 @@ impl Errands {
         errand.outstanding -= 1;
         match outcome {
             Ok(output) => {
+                if let ChoreOutput::Saved { parts, .. } = &output {
+                    let written_bytes = parts.iter().map(|part| part.bytes).sum();
+                    errand.note_progress(leg, SaveProgress { written_bytes, left_bytes: 0 });
+                }
                 errand.legs[leg].output = Some(output);
                 errand.patience = Patience::new(now);
+            }
+            Err(ChoreError::Store(why)) => {
+                errand.stalled.push(leg);
+                errand.store_news.push(Err(why));
             }
             Err(error) => {
                 errand.unsent.push(leg);
@@ -154,11 +207,31 @@ impl Workspace {
         if let Some(error) = progress.err().and_then(|wait| errand.patience.bear(wait, cx)) {
             self.errands.cancel(cx, id);
             Some(Err(error))
-        } else if errand.unsent.is_empty() && errand.outstanding == 0 {
+        } else if errand.unsent.is_empty() && errand.stalled.is_empty() && errand.outstanding == 0 {
             Some(Ok(errand.legs))
         } else {
             self.errands.errands.insert(id, errand);
             None
+        }
+    }
+
+    /// Tells every task that may be working on the workspace's save, or waiting to go on with it, to drop it.
+    pub(super) fn cancel_saves_on_tasks(&mut self, cx: &mut Context) {
+        let (workspace, store, version) = (self.id, cx.ledger.store, Version::default());
+        let tasks: BTreeSet<_> =
+            cx.book(self.id).catalog.values().flat_map(|it| it.holdings()).map(|it| it.1).collect();
+        for task in tasks {
+            let (id, shard) = (ChoreId(cx.fresh_id()), ShardId { variable: VariableId(0), index: 0 });
+            let order = ChoreOrder {
+                id,
+                task: task.index,
+                workspace,
+                shard,
+                version,
+                store,
+                chore: Chore::CancelSave,
+            };
+            cx.command(task.machine, Command::Chore(order));
         }
     }
 
@@ -191,10 +264,11 @@ impl Workspace {
         if leg.chore.is_some() && errand.is_full(cx) {
             errand.unsent.push(index);
         } else if let Some(mut chore) = leg.chore.clone() {
+            let term = cx.leadership.term;
             let chore = self.give_chore(cx, home, (leg.shard, leg.version), |id| {
                 // An earlier try that was given up may still be writing, so each has names of its own.
-                if let Chore::Save { prefix, .. } = &mut chore {
-                    *prefix = format!("{prefix}{id}-");
+                if let Chore::Save(order) = &mut chore {
+                    order.prefix = format!("{}{term}.{id}-", order.prefix);
                 }
                 chore
             });

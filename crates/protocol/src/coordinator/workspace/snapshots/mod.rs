@@ -1,11 +1,16 @@
 //! The workspace as it was between two commits, while steps go on.
 //!
-//! `reads` and `saves` pin such a cut, and run as `errands` to its shards.
+//! `reads` and `saves` pin such a cut, and run as `errands` to its shards. `scrub` reads checkpoints back.
 
 mod errands;
 mod reads;
+mod save_orders;
+mod save_queue;
 mod saves;
+mod scrub;
+mod store_watch;
 
 pub(super) use self::errands::Errands;
 pub(super) use self::reads::Reads;
-pub(super) use self::saves::{Purpose, Save};
+pub(super) use self::save_queue::{Purpose, Saves};
+pub(super) use self::scrub::Scrubber;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use stepwise_graph::{Sharding, Variable};
 use stepwise_tensor::{DType, Tensor};
 
-use super::errands::{Cut, ErrandId, Leg};
+use super::errands::{ErrandId, Leg};
 use crate::client::{Error, Reply, SessionId, SnapshotId, VariableInfo};
 use crate::control::{Chore, ChoreOutput};
 use crate::coordinator::context::Context;
@@ -16,6 +16,7 @@ use crate::coordinator::settings::PAYLOAD_BYTES;
 use crate::coordinator::wait::Patience;
 use crate::coordinator::workspace::Workspace;
 use crate::ledger::catalog::Entry;
+use crate::ledger::saving::Cut;
 use crate::{Rows, ShardId, StepId, VariableId, Version};
 
 const SNAPSHOTS: usize = 256;

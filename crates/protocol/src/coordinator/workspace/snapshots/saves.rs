@@ -1,46 +1,37 @@
-//! Writes checkpoints while training goes on: parts, then the log record, then the manifest, then the answer.
+//! Writes checkpoints while training goes on: the parts, a check that the store has all that they build on, the log
+//! record, the manifest, and then the answer.
+//!
+//! A save outlives a failing store and its leader. Its caller is told in time that the store is gone, but the shards
+//! keep what they have written and go on when it is back.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use super::errands::{Cut, ErrandId, Leg};
-use crate::client::{Checkpoint, Error, Reply, SessionId};
-use crate::control::{Chore, ChoreOutput};
+use rustc_hash::FxHashSet;
+
+use super::save_orders::{self, Demand, Orders};
+use super::save_queue::{Listing, Purpose, Save, Stage};
+use super::store_watch::StoreWatch;
+use crate::VariableId;
+use crate::client::{Checkpoint, DamagedPart, Error, Reply, SaveProgress, SessionId};
 use crate::coordinator::context::Context;
+use crate::coordinator::io::StoreCall;
 use crate::coordinator::outbox::Caller;
-use crate::coordinator::wait::Patience;
 use crate::coordinator::workspace::Workspace;
-use crate::ledger::catalog::{Chain, SavedState, SavedVariable, bytes_of};
+use crate::coverage::Probe;
+use crate::ledger::catalog::SavedState;
 use crate::ledger::change::Edit;
-use crate::ledger::manifest::{Serial, parts_of};
-use crate::ledger::workspace::Book;
-use crate::{ShardId, VariableId};
+use crate::ledger::manifest::{Serial, data_of, history_paths};
+use crate::ledger::saving::{Cut, SavingEdit};
 
 /// Each waiting save holds a pin, which costs the shards memory.
 const SAVES_WAITING: usize = 64;
-
-#[derive(Debug)]
-pub enum Purpose {
-    /// It writes only what the base checkpoint lacks.
-    Checkpoint,
-    /// The named variables are to have that many shards. It writes everything, and so rests on no older part.
-    Reshard(Vec<(String, u32)>),
-}
-
-#[derive(Debug)]
-pub struct Save {
-    session: SessionId,
-    purpose: Purpose,
-    pub caller: Caller,
-    pub cut: Cut,
-    /// Whether shards may forget each row of the cut as soon as they have copied it.
-    pub spends_its_cut: bool,
-    pub patience: Patience,
-    /// Once it has begun: the serial number that names its parts, and their writing.
-    pub writing: Option<(Serial, ErrandId)>,
-    /// What it wrote, while a reshard loads from that. It is no checkpoint until it has been read back.
-    written: Option<Arc<SavedState>>,
-}
+/// A save that no one waits for is given up once the store has been away for this long, since it too holds a pin.
+const LONGEST_OUTAGE: Duration = Duration::from_secs(15 * 60);
+/// How often a save begins again because the store lacks something, before it fails.
+const MOST_REPAIRS: u32 = 2;
+/// How long each stage of a full save should take. Other saves wait for one stage at most.
+const STAGE: Duration = Duration::from_secs(25);
 
 impl Workspace {
     pub fn save(
@@ -51,124 +42,363 @@ impl Workspace {
         purpose: Purpose,
     ) -> Result<(), Error> {
         self.check_losses(cx, session)?;
-        if self.saves.len() >= SAVES_WAITING {
+        if self.saves.queue.len() >= SAVES_WAITING {
             return Err(Error::Overloaded("too many saves are waiting".into()));
         }
-        let (cut, patience) = (Cut::of(cx.state(self.id), &self.order), Patience::new(cx.now));
-        let spends_its_cut = matches!(purpose, Purpose::Checkpoint);
-        let (writing, written) = (None, None);
-        self.saves.push_back(Save {
-            session,
-            purpose,
-            caller,
-            cut,
-            spends_its_cut,
-            patience,
-            writing,
-            written,
-        });
+        if self.saves.queue.is_empty() {
+            self.saves.store = StoreWatch::new(cx.now);
+        }
+        let cut = Cut::of(cx.state(self.id), &self.order);
+        self.saves.queue.push_back(Save::new(Some((session, caller)), purpose, cut, cx.now));
         Ok(())
     }
 
-    /// Has the answer to this call go to its new connection. Says whether it is among the saves.
-    pub fn redirect_save(&mut self, session: SessionId, caller: Caller) -> bool {
-        let is_it = |save: &&mut Save| save.session == session && save.caller.call == caller.call;
-        self.saves.iter_mut().find(is_it).map(|save| save.caller = caller).is_some()
+    /// Begins a full save, or joins the one that is unfinished.
+    pub fn save_in_full(
+        &mut self,
+        cx: &mut Context,
+        session: SessionId,
+        caller: Caller,
+    ) -> Result<(), Error> {
+        let state = cx.state(self.id);
+        let unfinished = state.saving.full_since();
+        let since = unfinished.unwrap_or(state.book.serial);
+        self.save(cx, session, caller, Purpose::Full(since))?;
+        if unfinished.is_none() {
+            cx.edit(self.id, Edit::Saving(SavingEdit::Full(Some(since))));
+        }
+        let book = cx.book(self.id);
+        let lacking = book.base().and_then(|base| save_orders::lacking_bytes(base, since));
+        self.saves.lacking_bytes = lacking.unwrap_or(book.bytes());
+        Ok(())
     }
 
-    /// Saves go one at a time, so the base checkpoint is a save's parent from its start to its end.
     pub fn advance_saves(&mut self, cx: &mut Context) {
         while let Some(outcome) = self.advance_first_save(cx) {
-            let Save { caller, written, .. } = self.saves.pop_front().expect("it was just run");
+            let save = self.saves.queue.pop_front().expect("it was just run");
             self.durability.note_garbage();
-            match outcome {
-                Ok(reply) => self.durability.reply_when_published(cx, caller, reply),
-                Err(error) => {
+            match (outcome, save.caller) {
+                (Ok(None), _) => self.queue_next_stage(cx, save),
+                (Ok(Some(reply)), Some((_, caller))) => {
+                    self.durability.reply_when_published(cx, caller, reply)
+                }
+                (Ok(Some(_)), None) => {}
+                (Err(error), caller) => {
                     log_in!(warn, cx.state(self.id), %error, "a save failed");
-                    cx.out.refuse(caller, error.clone());
-                    if written.is_none() && matches!(error, Error::Checkpoint(_)) {
-                        self.fail_saves_held_up(cx, &error);
+                    self.abandon_stage(cx, save.stage);
+                    caller.into_iter().for_each(|(_, caller)| cx.out.refuse(caller, error.clone()));
+                }
+            }
+            if self.saves.store.outage().is_none() {
+                self.saves.store = StoreWatch::new(cx.now);
+            }
+        }
+        self.report_store_outage(cx);
+        self.forget_idle_full_save(cx);
+    }
+
+    /// How far the saves have come, while there are any.
+    pub fn save_progress(&self) -> Option<SaveProgress> {
+        let first = self.saves.queue.front()?;
+        let mut progress = match &first.stage {
+            Stage::Waiting | Stage::Inherited(_) => SaveProgress::default(),
+            Stage::Writing(_, errand) => self.errands.progress(*errand),
+            Stage::Checking(state, _) | Stage::Checked(state) => {
+                SaveProgress { written_bytes: state.bytes, left_bytes: 0 }
+            }
+        };
+        if let Some(full) = self.saves.queue.iter().find(|save| matches!(save.purpose, Purpose::Full(_))) {
+            let in_stage = if std::ptr::eq(full, first) { progress.written_bytes } else { 0 };
+            progress.written_bytes = full.earlier_bytes + in_stage;
+            progress.left_bytes = progress.left_bytes.max(self.saves.lacking_bytes.saturating_sub(in_stage));
+        }
+        Some(progress)
+    }
+
+    /// Gives the answer once there is one, or no answer if a full save needs another stage.
+    fn advance_first_save(&mut self, cx: &mut Context) -> Option<Result<Option<Reply>, Error>> {
+        let written = match self.write_and_check(cx)? {
+            Ok(written) => written,
+            Err(Error::Invalid(why)) => return Some(Err(Error::Checkpoint(why))),
+            Err(error) => return Some(Err(error)),
+        };
+        let save = &mut self.saves.queue[0];
+        let mut written = SavedState { is_interim: save.caller.is_none(), ..SavedState::clone(&written) };
+        match &save.purpose {
+            Purpose::Checkpoint => {}
+            Purpose::Reshard(counts) => {
+                let counts = counts.clone();
+                return Some(
+                    self.advance_reshard(cx, Arc::new(written), &counts)?.map(|()| Some(Reply::Done)),
+                );
+            }
+            &Purpose::Full(since) => {
+                let lacking = save_orders::lacking_bytes(&written.stacked_on(cx.book(self.id).base()), since);
+                save.earlier_bytes += written.bytes;
+                if let Some(lacking) = lacking {
+                    self.saves.lacking_bytes = lacking;
+                    self.record_checkpoint(cx, Arc::new(SavedState { is_interim: true, ..written }));
+                    return Some(Ok(None));
+                }
+                written.bytes = save.earlier_bytes;
+                if cx.state(self.id).saving.full_since() == Some(since) {
+                    cx.edit(self.id, Edit::Saving(SavingEdit::Full(None)));
+                }
+            }
+        }
+        Some(Ok(Some(Reply::Saved(self.record_checkpoint(cx, Arc::new(written))))))
+    }
+
+    /// Takes the first save as far as it can go. In the end it gives the checkpoint, with only its own layers.
+    fn write_and_check(&mut self, cx: &mut Context) -> Option<Result<Arc<SavedState>, Error>> {
+        loop {
+            let save = self.saves.queue.front_mut()?;
+            let next = match &mut save.stage {
+                Stage::Waiting => self.begin_writing(cx, None),
+                &mut Stage::Inherited(serial) => self.begin_writing(cx, Some(serial)),
+                // A shard that has let go of rows and then lost its work cannot begin again. The next try spends
+                // nothing, so that faults which keep coming cannot keep it from ending.
+                &mut Stage::Writing(_, errand) if self.errands.has_found_spent(errand) => {
+                    log_in!(info, cx.state(self.id), "an interrupted save begins again, from the present");
+                    save.spends_its_cut = false;
+                    self.move_saves_to_the_present(cx)
+                }
+                &mut Stage::Writing(serial, errand) => {
+                    self.errands.pass_news_of_store(errand, &mut self.saves.store, cx.now);
+                    match self.run_errand(cx, errand)? {
+                        Ok(legs) => {
+                            let cut = &self.saves.queue[0].cut;
+                            let written = save_orders::checkpoint(cx.book(self.id), serial, cut, legs);
+                            Stage::Checking(Arc::new(written), Listing::Due)
+                        }
+                        Err(error) => return Some(Err(error)),
                     }
                 }
+                Stage::Checking(_, listing @ Listing::Due) if self.saves.store.may_retry(cx.now) => {
+                    save.history = history_paths(cx.book(self.id));
+                    let folder = data_of(&cx.book(self.id).folder);
+                    *listing = Listing::Asked(cx.store(Some(self.id), StoreCall::List(folder)));
+                    return None;
+                }
+                Stage::Checking(_, Listing::Due | Listing::Asked(_)) => return None,
+                Stage::Checking(written, Listing::Heard(paths)) => {
+                    let (written, paths) = (written.clone(), std::mem::take(paths));
+                    // A reshard gives up the old shards on the strength of its save, so it takes no second chance.
+                    let is_last_try =
+                        save.repairs == MOST_REPAIRS || matches!(save.purpose, Purpose::Reshard(_));
+                    match self.find_flaw(cx, &written, &paths) {
+                        None => Stage::Checked(written),
+                        Some(flaw) if is_last_try => {
+                            return Some(Err(Error::Checkpoint(flaw)));
+                        }
+                        Some(flaw) => {
+                            log_in!(
+                                warn,
+                                cx.state(self.id),
+                                flaw,
+                                "a save begins again, to do without a part"
+                            );
+                            Probe::SaveFoundFlaw.hit();
+                            self.saves.queue[0].repairs += 1;
+                            self.move_saves_to_the_present(cx)
+                        }
+                    }
+                }
+                Stage::Checked(written) => return Some(Ok(written.clone())),
+            };
+            self.saves.queue[0].stage = next;
+        }
+    }
+
+    fn begin_writing(&mut self, cx: &mut Context, inherited: Option<Serial>) -> Stage {
+        let save = &mut self.saves.queue[0];
+        save.began_at = cx.now;
+        let serial = inherited.unwrap_or_else(|| {
+            cx.edit(self.id, Edit::Serial);
+            cx.book(self.id).serial
+        });
+        let demand = match save.purpose {
+            Purpose::Checkpoint => Demand::Nothing,
+            Purpose::Reshard(_) => Demand::Everything,
+            Purpose::Full(since) => Demand::Full {
+                since,
+                task_bytes: self.saves.stage_bytes.unwrap_or(cx.settings.first_stage_bytes),
+            },
+        };
+        if inherited.is_none() && !matches!(save.purpose, Purpose::Reshard(_)) {
+            cx.edit(self.id, Edit::Saving(SavingEdit::Begun(serial, Arc::new(save.cut.clone()))));
+        }
+        let (state, least_compaction_bytes) = (cx.state(self.id), cx.settings.least_compaction_bytes);
+        let orders = Orders {
+            book: &state.book,
+            damaged: state.saving.damaged(),
+            serial,
+            demand,
+            least_compaction_bytes,
+        };
+        let legs = orders.legs(&save.cut);
+        Stage::Writing(serial, self.errands.start(cx, legs, save.patience))
+    }
+
+    /// Says why a checkpoint could not be restored from a store that holds these `paths`, and notes any part that the
+    /// next try must do without.
+    ///
+    /// Rule: a save is acknowledged only if the store has all that it builds on.
+    fn find_flaw(&mut self, cx: &mut Context, written: &SavedState, paths: &[String]) -> Option<String> {
+        let present: FxHashSet<_> = paths.iter().map(String::as_str).collect();
+        let history = std::mem::take(&mut self.saves.queue[0].history);
+        if let Some(lost) = history.iter().position(|path| !present.contains(path.as_str())) {
+            log_in!(warn, cx.state(self.id), path = history[lost], "the store has lost some history");
+            self.durability.rewrite_history(cx, lost);
+        }
+        let state = cx.state(self.id);
+        let whole = written.stacked_on(state.book.base());
+        let own_folder = save_orders::folder_of(&state.book, written.serial);
+        let (mut flaw, mut missing) = (None, Vec::new());
+        for (saved, part) in whole.needed_parts() {
+            if let Some(damaged) = state.saving.damaged().get(&part.path) {
+                flaw = Some(damaged.reason.clone());
+            } else if !present.contains(part.path.as_str()) {
+                let reason = format!(
+                    "the part {} is not in the checkpoint store. Every machine must see the same store",
+                    part.path
+                );
+                flaw = Some(reason.clone());
+                if part.path.starts_with(&own_folder) {
+                    continue;
+                }
+                let (path, rows) = (part.path.clone(), part.span.clone());
+                missing.push(DamagedPart {
+                    path,
+                    variable: saved.declaration.variable.name.clone(),
+                    rows,
+                    reason,
+                });
+            }
+        }
+        for part in missing {
+            cx.edit(self.id, Edit::Saving(SavingEdit::Damaged(part)));
+        }
+        flaw
+    }
+
+    /// The first save starts again, and takes those behind it along to keep them in order.
+    fn move_saves_to_the_present(&mut self, cx: &mut Context) -> Stage {
+        let stage = std::mem::replace(&mut self.saves.queue[0].stage, Stage::Waiting);
+        self.abandon_stage(cx, stage);
+        let cut = Cut::of(cx.state(self.id), &self.order);
+        self.saves.queue.iter_mut().for_each(|save| save.cut = cut.clone());
+        Stage::Waiting
+    }
+
+    /// A full save goes to the back of the queue between its stages, so that other saves have their turns.
+    fn queue_next_stage(&mut self, cx: &Context, save: Save) {
+        Probe::FullSaveStaged.hit();
+        let speedup = (STAGE.as_secs_f64() / (cx.now - save.began_at).as_secs_f64()).clamp(0.5, 4.0);
+        let bytes = self.saves.stage_bytes.unwrap_or(cx.settings.first_stage_bytes);
+        self.saves.stage_bytes = Some(((bytes as f64 * speedup) as u64).max(1));
+        let next = Save::new(save.caller, save.purpose, Cut::of(cx.state(self.id), &self.order), cx.now);
+        self.saves.queue.push_back(Save { earlier_bytes: save.earlier_bytes, ..next });
+    }
+
+    /// Has the shards drop their work. Whatever they wrote goes with the next sweep.
+    fn abandon_stage(&mut self, cx: &mut Context, stage: Stage) {
+        if let Stage::Writing(_, errand) = stage {
+            self.errands.cancel(cx, errand);
+        }
+        if !matches!(stage, Stage::Waiting) {
+            self.cancel_saves_on_tasks(cx);
+            cx.edit(self.id, Edit::Saving(SavingEdit::Abandoned));
+            self.durability.note_garbage();
+            self.durability.note_change();
+        }
+    }
+
+    /// Answers the callers that a failing store has kept waiting for long enough. The save under way goes on.
+    fn report_store_outage(&mut self, cx: &mut Context) {
+        let Some((since, why)) = self.saves.store.outage().filter(|_| !self.saves.queue.is_empty()) else {
+            return;
+        };
+        let (now, patience) = (cx.now, cx.settings.patience);
+        self.troubled_at = Some(now);
+        let why = format!("the checkpoint store failed: {why}");
+        let is_overdue = |save: &Save| (now - since).min(save.patience.waited(now)) >= patience;
+        for save in self.saves.queue.iter_mut().filter(|save| is_overdue(save)) {
+            if let Some((_, caller)) = save.caller.take() {
+                Probe::SaveOutlivedCaller.hit();
+                let is_dropped = matches!(save.purpose, Purpose::Reshard(_));
+                let error = if is_dropped { Error::Checkpoint } else { Error::SaveUnfinished };
+                cx.out.refuse(caller, error(why.clone()));
+            }
+        }
+        // A full save waits for its next stage, but only one need do so.
+        let mut has_full = false;
+        self.drop_unawaited_saves(cx, |save| match (&save.purpose, &save.stage) {
+            (Purpose::Reshard(_), _) | (Purpose::Checkpoint, Stage::Waiting) => true,
+            (Purpose::Full(_), _) if std::mem::replace(&mut has_full, true) => true,
+            _ => now - since >= LONGEST_OUTAGE,
+        });
+    }
+
+    /// Lets a variable be dropped, once no client waits for a save of it.
+    pub fn release_variable(&mut self, cx: &mut Context, variable: VariableId) {
+        if let Some(first) = self.saves.queue.front()
+            && !matches!(first.stage, Stage::Waiting)
+            && first.cut.versions.contains_key(&variable)
+        {
+            self.move_saves_to_the_present(cx);
+        }
+        self.saves.queue.iter_mut().for_each(|save| _ = save.cut.versions.remove(&variable));
+    }
+
+    fn drop_unawaited_saves(&mut self, cx: &mut Context, mut is_chosen: impl FnMut(&Save) -> bool) {
+        for save in std::mem::take(&mut self.saves.queue) {
+            if save.caller.is_none() && is_chosen(&save) {
+                self.abandon_stage(cx, save.stage);
+            } else {
+                self.saves.queue.push_back(save);
             }
         }
     }
 
-    /// A store that does not answer is slow to fail, so saves that each had a try in turn would wait without bound.
-    /// One that has only just come gets its own, since the store may be back.
-    fn fail_saves_held_up(&mut self, cx: &mut Context, error: &Error) {
-        let (now, long) = (cx.now, cx.settings.patience / 3);
-        let held_up = self.saves.iter().take_while(|save| save.patience.waited(now) >= long).count();
-        self.saves.drain(..held_up).for_each(|save| cx.out.refuse(save.caller, error.clone()));
-    }
-
-    /// Gives the answer once there is one.
-    fn advance_first_save(&mut self, cx: &mut Context) -> Option<Result<Reply, Error>> {
-        let state = match self.write_parts(cx)? {
-            Ok(state) => state,
-            Err(Error::Invalid(why)) => return Some(Err(Error::Checkpoint(why))),
-            Err(error) => return Some(Err(error)),
-        };
-        let save = &mut self.saves[0];
-        let Purpose::Reshard(counts) = &save.purpose else {
-            return Some(Ok(Reply::Saved(self.record_checkpoint(cx, state))));
-        };
-        let counts = counts.clone();
-        save.written = Some(state.clone());
-        Some(self.advance_reshard(cx, state, &counts)?.map(|()| Reply::Done))
-    }
-
-    fn write_parts(&mut self, cx: &mut Context) -> Option<Result<Arc<SavedState>, Error>> {
-        self.cut_again_if_spent(cx);
-        let save = self.saves.front_mut()?;
-        if let Some(state) = &save.written {
-            return Some(Ok(state.clone()));
-        }
-        let (serial, errand) = *save.writing.get_or_insert_with(|| {
-            cx.edit(self.id, Edit::Serial);
-            let (book, is_whole) = (cx.book(self.id), matches!(save.purpose, Purpose::Reshard(_)));
-            (book.serial, self.errands.start(cx, legs(book, &save.cut, is_whole), save.patience))
-        });
-        let legs = self.run_errand(cx, errand)?;
-        Some(
-            legs.and_then(|legs| checkpoint(cx.book(self.id), serial, &self.saves[0].cut, legs))
-                .map(Arc::new),
-        )
-    }
-
-    /// A shard that was interrupted in the middle of a save cannot begin it again. So the save moves to the present, as
-    /// it does under a new leader, and takes those behind it along to keep them in order. This time it spends nothing,
-    /// so that faults which keep coming cannot keep it from ending.
-    fn cut_again_if_spent(&mut self, cx: &mut Context) {
-        let Some(save) = self.saves.front_mut() else { return };
-        if let Some((_, errand)) = save.writing.take_if(|(_, errand)| self.errands.has_found_spent(*errand)) {
-            log_in!(info, cx.state(self.id), "an interrupted save begins again, from the present");
-            self.errands.cancel(cx, errand);
-            save.spends_its_cut = false;
-            let cut = Cut::of(cx.state(self.id), &self.order);
-            self.saves.iter_mut().for_each(|save| save.cut = cut.clone());
+    /// A full save that has failed or lost its leader can be taken up again, but not for ever.
+    fn forget_idle_full_save(&mut self, cx: &mut Context) {
+        if self.saves.queue.iter().any(|save| matches!(save.purpose, Purpose::Full(_))) {
+            self.saves.full_seen_at = cx.now;
+        } else if cx.state(self.id).saving.full_since().is_some()
+            && cx.now - self.saves.full_seen_at >= LONGEST_OUTAGE
+        {
+            cx.edit(self.id, Edit::Saving(SavingEdit::Full(None)));
         }
     }
 
     /// Follows a rollback. A save of the very state that it brought back starts again.
     pub fn void_saves(&mut self, cx: &mut Context, is_loss: bool) {
-        for mut save in std::mem::take(&mut self.saves) {
+        if !self.saves.queue.is_empty() {
+            self.cancel_saves_on_tasks(cx);
+        }
+        for mut save in std::mem::take(&mut self.saves.queue) {
+            let Some((session, caller)) = save.caller else { continue };
             if !is_loss && save.cut.renew(cx.state(self.id), &self.order) {
-                self.saves.push_back(Save { writing: None, written: None, ..save });
-            } else if self.session_on(save.session, save.caller.connection).is_some() {
+                self.saves.queue.push_back(Save { stage: Stage::Waiting, ..save });
+            } else if self.session_on(session, caller.connection).is_some() {
                 let voided = || Error::Checkpoint("the workspace rolled back during the save".into());
-                cx.out.refuse(save.caller, self.check_losses(cx, save.session).err().unwrap_or_else(voided));
+                cx.out.refuse(caller, self.check_losses(cx, session).err().unwrap_or_else(voided));
             }
         }
     }
 
-    pub fn record_checkpoint(&mut self, cx: &mut Context, state: Arc<SavedState>) -> Checkpoint {
+    /// `written` has only its own layers.
+    pub fn record_checkpoint(&mut self, cx: &mut Context, written: Arc<SavedState>) -> Checkpoint {
         // Saving nothing new must not push older checkpoints out.
         let same = cx.book(self.id).base().filter(|base| {
-            base.step == state.step && state.bytes == 0 && base.variables.keys().eq(state.variables.keys())
+            (base.step, base.is_interim && !written.is_interim) == (written.step, false)
+                && base.variables.keys().eq(written.variables.keys())
+                && written.variables.values().all(|saved| saved.layers.is_empty())
         });
-        let summary = same.unwrap_or(&state).summary();
+        let summary = same.unwrap_or(&written).summary();
         self.meter.saved_at = Some(cx.now);
+        self.scrubber.note_checkpoint(cx.now);
         log_in!(
             info,
             cx.state(self.id),
@@ -176,72 +406,12 @@ impl Workspace {
             bytes = summary.bytes,
             "wrote a checkpoint"
         );
-        if same.is_none() {
-            cx.edit(self.id, Edit::Saved { state, keep: cx.settings.checkpoints_kept });
+        if same.is_some() {
+            cx.edit(self.id, Edit::Saving(SavingEdit::Abandoned));
+        } else {
+            cx.edit(self.id, Edit::Saved { state: written, keep: cx.settings.checkpoints_kept });
+            self.durability.note_change();
         }
         summary
     }
-}
-
-/// The chains that the base checkpoint has for a variable.
-fn chains(book: &Book, variable: VariableId) -> &[Chain] {
-    book.base().and_then(|base| base.variables.get(&variable)).map_or(&[], |saved| &saved.chains)
-}
-
-/// A shard's own chain. It has none if its rows were divided in another way when they were written.
-fn parent(book: &Book, shard: ShardId) -> Option<&Chain> {
-    let (chains, rows) =
-        (chains(book, shard.variable), book.catalog[&shard.variable].sharding().range(shard.index));
-    chains
-        .get(chains.partition_point(|chain| chain.rows().start < rows.start))
-        .filter(|chain| chain.rows() == rows)
-}
-
-/// A shard that has not changed writes nothing, but must be loaded: its old parts were sound then.
-fn legs(book: &Book, cut: &Cut, is_whole: bool) -> Vec<Leg> {
-    let mut legs = Vec::new();
-    for (&variable, &version) in &cut.versions {
-        let entry = &book.catalog[&variable];
-        for (index, _) in entry.shards() {
-            let shard = ShardId { variable, index };
-            let chore = (is_whole || version != entry.saved).then(|| Chore::Save {
-                prefix: format!("{}{}/{variable}-{index}-", parts_of(&book.folder), book.serial),
-                since: parent(book, shard)
-                    .filter(|chain| !is_whole && !chain.is_spent())
-                    .map(|_| entry.saved),
-            });
-            legs.push(Leg { shard, version, chore, output: None });
-        }
-    }
-    legs
-}
-
-fn checkpoint(book: &Book, serial: Serial, cut: &Cut, legs: Vec<Leg>) -> Result<SavedState, Error> {
-    let (mut variables, mut bytes) = (BTreeMap::new(), 0);
-    for Leg { shard, version, chore, output } in legs {
-        if let Some(ChoreOutput::Saved { parts, .. }) = &output {
-            bytes += bytes_of(parts);
-        }
-        let added = match (chore, output, parent(book, shard)) {
-            // A variable that has not changed keeps all its chains, however many shards wrote them.
-            (None, ..) if shard.index == 0 => chains(book, shard.variable).to_vec(),
-            (None, ..) => Vec::new(),
-            (_, Some(ChoreOutput::Saved { parts, complete: true }), _) => vec![Chain::full(parts)],
-            (
-                Some(Chore::Save { since: Some(_), .. }),
-                Some(ChoreOutput::Saved { parts, .. }),
-                Some(parent),
-            ) => vec![parent.extended(parts)],
-            _ => return Err(Error::Checkpoint("a shard saved less than it was asked to".into())),
-        };
-        let entry = &book.catalog[&shard.variable];
-        let saved = variables.entry(shard.variable).or_insert_with(|| SavedVariable {
-            declaration: entry.declaration.clone(),
-            homes: entry.homes.clone(),
-            version,
-            chains: Vec::new(),
-        });
-        saved.chains.extend(added);
-    }
-    Ok(SavedState { serial, step: cut.head, bytes, variables })
 }

@@ -24,10 +24,9 @@ impl Workspace {
     pub(super) fn can_perform(&self, cx: &Context, mark: &Item) -> bool {
         match &mark.job {
             Job::Mark(Request::DropVariable(name)) => {
-                let is_being_saved = |id| self.saves.iter().any(|save| save.cut.versions.contains_key(&id));
-                !cx.book(self.id).variable(name).is_some_and(|(id, _)| is_being_saved(id))
+                !cx.book(self.id).variable(name).is_some_and(|(id, _)| self.saves.awaits(id))
             }
-            Job::Mark(Request::Save | Request::Reshard(_)) => {
+            Job::Mark(Request::Save | Request::SaveFull | Request::Reshard(_)) => {
                 !self.order.is_waiting(|request| matches!(request, Request::DropVariable(_)))
             }
             Job::Mark(Request::DropWorkspace) => self.durability.is_all_told(cx),
@@ -69,6 +68,11 @@ impl Workspace {
             Request::Variables => Reply::Variables(self.variables(cx)),
             Request::Pin => self.pin(cx, session, caller)?,
             Request::Save => return self.save(cx, session, caller, Purpose::Checkpoint).map(|()| None),
+            Request::SaveFull => return self.save_in_full(cx, session, caller).map(|()| None),
+            Request::Scrub => {
+                self.scrubber.request(caller, cx.now);
+                return Ok(None);
+            }
             Request::Restore(checkpoint) => return self.restore(cx, session, caller, &checkpoint, &[]),
             Request::RestoreOnto(id, counts) => return self.restore(cx, session, caller, &id, &counts),
             Request::Reshard(counts) => return self.reshard(cx, session, caller, counts).map(|()| None),
@@ -114,6 +118,13 @@ impl Workspace {
                         "there is no checkpoint '{id}', or it is no longer kept"
                     )));
                 };
+                if let Some(part) = cx.state(self.id).saving.damage_in(state) {
+                    let why = format!(
+                        "the checkpoint '{id}' cannot be restored, so nothing has changed: {}",
+                        part.reason
+                    );
+                    return Err(Error::Checkpoint(why));
+                }
                 let state = state.clone();
                 self.divide_for_restore(cx, &state, counts)?;
                 self.roll_back(cx, Some(state.serial), Some(format!("the checkpoint '{id}' was restored")));
@@ -132,6 +143,7 @@ impl Workspace {
             let Some((variable, _)) = cx.book(self.id).variable(name) else {
                 return Err(Error::Invalid(format!("there is no variable '{name}'")));
             };
+            self.release_variable(cx, variable);
             cx.edit(self.id, Edit::DropVariable(variable));
             cx.edit(self.id, Edit::Session(session, SessionEdit::Did(caller.call)));
             self.plans.check_variables(cx.book(self.id));

@@ -197,7 +197,13 @@ impl Order {
         let mut pins: Vec<_> = pins.chain(seated).collect();
         pins.sort_unstable();
         pins.dedup();
-        Watermark { committed: self.durable, open: running.chain(recorded).collect(), pins, saving }
+        Watermark {
+            committed: self.durable,
+            open: running.chain(recorded).collect(),
+            pins,
+            saving,
+            restore_point: None,
+        }
     }
 
     /// The pins that keep every variable's last committed version: a variable that an overtaken step writes is

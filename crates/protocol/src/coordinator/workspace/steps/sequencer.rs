@@ -62,7 +62,7 @@ impl Workspace {
 
     /// Tells every shard what it may forget, when that has changed.
     pub fn spread_watermark(&mut self, cx: &mut Context) {
-        let watermark = self.watermark();
+        let watermark = self.watermark(cx);
         if watermark != self.order.spread && cx.now - self.order.spread_at >= SPREAD_EVERY {
             let epoch = cx.state(self.id).epoch;
             let mut reached_all = true;
@@ -85,15 +85,14 @@ impl Workspace {
 
     /// The tickets as of which a save or a read needs the shards.
     pub fn pins(&self) -> impl Iterator<Item = StepId> {
-        self.reads.pins().chain(self.saves.iter().flat_map(|save| save.cut.pins.iter().copied()))
+        self.reads.pins().chain(self.saves.pins())
     }
 
     /// A pin is taken when its step is the last to have committed, so no watermark passes it before.
-    fn watermark(&self) -> Watermark {
-        let spending = self.saves.front().filter(|save| save.spends_its_cut);
-        let others = self.saves.iter().skip(spending.iter().len()).flat_map(|save| &save.cut.pins);
-        let saving = spending.map(|save| save.cut.pins.clone()).unwrap_or_default();
-        self.order.watermark(self.reads.pins().chain(others.copied()), saving)
+    fn watermark(&self, cx: &Context) -> Watermark {
+        let (saving, others) = self.saves.pins_by_kind();
+        let restore_point = Some(cx.state(self.id).saving.restore_point());
+        Watermark { restore_point, ..self.order.watermark(self.reads.pins().chain(others), saving) }
     }
 
     fn take_turn(&mut self, cx: &mut Context, id: SessionId) -> Turn {
@@ -227,7 +226,8 @@ impl Workspace {
         let versions = route.variables.iter().map(version).collect();
         self.order.tentative.extend(route.writes.iter().map(|&id| (id, key.version())));
         let trace = self.mark_for_trace(key.ticket, &step.compiled.step, &route);
-        let launch = Launch { key, plan: route.plan, versions, watermark: self.watermark(), priority, trace };
+        let launch =
+            Launch { key, plan: route.plan, versions, watermark: self.watermark(cx), priority, trace };
         cx.command_at_once(route.root, Command::Launch(launch, step.feeds.clone()));
         Flight { key, route, launched: cx.now, outcome: None, seat: None }
     }

@@ -181,7 +181,9 @@ impl Workspace {
                 self.reads.unpin(snapshot, caller.connection);
                 return cx.out.reply_after_log(caller, Ok(Reply::Done));
             }
-            Request::Save | Request::Reshard(_) if self.resume_save(cx, id, caller) => return,
+            Request::Save | Request::SaveFull | Request::Reshard(_) if self.resume_save(cx, id, caller) => {
+                return;
+            }
             _ if self.sessions[&id].queue.len() >= cx.settings.queued_steps + QUEUED_MARKS => {
                 Err(Error::Overloaded("too many of the session's requests are waiting".into()))
             }
@@ -198,7 +200,7 @@ impl Workspace {
     /// Lets a save that is sent again keep its place and its work. Not if an earlier call is being made again too,
     /// since the save would miss what that does.
     fn resume_save(&mut self, cx: &Context, id: SessionId, caller: Caller) -> bool {
-        !self.sessions[&id].has_queued && self.check_access(cx, id).is_ok() && self.redirect_save(id, caller)
+        !self.sessions[&id].has_queued && self.check_access(cx, id).is_ok() && self.saves.redirect(id, caller)
     }
 
     pub(super) fn enqueue(&mut self, item: Item) {

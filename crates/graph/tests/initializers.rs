@@ -1,0 +1,30 @@
+//! A checkpoint leaves out the rows that still have their first value, so what an initializer gives is part of the stored
+//! format. If this test fails, existing checkpoints would restore wrongly: change the code, and never these numbers.
+
+use stepwise_graph::Initializer;
+use stepwise_tensor::DType;
+
+const ROWS: usize = 1 << 20;
+
+/// The sum of the value's 32-bit words, each weighted by an odd number that depends on its position.
+fn digest(init: &Initializer, dtype: DType, rows_at_once: usize) -> u64 {
+    let slices = (0..ROWS).step_by(rows_at_once).map(|start| start..ROWS.min(start + rows_at_once));
+    let bytes: Vec<_> =
+        slices.flat_map(|rows| init.rows(dtype, &[ROWS, 8], rows).unwrap().bytes().to_vec()).collect();
+    let words = bytes.as_chunks().0.iter().map(|&word| u64::from(u32::from_le_bytes(word)));
+    words.zip((1..).step_by(2)).fold(0, |sum, (word, weight)| sum.wrapping_add(word.wrapping_mul(weight)))
+}
+
+#[test]
+fn initializers_give_their_golden_values_however_the_rows_are_sliced() {
+    let uniform = Initializer::Uniform { low: -0.05, high: 0.05, seed: 1 };
+    let normal = Initializer::Normal { mean: 0.5, std: 2.0, seed: 7 };
+    for (init, dtype, golden) in [
+        (&uniform, DType::F32, 0x0b44_a944_6ce6_9494),
+        (&uniform, DType::F64, 0xd41b_84fc_5e88_d77e),
+        (&normal, DType::F32, 0x948a_807d_a4a1_8925),
+        (&normal, DType::F64, 0xd4b1_94ad_01cb_56bb),
+    ] {
+        assert_eq!([ROWS, 999].map(|rows| digest(init, dtype, rows)), [golden; 2], "{init:?} as {dtype}");
+    }
+}

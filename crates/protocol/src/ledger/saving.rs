@@ -1,0 +1,110 @@
+//! What a new leader needs in order to carry on with a workspace's saves. None of it goes in a manifest.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::catalog::SavedState;
+use super::change::RollBack;
+use super::manifest::Serial;
+use super::workspace::Book;
+use crate::client::DamagedPart;
+use crate::{StepId, VariableId, Version};
+
+/// The workspace between two commits.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Cut {
+    /// The tickets to pin.
+    pub pins: Vec<StepId>,
+    /// The last step in it, which is an earlier one just after a rollback.
+    pub head: StepId,
+    pub versions: BTreeMap<VariableId, Version>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Saving {
+    under_way: Option<(Serial, Arc<Cut>)>,
+    full_since: Option<Serial>,
+    damaged: BTreeMap<String, DamagedPart>,
+    restore_point: StepId,
+    /// The version that the last rollback gave every variable, and the older versions that had the same values.
+    restored: (Version, BTreeMap<VariableId, Version>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum SavingEdit {
+    /// Shards are writing this cut, as parts that are named by this serial number.
+    Begun(Serial, Arc<Cut>),
+    Abandoned,
+    /// A full save is rewriting every row that was last rewritten at or before this serial number, or none is.
+    Full(Option<Serial>),
+    /// A part that a kept checkpoint needs is missing, or is not what was written.
+    Damaged(DamagedPart),
+    /// The part at this path, which was damaged, has been read back whole.
+    Intact(String),
+}
+
+impl Saving {
+    pub fn under_way(&self) -> Option<&(Serial, Arc<Cut>)> {
+        self.under_way.as_ref()
+    }
+
+    pub fn full_since(&self) -> Option<Serial> {
+        self.full_since
+    }
+
+    /// By path.
+    pub fn damaged(&self) -> &BTreeMap<String, DamagedPart> {
+        &self.damaged
+    }
+
+    /// A damaged part that this checkpoint needs.
+    pub fn damage_in(&self, state: &SavedState) -> Option<&DamagedPart> {
+        self.damaged.values().find(|part| state.needs_part(&part.path, &part.rows))
+    }
+
+    /// The ticket as of which the shards had the values that a rollback would bring back.
+    pub fn restore_point(&self) -> StepId {
+        self.restore_point
+    }
+
+    /// An older version of a variable that has the same value as `version`, if a rollback made the one from the other.
+    pub fn restored_from(&self, variable: VariableId, version: Version) -> Option<Version> {
+        let (new, old) = &self.restored;
+        old.get(&variable).copied().filter(|_| version == *new)
+    }
+
+    pub(super) fn edit(&mut self, edit: &SavingEdit) {
+        match edit {
+            SavingEdit::Begun(serial, cut) => self.under_way = Some((*serial, cut.clone())),
+            SavingEdit::Abandoned => self.under_way = None,
+            SavingEdit::Full(since) => self.full_since = *since,
+            SavingEdit::Damaged(part) => drop(self.damaged.insert(part.path.clone(), part.clone())),
+            SavingEdit::Intact(path) => drop(self.damaged.remove(path)),
+        }
+    }
+
+    /// Follows a checkpoint that has just been added to `book`.
+    pub(super) fn note_checkpoint(&mut self, state: &SavedState, book: &Book) {
+        self.under_way = None;
+        let tickets = state.variables.values().map(|saved| saved.version.ticket);
+        self.restore_point = tickets.max().unwrap_or(self.restore_point);
+        self.damaged.retain(|path, part| book.needs_part(path, &part.rows));
+    }
+
+    /// Follows a rollback that is about to give every variable in `book` the new `version`.
+    pub(super) fn note_rollback(&mut self, rollback: &RollBack, book: &Book, version: Version) {
+        self.forget_progress();
+        self.restore_point = version.ticket;
+        // After a rollback that is not exact, the log may not know what its versions have come to name.
+        let is_known = rollback.exact && rollback.checkpoint == book.base;
+        let entries = book.catalog.iter().filter(|_| is_known);
+        self.restored = (version, entries.map(|(&id, entry)| (id, entry.saved)).collect());
+    }
+
+    /// The saves under way are void, or the log may have lost records of them.
+    pub(super) fn forget_progress(&mut self) {
+        (self.under_way, self.full_since) = (None, None);
+    }
+}
