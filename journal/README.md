@@ -69,6 +69,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 
 - [The simulator](simulation.md), and [how it judges the time bound](judging-the-time-bound.md)
 - [Saying maybe, and whose keys were lost](saying-maybe.md)
+- [Checks that could not fail](checks-that-could-not-fail.md)
 - [Chaos](chaos.md)
 - [A failure that did not come back](a-failure-unseen.md)
 - [The first independent check](independent-check.md), and [the second](lossless-check.md)

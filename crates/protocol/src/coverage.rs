@@ -36,7 +36,8 @@ pub enum Probe {
     /// A shard followed a rollback by putting back the rows that had changed.
     ShardRewound,
     // Shards and copies.
-
+    /// A standby whose load had failed was loaded again, because its home was out of reach.
+    StandbyReloadedWithoutHome,
     // Plans.
 
     // Workers.

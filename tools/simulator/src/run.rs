@@ -110,8 +110,9 @@ fn play(
     // A call that hangs says more than that its client never finished.
     checks::bounded::check(&world.history.borrow(), world.env.now())?;
     finished?;
+    let (branches, has_resumed) = (world.env.log.branches(), world.env.log.founding() > 0);
     for workspace in &scenario.workspaces {
-        checks::check(workspace, &world.history.borrow(), &nemesis.struck, world.env.log.founding() > 0)?;
+        checks::check(workspace, &world.history.borrow(), &nemesis.struck, &branches, has_resumed)?;
     }
     let deadline = world.env.now() + TIDYING;
     let is_tidy = |world: &World| match scenario.copies {

@@ -2,7 +2,7 @@
 
 use stepwise_protocol::coverage::Probe;
 use stepwise_simulator::Family::*;
-use stepwise_simulator::{Case, Summary, replay, sweep};
+use stepwise_simulator::{Case, Family, Summary, replay, sweep};
 
 /// Runs the seeds, and fails if any of them breaks a promise.
 #[track_caller]
@@ -15,6 +15,11 @@ fn kept_promises(cases: impl Iterator<Item = Case> + Send) -> Summary {
         "see `./run simulate --family FAMILY --trace SEED`"
     );
     summary
+}
+
+#[track_caller]
+fn assert_reached(summary: &Summary, probe: Probe) {
+    assert!(summary.probes.count(probe) > 0, "no seed reached {probe:?}");
 }
 
 #[test]
@@ -30,95 +35,15 @@ fn the_promises_hold_with_copies_moves_and_drains() {
 }
 
 #[test]
-fn machines_that_find_a_new_leader_late_keep_their_copies() {
-    assert_eq!(kept_promises(Copies.cases([1_000_000_774])).rollbacks, 0);
-}
-
-#[test]
-fn a_standby_whose_load_failed_tries_again_when_its_home_has_gone() {
-    kept_promises(Copies.cases([1_001_023_972]));
-}
-
-#[test]
-fn a_step_that_finds_no_room_is_not_overtaken_when_a_machine_joins() {
-    kept_promises(Copies.cases([1_000_019_995]));
-}
-
-#[test]
-fn a_lost_clusters_late_manifest_does_not_hide_a_workspace_of_the_same_name() {
-    kept_promises(OldDisks.cases([2_000_005_314]));
-}
-
-#[test]
 fn the_promises_hold_when_the_masters_come_back_on_old_disks() {
     let summary = kept_promises(OldDisks.cases(2_000_000_000..2_000_000_300));
     assert!(summary.steps > 5_000 && summary.rollbacks > 100, "{summary:?}");
 }
 
 #[test]
-fn a_restore_between_two_recoveries_is_not_heard_of_while_the_store_is_full() {
-    kept_promises(Reshards.cases([10_000_015_144]));
-}
-
-#[test]
-fn a_forgotten_steps_history_does_not_pass_for_that_of_the_next_with_its_number() {
-    kept_promises(Reshards.cases([10_000_001_992]));
-}
-
-#[test]
-fn an_old_disks_recovery_does_not_outrank_a_later_clusters() {
-    kept_promises(Amnesia.cases([30_000_003_681]));
-}
-
-#[test]
 fn the_promises_hold_when_the_masters_keep_forgetting_and_the_store_is_full() {
     let summary = kept_promises(Amnesia.cases(30_000_000_000..30_000_000_300));
     assert!(summary.steps > 3_000 && summary.rollbacks > 500, "{summary:?}");
-}
-
-#[test]
-fn an_old_disk_does_not_forget_a_run_that_has_had_no_step() {
-    kept_promises(Amnesia.cases([30_000_196_474]));
-}
-
-#[test]
-fn a_step_that_a_restore_was_said_to_undo_does_not_come_back_with_a_recovery() {
-    kept_promises(Quotas.cases([35_000_016_225]));
-}
-
-#[test]
-fn a_late_manifest_of_one_recovery_does_not_outrank_the_next_ones_saves() {
-    kept_promises(Amnesia.cases([30_001_002_674, 30_001_028_787]));
-}
-
-#[test]
-fn a_crashed_sessions_step_does_not_commit_behind_those_that_follow_its_cancel() {
-    kept_promises(Amnesia.cases([30_001_029_785]).chain(SlowSteps.cases([4_003_064_118])));
-}
-
-#[test]
-fn a_step_is_not_told_of_the_failure_of_a_crashed_sessions_attempt() {
-    kept_promises(Copies.cases([1_007_006_448]));
-}
-
-#[test]
-fn a_crashed_sessions_steps_may_outlast_its_successor() {
-    kept_promises(Plain.cases([7_025_912]));
-}
-
-#[test]
-fn a_reshard_whose_connection_keeps_breaking_keeps_its_place() {
-    kept_promises(Reshards.cases([10_007_010_398]));
-}
-
-#[test]
-fn no_step_overtakes_a_refused_one_when_old_disks_forget_the_refusal() {
-    kept_promises(Amnesia.cases([30_000_011_851]));
-}
-
-#[test]
-fn an_old_disk_does_not_sweep_away_the_parts_of_a_manifest_on_its_way() {
-    kept_promises(Quotas.cases([35_013_002_086]));
 }
 
 #[test]
@@ -143,21 +68,7 @@ fn the_promises_hold_when_reports_arrive_late() {
 fn the_promises_hold_when_steps_overtake_each_other() {
     let summary = kept_promises(SlowSteps.cases(4_000_000_000..4_000_000_100));
     assert!(summary.steps > 5_000 && summary.faults > 200, "{summary:?}");
-}
-
-#[test]
-fn no_step_seems_to_overtake_a_reader_that_a_lost_log_forgot() {
-    kept_promises(SlowSteps.cases([4_001_008_659]));
-}
-
-#[test]
-fn a_backlog_of_slow_steps_may_outlast_the_bound_after_a_fault() {
-    kept_promises(SlowSteps.cases([4_001_016_318, 4_002_022_338, 4_003_035_621, 4_003_082_047]));
-}
-
-#[test]
-fn a_session_that_waited_for_the_store_to_open_gives_up_in_time() {
-    kept_promises(SlowSteps.cases([4_003_028_925]));
+    assert_reached(&summary, Probe::ReaderCommittedBehindCheckpoint);
 }
 
 #[test]
@@ -179,9 +90,35 @@ fn the_promises_hold_when_hot_shards_are_cut() {
     assert!(summary.rollbacks > 100 && summary.reshards > 100, "{summary:?}");
 }
 
+/// These are no proof of any fix, since a seed stops meeting its case when timing changes. Each case has a scripted
+/// test beside the coordinator, or a probe above. They stay because their scenarios are unusually hard.
 #[test]
-fn saves_that_overlap_do_not_starve_a_drop() {
-    kept_promises(Hot.cases([20_001_006_938]));
+fn the_promises_hold_for_seeds_that_once_failed() {
+    let seeds: &[(Family, &[u64])] = &[
+        (Copies, &[1_000_000_774, 1_000_019_995, 1_001_023_972, 1_007_006_448]),
+        (OldDisks, &[2_000_005_314]),
+        (Reshards, &[10_000_001_992, 10_000_015_144, 10_007_010_398]),
+        (
+            Amnesia,
+            &[30_000_003_681, 30_000_011_851, 30_000_196_474, 30_001_002_674, 30_001_028_787, 30_001_029_785],
+        ),
+        (Quotas, &[35_000_016_225, 35_013_002_086]),
+        (
+            SlowSteps,
+            &[
+                4_001_008_659,
+                4_001_016_318,
+                4_002_022_338,
+                4_003_028_925,
+                4_003_035_621,
+                4_003_064_118,
+                4_003_082_047,
+            ],
+        ),
+        (Plain, &[7_025_912]),
+        (Hot, &[20_001_006_938]),
+    ];
+    kept_promises(seeds.iter().flat_map(|(family, seeds)| family.cases(seeds.iter().copied())));
 }
 
 #[test]

@@ -164,6 +164,15 @@ impl Coordinator {
         self.cx.ledger.store
     }
 
+    /// Panics if the leader's state contradicts itself. This reads all of it, so only tests call it, after `effects`.
+    pub fn assert_invariants(&self) {
+        if !self.cx.is_resigning {
+            let is_known = self.workspaces.keys().eq(self.cx.ledger.workspaces.keys());
+            assert!(is_known, "the leader and its ledger have different workspaces");
+            self.workspaces.values().for_each(|workspace| workspace.assert_steps_are_counted(&self.cx));
+        }
+    }
+
     /// Whether any step is queued or running.
     pub fn has_pending_steps(&self) -> bool {
         self.workspaces.values().any(|workspace| workspace.pending_steps() > 0)

@@ -11,6 +11,7 @@ pub(crate) mod format;
 mod given_up;
 pub(crate) mod history;
 pub(crate) mod layers;
+mod invariants;
 pub(crate) mod manifest;
 pub(crate) mod packed;
 pub mod saved;
@@ -26,6 +27,7 @@ use stepwise_planner::{TaskId, TaskSpec};
 
 use self::change::{Change, Edit};
 use self::history::History;
+pub use self::invariants::Branch;
 use self::manifest::Serial;
 use self::workspace::WorkspaceState;
 use crate::client::{Allowance, Subject};

@@ -6,6 +6,7 @@
 mod changes;
 #[cfg(test)]
 mod compaction_tests;
+mod invariants;
 mod past;
 mod selection;
 mod snapshot;
@@ -167,6 +168,7 @@ impl Shard {
 
     /// Applies all of a step's updates to the newest version, making `version`. On error nothing changes.
     pub fn stage(&mut self, version: Version, updates: &[UpdateKind], inputs: &mut [Tensor]) -> Result<()> {
+        assert!(version.ticket > self.head.ticket, "a shard's versions must ascend");
         let mut write = Write { before: self.head, after: version, overwritten: Vec::new() };
         let mut inputs = inputs.iter_mut();
         let outcome = updates.iter().try_for_each(|&kind| {

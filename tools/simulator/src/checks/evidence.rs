@@ -1,11 +1,12 @@
 //! What the checks work from: one workspace's calls, the tree of its steps, and what the serial interpreter
 //! makes of each.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use stepwise_graph::serial::Interpreter;
 use stepwise_protocol::StepId;
 use stepwise_protocol::client::{Loss, Reply};
+use stepwise_protocol::ledger::Branch;
 use stepwise_tensor::Tensor;
 
 use super::Violation;
@@ -29,8 +30,10 @@ pub struct Evidence<'a> {
     pub losses: &'a [Loss],
     pub standing: &'a [(StepId, String)],
     pub tree: Tree<'a>,
-    /// The state after each step, and its fetches, if everything before it is known.
+    /// The state after each step of the tree, and its fetches.
     pub replayed: BTreeMap<StepId, (Interpreter, Vec<Tensor>)>,
+    /// The orders in which the masters' log had this workspace's steps, including any that no client saw.
+    branches: Vec<&'a [(StepId, String)]>,
 }
 
 impl<'a> Evidence<'a> {
@@ -38,6 +41,7 @@ impl<'a> Evidence<'a> {
         workspace: &'a Workspace,
         history: &'a [Call],
         faults: &'a [Fault],
+        branches: &'a BTreeSet<Branch>,
         has_resumed: bool,
     ) -> Result<Self, Violation> {
         let calls: Vec<_> = history.iter().filter(|call| call.workspace == workspace.name).collect();
@@ -57,6 +61,8 @@ impl<'a> Evidence<'a> {
         });
         let tree = Tree::grow(&listed.chain(seen).collect::<Vec<_>>(), losses)?;
         let replayed = BTreeMap::new();
+        let branches = branches.iter().filter(|branch| branch.workspace == workspace.name);
+        let branches = branches.map(|branch| &branch.steps[..]).collect();
         let mut evidence = Self {
             workspace,
             faults,
@@ -68,6 +74,7 @@ impl<'a> Evidence<'a> {
             standing,
             tree,
             replayed,
+            branches,
         };
         evidence.replay()?;
         Ok(evidence)
@@ -88,8 +95,23 @@ impl<'a> Evidence<'a> {
         self.losses.get(era).is_none_or(|loss| loss.exact)
     }
 
-    pub fn work(&self, step: StepId) -> &'a Work {
-        self.attempts[self.tree.nodes[&step].key][0].work().expect("attempts are submitted")
+    /// The work of each step that stood at the end of an era, with those that a lost log had between them.
+    pub fn works(&self, era: usize) -> Vec<(StepId, &'a Work)> {
+        let with_unseen = |&step: &StepId| {
+            let node = &self.tree.nodes[&step];
+            let may_have_gap = !node.follows_directly || node.era == era && !self.is_exact(era);
+            let unseen = self.logged_before(step).filter(|_| may_have_gap).unwrap_or_default();
+            unseen.iter().map(|(step, key)| (*step, key.as_str())).chain([(step, node.key)])
+        };
+        self.tree.lineages[era]
+            .iter()
+            .flat_map(with_unseen)
+            .map(|(step, key)| (step, self.work(key)))
+            .collect()
+    }
+
+    fn work(&self, key: &str) -> &'a Work {
+        self.attempts[key][0].work().expect("attempts are submitted")
     }
 
     /// The last step that a call must come after: one that anybody had seen
@@ -116,10 +138,47 @@ impl<'a> Evidence<'a> {
         std::iter::once(ROOT).chain(steps).filter(move |&step| step >= floor.max(start))
     }
 
-    /// Whether the workspace was in a state that passes the test at one of the call's moments, or may have been.
+    /// Whether the workspace was in a state that passes the test at one of the call's moments.
     pub fn may_have_seen(&self, call: &Call, test: impl Fn(&Interpreter) -> bool) -> bool {
-        let passes = |step| self.replayed.get(&step).is_some_and(|(state, _)| test(state));
-        !self.is_exact(self.era(call)) || self.moments(call).any(passes)
+        // In an era whose log was lost, the call may also have followed steps that no client saw.
+        let passes_after_unseen_steps = |moment: StepId| {
+            self.logged_after(moment).any(|steps| {
+                let mut state = self.replayed[&moment].0.clone();
+                let mut unseen = steps.iter().take_while(|(step, _)| !self.tree.nodes.contains_key(step));
+                unseen.any(|(step, key)| self.run(&mut state, *step, key).is_ok() && test(&state))
+            })
+        };
+        self.moments(call).any(|moment| test(&self.replayed[&moment].0))
+            || !self.is_exact(self.era(call)) && self.moments(call).any(passes_after_unseen_steps)
+    }
+
+    /// Each series of steps that the log has had after this one.
+    fn logged_after(&self, step: StepId) -> impl Iterator<Item = &'a [(StepId, String)]> {
+        self.branches.iter().filter_map(move |&branch| match step {
+            ROOT => Some(branch),
+            _ => Some(&branch[self.position(branch, step)? + 1..]),
+        })
+    }
+
+    fn position(&self, branch: &[(StepId, String)], step: StepId) -> Option<usize> {
+        let key = self.tree.nodes[&step].key;
+        branch.iter().position(|(number, logged)| (*number, logged.as_str()) == (step, key))
+    }
+
+    /// The steps that the log had between one of the tree and its parent.
+    fn logged_before(&self, step: StepId) -> Option<&'a [(StepId, String)]> {
+        let after_parent = self.logged_after(self.tree.nodes[&step].parent);
+        let between = after_parent.filter_map(|steps| Some(&steps[..self.position(steps, step)?]));
+        // An earlier state of the log lacks any overtaken reader that had yet to commit.
+        between.max_by_key(|steps| steps.len())
+    }
+
+    fn run(&self, state: &mut Interpreter, step: StepId, key: &str) -> Result<Vec<Tensor>, Violation> {
+        super::require!(self.attempts.contains_key(key), "once", "nobody submitted '{key}'");
+        let work = self.work(key);
+        state.run(&self.workspace.programs[work.program].0.step, &work.feeds).map_err(|error| {
+            Violation::new("serial", format!("step {step} ({work:?}) committed, but fails in order: {error}"))
+        })
     }
 
     fn replay(&mut self) -> Result<(), Violation> {
@@ -127,18 +186,13 @@ impl<'a> Evidence<'a> {
         initial.declare(&self.workspace.variables).expect("the variables are sound");
         self.replayed.insert(ROOT, (initial, Vec::new()));
         for (&step, node) in &self.tree.nodes {
-            super::require!(self.attempts.contains_key(node.key), "once", "nobody submitted '{}'", node.key);
-            let Some((before, _)) = self.replayed.get(&node.parent).filter(|_| node.follows_directly) else {
-                continue;
-            };
-            let (mut state, work) = (before.clone(), self.work(step));
-            let fetches =
-                state.run(&self.workspace.programs[work.program].0.step, &work.feeds).map_err(|error| {
-                    Violation::new(
-                        "serial",
-                        format!("step {step} ({work:?}) committed, but fails in order: {error}"),
-                    )
-                })?;
+            let mut state = self.replayed[&node.parent].0.clone();
+            let unseen = if node.follows_directly { Some(&[][..]) } else { self.logged_before(step) };
+            super::require!(unseen.is_some(), "serial", "no log has had step {step} after {}", node.parent);
+            for (unseen, key) in unseen.unwrap_or_default() {
+                self.run(&mut state, *unseen, key)?;
+            }
+            let fetches = self.run(&mut state, step, node.key)?;
             self.replayed.insert(step, (state, fetches));
         }
         Ok(())

@@ -1,4 +1,6 @@
-//! The verdict. All but `leftovers` and `copies` judge only by what clients asked and were told.
+//! The verdict. All but `leftovers` and `copies` judge by what clients asked and were told.
+//!
+//! A lost log can leave steps that no client saw. Only then is the log itself asked, and only for their order.
 
 mod allowances;
 mod atomic;
@@ -18,6 +20,7 @@ mod tree;
 use std::collections::BTreeSet;
 
 use stepwise_protocol::client::{Error, Reply};
+use stepwise_protocol::ledger::Branch;
 
 use self::evidence::Evidence;
 use crate::faults::Fault;
@@ -75,8 +78,14 @@ macro_rules! require {
 use require;
 
 /// Judges one workspace, which has been audited.
-pub fn check(workspace: &Workspace, history: &[Call], faults: &[Fault], has_resumed: bool) -> Verdict {
-    let evidence = Evidence::gather(workspace, history, faults, has_resumed)?;
+pub fn check(
+    workspace: &Workspace,
+    history: &[Call],
+    faults: &[Fault],
+    branches: &BTreeSet<Branch>,
+    has_resumed: bool,
+) -> Verdict {
+    let evidence = Evidence::gather(workspace, history, faults, branches, has_resumed)?;
     CHECKS.iter().try_for_each(|check| check(&evidence))
 }
 

@@ -21,10 +21,9 @@ pub fn check(evidence: &Evidence) -> Verdict {
             }
         }
     }
-    evidence.tree.lineages.iter().try_for_each(|lineage| {
-        let known = lineage.iter().take_while(|step| evidence.replayed.contains_key(step));
+    (0..evidence.tree.lineages.len()).try_for_each(|era| {
         let mut next = BTreeMap::new();
-        for (step, work) in known.map(|&step| (step, evidence.work(step))).filter(|(_, work)| work.is_sound) {
+        for (step, work) in evidence.works(era).into_iter().filter(|(_, work)| work.is_sound) {
             let run = &evidence.attempts[work.key.as_str()][0].run;
             let expected = next.insert(run, work.index + 1).unwrap_or(0);
             require!(

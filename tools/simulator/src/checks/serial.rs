@@ -15,7 +15,7 @@ pub fn check(evidence: &Evidence) -> Verdict {
         let Some(work) = call.work() else { continue };
         match &call.outcome {
             Some(Ok(Reply::Committed(step, fetches))) => {
-                let expected = evidence.replayed.get(step).map_or(fetches, |(_, expected)| expected);
+                let (_, expected) = &evidence.replayed[step];
                 require!(fetches == expected, "serial", "{call} fetched {fetches:?}, not {expected:?}");
             }
             Some(Err(Error::StepFailed(error))) if error.message.contains(CONVICTION) => {

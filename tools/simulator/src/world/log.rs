@@ -7,6 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use stepwise_protocol::coordinator::Input;
+use stepwise_protocol::ledger::{Applied, Branch};
 use stepwise_protocol::{Ledger, Record, Term};
 
 use super::env::Life;
@@ -38,6 +39,8 @@ pub struct Log {
     fallen: BTreeSet<Node>,
     /// What their disks held after each record, oldest first, if any fault will want that.
     images: Option<Vec<(Term, Ledger)>>,
+    /// The histories that were in the log at each moment when it could have been lost.
+    branches: BTreeSet<Branch>,
     /// How many records have cut shards.
     pub cuts: u64,
 }
@@ -57,6 +60,7 @@ impl Log {
             founding,
             fallen,
             images,
+            branches: BTreeSet::new(),
             cuts: 0,
         }
     }
@@ -77,7 +81,24 @@ impl Log {
     pub fn wipe(&mut self) {
         let reign = Reign { term: Term(0), ..self.reign };
         let images = self.images.as_ref().map(|_| Vec::new());
-        *self = Self { reign, images, founding: self.founding, ..Self::new(self.masters) };
+        self.keep_branches();
+        let branches = std::mem::take(&mut self.branches);
+        *self = Self { reign, images, branches, founding: self.founding, ..Self::new(self.masters) };
+    }
+
+    /// Every history that the log has or may have forgotten.
+    pub fn branches(&self) -> BTreeSet<Branch> {
+        self.ledger.branches().chain(self.branches.iter().cloned()).collect()
+    }
+
+    fn keep_branches(&mut self) {
+        self.branches.extend(self.ledger.branches());
+    }
+
+    fn apply(&mut self, record: &Record) -> Applied {
+        let applied = self.ledger.apply(record);
+        self.ledger.assert_invariants();
+        applied
     }
 
     pub fn founding(&self) -> u64 {
@@ -100,6 +121,7 @@ impl Log {
 
     /// Goes back to one of the images. Every master must be down.
     pub fn rewind(&mut self, image: usize) {
+        self.keep_branches();
         (self.reign.term, self.ledger) = self.images()[image].clone();
         self.images.iter_mut().for_each(|images| images.truncate(image + 1));
         self.reign.number += 1;
@@ -158,7 +180,7 @@ impl Env {
             let record = env.log.proposed.pop_front().expect("there is one for each proposal");
             env.trace_at(leader.node, format_args!("commits {record:?}"));
             let (cuts_before, shards_before) = (env.log.ledger.cuts(), env.log.ledger.copies().count());
-            let applied = env.log.ledger.apply(&over_the_wire(&record));
+            let applied = env.log.apply(&over_the_wire(&record));
             env.log.cuts += u64::from(env.log.ledger.cuts() > cuts_before);
             if shards_before > 0 && env.log.ledger.copies().count() != shards_before {
                 env.cue(Cue::Handover);
@@ -183,8 +205,10 @@ impl Env {
     fn crown(&mut self, leader: Life) {
         for record in std::mem::take(&mut self.log.proposed) {
             self.trace(format_args!("unknown to its proposer, the log commits {record:?}"));
-            self.log.ledger.apply(&record);
+            self.log.apply(&record);
         }
+        // The new leader may distrust the log, and start another.
+        self.log.keep_branches();
         self.log.reign.number += 1;
         self.log.fallen.clear();
         (self.log.leader, self.log.election_at) = (Some(leader), None);

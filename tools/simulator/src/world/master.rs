@@ -83,7 +83,9 @@ impl Master {
             let delay = env.delay(env.pace.process);
             env.post(self.me, delay, Signal::Turn);
         } else if let Some(leading) = &mut self.leading {
-            leading.coordinator.effects().into_iter().for_each(|effect| self.perform(effect, env));
+            let effects = leading.coordinator.effects();
+            leading.coordinator.assert_invariants();
+            effects.into_iter().for_each(|effect| self.perform(effect, env));
         }
     }
 

@@ -10,6 +10,7 @@ mod long_steps;
 mod old_disks;
 mod order;
 mod parameter_tasks;
+mod regressions;
 mod resharding;
 mod sharing;
 mod starvation;

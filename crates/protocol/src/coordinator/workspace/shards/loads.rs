@@ -13,6 +13,7 @@ use crate::coordinator::TICK;
 use crate::coordinator::context::Context;
 use crate::coordinator::wait::Wait;
 use crate::coordinator::workspace::Workspace;
+use crate::coverage::Probe;
 use crate::ledger::workspace::Book;
 use crate::{ChoreId, ShardId, VariableId, Version};
 
@@ -140,6 +141,7 @@ impl Workspace {
         };
         let standbys = cx.book(self.id).catalog[&shard.variable].holders(shard.index).skip(1);
         for task in standbys.filter(is_due).collect::<Vec<_>>() {
+            Probe::StandbyReloadedWithoutHome.hit();
             self.shards.want(shard, task);
         }
     }

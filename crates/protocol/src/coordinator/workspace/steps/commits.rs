@@ -91,6 +91,8 @@ impl Workspace {
         let Item { session, caller, job: Job::Step(step), .. } = item else { unreachable!("only steps fly") };
         let kept = if weight(&fetches) <= KEPT_BYTES_A_STEP { fetches.clone() } else { Vec::new() };
         let (Flight { key, seat, .. }, writes) = (&flight, flight.route.writes.clone());
+        assert_eq!(key.epoch, cx.state(self.id).epoch, "a step commits only in the epoch that it ran in");
+        assert!(seat.is_none() || writes.is_empty(), "only a step that writes nothing has a reserved number");
         let (call, ticket, seat, request) = (caller.call, key.ticket, *seat, step.request);
         cx.edit(self.id, Edit::Commit(Commit { session, call, ticket, seat, request, writes, kept }));
         let number = seat.unwrap_or(cx.book(self.id).committed);

@@ -8,6 +8,7 @@
 mod admission;
 mod cancel;
 mod commits;
+mod invariants;
 mod keys;
 mod marks;
 mod order;

@@ -22,7 +22,7 @@ use crate::coordinator::workspace::faults::{Suspects, Wrecks};
 use crate::coordinator::workspace::plans::Route;
 use crate::ledger::workspace::WorkspaceState;
 use crate::step::{Failure, Watermark};
-use crate::{StepId, StepKey, VariableId, Version};
+use crate::{Epoch, StepId, StepKey, VariableId, Version};
 
 /// The part of the order that has not committed.
 #[derive(Debug, Default)]
@@ -96,6 +96,14 @@ struct Ahead {
 impl Order {
     pub fn new(state: &WorkspaceState) -> Self {
         Self { durable: state.ticket, ..Self::default() }
+    }
+
+    /// Panics unless the running steps are counted rightly, belong to this epoch, and have ascending tickets.
+    pub fn assert_invariants(&self, epoch: Epoch) {
+        assert_eq!(self.running, self.flights().count(), "the count of running steps is wrong");
+        assert_eq!(self.running, self.flying.values().sum::<usize>(), "the sessions' counts are wrong");
+        assert!(self.flights().all(|flight| flight.key.epoch == epoch), "a step has outlived its epoch");
+        assert!(self.flights().is_sorted_by(|a, b| a.key.ticket < b.key.ticket), "tickets must ascend");
     }
 
     pub fn flights(&self) -> impl Iterator<Item = &Flight> {
