@@ -37,6 +37,8 @@ four were never hit in 6,600 seeds, and one was hit once. Such tests would be sl
 **The choice.** A rare case is scripted against the coordinator (`coordinator/tests`), where it takes a millisecond and cannot drift. A probe
 (`protocol::coverage`) is for a case that many seeds reach, or for a script whose outcome alone would not show which path it took. That
 caught one of the new scripts at once: it passed by way of a later, more general retry, and never reached the guard that it was named for.
+Once the script did set up its case, it failed. The guard, which reloads a failed standby whose home is away, ran only for a step
+that still had a plan, and losing the home discards the plan. It now runs at every tick.
 The old seeds still run, in one test that claims nothing about any guard.
 
 ## Invariants

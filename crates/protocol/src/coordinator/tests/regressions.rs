@@ -50,16 +50,16 @@ fn a_standby_whose_load_failed_tries_again_when_its_home_has_gone() {
     world.loads = Some(Vec::new());
     world.send(&mut client, compile_with_two_copies());
     let call = world.submit(&mut client, "a");
-    for (machine, order) in world.loads.take().unwrap() {
-        match (machine, order.shard.index) {
-            (OTHER_PARAMETER, 0) => {
-                world.report(machine, Report::Chore(order.id, Err(ChoreError::Damaged("no".into()))))
-            }
-            _ => world.chore(machine, order),
-        }
-    }
     world.disconnect(PARAMETER);
     coverage::take_hits();
+    for (_, order) in world.loads.take().unwrap().into_iter().filter(|(machine, _)| *machine != PARAMETER) {
+        match order.shard.index {
+            0 => {
+                world.report(OTHER_PARAMETER, Report::Chore(order.id, Err(ChoreError::Damaged("no".into()))))
+            }
+            _ => world.chore(OTHER_PARAMETER, order),
+        }
+    }
     assert_eq!(number(world.wait(&client, call)), Ok(1));
     assert!(coverage::take_hits().count(Probe::StandbyReloadedWithoutHome) > 0);
 }

@@ -131,6 +131,7 @@ impl Workspace {
         self.end_broken_epoch(cx);
         self.adjourn_trial(cx);
         self.watch_homes(cx);
+        self.reload_failed_standbys(cx);
         self.meter.tick(cx.now);
         self.slow_steps.tick(cx, &cx.book(self.id).name);
         self.expire_snapshots(cx);

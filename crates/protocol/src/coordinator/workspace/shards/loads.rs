@@ -108,10 +108,7 @@ impl Workspace {
             return Err(Wait::Hopeless(Error::Invalid("the variable has been dropped".into())));
         };
         let home = entry.homes[shard.index as usize];
-        if let Err(wait) = cx.reach(entry.name(), shard.index, home) {
-            self.reload_standbys(cx, shard);
-            return Err(wait);
-        }
+        cx.reach(entry.name(), shard.index, home)?;
         let failure = match &self.shards.states[&(shard, home)] {
             State::Held => return Ok(home),
             State::Unknown => None,
@@ -133,14 +130,19 @@ impl Workspace {
         })
     }
 
-    /// One whose load has failed cannot take over from a home that is away, and yet keeps the shard from being rehomed.
-    fn reload_standbys(&mut self, cx: &Context, shard: ShardId) {
-        let is_due = |task: &TaskId| match self.shards.states.get(&(shard, *task)) {
-            Some(State::Failed(_, at)) => cx.now - *at >= RELOAD_AFTER,
-            _ => false,
+    /// Loads a standby again if its load has failed and its home is away. Until it has loaded it cannot take over,
+    /// and yet it keeps the shard from being given a new home.
+    pub fn reload_failed_standbys(&mut self, cx: &Context) {
+        let catalog = &cx.book(self.id).catalog;
+        let is_due = |&(&(shard, task), state): &(&Holding, &State)| {
+            matches!(state, State::Failed(_, at) if cx.now - *at >= RELOAD_AFTER)
+                && catalog.get(&shard.variable).is_some_and(|entry| {
+                    let home = entry.homes[shard.index as usize];
+                    task != home && cx.outage(home).is_some()
+                })
         };
-        let standbys = cx.book(self.id).catalog[&shard.variable].holders(shard.index).skip(1);
-        for task in standbys.filter(is_due).collect::<Vec<_>>() {
+        let due: Vec<Holding> = self.shards.states.iter().filter(is_due).map(|(&copy, _)| copy).collect();
+        for (shard, task) in due {
             Probe::StandbyReloadedWithoutHome.hit();
             self.shards.want(shard, task);
         }
