@@ -66,6 +66,9 @@ impl Report<'_> {
                 (Layout::ByShard(key), ..) => {
                     wide.entry(("shards", &placement.homes[flow.keyed_variable(key).index()])).or_default()
                 }
+                _ if let Some(distribution) = flow.distribution(id) => {
+                    wide.entry(("shards", &placement.homes[distribution.variable.index()])).or_default()
+                }
                 (.., Some(task)) => singles.entry(task).or_default(),
                 _ => continue,
             };

@@ -75,11 +75,12 @@ impl Work {
 
     /// Whether it does the graph's own work, and is not there only to bring tensors together.
     pub fn is_operation(&self) -> bool {
-        use Action::{Combine, Compute, Read, ReadRows, SumOf, TreeSum, Write};
+        use Action::{Combine, Compute, Part, Read, ReadRows, SumOf, TreeSum, Write};
         matches!(
             self.action,
             Some(
                 Compute(_)
+                    | Part(..)
                     | Read(_)
                     | ReadRows(_)
                     | Write(..)

@@ -1,7 +1,7 @@
 //! What one process runs for one step.
 
 use serde::{Deserialize, Serialize};
-use stepwise_graph::ops::Matmul;
+use stepwise_graph::ops::{Matmul, ShardedOp};
 use stepwise_graph::{NodeId, Pure, Sharding, UpdateKind, VariableRef};
 
 use crate::Place;
@@ -130,6 +130,10 @@ pub enum Action {
     DivideBy,
     /// `(x...) -> (x)`: concatenates along the first axis.
     Concat,
+    /// `(a shard's pieces of the inputs) -> (its part)`: see [`ShardedOp::part`].
+    Part(Box<ShardedOp>, u32),
+    /// `(every shard's part) -> (x)`: see [`ShardedOp::merge`].
+    Merge(Box<ShardedOp>),
 }
 
 impl Action {
@@ -154,6 +158,8 @@ impl Action {
             Self::SumOf { .. } => "make and sum terms",
             Self::Divide { .. } | Self::DivideBy => "divide",
             Self::Concat => "join",
+            Self::Part(sharded, _) => sharded.op.name(),
+            Self::Merge(_) => "merge shards",
         }
     }
 }

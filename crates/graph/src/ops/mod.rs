@@ -23,6 +23,7 @@ mod random;
 mod reduce;
 mod reshape;
 mod rules;
+mod sharded;
 mod unary;
 
 use serde::{Deserialize, Serialize};
@@ -46,6 +47,7 @@ pub use self::ragged::{Repeat, SegmentSum, Unique};
 pub use self::random::{RandomIntegers, RandomNormal, RandomUniform};
 pub use self::reduce::{Argmax, Argmin, Argsort, Cumsum, Reduce, TopK};
 pub use self::reshape::{Arange, BroadcastTo, ExpandDims, Reshape, Squeeze, SumTo};
+pub use self::sharded::{InputAxes, ShardedAxis, ShardedOp};
 pub use self::unary::Unary;
 use crate::{Dim, GraphError, TensorType, Value};
 

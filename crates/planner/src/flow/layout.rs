@@ -16,6 +16,8 @@ pub(crate) enum Layout {
     /// One row for each distinct id of this `SumRows`, kept with the shard that the id belongs to. A shard's
     /// rows are in no particular order, but in the same one for all values.
     ByShard(NodeId),
+    /// Divided along one axis as this variable's rows are, with each piece kept with its shard.
+    Sharded { variable: VariableRef, axis: usize },
 }
 
 impl Flow<'_> {
@@ -24,13 +26,18 @@ impl Flow<'_> {
         for position in 0..self.live.len() {
             let id = self.live[position];
             self.layouts[id.index()] = self.choose_layout(id);
+            if self.layout(id) == Layout::Single {
+                self.follow_shards(id);
+            }
         }
+        self.make_pieces_on_shards();
     }
 
     fn choose_layout(&self, id: NodeId) -> Layout {
         let node = self.node(id);
         match node.op {
             _ if node.replicas.is_some() => Layout::Replicated,
+            Op::Read(variable) => self.layout_of_read(variable),
             Op::SumRows { .. } => Layout::ByShard(id),
             Op::Lookup(variable) => {
                 self.shard_key(node.inputs[0], variable).map_or(Layout::Single, Layout::ByShard)

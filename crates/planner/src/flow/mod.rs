@@ -4,12 +4,15 @@
 mod chain;
 mod layout;
 mod narrow;
+mod sharded;
 mod ship;
 mod simplify;
 mod sink;
 mod sizes;
 
 pub(crate) use layout::Layout;
+use rustc_hash::FxHashMap;
+pub(crate) use sharded::Distribution;
 use sizes::Sizes;
 use stepwise_graph::{Graph, Node, NodeId, Op, Pure, Step, TensorType, Value};
 use stepwise_tensor::Tensor;
@@ -33,6 +36,7 @@ pub(crate) struct Flow<'a> {
     sizes: Sizes,
     seconds: Vec<f64>,
     layouts: Vec<Layout>,
+    distributions: FxHashMap<NodeId, Distribution>,
     /// For each variable, whether its next version takes long enough to hold the next step up.
     pub late_variables: Vec<bool>,
 }
@@ -51,6 +55,7 @@ impl<'a> Flow<'a> {
             sizes: Sizes::estimate(&step.graph),
             seconds: Vec::new(),
             layouts: Vec::new(),
+            distributions: FxHashMap::default(),
             late_variables: Vec::new(),
         };
         flow.simplify();
@@ -143,10 +148,14 @@ impl<'a> Flow<'a> {
         }
     }
 
-    /// Whether the placer has to find a task for a node. A length is read wherever its tensor is.
+    /// Whether the placer has to find a task for a node. A length is read wherever its tensor is, and shards' parts are
+    /// merged on the way to their reader.
     pub fn needs_task(&self, id: NodeId) -> bool {
         let follows = matches!(self.node(id).op, Op::Pure(Pure::Dim { .. })) && self.is_free(id);
-        self.layout(id) == Layout::Single && matches!(self.node(id).op, Op::Pure(_)) && !follows
+        self.layout(id) == Layout::Single
+            && matches!(self.node(id).op, Op::Pure(_))
+            && !follows
+            && self.distribution(id).is_none()
     }
 
     /// Whether the user has said nothing of where or when a node runs.

@@ -2,6 +2,7 @@
 
 mod exchange;
 mod gather;
+mod sharded;
 mod split;
 mod variables;
 
@@ -76,9 +77,12 @@ impl Lowering<'_> {
         let single = |wire| vec![Wires::from_slice(&[wire])];
         self.pieces[id.index()] = match &node.op {
             Op::Pure(_) if self.flow.runs_in_its_sum(id) => Vec::new(),
+            Op::Pure(pure) if let Some(distribution) = self.flow.distribution(id) => {
+                self.on_shards(pure, distribution)
+            }
             Op::Pure(pure) => self.pure(pure),
             Op::Input { .. } => single(self.feed()),
-            Op::Read(variable) => single(self.read(*variable)),
+            Op::Read(variable) => self.read(*variable),
             Op::Lookup(variable) => self.lookup(*variable),
             Op::Update(variable, kind) => self.update(*variable, *kind),
             Op::ReplicaIndex { .. } => self.constants(|replica| Tensor::scalar(replica as i64)),
@@ -110,6 +114,7 @@ impl Lowering<'_> {
             }],
             Layout::Replicated => self.spread().iter().copied().map(Place::Task).collect(),
             Layout::ByShard(key) => self.homes(flow.keyed_variable(key)).collect(),
+            Layout::Sharded { .. } => unreachable!("it has a distribution"),
         };
         let is_wide = flow.layout(id) != Layout::Single;
         let share = if matches!(flow.layout(id), Layout::ByShard(_)) { places.len() } else { 1 };
@@ -164,6 +169,7 @@ impl Lowering<'_> {
         match self.flow.layout(value.node) {
             Layout::Anywhere => self.remake(value.node, user)[usize::from(value.output)],
             Layout::ByShard(key) => self.collect(value, key, user.machine()),
+            Layout::Sharded { axis, .. } => self.concatenate(value, axis),
             Layout::Single => self.piece(value, 0),
             Layout::Replicated => unreachable!("only replicas read a replicated value"),
         }
@@ -247,7 +253,11 @@ impl Lowering<'_> {
 
     /// The agent at which the current node's result is put together.
     fn site(&self) -> Place {
-        Place::Agent(self.sites[self.node.index()].unwrap_or(self.placement.root))
+        self.site_of(self.node)
+    }
+
+    fn site_of(&self, node: NodeId) -> Place {
+        Place::Agent(self.sites[node.index()].unwrap_or(self.placement.root))
     }
 }
 
@@ -258,7 +268,7 @@ fn choose_sites(flow: &Flow, placement: &Placement) -> Vec<Option<MachineId>> {
         sites[id.index()] = match (&node.op, placement.tasks[id.index()]) {
             (_, Some(task)) => Some(task.machine),
             (Op::Update(variable, _), _) => Some(placement.homes[variable.index()][0].machine),
-            _ if flow.layout(id) != Layout::Single => None,
+            _ if !matches!(flow.layout(id), Layout::Single | Layout::Sharded { .. }) => None,
             _ => flow.readers(id).iter().find_map(|reader| sites[reader.index()]),
         };
     }

@@ -40,7 +40,7 @@ impl<'a> Lowering<'a> {
         crate::place::row_bytes(&self.flow.graph.variables()[variable.index()])
     }
 
-    pub(super) fn read(&mut self, variable: VariableRef) -> WireId {
+    pub(super) fn read(&mut self, variable: VariableRef) -> Vec<Wires> {
         let (size, homes) = (self.size(self.output()), self.homes(variable));
         let shards = homes.len();
         let part = if shards == 1 { size } else { Size::of(size.bytes / shards as u64) };
@@ -49,10 +49,11 @@ impl<'a> Lowering<'a> {
             let chained = self.flow.late_variables[variable.index()];
             self.net.push(Work { chained, ..work }, [part], part.bytes <= SMALL_BYTES)[0]
         };
-        match homes.zip(0..).map(read).collect::<Wires>() {
-            parts if shards == 1 => parts[0],
-            parts => self.emit_pass(Action::Concat, self.site(), parts, &[size], 0)[0],
+        let parts: Wires = homes.zip(0..).map(read).collect();
+        if shards > 1 && self.flow.layout(self.node) == Layout::Single {
+            return vec![self.emit_pass(Action::Concat, self.site(), parts, &[size], 0)];
         }
+        parts.chunks(1).map(Wires::from_slice).collect()
     }
 
     pub(super) fn lookup(&mut self, variable: VariableRef) -> Vec<Wires> {
@@ -96,6 +97,9 @@ impl<'a> Lowering<'a> {
         let alone = |wire| Wires::from_slice(&[wire]);
         if homes.len() == 1 || self.flow.shape(value).is_empty() {
             return homes.map(|home| alone(self.whole(value, home))).collect();
+        }
+        if self.flow.is_written_in_pieces(value, variable) {
+            return self.divided(value, 0, variable).into_iter().map(alone).collect();
         }
         let whole = self.whole(value, self.site());
         let (mut action, sizes) = stripes_of(self.size(value), homes.len());

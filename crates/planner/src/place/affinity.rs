@@ -41,7 +41,17 @@ impl Affinity {
     pub fn find(flow: &Flow) -> Self {
         let variables = flow.graph.variables();
         let (mut sets, mut updaters) = (Sets::new(variables.len()), FxHashMap::default());
-        for (_, node) in flow.nodes() {
+        for (id, node) in flow.nodes() {
+            // Variables whose pieces meet should have them on the same tasks.
+            if let Some(own) = flow.distribution(id).map(|it| it.variable).or(node.op.variable()) {
+                for input in &node.inputs {
+                    if let Layout::Sharded { variable, .. } = flow.layout(input.node)
+                        && variables[variable.index()].sharding() == variables[own.index()].sharding()
+                    {
+                        sets.join(variable.index(), own.index());
+                    }
+                }
+            }
             let (Op::Lookup(variable) | Op::Update(variable, _)) = node.op else { continue };
             if let Some(key) = flow.shard_key(node.inputs[0], variable) {
                 sets.join(variable.index(), flow.keyed_variable(key).index());

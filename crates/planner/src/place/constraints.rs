@@ -98,6 +98,7 @@ impl Constraints {
                 // What touches a variable runs with its shards, whatever constraint is in force around it.
                 (Some(variable), _) => Anchor::Variable(variable),
                 (_, Layout::ByShard(key)) => Anchor::Variable(flow.keyed_variable(key)),
+                (_, Layout::Sharded { variable, .. }) => Anchor::Variable(variable),
                 _ => near.map_or(Anchor::Node(id), |near| this.anchors[near.index()]),
             };
             this.anchors[id.index()] = anchor;

@@ -81,6 +81,11 @@ impl Stride {
         })
     }
 
+    /// The first position.
+    pub fn first(self) -> usize {
+        self.first
+    }
+
     /// How many positions there are.
     pub fn count(self) -> usize {
         self.count

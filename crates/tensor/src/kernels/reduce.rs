@@ -1,19 +1,17 @@
 //! Reductions and running sums, in a fixed order.
 //!
 //! Adjacent reduced axes count as one, and the last such group goes first. If nothing follows it, element `i`
-//! goes to lane `i % LANES` and the lanes are then folded in halves; a line longer than `BLOCK` is first cut
-//! in two. Otherwise whole rows are combined one after another.
+//! goes to lane `i % LANES` and the lanes are then folded in halves. Otherwise whole rows are combined one after
+//! another. Either way, a long group is first cut into the leaves of a [`Pairwise`] tree.
 
 use super::isa::vectorized;
 use super::loops::each;
 use super::number::Float;
 use super::walk::{Around, check_stretches};
-use super::{AxisSet, Number, accumulate, check_condition, check_float};
+use super::{AxisSet, Number, Pairwise, accumulate, check_condition, check_float};
 use crate::{DType, Result, Shape, Tensor, TensorError, ensure};
 
 const LANES: usize = 16;
-/// Keeps the rounding error of a long sum logarithmic in its length.
-const BLOCK: usize = 1024;
 
 named_enum! {
     /// A way to combine many elements into one of the same type.
@@ -98,29 +96,61 @@ pub(super) fn reduce_group(
             ReduceOp::Min => fold(results, x, around, T::GREATEST, T::lesser),
             ReduceOp::Max => fold(results, x, around, T::LEAST, T::greater),
         }
-        Ok(())
     })
 }
 
-fn fold<T: Number>(results: &mut [T], x: &[T], around: Around, identity: T, f: impl Fn(T, T) -> T + Copy) {
+fn fold<T: Number>(
+    results: &mut [T],
+    x: &[T],
+    around: Around,
+    identity: T,
+    f: impl Fn(T, T) -> T + Copy,
+) -> Result<()> {
     if x.is_empty() {
-        return results.fill(identity);
+        results.fill(identity);
+        return Ok(());
     }
+    let is_long =
+        if around.inner == 1 { Pairwise::ELEMENTS } else { Pairwise::ROWS }.split(around.length).is_some();
+    let partials = [Pairwise::ROWS.height(around.length), around.inner];
+    let mut partials =
+        (is_long && around.inner > 1).then(|| Tensor::scratch(T::DTYPE, &partials)).transpose()?;
+    let partials = partials.as_mut().map_or(&mut [][..], Tensor::values_mut);
     let blocks = x.chunks_exact(around.block());
     vectorized(
         #[inline(always)]
         || {
             for (results, block) in results.chunks_exact_mut(around.inner).zip(blocks) {
                 match results {
-                    [result] if block.len() <= BLOCK => *result = fold_short(block, identity, f),
+                    [result] if !is_long => *result = fold_short(block, identity, f),
                     [result] => *result = fold_long(block, identity, f),
-                    _ => fold_rows(results, block, f),
+                    _ if !is_long => fold_rows(results, block, f),
+                    _ => fold_many_rows(results, block, partials, f),
                 }
             }
             for result in results {
                 *result = result.canonical();
             }
         },
+    );
+    Ok(())
+}
+
+/// `partials` has room for a row at each level of the tree.
+fn fold_many_rows<T: Copy>(results: &mut [T], block: &[T], partials: &mut [T], f: impl Fn(T, T) -> T + Copy) {
+    let Some(first_rows) = Pairwise::ROWS.split(block.len() / results.len()) else {
+        return vectorized(
+            #[inline(always)]
+            || fold_rows(results, block, f),
+        );
+    };
+    let (first, second) = block.split_at(first_rows * results.len());
+    let (partial, partials) = partials.split_at_mut(results.len());
+    fold_many_rows(results, first, partials, f);
+    fold_many_rows(partial, second, partials, f);
+    vectorized(
+        #[inline(always)]
+        || results.iter_mut().zip(partial).for_each(|(result, &mut x)| *result = f(*result, x)),
     );
 }
 
@@ -156,13 +186,13 @@ fn fold_short<T: Copy>(line: &[T], identity: T, f: impl Fn(T, T) -> T) -> T {
 }
 
 fn fold_long<T: Copy>(line: &[T], identity: T, f: impl Fn(T, T) -> T + Copy) -> T {
-    if line.len() <= BLOCK {
+    let Some(first_length) = Pairwise::ELEMENTS.split(line.len()) else {
         return vectorized(
             #[inline(always)]
             || fold_short(line, identity, f),
         );
-    }
-    let (first, second) = line.split_at((line.len() / 2).next_multiple_of(LANES));
+    };
+    let (first, second) = line.split_at(first_length);
     f(fold_long(first, identity, f), fold_long(second, identity, f))
 }
 

@@ -110,6 +110,8 @@ impl Run {
             (Action::Divide { of, bounds }, [x]) => exchange::divide(x, *of, bounds).map(Outputs::from_vec),
             (Action::DivideBy, [x, lengths @ ..]) => exchange::divide_by(x, lengths).map(Outputs::from_vec),
             (Action::Concat, parts) => exchange::concat(parts).map(one),
+            (Action::Part(sharded, shard), inputs) => sharded.part(*shard, inputs),
+            (Action::Merge(sharded), parts) => sharded.merge(parts).map(one),
             (_, inputs) => Err(TensorError::Mismatch(format!("the plan gave it {} inputs", inputs.len()))),
         }
     }

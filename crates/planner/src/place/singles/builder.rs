@@ -186,6 +186,9 @@ impl Builder<'_, '_> {
         }
         let (spot, seconds) = match (&flow.node(id).op, flow.layout(id)) {
             _ if flow.needs_task(id) => return Ok((Site::Unit(self.unit(id)?), seconds)),
+            _ if let Some(distribution) = flow.distribution(id) => {
+                (Spot::Wide, self.share_among_shards(distribution.variable, seconds))
+            }
             (Op::Input { .. }, _) => (self.root, 0.0),
             (Op::Pure(_), Layout::Single)
                 if matches!(flow.node(flow.node(id).inputs[0].node).op, Op::Input { .. }) =>
@@ -198,10 +201,7 @@ impl Builder<'_, '_> {
                 (Spot::Task(self.homes(variable)[0]), seconds)
             }
             (Op::Pure(_) | Op::Lookup(_), Layout::ByShard(key)) => {
-                let homes = self.homes(flow.keyed_variable(key));
-                let share = seconds / homes.len() as f64;
-                homes.into_iter().for_each(|task| self.problem.busy[task] += share);
-                (Spot::Wide, share)
+                (Spot::Wide, self.share_among_shards(flow.keyed_variable(key), seconds))
             }
             (Op::Pure(_) | Op::ReplicaIndex { .. }, _) => (Spot::Wide, seconds),
             _ => (
@@ -210,6 +210,14 @@ impl Builder<'_, '_> {
             ),
         };
         Ok((Site::Fixed(spot), seconds))
+    }
+
+    /// Charges each of a variable's homes for its share of some work, and gives that share.
+    fn share_among_shards(&mut self, variable: VariableRef, seconds: f64) -> f64 {
+        let homes = self.homes(variable);
+        let share = seconds / homes.len() as f64;
+        homes.into_iter().for_each(|task| self.problem.busy[task] += share);
+        share
     }
 
     fn homes(&self, variable: VariableRef) -> Vec<usize> {

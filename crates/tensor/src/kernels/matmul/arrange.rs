@@ -7,7 +7,7 @@ use std::arch::x86_64::{__m256, __m256d, __m512, __m512d};
 use super::lanes::{Lanes, Portable};
 use super::sums::{self, Term};
 use super::tiles::{self, Matrix};
-use crate::kernels::{Isa, Number};
+use crate::kernels::{Isa, Number, Pairwise, accumulate};
 use crate::{Result, Tensor, prefetch};
 
 /// What transposing one vector costs, in multiply-adds.
@@ -70,9 +70,25 @@ tiled!(f32, Avx2 "avx2,fma" => __m256, Avx512 "avx512f,avx512bw,avx512dq,avx512v
 tiled!(f64, Avx2 "avx2,fma" => __m256d, Avx512 "avx512f,avx512bw,avx512dq,avx512vl" => __m512d);
 
 impl<T: Number> Tiles<T> {
-    /// Writes `a × b`, densely. Vectors run along the rows of the right factor, so if those are few or not
-    /// dense, it may be cheaper to compute `bᵀ × aᵀ` and transpose that.
+    /// Writes `a × b`, densely.
     pub fn multiply(&self, output: &mut [T], a: Matrix<'_, T>, b: Matrix<'_, T>) -> Result<()> {
+        let [depth, _] = b.shape();
+        let Some(first_depth) = Pairwise::ELEMENTS.split(depth) else {
+            return self.multiply_leaf(output, a, b);
+        };
+        let product = |output: &mut [T], terms: std::ops::Range<usize>| {
+            self.multiply(output, a.transposed().some_rows(terms.clone()).transposed(), b.some_rows(terms))
+        };
+        product(output, 0..first_depth)?;
+        let mut second = Tensor::scratch(T::DTYPE, &[output.len()])?;
+        product(second.values_mut(), first_depth..depth)?;
+        accumulate(output, second.values());
+        Ok(())
+    }
+
+    /// Vectors run along the rows of the right factor, so if those are few or not
+    /// dense, it may be cheaper to compute `bᵀ × aᵀ` and transpose that.
+    fn multiply_leaf(&self, output: &mut [T], a: Matrix<'_, T>, b: Matrix<'_, T>) -> Result<()> {
         let ([rows, _], [_, columns]) = (a.shape(), b.shape());
         let flipped_cost = self.cost(b.transposed(), a.transposed()) + self.transpose_cost([rows, columns]);
         if self.cost(a, b) <= flipped_cost {

@@ -1,6 +1,7 @@
 //! Matrix products.
 //!
-//! Each element of a product is one chain of fused multiply-adds, from zero, in order of the summed axis.
+//! Each element of a product is one chain of fused multiply-adds, from zero, in order of the summed axis. A long
+//! axis is first cut into the leaves of a [`Pairwise`] tree, which have a chain each.
 //! Vectors only ever hold different elements' chains, so the bits cannot depend on the instruction set, the
 //! tiling, the other rows or which operands are stored transposed.
 
@@ -12,6 +13,7 @@ mod tiles;
 use self::arrange::Tiled;
 use self::sums::Term;
 use self::tiles::Matrix;
+use super::Pairwise;
 use super::checks::check_same_type;
 use super::walk::{Walk, broadcast};
 use crate::{DType, Result, Tensor, ensure};
@@ -78,7 +80,7 @@ pub fn matmul(a: &Tensor, transpose_a: bool, b: &Tensor, transpose_b: bool) -> R
 /// The sum of the products of `pairs`, without ever storing one. Each has the bits that [`matmul`] gives it. They
 /// are taken in turn, and `joins` says of each how many of the latest unjoined sums are then added to it.
 ///
-/// `None` unless they are all matrices with elements, whose products have one type and shape.
+/// `None` unless they are all matrices with elements, whose products have one type and shape and are one leaf deep.
 pub fn sum_of_products(
     pairs: &[[Tensor; 2]],
     [transpose_a, transpose_b]: [bool; 2],
@@ -92,7 +94,9 @@ pub fn sum_of_products(
     let is_matrix = |x: &Tensor| x.dtype() == dtype && x.shape().len() == 2 && !x.is_empty();
     let fit =
         |[a, b]: &[Factor; 2]| [a.shape(), b.shape()] == [[rows, b.shape()[0]], [a.shape()[1], columns]];
-    if !pairs.as_flattened().iter().all(is_matrix) || !factors.iter().all(fit) {
+    let is_deep = |[_, b]: &[Factor; 2]| Pairwise::ELEMENTS.split(b.shape()[0]).is_some();
+    if !pairs.as_flattened().iter().all(is_matrix) || factors.iter().any(is_deep) || !factors.iter().all(fit)
+    {
         return Ok(None);
     }
     ensure!(joins.len() == pairs.len() && sums::leaves_one_sum(joins), "the joins do not make one sum");

@@ -1,0 +1,108 @@
+//! Operations that pick some positions of a divided axis: the greatest, those that ids name, or a slice.
+
+use stepwise_tensor::kernels::{self, Stride};
+use stepwise_tensor::{DType, Result, Tensor, TensorError, ensure};
+
+use super::{ShardedAxis, shifted};
+use crate::ops::{Outputs, Pure, Slice};
+
+/// The positions of the best elements along an axis, which stays in place. There are fewer if the axis is too short.
+fn best_positions(op: &Pure, axis: usize, x: &Tensor) -> Result<Tensor> {
+    let mut shape = x.shape().to_vec();
+    shape[axis] = 1;
+    match op {
+        Pure::TopK(top) => kernels::top_k(x, axis, top.k.min(x.shape()[axis]), top.largest),
+        Pure::Argmax(_) => kernels::argmax(x, axis)?.reshaped(&shape),
+        _ => kernels::argmin(x, axis)?.reshaped(&shape),
+    }
+}
+
+/// A shard's candidates: their values, and their positions along the whole axis.
+pub(super) fn best_part(op: &Pure, along: &ShardedAxis, shard: u32, x: &Tensor) -> Result<Outputs> {
+    let positions = best_positions(op, along.axis, x)?;
+    let values = kernels::take_along_axis(x, &positions, along.axis)?;
+    Ok(vec![values, shifted(positions, along.range(shard).start)?].into())
+}
+
+/// Equal candidates are in order of position, within a shard and from shard to shard, so ties fall as they should.
+pub(super) fn merge_best(op: &Pure, axis: usize, parts: &[[Tensor; 2]]) -> Result<Tensor> {
+    let joined =
+        |which: usize| kernels::concat(&Vec::from_iter(parts.iter().map(|part| part[which].clone())), axis);
+    let positions = kernels::take_along_axis(&joined(1)?, &best_positions(op, axis, &joined(0)?)?, axis)?;
+    if matches!(op, Pure::TopK(_)) {
+        return Ok(positions);
+    }
+    let mut shape = positions.shape().to_vec();
+    shape.remove(axis);
+    positions.reshaped(&shape)
+}
+
+/// Each id as a position along the whole axis. Negative ids count from its end.
+fn resolve(along: &ShardedAxis, ids: &Tensor) -> Result<Vec<usize>> {
+    let size = along.length();
+    let position = |&index: &i64| {
+        let position = if index < 0 { size.checked_add_signed(index as isize) } else { Some(index as usize) };
+        position.filter(|&position| position < size).ok_or(TensorError::OutOfRange { index, size })
+    };
+    kernels::cast(ids, DType::I64)?.values::<i64>().iter().map(position).collect()
+}
+
+fn id_vector(positions: impl Iterator<Item = usize>) -> Result<Tensor> {
+    let ids: Vec<i64> = positions.map(|position| position as i64).collect();
+    Tensor::from_slice(&[ids.len()], &ids)
+}
+
+/// Where each position's element is, once the shards' parts have been concatenated.
+fn order_in_parts(
+    along: &ShardedAxis,
+    positions: &[usize],
+    lengths: impl Iterator<Item = usize>,
+) -> Result<Tensor> {
+    let mut next: Vec<usize> =
+        lengths.scan(0, |end, length| Some(std::mem::replace(end, *end + length))).collect();
+    id_vector(positions.iter().map(|&position| {
+        let next = &mut next[along.shard_of(position) as usize];
+        std::mem::replace(next, *next + 1)
+    }))
+}
+
+pub(super) fn gather_part(along: &ShardedAxis, shard: u32, x: &Tensor, ids: &Tensor) -> Result<Outputs> {
+    let held = along.range(shard);
+    let own = resolve(along, ids)?.into_iter().filter(|position| held.contains(position));
+    Ok([kernels::gather(x, &id_vector(own.map(|position| position - held.start))?, along.axis)?].into())
+}
+
+pub(super) fn merge_gather(along: &ShardedAxis, parts: &[Tensor], ids: &Tensor) -> Result<Tensor> {
+    let lengths = parts.iter().map(|part| part.shape()[along.axis]);
+    let order = order_in_parts(along, &resolve(along, ids)?, lengths)?.reshaped(ids.shape())?;
+    kernels::gather(&kernels::concat(parts, along.axis)?, &order, along.axis)
+}
+
+/// The elements that this shard holds, as a vector in the order of the ids.
+pub(super) fn take_part(along: &ShardedAxis, shard: u32, x: &Tensor, ids: &Tensor) -> Result<Outputs> {
+    let (axis, held, mut whole) = (along.axis, along.range(shard), x.shape().to_vec());
+    whole[axis] = along.length();
+    let fits = (0..whole.len()).all(|other| other == axis || whole[other] == ids.shape()[other]);
+    ensure!(fits, "shapes {whole:?} and {:?} differ away from axis {axis}", ids.shape());
+    let inner: usize = whole[axis + 1..].iter().product();
+    let own = resolve(along, ids)?.into_iter().enumerate().filter(|(_, position)| held.contains(position));
+    let offsets = own.map(|(flat, position)| {
+        let outer = flat / (ids.shape()[axis] * inner);
+        (outer * held.len() + position - held.start) * inner + flat % inner
+    });
+    Ok([kernels::gather(&x.reshaped(&[x.len()])?, &id_vector(offsets)?, 0)?].into())
+}
+
+pub(super) fn merge_take(along: &ShardedAxis, parts: &[Tensor], ids: &Tensor) -> Result<Tensor> {
+    let order = order_in_parts(along, &resolve(along, ids)?, parts.iter().map(Tensor::len))?;
+    kernels::gather(&kernels::concat(parts, 0)?, &order.reshaped(ids.shape())?, 0)
+}
+
+/// The slice's step must be positive. The part is a copy, so that sending it does not keep the shard's rows in use.
+pub(super) fn slice_part(slice: &Slice, along: &ShardedAxis, shard: u32, x: &Tensor) -> Result<Outputs> {
+    let (held, step) = (along.range(shard), slice.step as usize);
+    let whole = Stride::new(slice.start, slice.stop, slice.step, along.length())?;
+    let before = |end: usize| end.saturating_sub(whole.first()).div_ceil(step).min(whole.count());
+    let own = (before(held.start)..before(held.end)).map(|index| whole.first() + index * step - held.start);
+    Ok([kernels::gather(x, &id_vector(own)?, along.axis)?].into())
+}

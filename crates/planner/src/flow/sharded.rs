@@ -1,0 +1,167 @@
+//! Keeps operations on a whole sharded variable with its shards.
+//!
+//! A read of such a variable is divided along its first axis. The division is carried forward through every operation
+//! that allows it, until one merges the shards' parts or needs the whole tensor. It is then carried backward to tensors
+//! that are made from little, such as broadcasts and random numbers, so that each shard makes its own piece of them.
+
+use stepwise_graph::ops::{InputAxes, ShardedAxis};
+use stepwise_graph::{NodeId, Op, TensorType, UpdateKind, Value, VariableRef};
+
+use super::{Flow, Layout};
+
+/// How far back to look for the small tensors from which a large one is made.
+const LONGEST_DERIVATION: usize = 8;
+
+/// How an operation runs on a variable's shards. If its layout is [`Layout::Single`], the shards' parts are merged.
+#[derive(Clone, Debug)]
+pub(crate) struct Distribution {
+    pub variable: VariableRef,
+    pub input_axes: InputAxes,
+}
+
+impl Flow<'_> {
+    /// `None` unless the node is a pure operation that runs on the shards of a whole variable.
+    pub fn distribution(&self, id: NodeId) -> Option<&Distribution> {
+        self.distributions.get(&id)
+    }
+
+    /// How an axis of a value is divided if it follows a variable's rows. Its length must be a multiple of theirs.
+    pub fn sharded_axis(&self, value: Value, axis: usize, variable: VariableRef) -> ShardedAxis {
+        let sharding = self.graph.variable(variable).sharding();
+        ShardedAxis { axis, stride: self.shape(value)[axis] / sharding.rows, sharding }
+    }
+
+    /// Whether the value of a whole update can go to a variable's shards without being put together.
+    pub fn is_written_in_pieces(&self, value: Value, variable: VariableRef) -> bool {
+        matches!(self.layout(value.node), Layout::Sharded { axis: 0, .. }) && self.least_rows(variable) > 0
+    }
+
+    pub(super) fn layout_of_read(&self, variable: VariableRef) -> Layout {
+        let shards = self.graph.variable(variable).sharding().shards;
+        if shards > 1 && self.least_rows(variable) > 0 {
+            Layout::Sharded { variable, axis: 0 }
+        } else {
+            Layout::Single
+        }
+    }
+
+    /// Makes a pure operation follow its largest divided input, if it can and that pays.
+    pub(super) fn follow_shards(&mut self, id: NodeId) {
+        let node = self.node(id);
+        let (Op::Pure(pure), [output]) = (&node.op, &node.outputs[..]) else { return };
+        let divided = node.inputs.iter().enumerate().filter_map(|(position, &input)| {
+            let Layout::Sharded { variable, axis } = self.layout(input.node) else { return None };
+            Some((self.bytes(input), position, variable, axis))
+        });
+        let Some((bytes, lead, variable, axis)) = divided.rev().max_by_key(|&(bytes, ..)| bytes) else {
+            return;
+        };
+        if node.constraint != Default::default() {
+            return;
+        }
+        let local = (0..output.dims.len()).find_map(|output_axis| {
+            let axes =
+                self.axes_for_output(id, variable, output_axis).filter(|axes| axes[lead] == Some(axis))?;
+            Some((Layout::Sharded { variable, axis: output_axis }, axes))
+        });
+        let merged = || {
+            let axes = pure.axes_for_merge(&self.input_types(id), lead, axis)?;
+            let pays = self.bytes(id.into()) <= bytes / 2;
+            (pays && self.can_divide_inputs(id, variable, &axes)).then_some((Layout::Single, axes))
+        };
+        let Some((layout, input_axes)) = local.or_else(merged) else { return };
+        // Otherwise it is cheaper to bring the shards to the other inputs.
+        let is_affordable = |(&input, &axis): (&Value, &Option<usize>)| {
+            self.bytes(input) <= bytes
+                || axis.is_some_and(|axis| self.is_made_from_little(input, variable, axis, 0))
+        };
+        if node.inputs.iter().zip(&input_axes).all(is_affordable) {
+            self.layouts[id.index()] = layout;
+            self.distributions.insert(id, Distribution { variable, input_axes });
+        }
+    }
+
+    /// Has each shard make its own piece of the tensors that are made from little and only wanted in pieces.
+    pub(super) fn make_pieces_on_shards(&mut self) {
+        for id in self.live.clone().into_iter().rev() {
+            let Some((variable, axis)) =
+                self.readers(id).first().and_then(|&first| self.wanted_by(first, id))
+            else {
+                continue;
+            };
+            let sharding = |variable| self.graph.variable(variable).sharding();
+            let wants_the_same = |&reader: &NodeId| {
+                self.wanted_by(reader, id)
+                    .is_some_and(|it| it.1 == axis && sharding(it.0) == sharding(variable))
+            };
+            if self.needs_task(id)
+                && self.readers(id).iter().all(wants_the_same)
+                && self.fetches.iter().all(|fetch| fetch.node != id)
+                && self.is_made_from_little(id.into(), variable, axis, 0)
+            {
+                let input_axes = self.axes_for_output(id, variable, axis).expect("it can be made in pieces");
+                self.layouts[id.index()] = Layout::Sharded { variable, axis };
+                self.distributions.insert(id, Distribution { variable, input_axes });
+            }
+        }
+    }
+
+    /// The variable and the axis by which a reader wants a node's output divided.
+    fn wanted_by(&self, reader: NodeId, id: NodeId) -> Option<(VariableRef, usize)> {
+        let node = self.node(reader);
+        if let Op::Update(variable, UpdateKind::Assign | UpdateKind::Add) = node.op {
+            return (self.layout_of_read(variable) != Layout::Single).then_some((variable, 0));
+        }
+        let Distribution { variable, input_axes } = self.distribution(reader)?;
+        Some((*variable, input_axes[node.inputs.iter().position(|input| input.node == id)?]?))
+    }
+
+    /// Whether sending the shards what a value is made from takes fewer bytes than sending them the value.
+    fn is_made_from_little(&self, value: Value, variable: VariableRef, axis: usize, depth: usize) -> bool {
+        let (id, bytes) = (value.node, self.bytes(value));
+        let Some(axes) = self.axes_for_output(id, variable, axis) else { return false };
+        let shards = u64::from(self.graph.variable(variable).sharding().shards);
+        let is_little = |(&input, axis): (&Value, Option<usize>)| match axis {
+            None => self.bytes(input) * shards <= bytes,
+            Some(axis) => {
+                self.bytes(input) <= bytes / 2
+                    || matches!(self.layout(input.node), Layout::Sharded { .. })
+                    || depth < LONGEST_DERIVATION
+                        && self.is_made_from_little(input, variable, axis, depth + 1)
+            }
+        };
+        self.node(id).constraint == Default::default() && self.node(id).inputs.iter().zip(axes).all(is_little)
+    }
+
+    fn axes_for_output(&self, id: NodeId, variable: VariableRef, axis: usize) -> Option<InputAxes> {
+        let (Op::Pure(pure), [output]) = (&self.node(id).op, &self.node(id).outputs[..]) else { return None };
+        // A sum over an earlier axis takes another order when nothing follows that axis, as in a piece of one column.
+        let keeps_order = axis == 0 || self.least_rows(variable) > 1;
+        if !keeps_order || !self.follows_rows(output, axis, variable) {
+            return None;
+        }
+        let axes = pure.axes_for_output(&self.input_types(id), output, axis)?;
+        let keeps_order = axes.iter().flatten().all(|&axis| axis == 0) || self.least_rows(variable) > 1;
+        (keeps_order && self.can_divide_inputs(id, variable, &axes)).then_some(axes)
+    }
+
+    fn can_divide_inputs(&self, id: NodeId, variable: VariableRef, axes: &InputAxes) -> bool {
+        let mut inputs = self.input_types(id).into_iter().zip(axes);
+        inputs.all(|(ty, axis)| axis.is_none_or(|axis| self.follows_rows(ty, axis, variable)))
+    }
+
+    fn follows_rows(&self, ty: &TensorType, axis: usize, variable: VariableRef) -> bool {
+        let (length, rows) =
+            (ty.dims.get(axis).and_then(|dim| dim.known()), self.graph.variable(variable).shape[0]);
+        length.is_some_and(|length| length > 0 && length.is_multiple_of(rows))
+    }
+
+    fn least_rows(&self, variable: VariableRef) -> usize {
+        let sharding = self.graph.variable(variable).sharding();
+        (0..sharding.shards).map(|shard| sharding.range(shard).len()).min().unwrap_or(0)
+    }
+
+    fn input_types(&self, id: NodeId) -> Vec<&TensorType> {
+        self.node(id).inputs.iter().map(|&input| self.type_of(input)).collect()
+    }
+}

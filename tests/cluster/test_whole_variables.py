@@ -1,0 +1,88 @@
+"""Operations on a whole sharded variable run where its shards are, and give the serial run's bits."""
+
+import numpy as np
+import pytest
+from probes import bits
+
+import stepwise as sw
+
+ROWS, WIDTH = 5003, 6
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with sw.local(8, 2, machines=5, parameter_memory="64MiB", compute_memory="64MiB") as cluster:
+        yield cluster
+
+
+def whole_operations(g, v, u):
+    """Fetches and updates of two tables of one shape. None needs a table in one place."""
+    rows, width = v.shape
+    query, queries = g.input("query", (width,)), g.input("queries", (None, width))
+    scores = queries @ v.T
+    weights = sw.exp(v @ query - (v @ query).max())
+    fetch = [
+        *(v.sum(), v.mean(axis=0), v.std(), v.min(axis=0, keepdims=True), (v > 0).sum(), sw.isnan(v).any()),
+        *(sw.norm(v, axis=1).max(), v.argmax(), v.argmin(axis=0), (v * u).sum(), v.T @ u, weights @ v),
+        *(*sw.top_k(v @ query, 7), *sw.top_k(scores, 3), sw.logsumexp(scores, axis=1), scores.sum()),
+        *((v * 2)[np.array([rows - 1, 0, 17])], v[5 : rows : rows // 9], v[:, 1:3].sum(axis=0)),
+        (v[:, 0] * sw.arange(rows)).sum(),
+    ]
+    noise = sw.random.normal(v.shape, seed=3)
+    return fetch, [v.assign(v * 0.5 + 0.01 * noise), u.add(v / sw.norm(v, axis=1, keepdims=True))]
+
+
+def feeds(width):
+    rng = np.random.default_rng(width)
+    return {
+        "query": rng.standard_normal(width, "float32"),
+        "queries": rng.standard_normal((2, width), "float32"),
+    }
+
+
+def tables(g, shape, shards):
+    return [
+        g.variable(name, shape, init=sw.init.normal(seed=seed), shards=count)
+        for seed, (name, count) in enumerate(zip("vu", shards, strict=True))
+    ]
+
+
+def assert_equal_to_serial(cluster, name, fetch, updates, fed, **options):
+    with cluster.session(name) as session, sw.serial() as serial:
+        steps = session.compile(fetch, updates, **options), serial.compile(fetch, updates)
+        for _ in range(3):
+            got, expected = (step.run(fed) for step in steps)
+            for position in range(len(fetch)):
+                assert bits(got[position]) == bits(expected[position]), position
+        session.drop_workspace()
+
+
+@pytest.mark.parametrize("shards", [(2, 2), (7, 7), (8, 3), (1, 5), (40, 40)])
+@pytest.mark.parametrize("placer", ["cost", "round_robin"])
+def test_bits_do_not_depend_on_the_sharding(cluster, shards, placer):
+    g = sw.Graph()
+    fetch, updates = whole_operations(g, *tables(g, (ROWS, WIDTH), shards))
+    assert_equal_to_serial(cluster, f"bits-{placer}-{shards[0]}", fetch, updates, feeds(WIDTH), placer=placer)
+
+
+def test_a_table_may_be_larger_than_any_task(cluster):
+    g = sw.Graph()
+    v = g.variable("v", (1 << 18, 64), init=sw.init.normal(seed=1), shards=8)
+    fetch, _ = whole_operations(g, v, v)
+    assert_equal_to_serial(cluster, "large", fetch, v.assign(v * 0.5), feeds(64))
+
+
+def test_a_dense_optimizer_keeps_its_state_and_its_gradient_on_the_shards(cluster):
+    g = sw.Graph()
+    v = g.variable("v", (1 << 19, 32), init=sw.init.normal(seed=1), shards=8)
+    loss = ((g.input("queries", (2, 32)) @ v.T) ** 2).mean() + 0.1 * (v**2).mean()
+    assert_equal_to_serial(
+        cluster, "dense", [loss], sw.optim.Adagrad(0.1).minimize(loss), {"queries": feeds(32)["queries"]}
+    )
+
+
+def test_an_id_out_of_range_fails_the_step(cluster):
+    g = sw.Graph()
+    v = g.variable("v", (ROWS, WIDTH), shards=3)
+    with cluster.session("range") as session, pytest.raises(sw.StepFailed, match=str(ROWS)):
+        session.compile((v + 1)[g.input("ids", (None,), "int64")]).run({"ids": [3, ROWS]})
