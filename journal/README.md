@@ -7,6 +7,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 
 - [Building graphs](graph-building.md), and what a control edge means
 - [The same bits from every kernel](deterministic-kernels.md), and [matrix products](matrix-products.md)
+- [Sums that do not depend on the sharding](whole-sharded-variables.md)
 - [Control flow and cancelling](control-flow.md)
 - [A batch as a function of its position](data-order.md)
 - [Importing ONNX](onnx-import.md)
@@ -14,6 +15,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 ## Order and commit
 
 - [Versions of a shard: undo, not redo](shard-versions.md)
+- [A sparse step on only its own shards](sparse-steps.md)
 - [The coordinator runs ahead of its log](coordinator-ahead-of-the-log.md)
 - [History and keys](history-as-a-tree.md)
 - [Steps that overtake each other](overtaking.md), and [priorities](priorities.md)

@@ -1,5 +1,7 @@
 # Matrix products
 
+*Partly overtaken: a summed axis of more than 1,024 is now [cut into a tree](whole-sharded-variables.md).*
+
 ## The problem
 
 Most of a `larkspur` tower's arithmetic is three products with 16 on one side: `x·W`, `dy·Wᵀ` and `xᵀ·dy`, where `W`

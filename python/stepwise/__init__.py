@@ -9,7 +9,15 @@ from stepwise._graph.control import cond, scan, while_loop
 from stepwise._graph.dtypes import bool_, float32, float64, int32, int64
 from stepwise._graph.gradients import SparseRows, grad, grad_or_none
 from stepwise._graph.graph import Graph
-from stepwise._graph.replicas import all_gather, all_mean, all_sum, replica_count, replica_index, replicate
+from stepwise._graph.replicas import (
+    Ragged,
+    all_gather,
+    all_mean,
+    all_sum,
+    replica_count,
+    replica_index,
+    replicate,
+)
 from stepwise._graph.tensor import Tensor
 from stepwise._graph.update import Update, group
 from stepwise._graph.variable import Variable
@@ -59,7 +67,7 @@ __all__ = [
     "Cancelled", "Checkpoint", "CheckpointError", "Commit", "CompiledStep", "DamagedPart", "Denied", "Error",
     "FitReport",
     "Graph", "GraphError", "InvalidRequest", "KeyConflict", "LaunchError", "LocalCluster", "Loss", "Node",
-    "OutcomeUnknown", "Overloaded", "PlacementError", "RemoteSession", "Result", "ResultExpired",
+    "OutcomeUnknown", "Overloaded", "PlacementError", "Ragged", "RemoteSession", "Result", "ResultExpired",
     "SaveUnfinished", "Session",
     "SparseRows", "StepFailed", "StepsLost", "Tensor", "Trace", "Unavailable", "Update", "Variable",
     "VariableInfo", "all_gather", "all_mean", "all_sum", "allow", "bool_", "cond", "connect", "data",

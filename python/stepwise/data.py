@@ -22,6 +22,7 @@ from stepwise._graph import dtypes, replicas
 from stepwise._graph.arguments import as_int, as_seed
 from stepwise._graph.graph import Graph
 from stepwise._graph.origin import graph_error
+from stepwise._graph.replicas import Ragged
 from stepwise._graph.tensor import Tensor, emit_all
 from stepwise._graph.variable import Variable
 from stepwise._ops.base import pure, spec
@@ -56,11 +57,8 @@ class Column:
         }
 
 
-class Bag(NamedTuple):
-    """A batch of lists, end to end, as `sw.nn.embedding_bag(table, *bag)` takes them."""
-
-    values: Tensor
-    lengths: Tensor
+Bag = Ragged
+"""What a column of lists is read as."""
 
 
 def column(dtype: Any, *, default: float | None = None) -> Column:

@@ -58,6 +58,7 @@ def test_the_command_starts_its_own_cluster_and_reports_every_figure():
         "heavy",
         "heavy --input=feed",
         "gangs",
+        "solo --shard-mb=0.05",
         "gangs --input=feed",
         "null --in-flight=1",
     ],

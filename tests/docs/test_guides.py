@@ -11,7 +11,15 @@ from stepwise._local import executable
 
 
 @pytest.mark.parametrize(
-    "page", ["README.md", "docs/index.md", "docs/tutorial.md", "docs/from-tensorflow.md", "docs/data.md"]
+    "page",
+    [
+        "README.md",
+        "docs/index.md",
+        "docs/tutorial.md",
+        "docs/from-tensorflow.md",
+        "docs/data.md",
+        "docs/placement.md",
+    ],
 )
 def test_a_guide_runs(page, tmp_path):
     code = [code for language, code in blocks((ROOT / page).read_text()) if language == "python"]

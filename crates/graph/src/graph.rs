@@ -189,6 +189,12 @@ impl Graph {
         self.variables[id.index()].cuts = cuts;
     }
 
+    /// Makes a variable look as if it had one shard, cut at these rows. That changes nothing that the graph computes.
+    pub fn divide_at(&mut self, id: VariableRef, cuts: crate::Cuts) {
+        self.variables[id.index()].shards = 1;
+        self.set_cuts(id, cuts);
+    }
+
     /// Every node, each after all that it depends on.
     pub fn nodes(&self) -> &[Node] {
         &self.nodes

@@ -3,6 +3,7 @@
 
 mod autodiff;
 mod error;
+mod fed_ids;
 mod graph;
 mod infer;
 mod initializer;
@@ -19,6 +20,7 @@ mod variable;
 
 pub use autodiff::Gradient;
 pub use error::GraphError;
+pub use fed_ids::FedIds;
 pub use graph::{Constraint, Context, Graph, Node, NodeId, Origin, TaskKind, Value};
 pub use initializer::Initializer;
 pub use op::{Op, UpdateKind};

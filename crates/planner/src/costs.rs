@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use stepwise_graph::NodeId;
+use stepwise_tensor::Shape;
 
 use crate::MachineId;
 
@@ -46,6 +47,8 @@ pub struct Costs {
     pub lags: BTreeMap<MachineId, f64>,
     /// How the instructions of the step in question have compared with their estimates.
     pub timings: Arc<Timings>,
+    /// The shapes that the step in question has been fed. If there are none, the lengths that it leaves open are guessed.
+    pub feed_shapes: Vec<Shape>,
 }
 
 /// Measured time over estimated time, for each name of instruction: in each node, and under `None` in any other.
@@ -97,6 +100,7 @@ impl Default for Costs {
             machine_cores: None,
             lags: BTreeMap::new(),
             timings: Arc::default(),
+            feed_shapes: Vec::new(),
         }
     }
 }

@@ -1,15 +1,12 @@
-//! A plan in words: where things are, and what travels.
+//! A plan in words: where things are.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rustc_hash::FxHashMap;
 use stepwise_graph::NodeId;
 
 use crate::flow::{Flow, Layout};
-use crate::net::Net;
-use crate::partition::Message;
 use crate::place::Placement;
-use crate::{Cluster, MachineId, Place, Placer, TaskId};
+use crate::{Cluster, Place, Placer, TaskId};
 
 /// The most lines in one list.
 const LISTED: usize = 24;
@@ -20,8 +17,6 @@ pub(crate) struct Report<'a> {
     pub flow: &'a Flow<'a>,
     pub cluster: &'a Cluster,
     pub placement: &'a Placement,
-    pub net: &'a Net,
-    pub messages: &'a [Message],
 }
 
 impl Report<'_> {
@@ -33,16 +28,9 @@ impl Report<'_> {
             self.flow.graph.nodes().len(),
             machines.len(),
         )];
-        let sections = [
-            ("Placement of variables".into(), self.variables()),
-            ("Placement of operations".into(), self.operations()),
-            (self.traffic(), self.transfers()),
-        ];
-        for (title, items) in sections.into_iter().filter(|(_, items)| !items.is_empty()) {
-            lines.push(format!("{title}:"));
-            lines.extend(items.iter().take(LISTED).map(|item| format!("  {item}")));
-            lines.extend((items.len() > LISTED).then(|| format!("  and {} more", items.len() - LISTED)));
-        }
+        lines.push(section("Placement of variables", self.variables().into_iter()));
+        lines.push(section("Placement of operations", self.operations().into_iter()));
+        lines.retain(|line| !line.is_empty());
         lines.join("\n")
     }
 
@@ -80,7 +68,12 @@ impl Report<'_> {
             format!("{} {what} on {}, each with {}", tasks.len(), self.names(tasks), self.summarize(nodes))
         });
         let singles = singles.into_iter().map(|(task, nodes)| {
-            format!("{} ({}) has {}", self.name(task), time(self.seconds(&nodes)), self.summarize(nodes))
+            format!(
+                "{} (an estimated {}) has {}",
+                self.name(task),
+                time(self.seconds(&nodes)),
+                self.summarize(nodes)
+            )
         });
         wide.chain(singles).collect()
     }
@@ -92,46 +85,9 @@ impl Report<'_> {
     /// How many nodes there are, and the costliest few.
     fn summarize(&self, mut nodes: Vec<NodeId>) -> String {
         nodes.sort_by(|&a, &b| self.flow.seconds(b).total_cmp(&self.flow.seconds(a)));
-        let named: Vec<String> = nodes.iter().take(NAMED).map(|&id| self.describe(id)).collect();
+        let named: Vec<String> = nodes.iter().take(NAMED).map(|&id| describe_node(self.flow, id)).collect();
         let rest = if nodes.len() > NAMED { ", ..." } else { "" };
         format!("{} operation(s): {}{rest}", nodes.len(), named.join(", "))
-    }
-
-    fn traffic(&self) -> String {
-        let mut sent: BTreeMap<MachineId, u64> = BTreeMap::new();
-        let frames: Vec<_> = self.messages.iter().filter(|m| m.from.machine() != m.to.machine()).collect();
-        frames.iter().for_each(|frame| *sent.entry(frame.from.machine()).or_default() += frame.bytes);
-        format!(
-            "Transfers: {} messages inside machines, and {} frames of {} between them, at most {} from one",
-            self.messages.len() - frames.len(),
-            frames.len(),
-            size(sent.values().sum()),
-            size(sent.values().copied().max().unwrap_or(0)),
-        )
-    }
-
-    /// What moves, by the node that made it, with the most bytes between machines first.
-    fn transfers(&self) -> Vec<String> {
-        let mut moved: FxHashMap<NodeId, (u64, usize, usize)> = FxHashMap::default();
-        for work in self.net.work.iter().filter(|work| work.action.is_none()) {
-            let (bytes, remote, local) = moved.entry(work.node).or_default();
-            if self.net.machine(work.inputs[0]) == work.place.machine() {
-                *local += 1;
-            } else {
-                (*bytes, *remote) = (*bytes + self.net.bytes(work.outputs()), *remote + 1);
-            }
-        }
-        let mut moved = Vec::from_iter(moved);
-        moved.sort_by_key(|&(id, totals)| (std::cmp::Reverse(totals), id));
-        let line = |(id, (bytes, remote, local))| {
-            format!("{}: {remote} between machines ({}), {local} inside", self.describe(id), size(bytes))
-        };
-        moved.into_iter().map(line).collect()
-    }
-
-    fn describe(&self, id: NodeId) -> String {
-        let node = self.flow.graph.node(id);
-        format!("{} at {}", node.op.name(self.flow.graph), node.origin)
     }
 
     fn name(&self, id: TaskId) -> &str {
@@ -147,6 +103,19 @@ impl Report<'_> {
             _ => distinct.iter().map(|&task| self.name(task)).collect::<Vec<_>>().join(", "),
         }
     }
+}
+
+/// A title and the first of its items, or nothing if there are none.
+pub(crate) fn section(title: &str, items: impl ExactSizeIterator<Item = String>) -> String {
+    let count = items.len();
+    let rest = (count > LISTED).then(|| format!("and {} more", count - LISTED));
+    let lines = items.take(LISTED).chain(rest).map(|item| format!("\n  {item}"));
+    if count == 0 { String::new() } else { format!("{title}:{}", String::from_iter(lines)) }
+}
+
+pub(crate) fn describe_node(flow: &Flow, id: NodeId) -> String {
+    let node = flow.graph.node(id);
+    format!("{} at {}", node.op.name(flow.graph), node.origin)
 }
 
 pub(crate) fn time(seconds: f64) -> String {

@@ -25,6 +25,7 @@ mod plan;
 mod predict;
 mod program;
 mod request;
+mod traffic;
 
 pub use cluster::{Cluster, MachineId, Place, Task, TaskId, TaskSpec};
 pub use costs::{Costs, Timings};
@@ -34,6 +35,7 @@ pub use predict::{Calibration, Forecast, Model, Observation, Spent, Timing, is_l
 pub use program::{Action, EdgeId, Instruction, Program, Routing, ShardRef, Slot};
 pub use request::Request;
 use stepwise_graph::GraphError;
+pub use traffic::{Channel, SentBytes, Traffic};
 
 /// Plans a step. Also gives the homes of all its variables, having placed those that had none.
 ///
@@ -53,13 +55,8 @@ pub fn plan(request: &Request) -> Result<(Plan, Vec<Homes>), GraphError> {
     let Draft { placement, standbys, net, messages, urgency, model, forecast } =
         search(false).or_else(|_| search(true))?;
     let operations = net.work.iter().filter(|work| work.is_operation()).count() as u64;
-    let report = explain::Report {
-        flow: &flow,
-        cluster: &cluster,
-        placement: &placement,
-        net: &net,
-        messages: &messages,
-    };
+    let report = explain::Report { flow: &flow, cluster: &cluster, placement: &placement };
+    let traffic = Traffic::new(&flow, &net, &messages).into();
     let description = report.describe_plan(request.placer, operations, model.places());
     let machines = partition::machine_plans(net, &messages, placement.root, &links, &urgency);
     let plan = Plan {
@@ -70,6 +67,7 @@ pub fn plan(request: &Request) -> Result<(Plan, Vec<Homes>), GraphError> {
         forecast,
         model: model.into(),
         description,
+        traffic,
     };
     Ok((plan, placement.homes))
 }

@@ -3,7 +3,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{EdgeId, Forecast, MachineId, Model, Place, Program, TaskId};
+use crate::{Action, EdgeId, Forecast, MachineId, Model, Place, Program, ShardRef, TaskId, Traffic};
 
 /// The task that holds each of a variable's shards.
 pub type Homes = Vec<TaskId>;
@@ -41,8 +41,24 @@ pub struct Plan {
     pub forecast: Forecast,
     /// For later forecasts.
     pub model: Arc<Model>,
-    /// Placement and transfers, for people.
+    /// Its placement, for people.
     pub description: String,
+    /// Its transfers, for people.
+    pub traffic: Arc<Traffic>,
+}
+
+impl Plan {
+    /// Every mention of a shard in its programs.
+    pub fn shards_mut(&mut self) -> impl Iterator<Item = &mut ShardRef> {
+        let programs =
+            self.machines.values_mut().flat_map(|part| part.tasks.values_mut().chain([&mut part.agent]));
+        programs.flat_map(|program| &mut program.instructions).filter_map(
+            |instruction| match &mut instruction.action {
+                Action::Read(shard) | Action::ReadRows(shard) | Action::Write(shard, _) => Some(shard),
+                _ => None,
+            },
+        )
+    }
 }
 
 /// One machine's part of a plan.

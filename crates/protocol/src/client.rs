@@ -96,6 +96,8 @@ pub enum Request {
     Move(Move),
     /// Asks about a compiled step's present plan. Answered by [`Reply::Compiled`].
     Explain(CompiledId),
+    /// Asks where a compiled step's variables and operations are. Answered by [`Reply::Placement`].
+    Placement(CompiledId),
     /// Needs no session. Answered by [`Reply::Status`].
     Status,
     /// Sets a quota and a priority. Needs no session, but is only for an operator. Answered once the store has it.
@@ -153,6 +155,7 @@ impl Request {
             | Self::Variables
             | Self::Trace(_)
             | Self::Explain(_)
+            | Self::Placement(_)
             | Self::Status
             | Self::Watch(..) => Consequence::None,
         }
@@ -256,6 +259,8 @@ pub enum Reply {
     },
     /// The step is planned and its variables exist.
     Compiled(Explanation),
+    /// Where a step's variables and operations are.
+    Placement(Placement),
     /// The step committed, with these fetches.
     Committed(StepId, Vec<Tensor>),
     /// The snapshot, and the variables in it.
@@ -364,6 +369,17 @@ pub struct Explanation {
     pub predicted_seconds: f64,
     /// The same from the costs of the parts alone. No measured time of a whole step goes into it.
     pub modelled_seconds: f64,
+}
+
+/// Where a step's variables and operations are. Processes are named as their tasks and machines are.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    /// Each variable's name, and the task of each of its shards.
+    pub variables: Vec<(String, Vec<String>)>,
+    /// The distinct sets of processes that operations run on.
+    pub sites: Vec<Vec<String>>,
+    /// For each operation as written: its name, the user's line, and its position in `sites`.
+    pub operations: Vec<(String, String, usize)>,
 }
 
 /// A saved state of a workspace.

@@ -39,7 +39,10 @@ pub enum Probe {
     /// A standby whose load had failed was loaded again, because its home was out of reach.
     StandbyReloadedWithoutHome,
     // Plans.
-
+    /// A step used a shard that its variable's last write had left out.
+    UsedShardLeftOutOfWrite,
+    /// A step took a variant of its plan because a shard that it did not need was away.
+    PlannedAroundAbsentShard,
     // Workers.
 }
 

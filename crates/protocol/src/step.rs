@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use stepwise_graph::NodeId;
-use stepwise_planner::EdgeId;
+use stepwise_planner::{EdgeId, ShardRef};
 use stepwise_tensor::Tensor;
 
 use crate::client::Priority;
@@ -17,6 +17,8 @@ pub struct Launch {
     pub plan: PlanId,
     /// For each of the step's variables, the version left by the last earlier step that writes it.
     pub versions: Vec<Version>,
+    /// The shards that that step left out, in order, each with the version of the last step that did write it.
+    pub shard_versions: Vec<(ShardRef, Version)>,
     /// What shards may forget.
     pub watermark: Watermark,
     /// Its workspace's priority.

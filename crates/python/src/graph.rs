@@ -247,6 +247,15 @@ impl PyStep {
         updated.collect()
     }
 
+    /// Each variable's name and shards, and each node's name and line.
+    #[allow(clippy::type_complexity, reason = "Python takes plain tuples")]
+    fn outline(&self) -> (Vec<(String, u32)>, Vec<(String, String)>) {
+        let graph = &self.step.graph;
+        let variables = graph.variables().iter().map(|variable| (variable.name.clone(), variable.shards));
+        let nodes = graph.nodes().iter().map(|node| (node.op.name(graph), node.origin.to_string()));
+        (variables.collect(), nodes.collect())
+    }
+
     /// The name and the replicas of each node, in order.
     fn operations(&self) -> Vec<(String, Option<u32>)> {
         self.step.graph.nodes().iter().map(|node| (node.op.name(&self.step.graph), node.replicas)).collect()

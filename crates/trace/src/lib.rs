@@ -23,6 +23,8 @@ pub struct Trace {
     pub timelines: Vec<(String, Timeline)>,
     /// For each step, the user's line behind each of its nodes.
     pub steps: BTreeMap<u64, Vec<Origin>>,
+    /// The steps that did not commit, and what happened to each instead. Their timelines may stop short.
+    pub uncommitted: BTreeMap<u64, String>,
 }
 
 /// What one process did.

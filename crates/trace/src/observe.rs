@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use stepwise_graph::NodeId;
-use stepwise_planner::{Observation, Place, Timing, quantile};
+use stepwise_planner::{Channel, Observation, Place, Timing, quantile};
 
 use crate::{Cause, Span, Timeline, Trace};
 
@@ -16,6 +16,12 @@ impl Trace {
     pub fn observe(&self) -> Observation {
         let mut seen = Observation { steps: self.steps.len() as u32, ..Observation::default() };
         self.timelines.iter().for_each(|(_, timeline)| seen.timings.extend(timings(timeline)));
+        for (id, span) in self.spans() {
+            let (Some((to, _)), from) = (span.sent, self.place(id)) else { continue };
+            let channel = Channel { from, node: span.node, is_remote: from.machine() != to.machine() };
+            *seen.sent_bytes.entry(channel).or_default() += span.bytes;
+        }
+        seen.sent_bytes.values_mut().for_each(|bytes| *bytes /= self.steps.len().max(1) as u64);
         for (receive, send) in BTreeMap::from_iter(self.senders()) {
             let Place::Task(task) = self.place(receive) else { continue };
             let (sent, received) = (self.span(send).end, self.span(receive).start);

@@ -21,6 +21,11 @@ impl Trace {
         for (id, span) in self.spans() {
             emit(self.slice(id, track(self.place(id)), self.label(id), span.start, span.end));
         }
+        for (&step, fate) in &self.uncommitted {
+            let end = self.spans().filter(|(_, span)| span.step == step).map(|(_, span)| span.end).max();
+            let (name, micros) = (format!("Step {step} {fate}"), end.unwrap_or(0) as f64 / 1e3);
+            emit(json!({"ph": "i", "s": "g", "name": name, "pid": 0, "tid": 0, "ts": micros}));
+        }
         for leg in self.last_path() {
             let (span, label) = (self.span(leg.span), self.label(leg.span));
             if leg.waited > 0 {

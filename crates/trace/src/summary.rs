@@ -15,10 +15,17 @@ fn millis(nanos: i64) -> f64 {
 impl Trace {
     /// What the last step waited for, stop by stop, and where all the processes' time went.
     pub fn summary(&self) -> String {
+        let mut text =
+            String::from_iter(self.uncommitted.iter().map(|(step, fate)| format!("Step {step} {fate}\n")));
         let Some((step, stops)) = self.stops() else {
-            return "No step ran while the trace was being taken.\n".into();
+            return if text.is_empty() {
+                "No step ran while the trace was being taken.\n".into()
+            } else {
+                text
+            };
         };
-        let mut text = format!("The critical path of step {step}, in ms:\n");
+        let caveat = if self.uncommitted.contains_key(&step) { " as far as it got" } else { "" };
+        let _ = writeln!(text, "The critical path of step {step}{caveat}, in ms:");
         text += "      at  transit   queued   worked  process: its longest instruction\n";
         if stops.len() > MOST_STOPS {
             let _ = writeln!(text, "  ({} earlier stops)", stops.len() - MOST_STOPS);

@@ -5,20 +5,32 @@ from __future__ import annotations
 import functools
 from collections.abc import Callable
 from contextvars import ContextVar
-from typing import Any
+from typing import Any, NamedTuple
 
-from stepwise._graph import trees
+from stepwise._graph import dtypes, trees
 from stepwise._graph.arguments import as_int
 from stepwise._graph.nodes import encode, setting
 from stepwise._graph.origin import graph_error
 from stepwise._graph.tensor import Tensor, emit
 from stepwise._graph.update import Update
-from stepwise._ops.base import Like, promoted, pure, tensor
+from stepwise._ops.base import Like, cast, promoted, pure, tensor
 
-_JOIN, _SUM = encode("Join"), encode("ReplicaSum")
+_JOIN, _SUM, _SPLIT_BY = encode("Join"), encode("ReplicaSum"), encode("SplitBy")
 
 current: ContextVar[int | None] = ContextVar("replicas", default=None)
 """The number of replicas of the function that is being traced."""
+
+
+class Ragged(NamedTuple):
+    """A batch of lists, laid end to end, as `sw.nn.embedding_bag(table, *ragged)` takes it.
+
+    `lengths` has an integer for each example, and they add up to the length of the first axis of `values`.
+    The values may also be a tuple, list or dict of such tensors, such as ids and their weights, or another
+    `Ragged` for lists of lists.
+    """
+
+    values: Any
+    lengths: Any
 
 
 def replicate(f: Callable[..., Any], n: int) -> Callable[..., Any]:
@@ -28,6 +40,8 @@ def replicate(f: Callable[..., Any], n: int) -> Callable[..., Any]:
     results are stacked. Arguments and results may be tuples, lists and dicts of tensors. Any other tensor
     that `f` uses is seen whole by every replica. With no arguments, replicas differ by `sw.replica_index()`
     and by their random numbers.
+
+    An `sw.Ragged` is split by example: its lengths as any other argument, and its values to match them.
 
     Values cross between replicas through `sw.all_sum` and `sw.all_gather`, or by passing the results of one
     replicated function to the next.
@@ -39,11 +53,27 @@ def replicate(f: Callable[..., Any], n: int) -> Callable[..., Any]:
     def replicated(*args: Any, **kwargs: Any) -> Any:
         if current.get() is not None:
             raise graph_error("replicate", "replicas cannot be nested")
-        args, kwargs = _map(lambda x: emit(split, [tensor(x, "replicate")]), (args, kwargs))
+        args, kwargs = _split(lambda x: emit(split, [x]), (args, kwargs))
         with setting(current, n):
             return _map(all_gather, f(*args, **kwargs))
 
     return replicated
+
+
+def _split(split: Callable[[Tensor], Tensor], tree: Any) -> Any:
+    """Divides each tensor of `tree` among the replicas with `split`, but for the values of ragged ones."""
+
+    def split_leaf(leaf: Any) -> Any:
+        if not isinstance(leaf, Ragged):
+            return leaf if isinstance(leaf, Update) else split(tensor(leaf, "replicate"))
+        lengths = tensor(leaf.lengths, "replicate")
+        if lengths.ndim == 0 or lengths.dtype.kind != "i":
+            raise graph_error("replicate", f"a ragged argument's lengths must be integers, not {lengths!r}")
+        lengths = split(lengths)
+        count = cast(lengths, dtypes.int64).sum()
+        return Ragged(_split(lambda x: emit(_SPLIT_BY, [x, count]), leaf.values), lengths)
+
+    return trees.map_leaves(split_leaf, tree, Ragged)
 
 
 def _map(function: Callable[[Any], Tensor], tree: Any) -> Any:

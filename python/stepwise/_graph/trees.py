@@ -8,13 +8,15 @@ from typing import Any
 from stepwise._graph.dtypes import is_weak
 
 
-def map_leaves(function: Callable[[Any], Any], tree: Any) -> Any:
-    """Applies `function` to the leaves. A list of numbers is one, and None passes through."""
+def map_leaves(function: Callable[[Any], Any], tree: Any, leaf: type | tuple[()] = ()) -> Any:
+    """Applies `function` to the leaves. A list of numbers is one, as is any `leaf`. None passes through."""
+    if isinstance(tree, leaf):
+        return function(tree)
     if isinstance(tree, Mapping):
-        return {key: map_leaves(function, value) for key, value in tree.items()}
+        return {key: map_leaves(function, value, leaf) for key, value in tree.items()}
     is_vector = isinstance(tree, list) and bool(tree) and all(map(is_weak, tree))
     if isinstance(tree, tuple | list) and not is_vector:
-        members = [map_leaves(function, member) for member in tree]
+        members = [map_leaves(function, member, leaf) for member in tree]
         return type(tree)(*members) if hasattr(tree, "_fields") else type(tree)(members)
     return None if tree is None else function(tree)
 

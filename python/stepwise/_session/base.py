@@ -250,11 +250,15 @@ class Session(ABC):
 
     @abstractmethod
     def _compile(self, step: _core.Step, placer: str) -> tuple[Any, Explanation]:
-        """Gives a handle for the three methods below."""
+        """Gives a handle for the methods below."""
 
     def _explain(self, handle: Any) -> Explanation | None:
         """The step's present plan, if that can have changed and can be asked for."""
         return None
+
+    @abstractmethod
+    def _placement(self, handle: Any) -> dict[str, Any]:
+        """The fields of the protocol's `Placement`."""
 
     @abstractmethod
     def _release(self, handle: Any) -> None: ...

@@ -143,6 +143,9 @@ class RemoteSession(Session):
             return Explanation(**self._connection.call({"Explain": handle}))
         return None
 
+    def _placement(self, handle: int) -> dict[str, Any]:
+        return self._connection.call({"Placement": handle})
+
     def _release(self, handle: int) -> None:
         self._native.release(handle)
 

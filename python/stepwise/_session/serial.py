@@ -11,7 +11,7 @@ from collections import OrderedDict
 from collections.abc import Callable, Iterable, Iterator
 from concurrent import futures
 from concurrent.futures import Future
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -148,6 +148,14 @@ class SerialSession(Session):
         return step, Explanation(
             f"{len(step)} operations, run one by one in this process", len(step), 1, 1, 0.0
         )
+
+    def _placement(self, handle: _core.Step) -> dict[str, Any]:
+        variables, operations = handle.outline()
+        return {
+            "variables": [(name, ["serial"] * shards) for name, shards in variables],
+            "sites": [["serial"]],
+            "operations": [(name, line, 0) for name, line in operations],
+        }
 
     def _release(self, handle: _core.Step) -> None:
         pass

@@ -102,9 +102,25 @@ class CompiledStep:
         """Where its operations run, what crosses between machines, and what it should cost.
 
         The cluster measures a step as it runs, and may plan it again. This and the figures below are of the
-        present plan, or of the last one heard of if the cluster cannot say.
+        present plan, or of the last one heard of if the cluster cannot say. Sizes that vary from step to step
+        are marked as guesses until they have been measured.
         """
         return self._explanation().text
+
+    def placement(self) -> dict[str, Any]:
+        """Where the present plan has each variable and operation, as plain data.
+
+        `"variables"` maps each name to the task of each of its shards. `"operations"` has a dict for each
+        operation as written, in order, with its name as `"operation"`, the `"line"` that made it, and its
+        `"tasks"`. An operation that only feeds, splits or joins tensors runs in agents, which are named as
+        their machines are. One that the planner folded into another has no tasks.
+        """
+        found = self.session._placement(self._plain.handle)
+        operations = [
+            {"operation": name, "line": line, "tasks": list(found["sites"][site])}
+            for name, line, site in found["operations"]
+        ]
+        return {"variables": dict(found["variables"]), "operations": operations}
 
     @property
     def operations(self) -> int:

@@ -14,7 +14,8 @@ from stepwise.bench.crowd import crowd
 from stepwise.bench.engine import executor, planning
 from stepwise.bench.irregular import irregular
 from stepwise.bench.job import Client, Tasks
-from stepwise.bench.larkspur import gangs, heavy, larkspur
+from stepwise.bench.kernels import kernels
+from stepwise.bench.larkspur import gangs, heavy, larkspur, solo, solo_size
 from stepwise.bench.null import null
 from stepwise.bench.options import Options
 from stepwise.bench.site import Site, open_site
@@ -26,6 +27,7 @@ BENCHMARKS: dict[str, Callable[[Options, Tasks], list[Client]]] = {
     "larkspur": larkspur,
     "heavy": heavy,
     "gangs": gangs,
+    "solo": solo,
     "irregular": irregular,
     "null": null,
 }
@@ -35,6 +37,7 @@ STUDIES: dict[str, Callable[[Options], dict[str, Any]]] = {
     "swarm": swarm,
     "executor": executor,
     "planning": planning,
+    "kernels": kernels,
 }
 """Benchmarks that are not one training run, and have figures of their own."""
 DIFFERENCES_SHOWN = 5
@@ -44,6 +47,8 @@ def run(options: Options) -> dict[str, Any]:
     """Runs a benchmark. Among its figures, `verified` is None unless the options asked for that."""
     if options.name in STUDIES:
         return STUDIES[options.name](options)
+    if options.name == "solo" and options.connect is None:
+        options = options.with_size(*solo_size())
     with files.with_folder(options) as options, open_site(options) as site:
         return measure(site, options)
 

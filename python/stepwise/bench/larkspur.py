@@ -1,9 +1,11 @@
-"""Larkspur's nightly retraining, and two variations. It is frozen: never shrink it to reach a figure."""
+"""Larkspur's nightly retraining, and three variations. It is frozen: never shrink it to reach a figure."""
 
 from __future__ import annotations
 
+import dataclasses
 import functools
 import itertools
+import os
 from collections.abc import Sequence
 
 import numpy as np
@@ -19,6 +21,7 @@ EXAMPLES_PER_TOWER = 16
 RATE = 0.05
 INITIAL_ACCUMULATOR = 0.1
 GANGS = 16
+FULL_SHARDS, FULL_BATCH = 80, 6400
 
 
 def larkspur(options: Options, tasks: Tasks) -> list[Client]:
@@ -40,12 +43,35 @@ def gangs(options: Options, tasks: Tasks) -> list[Client]:
     ]
 
 
+def solo(options: Options, tasks: Tasks) -> list[Client]:
+    """larkspur's model, whole table and batch of 6,400 on one machine, with as many tasks as suit it."""
+    towers = max(count for count in range(1, len(tasks.compute) + 1) if FULL_BATCH % count == 0)
+    shards = len(tasks.parameter)
+    options = dataclasses.replace(options, shard_mb=options.shard_mb * FULL_SHARDS / shards)
+    return [Ranker(options, shards, examples=FULL_BATCH // towers).client(towers)]
+
+
+def solo_size() -> tuple[int, int, int]:
+    """The parameter tasks, compute tasks and machines that `solo` starts unless it is told."""
+    cores = os.cpu_count() or 1
+    return max(1, cores // 4), max(1, cores // 2), 1
+
+
 class Ranker:
     """The model, in a graph of its own."""
 
     optimizer = sw.optim.Adagrad
 
-    def __init__(self, options: Options, shards: int, hidden: Sequence[int] = (64, 32), bag: int = 1) -> None:
+    def __init__(
+        self,
+        options: Options,
+        shards: int,
+        hidden: Sequence[int] = (64, 32),
+        bag: int = 1,
+        examples: int = EXAMPLES_PER_TOWER,
+    ) -> None:
+        self.examples = examples
+        """In each tower."""
         self.options, self.graph = options, sw.Graph(copies=options.copies)
         shard_rows = max(FEATURES, round(options.shard_mb * 1e6 / (WIDTH * 4)))
         self.clicks = Clicks(shards, shard_rows, bag, options.hot, options.hot_share)
@@ -63,13 +89,11 @@ class Ranker:
     def client(self, towers: int, on: Sequence[str] | None = None, number: int = 0) -> Client:
         """A training step, with its towers `on` those tasks or else wherever the placer likes."""
         if self.options.input == "feed":
-            feeds = functools.partial(
-                self.clicks.feeds, towers * EXAMPLES_PER_TOWER, self.options.seed, number
-            )
+            feeds = functools.partial(self.clicks.feeds, towers * self.examples, self.options.seed, number)
             inputs = {name: self.graph.input(name, like.shape, like.dtype) for name, like in feeds(0).items()}
             tower, counting = self.tower, []
         elif self.options.input == "parquet":
-            files = ClickFiles(self.graph, self.clicks, towers * EXAMPLES_PER_TOWER, self.options, number)
+            files = ClickFiles(self.graph, self.clicks, towers * self.examples, self.options, number)
             feeds, inputs = None, {}
             tower, counting = lambda: self.tower(**files.examples()), []
         else:
@@ -84,21 +108,21 @@ class Ranker:
         )
 
     def generating_tower(self, counter: sw.Variable) -> sw.Tensor:
-        return self.tower(**self.clicks.draw(GraphDraws(self.options.seed, counter), EXAMPLES_PER_TOWER))
+        return self.tower(**self.clicks.draw(GraphDraws(self.options.seed, counter), self.examples))
 
     def tower(
         self, ids: sw.Tensor, numbers: sw.Tensor, labels: sw.Tensor, sizes: sw.Tensor | None = None
     ) -> sw.Tensor:
         """The loss of each of one tower's examples."""
         rows = self.table[ids] if sizes is None else self.pooled(ids, sizes)
-        x = sw.concatenate([rows.reshape(EXAMPLES_PER_TOWER, FEATURES * WIDTH), numbers], axis=1)
+        x = sw.concatenate([rows.reshape(self.examples, FEATURES * WIDTH), numbers], axis=1)
         *hidden, (weights, bias) = self.layers
         for w, b in hidden:
             x = sw.nn.relu(x @ w + b)
-        return sw.nn.sigmoid_cross_entropy((x @ weights + bias).reshape(EXAMPLES_PER_TOWER), labels)
+        return sw.nn.sigmoid_cross_entropy((x @ weights + bias).reshape(self.examples), labels)
 
     def pooled(self, ids: sw.Tensor, sizes: sw.Tensor) -> sw.Tensor:
         """The sum of each bag's rows. Ids past a bag's size are never looked up."""
         used = sw.flatnonzero(np.arange(self.clicks.bag, dtype="int32")[:, None] < sizes)
         bags = used // (self.clicks.bag * FEATURES) * FEATURES + used % FEATURES
-        return sw.segment_sum(self.table[ids.ravel()[used]], bags, EXAMPLES_PER_TOWER * FEATURES)
+        return sw.segment_sum(self.table[ids.ravel()[used]], bags, self.examples * FEATURES)

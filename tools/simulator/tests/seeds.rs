@@ -26,6 +26,9 @@ fn assert_reached(summary: &Summary, probe: Probe) {
 fn the_promises_hold() {
     let summary = kept_promises(Plain.cases(0..400));
     assert!(summary.steps > 10_000 && summary.faults > 1_000 && summary.rollbacks > 100, "{summary:?}");
+    for probe in [Probe::UsedShardLeftOutOfWrite, Probe::PlannedAroundAbsentShard] {
+        assert!(summary.probes.count(probe) > 0, "{probe:?}");
+    }
 }
 
 #[test]

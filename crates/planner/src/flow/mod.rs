@@ -52,7 +52,7 @@ impl<'a> Flow<'a> {
             live: Vec::new(),
             readers: Vec::new(),
             landmarks: Vec::new(),
-            sizes: Sizes::estimate(&step.graph),
+            sizes: Sizes::estimate(step, &costs.feed_shapes),
             seconds: Vec::new(),
             layouts: Vec::new(),
             distributions: FxHashMap::default(),

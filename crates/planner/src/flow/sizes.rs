@@ -1,6 +1,8 @@
 //! A shape for every value, with a guess for each length that varies. Only costs depend on the guesses.
 
-use stepwise_graph::{Dim, Graph, Node, Op, Value};
+use std::collections::BTreeMap;
+
+use stepwise_graph::{Dim, Graph, Node, Op, Step, Value};
 use stepwise_tensor::Shape;
 
 /// The guess for a fed length, in each replica.
@@ -11,12 +13,15 @@ const LONGEST_GUESS: usize = 1 << 24;
 pub(super) struct Sizes(Vec<Vec<Shape>>);
 
 impl Sizes {
-    pub fn estimate(graph: &Graph) -> Self {
+    /// `feed_shapes` is empty, or has a shape for each of the step's feeds.
+    pub fn estimate(Step { graph, feeds, .. }: &Step, feed_shapes: &[Shape]) -> Self {
+        let fed: BTreeMap<_, _> = feeds.iter().copied().zip(feed_shapes).collect();
         let replicas = graph.nodes().iter().filter_map(|node| node.replicas).max().unwrap_or(1);
         let mut sizes = Self(Vec::with_capacity(graph.nodes().len()));
-        for node in graph.nodes() {
+        for (id, node) in graph.ids().zip(graph.nodes()) {
             let length = |(axis, dim): (usize, &Dim)| match *dim {
                 Dim::Known(length) => length,
+                _ if let Some(shape) = fed.get(&id) => shape[axis].clamp(1, LONGEST_GUESS),
                 Dim::Of(value, axis) if value.node.index() < sizes.0.len() => {
                     sizes.shape(value)[usize::from(axis)]
                 }

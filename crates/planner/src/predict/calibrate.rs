@@ -8,7 +8,7 @@ use stepwise_graph::NodeId;
 use super::lateness::late_machines;
 use super::{Kind, Model, Priced, steady};
 use crate::costs::Timings;
-use crate::{Cluster, Costs, MachineId, Place, TaskId};
+use crate::{Cluster, Costs, MachineId, Place, SentBytes, TaskId};
 
 /// Few rounds, so that what the measurements cannot tell apart keeps its usual proportions.
 const FITTING_ROUNDS: usize = 12;
@@ -30,6 +30,8 @@ pub struct Observation {
     pub steps: u32,
     /// The processor time that each machine spent on a step. Empty if other work had a part in that.
     pub spent: BTreeMap<MachineId, Spent>,
+    /// What the processes sent.
+    pub sent_bytes: SentBytes,
 }
 
 /// The time that one process gave in a step to one node's instructions of one name.
@@ -63,6 +65,8 @@ pub struct Calibration {
     pub costs: Costs,
     /// The machines whose tasks were far behind the others', and by how much a step.
     pub late: Vec<(MachineId, f64)>,
+    /// What the processes sent.
+    pub sent_bytes: SentBytes,
 }
 
 /// A timing, and its estimate.
@@ -86,7 +90,7 @@ impl Model {
         self.fit_overheads(&seen.spent, cluster, &mut costs);
         self.fit_wakes(&seen.wake_seconds, cluster, &mut costs);
         let late = late_machines(&samples, seen, cluster, &costs.timings);
-        Calibration { costs, late }
+        Calibration { costs, late, sent_bytes: seen.sent_bytes.clone() }
     }
 
     /// The quick wake-ups give the latency. The others waited for a core, which a forecast works out for itself, or

@@ -75,7 +75,15 @@ pub fn assert_shards_equal(
 }
 
 pub fn launch_of(key: StepKey, plan: PlanId, versions: Vec<Version>) -> Launch {
-    Launch { priority: Default::default(), key, plan, versions, watermark: Watermark::default(), trace: None }
+    Launch {
+        priority: Default::default(),
+        key,
+        plan,
+        versions,
+        shard_versions: Vec::new(),
+        watermark: Watermark::default(),
+        trace: None,
+    }
 }
 
 impl<'a> Runner<'a> {

@@ -11,6 +11,8 @@ use stepwise_planner::{
 };
 use stepwise_trace::Trace;
 
+use super::subsets::Reduction;
+use crate::ledger::shard_versions::ShardSubset;
 use crate::{PlanId, WorkspaceId};
 
 /// A machine's part of a plan goes as one message. One that is too large for that would cost the machine its
@@ -36,6 +38,8 @@ pub(super) struct Search {
     pub step: Arc<Step>,
     /// Those that each of its variables really has.
     pub cuts: Vec<Cuts>,
+    /// For each variable, the only shards that the plan may use, unless it may use all.
+    pub subsets: Vec<Option<ShardSubset>>,
     pub placer: Placer,
     pub homes: Vec<Option<Homes>>,
     pub standbys: Vec<Standbys>,
@@ -94,8 +98,12 @@ impl PlanJob {
         let outcome = match self.work {
             Work::Search(mut search) => {
                 search.apply_cuts();
+                let reduction = Reduction::apply(&mut search);
                 let forecast = |model: &Arc<Model>| guarded(|| model.forecast(&search.whole, &search.costs));
-                Outcome::Plan(search.run(), search.incumbent.as_ref().and_then(forecast))
+                Outcome::Plan(
+                    search.run().map(|planned| reduction.undo(planned)),
+                    search.incumbent.as_ref().and_then(forecast),
+                )
             }
             Work::Review(review) => Outcome::Review(review.plan, guarded(|| review.run())),
         };
@@ -228,9 +236,20 @@ mod tests {
         };
         let cluster = Cluster { tasks: (0..16).map(task).collect(), cuts: Vec::new() };
         let (whole, (cuts, homes, standbys, costs, incumbent)) = (cluster.clone(), Default::default());
-        Search { step, cuts, placer: Placer::Cost, homes, standbys, cluster, whole, costs, incumbent }
-            .run()
-            .map(drop)
+        Search {
+            step,
+            cuts,
+            subsets: Vec::new(),
+            placer: Placer::Cost,
+            homes,
+            standbys,
+            cluster,
+            whole,
+            costs,
+            incumbent,
+        }
+        .run()
+        .map(drop)
     }
 
     #[test]

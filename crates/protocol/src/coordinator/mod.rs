@@ -26,6 +26,7 @@ mod precedence;
 mod roster;
 mod settings;
 mod status;
+mod subsets;
 #[cfg(test)]
 mod tests;
 mod wait;

@@ -10,6 +10,7 @@ use stepwise_planner::{Homes, Standbys, TaskId};
 
 use super::layers::Layers;
 use super::manifest::Serial;
+use super::shard_versions::ShardVersions;
 use crate::client::Checkpoint;
 use crate::control::{Recipe, Source};
 use crate::ranges::overlap;
@@ -34,6 +35,8 @@ pub(crate) struct Entry {
     pub copies: u32,
     /// Its last committed value.
     pub version: Version,
+    /// Those of its shards. Ask [`Self::version_of`].
+    pub shard_versions: ShardVersions,
     /// The version that it was created or restored at.
     pub loaded: Version,
     /// The version whose value the base checkpoint holds, or the initializer if that lacks the variable.
@@ -111,7 +114,17 @@ impl Declaration {
 impl Entry {
     pub fn new(declaration: Arc<Declaration>, homes: Homes, version: Version) -> Self {
         let (standbys, copies) = (vec![Vec::new(); homes.len()], declaration.variable.copies);
-        Self { declaration, homes, standbys, copies, version, loaded: version, saved: version }
+        let shard_versions = ShardVersions::default();
+        Self {
+            declaration,
+            homes,
+            standbys,
+            copies,
+            version,
+            shard_versions,
+            loaded: version,
+            saved: version,
+        }
     }
 
     pub fn name(&self) -> &str {
@@ -120,6 +133,11 @@ impl Entry {
 
     pub fn sharding(&self) -> Sharding {
         self.declaration.variable.sharding()
+    }
+
+    /// The version by which a shard knows the last committed value.
+    pub fn version_of(&self, shard: u32) -> Version {
+        self.shard_versions.resolve(self.version, shard)
     }
 
     /// Whether no step has written it since it was loaded, so that loading it again loses nothing.
@@ -152,12 +170,13 @@ impl Entry {
         (self.homes, self.standbys) = (homes.clone(), standbys.clone());
     }
 
-    /// Each new shard has the holders of its first row.
+    /// Each new shard has the holders and the version of its first row.
     pub fn recut(&mut self, cuts: &Cuts) {
         let old = self.sharding();
         Arc::make_mut(&mut self.declaration).variable.cuts = cuts.clone();
         let new = self.sharding();
         let sources = (0..new.shards).map(|shard| old.shard_of(new.range(shard).start) as usize);
+        self.shard_versions = self.shard_versions.after_recut(self.version, sources.clone());
         (self.homes, self.standbys) =
             sources.map(|old| (self.homes[old], self.standbys[old].clone())).unzip();
     }

@@ -14,6 +14,7 @@ use super::history::Request;
 use super::manifest::{Serial, Token};
 use super::packed::Packed;
 use super::saving::SavingEdit;
+use super::shard_versions::ShardSubset;
 use super::workspace::{Activity, Archive, Book, Witness};
 use super::{MachineEntry, Presence};
 use crate::client::{Allowance, CallId, SessionId, Subject};
@@ -164,6 +165,8 @@ pub(crate) struct Commit {
     pub seat: Option<StepId>,
     pub request: Request,
     pub writes: Arc<[VariableId]>,
+    /// The shards that it ran on, for the variables of which it left any out.
+    pub subsets: Arc<BTreeMap<VariableId, ShardSubset>>,
     /// Its fetches if they are small, and otherwise none.
     pub kept: Vec<Tensor>,
 }

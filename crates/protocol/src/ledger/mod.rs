@@ -17,6 +17,7 @@ pub(crate) mod packed;
 pub mod saved;
 pub(crate) mod saving;
 pub(crate) mod sessions;
+pub(crate) mod shard_versions;
 pub(crate) mod workspace;
 
 use std::collections::BTreeMap;

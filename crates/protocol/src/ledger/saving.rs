@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::catalog::SavedState;
 use super::change::RollBack;
 use super::manifest::Serial;
+use super::shard_versions::ShardVersions;
 use super::workspace::Book;
 use crate::client::DamagedPart;
 use crate::{StepId, VariableId, Version};
@@ -20,6 +21,7 @@ pub(crate) struct Cut {
     /// The last step in it, which is an earlier one just after a rollback.
     pub head: StepId,
     pub versions: BTreeMap<VariableId, Version>,
+    pub shard_versions: BTreeMap<VariableId, ShardVersions>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

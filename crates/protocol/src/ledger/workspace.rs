@@ -393,7 +393,11 @@ impl WorkspaceState {
         for id in commit.writes.iter() {
             let entry =
                 self.book.catalog.get_mut(id).expect("a drop ends the epoch of the variable's writers");
-            entry.version = Version { epoch: self.epoch, ticket: commit.ticket };
+            let version = Version { epoch: self.epoch, ticket: commit.ticket };
+            if let Some(written) = commit.subsets.get(id) {
+                entry.shard_versions = entry.shard_versions.after_write(entry.version, version, written);
+            }
+            entry.version = version;
         }
         self.sessions.edit(commit.session, &SessionEdit::Passed(commit.call), self.book.generation());
         if !commit.kept.is_empty() {

@@ -21,7 +21,11 @@ pub(super) type ShardVersion = (WorkspaceId, ShardId, Version);
 impl Run {
     fn shard_version(&self, table: &Table, shard: ShardRef) -> ShardVersion {
         let id = ShardId { variable: table.variables[shard.variable.index()], index: shard.index };
-        (self.key.workspace, id, self.versions[shard.variable.index()])
+        let version = match self.shard_versions.binary_search_by_key(&shard, |&(shard, _)| shard) {
+            Ok(position) => self.shard_versions[position].1,
+            Err(_) => self.versions[shard.variable.index()],
+        };
+        (self.key.workspace, id, version)
     }
 
     /// The version that `action` reads or builds on, if it touches a shard.

@@ -17,6 +17,7 @@ pub(super) struct Run {
     pub(super) trace: Option<TraceId>,
     /// The version of each variable that this step reads and builds on.
     pub(super) versions: Vec<Version>,
+    pub(super) shard_versions: Vec<(stepwise_planner::ShardRef, Version)>,
     pub(super) feeds: Vec<Tensor>,
     pub(super) fetches: Vec<(u32, Tensor)>,
     /// Instructions that have not run.
@@ -44,6 +45,7 @@ impl Run {
             lesson,
             trace: launch.trace,
             versions: launch.versions.clone(),
+            shard_versions: launch.shard_versions.clone(),
             feeds,
             fetches: Vec::new(),
             left,

@@ -1,24 +1,33 @@
 //! Makes the shards that a new epoch names from the rows that a task holds.
 //!
 //! Rule: a version names one value of the whole variable, so rows at that version are right however they were
-//! divided. No order to cut or join is needed, and a task may have missed any number of them.
+//! divided. No order to cut or join is needed, and a task may have missed any number of them. Shards of one variable
+//! can have different versions, but only those of equal versions are ever joined.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use stepwise_protocol::control::Charge;
 use stepwise_protocol::shard::Shard;
-use stepwise_protocol::{VariableId, WorkspaceId};
+use stepwise_protocol::{VariableId, Version, WorkspaceId};
 use stepwise_tensor::{Result, Tensor};
 
 use crate::executor::Shards;
 
 /// Leaves the workspace with those of `charges` that can be made, at their versions, and nothing else.
 pub(super) fn take_up(workspace: WorkspaceId, charges: &[Charge], shards: &mut Shards) {
-    let mut variables = BTreeMap::<VariableId, (Vec<&Charge>, Vec<Shard>)>::new();
-    charges.iter().for_each(|charge| variables.entry(charge.shard.variable).or_default().0.push(charge));
+    let mut variables = BTreeMap::<(VariableId, Version), (Vec<&Charge>, Vec<Shard>)>::new();
+    let mut by_end = BTreeMap::new();
+    for charge in charges {
+        variables.entry((charge.shard.variable, charge.version)).or_default().0.push(charge);
+        by_end.insert((charge.shard.variable, charge.rows.end, charge.rows.start), charge.version);
+    }
     for ((_, id), mut shard) in shards.extract_if(.., |(owner, _), _| *owner == workspace) {
-        if let Some((charges, held)) = variables.get_mut(&id.variable)
+        // That of the same shard, or else of the first that ends after this one begins.
+        let Range { start, end } = shard.rows();
+        let overlapping = || by_end.range((id.variable, start + 1, 0)..).next().map(|(_, version)| version);
+        if let Some(&version) = by_end.get(&(id.variable, end, start)).or_else(overlapping)
+            && let Some((charges, held)) = variables.get_mut(&(id.variable, version))
             && bring_to_version(&mut shard, charges[0])
         {
             held.push(shard);

@@ -30,6 +30,7 @@ impl Pure {
             | Self::Cast(_)
             | Self::Select(_)
             | Self::Identity(_)
+            | Self::CheckFinite(_)
             | Self::StopGradient(_)
             | Self::SigmoidCrossEntropy(_) => inputs.iter().map(|ty| aligned(&ty.dims, rank, axis)).collect(),
             Self::BroadcastTo(op) if !op.shape.contains(&None) => {

@@ -41,8 +41,15 @@ impl Bench {
     fn launch(&mut self) {
         self.ticket += 1;
         let (watermark, priority) = (Watermark::default(), Priority::Normal);
-        let launch =
-            Launch { key: self.key(), plan: PLAN, versions: vec![], watermark, priority, trace: None };
+        let launch = Launch {
+            key: self.key(),
+            plan: PLAN,
+            versions: vec![],
+            shard_versions: vec![],
+            watermark,
+            priority,
+            trace: None,
+        };
         assert!(self.executor.launch(&launch, vec![]));
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use stepwise_graph::Step;
+use stepwise_graph::{GraphError, Step};
 use stepwise_planner::{MachineId, Place};
 use stepwise_trace::{Timeline, Trace};
 
@@ -14,9 +14,10 @@ use crate::coordinator::outbox::Caller;
 use crate::coordinator::workspace::Workspace;
 use crate::coordinator::workspace::plans::{Fingerprint, Route};
 use crate::coordinator::workspace::steps::Flight;
-use crate::{PlanId, StepId, TraceId};
+use crate::{PlanId, StepKey, TraceId};
 
 const MOST_STEPS: u32 = 32;
+const UNFINISHED: &str = "did not commit during the trace: it was cancelled, interrupted or still running.";
 /// How long a trace waits for its steps, and then for its timelines. After that it makes do with what it has.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// No one waits for a review, and steps that are only half over would understate the very load that is delaying them.
@@ -42,6 +43,8 @@ pub struct Tracing {
     purpose: Purpose,
     /// How many more launches to mark.
     launches: u32,
+    /// The launches that have been marked.
+    attempts: Vec<StepKey>,
     /// The processes that ran any of the steps, until each has answered.
     places: BTreeSet<Place>,
     gathering: bool,
@@ -52,7 +55,7 @@ pub struct Tracing {
 impl Tracing {
     fn new(cx: &mut Context, purpose: Purpose, launches: u32) -> Self {
         let (id, places, trace) = (TraceId(cx.fresh_id()), BTreeSet::new(), Trace::default());
-        Self { id, purpose, launches, places, gathering: false, since: cx.now, trace }
+        Self { id, purpose, launches, attempts: Vec::new(), places, gathering: false, since: cx.now, trace }
     }
 
     pub fn caller(&self) -> Option<Caller> {
@@ -85,8 +88,12 @@ impl Workspace {
     }
 
     /// The trace that a launch belongs to, if any.
-    pub fn mark_for_trace(&mut self, ticket: StepId, step: &Step, route: &Route) -> Option<TraceId> {
+    pub fn mark_for_trace(&mut self, key: StepKey, step: &Step, route: &Route) -> Option<TraceId> {
         let tracing = self.tracing.as_mut().filter(|tracing| tracing.launches > 0 && !tracing.gathering)?;
+        // The next epoch gives out the tickets of aborted attempts again, and a trace tells steps apart by ticket.
+        if tracing.attempts.iter().any(|other| other.ticket == key.ticket) {
+            return None;
+        }
         let (origins, stride) = match tracing.purpose {
             Purpose::Request(_) => (step.graph.nodes().iter().map(|node| node.origin.clone()).collect(), 1),
             Purpose::Review(_, plan, stride) if plan == route.plan => (Vec::new(), stride),
@@ -95,8 +102,21 @@ impl Workspace {
         tracing.launches -= 1;
         let is_sampled = |place: &Place| (u64::from(place.machine().0) + tracing.id.0).is_multiple_of(stride);
         tracing.places.extend(route.places().filter(is_sampled));
-        tracing.trace.steps.insert(ticket.0, origins);
+        tracing.trace.steps.insert(key.ticket.0, origins);
+        tracing.attempts.push(key);
+        tracing.trace.uncommitted.insert(key.ticket.0, UNFINISHED.into());
         Some(tracing.id)
+    }
+
+    /// Records how an attempt ended, if it is being traced.
+    pub fn note_traced_outcome(&mut self, key: StepKey, outcome: Result<(), &GraphError>) {
+        let Some(Tracing { trace, attempts, .. }) = &mut self.tracing else { return };
+        if attempts.contains(&key) {
+            match outcome {
+                Ok(()) => trace.uncommitted.remove(&key.ticket.0),
+                Err(error) => trace.uncommitted.insert(key.ticket.0, format!("failed: {error}")),
+            };
+        }
     }
 
     pub fn timeline_arrived(&mut self, cx: &Context, id: TraceId, machine: MachineId, timeline: Timeline) {
@@ -120,7 +140,7 @@ impl Workspace {
         }
         let is_review_running = tracing.caller().is_none() && tracing.launches == 0 && !tracing.gathering;
         let overdue = cx.now - tracing.since >= if is_review_running { REVIEW_PATIENCE } else { PATIENCE };
-        let is_traced = |flight: &Flight| tracing.trace.steps.contains_key(&flight.key.ticket.0);
+        let is_traced = |flight: &Flight| tracing.attempts.contains(&flight.key);
         let all_over = tracing.launches == 0 && !self.order.flights().any(is_traced);
         if !tracing.gathering && (all_over || overdue) {
             (tracing.gathering, tracing.since) = (true, cx.now);

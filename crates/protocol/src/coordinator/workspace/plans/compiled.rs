@@ -3,16 +3,19 @@
 use std::sync::Arc;
 
 use serde::Serialize;
-use stepwise_graph::{GraphError, Op, Step, VariableRef};
+use stepwise_graph::{FedIds, GraphError, Op, Step, VariableRef};
 use stepwise_planner::Placer;
 use stepwise_tensor::Tensor;
 use twox_hash::XxHash3_128;
+
+use super::variants::{Subsets, TouchedRows};
+use crate::ledger::shard_versions::ShardSubset;
 
 /// A hash of all that a client sent to compile. Sessions that send the same share a plan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Fingerprint(pub u128);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Compiled {
     pub step: Arc<Step>,
     pub placer: Placer,
@@ -22,6 +25,9 @@ pub struct Compiled {
     /// A hash of what it computes, which a request's key is bound to. It leaves out source lines, placement
     /// and initializers, since none changes a result and a restarted job may well differ in them.
     meaning: u128,
+    fed_ids: Arc<FedIds>,
+    /// If it is a variant of a step for just some of its shards: that step, and those shards.
+    variant_of: Option<(Fingerprint, Subsets)>,
 }
 
 impl Compiled {
@@ -41,7 +47,34 @@ impl Compiled {
         let variables: Vec<_> = variables.iter().map(|v| (&v.name, v.dtype, &v.shape)).collect();
         let meaning = hash(&(nodes, variables, &step.feeds, &step.fetches));
         let fingerprint = Fingerprint(hash(&(&step, placer)));
-        Ok(Self { step: Arc::new(step), placer, fingerprint, writes, meaning })
+        let fed_ids = Arc::new(FedIds::new(&step));
+        Ok(Self { step: Arc::new(step), placer, fingerprint, writes, meaning, fed_ids, variant_of: None })
+    }
+
+    /// The rows that it can touch with these feeds, which have been checked against it.
+    pub fn touched_rows(&self, feeds: &[Tensor]) -> TouchedRows {
+        TouchedRows::new(self.fed_ids.evaluate(feeds))
+    }
+
+    /// The fingerprint of [`Self::variant`].
+    pub(super) fn fingerprint_on(&self, subsets: &Subsets) -> Fingerprint {
+        Fingerprint(hash(&(self.fingerprint.0, subsets)))
+    }
+
+    /// The same step, to be planned on only some of its variables' shards.
+    pub(super) fn variant(&self, subsets: Subsets) -> Self {
+        let fingerprint = self.fingerprint_on(&subsets);
+        Self { fingerprint, variant_of: Some((self.fingerprint, subsets)), ..self.clone() }
+    }
+
+    /// The step that it is a variant of, if it is one.
+    pub(super) fn original(&self) -> Option<Fingerprint> {
+        self.variant_of.as_ref().map(|(original, _)| *original)
+    }
+
+    /// The shards that it runs on, of the variable at this position, unless that is all of them.
+    pub(super) fn subset(&self, variable: usize) -> Option<&ShardSubset> {
+        self.variant_of.as_ref()?.1[variable].as_ref()
     }
 
     /// A hash of running this step on these feeds, which have been checked against it.

@@ -12,17 +12,21 @@ use super::compiles::Compiling;
 use super::planning::{Planning, Refusal};
 use super::readiness::Holdup;
 use super::tuning::{Effort, Tuning};
+use super::variants::RecentVariants;
 use crate::client::Explanation;
 use crate::control::{Command, Install};
 use crate::coordinator::context::Context;
 use crate::coordinator::precedence::Footprint;
 use crate::coordinator::workspace::Workspace;
 use crate::coordinator::workspace::faults::Fault;
+use crate::ledger::shard_versions::ShardSubset;
 use crate::ledger::workspace::Book;
-use crate::{PlanId, VariableId};
+use crate::{PlanId, ShardId, VariableId};
 
 /// How long a plan outlives its last user, who may only be reconnecting.
 const LINGER: Duration = Duration::from_secs(2);
+/// How long a variant outlives its last use, while the step that it is a variant of is compiled.
+const VARIANT_LINGER: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Default)]
 pub struct Plans {
@@ -34,6 +38,7 @@ pub struct Plans {
     /// Whether a trace is being analysed.
     pub is_reviewing: bool,
     pub effort: Effort,
+    pub(super) recent_variants: RecentVariants,
     /// Installed, but not to be launched again.
     retired: Vec<Arc<Route>>,
 }
@@ -47,7 +52,7 @@ pub struct PlanEntry {
     pub tuning: Tuning,
     pub(super) installation: Option<Installation>,
     pub(super) holdup: Option<Holdup>,
-    wanted_at: Duration,
+    pub(super) wanted_at: Duration,
 }
 
 /// A plan, and what it was made for.
@@ -76,6 +81,8 @@ pub struct Route {
     pub root: MachineId,
     pub variables: Vec<VariableId>,
     pub writes: Arc<[VariableId]>,
+    /// The shards that it runs on, for the variables of which it leaves any out.
+    pub subsets: Arc<BTreeMap<VariableId, ShardSubset>>,
     /// How many of its steps there is memory for.
     pub most_in_flight: u32,
     /// How many must be in flight for their full pace.
@@ -92,6 +99,12 @@ impl Route {
 
     pub fn uses(&self, task: TaskId) -> bool {
         self.tasks.binary_search(&task).is_ok()
+    }
+
+    pub fn uses_shard(&self, ShardId { variable, index }: ShardId) -> bool {
+        self.subsets
+            .get(&variable)
+            .map_or_else(|| self.variables.contains(&variable), |it| it.contains(index))
     }
 
     pub fn footprint(&self) -> Footprint<'_> {
@@ -155,17 +168,35 @@ impl PlanEntry {
         self.installation.as_ref().map(|installation| &installation.route)
     }
 
+    /// Whether a step could be launched on it now.
+    pub(super) fn is_ready(&self) -> bool {
+        self.installation.as_ref().is_some_and(|installation| installation.ready)
+    }
+
     pub fn explain(&self) -> Option<Explanation> {
         let layout = self.layout.as_ref()?;
-        let Plan { operations, machines, forecast, description, .. } = &layout.plan;
+        let Plan { operations, machines, forecast, description, traffic, .. } = &layout.plan;
         let (headline, details) = description.split_once('\n').unwrap_or((description, ""));
         let predicted_seconds = forecast.seconds * self.tuning.correction();
         let measured = self.tuning.pace.seconds.map(|seconds| {
             let [measured, predicted] = [seconds, predicted_seconds].map(|seconds| seconds * 1e3);
             format!("Measured lately: {measured:.3} ms a step. The cost below, corrected by past errors: {predicted:.3} ms.\n")
         });
+        let is_current =
+            self.tuning.pace.plan.is_some_and(|plan| self.route().is_some_and(|route| route.plan == plan));
+        let traffic = traffic.describe(if is_current {
+            &self.tuning.pace.sent_bytes
+        } else {
+            const { &BTreeMap::new() }
+        });
         Some(Explanation {
-            text: format!("{headline}\n{}{}\n{details}", measured.unwrap_or_default(), forecast.text),
+            text: format!(
+                "{headline}\n{}{}\n{details}\n{traffic}",
+                measured.unwrap_or_default(),
+                forecast.text
+            )
+            .trim_end()
+            .into(),
             operations: *operations,
             tasks: layout.tasks().count() as u32,
             machines: machines.len() as u32,
@@ -177,7 +208,10 @@ impl PlanEntry {
     /// Every installation has an id of its own, so no answer about an earlier one can be taken for its.
     pub(super) fn install(&mut self, cx: &mut Context) -> &mut Installation {
         let layout = self.layout.as_ref().expect("a step is laid out before it is installed");
+        let variables = layout.variables.iter().enumerate();
+        let subsets = variables.filter_map(|(at, &id)| Some((id, self.compiled.subset(at)?.clone())));
         let route = Route {
+            subsets: Arc::new(subsets.collect()),
             plan: PlanId(cx.fresh_id()),
             root: layout.plan.root,
             variables: layout.variables.clone(),
@@ -286,11 +320,15 @@ impl Workspace {
 
     pub fn tidy_plans(&mut self, cx: &mut Context) {
         let Plans { entries, retired, .. } = &mut self.plans;
+        let in_use = entries.values().filter(|entry| Arc::strong_count(&entry.compiled) > 1);
+        let in_use: BTreeSet<_> = in_use.map(|entry| entry.compiled.fingerprint).collect();
         entries.retain(|_, entry| {
-            if Arc::strong_count(&entry.compiled) > 1 {
+            if in_use.contains(&entry.compiled.fingerprint) {
                 entry.wanted_at = cx.now;
             }
-            let is_wanted = cx.now - entry.wanted_at < LINGER;
+            let is_live_variant =
+                entry.compiled.original().is_some_and(|original| in_use.contains(&original));
+            let is_wanted = cx.now - entry.wanted_at < if is_live_variant { VARIANT_LINGER } else { LINGER };
             retired.extend(entry.installation.take_if(|_| !is_wanted).map(|installation| installation.route));
             is_wanted
         });

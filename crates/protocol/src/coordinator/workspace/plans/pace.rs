@@ -37,6 +37,8 @@ pub struct Pace {
     pub(super) reviewed_at: u32,
     pub(super) slowdown: Option<Slowdown>,
     since: Option<Reading>,
+    /// What its reviews have seen the processes send.
+    pub(super) sent_bytes: stepwise_planner::SentBytes,
 }
 
 #[derive(Debug)]

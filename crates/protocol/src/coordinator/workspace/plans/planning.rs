@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stepwise_graph::{Cuts, Sharding, Step, TaskKind, Variable};
+use stepwise_graph::{Cuts, Sharding, TaskKind, Variable};
 use stepwise_planner::{Forecast, Homes, Plan, Standbys, Task, TaskId};
 
 use super::compiled::{Compiled, Fingerprint};
@@ -40,6 +40,12 @@ pub struct Planning {
     used: BTreeMap<TaskId, u64>,
 }
 
+impl Planning {
+    pub(super) fn is_of(&self, step: Fingerprint) -> bool {
+        self.compiled.fingerprint == step
+    }
+}
+
 #[derive(Debug)]
 pub struct Refusal {
     why: Unplanned,
@@ -58,14 +64,14 @@ impl Workspace {
         Err(Wait::Busy)
     }
 
-    /// Plans a step again once the cluster has grown, or more is known of it. Its old plan runs meanwhile.
+    /// Plans a step again once the cluster or its feeds have grown, or more is known of it. Its old plan runs meanwhile.
     pub(super) fn improve(&mut self, cx: &mut Context, fingerprint: Fingerprint) {
         let (is_free, is_rested) = (self.plans.planning.is_none(), self.plans.effort.is_rested(cx.now));
         let entry = self.plans.entry(fingerprint);
         let Some(layout) = entry.layout.as_ref().filter(|_| is_free && cx.quiet() >= SETTLING) else {
             return;
         };
-        let has_grown = layout.growth != cx.members.growth;
+        let has_grown = layout.growth != cx.members.growth || entry.tuning.feeds.is_new();
         if has_grown
             || (is_rested && entry.tuning.wants_search(cx, entry.compiled.placer, &layout.plan.forecast))
         {
@@ -82,7 +88,7 @@ impl Workspace {
         let Some(planning) = self.plans.planning.take() else { return };
         self.plans.effort.end_search(cx);
         // If the catalog has changed meanwhile, whoever still wants a plan asks again.
-        if self.bind(cx, &planning.compiled.step).ok().as_ref() != Some(&planning.bindings) {
+        if self.bind(cx, &planning.compiled).ok().as_ref() != Some(&planning.bindings) {
             return;
         }
         let (compiled, growth) = (planning.compiled.clone(), planning.growth);
@@ -149,11 +155,20 @@ impl Workspace {
     /// Sets the planner to work on a step, if it can be.
     fn plan(&mut self, cx: &mut Context, fingerprint: Fingerprint, must_gain: bool) -> Result<(), Wait> {
         let compiled = self.plans.entry(fingerprint).compiled.clone();
-        let bindings = self.bind(cx, &compiled.step)?;
+        let bindings = self.bind(cx, &compiled)?;
         if let Some(refusal) = &self.plans.entry(fingerprint).refusal {
             refusal.check(cx)?;
         }
         if !self.can_plan(cx) {
+            return Err(Wait::Busy);
+        }
+        // Variants are chosen by the catalog as it is, so one that no longer fits it is only being tidied away.
+        let fits = |(at, bound): (usize, &Option<(_, Homes, _, _)>)| {
+            compiled
+                .subset(at)
+                .is_none_or(|subset| bound.as_ref().is_some_and(|it| it.1.len() == subset.of as usize))
+        };
+        if !bindings.iter().enumerate().all(fits) {
             return Err(Wait::Busy);
         }
         let variables = compiled.step.graph.variables().iter().zip(&bindings);
@@ -178,6 +193,7 @@ impl Workspace {
             incumbent: entry.layout.as_ref().filter(|_| must_gain).map(|layout| layout.plan.model.clone()),
             step: compiled.step.clone(),
             cuts,
+            subsets: (0..bindings.len()).map(|at| compiled.subset(at).cloned()).collect(),
             placer: compiled.placer,
             homes: bindings.iter().map(|bound| bound.as_ref().map(|it| it.1.clone())).collect(),
             standbys: bindings
@@ -199,18 +215,21 @@ impl Workspace {
         is_settled && self.plans.planning.is_none()
     }
 
-    fn bind(&self, cx: &Context, step: &Step) -> Result<Bindings, Wait> {
+    fn bind(&self, cx: &Context, compiled: &Compiled) -> Result<Bindings, Wait> {
         let catalog = cx.book(self.id).catalog.iter();
         let by_name: BTreeMap<_, _> = catalog.map(|(&id, entry)| (entry.name(), (id, entry))).collect();
-        let variables = step.graph.variables();
+        let variables = compiled.step.graph.variables();
         let found: Vec<_> = variables.iter().map(|variable| by_name.get(variable.name.as_str())).collect();
-        Wait::gravest(variables.iter().zip(&found).map(|(variable, found)| {
+        Wait::gravest(variables.iter().zip(&found).enumerate().map(|(at, (variable, found))| {
             let Some((_, entry)) = found else { return Ok(()) };
             let existing = &entry.declaration.variable;
             if !variable.same_declaration(existing) {
                 return Err(Wait::Hopeless(Error::Graph(variable.redeclared(existing))));
             }
-            Wait::gravest(entry.holdings().map(|(shard, task)| cx.reach(entry.name(), shard, task)))
+            let needed = entry
+                .holdings()
+                .filter(|&(shard, _)| compiled.subset(at).is_none_or(|it| it.contains(shard)));
+            Wait::gravest(needed.map(|(shard, task)| cx.reach(entry.name(), shard, task)))
         }))?;
         Ok(found
             .into_iter()

@@ -55,7 +55,7 @@ impl Workspace {
         let (route, is_installed) = (installation.route.clone(), installation.unanswered.is_empty());
         cx.installs.insert(route.plan, self.id);
         route.machines.iter().for_each(|&machine| self.enter(cx, machine));
-        Wait::gravest(route.variables.iter().map(|&variable| self.check_variable(cx, variable)))?;
+        Wait::gravest(route.variables.iter().map(|&variable| self.check_variable(cx, variable, &route)))?;
         if !is_installed || !route.machines.iter().all(|&machine| self.shards.has_entered(machine)) {
             return Err(Wait::Busy);
         }
@@ -76,8 +76,7 @@ impl Workspace {
             (Awaited::Planner, None) => !self.can_plan(cx),
             (Awaited::Machine(machine), Some(Installation { route, unanswered, .. })) => {
                 let roster = cx.roster(self.id);
-                let mut needed =
-                    roster.on(machine).filter(|(_, shard)| route.variables.contains(&shard.variable));
+                let mut needed = roster.on(machine).filter(|(_, shard)| route.uses_shard(*shard));
                 unanswered.contains(&machine)
                     || self.shards.was_told(machine) && !self.shards.has_entered(machine)
                     || needed.any(|(task, shard)| self.shards.is_coming(shard, task))

@@ -12,6 +12,7 @@ use stepwise_planner::{Calibration, Costs, Forecast, Placer, Timings};
 use stepwise_trace::Trace;
 
 use super::compiled::Fingerprint;
+use super::feeds::FeedShapes;
 use super::installs::Layout;
 use super::pace::{DRIFT, Pace, Slowdown};
 use super::shunning::Shunning;
@@ -78,12 +79,14 @@ pub struct Tuning {
     /// The plan before the present one, and its pace.
     pub trial: Option<(Layout, f64)>,
     pub pace: Pace,
+    pub feeds: FeedShapes,
 }
 
 impl Tuning {
     pub fn costs(&self, cx: &Context) -> Costs {
         let steps_in_flight = self.in_flight.unwrap_or(cx.settings.in_flight as u32);
-        let mut costs = Costs { timings: self.timings.clone(), steps_in_flight, ..cx.costs() };
+        let feed_shapes = self.feeds.shapes().to_vec();
+        let mut costs = Costs { timings: self.timings.clone(), feed_shapes, steps_in_flight, ..cx.costs() };
         costs.lags.retain(|&machine, _| self.shunning.heeds(machine));
         costs
     }
@@ -96,6 +99,11 @@ impl Tuning {
     /// Notes that the planner is starting from all that is known now.
     pub fn begin_search(&mut self, cx: &Context) {
         self.shunning.begin_search(&cx.gauges);
+        if self.feeds.is_new() {
+            // These were measured against estimates for other shapes.
+            (self.timings, self.log_correction, self.pace) = Default::default();
+            self.feeds.mark_planned();
+        }
     }
 
     pub fn end_search(&mut self, forecast: &Forecast) {
@@ -208,7 +216,8 @@ impl Workspace {
         let Some(entry) = entries.find(|entry| entry.route().is_some_and(|route| route.plan == plan)) else {
             return;
         };
-        let (Some((Calibration { costs, late }, forecast)), Some(layout)) = (findings, &mut entry.layout)
+        let (Some((Calibration { costs, late, sent_bytes }, forecast)), Some(layout)) =
+            (findings, &mut entry.layout)
         else {
             return;
         };
@@ -245,6 +254,7 @@ impl Workspace {
         }
         (*timings, layout.plan.forecast) = (costs.timings, forecast);
         pace.reviews += 1;
+        pace.sent_bytes.extend(sent_bytes);
         // A machine that has been slow from the start shows in no change of pace.
         if !late.is_empty() && pace.reviews <= REVIEWS_BEFORE_SEARCH {
             pace.slowdown.get_or_insert(Slowdown { seconds: 0.0, looks: 0, late: Vec::new() });

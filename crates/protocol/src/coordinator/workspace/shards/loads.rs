@@ -13,6 +13,7 @@ use crate::coordinator::TICK;
 use crate::coordinator::context::Context;
 use crate::coordinator::wait::Wait;
 use crate::coordinator::workspace::Workspace;
+use crate::coordinator::workspace::plans::Route;
 use crate::coverage::Probe;
 use crate::ledger::workspace::Book;
 use crate::{ChoreId, ShardId, VariableId, Version};
@@ -84,10 +85,22 @@ impl Workspace {
         stall.filter(|_| is_in_store(cx.book(self.id), shard.variable))
     }
 
-    /// Checks that every copy of every shard of a variable is held.
-    pub fn check_variable(&mut self, cx: &mut Context, variable: VariableId) -> Result<(), Wait> {
-        let shards = cx.book(self.id).catalog[&variable].homes.len() as u32;
-        let shards = (0..shards).map(|index| ShardId { variable, index });
+    /// Checks that every copy of each shard of a variable that a step needs is held.
+    ///
+    /// Rule: a variable's first write needs all its shards, since none can be loaded once it has been written.
+    pub fn check_variable(
+        &mut self,
+        cx: &mut Context,
+        variable: VariableId,
+        route: &Route,
+    ) -> Result<(), Wait> {
+        let entry = &cx.book(self.id).catalog[&variable];
+        let is_first_write = entry.is_pristine() && route.writes.contains(&variable);
+        let shards = match route.subsets.get(&variable) {
+            Some(subset) if !is_first_write => subset.shards.clone(),
+            _ => (0..entry.homes.len() as u32).collect(),
+        };
+        let shards = shards.into_iter().map(|index| ShardId { variable, index });
         Wait::gravest(
             shards.flat_map(|shard| [self.check_shard(cx, shard).map(drop), self.check_standbys(cx, shard)]),
         )

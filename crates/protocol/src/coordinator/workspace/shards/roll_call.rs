@@ -22,10 +22,11 @@ impl Workspace {
         let (roster, state) = (cx.roster(self.id), cx.state(self.id));
         let charge = |(task, shard): (TaskId, ShardId)| {
             let entry = &state.book.catalog[&shard.variable];
-            let (rows, version) = (entry.sharding().range(shard.index), entry.version);
+            let (rows, version) = (entry.sharding().range(shard.index), entry.version_of(shard.index));
             let restored_from = state.saving.restored_from(shard.variable, version);
-            let saving =
-                state.saving.under_way().and_then(|(_, cut)| cut.versions.get(&shard.variable).copied());
+            let saving = state.saving.under_way().and_then(|(_, cut)| {
+                cut.versions.contains_key(&shard.variable).then(|| cut.version_of(shard))
+            });
             (task.index, Charge { shard, rows, version, restored_from, saving })
         };
         let shards: Vec<_> = roster.on(machine).map(charge).collect();

@@ -207,7 +207,8 @@ impl Workspace {
             first_row: rows.start,
             is_last: self.streams.phase == Phase::Sealing,
         };
-        let chore = self.give_chore(cx, stream.to, (shard, entry.version), |_| Chore::Copy(pass));
+        let chore =
+            self.give_chore(cx, stream.to, (shard, entry.version_of(shard.index)), |_| Chore::Copy(pass));
         self.streams.open.entry(shard).and_modify(|stream| stream.pass = Some(chore));
     }
 
@@ -222,7 +223,9 @@ impl Workspace {
             let holders =
                 cx.book(self.id).catalog[&shard.variable].holders(shard.index).chain([to]).collect();
             self.set_holders(cx, shard, holders);
-            self.shards.made_at.insert((shard, to), cx.book(self.id).catalog[&shard.variable].version);
+            self.shards
+                .made_at
+                .insert((shard, to), cx.book(self.id).catalog[&shard.variable].version_of(shard.index));
         }
         self.follow_holders(cx);
         self.end_epoch(cx);

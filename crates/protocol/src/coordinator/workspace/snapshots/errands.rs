@@ -63,7 +63,14 @@ impl Cut {
     pub(in crate::coordinator::workspace) fn of(state: &WorkspaceState, order: &Order) -> Self {
         let book = &state.book;
         let versions = book.catalog.iter().map(|(&id, entry)| (id, entry.version)).collect();
-        Self { pins: order.pins_of_present(state), head: book.head, versions }
+        let shard_versions =
+            book.catalog.iter().map(|(&id, entry)| (id, entry.shard_versions.clone())).collect();
+        Self { pins: order.pins_of_present(state), head: book.head, versions, shard_versions }
+    }
+
+    /// The version by which a shard knows this cut.
+    pub fn version_of(&self, ShardId { variable, index }: ShardId) -> Version {
+        self.shard_versions[&variable].resolve(self.versions[&variable], index)
     }
 
     /// Follows a rollback that lost nothing. Says whether the state that this cut names is still there.

@@ -203,10 +203,9 @@ impl Workspace {
 
 impl Read {
     fn legs(&self, sharding: Sharding) -> Vec<Leg> {
-        let version = self.cut.versions[&self.variable];
         let leg = |(index, rows)| {
             let shard = ShardId { variable: self.variable, index };
-            Leg { shard, version, chore: Some(Chore::Read(rows)), output: None }
+            Leg { shard, version: self.cut.version_of(shard), chore: Some(Chore::Read(rows)), output: None }
         };
         match &self.rows {
             Rows::Range(wanted) => {

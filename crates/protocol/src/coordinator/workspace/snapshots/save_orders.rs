@@ -49,7 +49,7 @@ impl Orders<'_> {
                 let shard = ShardId { variable, index };
                 let order = may_write.then(|| self.order(shard, entry, heaviest));
                 let chore = order.filter(|order| has_changed || !order.required.is_empty()).map(Chore::Save);
-                legs.push(Leg { shard, version, chore, output: None });
+                legs.push(Leg { shard, version: cut.version_of(shard), chore, output: None });
             }
         }
         legs

@@ -128,7 +128,8 @@ impl Workspace {
         let run = cx.book(self.id).run_id(&session.run);
         let request = Request { run, key: key.into(), work: compiled.work(&feeds) };
         let (key, setbacks) = (KeyHash::of(&request), Default::default());
-        Ok(Submitted { key, compiled, request, feeds, streak, arrived: cx.now, setbacks })
+        let (planned, rows) = (compiled.clone(), compiled.touched_rows(&feeds));
+        Ok(Submitted { key, compiled, planned, rows, request, feeds, streak, arrived: cx.now, setbacks })
     }
 
     /// Whether a request's step stood before the first loss that its session has yet to hear of. If not, a restore

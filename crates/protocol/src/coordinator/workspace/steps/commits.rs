@@ -47,12 +47,14 @@ impl Workspace {
             return self.perform(cx, mark);
         };
         cx.precedence.landed(flight.key, cx.now);
+        let key = flight.key;
         match flight.outcome.take().expect("it is due") {
             Ok(fetches) => {
+                self.note_traced_outcome(key, Ok(()));
                 let Slot { item, flight: Some(flight) } = self.order.remove(at) else {
                     unreachable!("it flew")
                 };
-                let fingerprint = item.step().expect("only steps fly").compiled.fingerprint;
+                let fingerprint = item.step().expect("only steps fly").planned.fingerprint;
                 self.time_step(cx, fingerprint, flight.route.plan, flight.launched);
                 self.commit_step(cx, item, flight, fetches);
             }
@@ -64,6 +66,7 @@ impl Workspace {
             Err(failure) => {
                 let item = self.wreck(cx, at);
                 let error = blame(&item.step().expect("only steps fly").compiled.step, failure);
+                self.note_traced_outcome(key, Err(&error));
                 self.fail_step(cx, item, error);
             }
         }
@@ -94,7 +97,11 @@ impl Workspace {
         assert_eq!(key.epoch, cx.state(self.id).epoch, "a step commits only in the epoch that it ran in");
         assert!(seat.is_none() || writes.is_empty(), "only a step that writes nothing has a reserved number");
         let (call, ticket, seat, request) = (caller.call, key.ticket, *seat, step.request);
-        cx.edit(self.id, Edit::Commit(Commit { session, call, ticket, seat, request, writes, kept }));
+        let subsets = flight.route.subsets.clone();
+        cx.edit(
+            self.id,
+            Edit::Commit(Commit { session, call, ticket, seat, request, writes, subsets, kept }),
+        );
         let number = seat.unwrap_or(cx.book(self.id).committed);
         self.keys.commit(cx.state(self.id), step.key, number);
         self.order.suspects.acquit(step.key);

@@ -14,15 +14,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
+use stepwise_graph::VariableRef;
+use stepwise_planner::ShardRef;
 use stepwise_tensor::Tensor;
 
 use super::sessions::{Item, Job};
 use crate::client::{Request, SessionId};
 use crate::coordinator::workspace::faults::{Suspects, Wrecks};
 use crate::coordinator::workspace::plans::Route;
+use crate::coverage::Probe;
+use crate::ledger::shard_versions::ShardVersions;
 use crate::ledger::workspace::WorkspaceState;
 use crate::step::{Failure, Watermark};
-use crate::{Epoch, StepId, StepKey, VariableId, Version};
+use crate::{Epoch, ShardId, StepId, StepKey, VariableId, Version};
 
 /// The part of the order that has not committed.
 #[derive(Debug, Default)]
@@ -36,8 +40,8 @@ pub struct Order {
     pub filling: bool,
     /// How many are each session's steps, for the sessions that have any.
     flying: BTreeMap<SessionId, usize>,
-    /// The version left by the last running step that writes each variable.
-    pub tentative: BTreeMap<VariableId, Version>,
+    /// The versions left by the last running step that writes each variable.
+    tentative: BTreeMap<VariableId, (Version, ShardVersions)>,
     /// Whether something has happened that ends the epoch.
     pub broken: bool,
     pub suspects: Suspects,
@@ -147,6 +151,44 @@ impl Order {
     pub fn take_ticket(&mut self, state: &WorkspaceState) -> StepId {
         self.launched = self.launched.max(state.ticket).next();
         self.launched
+    }
+
+    /// The versions that a step must read: each variable's, and those of the shards that differ from it. Later steps will
+    /// read what this one writes.
+    ///
+    /// Rule: a read names the version it needs.
+    pub fn take_versions(
+        &mut self,
+        state: &WorkspaceState,
+        route: &Route,
+        written: Version,
+    ) -> (Vec<Version>, Vec<(ShardRef, Version)>) {
+        let (mut versions, mut differing) = (Vec::new(), Vec::new());
+        let latest = |tentative: &BTreeMap<_, (Version, ShardVersions)>, id| {
+            let committed = &state.book.catalog[id];
+            tentative
+                .get(id)
+                .cloned()
+                .unwrap_or_else(|| (committed.version, committed.shard_versions.clone()))
+        };
+        for (id, variable) in route.variables.iter().zip((0..).map(VariableRef)) {
+            let (version, of_shards) = latest(&self.tentative, id);
+            versions.push(version);
+            for (index, &own) in (0..).zip(of_shards.as_of(version).unwrap_or_default()) {
+                if own != version && route.uses_shard(ShardId { variable: *id, index }) {
+                    Probe::UsedShardLeftOutOfWrite.hit();
+                    differing.push((ShardRef { variable, index }, own));
+                }
+            }
+        }
+        for id in route.writes.iter() {
+            let of_shards = route.subsets.get(id).map(|subset| {
+                let (before, of_shards) = latest(&self.tentative, id);
+                of_shards.after_write(before, written, subset)
+            });
+            self.tentative.insert(*id, (written, of_shards.unwrap_or_default()));
+        }
+        (versions, differing)
     }
 
     pub fn push(&mut self, slot: Slot) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::keys::KeyHash;
 use super::order::{Flight, Slot};
-use super::sessions::{Item, Submitted};
+use super::sessions::{Item, Job, Submitted};
 use crate::client::{Error, Priority, Request, SessionId};
 use crate::control::Command;
 use crate::coordinator::context::Context;
@@ -107,10 +107,10 @@ impl Workspace {
             cx.out.reply(item.caller, outcome);
             return Turn::Taken;
         }
-        let (key, fingerprint) = (step.key, step.compiled.fingerprint);
+        let key = step.key;
         let goes_first = step.setbacks.has_head_start(cx.now);
         let prepared =
-            self.durability.check_store(cx, self.next_step(cx)).and_then(|()| self.prepare(cx, fingerprint));
+            self.durability.check_store(cx, self.next_step(cx)).and_then(|()| self.prepare_next_of(cx, id));
         let route = match prepared.and_then(|route| self.check_durability(cx).map(|()| route)) {
             Ok(route) => route,
             Err(Wait::Busy) if goes_first => return Turn::Held,
@@ -136,6 +136,16 @@ impl Workspace {
         self.order.suspects.note_launch(key);
         self.order.push(Slot { item, flight: Some(flight) });
         Turn::Taken
+    }
+
+    /// Chooses the plan for a session's next step, and does whatever is next towards being able to launch it.
+    fn prepare_next_of(&mut self, cx: &mut Context, id: SessionId) -> Result<Arc<Route>, Wait> {
+        let next = self.sessions.get_mut(&id).and_then(|session| session.queue.front_mut());
+        let Some(Item { job: Job::Step(step), .. }) = next else { unreachable!("a step has its turn") };
+        step.planned = self.plans.choose(cx, cx.book(self.id), &step.compiled, &mut step.rows);
+        let fingerprint = step.planned.fingerprint;
+        self.plans.entry(fingerprint).tuning.feeds.observe(&step.compiled.step, &step.feeds);
+        self.prepare(cx, fingerprint)
     }
 
     fn place_mark(&mut self, cx: &mut Context, id: SessionId) -> Turn {
@@ -220,14 +230,17 @@ impl Workspace {
     ) -> Flight {
         let state = cx.state(self.id);
         let key = StepKey { workspace: self.id, epoch: state.epoch, ticket: self.order.take_ticket(state) };
-        // Rule: a read names the version it needs.
-        let version =
-            |id| self.order.tentative.get(id).copied().unwrap_or_else(|| state.book.catalog[id].version);
-        let versions = route.variables.iter().map(version).collect();
-        self.order.tentative.extend(route.writes.iter().map(|&id| (id, key.version())));
-        let trace = self.mark_for_trace(key.ticket, &step.compiled.step, &route);
-        let launch =
-            Launch { key, plan: route.plan, versions, watermark: self.watermark(cx), priority, trace };
+        let (versions, shard_versions) = self.order.take_versions(state, &route, key.version());
+        let trace = self.mark_for_trace(key, &step.compiled.step, &route);
+        let launch = Launch {
+            key,
+            plan: route.plan,
+            versions,
+            shard_versions,
+            watermark: self.watermark(cx),
+            priority,
+            trace,
+        };
         cx.command_at_once(route.root, Command::Launch(launch, step.feeds.clone()));
         Flight { key, route, launched: cx.now, outcome: None, seat: None }
     }

@@ -15,7 +15,7 @@ use crate::coordinator::outbox::Caller;
 use crate::coordinator::wait::Patience;
 use crate::coordinator::workspace::Workspace;
 use crate::coordinator::workspace::faults::Setbacks;
-use crate::coordinator::workspace::plans::Compiled;
+use crate::coordinator::workspace::plans::{Compiled, TouchedRows};
 use crate::ledger::change::{Edit, SessionEdit};
 use crate::ledger::history;
 
@@ -60,6 +60,9 @@ pub enum Job {
 #[derive(Debug)]
 pub struct Submitted {
     pub compiled: Arc<Compiled>,
+    /// The same, or the variant for just the shards that it touches. Its last attempt ran on the plan of this.
+    pub planned: Arc<Compiled>,
+    pub rows: TouchedRows,
     pub request: history::Request,
     pub key: KeyHash,
     /// Kept until it commits, in case it has to be launched again.
@@ -167,6 +170,7 @@ impl Workspace {
                 self.check_access(cx, id).and_then(|()| self.begin_move(cx, caller, &request))
             }
             Request::Explain(compiled) => self.explain(cx, id, caller, compiled),
+            Request::Placement(compiled) => self.report_placement(cx, id, caller, compiled),
             Request::Acknowledge(generation) => return self.acknowledge(cx, id, caller, generation),
             Request::Release(compiled) => {
                 self.sessions.entry(id).and_modify(|session| drop(session.compiled.remove(&compiled)));

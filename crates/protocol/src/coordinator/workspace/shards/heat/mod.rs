@@ -123,7 +123,7 @@ impl Workspace {
         for (sharding, Prescription { variables, remedy, .. }) in std::mem::take(&mut self.heat.pending) {
             let (book, new) = (cx.book(self.id), sharding.with_cuts(remedy.cuts.clone()));
             let alike = alike(book, &sharding);
-            if !variables.iter().all(|id| alike.contains(id)) || !keeps_holders(book, &alike, &new) {
+            if !variables.iter().all(|id| alike.contains(id)) || !can_join(book, &alike, &new) {
                 continue;
             }
             let (variable, moves) =
@@ -173,13 +173,14 @@ fn alike(book: &Book, sharding: &Sharding) -> Vec<VariableId> {
     book.catalog.iter().filter(|(_, entry)| entry.sharding() == *sharding).map(|(&id, _)| id).collect()
 }
 
-/// Whether all the rows of each new shard have the same holders now.
-fn keeps_holders(book: &Book, variables: &[VariableId], new: &Sharding) -> bool {
+/// Whether all the rows of each new shard have the same holders and the same version now.
+fn can_join(book: &Book, variables: &[VariableId], new: &Sharding) -> bool {
     variables.iter().map(|id| &book.catalog[id]).all(|entry| {
         let old = entry.sharding();
         let is_joined = |shard: u32| old.is_offcut(shard) && !new.cuts().contains(&old.range(shard).start);
-        (1..old.shards)
-            .filter(|&shard| is_joined(shard))
-            .all(|shard| entry.holders(shard).eq(entry.holders(shard - 1)))
+        (1..old.shards).filter(|&shard| is_joined(shard)).all(|shard| {
+            entry.holders(shard).eq(entry.holders(shard - 1))
+                && entry.version_of(shard) == entry.version_of(shard - 1)
+        })
     })
 }

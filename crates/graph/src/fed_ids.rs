@@ -1,0 +1,161 @@
+//! Finds, from a step's feeds alone, the rows of each variable that the step can touch.
+//!
+//! The answer may include rows that the step will not touch, but never leaves out one that it will. It ignores shapes: an
+//! operation that only selects or rearranges elements is taken to pass all of them on.
+
+use std::collections::HashSet;
+
+use stepwise_tensor::{DType, Tensor, kernels};
+
+use crate::{Op, Pure, Step, UpdateKind, Value};
+
+/// The most values that are examined for one variable, and the most ids that are worked out for it. A step with more ids
+/// touches nearly every shard anyway.
+const MOST_VALUES: usize = 256;
+const MOST_IDS: usize = 1024;
+
+/// For each of a step's variables, where its ids come from. `None` if the step may touch any row.
+#[derive(Debug)]
+pub struct FedIds(Vec<Option<Vec<Source>>>);
+
+/// A feed or a constant, and the functions that turn its elements into ids, the last first.
+#[derive(Debug)]
+struct Source {
+    origin: Origin,
+    functions: Vec<Function>,
+}
+
+#[derive(Debug)]
+enum Origin {
+    Feed(usize),
+    Constant(Tensor),
+}
+
+/// An elementwise operation, with a scalar constant for each input but one.
+#[derive(Clone, Debug)]
+struct Function {
+    op: Pure,
+    arguments: Vec<Option<Tensor>>,
+}
+
+impl FedIds {
+    /// Examines a valid step.
+    pub fn new(step: &Step) -> Self {
+        let mut ids: Vec<Option<Vec<Value>>> = vec![Some(Vec::new()); step.graph.variables().len()];
+        // A read that nothing uses is there only for others to be placed near, and does not run.
+        let mut is_used = vec![false; step.graph.nodes().len()];
+        let inputs = step.graph.nodes().iter().flat_map(|node| &node.inputs).chain(&step.fetches);
+        let controls = step.graph.nodes().iter().flat_map(|node| node.after.iter().copied());
+        inputs.map(|value| value.node).chain(controls).for_each(|node| is_used[node.index()] = true);
+        for (node, is_used) in step.graph.nodes().iter().zip(is_used) {
+            match node.op {
+                Op::Read(_) if !is_used => {}
+                Op::Read(variable) | Op::Update(variable, UpdateKind::Assign | UpdateKind::Add) => {
+                    ids[variable.index()] = None
+                }
+                Op::Lookup(variable) | Op::Update(variable, _) | Op::SumRows { variable } => {
+                    ids[variable.index()].iter_mut().for_each(|ids| ids.push(node.inputs[0]))
+                }
+                _ => {}
+            }
+        }
+        Self(ids.into_iter().map(|ids| sources(step, ids?)).collect())
+    }
+
+    /// For each variable, the ids that these feeds may lead to, or `None` if they are unknown or many. Some may be out of
+    /// range.
+    pub fn evaluate(&self, feeds: &[Tensor]) -> Vec<Option<Vec<i64>>> {
+        let evaluate = |sources: &Vec<Source>| {
+            let mut ids = Vec::new();
+            for Source { origin, functions } in sources {
+                let start = match origin {
+                    Origin::Feed(position) => &feeds[*position],
+                    Origin::Constant(tensor) => tensor,
+                };
+                if ids.len() + start.len() > MOST_IDS {
+                    return None;
+                }
+                let end = functions.iter().rev().try_fold(start.clone(), |x, function| function.apply(&x))?;
+                ids.extend(kernels::cast(&end, DType::I64).ok()?.values::<i64>());
+            }
+            Some(ids)
+        };
+        self.0.iter().map(|sources| evaluate(sources.as_ref()?)).collect()
+    }
+}
+
+impl Function {
+    fn apply(&self, x: &Tensor) -> Option<Tensor> {
+        let mut inputs = Vec::from_iter(self.arguments.iter().map(|it| it.as_ref().unwrap_or(x).clone()));
+        self.op.eval(&mut inputs).ok()?.pop()
+    }
+}
+
+fn sources(step: &Step, ids: Vec<Value>) -> Option<Vec<Source>> {
+    let constant = |value: &Value| match &step.graph.node(value.node).op {
+        Op::Pure(Pure::Constant(tensor)) if tensor.shape().is_empty() => Some(tensor.clone()),
+        _ => None,
+    };
+    let mut pending: Vec<(Value, Vec<Function>)> = ids.into_iter().map(|ids| (ids, Vec::new())).collect();
+    let (mut found, mut seen, mut budget) = (Vec::new(), HashSet::new(), MOST_VALUES);
+    while let Some((value, mut functions)) = pending.pop() {
+        if functions.is_empty() && !seen.insert(value) {
+            continue;
+        }
+        budget = budget.checked_sub(1)?;
+        let node = step.graph.node(value.node);
+        let passed_on = match &node.op {
+            Op::Input { .. } => {
+                let position = step.feeds.iter().position(|&feed| feed == value.node)?;
+                found.push(Source { origin: Origin::Feed(position), functions });
+                continue;
+            }
+            Op::Pure(Pure::Constant(tensor)) => {
+                found.push(Source { origin: Origin::Constant(tensor.clone()), functions });
+                continue;
+            }
+            Op::Pure(op @ (Pure::Unary(_) | Pure::Binary(_) | Pure::Cast(_))) => {
+                let mut arguments: Vec<_> = node.inputs.iter().map(constant).collect();
+                let open = arguments.iter().position(Option::is_none).unwrap_or(0);
+                arguments[open] = None;
+                if arguments[open + 1..].contains(&None) {
+                    return None;
+                }
+                functions.push(Function { op: op.clone(), arguments });
+                &node.inputs[open..=open]
+            }
+            Op::Pure(Pure::Concat(_)) => &node.inputs[..],
+            Op::Pure(Pure::Select(_)) => &node.inputs[1..],
+            op if value.output == 0 && only_moves_elements(op) => &node.inputs[..1],
+            _ => return None,
+        };
+        pending.extend(passed_on.iter().map(|&input| (input, functions.clone())));
+    }
+    Some(found)
+}
+
+/// Whether every element of the first output is an element of the first input.
+fn only_moves_elements(op: &Op) -> bool {
+    use Pure::*;
+    matches!(
+        op,
+        Op::Split { .. }
+            | Op::SplitBy
+            | Op::Join
+            | Op::SumRows { .. }
+            | Op::Pure(
+                Identity(_)
+                    | StopGradient(_)
+                    | Reshape(_)
+                    | ExpandDims(_)
+                    | Squeeze(_)
+                    | BroadcastTo(_)
+                    | Transpose(_)
+                    | Slice(_)
+                    | Gather(_)
+                    | TakeAlongAxis(_)
+                    | Repeat(_)
+                    | Unique(_)
+            )
+    )
+}

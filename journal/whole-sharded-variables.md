@@ -1,0 +1,36 @@
+# Sums that do not depend on the sharding
+
+**Problem.** A read of a sharded variable was one tensor, put together at one agent. So `v.max()` on 128 MB failed on tasks of
+64 MiB, and no whole operation could run on a real table. The hard part is not dividing the work but keeping the bits: a shard
+can be cut at any row while a job runs, and the serial interpreter knows nothing of shards.
+
+**Options for a sum over the sharded axis.**
+
+| Design | Bits | Why not |
+|---|---|---|
+| Each shard sums its rows, and the sums are added | Depend on the sharding | Breaks the serial promise |
+| The running sum passes from shard to shard | As before | 80 hops in a row, with one task working at a time |
+| Exact accumulators, rounded once | Independent of any order | Every sum in every job would pay for them |
+| **A fixed tree over the terms** | Change for long sums only | Chosen |
+
+These were weighed on paper, and only the last was built.
+
+A sum along a line was already a tree: it was halved until at most 1,024 terms were left. Sums of whole rows now follow the same
+tree with leaves of 64 rows, and matrix products with leaves of 1,024 terms. A shard sends the results of the subtrees that lie
+wholly inside it, and its raw terms of the two leaves that straddle its ends. One agent finishes those leaves and the top of the
+tree. The main job's sums have 16 rows and its products at most 845 terms, so its bits did not change. Long sums of rows also
+became more accurate: added one after another in float32, a column of ones stops growing at 2^24.
+
+**The planner** carries a divided axis forward from each read (`flow/sharded.rs`). One rule for each operation says which axes of
+its inputs belong to an axis of its output. The same rule, used backward, lets the shards make their own pieces of broadcasts
+and random numbers. Without that, the gradient of `(v**2).mean()` starts as a table-sized broadcast on one task.
+
+**What we nearly got wrong.**
+
+- Dividing only the first axis would have missed the commonest use: in `queries @ table.T` the sharded axis is the last.
+- A sum with nothing after its axis takes the line's order, and otherwise the rows'. A piece that is one column wide would
+  switch from one to the other, so a later axis is divided only if every shard has two rows or more.
+- `min` and `max` look free of order, but `0.0` and `-0.0` tie. They follow the tree as well.
+
+**Left.** A shard's piece is one tensor, so `(v * v).sum()` needs a shard's worth of free memory. `softmax` and `cumsum` along the
+sharded axis still gather their input.
