@@ -22,7 +22,7 @@ def reference() -> dict[str, list[str]]:
     """The dotted names on each page. They come from the package, so nothing public can be left out."""
     topics = {title: [] for title in ("Graphs", "Operations", "Sessions", "Local clusters", "Errors")}
     modules = defaultdict(list)
-    for name in [*sw.__all__, "onnx"]:
+    for name in [*sw.__all__, "onnx", "torch"]:
         value = getattr(sw, name)
         if inspect.ismodule(value):
             modules[f"sw.{name}"] = [f"stepwise.{name}.{member}" for member in value.__all__]

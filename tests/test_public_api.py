@@ -34,7 +34,7 @@ def members(cls):
             yield name, function
 
 
-NAMES = dict([*public(sw, "sw"), *public(sw.onnx, "sw.onnx")])
+NAMES = dict([*public(sw, "sw"), *public(sw.onnx, "sw.onnx"), *public(sw.torch, "sw.torch")])
 CLASSES = {name: value for name, value in NAMES.items() if inspect.isclass(value)}
 FUNCTIONS = {name: value for name, value in NAMES.items() if name not in CLASSES}
 METHODS = {f"{owner}.{name}": function for owner, cls in CLASSES.items() for name, function in members(cls)}

@@ -1,9 +1,12 @@
 """Stepwise: a distributed engine for stateful dataflow graphs, where every step is a transaction."""
 
+import importlib as _importlib
+
 from stepwise import data, init, launch, layers, metrics, nn, optim, random, schedules
 from stepwise._core import __version__
 from stepwise._fit.fit import fit
 from stepwise._fit.report import FitReport
+from stepwise._graph import habits as _habits
 from stepwise._graph.conditions import when
 from stepwise._graph.control import cond, scan, while_loop
 from stepwise._graph.dtypes import bool_, float32, float64, int32, int64
@@ -82,14 +85,13 @@ __all__ += _elementwise.__all__
 __all__ += _indexing.__all__
 __all__ += _layout.__all__
 __all__ += _reductions.__all__
+_habits.explain_foreign_keywords(globals())
 
 
 def __getattr__(name: str) -> object:
-    """`sw.onnx` is imported at its first use, since it needs a package that is optional."""
-    if name == "onnx":
-        import stepwise.onnx
-
-        return stepwise.onnx
+    """`sw.onnx` and `sw.torch` are imported at their first use, since most programs need neither."""
+    if name in ("onnx", "torch"):
+        return _importlib.import_module(f"stepwise.{name}")
     # While the package is still being imported, `from stepwise import nn` comes here too.
     homes = [it for it in ("nn", "optim", "random") if name in getattr(globals().get(it), "__all__", ())]
     advice = f": use sw.{homes[0]}.{name}" if homes else ""

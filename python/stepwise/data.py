@@ -30,31 +30,37 @@ from stepwise._ops.base import pure, spec
 if TYPE_CHECKING:
     from stepwise._session.base import Session
 
-__all__ = ["Bag", "Column", "Dataset", "bag", "column", "hash_ids", "hashed", "parquet", "vector"]
+__all__ = ["Bag", "Column", "Dataset", "bag", "column", "hash_ids", "hashed", "padded", "parquet", "vector"]
 
 
 @dataclasses.dataclass(frozen=True)
 class Column:
-    """How to read one column. Make one with `column`, `hashed`, `vector` or `bag`."""
+    """How to read one column. Make one with `column`, `hashed`, `vector`, `padded` or `bag`."""
 
     dtype: np.dtype
     length: int | Literal["any"] | None = None
     """How many values a row holds, if it holds a list."""
     buckets: int | None = None
     default: float | None = None
+    padding: tuple[float, bool, bool] | None = None
+    """The fill, whether a long list keeps its last values, and whether the fill goes in front."""
 
     def _encode(self, name: str) -> dict[str, Any]:
         cell = {None: "scalar", "any": "bag"}.get(self.length, {"vector": self.length})
-        bits = self.default
-        if bits is not None:
-            bits = int.from_bytes(np.array(bits, self.dtype).tobytes(), "little")
+        if self.padding is not None:
+            fill, keeps_last, fills_front = self.padding
+            sides = {"keeps_last": keeps_last, "fills_front": fills_front}
+            cell = {"padded": {"length": self.length, "fill": self._bits(fill), **sides}}
         return {
             "name": name,
             "dtype": self.dtype.name,
             "cell": cell,
             "buckets": self.buckets,
-            "default": bits,
+            "default": None if self.default is None else self._bits(self.default),
         }
+
+    def _bits(self, value: float) -> int:
+        return int.from_bytes(np.array(value, self.dtype).tobytes(), "little")
 
 
 Bag = Ragged
@@ -79,6 +85,30 @@ def hashed(buckets: int, *, default: int | None = None) -> Column:
 def vector(length: int, of: Column | Any) -> Column:
     """Lists that all have this length, as the rows of a matrix. `of` is a dtype, a `column` or a `hashed`."""
     return _listed(as_int(length, "vector", "the length", range(2**32)), of)
+
+
+def padded(
+    length: int,
+    of: Column | Any,
+    *,
+    fill: float = 0,
+    keep: Literal["first", "last"] = "last",
+    side: Literal["left", "right"] = "right",
+) -> Column:
+    """Lists of any length, such as histories, cut or padded to be the rows of a matrix. A null list is empty.
+
+    A long list keeps its `"last"` or `"first"` values. A short one gets `fill` on that `side`.
+    """
+    if keep not in ("first", "last") or side not in ("left", "right"):
+        raise graph_error(
+            "padded", f"keep is 'first' or 'last' and side is 'left' or 'right', not {keep!r} and {side!r}"
+        )
+    listed = _listed(as_int(length, "padded", "the length", range(2**32)), of)
+    try:
+        fill = dtypes.to_array(fill, listed.dtype).item()
+    except ValueError as error:
+        raise graph_error("padded", f"bad fill: {error}") from None
+    return dataclasses.replace(listed, padding=(fill, keep == "last", side == "left"))
 
 
 def bag(of: Column | Any) -> Column:
@@ -130,7 +160,7 @@ def parquet(
         name: Its variables are `NAME/position` and `NAME/order`.
         location: A file, a folder or an `s3://bucket/prefix`, which this process and every compute task can
             read, under one of the cluster's read roots. The files that are there now are the dataset.
-        columns: For each column to read, a dtype or a `column`, `hashed`, `vector` or `bag`.
+        columns: For each column to read, a dtype or a `column`, `hashed`, `vector`, `padded` or `bag`.
         batch_size: The examples in a step, over all its replicas. If the rows do not fill a whole number of
             batches, some batches are a little smaller, and the length of their first axis is None.
         seed: Shuffles each epoch differently. With None, each replica reads its stretch in order.
@@ -159,6 +189,16 @@ def parquet(
     )
     epochs = None if epochs is None else as_int(epochs, operation, "epochs", range(1, 2**32))
     wanted = {key: kind if isinstance(kind, Column) else column(kind) for key, kind in columns.items()}
+    for same in (data for data in graph._datasets if data.name == name):
+        # A notebook's cell may be run twice.
+        if (same._folder, same._files, same.columns, same._order, same.epochs) == (
+            folder,
+            files,
+            wanted,
+            order,
+            epochs,
+        ):
+            return same
     return Dataset(graph, name, folder, files, wanted, order, epochs)
 
 
@@ -211,12 +251,15 @@ class Dataset:
         if not self.steps_per_epoch:
             raise self._error(f"{folder} has {self.rows} rows, which make no batch")
         if f"{name}/position" in graph.variables:
-            raise self._error("each dataset needs a name of its own")
+            raise self._error(
+                "each dataset needs a name of its own. To change one, begin again with a new sw.Graph()"
+            )
         self.position: Variable = graph.variable(f"{name}/position", (), "int64", trainable=False)
         """How many batches have been taken. It suits a schedule, or a random operation's counter."""
         # A new context is outside `sw.replicate`, where every replica would add one.
         self._advance = contextvars.Context().run(self.position.add, 1)
-        graph._side_effects.add(self.position.name)
+        graph._side_effects.update([self.position.name, f"{name}/order"])
+        graph._datasets.append(self)
 
     def __repr__(self) -> str:
         return f"<Dataset {self.name!r}: {self.rows:,} rows in {len(self._files)} files of {self._folder}>"
@@ -230,7 +273,6 @@ class Dataset:
         if self._batch is None:
             self._lanes = lanes
             self._batch = self._read()
-            self._graph._datasets.append(self)
         elif lanes != self._lanes:
             raise self._error("it is already read by another number of replicas; make a second dataset")
         return dict(self._batch)

@@ -5,6 +5,7 @@ from __future__ import annotations
 import math
 
 from stepwise._graph.arguments import as_axis
+from stepwise._graph.habits import explain_foreign_keywords
 from stepwise._graph.origin import graph_error
 from stepwise._graph.tensor import Tensor
 from stepwise._ops import elementwise as each
@@ -122,3 +123,6 @@ def _pair(loss: str, predictions: Like, targets: Like) -> tuple[Tensor, Tensor]:
     if predictions.ndim != targets.ndim or any(None not in (a, b) and a != b for a, b in lengths):
         raise graph_error(loss, f"shapes {predictions.shape} and {targets.shape} differ")
     return predictions, targets.astype(predictions.dtype)
+
+
+explain_foreign_keywords(globals())

@@ -14,6 +14,7 @@ from typing import Any, SupportsFloat
 
 import stepwise as sw
 from stepwise._graph import replicas
+from stepwise._graph.habits import refuse_foreign_keywords
 from stepwise._graph.origin import graph_error
 
 __all__ = [
@@ -97,6 +98,10 @@ class Optimizer:
 
     weight_decay = 0.0
 
+    def __new__(cls, *args: Any, **kwargs: Any) -> Optimizer:
+        refuse_foreign_keywords(cls.__name__, cls.__init__, kwargs)
+        return super().__new__(cls)
+
     def __init__(self, learning_rate: float | sw.Tensor, *, weight_decay: float = 0.0) -> None:
         if not isinstance(learning_rate, sw.Tensor | SupportsFloat):
             raise TypeError(
@@ -132,6 +137,7 @@ class Optimizer:
             raise graph_error(
                 "minimize", f"it needs a graph's scalar from outside sw.replicate, not {loss!r}"
             )
+        loss.graph._losses.add(loss)
         if variables is None:
             variables = [v for v in loss.graph.variables.values() if v.trainable and v.dtype.kind == "f"]
         variables = [variables] if isinstance(variables, sw.Variable) else list(dict.fromkeys(variables))

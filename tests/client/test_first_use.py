@@ -18,6 +18,11 @@ MISTAKES = {
     "session.restore(3)": (TypeError, "session.checkpoints"),
     "sw.fit(loss, 10)": (TypeError, "session.compile"),
     "sw.optim.Adam([w])": (TypeError, "learning rate"),
+    "sw.optim.Adam([w], lr=0.1)": (TypeError, "learning_rate="),
+    "sw.optim.Adagrad(0.1, eps=1e-8)": (TypeError, "epsilon="),
+    "w.sum(dim=0)": (TypeError, "axis="),
+    "sw.mean(w, 0, keepdim=True)": (TypeError, "keepdims="),
+    "sw.nn.softmax(w, dim=-1)": (TypeError, "axis="),
     "sw.connect(session, 'workspace')": (sw.InvalidRequest, "host:port"),
     "sw.connect('localhost', 'workspace')": (sw.InvalidRequest, "host:port"),
     "loss.backward()": (sw.GraphError, "minimize"),
@@ -113,3 +118,32 @@ def test_a_future_that_is_pending_at_a_fork_settles_on_both_sides():
         process.join()
         assert process.exitcode == 0
         assert saving.result().step == pending.result().step
+
+
+def test_a_notebooks_cell_can_be_run_twice():
+    g, session = sw.Graph(), sw.serial()
+    with warnings.catch_warnings():
+        warnings.simplefilter("error")
+        for _ in range(2):
+            loss = (g.input("x", (2,)) * g.variable("w", (2,), init=[1, 2])).sum()
+            sw.fit(session.compile(loss, sw.optim.SGD(1).minimize(loss)), [{"x": [1, 1]}])
+    assert session.read("w").tolist() == [-1, 0]
+    with pytest.raises(sw.GraphError, match=r"new sw\.Graph"):
+        g.input("x", (3,))
+
+
+@pytest.mark.parametrize("where", ["graph", "serial", "cluster"])
+def test_a_changed_initializer_gets_a_warning(where, cluster):
+    first = sw.Graph()
+
+    def declare(init):
+        session.compile((first if where == "graph" else sw.Graph()).variable("w", (2,), init=init))
+
+    with cluster.session("initializers") if where == "cluster" else sw.serial() as session:
+        with warnings.catch_warnings():
+            warnings.simplefilter("error")
+            for init in (sw.init.normal(std=2), sw.init.normal(std=2), 0):
+                declare(init)
+        for init in (sw.init.normal(std=3), [1, 2]):
+            with pytest.warns(UserWarning, match="initializer of 'w' has changed"):
+                declare(init)

@@ -5,6 +5,7 @@ import signal
 import subprocess
 import sys
 import urllib.parse
+from decimal import Decimal
 from pathlib import Path
 
 import numpy as np
@@ -157,6 +158,47 @@ def test_nulls_types_and_structs(session, folder):
         with pytest.raises(sw.StepFailed, match=f"a.parquet, column '{name}': .*{reason}"):
             reading(session, folder, {name: kind}, epochs=2)[1].run()
     assert session.read("data/position") == 1
+
+
+def test_histories_are_cut_or_padded(session, folder):
+    pq.write_table(pa.table({"seen": [[1, 2, 3, 4], [5], None, [6, 7, 8]]}), folder / "a.parquet")
+    expected = {
+        ("last", "right"): [[2, 3, 4], [5, -1, -1], [-1, -1, -1], [6, 7, 8]],
+        ("first", "left"): [[1, 2, 3], [-1, -1, 5], [-1, -1, -1], [6, 7, 8]],
+    }
+    for (keep, side), rows in expected.items():
+        column = sw.data.padded(3, "int32", fill=-1, keep=keep, side=side)
+        assert epoch(*reading(session, folder, {"seen": column}, epochs=2))["seen"].tolist() == rows
+
+
+@pytest.mark.parametrize("other_layout", [False, True])
+def test_lists_of_structs_decimals_and_halves(session, folder, other_layout):
+    prices = [Decimal("-1.25"), Decimal("0.10"), None]
+    table = {
+        "events": [[{"item": 7, "at": {"hour": 1.5}}, {"item": 8, "at": None}], [], None],
+        "counts": pa.array([[("a", 1), ("b", 2)], [("c", 3)], []], pa.map_(pa.string(), pa.int32())),
+        "small": pa.array(prices, pa.decimal128(5, 2)),
+        "large": pa.array([Decimal(-(10**45)), *prices[1:]], pa.decimal256(60, 2)),
+        "id": pa.array([Decimal(2**60 + 1), Decimal(-3), Decimal(0)], pa.decimal128(38, 0)),
+        "half": np.array([0.5, -65504, 2**-24], "float16"),
+    }
+    layout = {"use_compliant_nested_type": not other_layout, "store_decimal_as_integer": other_layout}
+    pq.write_table(pa.table(table), folder / "a.parquet", **layout)
+    number = sw.data.column("float64", default=9)
+    columns = {"events.item": sw.data.bag("int64"), "events.at.hour": sw.data.padded(2, number)}
+    columns |= {"counts.value": sw.data.bag("int32"), "small": number, "large": number}
+    got = epoch(*reading(session, folder, columns | {"id": "int64", "half": "float32"}))
+    assert {name: value.tolist() for name, value in got.items()} == {
+        "events.item": [7, 8],
+        "events.item#": [2, 0, 0],
+        "events.at.hour": [[1.5, 9], [0, 0], [0, 0]],
+        "counts.value": [1, 2, 3],
+        "counts.value#": [2, 1, 0],
+        "small": [-1.25, 0.1, 9],
+        "large": [pytest.approx(-1e45), 0.1, 9],
+        "id": [2**60 + 1, -3, 0],
+        "half": [0.5, -65504, 2**-24],
+    }
 
 
 def test_a_corrupt_or_changed_file_fails_the_step_until_it_is_mended(session, folder):

@@ -103,3 +103,21 @@ def test_a_master_without_tls_serves_it_directly_and_names_are_never_markup(page
         assert page.locator("main img").count() == 0
         cluster.close()
         expect(page.locator("#notice")).to_contain_text("cannot be reached")
+
+
+@pytest.mark.filterwarnings("ignore:fit skipped")
+def test_it_plots_fetched_scalars_and_shows_failed_and_skipped_steps(page):
+    with sw.local(1, 1) as cluster, cluster.session("night") as session, gateway(cluster) as url:
+        g = sw.Graph()
+        x = g.input("x", ())
+        loss = g.variable("w", ()) * x + 7
+        step = session.compile({"auc": x + 0.5, "loss": loss}, sw.optim.SGD(0).minimize(loss))
+        page.goto(url)
+        expect(page.locator(".figure.failed b")).to_have_text("0")
+        sw.fit(step, [{"x": 0}, {"x": float("nan")}, {"x": 0}], skip_nonfinite=True)
+        expect(page.locator("#scalars figcaption")).to_have_text(["loss", "auc"])
+        expect(page.locator(".figure.failed b")).to_have_text("1")
+        expect(page.locator(".figure.failed")).to_contain_text(re.compile("1 skipped.*'w'.*not finite"))
+        points = page.evaluate("fetch('api/history?workspace=night').then((answer) => answer.json())")
+        assert {"loss": 7, "auc": 0.5} in [point["scalars"] for point in points]
+        assert "epoch" not in page.locator("#schedule").inner_text()

@@ -32,7 +32,7 @@ impl World {
     fn new() -> Self {
         let identity = Identity { workspace: "w".into(), run: "r".into(), session: SessionId(1) };
         let mut session = Session::new(vec!["b".into()], Some(identity), Limits::default());
-        let empty = Step { graph: Graph::default(), feeds: vec![], fetches: vec![] };
+        let empty = Step { graph: Graph::default(), feeds: vec![], fetches: vec![], plotted: vec![] };
         let (compile, step) = session.compile(Duration::ZERO, empty, Placer::Cost);
         let mut world = Self {
             session,

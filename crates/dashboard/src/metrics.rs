@@ -13,12 +13,20 @@ pub const TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 /// A name, which ends in `_total` for a counter, what it means, and how to read it.
 type Metric<T> = (&'static str, &'static str, fn(&T) -> f64);
 
-const OF_WORKSPACES: [Metric<Vitals>; 14] = [
+const OF_WORKSPACES: [Metric<Vitals>; 16] = [
     ("steps_committed_total", "Steps committed under this leader.", |it| it.latency.count() as f64),
     ("steps_lost_total", "Steps undone by rollbacks.", |it| it.status.lost_steps as f64),
+    ("steps_failed_total", "Steps that failed by their own fault, under this leader.", |it| {
+        it.outcomes.failed_steps as f64
+    }),
+    ("batches_skipped_total", "Batches skipped for not being finite, under this leader.", |it| {
+        it.outcomes.skipped_batches as f64
+    }),
     ("rollbacks_total", "Rollbacks that lost steps.", |it| it.rollbacks.into()),
     ("step", "The last step that stands.", |it| it.status.step.0 as f64),
-    ("epoch", "The epoch, which grows with every failure.", |it| it.status.epoch.0 as f64),
+    ("epoch", "Restarts of the steps in flight. It is not a pass over the data.", |it| {
+        it.status.epoch.0 as f64
+    }),
     ("steps_pending", "Steps submitted and not yet answered.", |it| it.status.pending.into()),
     ("steps_unsaved", "Step numbers since the last checkpoint.", |it| it.unsaved_steps() as f64),
     ("checkpoints", "Checkpoints that are kept.", |it| it.checkpoints.len() as f64),

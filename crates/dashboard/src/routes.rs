@@ -100,6 +100,7 @@ fn overview(state: &State, this: &str, user: Option<&str>) -> serde_json::Value 
             "rollbacks": vitals.rollbacks,
             "last_rollback": vitals.last_rollback,
             "plans": vitals.plans,
+            "outcomes": vitals.outcomes,
         })
     });
     json!({

@@ -1,6 +1,6 @@
 //! One workspace's past, for the charts.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant, SystemTime};
 
 use serde::Serialize;
@@ -9,6 +9,7 @@ use stepwise_protocol::watch::{Histogram, Vitals};
 
 /// How many pulses the latency "of late" is taken over.
 const LATE_PULSES: usize = 5;
+const MOST_SCALARS: usize = 16;
 
 /// A workspace's pulses, joined across changes of leader.
 pub struct Chronicle {
@@ -37,7 +38,10 @@ pub struct Series {
 struct Stretch {
     latency: Histogram,
     lost: u64,
+    failed: u64,
     saved: bool,
+    /// For each fetched scalar, the sum of its means in some pulses, and how many those were.
+    scalars: BTreeMap<String, (f64, u32)>,
 }
 
 /// A stretch of time, and what happened in it.
@@ -49,7 +53,9 @@ pub struct Point {
     p50: Option<f32>,
     p99: Option<f32>,
     lost: u64,
+    failed: u64,
     saved: bool,
+    scalars: BTreeMap<String, f32>,
 }
 
 impl Chronicle {
@@ -78,7 +84,14 @@ impl Chronicle {
             self.moved_at = now;
         }
         let lost = vitals.status.lost_steps.saturating_sub(last.status.lost_steps);
-        let stretch = Stretch { latency, lost, saved: vitals.checkpoints.last() != last.checkpoints.last() };
+        let failed_before = if term == last_term { last.outcomes.failed_steps } else { 0 };
+        let stretch = Stretch {
+            latency,
+            lost,
+            failed: vitals.outcomes.failed_steps.saturating_sub(failed_before),
+            saved: vitals.checkpoints.last() != last.checkpoints.last(),
+            scalars: vitals.outcomes.scalars.iter().map(|(name, mean)| (name.clone(), (*mean, 1))).collect(),
+        };
         self.recent.add(now, &stretch);
         self.day.add(now, &stretch);
         self.late.truncate(LATE_PULSES - 1);
@@ -113,11 +126,16 @@ impl Series {
     fn add(&mut self, now: Instant, more: &Stretch) {
         self.open.latency.add_growth(&Histogram::default(), &more.latency);
         self.open.lost += more.lost;
+        self.open.failed += more.failed;
+        for (name, (sum, count)) in &more.scalars {
+            let total = self.open.scalars.entry(name.clone()).or_default();
+            *total = (total.0 + sum, total.1 + count);
+        }
         self.open.saved |= more.saved;
         if now - self.since < self.period {
             return;
         }
-        let Stretch { latency, lost, saved } = std::mem::take(&mut self.open);
+        let Stretch { latency, lost, failed, saved, scalars } = std::mem::take(&mut self.open);
         let minutes = (now - std::mem::replace(&mut self.since, now)).as_secs_f32() / 60.0;
         let [p50, p99] = [0.5, 0.99].map(|share| latency.quantile(share).map(|seconds| seconds as f32));
         let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
@@ -127,6 +145,8 @@ impl Series {
             self.points.pop_front();
         }
         let steps_per_minute = (latency.count() as f32 / minutes).round();
-        self.points.push_back(Point { time, steps_per_minute, p50, p99, lost, saved });
+        let means = scalars.into_iter().map(|(name, (sum, count))| (name, (sum / f64::from(count)) as f32));
+        let scalars = means.take(MOST_SCALARS).collect();
+        self.points.push_back(Point { time, steps_per_minute, p50, p99, lost, failed, saved, scalars });
     }
 }

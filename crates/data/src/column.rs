@@ -3,11 +3,11 @@
 use std::io::{self, Error};
 use std::ops::Range;
 
-use parquet::basic::ConvertedType;
+use parquet::basic::{ConvertedType, LogicalType};
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
 use parquet::data_type::DataType;
 use parquet::schema::types::ColumnDescriptor;
-use stepwise_graph::ops::{Cell, Column};
+use stepwise_graph::ops::{Cell, Column, Padding};
 use stepwise_tensor::DType;
 use twox_hash::XxHash3_64;
 
@@ -35,6 +35,32 @@ pub fn bucket_of(bytes: &[u8], buckets: u64) -> u64 {
     XxHash3_64::oneshot(bytes) % buckets
 }
 
+/// A decimal with `scale` digits after the point. One with none is an integer, as many databases' ids are.
+fn decimal(digits: i128, scale: i32) -> Raw<'static> {
+    match i64::try_from(digits) {
+        Ok(integer) if scale == 0 => Raw::Integer(integer),
+        _ => Raw::Float(digits as f64 / power_of_ten(scale)),
+    }
+}
+
+/// A decimal whose digits are a big-endian integer in two's complement, of any length.
+fn decimal_of_bytes(bytes: &[u8], scale: i32) -> Raw<'static> {
+    let is_negative = bytes.first().is_some_and(|&first| first >= 0x80);
+    let exact = bytes
+        .iter()
+        .try_fold(-i128::from(is_negative), |x, &byte| Some(x.checked_mul(256)? + i128::from(byte)));
+    let Some(digits) = exact else {
+        let digits = bytes.iter().fold(-f64::from(is_negative), |x, &byte| x * 256.0 + f64::from(byte));
+        return Raw::Float(digits / power_of_ten(scale));
+    };
+    decimal(digits, scale)
+}
+
+/// By multiplication, since `powi` need not give the same bits on every machine.
+fn power_of_ten(exponent: i32) -> f64 {
+    (0..exponent.min(f64::MAX_10_EXP)).fold(1.0, |power, _| power * 10.0)
+}
+
 /// What is being read, and from which rows of the file.
 struct Source<'a> {
     column: &'a Column,
@@ -47,7 +73,9 @@ impl Values {
     pub fn row(&self, column: &Column, row: usize) -> &[u8] {
         let width = match column.cell {
             Cell::Scalar => column.dtype.size(),
-            Cell::Vector(length) => column.dtype.size() * length as usize,
+            Cell::Vector(length) | Cell::Padded(Padding { length, .. }) => {
+                column.dtype.size() * length as usize
+            }
             Cell::Bag => {
                 return &self.bytes[row.checked_sub(1).map_or(0, |last| self.ends[last])..self.ends[row]];
             }
@@ -65,17 +93,23 @@ impl Values {
         rows: Range<u64>,
     ) -> io::Result<()> {
         match (descriptor.max_rep_level(), column.cell) {
-            (0, Cell::Scalar) | (1, Cell::Vector(_) | Cell::Bag) => {}
+            (0, Cell::Scalar) | (1, Cell::Vector(_) | Cell::Bag | Cell::Padded(_)) => {}
             (0, _) => return Err(Error::other("it holds single values, not lists")),
             (1, _) => {
-                return Err(Error::other("it holds lists; read it as `sw.data.bag` or `sw.data.vector`"));
+                return Err(Error::other("it holds lists; read it as `sw.data.bag`, `padded` or `vector`"));
             }
             _ => return Err(Error::other("it holds lists of lists, which cannot be read")),
         }
         let (source, converted) = (Source { column, descriptor, skipped, rows }, descriptor.converted_type());
         match reader {
-            _ if converted == ConvertedType::DECIMAL => {
-                Err(Error::other("it holds decimals, which cannot be read"))
+            _ if converted == ConvertedType::DECIMAL => self.take_decimals(source, reader),
+            ColumnReader::FixedLenByteArrayColumnReader(reader)
+                if descriptor.logical_type_ref() == Some(&LogicalType::Float16)
+                    && descriptor.type_length() == 2 =>
+            {
+                self.take(source, reader, |x| {
+                    Raw::Float(half::f16::from_le_bytes([x.data()[0], x.data()[1]]).into())
+                })
             }
             ColumnReader::BoolColumnReader(reader) => self.take(source, reader, |&x| Raw::Integer(x.into())),
             ColumnReader::Int32ColumnReader(reader) if converted == ConvertedType::UINT_32 => {
@@ -92,6 +126,25 @@ impl Values {
             ColumnReader::Int96ColumnReader(_) => {
                 Err(Error::other("it holds 96-bit times, which cannot be read"))
             }
+        }
+    }
+
+    fn take_decimals(&mut self, source: Source, reader: ColumnReader) -> io::Result<()> {
+        let scale = source.descriptor.type_scale();
+        match reader {
+            ColumnReader::Int32ColumnReader(reader) => {
+                self.take(source, reader, |&x| decimal(x.into(), scale))
+            }
+            ColumnReader::Int64ColumnReader(reader) => {
+                self.take(source, reader, |&x| decimal(x.into(), scale))
+            }
+            ColumnReader::ByteArrayColumnReader(reader) => {
+                self.take(source, reader, |x| decimal_of_bytes(x.data(), scale))
+            }
+            ColumnReader::FixedLenByteArrayColumnReader(reader) => {
+                self.take(source, reader, |x| decimal_of_bytes(x.data(), scale))
+            }
+            _ => Err(Error::other("it holds decimals in a type that cannot hold them")),
         }
     }
 
@@ -185,7 +238,26 @@ impl Values {
                 return Err(format!("holds {count} values, not {length}"));
             }
             Cell::Bag => self.ends.push(self.bytes.len()),
+            Cell::Padded(padding) => self.pad_row(padding, column.dtype.size(), start)?,
             _ => {}
+        }
+        Ok(())
+    }
+
+    /// Cuts or pads the row that begins at `start`, whose values have `size` bytes each.
+    fn pad_row(&mut self, padding: Padding, size: usize, start: usize) -> Result<(), String> {
+        let (have, want) = (self.bytes.len() - start, padding.length as usize * size);
+        if start + want > MOST_COLUMN_BYTES {
+            return Err("takes the window past 1 GiB; use a smaller one".into());
+        }
+        if have > want && padding.keeps_last {
+            self.bytes.copy_within(start + have - want.., start);
+        }
+        self.bytes.truncate(start + want);
+        let missing = want.saturating_sub(have);
+        self.bytes.extend(padding.fill.to_le_bytes()[..size].iter().cycle().take(missing));
+        if padding.fills_front {
+            self.bytes[start..].rotate_right(missing);
         }
         Ok(())
     }

@@ -6,10 +6,12 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use parquet::basic::ConvertedType;
 use parquet::column::reader::get_column_reader;
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData};
 use parquet::file::reader::{ChunkReader, Length};
 use parquet::file::serialized_reader::SerializedPageReader;
+use parquet::schema::types::Type;
 use stepwise_graph::ops::{Column, DataFile};
 use twox_hash::XxHash3_64;
 
@@ -150,7 +152,10 @@ impl ParquetFile {
         let paths: Vec<String> = schema.columns().iter().map(|leaf| leaf.path().string()).collect();
         let under = format!("{name}.");
         let found: Vec<_> = (0..paths.len()).filter(|&leaf| paths[leaf].starts_with(&under)).collect();
-        match (paths.iter().position(|path| path == name), &found[..]) {
+        let plain_paths = plain_paths(schema.root_schema(), None);
+        let named =
+            paths.iter().position(|path| path == name).or(plain_paths.iter().position(|path| path == name));
+        match (named, &found[..]) {
             (Some(leaf), _) | (None, &[leaf]) => Ok(leaf),
             (None, []) => {
                 let names: Vec<_> =
@@ -159,7 +164,7 @@ impl ParquetFile {
             }
             _ => Err(io::Error::other(format!(
                 "it has several fields; name one, such as '{}'",
-                paths[found[0]]
+                plain_paths[found[0]]
             ))),
         }
     }
@@ -170,6 +175,31 @@ impl ParquetFile {
             if bytes <= WHOLE_CHUNK_BYTES { self.object.read(start..start + bytes)? } else { Bytes::new() };
         let chunk = Arc::new(Chunk { object: self.object.clone(), start, held });
         Ok(SerializedPageReader::new(chunk, group.column(leaf), group.num_rows() as usize, None)?)
+    }
+}
+
+/// The name of each column of values under `field`, in order, as a user thinks of it: `events.item` and not
+/// `events.list.element.item`. `path` is the field's own name, or None for the root.
+fn plain_paths(field: &Type, path: Option<&str>) -> Vec<String> {
+    if field.is_primitive() {
+        return vec![path.unwrap_or_default().into()];
+    }
+    let converted = field.get_basic_info().converted_type();
+    match (converted, field.get_fields()) {
+        (ConvertedType::LIST | ConvertedType::MAP, [repeated]) => {
+            // In old files the repeated group may itself be the element.
+            let wraps = repeated.is_group()
+                && converted == ConvertedType::LIST
+                && repeated.get_fields().len() == 1
+                && repeated.name() != "array"
+                && !repeated.name().ends_with("_tuple");
+            plain_paths(if wraps { &repeated.get_fields()[0] } else { repeated }, path)
+        }
+        (_, fields) => {
+            let name =
+                |field: &Type| path.map_or(field.name().into(), |path| format!("{path}.{}", field.name()));
+            fields.iter().flat_map(|field| plain_paths(field, Some(&name(field)))).collect()
+        }
     }
 }
 

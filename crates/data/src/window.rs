@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use stepwise_graph::ops::{Cell, Column, Dataset, Outputs};
+use stepwise_graph::ops::{Cell, Column, Dataset, Outputs, Padding};
 use stepwise_tensor::Tensor;
 
 use crate::column::Values;
@@ -50,7 +50,9 @@ pub(crate) fn gather(
         let lengths = || cells.iter().map(|cell| cell.len() / column.dtype.size());
         let mut values = match column.cell {
             Cell::Scalar => Tensor::scratch(column.dtype, &[count])?,
-            Cell::Vector(length) => Tensor::scratch(column.dtype, &[count, length as usize])?,
+            Cell::Vector(length) | Cell::Padded(Padding { length, .. }) => {
+                Tensor::scratch(column.dtype, &[count, length as usize])?
+            }
             Cell::Bag => Tensor::scratch(column.dtype, &[lengths().sum()])?,
         };
         let mut room = values.bytes_mut();

@@ -57,6 +57,11 @@ impl Initializer {
         Ok(tensor)
     }
 
+    /// Whether this asks for other values than a variable `started_as`. Zero, the default, asks for nothing.
+    pub fn conflicts_with(&self, started_as: &Self) -> bool {
+        !self.is_zero() && self != started_as
+    }
+
     /// Whether fresh memory holds it already. Pages that are never written cost nothing.
     pub(crate) fn is_zero(&self) -> bool {
         matches!(self, Self::Value(value) if value.shape().is_empty() && value.bytes().iter().all(|&byte| byte == 0))

@@ -39,7 +39,7 @@ impl Step {
             variable.constraint.near = variable.constraint.near.and_then(|near| pruner.nodes[near.index()]);
         }
         let fetches = fetches.iter().map(|&fetch| pruner.value(fetch)).collect();
-        let step = Self { graph: pruner.pruned, feeds, fetches };
+        let step = Self { graph: pruner.pruned, feeds, fetches, plotted: Vec::new() };
         step.check_whole()?;
         Ok(step)
     }

@@ -19,6 +19,8 @@ pub struct Step {
     pub feeds: Vec<NodeId>,
     /// What the client gets back, in order. None is replicated.
     pub fetches: Vec<Value>,
+    /// The scalar fetches that the dashboard plots: each one's position in `fetches`, and its name.
+    pub plotted: Vec<(u32, String)>,
 }
 
 impl Step {

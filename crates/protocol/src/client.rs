@@ -369,6 +369,8 @@ pub struct Explanation {
     pub predicted_seconds: f64,
     /// The same from the costs of the parts alone. No measured time of a whole step goes into it.
     pub modelled_seconds: f64,
+    /// In the answer to a compile, the variables that exist and did not start as the step declares.
+    pub unused_initializers: Vec<String>,
 }
 
 /// Where a step's variables and operations are. Processes are named as their tasks and machines are.

@@ -123,6 +123,21 @@ pub struct Vitals {
     pub last_rollback: Option<String>,
     /// Its installed plans.
     pub plans: Vec<PlanId>,
+    /// What its steps have fetched, and which have failed.
+    pub outcomes: Outcomes,
+}
+
+/// What has come of a workspace's steps.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Outcomes {
+    /// The name of each scalar that steps have fetched in the last few seconds, and its mean over them.
+    pub scalars: Vec<(String, f64)>,
+    /// The steps that have failed by their own fault in this term.
+    pub failed_steps: u64,
+    /// Why the last of them did.
+    pub last_failure: Option<String>,
+    /// The batches that training loops have skipped in this term, for not being finite.
+    pub skipped_batches: u64,
 }
 
 impl Vitals {

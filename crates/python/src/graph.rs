@@ -201,11 +201,36 @@ impl PyGraph {
         Ok((needs.parameters.into_iter().collect(), needs.lookups.into_iter().map(describe).collect()))
     }
 
+    /// For each span of nodes, whether any of them has to run for `roots`, given that `fed` are not computed.
+    fn uses(&self, fed: Vec<PyValue>, roots: Vec<u32>, spans: Vec<(usize, usize)>) -> Vec<bool> {
+        let (nodes, fed) = (self.graph.nodes(), values(fed));
+        let mut is_needed = vec![false; nodes.len()];
+        let mut pending: Vec<NodeId> = roots.into_iter().map(NodeId).collect();
+        while let Some(id) = pending.pop() {
+            if is_needed.get_mut(id.index()).is_some_and(|needed| !std::mem::replace(needed, true)) {
+                let node = &nodes[id.index()];
+                pending
+                    .extend(node.inputs.iter().filter(|input| !fed.contains(input)).map(|input| input.node));
+                pending.extend(&node.after);
+            }
+        }
+        let is_used =
+            |(start, end)| is_needed.get(start..end).is_some_and(|span: &[bool]| span.contains(&true));
+        spans.into_iter().map(is_used).collect()
+    }
+
     /// See [`Step::prune`].
-    fn prune(&self, fed: Vec<PyValue>, fetches: Vec<PyValue>, updates: Vec<u32>) -> PyResult<PyStep> {
+    #[pyo3(signature = (fed, fetches, updates, plotted=Vec::new()))]
+    fn prune(
+        &self,
+        fed: Vec<PyValue>,
+        fetches: Vec<PyValue>,
+        updates: Vec<u32>,
+        plotted: Vec<(u32, String)>,
+    ) -> PyResult<PyStep> {
         let updates: Vec<NodeId> = updates.into_iter().map(NodeId).collect();
         let step = Step::prune(&self.graph, &values(fed), &values(fetches), &updates).map_err(graph_error)?;
-        Ok(PyStep { step: Arc::new(step) })
+        Ok(PyStep { step: Arc::new(Step { plotted, ..step }) })
     }
 }
 

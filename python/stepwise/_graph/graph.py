@@ -2,9 +2,14 @@
 
 from __future__ import annotations
 
+import warnings
+import zlib
+from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from typing import TYPE_CHECKING, Any
+
+import numpy as np
 
 from stepwise._graph import dtypes
 from stepwise._graph.arguments import as_int, as_lengths
@@ -18,6 +23,24 @@ from stepwise.init import Initializer
 
 if TYPE_CHECKING:
     from stepwise.data import Dataset
+
+
+_AFRESH = "To change it, begin again with a new sw.Graph()"
+
+
+class Implied(ABC):
+    """Updates and checks that a step gets, without asking, by using certain parts of a graph.
+
+    A control edge would bring them in too, but would make those parts wait for them.
+    """
+
+    @abstractmethod
+    def spans(self) -> list[range]:
+        """The nodes of each part."""
+
+    @abstractmethod
+    def effects(self, used: Sequence[int]) -> list[Any]:
+        """What a step gets if it uses just the parts at these positions, of which there is at least one."""
 
 
 class Graph:
@@ -34,6 +57,11 @@ class Graph:
         self.variables: dict[str, Variable] = {}
         """The variables, by name, optimizers' state among them."""
         self._datasets: list[Dataset] = []
+        self._initializers: dict[str, Any] = {}
+        """A digest of what each variable was declared to start as."""
+        self._losses: set[Tensor] = set()
+        """What optimizers have been asked to minimize."""
+        self._implied: list[Implied] = []
         self._side_effects: set[str] = set()
         """The variables that a step updates without being asked to, such as a dataset's position."""
 
@@ -41,12 +69,21 @@ class Graph:
         return f"Graph({len(self._nodes.native)} operations, {len(self.variables)} variables)"
 
     def input(self, name: str, shape: int | Sequence[int | None], dtype: Any = "float32") -> Tensor:
-        """A tensor that is fed to each step under `name`. A length of None may differ from step to step."""
+        """A tensor that is fed to each step under `name`. A length of None may differ from step to step.
+
+        Declaring it again in the same way gives the same tensor, so a notebook's cell can be run twice.
+        """
         operation = f"input {name!r}"
-        if not isinstance(name, str) or name in self.inputs:
-            raise graph_error(operation, "each input needs a string of its own for a name")
-        shape = as_lengths(shape, operation, free=True)
-        ty = native_type(dtypes.as_dtype(dtype, operation), shape)
+        if not isinstance(name, str):
+            raise graph_error(operation, "a name is a string")
+        shape, dtype = as_lengths(shape, operation, free=True), dtypes.as_dtype(dtype, operation)
+        if (existing := self.inputs.get(name)) is not None:
+            if (existing.shape, existing.dtype) != (shape, dtype):
+                raise graph_error(
+                    operation, f"each input needs a name of its own, and this one is {existing!r}. {_AFRESH}"
+                )
+            return existing
+        ty = native_type(dtype, shape)
         self.inputs[name] = emit(encode({"Input": {"name": name, "ty": ty}}), nodes=self._nodes)
         return self.inputs[name]
 
@@ -68,7 +105,8 @@ class Graph:
         """A named tensor that lives in the workspace, divided by row into `shards` ranges.
 
         The first step to use the name creates it from `init`: a number, an array, or one of `sw.init`. Other
-        graphs share it by declaring the same name, shape, type and shards, and their `init` is then unused.
+        graphs share it by declaring the same name, shape, type and shards, and their `init` is then unused:
+        if it is another than the first, and not the default, there is a warning.
         `trainable` says whether an optimizer takes it on when it is not told which variables to train.
 
         With `copies=2` each shard is kept on two machines, so that losing either loses no step. A variable
@@ -84,14 +122,18 @@ class Graph:
             if (existing.shape, existing.dtype, existing.shards) != (shape, dtype, shards):
                 wanted = f"{dtype}, shape={shape}, shards={shards}"
                 raise graph_error(operation, f"({wanted}) is not the {existing!r} from {existing.origin}")
-            return existing
         try:
             first = (
                 init.encode(name, shape) if isinstance(init, Initializer) else dtypes.to_array(init, dtype)
             )
         except ValueError as error:
             raise graph_error(operation, f"bad initial value: {error}") from None
-        origin = user_line()
+        origin, digest = user_line(), _digest(first)
+        if existing is not None:
+            if digest not in (None, self._initializers[name]):
+                warn_of_unused_initializers([name], f"it was declared at {existing.origin}. {_AFRESH}")
+            return existing
+        self._initializers[name] = digest
         index = self._nodes.native.declare(
             name, (dtype.name, shape), (shards, copies), first, self._nodes.scope, origin
         )
@@ -137,3 +179,21 @@ class Graph:
     def _scoped(self, **changes: Any) -> Iterator[None]:
         with self._nodes.scoped(**changes), setting(ambient, self._nodes):
             yield
+
+
+def _digest(first: str | np.ndarray) -> Any:
+    """Tells initializers apart. None for plain zero, the default, which asks for nothing in particular."""
+    if not isinstance(first, np.ndarray):
+        return first
+    # A sample is enough for a warning, and a table may be many gigabytes.
+    sample = first[:: max(1, first.size >> 20)] if first.ndim else first
+    return zlib.crc32(sample.tobytes()) if first.ndim or first else None
+
+
+def warn_of_unused_initializers(names: Sequence[str], reason: str) -> None:
+    """Warns that variables exist already, and did not start as they are now declared to."""
+    listed = ", ".join(map(repr, names[:5])) + (f" and {len(names) - 5} more" if len(names) > 5 else "")
+    warnings.warn(
+        f"at {user_line()}: the initializer of {listed} has changed, and is not used, because {reason}",
+        stacklevel=1,
+    )

@@ -171,6 +171,18 @@ class Tensor:
         """Raises `GraphError`: gradients here are more graph. See `sw.grad`."""
         raise graph_error("backward", "use sw.grad, or compile optimizer.minimize(loss) as a step's update")
 
+    @classmethod
+    def __torch_function__(cls, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> NoReturn:
+        """PyTorch calls this when one of its functions is given such a tensor."""
+        name = getattr(function, "__name__", "function").strip("_")
+        own = [
+            f"use {home.__name__.replace('stepwise', 'sw')}.{name}, or "
+            for home in (sw, sw.nn)
+            if name in home.__all__
+        ]
+        advice = f"{''.join(own[:1])}put the code in an nn.Module and call what sw.torch.load makes of that"
+        raise graph_error(f"torch's {name}", f"it cannot take a Stepwise tensor: {advice}")
+
     def __getattr__(self, name: str) -> NoReturn:
         """Says what to write instead, for the names that habit brings."""
         advice = _HABITS.get(name) or (f"sw.{name}(x)" if name in sw.__all__ else None)

@@ -8,12 +8,22 @@ from typing import Any
 from stepwise._graph.dtypes import is_weak
 
 
+class Fields(dict):
+    """A dict that stands for an object with fields, so its items can be read as attributes too."""
+
+    def __getattr__(self, name: str) -> Any:
+        if name not in self:
+            raise AttributeError(f"there is no field {name!r}, only {list(self)}")
+        return self[name]
+
+
 def map_leaves(function: Callable[[Any], Any], tree: Any, leaf: type | tuple[()] = ()) -> Any:
     """Applies `function` to the leaves. A list of numbers is one, as is any `leaf`. None passes through."""
     if isinstance(tree, leaf):
         return function(tree)
     if isinstance(tree, Mapping):
-        return {key: map_leaves(function, value, leaf) for key, value in tree.items()}
+        mapped = {key: map_leaves(function, value, leaf) for key, value in tree.items()}
+        return Fields(mapped) if isinstance(tree, Fields) else mapped
     is_vector = isinstance(tree, list) and bool(tree) and all(map(is_weak, tree))
     if isinstance(tree, tuple | list) and not is_vector:
         members = [map_leaves(function, member, leaf) for member in tree]

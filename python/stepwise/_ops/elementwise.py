@@ -11,14 +11,13 @@ from stepwise._graph.tensor import Tensor, emit
 from stepwise._ops.base import Like, cast, promoted, pure, spec, tensor
 
 __all__ = [
-    "abs", "absolute", "add", "astype", "bitwise_and", "bitwise_not", "bitwise_or", "bitwise_xor", "ceil",
-    "check", "check_finite", "clip", "cos", "divide", "equal", "erf", "exp", "expm1", "floor",
+    "abs", "absolute", "add", "arctan", "astype", "bitwise_and", "bitwise_not", "bitwise_or", "bitwise_xor",
+    "ceil", "check", "check_finite", "clip", "cos", "divide", "equal", "erf", "exp", "expm1", "floor",
     "floor_divide", "greater", "greater_equal", "hash", "identity", "invert", "isfinite", "isinf", "isnan",
-    "left_shift", "less",
-    "less_equal", "log", "log1p", "log2", "log10", "logical_and", "logical_not", "logical_or", "logical_xor",
-    "maximum", "minimum", "mod", "multiply", "negative", "not_equal", "pow", "power", "reciprocal", "relu",
-    "remainder", "right_shift", "rint", "round", "rsqrt", "sigmoid", "sign", "sin", "softplus", "sqrt",
-    "square", "stop_gradient", "subtract", "tan", "tanh", "true_divide", "where",
+    "left_shift", "less", "less_equal", "log", "log1p", "log2", "log10", "logical_and", "logical_not",
+    "logical_or", "logical_xor", "maximum", "minimum", "mod", "multiply", "negative", "not_equal", "pow",
+    "power", "reciprocal", "relu", "remainder", "right_shift", "rint", "round", "rsqrt", "sigmoid", "sign",
+    "sin", "softplus", "sqrt", "square", "stop_gradient", "subtract", "tan", "tanh", "true_divide", "where",
 ]  # fmt: skip
 
 
@@ -72,6 +71,7 @@ rsqrt = _unary("rsqrt", "`1 / sqrt(x)`.", floating=True)
 reciprocal = _unary("reciprocal", "`1 / x`.", floating=True)
 sin = _unary("sin", "The sine.", floating=True)
 cos = _unary("cos", "The cosine.", floating=True)
+arctan = _unary("arctan", "The inverse tangent.", "atan", floating=True)
 tanh = _unary("tanh", "The hyperbolic tangent.", floating=True)
 erf = _unary("erf", "The error function.", floating=True)
 sigmoid = _unary("sigmoid", "`1 / (1 + exp(-x))`.", floating=True)

@@ -12,7 +12,7 @@ import numpy as np
 from stepwise import _core
 from stepwise._graph import dtypes
 from stepwise._graph.gradients import SparseRows
-from stepwise._graph.nodes import PARAMETER, Nodes, host
+from stepwise._graph.nodes import PARAMETER, Nodes, Value, host
 from stepwise._graph.origin import graph_error, user_line
 from stepwise._graph.tensor import Shape, Tensor
 from stepwise._graph.update import Update, effect_nodes, flatten_effects
@@ -99,11 +99,12 @@ def build_step(fetch: Any = None, updates: Any = (), feed: Iterable[Tensor | str
         raise graph_error("compile", "a step needs something to fetch or to update")
     nodes = host([*fetches.values(), *effects])
     fed = list(dict.fromkeys(_fed_tensor(nodes, key) for key in feed))
-    native = nodes.native.prune(
-        [nodes.value(tensor) for tensor in fed],
-        [nodes.value(tensor) for tensor in fetches.values()],
-        [node for effect in effects for node in effect_nodes(nodes, effect)],
+    fed_values, fetched = ([nodes.value(tensor) for tensor in it] for it in (fed, fetches.values()))
+    roots = [node for effect in effects for node in effect_nodes(nodes, effect)]
+    roots += _implied_nodes(
+        nodes, fed_values, roots + [value[0] for value in fetched if value not in fed_values]
     )
+    native = nodes.native.prune(fed_values, fetched, roots, _plotted(nodes, fetches, bool(effects)))
     _warn_if_idle(nodes, [effect for effect in effects if isinstance(effect, Tensor)])
     for name, origin in native.inputs():
         if name.startswith(PARAMETER):
@@ -113,6 +114,26 @@ def build_step(fetch: Any = None, updates: Any = (), feed: Iterable[Tensor | str
         for position, (name, origin) in enumerate(native.inputs())
     )
     return BuiltStep(native, nodes.graph, feeds, tuple(fetches))
+
+
+def _plotted(nodes: Nodes, fetches: Mapping[Hashable, Tensor], updates: bool) -> list[tuple[int, str]]:
+    """The position and the name of each scalar that the dashboard plots: those with names, and any loss."""
+    losses, plotted = () if nodes.graph is None else nodes.graph._losses, []
+    for position, (key, tensor) in enumerate(fetches.items()):
+        if not tensor.ndim and (isinstance(key, str) or tensor in losses):
+            name = key if isinstance(key, str) else "loss"
+            plotted.append((position, name if updates else f"{name} (evaluation)"))
+    return plotted
+
+
+def _implied_nodes(nodes: Nodes, fed: list[Value], roots: list[int]) -> list[int]:
+    """The updates and checks that come with the parts of the graph that these nodes need."""
+    effects = []
+    for implied in [] if nodes.graph is None else nodes.graph._implied:
+        uses = nodes.native.uses(fed, roots, [(span.start, span.stop) for span in implied.spans()])
+        if any(uses):
+            effects += implied.effects([position for position, is_used in enumerate(uses) if is_used])
+    return [node for effect in effects for node in effect_nodes(nodes, effect)]
 
 
 def _warn_if_idle(nodes: Nodes, effects: list[Tensor]) -> None:

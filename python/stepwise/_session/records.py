@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Hashable, ItemsView, Iterator, KeysView, ValuesView
+from collections.abc import Hashable, ItemsView, Iterator, KeysView, Sequence, ValuesView
 from dataclasses import dataclass
 from typing import Any, Literal, NamedTuple
 
@@ -140,3 +140,4 @@ class Explanation:
     machines: int
     predicted_seconds: float
     modelled_seconds: float = 0.0
+    unused_initializers: Sequence[str] = ()

@@ -144,9 +144,14 @@ class SerialSession(Session):
 
     def _compile(self, step: _core.Step, placer: str) -> tuple[_core.Step, Explanation]:
         with self._turn() as interpreter:
-            interpreter.declare(step)
+            unused = interpreter.declare(step)
         return step, Explanation(
-            f"{len(step)} operations, run one by one in this process", len(step), 1, 1, 0.0
+            f"{len(step)} operations, run one by one in this process",
+            len(step),
+            1,
+            1,
+            0.0,
+            unused_initializers=unused,
         )
 
     def _placement(self, handle: _core.Step) -> dict[str, Any]:

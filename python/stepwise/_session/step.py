@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 import numpy as np
 
 from stepwise import _core
+from stepwise._graph.graph import warn_of_unused_initializers
 from stepwise._graph.tensor import Tensor
 from stepwise._graph.update import flatten_effects
 from stepwise._session.built import BuiltStep, build_step
@@ -41,6 +42,11 @@ class Variant:
         self.built = built
         self.handle, self.explanation = session._compile(built.native, placer)
         weakref.finalize(self, session._release, self.handle).atexit = False
+        if unused := [
+            it for it in self.explanation.unused_initializers if it not in built.graph._side_effects
+        ]:
+            advice = "To start afresh, use session.drop(name) or another workspace"
+            warn_of_unused_initializers(unused, f"the workspace has it already. {advice}")
 
 
 class Work(NamedTuple):

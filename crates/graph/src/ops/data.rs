@@ -78,6 +78,21 @@ pub enum Cell {
     Vector(u32),
     /// A list of any length.
     Bag,
+    /// A list of any length, which is cut or padded to one length.
+    Padded(Padding),
+}
+
+/// How lists are brought to one length.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Padding {
+    /// How many values each row gets.
+    pub length: u32,
+    /// What fills a short list, as the little-endian bits of the column's type.
+    pub fill: u64,
+    /// Whether a long list keeps its last values, and not its first.
+    pub keeps_last: bool,
+    /// Whether the fill goes before a short list's values, and not after them.
+    pub fills_front: bool,
 }
 
 impl Dataset {
@@ -109,11 +124,13 @@ impl Dataset {
         ensure!(self.window_rows >= self.batch_rows, "a window must hold a lane's batch");
         ensure!(self.rows() < 1 << 62 && self.batches() > 0, "{} rows make no batch", self.rows());
         ensure!(!self.columns.is_empty(), "it needs at least one column");
-        for Column { name, dtype, buckets, default, .. } in &self.columns {
+        for Column { name, dtype, cell, buckets, default } in &self.columns {
             let most = if *dtype == DType::I32 { 1 << 31 } else { 1 << 63 };
             let fits = |buckets| dtype.is_integer() && (1..=most).contains(&buckets);
             ensure!(buckets.is_none_or(fits), "the ids of column '{name}' do not fit {dtype}");
             ensure!(*dtype != DType::Bool || *default <= Some(1), "column '{name}' has a bad default");
+            let fill = if let Cell::Padded(padding) = cell { padding.fill } else { 0 };
+            ensure!(*dtype != DType::Bool || fill <= 1, "column '{name}' has a bad fill");
         }
         Ok(())
     }
@@ -139,7 +156,9 @@ impl Operation for ReadBatch {
         let rows = if dataset.is_even() { Dim::Known(dataset.batch_rows as usize) } else { Dim::Unknown };
         let types = dataset.columns.iter().flat_map(|&Column { dtype, cell, .. }| match cell {
             Cell::Scalar => vec![TensorType { dtype, dims: vec![rows] }],
-            Cell::Vector(length) => vec![TensorType { dtype, dims: vec![rows, Dim::Known(length as usize)] }],
+            Cell::Vector(length) | Cell::Padded(Padding { length, .. }) => {
+                vec![TensorType { dtype, dims: vec![rows, Dim::Known(length as usize)] }]
+            }
             Cell::Bag => vec![
                 TensorType { dtype, dims: vec![Dim::Unknown] },
                 TensorType { dtype: DType::I64, dims: vec![rows] },

@@ -35,7 +35,7 @@ pub use self::backward::{Builder, Call};
 pub use self::basic::{Cast, Check, Identity, Select, StopGradient};
 pub use self::binary::Binary;
 pub use self::control::{Body, Cond, Execution, Scan, While};
-pub use self::data::{Cell, Column, DataFile, Dataset, ReadBatch};
+pub use self::data::{Cell, Column, DataFile, Dataset, Padding, ReadBatch};
 pub use self::finite::CheckFinite;
 pub use self::index::{Gather, OneHot, Scatter, TakeAlongAxis};
 pub use self::layout::{Concat, Pad, Slice, Transpose, Unslice};

@@ -42,6 +42,7 @@ impl Operation for Unary {
             Sqrt | Rsqrt | Reciprocal | Hash => 0.4,
             Exp | Log | Sigmoid => 1.5,
             Log1p | Expm1 | Sin | Cos | Tanh | Erf | Softplus => 10.0,
+            Atan => 10.0,
             _ => 0.0,
         };
         sizes.traffic_ns() + element_ns * sizes.output()
@@ -64,6 +65,7 @@ impl Operation for Unary {
             Log => return back.div(grad, x).map(Some),
             Log1p => return back.div(grad, back.add(x, one()?)?).map(Some),
             Sqrt => return back.div(grad, times(2.0, y)?).map(Some),
+            Atan => return back.div(grad, back.add(of(Square, x)?, one()?)?).map(Some),
             Abs => of(Sign, x)?,
             Square => times(2.0, x)?,
             Exp => y,

@@ -88,6 +88,16 @@ impl Interpreter {
         Ok(())
     }
 
+    /// The names of those of the variables that exist, and were created with another initializer.
+    pub fn unused_initializers(&self, variables: &[Variable]) -> Vec<String> {
+        let is_unused = |variable: &&Variable| {
+            self.variables
+                .get(&variable.name)
+                .is_some_and(|(first, _)| variable.init.conflicts_with(&first.init))
+        };
+        variables.iter().filter(is_unused).map(|variable| variable.name.clone()).collect()
+    }
+
     /// Runs a step, first creating any variable that it lacks, and gives its fetches. On an error no variable
     /// has changed.
     pub fn run(&mut self, step: &Step, feeds: &[Tensor]) -> Result<Vec<Tensor>, GraphError> {

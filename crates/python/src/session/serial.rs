@@ -45,8 +45,12 @@ impl PyInterpreter {
         Self(self.0.clone())
     }
 
-    fn declare(&mut self, py: Python<'_>, step: &PyStep) -> PyResult<()> {
-        py.detach(|| self.0.declare(step.step.graph.variables())).map_err(graph_error)
+    /// Gives the names of the variables whose initializers are not used.
+    fn declare(&mut self, py: Python<'_>, step: &PyStep) -> PyResult<Vec<String>> {
+        let variables = step.step.graph.variables();
+        let unused = self.0.unused_initializers(variables);
+        py.detach(|| self.0.declare(variables)).map_err(graph_error)?;
+        Ok(unused)
     }
 
     fn run<'py>(

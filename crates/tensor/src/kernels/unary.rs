@@ -38,6 +38,7 @@ named_enum! {
         Not = "not",
         /// Mixes an integer into an int64 of either sign. No two inputs give the same output.
         Hash = "hash",
+        Atan = "atan",
     }
 }
 
@@ -104,6 +105,7 @@ pub(super) fn loop_of_unary(op: UnaryOp, dtype: DType) -> Result<EachLoop> {
         Cos => in_double!(libm::cos),
         Tanh => in_double!(libm::tanh),
         Erf => in_double!(libm::erf),
+        Atan => in_double!(libm::atan),
         Isnan | Isinf if !dtype.is_float() => each!(bits, |_x: T| 0u8),
         Isnan => each!(floats, |x: T| u8::from(x.is_nan())),
         Isinf => each!(floats, |x: T| u8::from(x.is_infinite())),

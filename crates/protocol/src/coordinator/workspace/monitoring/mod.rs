@@ -1,5 +1,6 @@
 //! What can be seen of a workspace: its `vitals`, its `slow_steps`, and `traces` of its next steps.
 
+mod outcomes;
 mod slow_steps;
 mod traces;
 mod vitals;

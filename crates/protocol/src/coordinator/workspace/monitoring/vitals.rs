@@ -6,6 +6,7 @@ use std::time::Duration;
 use stepwise_graph::NodeId;
 use stepwise_planner::{Action, MachineId, TaskId};
 
+use super::outcomes::OutcomeMeter;
 use crate::client::WorkspaceStatus;
 use crate::coordinator::context::Context;
 use crate::coordinator::workspace::Workspace;
@@ -19,6 +20,7 @@ const MARKS: usize = 10;
 #[derive(Debug, Default)]
 pub struct Meter {
     pub latency: Histogram,
+    pub outcomes: OutcomeMeter,
     pub saved_at: Option<Duration>,
     /// How many steps had committed at each of a few recent times.
     marks: VecDeque<(Duration, u64)>,
@@ -50,6 +52,7 @@ impl Workspace {
             users: book.owner.is_some().then_some(users),
             steps_per_minute: self.meter.steps_per_minute(cx.now),
             latency: self.meter.latency.clone(),
+            outcomes: self.meter.outcomes.outcomes(cx.now),
             saved_seconds_ago: self.meter.saved_at.map(|at| (cx.now - at).as_secs_f64()),
             checkpoints: book.checkpoints.iter().map(|state| state.summary()).collect(),
             rollbacks: book.losses.len() as u32,

@@ -1,8 +1,9 @@
 //! Clients' requests to compile a step, and to explain its plan.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use stepwise_graph::Step;
+use stepwise_graph::{Initializer, Step, Variable};
 use stepwise_planner::Placer;
 
 use super::compiled::Compiled;
@@ -77,13 +78,27 @@ impl Workspace {
                 Ok(()) => {
                     // Installing starts now, and its outcome is the first step's business.
                     let _ = self.prepare(cx, fingerprint);
-                    let explanation = self.plans.entry(fingerprint).explain().expect("it is laid out");
+                    let mut explanation = self.plans.entry(fingerprint).explain().expect("it is laid out");
+                    explanation.unused_initializers = self.unused_initializers(cx, &compiling.compiled.step);
                     cx.out.reply(compiling.caller, Ok(Reply::Compiled(explanation)));
                 }
                 Err(Some(error)) => cx.out.refuse(compiling.caller, error),
                 Err(None) => self.plans.compiles.push(compiling),
             }
         }
+    }
+
+    /// The step's variables that were created with another initializer.
+    fn unused_initializers(&self, cx: &Context, step: &Step) -> Vec<String> {
+        let catalog = cx.book(self.id).catalog.values();
+        let declared: BTreeMap<_, _> = catalog.map(|entry| (entry.name(), &entry.declaration)).collect();
+        let is_unused = |variable: &&Variable| {
+            let Some(first) = declared.get(variable.name.as_str()) else { return false };
+            // A large first value is in the store, so it cannot be compared with another array.
+            let is_array = matches!(&variable.init, Initializer::Value(value) if !value.shape().is_empty());
+            !(first.first_value.is_some() && is_array) && variable.init.conflicts_with(&first.variable.init)
+        };
+        step.graph.variables().iter().filter(is_unused).map(|variable| variable.name.clone()).collect()
     }
 
     pub fn explain(

@@ -202,6 +202,7 @@ impl PlanEntry {
             machines: machines.len() as u32,
             predicted_seconds,
             modelled_seconds: forecast.seconds,
+            unused_initializers: Vec::new(),
         })
     }
 

@@ -77,6 +77,7 @@ impl Workspace {
     pub fn fail_step(&mut self, cx: &mut Context, item: Item, error: GraphError) {
         log_in!(info, cx.state(self.id), %error, "a step failed");
         self.discharge(&item);
+        self.meter.outcomes.note_failure(&error);
         cx.edit(self.id, Edit::Session(item.session, SessionEdit::Failed(item.caller.call, error.clone())));
         cx.out.reply_after_log(item.caller, Err(Error::StepFailed(error)));
     }
@@ -92,6 +93,7 @@ impl Workspace {
     fn commit_step(&mut self, cx: &mut Context, item: Item, flight: Flight, fetches: Vec<Tensor>) {
         self.discharge(&item);
         let Item { session, caller, job: Job::Step(step), .. } = item else { unreachable!("only steps fly") };
+        self.meter.outcomes.note_commit(cx.now, &step.request.key, &step.compiled.step, &fetches);
         let kept = if weight(&fetches) <= KEPT_BYTES_A_STEP { fetches.clone() } else { Vec::new() };
         let (Flight { key, seat, .. }, writes) = (&flight, flight.route.writes.clone());
         assert_eq!(key.epoch, cx.state(self.id).epoch, "a step commits only in the epoch that it ran in");

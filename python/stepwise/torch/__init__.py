@@ -1,0 +1,6 @@
+"""PyTorch modules as functions of tensors. Loading one needs `pip install torch`; running it does not."""
+
+from stepwise.torch._model import Model, load, operations
+from stepwise.torch._program import UnsupportedModel
+
+__all__ = ["Model", "UnsupportedModel", "load", "operations"]

@@ -1,0 +1,141 @@
+"""The calls of one model in a graph, and the updates that a step gets by using them."""
+
+from __future__ import annotations
+
+import contextvars
+from collections.abc import Collection, Mapping, Sequence
+from typing import Any, NamedTuple
+
+import stepwise as sw
+from stepwise._graph import conditions, replicas
+from stepwise._graph.graph import Implied
+from stepwise._graph.nodes import Scope, ambient, setting
+from stepwise._graph.origin import graph_error
+from stepwise.torch._program import Program
+from stepwise.torch._rules import Context
+from stepwise.torch._translate import Translated, translate
+
+
+class _Call(NamedTuple):
+    """One forward pass, with all that it takes to translate it again."""
+
+    number: int
+    program: Program
+    inputs: Sequence[sw.Tensor]
+    context: contextvars.Context
+    scope: Scope | None
+
+
+class Calls(Implied):
+    """A step that uses a call also updates its buffers, makes its checks and advances its random counter."""
+
+    def __init__(
+        self,
+        graph: sw.Graph,
+        variables: Mapping[str, sw.Variable],
+        prefix: str,
+        seed: int,
+        unzeroed: Collection[str],
+    ) -> None:
+        self._graph, self._variables, self._unzeroed = graph, variables, unzeroed
+        self._counter_name, self._seed = f"{prefix}random_counter", seed
+        self._calls: list[tuple[_Call, Translated]] = []
+        self._spans: list[range] = []
+        self._random: set[int] = set()
+        """The numbers of the calls that draw random numbers."""
+        self._effects: dict[tuple[int, ...], list[Any]] = {}
+        graph._implied.append(self)
+
+    def add(self, program: Program, inputs: Sequence[sw.Tensor]) -> list[Any]:
+        """Adds a forward pass to the graph, and gives its outputs."""
+        nodes = self._graph._nodes
+        for x in inputs:
+            nodes.value(x)
+        call = _Call(len(self._calls), program, inputs, contextvars.copy_context(), nodes.scope)
+        first = len(nodes.native)
+        translated = self._translate(call, {})
+        has_effects = translated.buffers or call.number in self._random
+        if conditions.in_loop.get() and has_effects:
+            raise graph_error(
+                "PyTorch module", "inside a loop it cannot update buffers or draw random numbers"
+            )
+        # An output that is a variable or an input would otherwise have no node in this call's span.
+        outputs = [
+            sw.identity(x) if isinstance(x, sw.Tensor) and x._node < first else x for x in translated.outputs
+        ]
+        self._calls.append((call, translated))
+        self._spans.append(range(0) if conditions.in_loop.get() else range(first, len(nodes.native)))
+        return outputs
+
+    def spans(self) -> list[range]:
+        return self._spans
+
+    def effects(self, used: Sequence[int]) -> list[Any]:
+        if (key := tuple(used)) not in self._effects:
+            self._effects[key] = contextvars.Context().run(self._make_effects, used)
+        return self._effects[key]
+
+    def _make_effects(self, used: Sequence[int]) -> list[Any]:
+        effects: list[Any] = []
+        buffers: dict[str, sw.Tensor] = {}
+        for call, translated in (self._calls[number] for number in used):
+            condition = call.context.get(conditions.current)
+            # A check in a branch that is not taken must not fail the step.
+            effects += translated.checks if condition is None else []
+            if changed := buffers.keys() & call.program.weights.values():
+                self._refuse_if_read(translated, changed)
+                translated = self._translate(call, buffers)
+            for name, value in translated.buffers.items():
+                old = buffers.get(name, self._variables[name])
+                buffers[name] = value if condition is None else sw.where(condition, value, old)
+        effects += [self._variables[name].assign(_of_first_replica(value)) for name, value in buffers.items()]
+        if self._random.intersection(used):
+            effects.append(self._counter().add(1))
+        self._graph._side_effects.update(
+            [self._counter_name, *(self._variables[name].name for name in buffers)]
+        )
+        return effects
+
+    def _refuse_if_read(self, translated: Translated, changed: Collection[str]) -> None:
+        """A step reads what a buffer was before it, and PyTorch would have read what an earlier call left."""
+        nodes, names = self._graph._nodes, sorted(changed)
+        outputs = [nodes.value(x)[0] for x in translated.outputs if isinstance(x, sw.Tensor)]
+        reads = [(self._variables[name]._node, self._variables[name]._node + 1) for name in names]
+        if read := [
+            name
+            for name, is_read in zip(names, nodes.native.uses([], outputs, reads), strict=True)
+            if is_read
+        ]:
+            raise graph_error(
+                "PyTorch module",
+                f"one step calls it twice, and the second call's result depends on {read}, which the first "
+                "changes. Make the calls in separate steps, or inside one module",
+            )
+
+    def _translate(self, call: _Call, buffers: Mapping[str, sw.Tensor]) -> Translated:
+        """Translating again with other buffers adds little, since the planner merges what is the same."""
+
+        def random_keys() -> list[Any]:
+            self._random.add(call.number)
+            return [self._counter(), call.number]
+
+        def run() -> Translated:
+            nodes = self._graph._nodes
+            with nodes.scoped(**(call.scope or Scope())._asdict()), setting(ambient, nodes):
+                context = Context(self._seed, random_keys, self._unzeroed)
+                return translate(call.program, call.inputs, {**self._variables, **buffers}, context)
+
+        return call.context.run(run)
+
+    def _counter(self) -> sw.Variable:
+        with self._graph.place():
+            return self._graph.variable(self._counter_name, (), "int64", trainable=False)
+
+
+def _of_first_replica(value: sw.Tensor) -> sw.Tensor:
+    """Every replica takes the first one's buffers, as under `DistributedDataParallel`."""
+    if value.replicas is None:
+        return value
+    with setting(replicas.current, value.replicas):
+        summable = value.astype("int64") if value.dtype.kind == "b" else value
+        return sw.all_sum(sw.where(sw.replica_index() == 0, summable, 0)).astype(value.dtype)

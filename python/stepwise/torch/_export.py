@@ -1,0 +1,157 @@
+"""Traces a module with `torch.export`, and decomposes it into the operations that have rules."""
+
+from __future__ import annotations
+
+import contextlib
+import functools
+import inspect
+import io
+import logging
+import traceback
+import warnings
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import Any, NamedTuple
+
+import torch
+from torch.export.graph_signature import InputKind
+
+from stepwise._graph.origin import user_line
+from stepwise.torch._arguments import Spec, flatten_results, rebuild
+from stepwise.torch._convert import PREFIX, is_torchs_own, origin_of, to_program
+from stepwise.torch._gradients import custom_gradients, mark_stopped_gradients
+from stepwise.torch._idioms import Attributes, Idioms, plain_attention, symbolic_len
+from stepwise.torch._program import Program, UnsupportedModel
+from stepwise.torch._rules import RULES
+from stepwise.torch._weights import Weight, on_the_processor
+
+# Export leaves these whole, because backends usually have kernels for them. PyTorch can decompose them too.
+_ALSO_DECOMPOSED = """
+    _upsample_bicubic2d_aa _upsample_nearest_exact1d _upsample_nearest_exact2d _upsample_nearest_exact3d
+    _weight_norm_interface col2im empty_like grid_sampler_2d lerp upsample_bicubic2d upsample_bilinear2d
+    upsample_linear1d upsample_nearest1d upsample_nearest2d upsample_nearest3d upsample_trilinear3d
+"""
+
+
+class Exported(NamedTuple):
+    """A program, and the structure that its outputs go into."""
+
+    program: Program
+    results: Any
+    problems: list[str]
+    """Why it cannot be used, apart from nodes that have no translation."""
+
+
+class _Flat(torch.nn.Module):
+    """Holds the module whose weights are traced, around a function from some tensors to a list of others."""
+
+    def __init__(self, module: torch.nn.Module, function: Callable[..., list[Any]]) -> None:
+        super().__init__()
+        self.add_module(PREFIX.rstrip("."), module)
+        self._function = function
+
+    def forward(self, *tensors: torch.Tensor) -> list[Any]:
+        return self._function(tensors)
+
+
+def export(
+    module: torch.nn.Module,
+    weights: Mapping[str, Weight],
+    arguments: Mapping[str, Any],
+    specs: Sequence[Spec],
+) -> Exported:
+    """The module's forward pass, in its present mode. `arguments` has a slot for each of `specs`."""
+    attributes, signature, results = Attributes(module), inspect.signature(module.forward), None
+
+    def forward(tensors: Sequence[torch.Tensor]) -> list[Any]:
+        nonlocal results
+        bound, outputs = inspect.BoundArguments(signature, rebuild(arguments, tensors)), []
+        with symbolic_len(module), Idioms():
+            returned = module(*bound.args, **bound.kwargs)
+        attributes.note_changes()
+        results = flatten_results(returned, outputs)
+        return outputs
+
+    try:
+        with (
+            on_the_processor(module),
+            _for_tracing(),
+            plain_attention(),
+            custom_gradients(module) as problems,
+        ):
+            decomposed = _decomposed(_Flat(module, forward), specs, problems)
+    finally:
+        attributes.restore()
+    _warn_of_frozen_state(attributes, decomposed)
+    program, refused = to_program(decomposed, weights)
+    return Exported(program, results, [*problems, *refused])
+
+
+def _decomposed(flat: _Flat, specs: Sequence[Spec], problems: list[str]) -> torch.export.ExportedProgram:
+    tensors = tuple(torch.zeros(spec.shape, dtype=getattr(torch, spec.dtype), device="cpu") for spec in specs)
+    varying = tuple(
+        {axis: torch.export.Dim.AUTO for axis, it in enumerate(spec.varies) if it} or None for spec in specs
+    )
+    try:
+        traced = torch.export.export(
+            flat, tensors, dynamic_shapes=(varying,) if any(varying) else None, strict=False
+        )
+        # A frozen weight may be trained after all, and an input's gradient may be asked for.
+        inputs = traced.graph_signature.input_specs
+        trained = [it.arg.name for it in inputs if it.kind in (InputKind.PARAMETER, InputKind.USER_INPUT)]
+        for node, reason in mark_stopped_gradients(traced.graph_module, trained):
+            problems.append(f"{reason}, in {origin_of(node)}")
+        _rename_outputs(traced)
+        return traced.run_decompositions(_decompositions())
+    except Exception as error:
+        raise UnsupportedModel([*problems, _failure(error)]) from error
+
+
+def _warn_of_frozen_state(attributes: Attributes, exported: torch.export.ExportedProgram) -> None:
+    """A tensor that is replaced without being read first is only a record, and changes no result."""
+    read = {tensor.data_ptr() for tensor in exported.constants.values() if type(tensor) is torch.Tensor}
+    if frozen := [
+        name for name, old in attributes.changed.items() if not torch.is_tensor(old) or old.data_ptr() in read
+    ]:
+        warnings.warn(
+            f"torch.load at {user_line()}: the forward pass changes the attributes {frozen}, but every step will "
+            "see them as they are now. State that has to change must be a buffer",
+            stacklevel=1,
+        )
+
+
+def _rename_outputs(traced: torch.export.ExportedProgram) -> None:
+    """The signature names the nodes that are returned, and some of those may have been replaced."""
+    returned = traced.graph.output_node().args[0]
+    for spec, node in zip(traced.graph_signature.output_specs, returned, strict=True):
+        if isinstance(node, torch.fx.Node):
+            spec.arg.name = node.name
+
+
+@contextlib.contextmanager
+def _for_tracing() -> Iterator[None]:
+    """Turns gradients on, and the exporter's chatter off. What matters of that is in the error."""
+    level = logging.root.manager.disable
+    logging.disable(logging.ERROR)
+    try:
+        with torch.enable_grad(), warnings.catch_warnings(), contextlib.redirect_stderr(io.StringIO()):
+            warnings.simplefilter("ignore")
+            yield
+    finally:
+        logging.disable(level)
+
+
+@functools.cache
+def _decompositions() -> dict[Any, Any]:
+    table = torch.export.default_decompositions().materialize()
+    table |= torch._decomp.get_decompositions(
+        [getattr(torch.ops.aten, name) for name in _ALSO_DECOMPOSED.split()]
+    )
+    return {op: decomposition for op, decomposition in table.items() if str(op) not in RULES}
+
+
+def _failure(error: Exception) -> str:
+    frames = [it for it in traceback.extract_tb(error.__traceback__) if not is_torchs_own(it.filename)]
+    where = f", at {frames[-1].filename}:{frames[-1].lineno}" if frames else ""
+    reason = next(iter(str(error).strip().splitlines()), "")
+    advice = ". Its path may not depend on a tensor's values" if "data-dependent" in reason else ""
+    return f"torch.export cannot trace it{where}: {type(error).__name__}: {reason:.300}{advice}"

@@ -1,0 +1,220 @@
+"""A loaded module: a function of tensors, whose parameters and buffers are variables."""
+
+from __future__ import annotations
+
+import contextlib
+import inspect
+import os
+import zlib
+from collections.abc import Callable, Iterator, Mapping
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+
+import stepwise as sw
+from stepwise._graph import dtypes
+from stepwise._graph.origin import graph_error
+from stepwise.torch._calls import Calls
+from stepwise.torch._program import UnsupportedModel
+from stepwise.torch._rules import RULES
+
+if TYPE_CHECKING:
+    import torch
+
+    from stepwise._session.snapshot import Snapshot
+
+
+def load(
+    module: torch.nn.Module,
+    example_inputs: Any,
+    graph: sw.Graph,
+    shards: int | Mapping[str, int] = 1,
+    *,
+    init: Mapping[str, Any] | Callable[[str, Any], Any] | None = None,
+    prefix: str = "",
+    seed: int = 0,
+) -> Model:
+    """Turns a PyTorch module into a function of tensors that can be differentiated and replicated.
+
+    Raises `UnsupportedModel`, with every operation that cannot be translated and the line that uses it,
+    before adding anything to the graph. The module itself is never changed.
+
+    Args:
+        module: Its parameters and buffers become variables of the same names. It may be on the meta device.
+        example_inputs: Arguments for the module, as a tuple, a dict of keywords, or just one. Only their
+            types and shapes matter.
+        graph: Where the variables go.
+        shards: How many shards each embedding table gets, or a count for each weight by name.
+        init: Other first values than the module's, for some weights by name. Or a function from a weight's
+            name and its own first value to another, such as
+            `lambda name, own: sw.init.from_checkpoint("monday", name)`.
+        prefix: Goes before each variable's name, to keep two models apart in one workspace.
+        seed: Selects the stream of dropout and other random operations.
+    """
+    if not hasattr(module, "named_parameters"):
+        raise graph_error(
+            "torch.load", f"it takes an nn.Module, not {module!r:.80}. For a file, see sw.onnx.load"
+        )
+    if not isinstance(graph, sw.Graph):
+        raise graph_error(
+            "torch.load", f"its third argument is the sw.Graph for the variables, not {graph!r:.80}"
+        )
+    return Model(module, example_inputs, graph, shards, init or {}, prefix, seed)
+
+
+def operations() -> list[str]:
+    """The ATen operations that have a rule. A module may also use any that PyTorch decomposes into these."""
+    return sorted(RULES)
+
+
+class Model:
+    """A function with the arguments and results of a module's `forward`. Make one with `sw.torch.load`."""
+
+    def __init__(
+        self,
+        module: torch.nn.Module,
+        example_inputs: Any,
+        graph: sw.Graph,
+        shards: int | Mapping[str, int],
+        init: Mapping[str, Any] | Callable[[str, Any], Any],
+        prefix: str,
+        seed: int,
+    ) -> None:
+        from stepwise.torch._tracer import Tracer
+
+        self.graph, self._module = graph, module
+        self._tracer = Tracer(module, example_inputs)
+        self._training: bool | None = None
+        """None while it follows the module's own modes."""
+        self._unzeroed: dict[str, int] = {}
+        """For each table whose initializer leaves its padding row random, that row."""
+        self.variables: dict[str, sw.Variable] = {}
+        """Its parameters and buffers, by their names in the module. Tied ones are one variable."""
+        self._declare(shards, init, prefix)
+        seed = zlib.crc32(prefix.encode()) << 32 ^ seed
+        self._calls = Calls(graph, self.variables, prefix, seed, {prefix + name for name in self._unzeroed})
+
+    def __repr__(self) -> str:
+        return f"Model({type(self._module).__name__}, {len(self.parameters())} trainable variables)"
+
+    def __call__(self, /, *args: Any, **kwargs: Any) -> Any:
+        """What the module would give. Calls share the variables. `training=` sets this call's mode.
+
+        A step that uses a call in training mode also updates the module's buffers, such as BatchNorm's.
+        """
+        is_modules_own = "training" in inspect.signature(self._module.forward).parameters
+        with self._in_mode(self._training if is_modules_own else kwargs.pop("training", self._training)):
+            return self._tracer.call(args, kwargs, self._calls.add)
+
+    def train(self, mode: bool = True) -> Model:
+        """Makes later calls train or evaluate, without changing the module. At first they follow its mode."""
+        self._training = bool(mode)
+        return self
+
+    def eval(self) -> Model:
+        """Makes later calls evaluate: no dropout, and BatchNorm's running statistics."""
+        return self.train(False)
+
+    def parameters(self) -> list[sw.Variable]:
+        """The variables that an optimizer trains."""
+        return list(dict.fromkeys(variable for variable in self.variables.values() if variable.trainable))
+
+    def state_dict(self, session: sw.Session) -> dict[str, torch.Tensor]:
+        """The weights, all as of one step, for the module's `load_state_dict`. See also `save_weights`."""
+        import torch
+
+        saved = self._saved(session)
+
+        def read(snapshot: Snapshot) -> dict[str, np.ndarray]:
+            wanted = {variable.name for variable in saved.values()}
+            infos = [info for info in snapshot.variables if info.name in wanted]
+            return {
+                info.name: snapshot.read(info, range(info.shape[0] if info.shape else 1)) for info in infos
+            }
+
+        arrays = session._with_snapshot(read)
+        tensors = {
+            name: torch.from_numpy(np.require(array, requirements="W")) for name, array in arrays.items()
+        }
+        # What is neither a parameter nor a buffer, such as extra state, stays as the module has it.
+        state = self._module.state_dict()
+        state.update({key: tensors[variable.name] for key, variable in saved.items()})
+        return state
+
+    def save_weights(self, session: sw.Session, path: str | os.PathLike[str]) -> None:
+        """Streams the `state_dict` to a safetensors file, all as of one step, and in bounded memory."""
+        session.export(path, self._saved(session))
+
+    def _saved(self, session: sw.Session) -> dict[str, sw.Variable]:
+        """The variable for each key of the `state_dict`, once the workspace has them all."""
+        weights = self._tracer.weights
+        saved = {key: self.variables[name] for name, weight in weights.items() for key in weight.saved_as}
+        existing = {info.name for info in session.variables()}
+        if missing := [variable for variable in saved.values() if variable.name not in existing]:
+            # Compiling anything that uses a variable creates it. This fetches none of their rows.
+            session.compile([it[np.zeros(0, np.int64)] if it.ndim else it for it in missing])
+        tables = [(self.variables[name], row) for name, row in self._unzeroed.items()]
+        if zeroing := [
+            table.scatter_assign([row], 0) for table, row in tables if session.read(table, [row]).any()
+        ]:
+            session.compile(updates=zeroing).run()
+        return saved
+
+    @contextlib.contextmanager
+    def _in_mode(self, training: bool | None) -> Iterator[None]:
+        before = {part: part.training for part in self._module.modules()}
+        # In a module that is training already, parts that were frozen in evaluation mode stay so.
+        if training is not None and not (training and self._module.training):
+            self._module.train(training)
+        try:
+            yield
+        finally:
+            for part, was_training in before.items():
+                part.training = was_training
+
+    def _declare(
+        self,
+        shards: int | Mapping[str, int],
+        init: Mapping[str, Any] | Callable[[str, Any], Any],
+        prefix: str,
+    ) -> None:
+        from stepwise.torch._weights import dtype_name, first_value
+
+        weights, problems, declarations = self._tracer.weights, [], []
+        counts = shards if isinstance(shards, Mapping) else dict.fromkeys(self._tracer.tables, shards)
+        given = {} if callable(init) else init
+        if unknown := {*counts, *given} - {name for weight in weights.values() for name in weight.names}:
+            raise graph_error(
+                "torch.load", f"the module has no weights {sorted(unknown)}, only {list(weights)}"
+            )
+        for name, (names, tensor, _) in weights.items():
+            own = (
+                first_value(self._module, name, tensor)
+                if dtype_name(tensor.dtype) in dtypes.BY_NAME
+                else None
+            )
+            default = None if own is None else own.init
+            first = (
+                init(name, default)
+                if callable(init)
+                else next((given[it] for it in names if it in given), default)
+            )
+            if dtype_name(tensor.dtype) not in dtypes.BY_NAME:
+                problems.append(
+                    f"{name!r} is {tensor.dtype}, which Stepwise lacks: convert it, as module.float() does"
+                )
+            elif first is None:
+                problems.append(
+                    f"{name!r} is on the meta device, and nothing says what it starts as: pass init="
+                )
+            elif first is default and own.has_unzeroed_padding:
+                self._unzeroed[name] = self._module.get_submodule(name.rpartition(".")[0]).padding_idx
+            count = next((counts[it] for it in names if it in counts), 1)
+            declarations.append((names, tensor, first, min(count, max(1, len(tensor) if tensor.ndim else 1))))
+        if problems:
+            raise UnsupportedModel(problems)
+        for names, tensor, first, count in declarations:
+            shape, dtype = tuple(tensor.shape), dtype_name(tensor.dtype)
+            variable = self.graph.variable(prefix + names[0], shape, dtype, first, count)
+            variable.trainable = tensor.requires_grad
+            self.variables |= dict.fromkeys(names, variable)

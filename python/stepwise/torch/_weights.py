@@ -1,0 +1,182 @@
+"""A module's parameters and buffers: which become variables, and what those start as."""
+
+from __future__ import annotations
+
+import contextlib
+import copy
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+from torch.utils._python_dispatch import TorchDispatchMode
+
+import stepwise as sw
+
+aten = torch.ops.aten
+
+# A meta tensor up to this size is given real values. A larger one is drawn by its shards.
+_MOST_MATERIALIZED = 1 << 20
+
+
+class Weight(NamedTuple):
+    """A tensor of a module, under all the names that it has there."""
+
+    names: list[str]
+    tensor: torch.Tensor
+    saved_as: list[str]
+    """Those of the names that are in the module's `state_dict`."""
+
+
+def weights_of(module: torch.nn.Module) -> dict[str, Weight]:
+    """Every parameter and buffer, by its first name. Tied ones appear once."""
+    found: dict[int, Weight] = {}
+    named = [*module.named_parameters(remove_duplicate=False), *module.named_buffers(remove_duplicate=False)]
+    for name, tensor in named:
+        found.setdefault(id(tensor), Weight([], tensor, [])).names.append(name)
+    by_memory = {_memory(weight.tensor): weight for weight in found.values()}
+    for key, tensor in module.state_dict(keep_vars=True).items():
+        weight = found.get(id(tensor)) or (
+            by_memory.get(_memory(tensor)) if torch.is_tensor(tensor) else None
+        )
+        if weight is not None:
+            weight.saved_as.append(key)
+    return {weight.names[0]: weight for weight in found.values()}
+
+
+def _memory(tensor: torch.Tensor) -> tuple[Any, ...]:
+    """Equal for a tensor and a detached copy of it, which some modules put in their `state_dict`."""
+    return tensor.untyped_storage()._cdata, tensor.storage_offset(), tuple(tensor.shape)
+
+
+def dtype_name(dtype: torch.dtype) -> str:
+    return str(dtype).removeprefix("torch.")
+
+
+def to_array(tensor: torch.Tensor) -> np.ndarray:
+    return tensor.detach().cpu().numpy()
+
+
+@contextlib.contextmanager
+def on_the_processor(module: torch.nn.Module) -> Iterator[None]:
+    """Puts stand-ins in place of weights on other devices, since the exporter cannot mix devices.
+
+    A large stand-in takes no memory: all of its elements are one.
+    """
+    stand_ins: dict[int, torch.Tensor] = {}
+    replaced = []
+    for part in module.modules():
+        for holder in (part._parameters, part._buffers):
+            for name, tensor in holder.items():
+                if tensor is not None and tensor.device.type != "cpu":
+                    replaced.append((holder, name, tensor))
+                    holder[name] = stand_ins.setdefault(id(tensor), _stand_in(tensor))
+    try:
+        yield
+    finally:
+        for holder, name, tensor in replaced:
+            holder[name] = tensor
+
+
+def _stand_in(tensor: torch.Tensor) -> torch.Tensor:
+    shape = tensor.shape if tensor.numel() <= _MOST_MATERIALIZED else ()
+    empty = torch.empty(shape, dtype=tensor.dtype, device="cpu").expand(tensor.shape)
+    return (
+        torch.nn.Parameter(empty, tensor.requires_grad) if isinstance(tensor, torch.nn.Parameter) else empty
+    )
+
+
+class FirstValue(NamedTuple):
+    """What a variable starts as."""
+
+    init: Any
+    has_unzeroed_padding: bool = False
+    """Whether the module would also have zeroed its padding row, which `init` does not."""
+
+
+def first_value(module: torch.nn.Module, name: str, tensor: torch.Tensor) -> FirstValue | None:
+    """The tensor's values; or on the meta device, what its module would initialize it to, if known."""
+    if not tensor.is_meta:
+        return FirstValue(to_array(tensor))
+    path, _, attribute = name.rpartition(".")
+    owner = module.get_submodule(path)
+    recorder = _Recorder(_scratch(tensor))
+    with torch.no_grad(), recorder:
+        if (initialize := _torchrec_initializer(module, path)) is not None:
+            initialize(recorder.tensor)
+        elif reset := getattr(
+            type(owner), "reset_parameters", getattr(type(owner), "_reset_parameters", None)
+        ):
+            reset(_with_scratch_weights(owner, attribute, recorder.tensor))
+    if not recorder.writes:
+        return None
+    if not recorder.tensor.is_meta:
+        return FirstValue(to_array(recorder.tensor))
+    return _distribution(recorder.writes, getattr(owner, "padding_idx", None))
+
+
+def _scratch(tensor: torch.Tensor) -> torch.Tensor:
+    device = "cpu" if tensor.numel() <= _MOST_MATERIALIZED else "meta"
+    return torch.zeros(tensor.shape, dtype=tensor.dtype, device=device)
+
+
+def _with_scratch_weights(owner: torch.nn.Module, attribute: str, tensor: torch.Tensor) -> torch.nn.Module:
+    """A copy of a module whose initialization changes nothing of the original's."""
+    twin = copy.copy(owner)
+    for kind in ("_parameters", "_buffers"):
+        scratch = {name: it if it is None else _scratch(it) for name, it in getattr(owner, kind).items()}
+        twin.__dict__[kind] = scratch | ({attribute: tensor} if attribute in scratch else {})
+    twin.__dict__["_modules"] = {
+        name: child and _with_scratch_weights(child, "", tensor) for name, child in owner._modules.items()
+    }
+    return twin
+
+
+def _torchrec_initializer(module: torch.nn.Module, path: str) -> Any:
+    """TorchRec keeps a table's initializer in the configuration of its collection."""
+    *above, _, table = ["", "", *path.split(".")]
+    collection = module.get_submodule(".".join(above).strip("."))
+    configs = getattr(collection, "_embedding_bag_configs", getattr(collection, "_embedding_configs", []))
+    return next((config.init_fn for config in configs if config.name == table), None)
+
+
+class _Write(NamedTuple):
+    op: Any
+    arguments: list[Any]
+    offset: int | None
+    """Where the part that was written begins, or None if all was."""
+
+
+class _Recorder(TorchDispatchMode):
+    """Notes the operations that write to one tensor."""
+
+    def __init__(self, tensor: torch.Tensor) -> None:
+        super().__init__()
+        self.tensor = tensor
+        self.writes: list[_Write] = []
+
+    def __torch_dispatch__(self, op: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        target = args[0] if op._schema.is_mutable and torch.is_tensor(args[0]) else None
+        if target is not None and _memory(target)[0] == _memory(self.tensor)[0]:
+            rest = op._schema.arguments[len(args) :]
+            arguments = [*args[1:], *((kwargs or {}).get(it.name, it.default_value) for it in rest)]
+            is_whole = target.numel() == self.tensor.numel()
+            self.writes.append(
+                _Write(op.overloadpacket, arguments, None if is_whole else target.storage_offset())
+            )
+        return op(*args, **(kwargs or {}))
+
+
+def _distribution(writes: list[_Write], padding: int | None) -> FirstValue | None:
+    """What the writes amount to, if they end in a fill or draw of the whole, or then zero a padding row."""
+    *earlier, last = writes
+    if padding is not None and earlier and last.offset is not None and last.op in (aten.fill_, aten.zero_):
+        whole = _distribution(earlier, None)
+        return whole and FirstValue(whole.init, has_unzeroed_padding=True)
+    makers = {
+        aten.normal_: lambda mean, std, *_: sw.init.normal(mean, std),
+        aten.uniform_: lambda low, high, *_: sw.init.uniform(low, high),
+        aten.fill_: float,
+        aten.zero_: float,
+    }
+    return FirstValue(makers[last.op](*last.arguments)) if last.offset is None and last.op in makers else None

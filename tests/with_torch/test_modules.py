@@ -1,0 +1,311 @@
+"""A module means what it means in PyTorch, or is refused."""
+
+import copy
+import os
+import resource
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+import torch
+import torchrec
+from modules import MODULES, trained_in_pytorch
+from safetensors.torch import load_file
+from torch import nn
+
+import stepwise as sw
+
+
+@pytest.fixture(autouse=True)
+def _seeded():
+    torch.manual_seed(0)
+
+
+def run(fetch, feeds=None):
+    return sw.serial().compile(fetch).run(feeds).value
+
+
+def assert_same_state(actual, expected):
+    assert list(actual) == list(expected)
+    torch.testing.assert_close(actual, expected, rtol=1e-4, atol=1e-5)
+
+
+@pytest.mark.parametrize("batch", [None, 12], ids=["varying", "fixed"])
+@pytest.mark.parametrize("kind", MODULES, ids=lambda kind: kind.__name__)
+def test_training_and_then_evaluation_are_pytorchs(kind, batch, tmp_path):
+    module, make, g = kind(), MODULES[kind], sw.Graph()
+    reference, batches = copy.deepcopy(module), [make(batch or size) for size in (12, 9, 14)]
+    model = sw.torch.load(module, make(4), g, shards=2)
+    x = g.input("x", (batch, *batches[0].shape[1:]), batches[0].numpy().dtype)
+    loss = sw.square(sw.replicate(model, 3)(x) - 1).mean()
+    with sw.serial() as session:
+        step = session.compile(loss, sw.optim.SGD(0.1).minimize(loss))
+        losses = [step.run({x: each}).value for each in batches]
+        np.testing.assert_allclose(losses, trained_in_pytorch(reference, batches, 3), rtol=1e-5)
+        predictions = session.compile(model.eval()(x)).run({x: batches[0]}).value
+        np.testing.assert_allclose(predictions, reference.eval()(batches[0]).detach(), rtol=1e-4, atol=1e-5)
+        assert module.training
+        module.load_state_dict(model.state_dict(session), strict=True)
+        assert_same_state(module.state_dict(), reference.state_dict())
+        model.save_weights(session, tmp_path / "weights")
+        module.load_state_dict(load_file(tmp_path / "weights"), strict=True)
+        assert_same_state(module.state_dict(), reference.state_dict())
+
+
+def test_two_calls_in_a_step_update_batch_norm_in_turn_and_other_steps_do_not():
+    module, g = nn.BatchNorm1d(3), sw.Graph()
+    model, a, b = sw.torch.load(module, torch.ones(2, 3), g), torch.randn(5, 3), torch.randn(5, 3)
+    first, second, unused = (model(g.input(name, (5, 3))) for name in "abc")
+    with sw.serial() as session:
+        session.compile([first, second]).run({"a": a, "b": b})
+        session.compile(second).run({"b": b})
+        session.compile(model(g.inputs["a"], training=False)).run({"a": a})
+        module(a), module(b), module(b)
+        assert_same_state(model.state_dict(session), module.state_dict())
+        with pytest.raises(sw.GraphError, match="updates no variable"):
+            sw.fit(session.compile(unused), [{"c": a}])
+        with pytest.raises(sw.StepFailed, match=r"more than 1 value|not finite"):
+            session.compile(model(g.input("d", (None, 3)))).run({"d": a[:1]})
+
+
+def test_a_second_call_that_would_read_a_stale_buffer_is_refused():
+    g = sw.Graph()
+    model = sw.torch.load(nn.utils.parametrizations.spectral_norm(nn.Linear(3, 3)), torch.ones(2, 3), g)
+    x = g.input("x", (2, 3))
+    with pytest.raises(sw.GraphError, match="calls it twice"):
+        sw.serial().compile(model(model(x)))
+
+
+def test_dropout_differs_by_step_call_node_and_replica_and_is_off_in_evaluation():
+    class Twice(nn.Dropout):
+        def forward(self, x):
+            return torch.cat([nn.Dropout.forward(self, x), nn.Dropout.forward(self, x)])
+
+    g = sw.Graph()
+    model, ones = (
+        sw.torch.load(Twice(0.25), torch.ones(2, 4000), g),
+        g.constant(np.ones((2, 4000), "float32")),
+    )
+    with sw.serial() as session:
+        step = session.compile(sw.concatenate([sw.replicate(model, 2)(ones) for _ in range(2)]))
+        rows = np.concatenate([step.run().value for _ in range(2)])
+        assert len({row.tobytes() for row in rows}) == 16 and set(rows.flat) == {0, np.float32(4 / 3)}
+        assert np.abs(rows.mean(1) - 1).max() < 0.05
+        assert np.abs(np.corrcoef(rows) - np.eye(16)).max() < 0.07
+        assert (session.compile(model.eval()(ones)).run().value == 1).all()
+
+
+def test_a_branch_on_a_length_is_taken_afresh_or_fails_the_step():
+    class Branching(nn.Module):
+        def forward(self, x):
+            return x + 1 if x.size(0) > 5 else x.squeeze() - 1
+
+    g = sw.Graph()
+    model = sw.torch.load(Branching(), torch.zeros(8, 2), g)
+    assert [run(model(g.constant(np.zeros((n, 2), "float32")))).sum() for n in (9, 3)] == [18, -6]
+    assert model(g.input("one", (1, 2))).shape == (2,)
+    y = model(g.input("x", (None, 2)))
+    assert run(y, {"x": np.zeros((6, 2))}).sum() == 12
+    with pytest.raises(sw.StepFailed, match="lengths"):
+        run(y, {"x": np.zeros((3, 2))})
+
+
+def test_a_modules_validation_of_its_input_fails_the_step():
+    class Validating(nn.Module):
+        def forward(self, x):
+            assert (x >= 0).all()
+            if x.max() > 9:
+                raise ValueError("too large")
+            return x.sqrt()
+
+    g = sw.Graph()
+    step = sw.serial().compile(sw.torch.load(Validating(), torch.ones(2), g)(g.input("x", (None,))))
+    assert step.run({"x": [4, 9]}).value.tolist() == [2, 3]
+    for bad in (-1, 16):
+        with pytest.raises(sw.StepFailed, match=r"check at .*test_modules\.py"):
+            step.run({"x": [4, bad]})
+
+
+def test_state_in_plain_attributes_gets_a_warning_and_the_module_is_left_as_it_was():
+    class Counting(nn.Linear):
+        def forward(self, x):
+            self.calls, self.total, self.last = self.calls + 1, self.total + x.sum(), x
+            return x * self.calls + self.total
+
+    module = Counting(2, 2)
+    module.calls, module.total, module.last = 0, torch.zeros(()), torch.zeros(())
+    before = dict(vars(module))
+    with pytest.warns(UserWarning, match=r"attributes \['calls', 'total'\]"):
+        sw.torch.load(module, torch.ones(2), sw.Graph())
+    assert all(value is before[name] for name, value in vars(module).items())
+
+
+class Reversed(torch.autograd.Function):
+    @staticmethod
+    def forward(context, x):
+        return x.clone()
+
+    @staticmethod
+    def backward(context, gradient):
+        return -gradient
+
+
+class Exotic(nn.Linear):
+    def forward(self, x):
+        y = torch.linalg.det(super().forward(x)[:, None] * x[:, :, None])
+        return Reversed.apply(torch.lgamma(y)).half()
+
+
+def test_a_refusal_lists_everything_with_its_module_and_line_and_builds_nothing():
+    g = sw.Graph()
+    with pytest.raises(sw.torch.UnsupportedModel) as refusal:
+        sw.torch.load(nn.Sequential(nn.ReLU(), Exotic(3, 3)), torch.ones(2, 3), g)
+    reversal, *operations = refusal.value.missing
+    assert "backward of Reversed" in reversal and len(operations) == 3 and not g.variables
+    line = Exotic.forward.__code__.co_firstlineno
+    for item, word, below in zip(operations, ("det", "lgamma", "float16"), (1, 2, 2), strict=True):
+        assert word in item and f"1 (Exotic) at {__file__}:{line + below}" in item
+
+
+def test_what_would_train_differently_is_refused():
+    class Decides(nn.Module):
+        def forward(self, x):
+            return x if x.sum() > 0 else -x
+
+    hooked = nn.Linear(3, 3)
+    hooked.weight.register_hook(lambda gradient: 2 * gradient)
+    cases = {
+        "test_modules.py.*may not depend on a tensor's values": (Decides(), torch.ones(2, 3)),
+        "backward hook": (hooked, torch.ones(2, 3)),
+        "renorm|in place": (nn.Embedding(5, 3, max_norm=1), torch.ones(2, dtype=torch.long)),
+        "bfloat16": (nn.Embedding(5, 3).bfloat16(), torch.ones(2, dtype=torch.long)),
+    }
+    for reason, (module, example) in cases.items():
+        with pytest.raises(sw.torch.UnsupportedModel, match=reason):
+            sw.torch.load(module, example, sw.Graph())
+
+
+def test_pytorchs_functions_say_what_to_use_instead():
+    x = sw.Graph().input("x", (2, 3))
+    for mistake, advice in [
+        (lambda: torch.relu(x), "sw.relu"),
+        (lambda: nn.Linear(3, 3)(x), "sw.torch.load"),
+        (lambda: torch.cat([x, x]), "sw.torch.load"),
+        (lambda: sw.onnx.load(nn.Linear(3, 3)), "sw.torch.load"),
+        (lambda: sw.torch.load("model.pt", x, x.graph), "nn.Module"),
+    ]:
+        with pytest.raises(sw.GraphError, match=advice):
+            mistake()
+
+
+def jagged_features(batch=6):
+    """Two features with weights, as a KeyedJaggedTensor, as inputs of a graph, and as feeds for those."""
+    lengths, g = torch.randint(0, 4, (2, batch)), sw.Graph()
+    values, weights = torch.randint(0, 9, (int(lengths.sum()),)), torch.rand(int(lengths.sum()))
+    keyed = torchrec.KeyedJaggedTensor(["a", "b"], values, weights, lengths.flatten())
+    inputs, feeds = {}, {}
+    for key, part in keyed.to_dict().items():
+        columns = {"ids": part.values(), "weights": part.weights(), "lengths": part.lengths()}
+        made = {name: g.input(f"{key} {name}", (None,), x.numpy().dtype) for name, x in columns.items()}
+        inputs[key] = tuple(sw.Ragged(made[name], made["lengths"]) for name in ("ids", "weights"))
+        feeds |= {made[name]: x for name, x in columns.items()}
+    return keyed, g, inputs, feeds
+
+
+@pytest.mark.parametrize("pooled", [True, False])
+def test_torchrecs_collections_take_jagged_and_weighted_input_and_update_only_the_rows_used(pooled):
+    keyed, g, inputs, feeds = jagged_features()
+    table = {"num_embeddings": 1000, "embedding_dim": 4, "name": "t", "feature_names": ["a", "b"]}
+    if pooled:
+        module = torchrec.EmbeddingBagCollection([torchrec.EmbeddingBagConfig(**table)], is_weighted=True)
+        expected = module(keyed).to_dict()
+    else:
+        module = torchrec.EmbeddingCollection([torchrec.EmbeddingConfig(**table)])
+        expected = {key: part.values() for key, part in module(keyed).items()}
+    model = sw.torch.load(module, (keyed,), g, shards=3)
+    actual = {key: y if pooled else y.values for key, y in sw.replicate(model, 2)(inputs).items()}
+    (variable,), (weight,) = model.parameters(), module.parameters()
+    gradient = sw.grad((actual["a"] ** 2).sum() + actual["b"].sum(), variable)
+    ((expected["a"] ** 2).sum() + expected["b"].sum()).backward()
+    assert variable.shards == 3 and isinstance(gradient, sw.SparseRows)
+    for key, value in run(actual | {"gradient": gradient.to_dense()}, feeds).items():
+        np.testing.assert_allclose(value, (expected | {"gradient": weight.grad})[key].detach(), atol=1e-6)
+
+
+def test_a_module_may_build_its_own_keyed_jagged_tensor():
+    class Wrapper(nn.Module):
+        def __init__(self):
+            super().__init__()
+            config = torchrec.EmbeddingBagConfig(9, 4, "t", feature_names=["a", "b"])
+            self.bags = torchrec.EmbeddingBagCollection([config])
+
+        def forward(self, values, lengths):
+            return self.bags(torchrec.KeyedJaggedTensor(["a", "b"], values, lengths=lengths)).values()
+
+    module, g, (first, second) = Wrapper(), sw.Graph(), (jagged_features(n)[0] for n in (6, 9))
+    model = sw.torch.load(module, (first.values(), first.lengths()), g)
+    feeds = {"values": second.values(), "lengths": second.lengths()}
+    pooled = model(*(g.input(name, (None,), "int64") for name in feeds))
+    np.testing.assert_allclose(run(pooled, feeds), module(**feeds).detach(), atol=1e-6)
+
+
+def test_a_table_of_100_gb_on_the_meta_device_loads_without_that_memory():
+    from torchrec.models.dlrm import DLRM
+
+    configs = [torchrec.EmbeddingBagConfig(400_000_000, 64, "t", feature_names=["a", "b"])]
+    module = DLRM(torchrec.EmbeddingBagCollection(configs, device=torch.device("meta")), 3, [64], [8, 1])
+    keyed, g, inputs, _ = jagged_features()
+    before = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
+    model = sw.torch.load(module, (torch.ones(6, 3), keyed), g, shards=80)
+    sw.optim.Adagrad(0.1).minimize(sw.replicate(model, 2)(g.input("dense", (None, 3)), inputs).mean())
+    assert resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - before < 1 << 20
+    assert max((v.size, v.shards) for v in model.parameters()) == (400_000_000 * 64, 80)
+
+
+def test_a_module_on_the_meta_device_starts_as_its_own_initialization_says():
+    with torch.device("meta"):
+        module = nn.Sequential(nn.Embedding(600_000, 4, padding_idx=2), nn.BatchNorm1d(4), nn.Linear(4, 400))
+        module.scale = nn.Parameter(torch.ones(()))
+    g, example = sw.Graph(), torch.zeros(3, dtype=torch.long, device="meta")
+    with pytest.raises(sw.torch.UnsupportedModel, match="'scale' is on the meta device"):
+        sw.torch.load(module, example, g)
+    model = sw.torch.load(module, example, g, shards=2, init={"scale": 1}).eval()
+    with sw.serial() as session:
+        y = session.compile(model(g.constant([1, 2, 3]))).run().value
+        state = model.state_dict(session)
+    assert abs(state["0.weight"].std() - 1) < 0.01 and not state["0.weight"][2].any()
+    assert (state["1.running_var"] == 1).all() and 0.45 < state["2.weight"].abs().max() <= 0.5
+    module.load_state_dict(state, strict=True, assign=True)
+    np.testing.assert_allclose(y, module.eval()(torch.tensor([1, 2, 3])).detach(), atol=1e-5)
+
+
+def test_a_night_of_failures_ends_with_the_same_bits_dropout_and_batch_norm_included():
+    module = nn.Sequential(nn.EmbeddingBag(50, 4), nn.BatchNorm1d(4), nn.Dropout(0.3), nn.Linear(4, 1))
+
+    def train(session, **options):
+        g = sw.Graph()
+        model = sw.torch.load(module, torch.zeros(4, 3, dtype=torch.long), g, shards=2)
+        loss = sw.square(sw.replicate(model, 3)(g.input("ids", (24, 3), "int64")) - 1).mean()
+        step = session.compile(loss, sw.optim.Adagrad(0.1).minimize(loss))
+        batches = [{"ids": np.random.default_rng(index).integers(50, size=(24, 3))} for index in range(300)]
+        report = sw.fit(step, batches, save_every=70, **options)
+        return report, {key: x.numpy().tobytes() for key, x in model.state_dict(session).items()}
+
+    with sw.local(2, 3, machines=3, masters=3) as cluster, cluster.session() as session:
+        victims = {
+            50: lambda: cluster.nodes("compute")[0],
+            120: lambda: cluster.nodes("parameter")[0],
+            200: cluster.leader,
+        }
+        report, state = train(
+            session, on_result=lambda at, _: at in victims and os.kill(victims.pop(at)().pid, signal.SIGKILL)
+        )
+    assert not victims and report.lost_steps > 0 and state == train(sw.serial())[1]
+
+
+def test_the_example_of_two_nights(tmp_path):
+    example = Path(__file__).parents[2] / "examples" / "nightly" / "nights.py"
+    subprocess.run([sys.executable, example, tmp_path], check=True)

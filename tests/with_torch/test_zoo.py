@@ -1,0 +1,30 @@
+"""Models from public libraries train on a cluster as they do in PyTorch."""
+
+import numpy as np
+import pytest
+from comparison import STEPS, OnStepwise, batches, fresh, in_pytorch
+from zoo import ZOO
+
+import stepwise as sw
+
+REPLICAS = 2
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with sw.local(2, REPLICAS, machines=2) as cluster:
+        yield cluster
+
+
+@pytest.mark.parametrize("name", ZOO)
+def test_losses_predictions_and_weights_are_pytorchs(cluster, name):
+    entry = ZOO[name]._replace(batch=ZOO[name].batch // 4)
+    module, data = fresh(entry), batches(entry, STEPS + 1)
+    with cluster.session(name) as session:
+        actual = OnStepwise(entry, module, data[0], session, REPLICAS).outcome(data)
+    expected = in_pytorch(entry, module, data, REPLICAS)
+    np.testing.assert_allclose(actual.losses, expected.losses, rtol=0, atol=1e-4)
+    np.testing.assert_allclose(actual.predictions, expected.predictions, rtol=0, atol=1e-4)
+    module.load_state_dict(actual.state, strict=True)
+    for key, value in expected.state.items():
+        np.testing.assert_allclose(actual.state[key], value, rtol=1e-4, atol=1e-4, err_msg=key)
