@@ -118,10 +118,14 @@ class Graph:
         shape, dtype = as_lengths(shape, operation), dtypes.as_dtype(dtype, operation)
         shards = as_int(shards, operation, "shards", range(1, 2**32))
         copies = self.copies if copies is None else as_int(copies, operation, "copies", range(1, 3))
-        if (existing := self.variables.get(name)) is not None:
-            if (existing.shape, existing.dtype, existing.shards) != (shape, dtype, shards):
-                wanted = f"{dtype}, shape={shape}, shards={shards}"
-                raise graph_error(operation, f"({wanted}) is not the {existing!r} from {existing.origin}")
+        existing = self.variables.get(name)
+        if existing is not None and (existing.shape, existing.dtype, existing.shards) != (
+            shape,
+            dtype,
+            shards,
+        ):
+            wanted = f"{dtype}, shape={shape}, shards={shards}"
+            raise graph_error(operation, f"({wanted}) is not the {existing!r} from {existing.origin}")
         try:
             first = (
                 init.encode(name, shape) if isinstance(init, Initializer) else dtypes.to_array(init, dtype)

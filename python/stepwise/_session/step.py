@@ -177,7 +177,9 @@ class CompiledStep:
         built = self._plain.built
         updated = set(built.native.updated_variables())
         return [
-            data for data in (built.graph._datasets if built.graph else []) if data.position.name in updated
+            data
+            for data in (built.graph._datasets if built.graph else [])
+            if data._batch and data.position.name in updated
         ]
 
     def _explanation(self) -> Explanation:

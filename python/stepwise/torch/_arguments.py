@@ -1,6 +1,6 @@
 """A module's arguments and results, as flat lists of tensors inside a structure that holds no tensor.
 
-A TorchRec `KeyedJaggedTensor` is given as a dict from each key to a `Ragged`, and a `JaggedTensor` as one `Ragged`.
+A TorchRec `JaggedTensor` is given as an `sw.Ragged`, and a `KeyedJaggedTensor` as a dict of those.
 """
 
 from __future__ import annotations

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 import stepwise as sw
 from stepwise._graph import conditions, replicas
 from stepwise._graph.graph import Implied
-from stepwise._graph.nodes import Scope, ambient, setting
+from stepwise._graph.nodes import Scope, ambient, setting, watchers
 from stepwise._graph.origin import graph_error
 from stepwise.torch._program import Program
 from stepwise.torch._rules import Context
@@ -44,6 +44,8 @@ class Calls(Implied):
         self._random: set[int] = set()
         """The numbers of the calls that draw random numbers."""
         self._effects: dict[tuple[int, ...], list[Any]] = {}
+        self._first_stream = len(graph._implied) << 32
+        """Keeps its random numbers apart from those of the graph's other models."""
         graph._implied.append(self)
 
     def add(self, program: Program, inputs: Sequence[sw.Tensor]) -> list[Any]:
@@ -55,16 +57,17 @@ class Calls(Implied):
         first = len(nodes.native)
         translated = self._translate(call, {})
         has_effects = translated.buffers or call.number in self._random
-        if conditions.in_loop.get() and has_effects:
+        is_outlined = conditions.in_loop.get() or watchers.get()
+        if is_outlined and has_effects:
             raise graph_error(
-                "PyTorch module", "inside a loop it cannot update buffers or draw random numbers"
+                "PyTorch module", "inside a branch or a loop it cannot update buffers or draw random numbers"
             )
         # An output that is a variable or an input would otherwise have no node in this call's span.
         outputs = [
             sw.identity(x) if isinstance(x, sw.Tensor) and x._node < first else x for x in translated.outputs
         ]
         self._calls.append((call, translated))
-        self._spans.append(range(0) if conditions.in_loop.get() else range(first, len(nodes.native)))
+        self._spans.append(range(0) if is_outlined else range(first, len(nodes.native)))
         return outputs
 
     def spans(self) -> list[range]:
@@ -80,7 +83,7 @@ class Calls(Implied):
         buffers: dict[str, sw.Tensor] = {}
         for call, translated in (self._calls[number] for number in used):
             condition = call.context.get(conditions.current)
-            # A check in a branch that is not taken must not fail the step.
+            # Under `sw.when`, a check must not fail a step in which the condition is false.
             effects += translated.checks if condition is None else []
             if changed := buffers.keys() & call.program.weights.values():
                 self._refuse_if_read(translated, changed)
@@ -117,7 +120,7 @@ class Calls(Implied):
 
         def random_keys() -> list[Any]:
             self._random.add(call.number)
-            return [self._counter(), call.number]
+            return [self._counter(), self._first_stream + call.number]
 
         def run() -> Translated:
             nodes = self._graph._nodes

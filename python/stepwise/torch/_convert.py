@@ -69,6 +69,10 @@ def to_program(
             problems.append(f"the constant {name!r} is {tensor.dtype} on the device {tensor.device}")
     arrays = {} if problems else {name: to_array(tensor) for name, tensor in constants.items()}
     guards = _guards(exported, [by_name[name] for name in inputs])
+    if None in guards:
+        problems.append(
+            "its path depends on a length in a way that a step cannot check: fix the inputs' lengths"
+        )
     return Program(inputs, guards, targets, arrays, nodes, outputs, mutations), problems
 
 

@@ -113,8 +113,8 @@ def _warn_of_frozen_state(attributes: Attributes, exported: torch.export.Exporte
         name for name, old in attributes.changed.items() if not torch.is_tensor(old) or old.data_ptr() in read
     ]:
         warnings.warn(
-            f"torch.load at {user_line()}: the forward pass changes the attributes {frozen}, but every step will "
-            "see them as they are now. State that has to change must be a buffer",
+            f"torch.load at {user_line()}: the forward pass changes the attributes {frozen}, but every "
+            "step will see them as they are now. State that has to change must be a buffer",
             stacklevel=1,
         )
 

@@ -28,7 +28,7 @@ class Idioms(TorchFunctionMode):
         if function is torch.Tensor.__bool__ and args[0].numel() == 1:
             caller = sys._getframe(1)
             file, line = caller.f_code.co_filename, caller.f_lineno
-            # Input validation branches on values, but one of its branches only raises. So the step fails instead.
+            # Input validation branches on values, but one branch only raises, so it can be a check.
             if (required := _validations(file).get(line)) is not None:
                 torch._assert_async(args[0].bool() == required, f"the module's check at {file}:{line} failed")
                 return required
@@ -58,7 +58,7 @@ def _validations(file: str) -> dict[int, bool]:
 
 @contextlib.contextmanager
 def plain_attention() -> Iterator[None]:
-    """Keeps `torch.nn`'s transformers from their shortcuts, which look at a mask's values or have no gradient."""
+    """Turns off the shortcuts of `torch.nn`'s transformers, which read a mask or have no gradient."""
     had_fast_path = torch.backends.mha.get_fastpath_enabled()
     torch.backends.mha.set_fastpath_enabled(False)
     try:
@@ -74,7 +74,7 @@ def _is_said_to_be_causal(_mask: Any, is_causal: bool | None = None, _size: Any 
 
 @contextlib.contextmanager
 def symbolic_len(module: torch.nn.Module) -> Iterator[None]:
-    """Makes `len(x)` mean `x.size(0)` in the module's source files. Python's own would fix the batch's size."""
+    """Makes `len(x)` mean `x.size(0)` in the module's source files. Python's would fix the batch's size."""
     homes = {sys.modules.get(kind.__module__) for part in module.modules() for kind in type(part).__mro__}
     with contextlib.ExitStack() as stack:
         for home in homes:

@@ -42,7 +42,7 @@ def accepts(program: Program, shapes: Sequence[Sequence[int | None]]) -> bool:
         elif isinstance(expression, int) and length is None:
             return False
     # The exporter takes for granted that a length which varies is at least 2.
-    if any(length < 2 for length in lengths.values()) or None in program.guards:
+    if any(length < 2 for length in lengths.values()):
         return False
     fits = all(n is None or evaluate(expression, lengths) in (None, n) for expression, n in pairs)
     return fits and all(evaluate(guard, lengths) in (None, True) for guard in program.guards)

@@ -27,9 +27,7 @@ def matmul(a: Tensor, b: Tensor, *, call: Call) -> Tensor:
     transposes = call.context.transposes
     if a.ndim == 2 and b.ndim > 2:
         # Turned round, the stack is on the left, where it becomes one tall matrix.
-        return multiply(
-            transposes[b] if b in transposes else b.mT, transposes.get(a, a), False, a not in transposes
-        ).mT
+        return multiply(transposes.get(b, b.mT), transposes.get(a, a), False, a not in transposes).mT
     transpose_a = a in transposes and a.ndim <= b.ndim
     return multiply(transposes[a] if transpose_a else a, transposes.get(b, b), transpose_a, b in transposes)
 
