@@ -35,6 +35,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Saving 8 GB every 30 s without anyone noticing](saving-under-training.md)
 - [Restoring from a small store](restoring-from-a-small-store.md)
 - [Checkpoints as layers, and a store that has to prove itself](checkpoints-as-layers.md)
+- [Warm starts, and arrays that are too large for the leader](warm-starts.md)
 - [Resharding, and export](resharding-and-export.md)
 - [Signing S3 requests by the server's time](signing-by-the-servers-time.md)
 

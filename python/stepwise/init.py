@@ -8,13 +8,27 @@ from __future__ import annotations
 
 import hashlib
 import math
+import os
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import Any
 
 from stepwise._graph.arguments import as_seed
 from stepwise._graph.nodes import encode
 
-__all__ = ["Initializer", "constant", "glorot_uniform", "he_normal", "normal", "ones", "uniform", "zeros"]
+__all__ = [
+    "Import",
+    "Initializer",
+    "constant",
+    "from_checkpoint",
+    "from_file",
+    "glorot_uniform",
+    "he_normal",
+    "normal",
+    "ones",
+    "uniform",
+    "zeros",
+]
 
 
 @dataclass(frozen=True)
@@ -33,6 +47,57 @@ class Initializer:
         if not all(map(math.isfinite, parameters.values())):
             raise ValueError(f"{parameters} are not all finite")
         return encode({self.distribution: {**parameters, "seed": seed}})
+
+
+@dataclass(frozen=True)
+class Import:
+    """Values from outside the graph. `source` gives the native source for the variable of a name."""
+
+    source: Callable[[str], dict[str, Any]]
+    rest: Initializer | Any = 0
+
+
+def from_checkpoint(
+    workspace: str, name: str | None = None, checkpoint: Any = None, rest: Initializer | float = 0
+) -> Import:
+    """A variable as a checkpoint of the same cluster has it, which the shards copy when the variable is made.
+
+    The new variable may be longer than the saved one along any axis, and have any number of shards. Once it
+    exists it no longer needs the checkpoint, or that workspace.
+
+    Args:
+        workspace: The workspace that has the checkpoint. It must be yours, or shared with you.
+        name: The variable's name there. By default it is the same as here.
+        checkpoint: One of that workspace's `checkpoints()`, or its id. By default it is the one that was last
+            saved or restored, and the same for all the variables that one step creates.
+        rest: A number or a random initializer, for the rows and columns beyond the saved variable's.
+    """
+    checkpoint = getattr(checkpoint, "id", checkpoint)
+    if not isinstance(workspace, str) or not all(isinstance(it, str | None) for it in (name, checkpoint)):
+        raise TypeError("from_checkpoint takes a workspace's name, a variable's name, and a checkpoint")
+
+    def source(own_name: str) -> dict[str, Any]:
+        variable = own_name if name is None else name
+        return {"Checkpoint": {"workspace": workspace, "variable": variable, "checkpoint": checkpoint}}
+
+    return Import(source, rest)
+
+
+def from_file(path: str | os.PathLike[str], name: str | None = None, rest: Initializer | float = 0) -> Import:
+    """A tensor in a safetensors file, which the shards read when the variable is made, and never again.
+
+    Args:
+        path: A file that all the shards' machines see, or an `s3://` URL. It must be under a read root.
+        name: The tensor's name in the file. By default it is the variable's.
+        rest: A number or a random initializer, for the rows and columns beyond the tensor's.
+    """
+    place = os.fspath(path)
+    if not isinstance(place, str) or not isinstance(name, str | None):
+        raise TypeError("from_file takes a path and a tensor's name")
+    place = place if place.startswith("s3://") else os.path.abspath(place)
+    return Import(
+        lambda own_name: {"File": {"path": place, "tensor": own_name if name is None else name}}, rest
+    )
 
 
 def uniform(low: float = 0.0, high: float = 1.0, seed: int | None = None) -> Initializer:

@@ -119,23 +119,18 @@ impl Export {
                 progress(news);
             };
             file.set_len((start + bytes(variable)) as u64)?;
-            let first_parts = match source {
-                Source::Parts(parts) => &parts[..],
-                Source::Initializer(init) => {
-                    let count = INITIALIZED_BYTES.div_ceil(row_bytes(variable).max(1));
-                    let slices = implicit.iter().flat_map(|rows| {
-                        rows.clone().step_by(count).map(|first| first..rows.end.min(first + count))
-                    });
-                    for rows in slices {
-                        let values = init.rows(variable.dtype, &variable.shape, rows.clone());
-                        tell(target.lay(&Piece {
-                            rows: Rows::Range(rows),
-                            values: values.map_err(io::Error::other)?,
-                        })?);
-                    }
-                    &[]
-                }
-            };
+            let Source { init, parts: first_parts } = source;
+            // The file starts out as zeros.
+            let unfilled = if init.is_zero() && !first_parts.is_empty() { &[] } else { &implicit[..] };
+            let count = INITIALIZED_BYTES.div_ceil(row_bytes(variable).max(1));
+            let slices = unfilled
+                .iter()
+                .flat_map(|rows| rows.clone().step_by(count).map(|first| first..rows.end.min(first + count)));
+            for rows in slices {
+                let values =
+                    init.rows(variable.dtype, &variable.shape, rows.clone()).map_err(io::Error::other)?;
+                tell(target.lay(&Piece { rows: Rows::Range(rows), values })?);
+            }
             let parts = stream::iter(first_parts.iter().chain(saved));
             let mut pieces = parts.map(|part| self.store.read_part(part)).buffered(PARTS_IN_FLIGHT);
             while let Some(piece) = pieces.next().await {

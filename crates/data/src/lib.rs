@@ -2,6 +2,7 @@
 //!
 //! `order` says which rows a batch holds. [`Lanes`] keep the windows that hold the next few batches, and have
 //! each decoded on a thread of its own, so asking for a batch never waits. [`Roots`] say what may be read.
+//! A [`TensorRead`] fetches rows of a safetensors file under the same roots, for a warm start.
 
 mod column;
 mod error;
@@ -10,6 +11,7 @@ mod lane;
 mod object;
 mod order;
 mod roots;
+mod tensor_file;
 mod window;
 
 pub use column::bucket_of;
@@ -17,3 +19,4 @@ pub use error::{DataError, Result};
 pub use file::survey;
 pub use lane::{Lanes, Loading, Waker};
 pub use roots::Roots;
+pub use tensor_file::{TensorRead, TensorRows};

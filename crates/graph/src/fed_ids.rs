@@ -53,7 +53,12 @@ impl FedIds {
                 Op::Read(variable) | Op::Update(variable, UpdateKind::Assign | UpdateKind::Add) => {
                     ids[variable.index()] = None
                 }
-                Op::Lookup(variable) | Op::Update(variable, _) | Op::SumRows { variable } => {
+                Op::Update(variable, UpdateKind::AssignUpload | UpdateKind::ScatterUpload) => {
+                    ids[variable.index()] = None
+                }
+                Op::Lookup(variable)
+                | Op::Update(variable, UpdateKind::ScatterAssign | UpdateKind::ScatterAdd)
+                | Op::SumRows { variable } => {
                     ids[variable.index()].iter_mut().for_each(|ids| ids.push(node.inputs[0]))
                 }
                 _ => {}

@@ -195,6 +195,14 @@ impl Graph {
         self.set_cuts(id, cuts);
     }
 
+    /// Gives a variable another first value, which changes nothing unless this graph creates the variable.
+    pub fn set_initializer(&mut self, id: VariableRef, init: crate::Initializer) -> Result<(), GraphError> {
+        let variable = Variable { init, ..self.variables[id.index()].clone() };
+        variable.check()?;
+        self.variables[id.index()] = variable;
+        Ok(())
+    }
+
     /// Every node, each after all that it depends on.
     pub fn nodes(&self) -> &[Node] {
         &self.nodes

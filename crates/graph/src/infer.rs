@@ -200,6 +200,7 @@ fn check_update(variable: &Variable, kind: UpdateKind, types: &[&TensorType]) ->
             check_rows(&Variable { shape: vec![1], ..variable.clone() }, ids, x)
         }
         (UpdateKind::ScatterAssign | UpdateKind::ScatterAdd, [ids, x]) => check_rows(variable, ids, x),
+        (UpdateKind::AssignUpload | UpdateKind::ScatterUpload, []) if variable.upload().is_some() => Ok(()),
         _ => Err(format!("it cannot take {} inputs", types.len())),
     }
 }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use stepwise_tensor::kernels::random::Stream;
 use stepwise_tensor::{DType, Result, Tensor, TensorError};
 
-use crate::TensorType;
+use crate::{Import, TensorType};
 
 /// A variable's first value. Each element depends only on its position in the whole variable.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,6 +29,8 @@ pub enum Initializer {
         /// Selects the stream.
         seed: u64,
     },
+    /// Copied from elsewhere. Whoever creates the variable does that, and so no variable that exists has this.
+    Import(Box<Import>),
 }
 
 impl Initializer {
@@ -45,6 +47,9 @@ impl Initializer {
         let first = rows.start * part[1..].iter().product::<usize>();
         match *self {
             _ if self.is_zero() => {}
+            Self::Import(ref import) => {
+                return Err(TensorError::Invalid(format!("{} has not been read", import.source)));
+            }
             Self::Value(ref value) if value.shape().is_empty() => repeat(value.bytes(), tensor.bytes_mut()),
             Self::Value(ref value) => tensor.bytes_mut().copy_from_slice(value.slice_rows(rows).bytes()),
             Self::Uniform { low, high, seed } => {
@@ -57,18 +62,20 @@ impl Initializer {
         Ok(tensor)
     }
 
-    /// Whether this asks for other values than a variable `started_as`. Zero, the default, asks for nothing.
+    /// Whether this asks for other values than a variable `started_as`. Zero, the default, asks for nothing, and
+    /// an import cannot be compared.
     pub fn conflicts_with(&self, started_as: &Self) -> bool {
-        !self.is_zero() && self != started_as
+        !self.is_zero() && !matches!(self, Self::Import(_)) && self != started_as
     }
 
     /// Whether fresh memory holds it already. Pages that are never written cost nothing.
-    pub(crate) fn is_zero(&self) -> bool {
+    pub fn is_zero(&self) -> bool {
         matches!(self, Self::Value(value) if value.shape().is_empty() && value.bytes().iter().all(|&byte| byte == 0))
     }
 
     pub(crate) fn check(&self, dtype: DType, shape: &[usize]) -> Result<()> {
         let problem = match *self {
+            Self::Import(ref import) => return import.check(dtype, shape),
             Self::Value(ref value)
                 if value.dtype() == dtype && (value.shape().is_empty() || value.shape() == shape) =>
             {

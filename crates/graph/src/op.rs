@@ -60,6 +60,11 @@ pub enum UpdateKind {
     ScatterAssign,
     /// `(ids, x)`: those rows gain `x`, duplicates in order of position.
     ScatterAdd,
+    /// `()`: becomes the [upload](crate::ImportSource::Upload) that the step declares it with, which has every row.
+    /// Each shard reads its own rows from the store, so only a cluster can run this.
+    AssignUpload,
+    /// `()`: the same for an upload that has only some rows. The others stay as they are.
+    ScatterUpload,
 }
 
 impl Op {
@@ -100,6 +105,9 @@ impl Op {
             Self::Update(variable, UpdateKind::Add) => on("add to", variable),
             Self::Update(variable, UpdateKind::ScatterAssign) => on("scatter_assign to", variable),
             Self::Update(variable, UpdateKind::ScatterAdd) => on("scatter_add to", variable),
+            Self::Update(variable, UpdateKind::AssignUpload | UpdateKind::ScatterUpload) => {
+                on("write to", variable)
+            }
             Self::SumRows { variable } => on("sum_rows of", variable),
             Self::ReplicaIndex { .. } => "replica_index".into(),
             Self::Split { .. } | Self::SplitBy => "split into replicas".into(),

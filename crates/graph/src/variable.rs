@@ -2,7 +2,7 @@ use serde::{Deserialize, Serialize};
 use stepwise_tensor::{DType, Tensor};
 
 use crate::limits::{MAX_EMPTY_ROWS, MAX_NAME_BYTES, MAX_SHARDS};
-use crate::{Constraint, Cuts, GraphError, Initializer, Origin, Sharding, TensorType};
+use crate::{Constraint, Cuts, GraphError, Import, Initializer, Origin, Part, Sharding, TensorType};
 
 stepwise_tensor::id! {
     /// A variable's position among those that one graph declares.
@@ -46,6 +46,16 @@ impl Variable {
     /// The shape of one row.
     pub fn row_shape(&self) -> &[usize] {
         self.shape.get(1..).unwrap_or_default()
+    }
+
+    /// Where its first value is to be copied from, if it is not computed.
+    pub fn import(&self) -> Option<&Import> {
+        if let Initializer::Import(import) = &self.init { Some(import) } else { None }
+    }
+
+    /// The parts that the client has uploaded for it, if it is declared with an upload.
+    pub fn upload(&self) -> Option<&[Part]> {
+        self.import()?.upload()
     }
 
     /// Whether both can stand for one stored variable. The initializer and the constraint matter only to

@@ -32,7 +32,7 @@ pub use costs::{Costs, Timings};
 pub use place::{Vacancy, place_copies, place_shards, standby_beside};
 pub use plan::{Homes, MachinePlan, Placer, Plan, Standbys};
 pub use predict::{Calibration, Forecast, Model, Observation, Spent, Timing, is_late, quantile};
-pub use program::{Action, EdgeId, Instruction, Program, Routing, ShardRef, Slot};
+pub use program::{Action, EdgeId, Instruction, Program, Routing, ShardRef, Slot, UploadRead};
 pub use request::Request;
 use stepwise_graph::GraphError;
 pub use traffic::{Channel, SentBytes, Traffic};

@@ -1,8 +1,11 @@
 //! What one process runs for one step.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use stepwise_graph::ops::{Matmul, ShardedOp};
-use stepwise_graph::{NodeId, Pure, Sharding, UpdateKind, VariableRef};
+use stepwise_graph::{NodeId, Part, Pure, Sharding, UpdateKind, VariableRef};
+use stepwise_tensor::DType;
 
 use crate::Place;
 
@@ -60,6 +63,21 @@ pub struct Routing {
     pub targets: u32,
 }
 
+/// One shard's rows of an upload.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct UploadRead {
+    /// The variable's type.
+    pub dtype: DType,
+    /// The variable's whole shape.
+    pub shape: Vec<usize>,
+    /// The shard's rows.
+    pub rows: Range<usize>,
+    /// Those of the upload's parts that may hold any of them, in ascending order.
+    pub parts: Vec<Part>,
+    /// Whether they hold every one.
+    pub is_whole: bool,
+}
+
 /// What an instruction does. Row ids are always those of the whole variable.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Action {
@@ -85,6 +103,8 @@ pub enum Action {
     Read(ShardRef),
     /// `(ids) -> (rows)`: some rows of a shard, shaped as the ids and then a row.
     ReadRows(ShardRef),
+    /// `() -> (x)` if it is whole, or else `() -> (ids, x)`: fetches rows from the checkpoint store.
+    ReadUpload(Box<UploadRead>),
     /// `(the inputs of each update in turn) -> (token)`: stages all of a step's updates to a shard as one
     /// version. Every shard of an updated variable has exactly one, even if it gets no rows. A whole-value
     /// update takes a scalar or the shard's own rows.
@@ -148,6 +168,7 @@ impl Action {
             Self::Receive => "receive",
             Self::Read(_) => "read",
             Self::ReadRows(_) => "read rows",
+            Self::ReadUpload(_) => "read upload",
             Self::Write(..) => "write",
             Self::Route(_) => "route ids",
             Self::Stitch => "stitch rows",

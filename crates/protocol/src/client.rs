@@ -10,6 +10,7 @@ use stepwise_graph::{GraphError, Step, TaskKind};
 use stepwise_planner::Placer;
 use stepwise_tensor::{Tensor, id};
 
+use crate::upload::{UploadId, UploadTargets};
 use crate::watch::{PlanView, Pulse, SlowStep, Watch};
 use crate::{Generation, Rows, StepId};
 
@@ -111,6 +112,12 @@ pub enum Request {
     Drain(String, bool),
     /// Needs no session. A node may name a user, and is then allowed only what that user is.
     Watch(Watch, Option<String>),
+    /// Begins an [upload](crate::upload) of so many bytes, or goes on with it. Answered by [`Reply::Upload`].
+    Upload(UploadId, u64),
+    /// Has the leader itself write a piece, for a client that can reach no agent. Answered by [`Reply::Part`].
+    UploadPiece(UploadId, Rows, Tensor),
+    /// Ends an upload, so that its parts are deleted unless a variable has taken them.
+    EndUpload(UploadId),
 }
 
 /// What a request may leave behind, which decides what its caller is told when no leader can confirm it.
@@ -157,6 +164,9 @@ impl Request {
             | Self::Explain(_)
             | Self::Placement(_)
             | Self::Status
+            | Self::Upload(..)
+            | Self::UploadPiece(..)
+            | Self::EndUpload(_)
             | Self::Watch(..) => Consequence::None,
         }
     }
@@ -289,6 +299,10 @@ pub enum Reply {
     Pulse(Pulse),
     /// A workspace's installed plans.
     Plans(Vec<PlanView>),
+    /// Where to send an upload's pieces.
+    Upload(UploadTargets),
+    /// The piece is durable.
+    Part(crate::Part),
     /// A workspace's slowest steps, slowest first.
     SlowSteps(Vec<SlowStep>),
 }

@@ -14,6 +14,7 @@ use stepwise_tensor::{DType, Tensor};
 
 use crate::client::SaveProgress;
 use crate::step::{Failure, Launch, Watermark};
+use crate::upload::{UploadGrant, UploadId};
 use crate::{
     ChoreId, ClusterId, Epoch, Incarnation, Part, PlanId, Rewrite, Rows, ShardId, StepKey, StoreId, StreamId,
     Tally, Term, TraceId, VariableId, Version, WorkspaceId,
@@ -50,6 +51,10 @@ pub enum Command {
     Buried(WorkspaceId),
     /// Gives a chore to a task. Answered by [`Report::Chore`], unless the task dies first.
     Chore(ChoreOrder),
+    /// Take a client's pieces for this upload, and put them in the store.
+    GrantUpload(UploadGrant),
+    /// Take no more.
+    RevokeUpload(UploadId),
     /// Kills this life of a task, which the leader has given up on, and starts another.
     Restart(u16, Incarnation),
     /// Asks for a [`Report::Timeline`] from the agent and from each of its tasks.
@@ -101,7 +106,7 @@ pub enum Report {
     Failed(StepKey, Failure),
     /// What one process did in a trace's steps.
     Timeline(WorkspaceId, TraceId, stepwise_trace::Timeline),
-    /// A long [`Chore::Load`] has come this many thousandths of the way.
+    /// A long [`Chore::Load`] has come this many thousandths of the way. An import says only that it has got further.
     Loading(ChoreId, u16),
     /// A [`Chore::Save`] has come this far.
     Saving(ChoreId, SaveProgress),
@@ -118,6 +123,8 @@ pub struct Join {
     pub incarnation: Incarnation,
     /// Where other agents reach it.
     pub address: String,
+    /// Where clients send it their uploads.
+    pub upload_address: String,
     /// What it runs on.
     pub host: Host,
     /// Whether it is held in reserve until another machine is lost.
@@ -306,6 +313,10 @@ pub enum Chore {
     Save(SaveOrder),
     /// Drops what is left of the workspace's save, whichever shard the order names. It is not answered.
     CancelSave,
+    /// Copies rows of a new variable's first value into the store. The order names no real shard.
+    Import(Box<ImportOrder>),
+    /// Drops the imports that write under this folder. It is not answered.
+    CancelImport(String),
     /// Reads a part back from the store. The task need not hold the shard.
     Verify(Part),
     /// Reads some of the shard's rows. A scalar comes back with shape `[1]`.
@@ -373,11 +384,44 @@ pub struct Pass {
 
 /// Where a variable's first value comes from.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Source {
-    /// It is computed.
-    Initializer(Initializer),
-    /// These parts, each laid over those before it. Together they must cover every row that needs them.
-    Parts(Vec<Part>),
+pub struct Source {
+    /// Gives the rows that no part holds.
+    pub init: Initializer,
+    /// They are laid over that.
+    pub parts: Vec<Part>,
+}
+
+/// Some rows of a new variable's first value, which a task is to copy into parts.
+///
+/// A task that is given the same order again, after the store has failed it, goes on from where it was.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ImportOrder {
+    /// The start of each part's name. No other order has it.
+    pub prefix: String,
+    /// The variable's type.
+    pub dtype: DType,
+    /// The variable's whole shape.
+    pub shape: Vec<usize>,
+    /// The rows. Those beyond the source's last are left out.
+    pub rows: Range<usize>,
+    /// Gives the elements that the source lacks. A row that is just as this gives it need not be written.
+    pub init: Initializer,
+    /// The source.
+    pub from: ImportFrom,
+}
+
+/// What an [`ImportOrder`] reads.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ImportFrom {
+    /// The same rows of a saved variable.
+    Checkpoint(Recipe),
+    /// A tensor in a safetensors file.
+    File {
+        /// An absolute path, or an `s3://` URL.
+        path: String,
+        /// The tensor's name in the file.
+        tensor: String,
+    },
 }
 
 /// What a chore gave.
@@ -393,6 +437,13 @@ pub enum ChoreOutput {
         parts: Vec<Part>,
         /// The ranges for which they hold everything that is needed.
         rewritten: Vec<Rewrite>,
+    },
+    /// An import's parts are durable.
+    Imported {
+        /// In ascending order.
+        parts: Vec<Part>,
+        /// If it read a file, this differs once the file has been written or replaced.
+        stamp: Option<u64>,
     },
     /// The part is what was written.
     Verified,

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+pub use stepwise_graph::Part;
 use stepwise_tensor::Tensor;
 
 /// Some rows of a variable, by their ids in the whole of it. A scalar is row 0.
@@ -21,19 +22,6 @@ pub struct Piece {
     pub rows: Rows,
     /// One row for each. A scalar has shape `[1]` here.
     pub values: Tensor,
-}
-
-/// A [`Piece`] in the store.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Part {
-    /// Its name in the store.
-    pub path: String,
-    /// A range that covers its rows, so that a shard fetches only the parts that concern it.
-    pub span: Range<usize>,
-    /// Its size.
-    pub bytes: u64,
-    /// A hash of all its bytes.
-    pub checksum: u64,
 }
 
 /// A range of rows for which a save needs nothing that an earlier save wrote.

@@ -5,8 +5,10 @@ use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
 
 use pyo3::exceptions::PyOSError;
 use pyo3::prelude::*;
-use stepwise_data::{Lanes, Roots, Waker};
+use stepwise_data::{Lanes, Roots, TensorRead, Waker};
+use stepwise_graph::Variable;
 use stepwise_graph::serial::BatchReader;
+use stepwise_tensor::Tensor;
 
 /// The user's own process may read any file, and any bucket that it has been told how to reach.
 static ROOTS: LazyLock<Mutex<Arc<Roots>>> =
@@ -39,6 +41,16 @@ fn survey(py: Python<'_>, location: &str) -> PyResult<(String, String)> {
 #[pyfunction]
 fn buckets_of(values: Vec<Vec<u8>>, buckets: std::num::NonZeroU64) -> Vec<u64> {
     values.iter().map(|bytes| stepwise_data::bucket_of(bytes, buckets.get())).collect()
+}
+
+/// The whole of a tensor in a file, which must fit in the variable.
+pub(crate) fn read_tensor(path: &str, tensor: &str, variable: &Variable) -> stepwise_data::Result<Tensor> {
+    let folder = path.rsplit_once('/').filter(|_| path.starts_with("s3://")).map(|(folder, _)| folder.into());
+    let roots = Roots::clone(&lock(&ROOTS)).allow(folder.as_slice())?;
+    let (dtype, shape, rows) = (variable.dtype, variable.shape.clone(), 0..variable.sharding().rows);
+    let values =
+        TensorRead { path: path.into(), tensor: tensor.into(), dtype, shape, rows }.perform(&roots)?.values;
+    Ok(if variable.shape.is_empty() { values.reshaped(&[])? } else { values })
 }
 
 /// Reads with the same code as a task does, but waits.

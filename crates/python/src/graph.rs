@@ -1,5 +1,6 @@
 //! Building graphs and steps. Operations arrive as the JSON of [`Op`], so a new one needs no code here.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pyo3::prelude::*;
@@ -7,8 +8,8 @@ use pyo3::types::PyTuple;
 use serde::de::DeserializeOwned;
 use stepwise_graph::ops::{Cond, Scan, While};
 use stepwise_graph::{
-    Constraint, Context, Gradient, Graph, GraphError, Initializer, NodeId, Op, Origin, Pure, Region, Step,
-    Value, Variable,
+    Constraint, Context, Gradient, Graph, GraphError, Import, ImportSource, Initializer, NodeId, Op, Origin,
+    Pure, Region, Step, Value, Variable, VariableRef,
 };
 
 use crate::convert::to_tensor;
@@ -112,19 +113,25 @@ impl PyGraph {
         self.describe(op.py(), id.0)
     }
 
-    /// Declares a variable, whose initializer is JSON or an array, and gives its index.
+    /// Declares a variable and gives its index. Its initializer is JSON or an array, with the JSON of a source to lay
+    /// over that if there is one.
     fn declare(
         &mut self,
         name: String,
         ty: (String, Vec<usize>),
         kept_as: (u32, u32),
-        init: &Bound<'_, PyAny>,
+        first_value: (Bound<'_, PyAny>, Option<String>),
         scope: Option<PyScope>,
         origin: &str,
     ) -> PyResult<u32> {
-        let init = match init.extract::<&str>() {
+        let (init, source) = first_value;
+        let rest = match init.extract::<&str>() {
             Ok(json) => parse(json, origin)?,
-            Err(_) => Initializer::Value(to_tensor(init)?),
+            Err(_) => Initializer::Value(to_tensor(&init)?),
+        };
+        let init = match source {
+            Some(json) => Initializer::Import(Box::new(Import { source: parse(&json, origin)?, rest })),
+            None => rest,
         };
         let (dtype, shape) = (parse(&format!("{:?}", ty.0), origin)?, ty.1);
         let Context { constraint, origin, .. } = context(scope, origin)?;
@@ -240,6 +247,24 @@ pub(crate) struct PyStep {
     pub(crate) step: Arc<Step>,
 }
 
+impl PyStep {
+    /// The same step, with whatever initializers `choose` gives in place of imports.
+    fn with_initializers(
+        &self,
+        choose: impl Fn(&Variable, &Import) -> PyResult<Option<Initializer>>,
+    ) -> PyResult<Self> {
+        let mut step = Step::clone(&self.step);
+        for (id, variable) in (0..).map(VariableRef).zip(self.step.graph.variables()) {
+            if let Some(init) =
+                variable.import().map(|import| choose(variable, import)).transpose()?.flatten()
+            {
+                step.graph.set_initializer(id, init).map_err(graph_error)?;
+            }
+        }
+        Ok(Self { step: Arc::new(step) })
+    }
+}
+
 #[pymethods]
 impl PyStep {
     /// How many nodes it has, counting a replicated one once.
@@ -279,6 +304,39 @@ impl PyStep {
         let variables = graph.variables().iter().map(|variable| (variable.name.clone(), variable.shards));
         let nodes = graph.nodes().iter().map(|node| (node.op.name(graph), node.origin.to_string()));
         (variables.collect(), nodes.collect())
+    }
+
+    /// The name, the user's line and the source's JSON of each variable whose first value is an import.
+    fn imports(&self) -> Vec<(&str, &str, String)> {
+        let variables = self.step.graph.variables().iter();
+        let json = |import: &Import| serde_json::to_string(&import.source).expect("it is plain data");
+        variables.filter_map(|it| Some((&*it.name, &*it.origin.0, json(it.import()?)))).collect()
+    }
+
+    /// The same step, in which these variables have these sources, given as JSON.
+    fn with_sources(&self, sources: BTreeMap<String, String>) -> PyResult<Self> {
+        self.with_initializers(|variable, import| {
+            let Some(json) = sources.get(&variable.name) else { return Ok(None) };
+            let source = parse(json, &variable.origin.0)?;
+            Ok(Some(Initializer::Import(Box::new(Import { source, rest: import.rest.clone() }))))
+        })
+    }
+
+    /// The same step, in which these variables have whole first values, for the serial interpreter. Each is made from
+    /// the source's array, or with `None` from its file.
+    fn with_values(&self, arrays: BTreeMap<String, Option<Bound<'_, PyAny>>>) -> PyResult<Self> {
+        self.with_initializers(|variable, import| {
+            let blame = |error: &dyn std::fmt::Display| graph_error(variable.blame(error));
+            let source = match (arrays.get(&variable.name), &import.source) {
+                (Some(Some(array)), _) => to_tensor(array)?,
+                (Some(None), ImportSource::File { path, tensor }) => {
+                    crate::data::read_tensor(path, tensor, variable).map_err(|error| blame(&error))?
+                }
+                _ => return Ok(None),
+            };
+            let value = import.whole_value(variable.dtype, &variable.shape, &source);
+            Ok(Some(Initializer::Value(value.map_err(|error| blame(&error))?)))
+        })
     }
 
     /// The name and the replicas of each node, in order.

@@ -19,7 +19,11 @@ from stepwise._graph.tensor import Tensor, emit
 from stepwise._graph.update import effect_nodes, flatten_effects
 from stepwise._graph.variable import Variable
 from stepwise._ops.base import constant
-from stepwise.init import Initializer
+from stepwise.init import Import, Initializer
+
+CARRIED_BYTES = 16 << 20
+"""Steps carry this much of a graph's initial arrays to the leader. The rest go around it."""
+SMALL_BYTES = 4 << 10
 
 if TYPE_CHECKING:
     from stepwise.data import Dataset
@@ -52,6 +56,9 @@ class Graph:
     def __init__(self, *, copies: int = 1) -> None:
         self.copies = as_int(copies, "Graph", "copies", range(1, 3))
         self._nodes = Nodes(self)
+        self._carried_bytes = 0
+        # The initial arrays that steps do not carry, by their variables' names.
+        self._held_arrays: dict[str, np.ndarray] = {}
         self.inputs: dict[str, Tensor] = {}
         """The inputs, by name."""
         self.variables: dict[str, Variable] = {}
@@ -97,7 +104,7 @@ class Graph:
         name: str,
         shape: int | Sequence[int],
         dtype: Any = "float32",
-        init: Initializer | Any = 0,
+        init: Initializer | Import | Any = 0,
         shards: int = 1,
         trainable: bool = True,
         copies: int | None = None,
@@ -107,6 +114,7 @@ class Graph:
         The first step to use the name creates it from `init`: a number, an array, or one of `sw.init`. Other
         graphs share it by declaring the same name, shape, type and shards, and their `init` is then unused:
         if it is another than the first, and not the default, there is a warning.
+        A large array is copied now, unless it is read-only or a `numpy.memmap`: those are read at `compile`.
         `trainable` says whether an optimizer takes it on when it is not told which variables to train.
 
         With `copies=2` each shard is kept on two machines, so that losing either loses no step. A variable
@@ -127,12 +135,11 @@ class Graph:
             wanted = f"{dtype}, shape={shape}, shards={shards}"
             raise graph_error(operation, f"({wanted}) is not the {existing!r} from {existing.origin}")
         try:
-            first = (
-                init.encode(name, shape) if isinstance(init, Initializer) else dtypes.to_array(init, dtype)
-            )
+            first, held = self._first_value(name, shape, dtype, init)
         except ValueError as error:
             raise graph_error(operation, f"bad initial value: {error}") from None
-        origin, digest = user_line(), _digest(first)
+        origin = user_line()
+        digest = _digest(held if held is not None else first[1] or first[0])
         if existing is not None:
             if digest not in (None, self._initializers[name]):
                 warn_of_unused_initializers([name], f"it was declared at {existing.origin}. {_AFRESH}")
@@ -141,10 +148,32 @@ class Graph:
         index = self._nodes.native.declare(
             name, (dtype.name, shape), (shards, copies), first, self._nodes.scope, origin
         )
+        if held is not None:
+            self._held_arrays[name] = held
         # The read is shared by every use of the variable, so no enclosing block applies to it.
         read = self._nodes.native.add(encode({"Read": index}), [], None, origin)
         self.variables[name] = Variable(self._nodes, read, index, name, shards, copies, trainable, origin)
         return self.variables[name]
+
+    def _first_value(
+        self, name: str, shape: tuple[int, ...], dtype: np.dtype, init: Any
+    ) -> tuple[tuple[str | np.ndarray, str | None], np.ndarray | None]:
+        """The native initializer and source, and the array if it is too large for a step to carry."""
+        source, rest = (encode(init.source(name)), init.rest) if isinstance(init, Import) else (None, init)
+        if isinstance(rest, Import):
+            raise ValueError("`rest` is a number or a random initializer")
+        if isinstance(rest, Initializer):
+            return (rest.encode(name, shape), source), None
+        array = dtypes.to_array(rest, dtype)
+        is_small = array.nbytes <= max(SMALL_BYTES, CARRIED_BYTES - self._carried_bytes)
+        if is_small or source is not None:
+            self._carried_bytes += array.nbytes
+            return (array, source), None
+        if array.shape != shape:
+            raise ValueError(f"it has shape {list(array.shape)}, not {list(shape)}")
+        # The user may go on to change an array in memory. A mapped one may be too large to copy.
+        may_change = array.flags.writeable and not isinstance(rest, np.memmap)
+        return (np.zeros((), dtype), encode({"Upload": []})), array.copy() if may_change else array
 
     @contextmanager
     def place(

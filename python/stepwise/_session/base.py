@@ -16,10 +16,12 @@ import numpy as np
 from stepwise import _core
 from stepwise._graph.origin import graph_error
 from stepwise._graph.variable import Variable
-from stepwise._session import export
+from stepwise._session import export, write
+from stepwise._session.built import BuiltStep
 from stepwise._session.records import Checkpoint, Commit, DamagedPart, Explanation, Result, VariableInfo
 from stepwise._session.snapshot import Snapshot
 from stepwise._session.step import Committed, CompiledStep
+from stepwise._session.uploads import Assignment
 from stepwise.errors import Error, InvalidRequest, Loss, StepsLost
 
 PLACERS = ("cost", "greedy", "round_robin")
@@ -86,9 +88,29 @@ class Session(ABC):
         except NoSuchVariable:
             if isinstance(variable, str):
                 raise
-        # Compiling anything that uses a variable creates it. This fetches none of its rows.
-        self.compile(variable[np.zeros(0, np.int64)] if variable.shape else variable)
+        self._create(variable)
         return self._with_snapshot(read)
+
+    def write(
+        self, variable: Variable | str, values: Any, rows: Any = None, *, progress: bool | None = None
+    ) -> Result:
+        """Sets a variable, or its `rows` (ids or a slice), in one step after the session's earlier ones.
+
+        `values` is an array of any size with a row for each, or one number for all. It is read a few
+        megabytes at a time, so it may be a `numpy.memmap`. Of duplicate ids the last wins. The shards need
+        room for the new rows beside the old until the step commits. After `OutcomeUnknown`, write again.
+        """
+        name = name_of(variable)
+        try:
+            info = _find(self.variables(), name)
+        except NoSuchVariable:
+            if isinstance(variable, str):
+                raise
+            self._create(variable)
+            info = _find(self.variables(), name)
+        if not isinstance(variable, str) and (info.dtype, info.shape) != (variable.dtype, variable.shape):
+            raise graph_error(f"write to '{name}'", f"the workspace has it as {info.dtype}{list(info.shape)}")
+        return self._write(info, write.assignment(info, values, _rows(info, rows, "write to")), progress)
 
     def save(self, *, full: bool = False, progress: bool | None = None) -> Checkpoint:
         """Saves the workspace as of the session's earlier steps, and returns once that is durable.
@@ -170,12 +192,12 @@ class Session(ABC):
         if variables is not None and not isinstance(variables, Mapping):
             variables = {name_of(variable): variable for variable in variables}
 
-        def write(snapshot: Snapshot) -> None:
+        def export_from(snapshot: Snapshot) -> None:
             wanted = {info.name: info.name for info in snapshot.variables} if variables is None else variables
             chosen = {key: _find(snapshot.variables, name_of(variable)) for key, variable in wanted.items()}
             export.write(path, chosen, snapshot, progress)
 
-        self._with_snapshot(write)
+        self._with_snapshot(export_from)
 
     @abstractmethod
     def acknowledge(self, error: StepsLost | Loss) -> None:
@@ -236,6 +258,14 @@ class Session(ABC):
             raise TypeError(f"a key must be a str, not {type(key).__name__}")
         return key
 
+    def _create(self, variable: Variable) -> None:
+        # Compiling anything that uses a variable creates it. This fetches none of its rows.
+        self.compile(variable[np.zeros(0, np.int64)] if variable.shape else variable)
+
+    def _write(self, info: VariableInfo, what: Assignment, progress: bool | None) -> Result:
+        update, feeds = write.fed_update(info, what)
+        return self.compile(updates=update).run(feeds)
+
     def _shard_counts(self, wanted: Mapping[str, int]) -> dict[str, int]:
         variables, counts = self.variables(), {}
         for name, shards in wanted.items():
@@ -249,7 +279,7 @@ class Session(ABC):
         return counts
 
     @abstractmethod
-    def _compile(self, step: _core.Step, placer: str) -> tuple[Any, Explanation]:
+    def _compile(self, built: BuiltStep, placer: str) -> tuple[Any, Explanation]:
         """Gives a handle for the methods below."""
 
     def _explain(self, handle: Any) -> Explanation | None:
@@ -308,20 +338,20 @@ def _find(variables: list[VariableInfo], name: str) -> VariableInfo:
     raise NoSuchVariable(f"the workspace has no variable {name!r}")
 
 
-def _rows(info: VariableInfo, rows: Any) -> range | np.ndarray:
+def _rows(info: VariableInfo, rows: Any, verb: str = "read of") -> range | np.ndarray:
     """Consecutive rows as a range, or else checked int64 ids."""
     if rows is None:
         return range(info.shape[0] if info.shape else 1)
     if not info.shape:
-        raise InvalidRequest(f"read of '{info.name}': a scalar has no rows")
+        raise InvalidRequest(f"{verb} '{info.name}': a scalar has no rows")
     if isinstance(rows, slice) and (span := range(info.shape[0])[rows]).step == 1:
         return span
     ids = np.arange(*rows.indices(info.shape[0])) if isinstance(rows, slice) else np.asarray(rows)
     if ids.size and ids.dtype.kind not in "iu":
-        raise InvalidRequest(f"read of '{info.name}': rows must be integers, not {ids.dtype}")
+        raise InvalidRequest(f"{verb} '{info.name}': rows must be integers, not {ids.dtype}")
     outside = ids[(ids < 0) | (ids >= info.shape[0])]
     if outside.size:
         raise InvalidRequest(
-            f"read of '{info.name}': row {outside[0]} is out of range for {info.shape[0]} rows"
+            f"{verb} '{info.name}': row {outside[0]} is out of range for {info.shape[0]} rows"
         )
     return ids.astype(np.int64)

@@ -69,6 +69,12 @@ class BuiltStep:
     fetch_keys: tuple[Hashable, ...]
     """In the native step's order: a mapping's keys, or else 0, 1, 2 and so on."""
 
+    @property
+    def held_arrays(self) -> dict[str, np.ndarray]:
+        """The initial values of its variables that the native step does not carry."""
+        held = {} if self.graph is None else self.graph._held_arrays
+        return {name: held[name] for name, _, _ in self.native.imports() if name in held} if held else {}
+
     def fed_intermediates(self, feeds: Mapping[Any, Any]) -> tuple[Tensor, ...]:
         """The keys of `feeds` that are tensors but not inputs. Each set of them needs a step of its own."""
         tensors = [key for key in feeds if isinstance(key, Tensor)]

@@ -5,6 +5,7 @@ from __future__ import annotations
 import concurrent.futures
 import contextlib
 import functools
+import json
 import math
 import time
 from collections import deque
@@ -16,7 +17,9 @@ import numpy as np
 
 from stepwise import _core
 from stepwise._graph.variable import Variable
+from stepwise._session import write
 from stepwise._session.base import Session, T, name_of
+from stepwise._session.built import BuiltStep
 from stepwise._session.connection import Addresses, Call, Connection, Folder, StepCall, following_up
 from stepwise._session.progress import bytes_bar
 from stepwise._session.records import Checkpoint, Commit, DamagedPart, Explanation, Result, VariableInfo
@@ -24,9 +27,12 @@ from stepwise._session.slow_steps import SlowStep
 from stepwise._session.snapshot import Rows, Snapshot
 from stepwise._session.step import Committed
 from stepwise._session.trace import Trace
+from stepwise._session.uploads import Assignment, Upload
 from stepwise.errors import Error, InvalidRequest, Loss, StepsLost
 
 CHUNKS_IN_FLIGHT = 16
+FED_BYTES = 1 << 20
+"""A write of no more than this goes as a feed, which needs no store."""
 LOADING_POLL_SECONDS = 0.1
 SAVING_POLL_SECONDS = 0.5
 
@@ -134,9 +140,26 @@ class RemoteSession(Session):
     def close(self, wait: bool = True) -> None:
         self._connection.close(wait)
 
-    def _compile(self, step: _core.Step, placer: str) -> tuple[int, Explanation]:
-        handle, fields = self._native.compile(step, placer)
+    def _compile(self, built: BuiltStep, placer: str) -> tuple[int, Explanation]:
+        step, arrays = built.native, built.held_arrays
+        for info in self.variables() if arrays else ():
+            arrays.pop(info.name, None)
+        with contextlib.ExitStack() as stack:
+            if arrays:
+                whole = [Assignment(name, it.dtype, it, range(len(it))) for name, it in arrays.items()]
+                sent = stack.enter_context(Upload(self._connection)).send(whole)
+                sources = (json.dumps({"Upload": parts}) for parts in sent)
+                step = step.with_sources(dict(zip(arrays, sources, strict=True)))
+            handle, fields = self._native.compile(step, placer)
         return handle, Explanation(**fields)
+
+    def _write(self, info: VariableInfo, what: Assignment, progress: bool | None) -> Result:
+        if what.nbytes <= FED_BYTES:
+            return super()._write(info, what, progress)
+        with Upload(self._connection) as upload:
+            (parts,) = upload.send([what], progress)
+            update = write.uploaded_update(info, parts, is_whole=len(what.rows) == info.shape[0])
+            return self.compile(updates=update).run()
 
     def _explain(self, handle: int) -> Explanation | None:
         with contextlib.suppress(Error):

@@ -5,8 +5,10 @@ from __future__ import annotations
 import contextlib
 import dataclasses
 import itertools
+import json
 import math
 import threading
+import weakref
 from collections import OrderedDict
 from collections.abc import Callable, Iterable, Iterator
 from concurrent import futures
@@ -17,6 +19,7 @@ import numpy as np
 
 from stepwise import _core
 from stepwise._session.base import NoSuchVariable, Session, T
+from stepwise._session.built import BuiltStep
 from stepwise._session.cancellable import Background, abandon, wait_or_cancel
 from stepwise._session.records import Checkpoint, Commit, DamagedPart, Explanation, Result, VariableInfo
 from stepwise._session.snapshot import Rows, Snapshot
@@ -24,6 +27,7 @@ from stepwise._session.step import Committed, failed
 from stepwise.errors import (
     CheckpointError,
     Error,
+    GraphError,
     InvalidRequest,
     KeyConflict,
     Loss,
@@ -49,6 +53,18 @@ class _Saved(NamedTuple):
     keys: dict[str, _Done]
 
 
+@dataclasses.dataclass
+class _Compiled:
+    step: _core.Step
+    held_arrays: dict[str, np.ndarray]
+    removals: int = -1
+    """How often the session had dropped or restored when the step's variables were last known to exist."""
+
+
+# Stands in for a cluster's workspaces, for `sw.init.from_checkpoint`.
+_sessions: weakref.WeakValueDictionary[str, SerialSession] = weakref.WeakValueDictionary()
+
+
 def serial(workspace: str = "serial", run: str | None = None) -> SerialSession:
     """A session on a new, empty workspace in this process. It defines what every graph means."""
     return SerialSession(workspace, run)
@@ -71,6 +87,9 @@ class SerialSession(Session):
         self._saves = itertools.count(1)
         self._saved: dict[str, _Saved] = {}
         self._losses: list[Loss] = []
+        self._base: str | None = None
+        self._removals = 0
+        _sessions[workspace] = self
 
     def start_save(self, *, full: bool = False) -> Future[Checkpoint]:
         size = sum(math.prod(info.shape) * info.dtype.itemsize for info in self.variables())
@@ -79,6 +98,7 @@ class SerialSession(Session):
             checkpoint = Checkpoint(f"serial-{next(self._saves)}", step, size)
             self._saved[checkpoint.id] = _Saved(checkpoint, interpreter.copy(), dict(self._keys))
             self._saved = dict(list(self._saved.items())[-CHECKPOINTS_KEPT:])
+            self._base = checkpoint.id
         return _resolved(checkpoint)
 
     def scrub(self) -> list[DamagedPart]:
@@ -142,41 +162,54 @@ class SerialSession(Session):
                 raise InvalidRequest("the session is closed")
             yield self._interpreter
 
-    def _compile(self, step: _core.Step, placer: str) -> tuple[_core.Step, Explanation]:
+    def _compile(self, built: BuiltStep, placer: str) -> tuple[_Compiled, Explanation]:
+        handle, count = _Compiled(built.native, built.held_arrays), len(built.native)
         with self._turn() as interpreter:
-            unused = interpreter.declare(step)
-        return step, Explanation(
-            f"{len(step)} operations, run one by one in this process",
-            len(step),
-            1,
-            1,
-            0.0,
-            unused_initializers=unused,
-        )
+            unused = self._declare(interpreter, handle)
+        text = f"{count} operations, run one by one in this process"
+        return handle, Explanation(text, count, 1, 1, 0.0, unused_initializers=unused)
 
-    def _placement(self, handle: _core.Step) -> dict[str, Any]:
-        variables, operations = handle.outline()
+    def _placement(self, handle: _Compiled) -> dict[str, Any]:
+        variables, operations = handle.step.outline()
         return {
             "variables": [(name, ["serial"] * shards) for name, shards in variables],
             "sites": [["serial"]],
             "operations": [(name, line, 0) for name, line in operations],
         }
 
-    def _release(self, handle: _core.Step) -> None:
+    def _declare(self, interpreter: _core.Interpreter, handle: _Compiled) -> list[str]:
+        """Creates the step's new variables, reading any sources. Names the initializers left unused."""
+        if handle.removals == self._removals:
+            return []
+        sources = {name: (origin, json.loads(source)) for name, origin, source in handle.step.imports()}
+        for info in _variables(interpreter) if sources else ():
+            sources.pop(info.name, None)
+        arrays = {
+            name: _saved_value(name, origin, **source["Checkpoint"])
+            if "Checkpoint" in source
+            else handle.held_arrays.get(name)
+            for name, (origin, source) in sources.items()
+        }
+        unused = interpreter.declare(handle.step.with_values(arrays) if arrays else handle.step)
+        handle.removals = self._removals
+        return unused
+
+    def _release(self, handle: _Compiled) -> None:
         pass
 
-    def _run(self, handle: _core.Step, key: str, feeds: _core.Feeds) -> Committed:
-        if handle.loops():
+    def _run(self, handle: _Compiled, key: str, feeds: _core.Feeds) -> Committed:
+        if handle.step.loops():
             return wait_or_cancel(self._submit(handle, key, feeds, lambda committed: committed), None)
         self._catch_up()
         return self._commit(handle, key, feeds, None)
 
-    def _commit(self, handle: _core.Step, key: str, feeds: _core.Feeds, stop: _core.Stop | None) -> Committed:
-        fingerprint = _core.Interpreter.fingerprint(handle, feeds)
+    def _commit(self, handle: _Compiled, key: str, feeds: _core.Feeds, stop: _core.Stop | None) -> Committed:
+        fingerprint = _core.Interpreter.fingerprint(handle.step, feeds)
         with self._open() as interpreter:
             if key in self._keys:
                 return self._recall(key, fingerprint)
-            fetches = interpreter.run(handle, feeds, stop)
+            self._declare(interpreter, handle)
+            fetches = interpreter.run(handle.step, feeds, stop)
             self._keys[key] = done = _Done(next(self._steps), fingerprint)
             self._keep(done.step, fetches)
             return done.step, fetches
@@ -199,9 +232,9 @@ class SerialSession(Session):
         return step, [array.copy() for array in self._fetches[step]]
 
     def _submit(
-        self, handle: _core.Step, key: str, feeds: _core.Feeds, finish: Callable[[Committed], Result]
+        self, handle: _Compiled, key: str, feeds: _core.Feeds, finish: Callable[[Committed], Result]
     ) -> Future[Result]:
-        if not self._background and not handle.loops():
+        if not self._background and not handle.step.loops():
             try:
                 return _resolved(finish(self._run(handle, key, feeds)))
             except Error as error:
@@ -241,12 +274,30 @@ class SerialSession(Session):
                 if info.name in now and now[info.name].shape == info.shape:
                     restored.reshard(info.name, len(now[info.name].homes))
             self._interpreter, self._keys = restored, dict(keys)
+            self._base, self._removals = checkpoint_id, self._removals + 1
             return loss
 
     def _drop(self, name: str) -> None:
         with self._turn() as interpreter:
+            self._removals += 1
             if not interpreter.drop_variable(name):
                 raise NoSuchVariable(f"the workspace has no variable {name!r}")
+
+
+def _saved_value(name: str, origin: str, workspace: str, variable: str, checkpoint: str | None) -> np.ndarray:
+    """A variable in a checkpoint of the newest serial session on that workspace, which must still be open."""
+    session = _sessions.get(workspace)
+    saved = session and session._saved.get(checkpoint or session._base or "")
+    if session is None or session._interpreter is None:
+        why = f"there is no workspace '{workspace}' to start from"
+    elif saved is None:
+        lack = f"no checkpoint '{checkpoint}'" if checkpoint else "never been saved"
+        why = f"the workspace '{workspace}' has {lack}"
+    elif all(info.name != variable for info in _variables(saved.variables)):
+        why = f"the checkpoint '{saved.checkpoint.id}' of '{workspace}' has no variable '{variable}'"
+    else:
+        return saved.variables.read(variable, None)
+    raise GraphError(f"variable '{name}' at {origin}: {why}", f"variable '{name}'", origin)
 
 
 def _resharded(interpreter: _core.Interpreter, counts: dict[str, int]) -> _core.Interpreter:

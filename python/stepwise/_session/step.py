@@ -40,7 +40,7 @@ class Variant:
 
     def __init__(self, session: Session, built: BuiltStep, placer: str) -> None:
         self.built = built
-        self.handle, self.explanation = session._compile(built.native, placer)
+        self.handle, self.explanation = session._compile(built, placer)
         weakref.finalize(self, session._release, self.handle).atexit = False
         if unused := [
             it for it in self.explanation.unused_initializers if it not in built.graph._side_effects

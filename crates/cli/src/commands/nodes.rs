@@ -131,6 +131,9 @@ pub struct Agent {
     /// Keep the agent, but not its tasks, to the Nth core, counting round, while that is enough for it
     #[arg(long, value_name = "N", hide = true)]
     core: Option<usize>,
+    /// The port to which clients send large arrays, for `session.write` and large initial values [default: any]
+    #[arg(long, value_name = "PORT", default_value_t = 0, hide_default_value = true)]
+    upload_port: u16,
     /// Hold the machine in reserve until another is lost
     #[arg(long)]
     spare: bool,
@@ -173,6 +176,7 @@ impl Agent {
             insecure,
             read_roots,
             core: self.core,
+            upload_port: self.upload_port,
         })?)
     }
 }

@@ -10,7 +10,7 @@ use super::update::Update;
 use super::value::VariableValue;
 use super::{BatchReader, rows, sums};
 use crate::ops::{Execution, Outputs};
-use crate::{GraphError, Node, Op, Pure, Step, Value, VariableRef};
+use crate::{GraphError, Node, Op, Pure, Step, UpdateKind, Value, VariableRef};
 
 /// A value in each of its replicas. An unreplicated value has one tensor.
 type Replicas = Vec<Tensor>;
@@ -64,6 +64,9 @@ fn run(
         Op::Read(variable) => vec![vec![variables[variable.index()].whole()?]],
         Op::Lookup(variable) => {
             in_each_replica(node, inputs, |ids| Ok(smallvec![variables[variable.index()].gather(&ids[0])?]))?
+        }
+        Op::Update(_, UpdateKind::AssignUpload | UpdateKind::ScatterUpload) => {
+            return Err(TensorError::Invalid("only a cluster can read an upload".into()));
         }
         Op::Update(variable, kind) => {
             updates.push((

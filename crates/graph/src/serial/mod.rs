@@ -178,5 +178,8 @@ fn used_whole(step: &Step) -> impl Iterator<Item = VariableRef> {
 
 fn initialize(variable: &Variable) -> Result<VariableValue, GraphError> {
     variable.check()?;
+    if let Some(import) = variable.import() {
+        return Err(variable.blame(format!("{} has not been read", import.source)));
+    }
     VariableValue::initial(variable).map_err(|error| variable.blame(error))
 }

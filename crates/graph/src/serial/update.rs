@@ -39,6 +39,7 @@ impl Update {
     pub(super) fn apply(self, variable: &mut VariableValue) {
         let (dtype, Self { kind, positions, value }) = (variable.table_type().dtype, self);
         match (kind, variable) {
+            (UpdateKind::AssignUpload | UpdateKind::ScatterUpload, _) => unreachable!("it has been refused"),
             (UpdateKind::Assign, variable) => *variable = VariableValue::Dense(value),
             (UpdateKind::Add, VariableValue::Dense(whole)) => {
                 sums::add(dtype, whole.bytes_mut(), value.bytes())

@@ -26,6 +26,7 @@ impl VariableValue {
     pub(super) fn initial(variable: &Variable) -> Result<Self> {
         let Variable { dtype, shape, init, .. } = variable;
         let is_computed = match init {
+            Initializer::Import(_) => false,
             Initializer::Value(value) => value.shape().is_empty(),
             Initializer::Uniform { .. } | Initializer::Normal { .. } => true,
         };

@@ -6,7 +6,7 @@ use stepwise_graph::{NodeId, Op, UpdateKind, VariableRef};
 use super::{Lowering, SMALL_BYTES};
 use crate::flow::{Flow, Layout};
 use crate::net::{Size, WireId, Wires, Work, stripes_of};
-use crate::{Action, Place, Routing, ShardRef};
+use crate::{Action, Place, Routing, ShardRef, UploadRead};
 
 /// Updates that wait for their variable's last, since a shard stages all of them at once.
 pub(super) struct Writes {
@@ -80,9 +80,11 @@ impl<'a> Lowering<'a> {
     }
 
     pub(super) fn update(&mut self, variable: VariableRef, kind: UpdateKind) -> Vec<Wires> {
-        let inputs = match kind {
-            UpdateKind::Assign | UpdateKind::Add => self.divide_value(variable),
-            UpdateKind::ScatterAssign | UpdateKind::ScatterAdd => self.divide_scatter(variable),
+        let (kind, inputs) = match kind {
+            UpdateKind::Assign | UpdateKind::Add => (kind, self.divide_value(variable)),
+            UpdateKind::ScatterAssign | UpdateKind::ScatterAdd => (kind, self.divide_scatter(variable)),
+            UpdateKind::AssignUpload => (UpdateKind::Assign, self.read_upload(variable, true)),
+            UpdateKind::ScatterUpload => (UpdateKind::ScatterAssign, self.read_upload(variable, false)),
         };
         self.writes.pending.entry(variable).or_default().push(Update {
             kind,
@@ -90,6 +92,26 @@ impl<'a> Lowering<'a> {
             inputs,
         });
         if self.writes.last[&variable] == self.node { self.write(variable) } else { Vec::new() }
+    }
+
+    /// Has each shard fetch its own rows.
+    fn read_upload(&mut self, id: VariableRef, is_whole: bool) -> Vec<Wires> {
+        let (variable, row_bytes) = (self.flow.graph.variable(id).clone(), self.row_bytes(id));
+        let (sharding, upload) = (variable.sharding(), variable.upload().unwrap_or_default());
+        let homes = self.homes(id);
+        let read = |(home, shard)| {
+            let rows = sharding.range(shard);
+            let parts = &upload[upload.partition_point(|part| part.span.end <= rows.start)..];
+            let parts = parts[..parts.partition_point(|part| part.span.start < rows.end)].to_vec();
+            let uploaded = parts.iter().fold(0, |bytes, part| part.bytes.saturating_add(bytes));
+            let bytes = uploaded.min(rows.len() as u64 * row_bytes);
+            let ids = (!is_whole).then(|| Size::of(bytes / row_bytes.max(1) * 8));
+            let read =
+                UploadRead { dtype: variable.dtype, shape: variable.shape.clone(), rows, parts, is_whole };
+            let work = self.work(Action::ReadUpload(Box::new(read)), home, []);
+            self.push(work, ids.into_iter().chain([Size::of(bytes)]), false)
+        };
+        homes.zip(0..).map(read).collect()
     }
 
     fn divide_value(&mut self, variable: VariableRef) -> Vec<Wires> {

@@ -53,7 +53,7 @@ impl Affinity {
                 }
             }
             let (Op::Lookup(variable) | Op::Update(variable, _)) = node.op else { continue };
-            if let Some(key) = flow.shard_key(node.inputs[0], variable) {
+            if let Some(key) = node.inputs.first().and_then(|&ids| flow.shard_key(ids, variable)) {
                 sets.join(variable.index(), flow.keyed_variable(key).index());
             } else if let (Op::Update(..), [value], 1) =
                 (&node.op, &node.inputs[..], variables[variable.index()].shards)

@@ -148,7 +148,7 @@ impl<'a> Runner<'a> {
             }
             for event in events {
                 match event {
-                    Event::ReadBatch(_) => unreachable!("no graph here reads files"),
+                    Event::ReadBatch(_) | Event::ReadUpload(..) => unreachable!("no graph here reads files"),
                     Event::Send(to, transfer) => {
                         if to.machine() != place.machine() {
                             let bytes: usize =

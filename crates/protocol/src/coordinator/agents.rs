@@ -71,7 +71,7 @@ impl Coordinator {
             }
             Report::Loading(chore, thousandths) => {
                 if let Some(&id) = self.cx.chores.get(&chore) {
-                    self.visit(id, |workspace, _| workspace.load_progressed(chore, thousandths));
+                    self.visit(id, |workspace, cx| workspace.load_progressed(chore, thousandths, cx.now));
                 }
             }
             Report::Saving(chore, progress) => {
@@ -161,6 +161,7 @@ impl Coordinator {
             incarnation: join.incarnation,
             is_new: cx.members.met.insert((join.name.clone(), join.incarnation)),
             address: join.address,
+            upload_address: join.upload_address,
             host: join.host,
             welcomed: cx.out.position(),
             heard: Some(cx.now),

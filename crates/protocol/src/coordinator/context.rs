@@ -7,7 +7,7 @@ use std::time::Duration;
 use stepwise_planner::{MachineId, TaskId};
 
 use super::delays::Delays;
-use super::durability::{Fence, Gate};
+use super::durability::{Fence, Gate, Leases};
 use super::gauges::Gauges;
 use super::io::{Effect, StoreCall, StoreCallId};
 use super::members::Members;
@@ -36,6 +36,7 @@ pub(super) struct Context {
     pub now: Duration,
     pub fence: Fence,
     pub gate: Gate,
+    pub leases: Leases,
     /// Whether the leader only waits for the log to record that it cannot be trusted.
     pub is_resigning: bool,
     /// What the store last said when it failed, unless it has worked since.
@@ -72,6 +73,7 @@ impl Context {
             now: Duration::ZERO,
             fence: Fence::default(),
             gate: Gate::default(),
+            leases: Leases::default(),
             is_resigning: false,
             store_error: None,
             chores: BTreeMap::new(),

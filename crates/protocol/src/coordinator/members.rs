@@ -50,6 +50,7 @@ pub(super) struct Machine {
     pub connection: Option<ConnectionId>,
     pub incarnation: Incarnation,
     pub address: String,
+    pub upload_address: String,
     pub host: Host,
     /// The record that its welcome waits for.
     pub welcomed: u64,

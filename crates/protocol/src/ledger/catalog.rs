@@ -20,7 +20,7 @@ use crate::{Part, StepId, VariableId, Version};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Declaration {
     pub variable: Variable,
-    /// Its first value, if that was too large for the log. The variable's own initializer is then void.
+    /// Parts that are laid over the variable's initializer, if its first value was imported or too large for the log.
     pub first_value: Option<Vec<Part>>,
 }
 
@@ -96,10 +96,8 @@ impl Declaration {
         let none = Layers::default();
         let makeup = saved.map_or(&none, |saved| &saved.layers).makeup(rows.clone());
         let implicit = makeup.implicit();
-        let source = match self.first_value {
-            Some(_) => Source::Parts(self.first_parts_for(&implicit).into_iter().cloned().collect()),
-            None => Source::Initializer(self.variable.init.clone()),
-        };
+        let parts = self.first_parts_for(&implicit).into_iter().cloned().collect();
+        let source = Source { init: self.variable.init.clone(), parts };
         let (dtype, shape) = (self.variable.dtype, self.variable.shape.clone());
         Recipe { dtype, shape, rows, source, implicit, saved: makeup.parts.into_iter().cloned().collect() }
     }

@@ -15,9 +15,10 @@ use super::manifest::{Serial, Token};
 use super::packed::Packed;
 use super::saving::SavingEdit;
 use super::shard_versions::ShardSubset;
-use super::workspace::{Activity, Archive, Book, Witness};
+use super::workspace::{Activity, Archive, Book, Upload, Witness};
 use super::{MachineEntry, Presence};
 use crate::client::{Allowance, CallId, SessionId, Subject};
+use crate::upload::UploadId;
 use crate::{ClusterId, Generation, ShardId, StepId, StoreId, Tally, VariableId, Version, WorkspaceId};
 
 /// One decision about the cluster.
@@ -90,6 +91,8 @@ pub(crate) enum Edit {
     Reshard(Division, Version),
     /// The variable's shards now have these cuts. No row changes its holders or its version.
     Recut(VariableId, Cuts),
+    BeginUpload(UploadId, Upload),
+    EndUpload(UploadId),
     Share(Vec<String>),
     BeginRun(String),
     Acknowledge(String, Generation),
@@ -142,6 +145,8 @@ impl Edit {
             Self::BeginRun(_) | Self::Acknowledge(..) => false,
             // These matter only to calls that are unanswered, and so are sent again.
             Self::Epoch | Self::Seat(_) | Self::Session(..) => false,
+            // A client whose upload has been forgotten is given another folder, or is refused when it names the parts.
+            Self::BeginUpload(..) | Self::EndUpload(_) => false,
             // No client hears of these.
             Self::Serial
             | Self::Saving(_)

@@ -15,7 +15,8 @@ use super::history::{History, Request, RunId};
 use super::manifest::{RESERVED_STEPS, Serial, Token};
 use super::saving::Saving;
 use super::sessions::Sessions;
-use crate::client::{Loss, UNNAMED_RUN};
+use crate::client::{Loss, SessionId, UNNAMED_RUN};
+use crate::upload::UploadId;
 use crate::{Epoch, Generation, Incarnation, StepId, Tally, VariableId, Version};
 
 /// The most that one step's fetches may weigh and still be kept with its key: 64 KiB, and their overhead.
@@ -51,7 +52,16 @@ pub(crate) struct WorkspaceState {
     pub dismissed: BTreeMap<Witness, Serial>,
     pub fetches: KeptFetches,
     pub saving: Saving,
+    pub uploads: BTreeMap<UploadId, Upload>,
     given_up: GivenUp,
+}
+
+/// An upload that has not ended, and whose parts are therefore kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Upload {
+    /// Names its folder.
+    pub serial: Serial,
+    pub session: SessionId,
 }
 
 /// One life of an agent, whose memory no old disk can undo.
@@ -220,6 +230,7 @@ impl WorkspaceState {
             dismissed: BTreeMap::new(),
             fetches: KeptFetches::default(),
             saving: Saving::default(),
+            uploads: BTreeMap::new(),
             given_up: GivenUp::default(),
         }
     }
@@ -298,6 +309,10 @@ impl WorkspaceState {
                 self.book.empty_seats.insert(seat);
             }
             Edit::CreateVariable(declaration, homes) => {
+                assert!(
+                    declaration.variable.import().is_none(),
+                    "a variable needs nothing outside its workspace"
+                );
                 book.catalog
                     .insert(book.next_variable, Entry::new(declaration.clone(), homes.clone(), version));
                 book.next_variable = book.next_variable.next();
@@ -323,6 +338,8 @@ impl WorkspaceState {
             Edit::Recut(id, cuts) => {
                 book.catalog.entry(*id).and_modify(|entry| entry.recut(cuts));
             }
+            Edit::BeginUpload(id, upload) => _ = self.uploads.insert(*id, *upload),
+            Edit::EndUpload(id) => _ = self.uploads.remove(id),
             Edit::Share(users) => book.shared.clone_from(users),
             Edit::BeginRun(name) => {
                 let run = Run {

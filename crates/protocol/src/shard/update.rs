@@ -20,6 +20,9 @@ impl Shard {
             UpdateKind::Add => self.replace(next()?, true)?,
             UpdateKind::ScatterAssign => self.scatter(next()?, next()?, false)?,
             UpdateKind::ScatterAdd => self.scatter(next()?, next()?, true)?,
+            UpdateKind::AssignUpload | UpdateKind::ScatterUpload => {
+                return Err(TensorError::Mismatch("an upload must be read before it is written".into()));
+            }
         };
         overwritten.mark(self.changes.open());
         self.unsent.iter_mut().for_each(|unsent| overwritten.mark(&mut unsent.rows));

@@ -12,10 +12,12 @@ use stepwise_client::{Client, Config, Pending};
 use stepwise_graph::Step;
 use stepwise_protocol::Rows;
 use stepwise_protocol::client::{CallId, CompiledId, Error, Request, SessionId, SnapshotId};
+use stepwise_protocol::upload::UploadId;
 use stepwise_transport::Security;
 
 use super::feeds::Feeds;
 use super::outcome::{exception, value};
+use super::upload::UploadLink;
 use crate::convert::to_tensor;
 use crate::graph::PyStep;
 
@@ -33,6 +35,7 @@ type PyFinished<'py> = (Py<PyAny>, u64, Option<Bound<'py, PyAny>>, Option<PyErr>
 #[pyclass(frozen, module = "stepwise._core")]
 pub(super) struct Connection {
     client: Client,
+    security: Security,
     /// The process that has the client's thread. A fork of it has none.
     owner: u32,
     /// Bounded by the client's limits, as long as `finished` is being called.
@@ -42,6 +45,14 @@ pub(super) struct Connection {
 
 fn parse<T: serde::de::DeserializeOwned>(json: &str) -> PyResult<T> {
     serde_json::from_str(json).map_err(|error| PyValueError::new_err(error.to_string()))
+}
+
+/// From a `range`, or an int64 vector.
+pub(super) fn to_rows(rows: &Bound<'_, PyAny>) -> PyResult<Rows> {
+    Ok(match rows.cast::<PyRange>() {
+        Ok(range) => Rows::Range(range.start()? as usize..range.stop()? as usize),
+        Err(_) => Rows::Listed(to_tensor(rows)?),
+    })
 }
 
 fn wait(py: Python<'_>, mut pending: Pending) -> PyResult<Outcome> {
@@ -100,10 +111,16 @@ impl Connection {
             .map_err(|error| exception(py, Error::Denied(error.to_string())))?;
         let session = SessionId(stepwise_client::random());
         let identity = names.map(|(workspace, run)| Identity { workspace, run, session });
-        let client = Client::start(Config { masters, security, identity, limits: Limits::default() })?;
+        let client = Client::start(Config {
+            masters,
+            security: security.clone(),
+            identity,
+            limits: Limits::default(),
+        })?;
         let (sender, receiver) = mpsc::channel();
         Ok(Self {
             client,
+            security,
             owner: std::process::id(),
             sender: Mutex::new(Some(sender)),
             receiver: Mutex::new(receiver),
@@ -130,12 +147,28 @@ impl Connection {
         rows: &Bound<'_, PyAny>,
     ) -> PyResult<()> {
         let reply = self.reply_to(rows.py(), token)?;
-        let rows = match rows.cast::<PyRange>() {
-            Ok(range) => Rows::Range(range.start()? as usize..range.stop()? as usize),
-            Err(_) => Rows::Listed(to_tensor(rows)?),
-        };
+        let rows = to_rows(rows)?;
         self.client.call_then(Request::Read(SnapshotId(snapshot), name, rows), reply);
         Ok(())
+    }
+
+    /// A link to one of the agents that the leader has named for an upload.
+    fn upload_link(&self, address: String, upload: u64) -> PyResult<UploadLink> {
+        let link = stepwise_client::UploadLink::new(address, self.security.clone(), UploadId(upload))?;
+        Ok(UploadLink(Mutex::new(link)))
+    }
+
+    /// Sends an upload's piece by way of the leader, and gives its part.
+    fn upload_piece<'py>(
+        &self,
+        upload: u64,
+        rows: &Bound<'py, PyAny>,
+        values: &Bound<'py, PyAny>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        let (py, request) =
+            (rows.py(), Request::UploadPiece(UploadId(upload), to_rows(rows)?, to_tensor(values)?));
+        self.sender(py)?;
+        value(py, wait(py, self.client.call(request))?)
     }
 
     fn unpin(&self, snapshot: u64) {

@@ -4,12 +4,14 @@ mod connection;
 mod feeds;
 mod outcome;
 mod serial;
+mod upload;
 
 use pyo3::prelude::*;
 
 pub(crate) fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<connection::Connection>()?;
     module.add_class::<feeds::Feeds>()?;
+    module.add_class::<upload::UploadLink>()?;
     module.add_class::<serial::Stop>()?;
     module.add_class::<serial::PyInterpreter>()
 }

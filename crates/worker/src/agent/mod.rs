@@ -198,6 +198,8 @@ impl Agent {
             | Command::Redirect(_)
             | Command::Refuse(_)
             | Command::Pong
+            | Command::GrantUpload(_)
+            | Command::RevokeUpload(_)
             | Command::Relax(_)
             | Command::Shutdown => {}
         }

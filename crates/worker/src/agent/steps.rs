@@ -9,7 +9,7 @@ use stepwise_protocol::{PlanId, StepKey};
 use stepwise_tensor::{Tensor, TensorError};
 
 use super::{Agent, AgentOutput, Hold};
-use crate::executor::{Event, Shards, starts_by_itself};
+use crate::executor::{BatchRequest, Event, Shards, starts_by_itself};
 use crate::{PeerMessage, ToTask};
 
 /// What the agent keeps of a plan, besides its own program.
@@ -97,9 +97,9 @@ impl Agent {
         let mut events = VecDeque::from(events);
         while let Some(event) = events.pop_front() {
             match event {
-                Event::ReadBatch(request) => {
+                Event::ReadBatch(BatchRequest { id, .. }) | Event::ReadUpload(id, _) => {
                     let refusal = TensorError::Invalid("only a task can read data".into());
-                    events.extend(self.executor.batch_read(request.id, Err(refusal.into())));
+                    events.extend(self.executor.batch_read(id, Err(refusal.into())));
                 }
                 Event::Send(to, transfer) => self.send(to, transfer),
                 Event::Failed(key, failure) => {

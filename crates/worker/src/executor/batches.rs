@@ -38,7 +38,7 @@ impl Executor {
         self.runs.contains_key(&id.run_id)
     }
 
-    /// Answers an [`Event::ReadBatch`], once.
+    /// Answers an [`Event::ReadBatch`] or an [`Event::ReadUpload`], once.
     pub fn batch_read(&mut self, id: BatchId, outcome: Result<Outputs>) -> Option<Event> {
         let (table, run) = self.runs.get_mut(&id.run_id)?;
         let instruction = &table.instructions[id.instruction as usize];

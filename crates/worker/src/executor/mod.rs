@@ -46,6 +46,8 @@ pub enum Event {
     Failed(StepKey, Failure),
     /// A batch to read, and then give to [`Executor::batch_read`].
     ReadBatch(BatchRequest),
+    /// Fetch these rows from the store, and then call [`Executor::batch_read`].
+    ReadUpload(BatchId, Box<stepwise_planner::UploadRead>),
 }
 
 /// Numbers the launches in the order that they arrived here.

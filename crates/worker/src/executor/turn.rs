@@ -148,6 +148,10 @@ impl Turn<'_> {
                 self.events.push(Event::ReadBatch(BatchRequest { id, read: read.clone(), inputs }));
                 return Ok(false);
             }
+            Action::ReadUpload(read) => {
+                self.events.push(Event::ReadUpload(BatchId { run_id, instruction: index }, read.clone()));
+                return Ok(false);
+            }
             _ => {}
         }
         let block = table.block(index);

@@ -21,6 +21,7 @@ use super::delays::DelayLog;
 use super::host;
 use super::leader::{self, LeaderEvent};
 use super::names::Resolver;
+use super::upload_server::UploadServer;
 use super::{AgentConfig, TICK, WorkerError, new_incarnation};
 use crate::{Agent, AgentOutput, Hold, PeerMessage};
 
@@ -44,6 +45,7 @@ struct AgentProcess {
     poll: Poll,
     children: Children,
     mesh: Mesh<PeerMessage>,
+    uploads: UploadServer,
     resolver: Resolver,
     leader_token: Token,
     leader_events: mpsc::Receiver<LeaderEvent>,
@@ -64,6 +66,7 @@ struct AgentProcess {
 impl AgentProcess {
     fn start(config: AgentConfig) -> Result<Self, WorkerError> {
         let listen = config.check()?;
+        let upload_listen = SocketAddr::new(listen.ip(), config.upload_port);
         let AgentConfig { name, join: masters, advertise, tasks, spare, security, read_roots, core, .. } =
             config;
         let poll = Poll::new()?;
@@ -72,6 +75,9 @@ impl AgentProcess {
         let leader_token = children.end_token();
         let mesh = Mesh::bind(listen, security.clone(), poll.registry(), Token(leader_token.0 + 1))?;
         let address = advertised(advertise, mesh.address()?)?;
+        let uploads = UploadServer::start(upload_listen, security.clone())?;
+        let upload_address =
+            format!("{}:{}", address.rsplit_once(':').map_or(&*address, |it| it.0), uploads.port());
         let lives: Vec<_> =
             children.vacancies().into_iter().map(|task| children.start(task)).collect::<Result<_, _>>()?;
 
@@ -80,6 +86,7 @@ impl AgentProcess {
             name,
             incarnation,
             address,
+            upload_address,
             host,
             spare,
             tasks,
@@ -95,6 +102,7 @@ impl AgentProcess {
             poll,
             children,
             mesh,
+            uploads,
             resolver,
             leader_token,
             leader_events,
@@ -194,6 +202,8 @@ impl AgentProcess {
                 self.slack = slack;
                 self.mesh.relax(slack.factor());
             }
+            LeaderEvent::Command(Command::GrantUpload(grant)) => self.uploads.grant(grant),
+            LeaderEvent::Command(Command::RevokeUpload(id)) => self.uploads.revoke(id),
             LeaderEvent::Command(command) => self.obey(command),
         }
         Ok(ControlFlow::Continue(()))

@@ -23,6 +23,10 @@ impl DataReader {
         Self { roots: Arc::new(roots), lanes: Lanes::default(), waiting: Vec::new(), waker }
     }
 
+    pub(super) fn roots(&self) -> Arc<Roots> {
+        self.roots.clone()
+    }
+
     pub(super) fn ask(&mut self, request: BatchRequest, task: &mut Task) {
         self.waiting.push(request);
         self.serve(task);

@@ -224,9 +224,19 @@ mod tests {
 
         let (poll, (events, mut heard)) = (mio::Poll::new().unwrap(), mpsc::channel(1));
         let waker = Arc::new(mio::Waker::new(poll.registry(), mio::Token(0)).unwrap());
-        let (name, address, incarnation, host, spare, tasks, health, workspaces) = Default::default();
-        let (_, join) =
-            watch::channel(Join { name, incarnation, address, host, spare, tasks, health, workspaces });
+        let (name, address, upload_address, incarnation, host, spare, tasks, health, workspaces) =
+            Default::default();
+        let (_, join) = watch::channel(Join {
+            name,
+            incarnation,
+            address,
+            upload_address,
+            host,
+            spare,
+            tasks,
+            health,
+            workspaces,
+        });
         let mut link = LeaderLink { masters: Vec::new(), security, join, events, waker, slack: None };
 
         let (long, mut bytes) =

@@ -15,6 +15,7 @@ mod names;
 mod pace;
 mod store;
 mod task;
+mod upload_server;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -40,6 +41,8 @@ pub struct AgentConfig {
     pub listen: String,
     /// Where they should dial, if not there. A bare host takes the listener's port.
     pub advertise: Option<String>,
+    /// The port for clients' uploads, on the same interface and host. With 0, any that is free.
+    pub upload_port: u16,
     /// The tasks to start.
     pub tasks: Vec<TaskSpec>,
     /// Whether to wait in reserve until another machine is lost.

@@ -7,6 +7,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Instant;
 
 use stepwise_checkpoint::Store;
+use stepwise_data::{DataError, Roots, TensorRead, TensorRows};
 use stepwise_protocol::control::ChoreError;
 use stepwise_protocol::{Part, Piece, StoreId};
 use tokio::runtime::Runtime;
@@ -25,6 +26,7 @@ const LARGE_BYTES: usize = 1 << 20;
 pub(super) enum Outcome {
     Written(PartId, Result<Part, ChoreError>),
     Read(PartId, Result<Piece, ChoreError>),
+    FileRead(u64, Result<TensorRows, ChoreError>),
 }
 
 /// With when its request began, if it had waited for its turn in an [`Intake`].
@@ -100,6 +102,19 @@ impl StoreThreads {
         self.begin_reads()
     }
 
+    /// An import reads its file here, since it has the same need of threads.
+    pub(super) fn read_file(&mut self, job: u64, read: TensorRead, roots: Arc<Roots>) -> io::Result<()> {
+        self.spawn(READING, false, async move {
+            let outcome = match tokio::task::spawn_blocking(move || read.perform(&roots)).await {
+                Ok(Ok(rows)) => Ok(rows),
+                Ok(Err(error @ DataError::Unreachable { .. })) => Err(ChoreError::Store(error.to_string())),
+                Ok(Err(error)) => Err(ChoreError::Invalid(error.to_string())),
+                Err(panic) => Err(ChoreError::Invalid(panic.to_string())),
+            };
+            Outcome::FileRead(job, outcome)
+        })
+    }
+
     fn begin_reads(&mut self) -> io::Result<()> {
         while let Some((id, part)) = self.intake.admit() {
             let store = self.store();
@@ -122,7 +137,7 @@ impl StoreThreads {
         };
         self.outstanding -= 1;
         match (began, &outcome) {
-            (None, _) => {}
+            (None, _) | (_, Outcome::FileRead(..)) => {}
             (Some(began), Outcome::Read(_, piece)) => {
                 self.intake.ended(began, Instant::now());
                 if let Err(error @ ChoreError::Store(_)) = piece {

@@ -171,6 +171,7 @@ impl TaskProcess {
             match outcome {
                 Outcome::Written(id, part) => self.task.part_written(id, part),
                 Outcome::Read(id, piece) => self.task.part_read(id, piece),
+                Outcome::FileRead(job, rows) => self.task.file_read(job, rows),
             }
         }
         if readable {
@@ -230,6 +231,7 @@ impl TaskProcess {
             TaskOutput::UseStore(location) => self.store.locate(location),
             TaskOutput::ExpectStore(identity) => self.store.expect(identity),
             TaskOutput::WritePart(id, name, piece) => self.store.write(id, name, piece)?,
+            TaskOutput::ReadFile(job, read) => self.store.read_file(job, read, self.data.roots())?,
             TaskOutput::ReadPart(id, part) => self.store.read(id, part)?,
         }
         Ok(())

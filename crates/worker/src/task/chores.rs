@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::task::Poll;
 
+use stepwise_data::TensorRows;
 use stepwise_protocol::control::{Charge, Chore, ChoreError, ChoreOrder, ChoreOutput, SaveOrder};
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::shard::Shard;
@@ -10,6 +11,7 @@ use stepwise_protocol::{ChoreId, Epoch, Part, Piece, Rows, ShardId, Version, Wor
 use stepwise_tensor::{Tensor, TensorError};
 
 use super::TaskOutput;
+use super::import::Import;
 use super::load::Load;
 use super::save::Save;
 use crate::FromTask;
@@ -25,11 +27,18 @@ const SMALL_SAVES_BYTES: usize = 4 << 20;
 /// One request to the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PartId {
-    /// For a load or a save.
+    /// For a load, a save or an import.
     Job {
         /// Unlike a [`ChoreId`], this is not used again under another leader.
         job: u64,
         /// Which of the job's parts it is.
+        position: usize,
+    },
+    /// For a step that writes an upload.
+    Upload {
+        /// Which of the task's reads of uploads it is for.
+        read: u64,
+        /// Which of that read's parts it is.
         position: usize,
     },
     /// For a [`Chore::Verify`].
@@ -44,6 +53,7 @@ pub enum PartId {
 enum Work {
     Load(Load, Destination),
     Save(Save),
+    Import(Box<Import>),
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -71,7 +81,11 @@ impl Job {
         matches!(self.work, Work::Save(_))
     }
 
-    /// Whether it waits to be asked for again when it loses its leader or its store.
+    fn import(&self) -> Option<&Import> {
+        if let Work::Import(import) = &self.work { Some(import) } else { None }
+    }
+
+    /// Whether it waits to be asked for again when it loses its leader or its store. An import outlasts only its store.
     fn is_resumable(&self) -> bool {
         self.is_load() || self.is_save()
     }
@@ -125,6 +139,20 @@ impl Chores {
                 return outputs.push(TaskOutput::ReadPart(request, part));
             }
             Chore::CancelSave => return self.drop_saves(|(owner, _)| owner == workspace),
+            Chore::CancelImport(folder) => {
+                let is_cancelled = |import: &Import| import.order().prefix.starts_with(&folder);
+                return self.jobs.retain(|job| !job.import().is_some_and(is_cancelled));
+            }
+            Chore::Import(order) => {
+                let is_same = |job: &&mut Job| job.import().is_some_and(|import| *import.order() == *order);
+                match self.jobs.iter_mut().find(is_same) {
+                    Some(Job { chores, work: Work::Import(import), .. }) => {
+                        import.resume();
+                        return chores.push(id);
+                    }
+                    _ => Import::new(*order).map(|import| Work::Import(Box::new(import))),
+                }
+            }
             Chore::Load(_) if shards.get(&key).is_some_and(|held| held.head() >= version) => {
                 return answer(&[id], &Ok(ChoreOutput::Loaded), outputs);
             }
@@ -270,10 +298,17 @@ impl Chores {
     }
 
     pub(super) fn part_written(&mut self, id: PartId, outcome: Result<Part, ChoreError>) {
-        if let PartId::Job { job, position } = id
-            && let Some(Work::Save(save)) = self.work_of(job)
-        {
-            save.written(position, outcome);
+        let PartId::Job { job, position } = id else { return };
+        match self.work_of(job) {
+            Some(Work::Save(save)) => save.written(position, outcome),
+            Some(Work::Import(import)) => import.part_written(position, outcome),
+            _ => {}
+        }
+    }
+
+    pub(super) fn file_read(&mut self, job: u64, outcome: Result<TensorRows, ChoreError>) {
+        if let Some(Work::Import(import)) = self.work_of(job) {
+            import.file_read(outcome);
         }
     }
 
@@ -287,12 +322,12 @@ impl Chores {
             PartId::Verification { chore, resets } if resets == self.resets => {
                 answer(&[chore], &outcome.map(|_| ChoreOutput::Verified), outputs)
             }
-            PartId::Verification { .. } => {}
-            PartId::Job { job, position } => {
-                if let Some(Work::Load(load, _)) = self.work_of(job) {
-                    load.arrived(position, outcome);
-                }
-            }
+            PartId::Verification { .. } | PartId::Upload { .. } => {}
+            PartId::Job { job, position } => match self.work_of(job) {
+                Some(Work::Load(load, _)) => load.arrived(position, outcome),
+                Some(Work::Import(import)) => import.part_read(position, outcome),
+                _ => {}
+            },
         }
     }
 
@@ -308,7 +343,7 @@ impl Chores {
     pub(super) fn unsaved_bytes(&self) -> Option<usize> {
         let left = |job: &Job| match &job.work {
             Work::Save(save) => Some(save.bytes_left()),
-            Work::Load(..) => None,
+            Work::Load(..) | Work::Import(_) => None,
         };
         self.jobs.iter().filter(|job| job.is_wanted()).map(left).sum()
     }
@@ -318,6 +353,7 @@ impl Chores {
         self.jobs.iter().position(|job| match &job.work {
             _ if !job.is_wanted() => false,
             Work::Load(load, _) => load.is_ready(),
+            Work::Import(import) => import.is_ready(),
             Work::Save(save) => {
                 (saves, bytes) = (saves + 1, bytes + save.piece_bytes());
                 (saves == 1 || saves <= MOST_SAVES_AT_ONCE && bytes <= SMALL_SAVES_BYTES) && save.is_ready()
@@ -334,6 +370,7 @@ impl Chores {
         let position = self.first_ready()?;
         let Job { number, chores, shard, version, work } = &mut self.jobs[position];
         let progress = match work {
+            Work::Import(import) => import.advance(*number, outputs),
             Work::Save(save) => save.advance(*number, shards.get_mut(shard), *version, outputs),
             Work::Load(load, destination) => load.advance(*number, *version, outputs).map_ok(|loaded| {
                 let shards = if *destination == Destination::InUse { shards } else { &mut self.successors };
@@ -349,6 +386,10 @@ impl Chores {
                     let done = load.take_news()?;
                     chores.iter().map(|&chore| FromTask::Loading(chore, done)).collect()
                 }
+                Work::Import(import) => {
+                    import.take_news().then_some(())?;
+                    chores.iter().map(|&chore| FromTask::Loading(chore, 0)).collect()
+                }
                 Work::Save(save) => {
                     let progress = save.take_news()?;
                     chores.iter().map(|&chore| FromTask::Saving(chore, progress)).collect()
@@ -358,7 +399,8 @@ impl Chores {
             return None;
         };
         answer(&std::mem::take(chores), &outcome, outputs);
-        if self.jobs[position].is_resumable() && matches!(outcome, Err(ChoreError::Store(_))) {
+        let job = &self.jobs[position];
+        if (job.is_resumable() || job.import().is_some()) && matches!(outcome, Err(ChoreError::Store(_))) {
             self.hold_back_saves(&outcome, outputs);
             return None;
         }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Mutex;
 use std::task::Poll;
 
-use stepwise_protocol::control::{ChoreError, Recipe, Source};
+use stepwise_protocol::control::{ChoreError, Recipe};
 use stepwise_protocol::shard::{Bitmap, Shard};
 use stepwise_protocol::{Part, Piece, Rows, Version};
 use stepwise_tensor::Tensor;
@@ -47,13 +47,15 @@ impl Load {
         let mut shape = recipe.shape.clone();
         shape.first_mut().into_iter().for_each(|length| *length = recipe.rows.len());
         let value = Tensor::private(recipe.dtype, &shape).map_err(invalid)?;
-        let unfilled: Vec<_> = match recipe.source {
-            Source::Initializer(_) => recipe.implicit.iter().rev().cloned().collect(),
-            Source::Parts(_) => Vec::new(),
-        };
+        let (mut unfilled, mut covered): (Vec<_>, _) =
+            (recipe.implicit.iter().rev().cloned().collect(), Vec::new());
+        if recipe.source.init.is_zero() && !recipe.source.parts.is_empty() {
+            // New memory is zero already, and the parts may be about to overwrite all of it.
+            std::mem::swap(&mut unfilled, &mut covered);
+        }
         let to_fill = unfilled.iter().map(|rows| (rows.len() * value.row_bytes()) as u64);
-        let to_read = first_parts(&recipe).iter().chain(&recipe.saved).map(|part| part.bytes);
-        let (covered, arrived, failed) = Default::default();
+        let to_read = recipe.source.parts.iter().chain(&recipe.saved).map(|part| part.bytes);
+        let (arrived, failed) = Default::default();
         Ok(Self {
             total_bytes: to_fill.chain(to_read).sum(),
             written: Bitmap::new(recipe.rows.len()),
@@ -107,7 +109,7 @@ impl Load {
         version: Version,
         outputs: &mut Vec<TaskOutput>,
     ) -> Poll<Result<Shard, ChoreError>> {
-        let count = first_parts(&self.recipe).len() + self.recipe.saved.len();
+        let count = self.recipe.source.parts.len() + self.recipe.saved.len();
         let until = count.min(self.laid + READ_AHEAD);
         for position in std::mem::take(&mut self.failed).into_iter().chain(self.asked..until) {
             outputs.push(TaskOutput::ReadPart(PartId::Job { job, position }, self.part(position).clone()));
@@ -119,7 +121,7 @@ impl Load {
             let piece = piece.inspect_err(|_| self.failed.push(self.laid))?;
             let Part { path, bytes, .. } = self.part(self.laid).clone();
             self.lay(&piece).map_err(|why| ChoreError::Damaged(format!("the part {path} {why}")))?;
-            if self.laid >= first_parts(&self.recipe).len() {
+            if self.laid >= self.recipe.source.parts.len() {
                 self.mark_written(&piece.rows);
             }
             self.laid += 1;
@@ -136,12 +138,12 @@ impl Load {
 
     /// The first value's parts come before the checkpoint's.
     fn part(&self, position: usize) -> &Part {
-        let first = first_parts(&self.recipe);
+        let first = &self.recipe.source.parts;
         first.get(position).unwrap_or_else(|| &self.recipe.saved[position - first.len()])
     }
 
     fn fill_slice(&mut self) -> Result<(), ChoreError> {
-        let (Source::Initializer(init), Some(left)) = (&self.recipe.source, self.unfilled.last_mut()) else {
+        let (init, Some(left)) = (&self.recipe.source.init, self.unfilled.last_mut()) else {
             return Ok(());
         };
         let rows = left.start..left.end.min(left.start + SLICE_BYTES.div_ceil(self.value.row_bytes().max(1)));
@@ -219,13 +221,6 @@ impl Load {
             end if end >= self.recipe.rows.end => Ok(()),
             row => Err(ChoreError::Damaged(format!("no part of the checkpoint holds row {row}"))),
         }
-    }
-}
-
-fn first_parts(recipe: &Recipe) -> &[Part] {
-    match &recipe.source {
-        Source::Initializer(_) => &[],
-        Source::Parts(parts) => parts,
     }
 }
 

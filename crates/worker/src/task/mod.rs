@@ -1,13 +1,16 @@
 //! A task's logic: its shards, the steps that run on them, and the chores that load and save them.
 
 mod chores;
+mod import;
 mod load;
 mod recut;
 mod save;
 mod stream;
 #[cfg(test)]
 mod tests;
+mod uploads;
 
+use stepwise_data::{TensorRead, TensorRows};
 use stepwise_graph::ops::Outputs;
 use stepwise_protocol::control::{Charge, Chore, ChoreError, ChoreOrder};
 use stepwise_protocol::step::Watermark;
@@ -16,6 +19,7 @@ use stepwise_protocol::{Epoch, Part, Piece, ShardId, StoreId, VariableId, Worksp
 use self::chores::Chores;
 pub use self::chores::PartId;
 use self::stream::Streams;
+use self::uploads::{Finished, UploadReads};
 use crate::executor::{BatchId, BatchRequest, Clock, Event, Executor, Shards};
 use crate::{FromTask, ToTask};
 
@@ -32,6 +36,8 @@ pub enum TaskOutput {
     WritePart(PartId, String, Piece),
     /// Read a part, and then call [`Task::part_read`].
     ReadPart(PartId, Part),
+    /// Read rows of a tensor in a file, and then call [`Task::file_read`] with this number.
+    ReadFile(u64, TensorRead),
     /// Read a batch of data, and then call [`Task::batch_read`].
     ReadBatch(BatchRequest),
 }
@@ -43,6 +49,7 @@ impl From<Event> for TaskOutput {
             Event::Done(key, _) => FromTask::Staged(key),
             Event::Failed(key, failure) => FromTask::Failed(key, failure),
             Event::ReadBatch(request) => return Self::ReadBatch(request),
+            Event::ReadUpload(..) => unreachable!("the task itself asks for an upload's parts"),
         })
     }
 }
@@ -57,6 +64,7 @@ pub struct Task {
     shards: Shards,
     chores: Chores,
     streams: Streams,
+    uploads: UploadReads,
     store: Option<StoreId>,
     /// Watermarks that shards have yet to hear of. During a save they then copy old rows, so that waits with the chores.
     unfolded: Vec<(WorkspaceId, Watermark)>,
@@ -139,7 +147,18 @@ impl Task {
 
     /// The store has finished with a [`TaskOutput::ReadPart`].
     pub fn part_read(&mut self, id: PartId, outcome: Result<Piece, ChoreError>) {
-        self.chores.part_read(id, outcome, &mut self.outputs);
+        let PartId::Upload { read, position } = id else {
+            return self.chores.part_read(id, outcome, &mut self.outputs);
+        };
+        // A read always has a part on its way, so one whose step has ended is soon freed here.
+        self.uploads.keep_only(|id| self.executor.awaits(id));
+        let finished = self.uploads.part_read((read, position), outcome, &mut self.outputs);
+        self.upload_read(finished);
+    }
+
+    /// The reader has finished with a [`TaskOutput::ReadFile`].
+    pub fn file_read(&mut self, job: u64, outcome: Result<TensorRows, ChoreError>) {
+        self.chores.file_read(job, outcome);
     }
 
     /// Whether [`Self::advance`] has anything to do.
@@ -151,7 +170,15 @@ impl Task {
     pub fn advance(&mut self) {
         let mut events = Vec::new();
         self.executor.advance(&mut self.shards, &mut events);
-        self.outputs.extend(events.into_iter().map(TaskOutput::from));
+        for event in events {
+            match event {
+                Event::ReadUpload(id, read) => {
+                    let finished = self.uploads.begin(id, *read, &mut self.outputs);
+                    self.upload_read(finished);
+                }
+                event => self.outputs.push(event.into()),
+            }
+        }
     }
 
     /// Whether a [`TaskOutput::ReadBatch`] is still wanted.
@@ -184,6 +211,12 @@ impl Task {
         self.catch_up();
         if let Some((workspace, shard, version)) = self.chores.advance(&mut self.shards, &mut self.outputs) {
             self.executor.version_arrived(workspace, shard, version);
+        }
+    }
+
+    fn upload_read(&mut self, finished: Option<Finished>) {
+        if let Some((id, outcome)) = finished {
+            self.batch_read(id, outcome);
         }
     }
 

@@ -14,7 +14,11 @@ const ROWS: usize = 20;
 /// Each row is a part, and holds its id plus the number of the save.
 fn ask_to_load(task: &mut Task, save: u64) {
     let part = |row| Part { path: format!("{save}-{row}"), span: row..row + 1, bytes: 8, checksum: save };
-    let (source, implicit, saved) = (Source::Parts(Vec::new()), Vec::new(), (0..ROWS).map(part).collect());
+    let (source, implicit, saved) = (
+        Source { init: stepwise_graph::Initializer::Value(Tensor::scalar(0i64)), parts: Vec::new() },
+        Vec::new(),
+        (0..ROWS).map(part).collect(),
+    );
     let chore =
         Chore::Load(Recipe { dtype: DType::I64, shape: vec![ROWS], rows: 0..ROWS, source, implicit, saved });
     let order = ChoreOrder {

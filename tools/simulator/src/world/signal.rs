@@ -79,7 +79,9 @@ impl Signal {
                 Command::Install(_) => Some(Cue::Install),
                 Command::Enter(_) => Some(Cue::NewEpoch),
                 Command::Chore(order) => Some(match order.chore {
-                    Chore::Load(_) | Chore::LoadSuccessor(_) => Cue::Load,
+                    Chore::Load(_) | Chore::LoadSuccessor(_) | Chore::Import(_) | Chore::CancelImport(_) => {
+                        Cue::Load
+                    }
                     Chore::Save(_) | Chore::CancelSave | Chore::Verify(_) => Cue::Save,
                     Chore::Copy(Pass { is_last: false, .. }) => Cue::Copy,
                     Chore::Copy(_) | Chore::CloseStream(_) => Cue::Seal,

@@ -155,7 +155,7 @@ fn refusal(cx: &Context, awaited: &Awaited, reply: &Reply) -> Error {
             let request = cx.state(id).history.get(step).expect("a committed step is in the history");
             Error::OutcomeUnknown(request.key.into())
         }
-        (Awaited::Workspace(_), Reply::History(_)) => Error::Unavailable(trouble),
+        (Awaited::Workspace(_), Reply::History(_) | Reply::Compiled(_)) => Error::Unavailable(trouble),
         (Awaited::Workspace(_), Reply::Saved(_)) => Error::SaveUnfinished(trouble),
         (Awaited::Workspace(_), _) => Error::Unconfirmed(trouble),
         (Awaited::Tombstone(_), _) => {

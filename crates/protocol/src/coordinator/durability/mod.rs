@@ -5,7 +5,7 @@
 //!
 //! - *Which manifest is the truth?* The one with the highest serial number, because of the `fence`. `recovery`
 //!   compares the log with it at the start of each term. The `publisher`, `tombstones` and `allowances` write new ones,
-//!   and each then has a `sweep` delete what is obsolete.
+//!   and each then has a `sweep` delete what is obsolete and under none of the `leases`.
 //! - *Do the masters' disks lack steps that no manifest has?* The `witnesses` know.
 //! - *When may a reply leave?* The `gate` holds each until the store or the witnesses know what it says.
 //!
@@ -17,6 +17,7 @@ mod cluster;
 mod fence;
 mod gate;
 mod identity;
+mod leases;
 mod publisher;
 mod recovery;
 mod sweep;
@@ -29,6 +30,7 @@ use std::time::Duration;
 pub(super) use self::cluster::ClusterDurability;
 pub(super) use self::fence::Fence;
 pub(super) use self::gate::Gate;
+pub(super) use self::leases::Leases;
 pub(super) use self::publisher::Unrecorded;
 pub(super) use self::recovery::blind_generation;
 pub(super) use self::workspace::{Verdict, WorkspaceDurability};

@@ -39,8 +39,10 @@ pub(super) struct Publisher {
 pub struct Unrecorded {
     /// The serial number of the oldest save that is under way.
     pub save: Option<Serial>,
-    /// The paths of first values.
-    pub uploads: Vec<String>,
+    /// The paths of the first values that the leader itself is writing.
+    pub inline: Vec<String>,
+    /// The serial numbers of the imports that are under way.
+    pub imports: Vec<Serial>,
 }
 
 #[derive(Debug)]
@@ -144,13 +146,15 @@ impl Publisher {
 
     fn write_manifest(&mut self, cx: &mut Context, unrecorded: impl FnOnce() -> Unrecorded) -> Writing {
         cx.edit(self.id, Edit::Serial);
-        let WorkspaceState { book, tally, .. } = cx.state(self.id);
+        let WorkspaceState { book, tally, uploads, .. } = cx.state(self.id);
         let (serial, reserved) = (book.serial, StepId(book.committed.0 + RESERVED_STEPS));
         let name = ManifestName { stem: manifest::stem_of_name(&book.name), serial, is_tombstone: false };
         let mut garbage = vec![Garbage::manifests_before(&name)];
         if std::mem::take(&mut self.has_garbage) {
-            let Unrecorded { save, uploads } = unrecorded();
-            garbage.extend([Garbage::parts(book, save), Garbage::first_values(book, uploads)]);
+            let Unrecorded { save, inline, imports } = unrecorded();
+            let being_written = uploads.values().map(|upload| upload.serial).chain(imports).collect();
+            let unneeded = [Garbage::parts(book, save), Garbage::first_values(book, inline, being_written)];
+            garbage.extend(unneeded.map(|garbage| garbage.sparing(cx.leases.paths_in(&book.folder))));
         }
         self.has_changed = false;
         self.begun_at = cx.now;

@@ -13,12 +13,14 @@ use crate::ledger::workspace::Book;
 ///
 /// Rule: it is settled when that manifest is begun, and spares every later serial number. So however late a deletion
 /// reaches the store, it removes nothing that a later manifest needs.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct Garbage {
     folder: String,
     /// Only what has an older serial number goes. With none, everything does.
     before: Option<Serial>,
+    /// These paths stay, and so does all that is under these serial numbers.
     needed: BTreeSet<String>,
+    being_written: BTreeSet<Serial>,
 }
 
 /// Lists a folder and deletes its garbage.
@@ -32,32 +34,48 @@ pub(super) struct Sweep {
 impl Garbage {
     pub fn manifests_before(newest: &ManifestName) -> Self {
         let folder = manifest::manifests_of(&newest.stem);
-        Self { folder, before: Some(newest.serial), needed: BTreeSet::new() }
+        Self { folder, before: Some(newest.serial), ..Self::default() }
     }
 
     /// No other workspace ever has a dropped one's folder.
     pub fn dropped_workspace(folder: &str) -> Self {
-        Self { folder: manifest::data_of(folder), before: None, needed: BTreeSet::new() }
+        Self { folder: manifest::data_of(folder), before: None, ..Self::default() }
     }
 
     /// Spares all that the save which is under way has written.
     pub fn parts(book: &Book, saving: Option<Serial>) -> Self {
         let needed = book.needed_parts().map(|(_, part)| part.path.clone()).collect();
-        Self { folder: manifest::parts_of(&book.folder), before: Some(saving.unwrap_or(book.serial)), needed }
+        Self {
+            folder: manifest::parts_of(&book.folder),
+            before: Some(saving.unwrap_or(book.serial)),
+            needed,
+            ..Self::default()
+        }
     }
 
     /// A rollback brings a dropped variable back, so a checkpoint keeps its first value too.
-    pub fn first_values(book: &Book, uploads: Vec<String>) -> Self {
+    pub fn first_values(book: &Book, inline: Vec<String>, being_written: BTreeSet<Serial>) -> Self {
         let saved =
             book.checkpoints.iter().flat_map(|state| state.variables.values()).map(|it| &it.declaration);
         let declarations = book.catalog.values().map(|entry| &entry.declaration).chain(saved);
         let parts = declarations.flat_map(|declaration| declaration.first_value.iter().flatten());
-        let needed = parts.map(|part| part.path.clone()).chain(uploads).collect();
-        Self { folder: manifest::initializers_of(&book.folder), before: Some(book.serial), needed }
+        let needed = parts.map(|part| part.path.clone()).chain(inline).collect();
+        Self {
+            folder: manifest::initializers_of(&book.folder),
+            before: Some(book.serial),
+            needed,
+            being_written,
+        }
+    }
+
+    pub fn sparing<'a>(mut self, paths: impl Iterator<Item = &'a String>) -> Self {
+        self.needed.extend(paths.cloned());
+        self
     }
 
     fn includes(&self, path: &str) -> bool {
-        let is_older = |before| Serial::under(&self.folder, path).is_some_and(|serial| serial < before);
+        let serial = Serial::under(&self.folder, path).filter(|serial| !self.being_written.contains(serial));
+        let is_older = |before| serial.is_some_and(|serial| serial < before);
         self.before.is_none_or(is_older) && !self.needed.contains(path)
     }
 }

@@ -113,6 +113,9 @@ impl Stage {
 }
 
 fn delete_data(cx: &mut Context, folder: &str) -> Stage {
+    if cx.leases.paths_in(folder).next().is_some() {
+        return Stage::RetryAt(cx.now + STORE_RETRY);
+    }
     Stage::DeleteData(Sweep::start(cx, None, Garbage::dropped_workspace(folder)))
 }
 

@@ -263,7 +263,7 @@ fn a_large_initializer_stays_out_of_the_log_and_each_shard_gets_its_own_rows() {
     let step = adding("large", Tensor::from_slice(&[100_000], &vec![7i64; 100_000]).unwrap(), 100_000);
     world.call(&mut client, Request::Compile(CompiledId(1), Box::new(step), Placer::Cost)).unwrap();
     assert!(postcard::to_stdvec(&world.ledger).unwrap().len() < 10_000);
-    let Chore::Load(Recipe { rows, source: Source::Parts(parts), .. }) = &world.chores.last().unwrap().chore
+    let Chore::Load(Recipe { rows, source: Source { parts, .. }, .. }) = &world.chores.last().unwrap().chore
     else {
         panic!("it was not loaded from the store")
     };

@@ -5,6 +5,7 @@ mod copies;
 mod drops;
 mod faults;
 mod fence;
+mod first_values;
 mod loads;
 mod long_steps;
 mod old_disks;

@@ -12,7 +12,7 @@ use stepwise_tensor::{DType, Tensor};
 use crate::client::{CallId, CompiledId, Error, Open, Reply, Request, SessionId, Submit};
 use crate::control::{
     Chore, ChoreError, ChoreOrder, ChoreOutput, Command, Health, Join, NewEpoch, Recipe, Report, SaveOrder,
-    Source, TaskHealth,
+    TaskHealth,
 };
 use crate::coordinator::{
     ConnectionId, Coordinator, Effect, Input, Leadership, Settings, StoreCall, StoreOutput, TICK,
@@ -66,7 +66,7 @@ pub struct World {
     pub launches: Option<VecDeque<Launch>>,
     /// While saves are held, their chores wait here.
     pub saves: Option<Vec<(usize, ChoreOrder)>>,
-    /// And the same for loads.
+    /// And the same for loads and imports.
     pub loads: Option<Vec<(usize, ChoreOrder)>>,
     pub chores: Vec<ChoreOrder>,
     /// The connections that the leader has hung up on, which ends their calls.
@@ -358,6 +358,7 @@ impl World {
             name: format!("machine-{machine}"),
             incarnation: Incarnation(self.agents[machine].boots),
             address: String::new(),
+            upload_address: format!("machine-{machine}:1"),
             spare: false,
             tasks: vec![TaskSpec {
                 name: format!("task-{machine}"),
@@ -507,7 +508,9 @@ impl World {
             },
             Command::Chore(order) => match (&mut self.saves, &mut self.loads, &order.chore) {
                 (Some(held), _, Chore::Save { .. })
-                | (_, Some(held), Chore::Load(_) | Chore::LoadSuccessor(_)) => held.push((machine, order)),
+                | (_, Some(held), Chore::Load(_) | Chore::LoadSuccessor(_) | Chore::Import(_)) => {
+                    held.push((machine, order))
+                }
                 _ => self.chore(machine, order),
             },
             _ => {}
@@ -552,7 +555,11 @@ impl World {
             }
             Chore::Verify(part) if self.store.contains_key(&part.path) => Ok(ChoreOutput::Verified),
             Chore::Verify(part) => Err(ChoreError::Damaged(format!("{} is missing", part.path))),
-            Chore::CloseStream(_) | Chore::CancelSave => return,
+            Chore::Import(order) => {
+                let part = self.write_part(order.prefix + "0", order.rows, 1000);
+                Ok(ChoreOutput::Imported { parts: vec![part], stamp: None })
+            }
+            Chore::CancelImport(_) | Chore::CloseStream(_) | Chore::CancelSave => return,
             // Each row holds a hundred times the step that wrote it, plus its id.
             Chore::Read(rows) => {
                 let ids = match rows {
@@ -568,7 +575,7 @@ impl World {
 }
 
 fn parts_of(recipe: &Recipe) -> impl Iterator<Item = &Part> {
-    let first = if let Source::Parts(parts) = &recipe.source { &parts[..] } else { &[] };
+    let first = &recipe.source.parts;
     first.iter().chain(&recipe.saved)
 }
 

@@ -24,7 +24,7 @@ use std::time::Duration;
 
 pub(super) use self::faults::Fault;
 use self::monitoring::{Meter, SlowSteps, Tracing};
-use self::plans::{Plans, Uploads};
+use self::plans::{FirstValues, Plans};
 use self::shards::{Copies, Heat, Moves, Shards, Streams, Successors};
 use self::snapshots::{Errands, Reads, Saves, Scrubber};
 use self::steps::{Keys, Order, Session};
@@ -47,7 +47,7 @@ pub(super) struct Workspace {
     keys: Keys,
     order: Order,
     plans: Plans,
-    uploads: Uploads,
+    first_values: FirstValues,
     shards: Shards,
     copies: Copies,
     streams: Streams,
@@ -80,7 +80,7 @@ impl Workspace {
             keys: Keys::new(state),
             order: Order::new(state),
             plans: Plans::default(),
-            uploads: Uploads::default(),
+            first_values: FirstValues::new(id),
             shards: Shards::new(&state.book),
             copies: Copies::default(),
             streams: Streams::default(),
@@ -169,7 +169,8 @@ impl Workspace {
     fn advance_durability(&mut self, cx: &mut Context) {
         let unrecorded = || Unrecorded {
             save: self.saves.serial_under_way(),
-            uploads: self.uploads.paths().cloned().collect(),
+            inline: self.first_values.inline_paths().cloned().collect(),
+            imports: self.first_values.import_serials().collect(),
         };
         self.durability.advance(cx, self.order.pending_steps > 0, unrecorded);
         if self.durability.is_stalled(cx) {
@@ -203,6 +204,9 @@ impl Workspace {
         }
         match self.shards.loads.remove(&chore) {
             Some(copy) => self.shards.load_ended(copy, outcome.err(), cx.now),
+            None if self.first_values.awaits_chore(chore) => {
+                self.first_values.chore_ended(chore, outcome, cx.now)
+            }
             None if self.streams.awaits(chore) => self.streams.pass_ended(chore, outcome.err()),
             None if self.scrubber.awaits(chore) => self.scrubber.chore_ended(cx, chore, outcome),
             None => self.errands.chore_ended(chore, outcome, cx.now),
@@ -214,8 +218,8 @@ impl Workspace {
     }
 
     pub fn stored(&mut self, cx: &mut Context, call: StoreCallId, outcome: Result<StoreOutput, String>) {
-        if self.uploads.awaits(call) {
-            self.uploads.heard(call, outcome, cx.now);
+        if self.first_values.awaits_store(call) {
+            self.first_values.on_store_answer(cx, call, outcome);
         } else if self.saves.awaits_store(call) {
             self.saves.heard_from_store(outcome, cx.now);
         } else {
@@ -232,6 +236,7 @@ impl Workspace {
         let mut callers = self.plans.abandon_compiles();
         callers.extend(self.sessions.values().flat_map(|session| &session.queue).map(|item| item.caller));
         callers.extend(self.saves.callers().chain(self.scrubber.callers()));
+        callers.extend(self.first_values.abandon(cx));
         callers.extend(self.reads.callers());
         callers.extend(self.tracing.as_ref().and_then(Tracing::caller));
         let mut begun = self.durability.dissolve(cx);

@@ -44,7 +44,7 @@ pub(super) struct StoredDeclaration {
     cuts: Vec<usize>,
     copies: u32,
     init: StoredInitializer,
-    /// The parts that hold its first value, if the initializer alone does not give it.
+    /// Parts that are laid over the initializer's values to give its first value.
     first_value: Option<Vec<StoredPart>>,
     /// The names of the tasks that it is confined to, if any.
     tasks: Vec<String>,
@@ -183,6 +183,7 @@ impl StoredInitializer {
             Initializer::Value(ref value) => {
                 Self::Value { shape: value.shape().to_vec(), base64: BASE64.encode(value.bytes()) }
             }
+            Initializer::Import(_) => unreachable!("a variable is created only once its import is in parts"),
             Initializer::Uniform { low, high, seed } => {
                 Self::Uniform { low: real(low), high: real(high), seed }
             }

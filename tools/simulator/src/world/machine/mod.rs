@@ -44,6 +44,7 @@ impl Machine {
             name: spec.name,
             incarnation: Incarnation(env.random.bits()),
             address,
+            upload_address: String::new(),
             host: Host { id: me.node.0 as u64 / 3, cores: 2 },
             spare: spec.spare,
             tasks: spec.tasks,

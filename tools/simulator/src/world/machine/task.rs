@@ -162,7 +162,9 @@ impl TaskProcess {
                 self.said.push(message);
             }
             TaskOutput::UseStore(_) | TaskOutput::ExpectStore(_) => {}
-            TaskOutput::ReadBatch(_) => unreachable!("no simulated workload reads files"),
+            TaskOutput::ReadBatch(_) | TaskOutput::ReadFile(..) => {
+                unreachable!("no simulated workload reads files")
+            }
             TaskOutput::WritePart(id, path, piece) => {
                 env.call_store(self.machine, StoreCall::WritePart(path, piece), move |outcome| {
                     signal(TaskSignal::Written(

@@ -76,6 +76,7 @@ impl Workspace {
         self.errands.interrupt(cx, fault);
         self.scrubber.interrupt(cx, fault);
         self.streams.interrupt(fault);
+        self.first_values.interrupt(cx, fault);
     }
 
     fn note_fault_on(&mut self, cx: &Context, machine: MachineId) {

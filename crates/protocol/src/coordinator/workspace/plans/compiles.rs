@@ -58,6 +58,7 @@ impl Workspace {
             return Err(Error::Overloaded("too many steps are compiled; release some".into()));
         }
         let compiled = Compiled::new(step, placer).map_err(Error::Graph)?;
+        self.first_values.admit(cx, &compiled)?;
         let entry = self
             .plans
             .entries
@@ -80,7 +81,16 @@ impl Workspace {
                     let _ = self.prepare(cx, fingerprint);
                     let mut explanation = self.plans.entry(fingerprint).explain().expect("it is laid out");
                     explanation.unused_initializers = self.unused_initializers(cx, &compiling.compiled.step);
-                    cx.out.reply(compiling.caller, Ok(Reply::Compiled(explanation)));
+                    if self.first_values.has_open_upload(cx, &compiling.compiled) {
+                        // The client will let its upload go, and could not make these variables a second time.
+                        self.durability.reply_when_published(
+                            cx,
+                            compiling.caller,
+                            Reply::Compiled(explanation),
+                        );
+                    } else {
+                        cx.out.reply(compiling.caller, Ok(Reply::Compiled(explanation)));
+                    }
                 }
                 Err(Some(error)) => cx.out.refuse(compiling.caller, error),
                 Err(None) => self.plans.compiles.push(compiling),
@@ -94,6 +104,10 @@ impl Workspace {
         let declared: BTreeMap<_, _> = catalog.map(|entry| (entry.name(), &entry.declaration)).collect();
         let is_unused = |variable: &&Variable| {
             let Some(first) = declared.get(variable.name.as_str()) else { return false };
+            if let Some(import) = variable.import() {
+                // Sources are not recorded, so all that can be seen is a warm start of a variable that began cold.
+                return import.upload().is_none() && first.first_value.is_none();
+            }
             // A large first value is in the store, so it cannot be compared with another array.
             let is_array = matches!(&variable.init, Initializer::Value(value) if !value.shape().is_empty());
             !(first.first_value.is_some() && is_array) && variable.init.conflicts_with(&first.variable.init)

@@ -334,7 +334,8 @@ impl Workspace {
             is_wanted
         });
         self.plans.uninstall_retired(cx);
-        if self.uploads.keep_only(|fingerprint| self.plans.entries.contains_key(&fingerprint)) {
+        let is_compiled = |fingerprint| self.plans.entries.contains_key(&fingerprint);
+        if self.first_values.tidy(cx, is_compiled, |session| self.sessions.contains_key(&session)) {
             self.durability.note_garbage();
             self.durability.note_change();
         }

@@ -9,13 +9,14 @@ use stepwise_planner::{Forecast, Homes, Plan, Standbys, Task, TaskId};
 
 use super::compiled::{Compiled, Fingerprint};
 use super::installs::{Layout, PlanEntry};
-use crate::client::Error;
+use crate::client::{Error, SessionId};
 use crate::coordinator::context::Context;
 use crate::coordinator::io::Effect;
 use crate::coordinator::job::{PlanJob, Search, Unplanned};
 use crate::coordinator::members::shard_bytes;
 use crate::coordinator::wait::Wait;
 use crate::coordinator::workspace::Workspace;
+use crate::coordinator::workspace::steps::Session;
 use crate::ledger::catalog::Declaration;
 use crate::ledger::change::Edit;
 use crate::{ShardId, VariableId};
@@ -111,7 +112,8 @@ impl Workspace {
         self.adopt(cx, compiled.fingerprint, layout, incumbent.is_some());
     }
 
-    /// Creates a step's new variables where its plan has them. False if there is no longer room for them.
+    /// Creates a step's new variables where its plan has them. False if there is no longer room for them, or if their
+    /// first values have yet to be copied.
     fn create_variables(
         &mut self,
         cx: &mut Context,
@@ -123,6 +125,11 @@ impl Workspace {
         let held = bindings.iter().zip(homes.iter().zip(standbys)).filter(|(bound, _)| bound.is_none());
         let new: Vec<_> = declarations.into_iter().zip(held.map(|(_, held)| held)).collect();
         if !is_within_quota || !fit(cx, &used, &new) {
+            return false;
+        }
+        let placed: Vec<_> = new.iter().map(|(declaration, (homes, _))| (declaration, *homes)).collect();
+        let users = users_of(&self.sessions, compiled.fingerprint);
+        if !self.first_values.take_or_import(cx, &compiled, &placed, &users) {
             return false;
         }
         for (declaration, (homes, standbys)) in new {
@@ -159,6 +166,7 @@ impl Workspace {
         if let Some(refusal) = &self.plans.entry(fingerprint).refusal {
             refusal.check(cx)?;
         }
+        self.first_values.await_import(cx, fingerprint)?;
         if !self.can_plan(cx) {
             return Err(Wait::Busy);
         }
@@ -178,8 +186,11 @@ impl Workspace {
         )?;
         let new = (0..).zip(&bindings).filter(|(_, bound)| bound.is_none());
         let cuts = cuts(compiled.step.graph.variables(), &bindings);
-        let declarations: Vec<_> =
-            new.map(|(index, _)| self.declare(cx, &compiled, index, cuts[index].clone())).collect();
+        let users = users_of(&self.sessions, fingerprint);
+        let declare = |(index, _): (usize, _)| {
+            self.first_values.declare(cx, &compiled, index, cuts[index].clone(), &users)
+        };
+        let declarations: Vec<_> = new.map(declare).collect();
         let declarations: Vec<_> = declarations.into_iter().collect::<Result<_, _>>()?;
         cx.check_quota(self.id, &declarations).map_err(|error| Wait::Hopeless(Error::Placement(error)))?;
         self.plans.uninstall_retired(cx);
@@ -296,6 +307,12 @@ impl Refusal {
             Err(Wait::Hopeless(Error::Placement(self.why.error.clone())))
         }
     }
+}
+
+/// The users of the sessions that have compiled a step.
+fn users_of(sessions: &BTreeMap<SessionId, Session>, step: Fingerprint) -> Vec<Option<String>> {
+    let has_step = |session: &&Session| session.compiled.values().any(|it| it.fingerprint == step);
+    sessions.values().filter(has_step).map(|session| session.user.clone()).collect()
 }
 
 /// The cuts of each of a step's variables. A new one takes those of one like it, so that an optimizer's state can lie

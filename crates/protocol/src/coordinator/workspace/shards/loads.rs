@@ -24,7 +24,8 @@ const RELOAD_AFTER: Duration = Duration::from_secs(1);
 const BENEFIT_OF_DOUBT: Duration = Duration::from_secs(5);
 
 impl Workspace {
-    pub fn load_progressed(&mut self, chore: ChoreId, thousandths: u16) {
+    pub fn load_progressed(&mut self, chore: ChoreId, thousandths: u16, now: Duration) {
+        self.first_values.note_progress(chore, now);
         if let Some(copy) = self.shards.loads.get(&chore)
             && let Some(State::Loading(done)) = self.shards.states.get_mut(copy)
         {

@@ -7,7 +7,6 @@ use std::time::Duration;
 use stepwise_tensor::Tensor;
 
 use super::keys::KeyHash;
-use crate::Generation;
 use crate::client::{CompiledId, Error, Loss, Open, Reply, Request, SessionId};
 use crate::coordinator::context::Context;
 use crate::coordinator::io::ConnectionId;
@@ -18,6 +17,7 @@ use crate::coordinator::workspace::faults::Setbacks;
 use crate::coordinator::workspace::plans::{Compiled, TouchedRows};
 use crate::ledger::change::{Edit, SessionEdit};
 use crate::ledger::history;
+use crate::{Generation, Piece};
 
 /// The most requests other than steps that may wait in one session.
 const QUEUED_MARKS: usize = 1024;
@@ -168,6 +168,18 @@ impl Workspace {
             Request::Trace(steps) => self.check_access(cx, id).and_then(|()| self.trace(cx, caller, steps)),
             Request::Move(request) => {
                 self.check_access(cx, id).and_then(|()| self.begin_move(cx, caller, &request))
+            }
+            Request::Upload(upload, bytes) => self.check_access(cx, id).and_then(|()| {
+                let targets = self.first_values.grant_upload(cx, id, upload, bytes)?;
+                cx.out.reply(caller, Ok(Reply::Upload(targets)));
+                Ok(())
+            }),
+            Request::UploadPiece(upload, rows, values) => self
+                .check_access(cx, id)
+                .and_then(|()| self.first_values.relay_piece(cx, caller, upload, Piece { rows, values })),
+            Request::EndUpload(upload) => {
+                self.first_values.end_upload(cx, upload);
+                return cx.out.reply_after_log(caller, Ok(Reply::Done));
             }
             Request::Explain(compiled) => self.explain(cx, id, caller, compiled),
             Request::Placement(compiled) => self.report_placement(cx, id, caller, compiled),

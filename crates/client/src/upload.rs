@@ -1,0 +1,66 @@
+//! A connection that carries an upload's pieces to one agent.
+
+use std::time::Duration;
+
+use stepwise_protocol::upload::{UploadAnswer, UploadId, UploadMessage};
+use stepwise_protocol::{Part, Piece};
+use stepwise_transport::{self as transport, Receiver, Security, Sender, Service};
+use tokio::runtime::Runtime;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
+/// How long one piece may take to become durable, before another agent should be tried.
+const PIECE_TIMEOUT: Duration = Duration::from_secs(12);
+
+/// It connects when it is first used, and again after any failure.
+pub struct UploadLink {
+    runtime: Runtime,
+    address: String,
+    security: Security,
+    id: UploadId,
+    ends: Option<(Sender<UploadMessage>, Receiver<UploadAnswer>)>,
+}
+
+impl UploadLink {
+    /// A link to the agent at this address, which the leader has named for this upload.
+    pub fn new(address: String, security: Security, id: UploadId) -> std::io::Result<Self> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        Ok(Self { runtime, address, security, id, ends: None })
+    }
+
+    /// Connects, unless it is connected. An error names the agent.
+    pub fn connect(&mut self) -> Result<(), String> {
+        if self.ends.is_none() {
+            let connect = transport::connect(&self.address, Service::Client, &self.security);
+            let (mut sender, receiver) = self.wait(CONNECT_TIMEOUT, connect)?.split();
+            sender.queue(&UploadMessage::Begin(self.id)).map_err(|error| self.describe(error))?;
+            self.ends = Some((sender, receiver));
+        }
+        Ok(())
+    }
+
+    /// Sends a piece, and blocks until it is in the store. An error names the agent.
+    pub fn send(&mut self, Piece { rows, values }: Piece) -> Result<Part, String> {
+        self.connect()?;
+        let (mut sender, mut receiver) = self.ends.take().expect("it has just connected");
+        let exchange = async {
+            sender.send(&UploadMessage::Piece(rows, values)).await?;
+            receiver.recv().await
+        };
+        let answer = self.wait(PIECE_TIMEOUT, exchange)?;
+        self.ends = Some((sender, receiver));
+        answer.map_err(|why| self.describe(why))
+    }
+
+    fn wait<T>(
+        &self,
+        limit: Duration,
+        work: impl Future<Output = transport::Result<T>>,
+    ) -> Result<T, String> {
+        let outcome = self.runtime.block_on(async { tokio::time::timeout(limit, work).await });
+        outcome.unwrap_or(Err(transport::Error::TimedOut)).map_err(|error| self.describe(error))
+    }
+
+    fn describe(&self, why: impl std::fmt::Display) -> String {
+        format!("the agent at {} did not take the values: {why}", self.address)
+    }
+}

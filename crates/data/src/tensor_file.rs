@@ -1,0 +1,121 @@
+//! Rows of one tensor in a safetensors file. Everything here blocks.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::Deserialize;
+use stepwise_graph::Import;
+use stepwise_tensor::{DType, Tensor};
+
+use crate::object::Object;
+use crate::{DataError, Result, Roots};
+
+const LENGTH_BYTES: u64 = size_of::<u64>() as u64;
+/// The format's own limit.
+const MOST_HEADER_BYTES: u64 = 100_000_000;
+const READ_BYTES: usize = 64 << 20;
+/// How many of a file's tensors an error names.
+const NAMES_SHOWN: usize = 12;
+
+/// A request for some rows of a tensor, which are to go into a variable.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TensorRead {
+    /// An absolute path, or an `s3://` URL.
+    pub path: String,
+    /// The tensor's name in the file.
+    pub tensor: String,
+    /// The variable's type.
+    pub dtype: DType,
+    /// The variable's whole shape, which the tensor must fit in.
+    pub shape: Vec<usize>,
+    /// The rows that are wanted. A scalar is row 0.
+    pub rows: Range<usize>,
+}
+
+/// What a [`TensorRead`] gave.
+#[derive(Clone, Debug, PartialEq)]
+pub struct TensorRows {
+    /// Those of the rows that the tensor has. A scalar has shape `[1]` here.
+    pub values: Tensor,
+    /// Differs if the file has been written or replaced.
+    pub stamp: u64,
+}
+
+#[derive(Deserialize)]
+struct Entry {
+    dtype: String,
+    shape: Vec<usize>,
+    data_offsets: (u64, u64),
+}
+
+impl TensorRead {
+    /// Reads the rows, if `roots` allow it.
+    pub fn perform(&self, roots: &Roots) -> Result<TensorRows> {
+        let object = roots.open(&self.path)?;
+        let values = self.read_from(&object).map_err(|why| match object.outage.get() {
+            Some(outage) => DataError::unreachable(&self.path, outage),
+            None => DataError::file(&self.path, why),
+        })?;
+        Ok(TensorRows { values, stamp: object.stamp ^ object.bytes.rotate_left(32) })
+    }
+
+    fn read_from(&self, object: &Object) -> std::result::Result<Tensor, String> {
+        let (entry, data_start) = self.find(object)?;
+        let name = &self.tensor;
+        let dtype = match entry.dtype.as_str() {
+            "BOOL" => DType::Bool,
+            "I32" => DType::I32,
+            "I64" => DType::I64,
+            "F32" => DType::F32,
+            "F64" => DType::F64,
+            other => return Err(format!("'{name}' holds {other}, and the variable {}", self.dtype)),
+        };
+        Import::check_fit((dtype, &entry.shape), (self.dtype, &self.shape))
+            .map_err(|why| format!("'{name}' {why}"))?;
+        let (start, end) = entry.data_offsets;
+        let bytes = Tensor::bytes_for(dtype, &entry.shape).map_err(|error| error.to_string())?;
+        if end.checked_sub(start) != Some(bytes as u64) || end > object.bytes - data_start {
+            return Err(format!("'{name}' does not fit its place, so the file is damaged or cut short"));
+        }
+        let mut shape = if entry.shape.is_empty() { vec![1] } else { entry.shape };
+        let rows = self.rows.start.min(shape[0])..self.rows.end.min(shape[0]);
+        shape[0] = rows.len();
+        let mut values = Tensor::private(dtype, &shape).map_err(|error| error.to_string())?;
+        let mut offset = data_start + start + (rows.start * values.row_bytes()) as u64;
+        for chunk in values.bytes_mut().chunks_mut(READ_BYTES) {
+            let end = offset + chunk.len() as u64;
+            chunk.copy_from_slice(&object.read(offset..end).map_err(|error| error.to_string())?);
+            offset = end;
+        }
+        if dtype == DType::Bool {
+            values.bytes_mut().iter_mut().for_each(|byte| *byte = u8::from(*byte != 0));
+        }
+        match object.has_changed() {
+            Ok(false) => Ok(values),
+            Ok(true) => Err("it changed while it was being read".into()),
+            Err(error) => Err(error.to_string()),
+        }
+    }
+
+    /// The tensor's entry in the header, and where the data that the entry refers to starts.
+    fn find(&self, object: &Object) -> std::result::Result<(Entry, u64), String> {
+        const FOREIGN: &str = "it is not a safetensors file";
+        let read = |range| object.read(range).map_err(|error| error.to_string());
+        if object.bytes < LENGTH_BYTES {
+            return Err(FOREIGN.into());
+        }
+        let length = u64::from_le_bytes(read(0..LENGTH_BYTES)?[..].try_into().map_err(|_| FOREIGN)?);
+        if length > MOST_HEADER_BYTES.min(object.bytes - LENGTH_BYTES) {
+            return Err(FOREIGN.into());
+        }
+        let data_start = LENGTH_BYTES + length;
+        let mut header: BTreeMap<String, serde_json::Value> =
+            serde_json::from_slice(&read(LENGTH_BYTES..data_start)?).map_err(|_| FOREIGN)?;
+        header.remove("__metadata__");
+        let Some(entry) = header.remove(&self.tensor) else {
+            let (count, shown) = (header.len(), Vec::from_iter(header.keys().take(NAMES_SHOWN)));
+            return Err(format!("it has no tensor '{}'. Among its {count} are {shown:?}", self.tensor));
+        };
+        Ok((serde_json::from_value(entry).map_err(|_| FOREIGN)?, data_start))
+    }
+}

@@ -1,0 +1,52 @@
+//! How a client's large array reaches the shards without passing through the leader.
+//!
+//! The client asks the leader for an upload, and the leader grants it to a few agents. The client sends them pieces, and
+//! they write each to the store as a part. The client then names those parts in a step's graph, as a variable's first
+//! value or as rows to assign, and each shard reads its own. Last, it ends the upload, and any part that no variable has
+//! taken is deleted. Only a client that can reach none of the agents sends its pieces to the leader instead.
+
+use serde::{Deserialize, Serialize};
+use stepwise_tensor::{Tensor, id};
+
+use crate::{Part, Rows, StoreId};
+
+id! {
+    /// An upload. The client draws it at random and keeps it secret, since it is all that an agent asks for.
+    UploadId(u64)
+}
+
+/// Where a client is to send its pieces.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UploadTargets {
+    /// Where the parts go in the store. If it differs from an earlier answer's, the earlier parts are no good.
+    pub folder: String,
+    /// Any of these agents takes any piece.
+    pub addresses: Vec<String>,
+}
+
+/// What an agent may take from a client.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UploadGrant {
+    /// The upload.
+    pub id: UploadId,
+    /// Where checkpoints go.
+    pub store: String,
+    /// The identity that the store must show.
+    pub identity: Option<StoreId>,
+    /// Where the parts go in it, with a `/` at the end.
+    pub folder: String,
+    /// The most bytes of values.
+    pub bytes: u64,
+}
+
+/// From a client to an agent.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum UploadMessage {
+    /// The first on each connection.
+    Begin(UploadId),
+    /// Some rows and their values, as in a [`Piece`](crate::Piece). It gets an [`UploadAnswer`].
+    Piece(Rows, Tensor),
+}
+
+/// The part, once it is durable, or why it is not.
+pub type UploadAnswer = Result<Part, String>;

@@ -1,0 +1,260 @@
+//! Copies some rows of a new variable's first value from a checkpoint or a file into its own workspace's parts.
+//!
+//! Rows that the variable's initializer would give anyway are left out. So a warm start from a table that is mostly
+//! untouched writes little, if it keeps that table's initializer.
+
+use std::collections::BTreeMap;
+use std::task::Poll;
+
+use stepwise_data::{TensorRead, TensorRows};
+use stepwise_protocol::control::{ChoreError, ChoreOutput, ImportFrom, ImportOrder};
+use stepwise_protocol::{Part, Piece, Rows, Version};
+use stepwise_tensor::{DType, Tensor};
+
+use super::TaskOutput;
+use super::chores::{PartId, SLICE_BYTES, invalid};
+use super::load::Load;
+
+/// The size of a part, and of one read from a file.
+const PART_BYTES: usize = 16 << 20;
+const WRITES_IN_FLIGHT: usize = 4;
+const ID_BYTES: usize = size_of::<i64>();
+
+pub(super) struct Import {
+    order: ImportOrder,
+    input: Input,
+    /// The first row that has not been looked at.
+    next_row: usize,
+    /// That of the file, as of the first read.
+    stamp: Option<u64>,
+    draft: Draft,
+    /// The pieces that are not durable yet, by their first rows, and which of those are to be sent.
+    unwritten: BTreeMap<usize, Piece>,
+    unsent: Vec<usize>,
+    written: Vec<Part>,
+    failure: Option<ChoreError>,
+    has_news: bool,
+}
+
+/// The source's rows from `next_row` on.
+enum Input {
+    Loading(Box<Load>),
+    /// The next read from the file is to be asked for, or has been.
+    Unread,
+    Reading,
+    /// Some of them. If there are more, they are in the file.
+    Held {
+        rows: Tensor,
+        is_last: bool,
+    },
+    Exhausted,
+}
+
+/// The part that is being filled.
+#[derive(Default)]
+struct Draft {
+    ids: Vec<i64>,
+    values: Vec<u8>,
+    /// Whether it takes every row, because ids would cost more than the rows that they let it leave out.
+    is_dense: bool,
+}
+
+impl Import {
+    pub(super) fn new(order: ImportOrder) -> Result<Self, ChoreError> {
+        let input = match &order.from {
+            ImportFrom::Checkpoint(recipe) => Input::Loading(Box::new(Load::new(recipe.clone())?)),
+            ImportFrom::File { .. } => Input::Unread,
+        };
+        let (stamp, draft, unwritten, unsent, written, failure, has_news) = Default::default();
+        let next_row = order.rows.start;
+        Ok(Self { order, input, next_row, stamp, draft, unwritten, unsent, written, failure, has_news })
+    }
+
+    pub(super) fn order(&self) -> &ImportOrder {
+        &self.order
+    }
+
+    /// It is asked for again after the store has failed.
+    pub(super) fn resume(&mut self) {
+        self.failure.take_if(|failure| matches!(failure, ChoreError::Store(_)));
+        if let Input::Loading(load) = &mut self.input {
+            load.resume();
+        }
+    }
+
+    pub(super) fn part_read(&mut self, position: usize, outcome: Result<Piece, ChoreError>) {
+        if let Input::Loading(load) = &mut self.input {
+            load.arrived(position, outcome);
+        }
+    }
+
+    pub(super) fn file_read(&mut self, outcome: Result<TensorRows, ChoreError>) {
+        let unchanged = |TensorRows { values, stamp }| match *self.stamp.get_or_insert(stamp) == stamp {
+            true => Ok(values),
+            false => Err(ChoreError::Invalid("the file changed while it was being read".into())),
+        };
+        self.input = match outcome.and_then(unchanged) {
+            Ok(rows) => {
+                self.has_news = true;
+                let is_last = rows.rows() < self.rows_in(PART_BYTES);
+                Input::Held { rows, is_last }
+            }
+            Err(error) => {
+                self.failure = Some(error);
+                Input::Unread
+            }
+        };
+    }
+
+    pub(super) fn part_written(&mut self, first_row: usize, outcome: Result<Part, ChoreError>) {
+        match outcome {
+            Ok(part) => {
+                self.unwritten.remove(&first_row);
+                self.written.push(part);
+                self.has_news = true;
+            }
+            Err(error) => {
+                self.unsent.push(first_row);
+                self.failure.get_or_insert(error);
+            }
+        }
+    }
+
+    pub(super) fn is_ready(&self) -> bool {
+        self.failure.is_some()
+            || !self.unsent.is_empty()
+            || match &self.input {
+                Input::Loading(load) => load.is_ready(),
+                Input::Unread => true,
+                Input::Reading => false,
+                Input::Held { .. } => self.unwritten.len() < WRITES_IN_FLIGHT,
+                Input::Exhausted => self.unwritten.is_empty(),
+            }
+    }
+
+    /// Whether it has got further since it was last asked.
+    pub(super) fn take_news(&mut self) -> bool {
+        if let Input::Loading(load) = &mut self.input {
+            self.has_news |= load.take_news().is_some();
+        }
+        std::mem::take(&mut self.has_news)
+    }
+
+    /// Does one slice. It can go on after the store has failed.
+    pub(super) fn advance(
+        &mut self,
+        job: u64,
+        outputs: &mut Vec<TaskOutput>,
+    ) -> Poll<Result<ChoreOutput, ChoreError>> {
+        if let Some(failure) = self.failure.take() {
+            return Poll::Ready(Err(failure));
+        }
+        match &mut self.input {
+            Input::Loading(load) => {
+                let loaded = std::task::ready!(load.advance(job, Version::default(), outputs))?;
+                let value = loaded.value();
+                let rows = if value.shape().is_empty() { value.reshaped(&[1]) } else { Ok(value.clone()) };
+                self.input = Input::Held { rows: rows.map_err(invalid)?, is_last: true };
+            }
+            Input::Unread => {
+                outputs.push(TaskOutput::ReadFile(job, self.next_read()));
+                self.input = Input::Reading;
+            }
+            Input::Held { .. } if self.unwritten.len() < WRITES_IN_FLIGHT => self.copy_slice()?,
+            Input::Exhausted if self.unwritten.is_empty() => {
+                self.written.sort_by_key(|part| part.span.start);
+                let parts = std::mem::take(&mut self.written);
+                return Poll::Ready(Ok(ChoreOutput::Imported { parts, stamp: self.stamp }));
+            }
+            _ => {}
+        }
+        for position in self.unsent.drain(..) {
+            let name = format!("{}{position}.safetensors", self.order.prefix);
+            outputs.push(TaskOutput::WritePart(
+                PartId::Job { job, position },
+                name,
+                self.unwritten[&position].clone(),
+            ));
+        }
+        Poll::Pending
+    }
+
+    fn row_shape(&self) -> &[usize] {
+        self.order.shape.get(1..).unwrap_or_default()
+    }
+
+    /// How many of the variable's rows make about so many bytes.
+    fn rows_in(&self, bytes: usize) -> usize {
+        let row_bytes = self.row_shape().iter().product::<usize>() * self.order.dtype.size();
+        bytes.div_ceil(row_bytes.max(1))
+    }
+
+    fn next_read(&self) -> TensorRead {
+        let ImportOrder { from: ImportFrom::File { path, tensor }, dtype, shape, rows, .. } =
+            self.order.clone()
+        else {
+            unreachable!("only a file is read by ranges")
+        };
+        let rows = self.next_row..rows.end.min(self.next_row + self.rows_in(PART_BYTES));
+        TensorRead { path, tensor, dtype, shape, rows }
+    }
+
+    /// Lays the next few of the source's rows over the initializer's, and keeps those that this changes.
+    fn copy_slice(&mut self) -> Result<(), ChoreError> {
+        let Input::Held { rows: held, is_last } = std::mem::replace(&mut self.input, Input::Exhausted) else {
+            unreachable!("it has rows to copy")
+        };
+        let count = held.rows().min(self.rows_in(SLICE_BYTES));
+        let ImportOrder { dtype, shape, init, .. } = &self.order;
+        let base = init.rows(*dtype, shape, self.next_row..self.next_row + count).map_err(invalid)?;
+        let (source, mut wanted) = (held.slice_rows(0..count), base.clone());
+        stepwise_graph::Import::check_fit((source.dtype(), source.shape()), (*dtype, wanted.shape()))
+            .map_err(|why| ChoreError::Invalid(format!("the source {why}")))?;
+        stepwise_graph::Import::overlay(&source, &mut wanted);
+        self.draft.add(self.next_row, &base, &wanted);
+        self.next_row += count;
+        if count < held.rows() {
+            self.input = Input::Held { rows: held.slice_rows(count..held.rows()), is_last };
+        } else if !is_last && self.next_row < self.order.rows.end {
+            self.input = Input::Unread;
+        }
+        if self.draft.values.len() >= PART_BYTES || matches!(self.input, Input::Exhausted) {
+            let draft = std::mem::take(&mut self.draft);
+            if let Some((first_row, piece)) = draft.finish(self.order.dtype, self.row_shape())? {
+                self.unwritten.insert(first_row, piece);
+                self.unsent.push(first_row);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Draft {
+    fn add(&mut self, first_row: usize, base: &Tensor, wanted: &Tensor) {
+        let width = wanted.row_bytes().max(1);
+        let rows = || {
+            (first_row as i64..).zip(wanted.bytes().chunks_exact(width).zip(base.bytes().chunks_exact(width)))
+        };
+        if self.ids.is_empty() {
+            let changed = rows().filter(|(_, (wanted, base))| wanted != base).count();
+            self.is_dense = changed * (width + ID_BYTES) >= wanted.bytes().len();
+        }
+        for (id, (row, _)) in rows().filter(|(_, (wanted, base))| self.is_dense || wanted != base) {
+            self.ids.push(id);
+            self.values.extend_from_slice(row);
+        }
+    }
+
+    /// Its first row and its piece, unless it is empty.
+    fn finish(self, dtype: DType, row_shape: &[usize]) -> Result<Option<(usize, Piece)>, ChoreError> {
+        let (Some(&first), count) = (self.ids.first(), self.ids.len()) else { return Ok(None) };
+        let mut values = Tensor::private(dtype, &[&[count], row_shape].concat()).map_err(invalid)?;
+        values.bytes_mut().copy_from_slice(&self.values);
+        let first = first as usize;
+        let rows = match self.is_dense {
+            true => Rows::Range(first..first + count),
+            false => Rows::Listed(Tensor::from_slice(&[count], &self.ids).map_err(invalid)?),
+        };
+        Ok(Some((first, Piece { rows, values })))
+    }
+}

@@ -1,0 +1,166 @@
+//! Fetches a shard's rows of an upload from the store, for the step that writes them.
+
+use std::collections::BTreeMap;
+
+use stepwise_data::DataError;
+use stepwise_graph::ops::Outputs;
+use stepwise_planner::UploadRead;
+use stepwise_protocol::control::ChoreError;
+use stepwise_protocol::{Piece, Rows};
+use stepwise_tensor::{DType, Tensor};
+
+use super::TaskOutput;
+use super::chores::PartId;
+use crate::executor::BatchId;
+
+/// Parts asked for and not yet copied, at most.
+const READ_AHEAD: usize = 4;
+
+/// The reads that steps wait for.
+#[derive(Default)]
+pub(super) struct UploadReads {
+    reads: BTreeMap<u64, Gather>,
+    last_read: u64,
+}
+
+/// The instruction that waits, and what to give it.
+pub(super) type Finished = (BatchId, stepwise_data::Result<Outputs>);
+
+struct Gather {
+    id: BatchId,
+    read: UploadRead,
+    /// They have room for as many rows as the parts could hold, and the first `count` are filled.
+    ids: Tensor,
+    values: Tensor,
+    count: usize,
+    /// How many parts have been asked for, and how many copied.
+    asked: usize,
+    copied: usize,
+    arrived: BTreeMap<usize, Piece>,
+}
+
+impl UploadReads {
+    pub(super) fn begin(
+        &mut self,
+        id: BatchId,
+        read: UploadRead,
+        outputs: &mut Vec<TaskOutput>,
+    ) -> Option<Finished> {
+        self.last_read += 1;
+        match Gather::new(id, read) {
+            Ok(gather) => self.advance(self.last_read, gather, outputs),
+            Err(error) => Some((id, Err(error))),
+        }
+    }
+
+    pub(super) fn part_read(
+        &mut self,
+        (number, position): (u64, usize),
+        outcome: Result<Piece, ChoreError>,
+        outputs: &mut Vec<TaskOutput>,
+    ) -> Option<Finished> {
+        let mut gather = self.reads.remove(&number)?;
+        let place = "the uploaded values".to_string();
+        let error = match outcome {
+            Ok(piece) => {
+                gather.arrived.insert(position, piece);
+                return self.advance(number, gather, outputs);
+            }
+            Err(ChoreError::Store(reason)) => DataError::Unreachable { place, reason },
+            Err(error) => DataError::File { place, reason: error.to_string() },
+        };
+        Some((gather.id, Err(error)))
+    }
+
+    /// Frees what steps that have ended were waiting for.
+    pub(super) fn keep_only(&mut self, is_awaited: impl Fn(BatchId) -> bool) {
+        self.reads.retain(|_, gather| is_awaited(gather.id));
+    }
+
+    fn advance(
+        &mut self,
+        number: u64,
+        mut gather: Gather,
+        outputs: &mut Vec<TaskOutput>,
+    ) -> Option<Finished> {
+        while let Some(piece) = gather.arrived.remove(&gather.copied) {
+            if let Err(error) = gather.copy(&piece) {
+                return Some((gather.id, Err(error)));
+            }
+            gather.copied += 1;
+        }
+        let parts = &gather.read.parts;
+        if gather.copied == parts.len() {
+            return Some((gather.id, gather.finish()));
+        }
+        while gather.asked < parts.len().min(gather.copied + READ_AHEAD) {
+            let request = PartId::Upload { read: number, position: gather.asked };
+            outputs.push(TaskOutput::ReadPart(request, parts[gather.asked].clone()));
+            gather.asked += 1;
+        }
+        self.reads.insert(number, gather);
+        None
+    }
+}
+
+impl Gather {
+    fn new(id: BatchId, read: UploadRead) -> stepwise_data::Result<Self> {
+        let row_shape = read.shape.get(1..).unwrap_or_default();
+        let row_bytes = (row_shape.iter().product::<usize>() * read.dtype.size()).max(1);
+        let most = read.parts.iter().map(|part| part.span.len().min(part.bytes as usize / row_bytes));
+        let room = most.fold(0, usize::saturating_add).min(read.rows.len());
+        let ids = Tensor::private(DType::I64, &[if read.is_whole { 0 } else { room }])?;
+        let values = Tensor::private(read.dtype, &[&[room], row_shape].concat())?;
+        Ok(Self { id, read, ids, values, count: 0, asked: 0, copied: 0, arrived: BTreeMap::new() })
+    }
+
+    /// Appends those of the piece's rows that are the shard's.
+    fn copy(&mut self, Piece { rows, values }: &Piece) -> stepwise_data::Result<()> {
+        let own = &self.read.rows;
+        let (ids, first): (Vec<i64>, usize) = match rows {
+            Rows::Range(range) => {
+                let shared = range.start.max(own.start)..range.end.min(own.end);
+                let first = shared.start - range.start;
+                (shared.map(|row| row as i64).collect(), first)
+            }
+            Rows::Listed(ids) => {
+                let ids = ids.values::<i64>();
+                let position = |row: usize| ids.partition_point(|&id| id < row as i64);
+                (ids[position(own.start)..position(own.end)].to_vec(), position(own.start))
+            }
+        };
+        let to = self.count..self.count + ids.len();
+        if (values.dtype(), values.row_shape()) != (self.values.dtype(), self.values.row_shape())
+            || to.end > self.values.rows()
+        {
+            return Err(misfit());
+        }
+        let width = values.row_bytes();
+        self.values.bytes_mut()[to.start * width..to.end * width]
+            .copy_from_slice(&values.bytes()[first * width..][..ids.len() * width]);
+        if !self.read.is_whole {
+            self.ids.values_mut::<i64>()[to.clone()].copy_from_slice(&ids);
+        }
+        self.count = to.end;
+        Ok(())
+    }
+
+    /// The parts ascend and do not overlap, so if they hold as many rows as the shard has, those are in order.
+    fn finish(self) -> stepwise_data::Result<Outputs> {
+        let filled = 0..self.count;
+        if !self.read.is_whole {
+            return Ok([self.ids.slice_rows(filled.clone()), self.values.slice_rows(filled)]
+                .into_iter()
+                .collect());
+        }
+        if self.count != self.read.rows.len() {
+            return Err(misfit());
+        }
+        let value = if self.read.shape.is_empty() { self.values.reshaped(&[])? } else { self.values };
+        Ok(Outputs::from_buf([value]))
+    }
+}
+
+fn misfit() -> DataError {
+    DataError::File { place: "the uploaded values".into(), reason: "they do not fit the variable".into() }
+}
