@@ -76,3 +76,15 @@ def test_a_task_that_died_is_named(cluster):
         time.sleep(PAUSE_SECONDS)
         os.kill(victim.pid, signal.SIGKILL)
         blamed(asking, "fault", victim.name, PAUSE_SECONDS / 2)
+
+
+def test_a_rollback_is_charged_to_the_first_step_after_it():
+    with (
+        sw.local(2, 4, machines=4, spares=1, shard_grace=PAUSE_SECONDS) as cluster,
+        training(cluster, "night") as session,
+    ):
+        eventually(lambda: last_step(session) > 20)
+        (home, _) = next(it for it in session.variables() if it.name == "table").homes
+        machine = next(node.machine for node in cluster.nodes() if node.name == home)
+        os.kill(next(node.pid for node in cluster.nodes("agent") if node.name == machine), signal.SIGKILL)
+        blamed(session, "fault", machine, PAUSE_SECONDS / 2)

@@ -94,9 +94,10 @@ impl Delays {
     }
 
     /// The name and description of the first fault within `window`.
-    pub fn first_fault(&self, window: &Range<Duration>) -> Option<(&str, &str)> {
-        let (_, name, description) = self.faults.iter().find(|(at, ..)| window.contains(at))?;
-        Some((name, description))
+    pub fn first_fault(&self, window: &Range<Duration>) -> Option<(String, String)> {
+        let first = self.faults.partition_point(|(at, ..)| *at < window.start);
+        let (_, name, description) = self.faults.get(first).filter(|(at, ..)| *at <= window.end)?;
+        Some((name.clone(), description.clone()))
     }
 
     /// What the workers were waiting for within `window`, longest first.

@@ -133,7 +133,7 @@ impl Workspace {
         self.watch_homes(cx);
         self.reload_failed_standbys(cx);
         self.meter.tick(cx.now);
-        self.slow_steps.tick(cx, &cx.book(self.id).name);
+        self.slow_steps.tick(cx, &cx.book(self.id).name, self.pending_steps() > 0);
         self.expire_snapshots(cx);
         self.tidy_plans(cx);
         self.leave_draining_machines(cx);

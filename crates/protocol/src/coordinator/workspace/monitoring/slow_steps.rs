@@ -1,7 +1,8 @@
 //! Keeps a workspace's slowest steps of the last hour, each with the reasons why it was slow.
 //!
 //! With many steps in flight, one stall adds to the latency of all of them. So a step is charged only its *own time*:
-//! from the later of its arrival and the commit before it, until its own commit is durable.
+//! from the later of its arrival and the commit before it, until its own commit is durable. After a fault it is also
+//! charged the time of the steps that failed before it, or a rollback would not show at all.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -22,6 +23,8 @@ const KEPT_FOR: Duration = Duration::from_secs(3600);
 const KEPT_A_MINUTE: usize = 20;
 /// Delays come with heartbeats, so a step's causes are settled only this long after it, times the cluster's slack.
 const REPORTS_DUE: Duration = Duration::from_secs(2);
+/// A client that has no step pending for longer than this is not waiting for one.
+const IDLE: Duration = Duration::from_secs(1);
 const MOST_WAITS: usize = 16;
 /// The usual time is a moving average over about this many steps.
 const AVERAGED_STEPS: u32 = 256;
@@ -51,6 +54,8 @@ struct Entry {
     usual: Duration,
     /// What the leader's queue waited for longest within the window.
     waited_for: Option<String>,
+    /// The name and description of a fault that came before its launch.
+    fault: Option<(String, String)>,
     /// `None` until the machines' reports are due.
     causes: Option<Vec<Cause>>,
 }
@@ -60,6 +65,8 @@ pub struct SlowSteps {
     /// Commits that are on their way to the log, each with its record's position.
     undurable: VecDeque<(u64, StepTimes)>,
     last_durable: Duration,
+    /// The latest stretch in which steps were pending, with no long break.
+    busy: Range<Duration>,
     usual: Duration,
     averaged: u32,
     /// What the queue has waited for lately, and when.
@@ -95,7 +102,12 @@ impl SlowSteps {
     pub fn note_durable(&mut self, cx: &Context) {
         while let Some((_, times)) = self.undurable.pop_front_if(|(position, _)| cx.out.is_durable(*position))
         {
-            let window = times.arrived.max(self.last_durable)..cx.now;
+            let was_busy = times.arrived.saturating_sub(self.busy.end) <= IDLE;
+            let busy_since = if was_busy { self.busy.start.min(times.arrived) } else { times.arrived };
+            let before_launch = busy_since.saturating_sub(IDLE).max(self.last_durable)..times.launched;
+            let fault = cx.delays.first_fault(&before_launch);
+            let start = if fault.is_some() { busy_since } else { times.arrived };
+            let window = start.max(self.last_durable)..cx.now;
             let own_time = window.end - window.start + cx.delays.leader_pause(&window).1;
             self.last_durable = cx.now;
             if own_time >= Delay::SHORTEST && self.make_room(own_time, cx.now) {
@@ -106,7 +118,15 @@ impl SlowSteps {
                     .max_by_key(|(times, _)| overlap(times, &window));
                 let waited_for = wait.map(|(_, reason)| reason.clone());
                 let usual = if self.averaged == 0 { own_time } else { self.usual };
-                self.entries.push_back(Entry { times, window, own_time, usual, waited_for, causes: None });
+                self.entries.push_back(Entry {
+                    times,
+                    window,
+                    own_time,
+                    usual,
+                    waited_for,
+                    fault,
+                    causes: None,
+                });
             }
             self.averaged = AVERAGED_STEPS.min(self.averaged + 1);
             self.usual = (self.usual * (self.averaged - 1) + own_time) / self.averaged;
@@ -128,7 +148,10 @@ impl SlowSteps {
     }
 
     /// Settles the causes that are due, and forgets old steps.
-    pub fn tick(&mut self, cx: &Context, workspace: &str) {
+    pub fn tick(&mut self, cx: &Context, workspace: &str, has_pending_steps: bool) {
+        if has_pending_steps {
+            self.busy = if cx.now - self.busy.end <= IDLE { self.busy.start } else { cx.now }..cx.now;
+        }
         while self.entries.pop_front_if(|entry| cx.now - entry.window.end > KEPT_FOR).is_some() {}
         let due = REPORTS_DUE * cx.slack().factor();
         let unsettled = self.entries.iter_mut().rev().take_while(|entry| entry.causes.is_none());
@@ -170,7 +193,7 @@ impl Entry {
                 format!("the leader, {}, was paused or busy", leader()),
                 paused,
             ),
-            self.cause_of_queueing(cx, start..launched),
+            self.cause_of_queueing(launched - start),
             Cause::new(
                 CauseKind::Log,
                 leader(),
@@ -188,10 +211,9 @@ impl Entry {
         causes
     }
 
-    /// Why the attempt that succeeded was not launched until the end of `queued`.
-    fn cause_of_queueing(&self, cx: &Context, queued: Range<Duration>) -> Cause {
-        let length = queued.end - queued.start;
-        if let Some((name, description)) = cx.delays.first_fault(&queued) {
+    /// Why the attempt that succeeded was launched so long after the window began.
+    fn cause_of_queueing(&self, length: Duration) -> Cause {
+        if let Some((name, description)) = &self.fault {
             return Cause::new(CauseKind::Fault, name.into(), description.into(), length);
         }
         let reason = self.waited_for.as_deref().unwrap_or("other steps had the turn");
