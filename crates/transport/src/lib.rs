@@ -10,6 +10,7 @@ pub mod frame;
 mod hello;
 mod listener;
 mod security;
+mod tuning;
 mod turnstile;
 pub mod web;
 
@@ -18,3 +19,4 @@ pub use error::{Error, Result};
 pub use hello::{PROTOCOL_VERSION, Service};
 pub use listener::Listener;
 pub use security::{Peer, Security, Tls};
+pub use tuning::tune_for_bursts;

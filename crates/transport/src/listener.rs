@@ -32,6 +32,7 @@ impl Listener {
     pub async fn bind(address: &str, security: Security, insecure: bool) -> Result<Self> {
         let socket = TcpListener::bind(address).await?;
         socket2::SockRef::from(&socket).listen(MAX_HANDSHAKES as i32)?;
+        crate::tune_for_bursts(&socket)?;
         let address = socket.local_addr()?;
         security.check_exposure(address, insecure)?;
         let turnstile = Arc::new(Turnstile::new(|| true));

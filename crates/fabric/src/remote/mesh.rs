@@ -99,6 +99,7 @@ impl<M: Cargo> Mesh<M> {
     ) -> io::Result<Self> {
         crew::note_cores();
         let mut listener = TcpListener::bind(address)?;
+        stepwise_transport::tune_for_bursts(&listener)?;
         registry.register(&mut listener, first_token, Interest::READABLE)?;
         Ok(Self {
             registry: registry.try_clone()?,

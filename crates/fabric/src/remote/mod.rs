@@ -9,6 +9,5 @@ mod link;
 mod mesh;
 mod stream;
 mod tls;
-mod tuning;
 
 pub use mesh::{Address, LinkDelay, Mesh, MeshEvent, PeerId};

@@ -29,7 +29,7 @@ pub(super) struct Stream {
 
 impl Stream {
     pub(super) fn new(socket: TcpStream, credentials: Option<&Credentials>, dials: bool) -> io::Result<Self> {
-        super::tuning::suit_bursts(&socket)?;
+        stepwise_transport::tune_for_bursts(&socket)?;
         let mut unsent = Vec::new();
         let tls = credentials.map(|credentials| credentials.start(dials, &mut unsent)).transpose()?;
         Ok(Self { socket, tls, unsent })
