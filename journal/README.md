@@ -47,6 +47,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Where the main job's time goes on one box](main-job-on-one-box.md)
 - [What a process pays for waking cold](waking-cold.md)
 - [Where it goes between real machines](main-job-on-real-links.md)
+- [Saying afterwards why a step was slow](slow-steps.md), and [the gap between the engine and its own frames](gap-to-the-frames.md)
 - [A hot shard](a-hot-shard.md)
 - [The idle cores between two steps](between-two-steps.md)
 - [Waiting beside idle cores](waiting-beside-idle-cores.md)
@@ -74,6 +75,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [The simulator](simulation.md), and [how it judges the time bound](judging-the-time-bound.md)
 - [Saying maybe, and whose keys were lost](saying-maybe.md)
 - [Checks that could not fail](checks-that-could-not-fail.md)
+- [Replaying a run on 1.2 TB in one process](replaying-terabytes.md)
 - [Chaos](chaos.md)
 - [A failure that did not come back](a-failure-unseen.md)
 - [The first independent check](independent-check.md), and [the second](lossless-check.md)
