@@ -4,7 +4,7 @@
 //!
 //! 1. `flow` simplifies the step and gives each node a layout. Replicas and shards stay symbolic.
 //! 2. `place` finds tasks for variables, then for replicas, then for single operations.
-//! 3. `lower` expands the nodes into a `net` of placed instructions, with their exchanges and trees of sums.
+//! 3. `lower` expands the nodes into a `net` of placed instructions, with their exchanges, owners and trees of sums.
 //! 4. `partition` inserts transfers, repeats writes on standbys, bundles messages, and cuts the net into programs.
 //! 5. `memory` checks that the result fits, and `predict` and `explain` say what it should cost.
 //!
@@ -30,9 +30,11 @@ mod traffic;
 pub use cluster::{Cluster, MachineId, Place, Task, TaskId, TaskSpec};
 pub use costs::{Costs, Timings};
 pub use place::{Vacancy, place_copies, place_shards, standby_beside};
-pub use plan::{Homes, MachinePlan, Placer, Plan, Standbys};
+pub use plan::{ExchangeForm, Homes, MachinePlan, Placer, Plan, Standbys};
 pub use predict::{Calibration, Forecast, Model, Observation, Spent, Timing, is_late, quantile};
-pub use program::{Action, EdgeId, Instruction, Program, Routing, ShardRef, Slot, UploadRead};
+pub use program::{
+    Action, EdgeId, Instruction, OwnerRouting, Program, REACH, Register, Routing, ShardRef, Slot, UploadRead,
+};
 pub use request::Request;
 use stepwise_graph::GraphError;
 pub use traffic::{Channel, SentBytes, Traffic};
@@ -45,19 +47,20 @@ pub fn plan(request: &Request) -> Result<(Plan, Vec<Homes>), GraphError> {
     let links = links::Links::new(request.cluster);
     let cluster = links.island(request.cluster, request.homes);
     let flow = flow::Flow::new(request.step, costs);
+    let placer = if let Placer::CostWith(_) = request.placer { Placer::Cost } else { request.placer };
     let search = |is_cautious| {
-        let finalists = place::place(&flow, &cluster, request.homes, request.placer, is_cautious)?;
+        let finalists = place::place(&flow, &cluster, request.homes, placer, is_cautious)?;
         let drafts =
-            finalists.into_iter().map(|placement| Draft::new(request, &flow, &cluster, &links, placement));
+            finalists.into_iter().map(|placement| Draft::best(request, &flow, &cluster, &links, placement));
         let seconds = |draft: &Result<Draft, _>| draft.as_ref().map_or(f64::INFINITY, Draft::wary_seconds);
         drafts.min_by(|a, b| seconds(a).total_cmp(&seconds(b))).expect("there is a placement")
     };
-    let Draft { placement, standbys, net, messages, urgency, model, forecast } =
+    let Draft { placement, exchange, standbys, net, messages, urgency, model, forecast } =
         search(false).or_else(|_| search(true))?;
     let operations = net.work.iter().filter(|work| work.is_operation()).count() as u64;
     let report = explain::Report { flow: &flow, cluster: &cluster, placement: &placement };
     let traffic = Traffic::new(&flow, &net, &messages).into();
-    let description = report.describe_plan(request.placer, operations, model.places());
+    let description = report.describe_plan(request.placer, operations, model.places()) + &exchange;
     let machines = partition::machine_plans(net, &messages, placement.root, &links, &urgency);
     let plan = Plan {
         root: placement.root,
@@ -75,9 +78,14 @@ pub fn plan(request: &Request) -> Result<(Plan, Vec<Homes>), GraphError> {
 /// Frames give way only if that cuts a step to this share, since a wait has risks that no forecast shows.
 const WORTH_WAITING: f64 = 0.95;
 
+/// Owners are chosen only if they cut a step to this share, since they take more processor time than shards alone.
+const WORTH_OWNERS: f64 = 0.95;
+
 /// One placement, worked out in full.
 struct Draft {
     placement: place::Placement,
+    /// Its owners, for people.
+    exchange: String,
     standbys: Vec<Standbys>,
     net: net::Net,
     messages: Vec<partition::Message>,
@@ -92,16 +100,51 @@ impl Draft {
         self.forecast.seconds * (self.model.places().len() as f64).powf(0.1)
     }
 
-    fn new(
+    /// A placement with the form of exchange that suits it best.
+    fn best(
         request: &Request,
         flow: &flow::Flow,
         cluster: &Cluster,
         links: &links::Links,
         placement: place::Placement,
     ) -> Result<Self, GraphError> {
+        let ownable = lower::Ownable::find(flow, &placement);
+        let draft = |form| Self::new(request, flow, cluster, links, placement.clone(), (&ownable, form));
+        let possible = ownable.forms();
+        let wanted = match request.placer {
+            Placer::Cost => None,
+            Placer::Greedy | Placer::RoundRobin => Some(ExchangeForm::Direct),
+            Placer::Random(seed) => Some(possible[seed as usize % possible.len()]),
+            Placer::CostWith(form) if possible.contains(&form) => Some(form),
+            Placer::CostWith(_) => possible.last().copied(),
+        };
+        if let Some(form) = wanted {
+            return draft(form);
+        }
+        let mut best = draft(ExchangeForm::Direct)?;
+        // Owners add work to take bytes off the links, and machines that share one host's cores have no links.
+        let has_links = request.costs.shared_cores.is_none();
+        let mut to_beat = WORTH_OWNERS * best.forecast.seconds;
+        for other in possible[1..].iter().filter(|_| has_links).filter_map(|&form| draft(form).ok()) {
+            if other.forecast.seconds < to_beat {
+                to_beat = other.forecast.seconds;
+                best = other;
+            }
+        }
+        Ok(best)
+    }
+
+    fn new(
+        request: &Request,
+        flow: &flow::Flow,
+        cluster: &Cluster,
+        links: &links::Links,
+        placement: place::Placement,
+        (ownable, form): (&lower::Ownable, ExchangeForm),
+    ) -> Result<Self, GraphError> {
         let (costs, known) = (request.costs, (request.homes, request.standbys));
         let standbys = place::place_standbys(flow.graph.variables(), known, &placement.homes, cluster)?;
-        let net = partition::insert_transfers(lower::lower(flow, &placement), links, costs);
+        let net = partition::insert_transfers(lower::lower(flow, &placement, ownable, form), links, costs);
         let net = partition::mirror_writes(net, &standbys, links, costs);
         let urgency = predict::urgency(&net, costs);
         let most_in_flight = memory::steps_that_fit(flow, cluster, &placement, &net, &urgency)?;
@@ -115,6 +158,15 @@ impl Draft {
             Some(patient) if patient.0.seconds < WORTH_WAITING * eager.0.seconds => patient,
             _ => eager,
         };
-        Ok(Self { forecast, placement, standbys, net, messages, urgency, model })
+        Ok(Self {
+            exchange: ownable.describe(flow, form),
+            forecast,
+            placement,
+            standbys,
+            net,
+            messages,
+            urgency,
+            model,
+        })
     }
 }

@@ -38,6 +38,20 @@ pub(crate) struct Wire {
     pub chained: bool,
     /// Whether it may wait for others that go the same way, to share their message.
     pub bundled: bool,
+    pub dispatch: Dispatch,
+}
+
+/// When a tensor is sent to another machine.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Dispatch {
+    /// In the first round that it can be, and down a tree if it has many readers.
+    #[default]
+    Early,
+    /// In the last round that delays nothing, and straight to each reader. The values of all variables then leave their
+    /// owners in the same frames.
+    JustInTime,
+    /// As [`Dispatch::JustInTime`], and behind the next step's frames, because that step does not wait for it.
+    Trailing,
 }
 
 /// One instruction in its place.
@@ -75,7 +89,7 @@ impl Work {
 
     /// Whether it does the graph's own work, and is not there only to bring tensors together.
     pub fn is_operation(&self) -> bool {
-        use Action::{Combine, Compute, Part, Read, ReadRows, SumOf, TreeSum, Write};
+        use Action::{Combine, Compute, Part, Read, ReadRows, ReadRowsEarly, SumOf, TreeSum, Write};
         matches!(
             self.action,
             Some(
@@ -83,6 +97,7 @@ impl Work {
                     | Part(..)
                     | Read(_)
                     | ReadRows(_)
+                    | ReadRowsEarly(_)
                     | Write(..)
                     | TreeSum { .. }
                     | SumOf { .. }
@@ -121,12 +136,24 @@ impl Net {
         wires.into_iter().map(|id| self.wire(id).size.bytes).fold(0, u64::saturating_add)
     }
 
+    pub fn set_dispatch(&mut self, wire: WireId, dispatch: Dispatch) {
+        self.wires[wire.index()].dispatch = dispatch;
+    }
+
     /// Appends work, and makes its outputs.
     pub fn push(&mut self, mut work: Work, sizes: impl IntoIterator<Item = Size>, bundled: bool) -> Wires {
         work.chained = work.chained || work.needs().any(|id| self.wire(id).chained);
         let Work { place, node, chained, .. } = work;
         let first = self.wires.len() as u32;
-        self.wires.extend(sizes.into_iter().map(|size| Wire { place, size, node, chained, bundled }));
+        let dispatch = Dispatch::Early;
+        self.wires.extend(sizes.into_iter().map(|size| Wire {
+            place,
+            size,
+            node,
+            chained,
+            bundled,
+            dispatch,
+        }));
         work.outputs = first..self.wires.len() as u32;
         let outputs = work.outputs().collect();
         self.work.push(work);

@@ -24,6 +24,20 @@ pub enum Placer {
     RoundRobin,
     /// Replicas, operations and shards anywhere that is allowed, drawn from a seed. For tests.
     Random(u64),
+    /// As [`Placer::Cost`], but with this exchange wherever the step allows it. Kept for comparison.
+    CostWith(ExchangeForm),
+}
+
+/// How replicas get the variables that they train, and give back their gradients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ExchangeForm {
+    /// From the shards and to them.
+    Direct,
+    /// Through owners, to which every machine sends directly.
+    Flat,
+    /// Through owners, with groups of machines merging what they send on the way.
+    Nested,
 }
 
 /// Everything needed to run one compiled step.
@@ -54,7 +68,11 @@ impl Plan {
             self.machines.values_mut().flat_map(|part| part.tasks.values_mut().chain([&mut part.agent]));
         programs.flat_map(|program| &mut program.instructions).filter_map(
             |instruction| match &mut instruction.action {
-                Action::Read(shard) | Action::ReadRows(shard) | Action::Write(shard, _) => Some(shard),
+                Action::Read(shard)
+                | Action::ReadUnlessKept(shard)
+                | Action::ReadRows(shard)
+                | Action::ReadRowsEarly(shard)
+                | Action::Write(shard, _) => Some(shard),
                 _ => None,
             },
         )
@@ -72,7 +90,7 @@ pub struct MachinePlan {
     pub peers: Vec<MachineId>,
     /// The predicted bytes that it sends each of them in a step.
     pub sent_bytes: BTreeMap<MachineId, u64>,
-    /// The agent's sends that are for standbys, and so can let others go first.
+    /// The agent's sends that only the commit waits for, and so can let others go first.
     pub mirrored: Vec<(Place, EdgeId)>,
     /// The agent's program.
     pub agent: Program,

@@ -19,6 +19,14 @@ stepwise_tensor::id! {
     EdgeId(u32)
 }
 
+stepwise_tensor::id! {
+    /// Where a program keeps one tensor of each step, for the steps of the same plan that come just before and after.
+    Register(u32)
+}
+
+/// How many steps a plan with owners looks back, and how many ahead.
+pub const REACH: usize = 2;
+
 /// Instructions that each run once a step, as soon as their slots are full.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Program {
@@ -76,6 +84,27 @@ pub struct UploadRead {
     pub parts: Vec<Part>,
     /// Whether they hold every one.
     pub is_whole: bool,
+}
+
+/// Which output each row of a table goes to, on the way to its owner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct OwnerRouting {
+    /// How many owners there are.
+    pub owners: u32,
+    /// How many consecutive owners each output leads to.
+    pub stride: u32,
+    /// How many outputs there are.
+    pub targets: u32,
+}
+
+impl OwnerRouting {
+    /// The output for a row. Owners are chosen by a hash, so that they share the hot rows however those are numbered.
+    #[inline]
+    pub fn target_of(self, id: i64) -> u32 {
+        let mixed = (id as u64).wrapping_mul(0xBF58_476D_1CE4_E5B9);
+        let hash = (mixed ^ (mixed >> 31)).wrapping_mul(0x94D0_49BB_1331_11EB) >> 32;
+        ((hash * u64::from(self.owners)) >> 32) as u32 / self.stride % self.targets
+    }
 }
 
 /// What an instruction does. Row ids are always those of the whole variable.
@@ -154,6 +183,47 @@ pub enum Action {
     Part(Box<ShardedOp>, u32),
     /// `(every shard's part) -> (x)`: see [`ShardedOp::merge`].
     Merge(Box<ShardedOp>),
+    /// `(x) -> ()`: stores `x` for other steps of this plan.
+    Keep(Register),
+    /// `(default) -> (x)`: what one of the launch's predecessors kept, or `default` if it names too few of them.
+    Recall {
+        /// Where it was kept.
+        register: Register,
+        /// From 1 to [`REACH`].
+        steps_back: u32,
+    },
+    /// `() -> (ids)`: what a later step of this plan has kept, or no ids if that does not come in time. Which of the
+    /// two it gives depends on timing, so it may decide how a result is made but never what it is.
+    Preview {
+        /// Where it was kept.
+        register: Register,
+        /// From 1 to [`REACH`].
+        steps_ahead: u32,
+    },
+    /// `() -> (x)`: a [`Action::Read`] if the launch names no predecessor, and otherwise at once a tensor of no rows.
+    ReadUnlessKept(ShardRef),
+    /// `(ids, slack) -> (rows)`: a [`Action::ReadRows`] that need not wait for the last `slack` predecessors to have
+    /// written the shard, because they leave these rows alone.
+    ReadRowsEarly(ShardRef),
+    /// Decides which rows of a table go through owners, among those that one machine holds.
+    ///
+    /// Its inputs are the distinct ids that this step writes; the distinct ids of each of its `lookups`; the written
+    /// ids and their marks for each of [`REACH`] predecessors, the latest first; and any lists of ids that later steps
+    /// will look up. Its outputs are the slack for [`Action::ReadRowsEarly`]; the ids of the rows that owners must
+    /// borrow; a mark for each written id, set if an owner updates it; and for each lookup a mark for each id, set if
+    /// an owner serves it.
+    Classify {
+        /// How many lookups there are.
+        lookups: u32,
+    },
+    /// `(map, ids of each target, marks of each target) -> (map, ids of each target)`: makes a route again, for the same
+    /// sources. Ids that are not marked go to the first targets, and marked ones to the rest.
+    Reroute(Routing, OwnerRouting),
+    /// A [`Action::Route`] toward owners.
+    RouteToOwners(OwnerRouting),
+    /// `(ids, lists of distinct ids) -> (map)`: a map with which [`Action::Stitch`] takes the row of each id from the
+    /// first list that has it. Some list must.
+    Find,
 }
 
 impl Action {
@@ -181,6 +251,15 @@ impl Action {
             Self::Concat => "join",
             Self::Part(sharded, _) => sharded.op.name(),
             Self::Merge(_) => "merge shards",
+            Self::Keep(_) => "keep",
+            Self::Recall { .. } => "recall",
+            Self::Preview { .. } => "preview",
+            Self::ReadUnlessKept(_) => "read unless kept",
+            Self::ReadRowsEarly(_) => "read rows early",
+            Self::Classify { .. } => "classify rows",
+            Self::Reroute(..) => "reroute ids",
+            Self::RouteToOwners(_) => "route ids to owners",
+            Self::Find => "find rows",
         }
     }
 }

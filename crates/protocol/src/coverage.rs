@@ -44,6 +44,18 @@ pub enum Probe {
     /// A step took a variant of its plan because a shard that it did not need was away.
     PlannedAroundAbsentShard,
     // Workers.
+    /// A plan's streak ended because another plan had written one of its variables.
+    StreakEndedByAnotherWriter,
+    /// An epoch ended while running steps had kept tensors for later ones.
+    EpochEndedInAStreak,
+    /// A step took a tensor that an earlier one had kept.
+    KeptValueRecalled,
+    /// A directory found that an owner has a row which a step reads.
+    RowServedByItsOwner,
+    /// A step reads a row that a recent one wrote without its owner, for lack of a preview.
+    RowAwaitedAtItsShard,
+    /// Rows were read from a shard that did not yet have the version named in the launch.
+    RowsReadEarly,
 }
 
 thread_local! {

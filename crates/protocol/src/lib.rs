@@ -13,6 +13,7 @@ mod ranges;
 pub mod shard;
 mod slack;
 pub mod step;
+pub mod streak;
 pub mod upload;
 pub mod watch;
 

@@ -18,7 +18,7 @@ import numpy as np
 from stepwise import _core
 from stepwise._graph.variable import Variable
 from stepwise._session import write
-from stepwise._session.base import Session, T, name_of
+from stepwise._session.base import EXCHANGES, Session, T, name_of
 from stepwise._session.built import BuiltStep
 from stepwise._session.connection import Addresses, Call, Connection, Folder, StepCall, following_up
 from stepwise._session.progress import bytes_bar
@@ -150,7 +150,8 @@ class RemoteSession(Session):
                 sent = stack.enter_context(Upload(self._connection)).send(whole)
                 sources = (json.dumps({"Upload": parts}) for parts in sent)
                 step = step.with_sources(dict(zip(arrays, sources, strict=True)))
-            handle, fields = self._native.compile(step, placer)
+            chosen = {"cost_with": placer} if placer in EXCHANGES else placer
+            handle, fields = self._native.compile(step, json.dumps(chosen))
         return handle, Explanation(**fields)
 
     def _write(self, info: VariableInfo, what: Assignment, progress: bool | None) -> Result:

@@ -32,6 +32,22 @@ fn the_promises_hold() {
 }
 
 #[test]
+fn the_promises_hold_when_owners_serve_the_next_step() {
+    let summary = kept_promises(Training.cases(0..200));
+    assert!(summary.steps > 10_000 && summary.faults > 500 && summary.reshards > 20, "{summary:?}");
+    for probe in [
+        Probe::KeptValueRecalled,
+        Probe::RowServedByItsOwner,
+        Probe::RowAwaitedAtItsShard,
+        Probe::RowsReadEarly,
+        Probe::StreakEndedByAnotherWriter,
+        Probe::EpochEndedInAStreak,
+    ] {
+        assert_reached(&summary, probe);
+    }
+}
+
+#[test]
 fn the_promises_hold_with_copies_moves_and_drains() {
     let summary = kept_promises(Copies.cases(1_000_000_000..1_000_000_300));
     assert!(summary.steps > 10_000 && summary.faults > 500, "{summary:?}");

@@ -10,82 +10,100 @@ use stepwise_graph::{Sharding, Value, VariableRef};
 
 use super::Lowering;
 use crate::fan::{aligned_groups, even_parts, local_subtrees};
-use crate::net::{Size, WireId, Wires};
+use crate::net::{Dispatch, Size, WireId, Wires};
 use crate::{Action, Costs, Homes, MachineId, Place, Routing};
 
-const ID_BYTES: u64 = 8;
+pub(super) const ID_BYTES: u64 = 8;
 /// The guess for the share of ids that are left once a route has merged several sources' duplicates.
-const DISTINCT_SHARE: f64 = 0.65;
+pub(super) const DISTINCT_SHARE: f64 = 0.65;
 /// Beyond this there are relays whatever a hop costs, so that no machine's connections grow with the cluster.
-const MOST_PEERS: usize = 128;
+pub(super) const MOST_PEERS: usize = 128;
 
 /// The exchanges built so far, by their ids, the ids' replicas, and the shards at the other end.
 pub(super) type Exchanges = FxHashMap<(Value, Option<u32>, Sharding, Homes), Rc<Exchange>>;
 
 /// The ids of one replica, or of one aligned subtree of replicas, on their way to some shards.
 #[derive(Clone, Copy)]
-struct Lane {
+pub(super) struct Lane {
     /// Its position among the exchange's lanes. The replicas' own come first.
-    index: usize,
-    first_replica: u32,
-    ids: WireId,
+    pub index: usize,
+    pub first_replica: u32,
+    pub ids: WireId,
     /// The expected number of ids.
-    count: u64,
+    pub count: u64,
+    /// That of the rows or sums that travel on it.
+    pub dispatch: Dispatch,
 }
 
 /// One route.
-struct Junction {
-    place: Place,
-    map: WireId,
-    sources: Vec<Lane>,
-    targets: Vec<Lane>,
+pub(super) struct Junction {
+    pub place: Place,
+    pub map: WireId,
+    pub sources: Vec<Lane>,
+    pub targets: Vec<Lane>,
 }
 
 #[derive(Default)]
 pub(super) struct Exchange {
-    /// Each after those that it takes lanes from.
-    junctions: Vec<Junction>,
-    lanes: usize,
-    replicas: usize,
-    /// The lane that ends at each shard, with its distinct ids.
-    arrivals: BTreeMap<u32, Lane>,
+    /// Each after those that it takes lanes from. Those on the replicas' own machines come first.
+    pub junctions: Vec<Junction>,
+    pub lanes: usize,
+    /// The lanes that it starts from.
+    pub sources: usize,
+    /// The lane that ends at each shard, or at each machine that holds shards, with its distinct ids.
+    pub arrivals: BTreeMap<u32, Lane>,
 }
 
 /// The shards on one machine.
-type Holding = (MachineId, Vec<u32>);
+pub(super) type Holding = (MachineId, Vec<u32>);
 
 impl Lowering<'_> {
-    /// The rows of `variable` for the ids of each replica. `read` gives a shard's rows for its distinct ids.
+    /// The rows of `variable` for the ids of each replica.
     pub(super) fn pull_rows(&mut self, variable: VariableRef) -> Vec<Wires> {
         let (exchange, row_bytes) = (self.exchange(variable), self.row_bytes(variable));
         let mut rows = vec![WireId(0); exchange.lanes];
         for (&shard, lane) in &exchange.arrivals {
             rows[lane.index] = self.read_rows(variable, shard, lane.ids, lane.count);
         }
-        for Junction { place, map, sources, targets } in exchange.junctions.iter().rev() {
-            let inputs = std::iter::once(*map).chain(targets.iter().map(|lane| rows[lane.index])).collect();
-            let sizes: Vec<_> =
-                sources.iter().map(|lane| Size::of(lane.count.saturating_mul(row_bytes))).collect();
-            let stitched = self.emit_pass(Action::Stitch, *place, inputs, &sizes, count(sources));
-            sources.iter().zip(stitched).for_each(|(lane, wire)| rows[lane.index] = wire);
-        }
-        rows[..exchange.replicas].iter().map(|&wire| Wires::from_slice(&[wire])).collect()
+        self.stitch_back(&exchange.junctions, &mut rows, row_bytes);
+        rows[..exchange.sources].chunks(1).map(Wires::from_slice).collect()
     }
 
     /// The distinct ids and their sums, for each shard.
     pub(super) fn sum_rows(&mut self, variable: VariableRef) -> Vec<Wires> {
-        let (exchange, row_bytes) = (self.exchange(variable), self.row_bytes(variable));
-        let mut sums = self.exchanged(self.input(1));
+        let exchange = self.exchange(variable);
+        let sums = self.combine_forward(&exchange, variable);
+        exchange.arrivals.values().map(|lane| Wires::from_slice(&[lane.ids, sums[lane.index]])).collect()
+    }
+
+    /// Given the rows of the lanes on which these junctions end, fills in those of all the lanes before.
+    pub(super) fn stitch_back(&mut self, junctions: &[Junction], rows: &mut [WireId], row_bytes: u64) {
+        for Junction { place, map, sources, targets } in junctions.iter().rev() {
+            let inputs = std::iter::once(*map).chain(targets.iter().map(|lane| rows[lane.index])).collect();
+            let stitched =
+                self.emit_pass(Action::Stitch, *place, inputs, &sizes(sources, row_bytes), count(sources));
+            self.fill_lanes(sources, stitched, rows);
+        }
+    }
+
+    /// The sums of the current node's values on every lane.
+    pub(super) fn combine_forward(&mut self, exchange: &Exchange, variable: VariableRef) -> Vec<WireId> {
+        let (mut sums, row_bytes) = (self.exchanged(self.input(1)), self.row_bytes(variable));
         sums.resize(exchange.lanes, WireId(0));
         for Junction { place, map, sources, targets } in &exchange.junctions {
             let action = Action::Combine { leaves: sources.iter().map(|lane| lane.first_replica).collect() };
             let inputs = std::iter::once(*map).chain(sources.iter().map(|lane| sums[lane.index])).collect();
-            let sizes: Vec<_> =
-                targets.iter().map(|lane| Size::of(lane.count.saturating_mul(row_bytes))).collect();
-            let combined = self.emit_pass(action, *place, inputs, &sizes, count(sources));
-            targets.iter().zip(combined).for_each(|(lane, wire)| sums[lane.index] = wire);
+            let combined = self.emit_pass(action, *place, inputs, &sizes(targets, row_bytes), count(sources));
+            self.fill_lanes(targets, combined, &mut sums);
         }
-        exchange.arrivals.values().map(|lane| Wires::from_slice(&[lane.ids, sums[lane.index]])).collect()
+        sums
+    }
+
+    fn fill_lanes(&mut self, lanes: &[Lane], wires: Wires, by_lane: &mut [WireId]) {
+        for (lane, wire) in lanes.iter().zip(wires) {
+            self.net.set_dispatch(wire, lane.dispatch);
+            by_lane[lane.index] = wire;
+        }
     }
 
     /// An input of the current node in each replica, taking an unreplicated node as one replica.
@@ -100,63 +118,113 @@ impl Lowering<'_> {
     fn exchange(&mut self, variable: VariableRef) -> Rc<Exchange> {
         let (ids, homes) = (self.input(0), &self.placement.homes[variable.index()]);
         let sharding = self.flow.graph.variables()[variable.index()].sharding();
-        let key = (ids, self.flow.width(self.node), sharding.clone(), homes.clone());
+        let key = (ids, self.flow.width(self.node), sharding, homes.clone());
         if let Some(exchange) = self.exchanges.get(&key) {
             return exchange.clone();
         }
-        let mut holdings: BTreeMap<MachineId, Vec<u32>> = BTreeMap::new();
-        homes.iter().zip(0..).for_each(|(home, shard)| holdings.entry(home.machine).or_default().push(shard));
-        let count = self.flow.bytes(ids) / self.flow.type_of(ids).dtype.size() as u64;
-        let lane = |(index, ids)| Lane { index, first_replica: index as u32, ids, count };
-        let replicas: Vec<Lane> = self.exchanged(ids).into_iter().enumerate().map(lane).collect();
-        let exchange = Exchange { lanes: replicas.len(), replicas: replicas.len(), ..Exchange::default() };
-        let mut builder = Builder { row_bytes: self.row_bytes(variable), lowering: self, sharding, exchange };
-        builder.start(&replicas, &Vec::from_iter(holdings));
-        let exchange = Rc::new(builder.exchange);
+        let mut builder = Builder::new(self, variable);
+        builder.start_from_replicas(None);
+        let exchange = Rc::new(builder.end_at_shards());
         self.exchanges.insert(key, exchange.clone());
         exchange
     }
+
+    /// The machines that hold a variable's shards, in order.
+    pub(super) fn holdings(&self, variable: VariableRef) -> Vec<Holding> {
+        let mut holdings: BTreeMap<MachineId, Vec<u32>> = BTreeMap::new();
+        for (home, shard) in self.homes(variable).zip(0..) {
+            holdings.entry(home.machine()).or_default().push(shard);
+        }
+        holdings.into_iter().collect()
+    }
 }
 
-fn count(lanes: &[Lane]) -> u64 {
+pub(super) fn count(lanes: &[Lane]) -> u64 {
     lanes.iter().map(|lane| lane.count).fold(0, u64::saturating_add)
 }
 
-struct Builder<'l, 'a> {
-    lowering: &'l mut Lowering<'a>,
+fn sizes(lanes: &[Lane], row_bytes: u64) -> Vec<Size> {
+    lanes.iter().map(|lane| Size::of(lane.count.saturating_mul(row_bytes))).collect()
+}
+
+/// Builds an exchange from its sources toward one variable's shards.
+pub(super) struct Builder<'l, 'a> {
+    pub lowering: &'l mut Lowering<'a>,
+    pub holdings: Rc<[Holding]>,
+    /// For the lanes that are made next.
+    pub dispatch: Dispatch,
     sharding: Sharding,
     row_bytes: u64,
     exchange: Exchange,
+    /// The lanes that have reached each machine that holds shards.
+    arrived: BTreeMap<MachineId, Vec<Lane>>,
 }
 
-impl Builder<'_, '_> {
-    /// The first level is on the replicas' own machines, so that no duplicate leaves one.
-    fn start(&mut self, replicas: &[Lane], holdings: &[Holding]) {
-        let machines: Vec<_> = replicas.iter().map(|lane| self.machine(lane)).collect();
-        let subtrees = local_subtrees(&machines);
-        if subtrees.len() == 1 && holdings.len() == 1 {
-            return self.finish(replicas, machines[0], &holdings[0].1);
+impl<'l, 'a> Builder<'l, 'a> {
+    pub fn new(lowering: &'l mut Lowering<'a>, variable: VariableRef) -> Self {
+        Self {
+            holdings: lowering.holdings(variable).into(),
+            dispatch: Dispatch::Early,
+            sharding: lowering.flow.graph.variable(variable).sharding(),
+            row_bytes: lowering.row_bytes(variable),
+            exchange: Exchange::default(),
+            arrived: BTreeMap::new(),
+            lowering,
         }
-        self.level(replicas, subtrees, holdings, 0);
+    }
+
+    /// Adds a lane that the exchange starts from. All of these must come before any junction.
+    pub fn source(&mut self, ids: WireId, count: u64) -> Lane {
+        let index = self.exchange.lanes;
+        assert_eq!(index, self.exchange.sources);
+        self.exchange.lanes += 1;
+        self.exchange.sources += 1;
+        Lane { index, first_replica: index as u32, ids, count, dispatch: Dispatch::Early }
+    }
+
+    /// Routes the current node's ids. The first level is on the replicas' own machines, so that no duplicate leaves one.
+    /// It has a junction for each of `subtrees`, which by default follow the machines that the ids are made on.
+    pub fn start_from_replicas(&mut self, subtrees: Option<&[Range<usize>]>) {
+        let (flow, ids) = (self.lowering.flow, self.lowering.input(0));
+        let count = flow.bytes(ids) / flow.type_of(ids).dtype.size() as u64;
+        let replicas: Vec<Lane> =
+            self.lowering.exchanged(ids).into_iter().map(|ids| self.source(ids, count)).collect();
+        let machines: Vec<_> = replicas.iter().map(|lane| self.machine(lane)).collect();
+        let (subtrees, holdings) =
+            (subtrees.map_or_else(|| local_subtrees(&machines), <[_]>::to_vec), self.holdings.clone());
+        if let ([_], [(_, shards)]) = (&subtrees[..], &holdings[..]) {
+            self.holdings = [(machines[0], shards.clone())].into();
+            return self.arrive(machines[0], replicas);
+        }
+        self.level(&replicas, subtrees, &holdings, 0);
     }
 
     /// Routes each group of sources on one of its machines, then carries on toward each set of holdings.
-    fn level(&mut self, sources: &[Lane], groups: Vec<Range<usize>>, holdings: &[Holding], turn: usize) {
-        let bytes = (count(sources) / groups.len() as u64).saturating_mul(self.row_bytes);
-        let sets = holding_sets(groups.len(), holdings.len(), bytes, self.lowering.flow.costs);
-        let sets: Vec<&[Holding]> = even_parts(holdings, sets).collect();
-        let shards = |set: &&[Holding]| set.iter().flat_map(|(_, shards)| shards).copied().collect();
-        let targets: Vec<Vec<u32>> = sets.iter().map(shards).collect();
+    pub fn level(&mut self, sources: &[Lane], groups: Vec<Range<usize>>, holdings: &[Holding], turn: usize) {
+        let sets = self.sets(count(sources), groups.len(), holdings);
+        let targets = shards_of(&sets);
         let route = |group: Range<usize>| {
             let group = &sources[group];
             // From the end, since the first machines of a group are the inner nodes of the trees of sums.
             self.route(group, self.machine(&group[group.len() - 1 - turn % group.len()]), &targets)
         };
         let routed: Vec<Vec<Lane>> = groups.into_iter().map(route).collect();
+        self.carry_on(&routed, &sets);
+    }
+
+    /// The sets of holdings among which a level of `junctions` should divide this many ids in all.
+    pub fn sets<'h>(&self, ids: u64, junctions: usize, holdings: &'h [Holding]) -> Vec<&'h [Holding]> {
+        let bytes = (ids / junctions as u64).saturating_mul(self.row_bytes);
+        even_parts(holdings, holding_sets(junctions, holdings.len(), bytes, self.lowering.flow.costs))
+            .collect()
+    }
+
+    /// Takes each junction's lane for each set to that set's machines, through relays if it has several.
+    pub fn carry_on(&mut self, routed: &[Vec<Lane>], sets: &[&[Holding]]) {
         for (target, set) in sets.iter().enumerate() {
             let lanes: Vec<Lane> = routed.iter().map(|lanes| lanes[target]).collect();
-            if let [(machine, shards)] = set {
-                self.finish(&lanes, *machine, shards);
+            if let [(machine, _)] = set {
+                self.arrive(*machine, lanes);
             } else {
                 let leaves: Vec<u32> = lanes.iter().map(|lane| lane.first_replica).collect();
                 self.level(&lanes, aligned_groups(&leaves, relay_radix(lanes.len())), set, target);
@@ -164,34 +232,74 @@ impl Builder<'_, '_> {
         }
     }
 
-    /// The last level, which hands each shard its distinct ids.
-    fn finish(&mut self, sources: &[Lane], machine: MachineId, shards: &[u32]) {
-        let targets: Vec<Vec<u32>> = shards.iter().map(|&shard| vec![shard]).collect();
-        let lanes = self.route(sources, machine, &targets);
-        self.exchange.arrivals.extend(shards.iter().copied().zip(lanes));
+    /// Makes these lanes sources of the last junction on a machine that holds shards.
+    pub fn arrive(&mut self, machine: MachineId, lanes: Vec<Lane>) {
+        self.arrived.entry(machine).or_default().extend(lanes);
+    }
+
+    /// Adds the last level, which hands each shard its distinct ids.
+    pub fn end_at_shards(mut self) -> Exchange {
+        self.dispatch = Dispatch::Early;
+        for (machine, shards) in self.holdings.clone().iter() {
+            let Some(sources) = self.arrived.remove(machine) else { continue };
+            let targets: Vec<Vec<u32>> = shards.iter().map(|&shard| vec![shard]).collect();
+            let lanes = self.route(&sources, *machine, &targets);
+            self.exchange.arrivals.extend(shards.iter().copied().zip(lanes));
+        }
+        self.exchange
+    }
+
+    /// Adds a last level that leaves all of a machine's distinct ids together. Arrivals are numbered as the holdings are.
+    pub fn end_at_machines(mut self) -> Exchange {
+        for (position, (machine, shards)) in (0..).zip(self.holdings.clone().iter()) {
+            let sources = self.arrived.remove(machine).expect("ids have been routed to every machine");
+            let lane = self.route(&sources, *machine, std::slice::from_ref(shards))[0];
+            self.exchange.arrivals.insert(position, lane);
+        }
+        self.exchange
     }
 
     /// Adds a junction, and gives the lane to each set of shards.
     fn route(&mut self, sources: &[Lane], machine: MachineId, targets: &[Vec<u32>]) -> Vec<Lane> {
+        let distinct = count(sources) as f64 * if sources.len() > 1 { DISTINCT_SHARE } else { 1.0 };
+        let (action, counts) = (Action::Route(self.routing(targets)), self.counts(distinct, targets));
+        self.junction(action, machine, sources.iter().map(|lane| lane.ids).collect(), sources, counts)
+    }
+
+    pub fn routing(&self, targets: &[Vec<u32>]) -> Routing {
         let mut target_of_shard = vec![0; self.sharding.shards as usize];
         for (shards, target) in targets.iter().zip(0..) {
             shards.iter().for_each(|&shard| target_of_shard[shard as usize] = target);
         }
-        let routing =
-            Routing { sharding: self.sharding.clone(), target_of_shard, targets: targets.len() as u32 };
-        let distinct = count(sources) as f64 * if sources.len() > 1 { DISTINCT_SHARE } else { 1.0 };
+        Routing { sharding: self.sharding.clone(), target_of_shard, targets: targets.len() as u32 }
+    }
+
+    /// How many of some distinct ids are expected to go to each set of shards, and how their rows are dispatched.
+    pub fn counts(&self, distinct: f64, targets: &[Vec<u32>]) -> Vec<(u64, Dispatch)> {
         let per_shard = distinct / targets.iter().map(Vec::len).sum::<usize>() as f64;
         let per_shard = per_shard.min(self.sharding.uncut().range(0).len() as f64);
-        let counts: Vec<u64> =
-            targets.iter().map(|shards| (per_shard * shards.len() as f64).ceil() as u64).collect();
-        let sizes: Vec<Size> =
-            [&0].into_iter().chain(&counts).map(|count| Size::of(count * ID_BYTES)).collect();
-        let (place, inputs) = (Place::Agent(machine), sources.iter().map(|lane| lane.ids).collect());
-        let outputs = self.lowering.emit_pass(Action::Route(routing), place, inputs, &sizes, count(sources));
-        let first_replica = sources[0].first_replica;
-        let lane = |(index, (&ids, count))| Lane { index, first_replica, ids, count };
+        targets
+            .iter()
+            .map(|shards| ((per_shard * shards.len() as f64).ceil() as u64, self.dispatch))
+            .collect()
+    }
+
+    /// Adds an instruction that gives a map and then the ids of each target, and gives the targets' lanes.
+    pub fn junction(
+        &mut self,
+        action: Action,
+        machine: MachineId,
+        inputs: Wires,
+        sources: &[Lane],
+        targets: Vec<(u64, Dispatch)>,
+    ) -> Vec<Lane> {
+        let counts = [0].into_iter().chain(targets.iter().map(|&(count, _)| count));
+        let sizes: Vec<Size> = counts.map(|count| Size::of(count * ID_BYTES)).collect();
+        let (place, first_replica) = (Place::Agent(machine), sources[0].first_replica);
+        let outputs = self.lowering.emit_pass(action, place, inputs, &sizes, count(sources));
+        let lane = |(index, (&ids, (count, dispatch)))| Lane { index, first_replica, ids, count, dispatch };
         let targets: Vec<Lane> =
-            (self.exchange.lanes..).zip(outputs[1..].iter().zip(counts)).map(lane).collect();
+            (self.exchange.lanes..).zip(outputs[1..].iter().zip(targets)).map(lane).collect();
         self.exchange.lanes += targets.len();
         let junction =
             Junction { place, map: outputs[0], sources: sources.to_vec(), targets: targets.clone() };
@@ -202,6 +310,11 @@ impl Builder<'_, '_> {
     fn machine(&self, lane: &Lane) -> MachineId {
         self.lowering.net.machine(lane.ids)
     }
+}
+
+/// All the shards of each set of holdings.
+pub(super) fn shards_of(sets: &[&[Holding]]) -> Vec<Vec<u32>> {
+    sets.iter().map(|set| set.iter().flat_map(|(_, shards)| shards).copied().collect()).collect()
 }
 
 /// How many sources one relay takes.

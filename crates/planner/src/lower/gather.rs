@@ -56,6 +56,9 @@ impl Lowering<'_> {
         } else {
             self.merge_locally(Merge::Sum)
         };
+        if let Some(sum) = self.sum_through_owners(partials.iter().map(|partial| partial.wire)) {
+            return sum;
+        }
         let (fan, together_bytes) = self.fan(&partials);
         let size = self.size(self.input(0));
         if !fan.divides(size.bytes, size.rows, together_bytes) {
@@ -87,7 +90,7 @@ impl Lowering<'_> {
         let machines: Vec<_> = wires.iter().map(|&wire| self.net.machine(wire)).collect();
         let replicas: Vec<_> =
             wires.iter().zip(0..).map(|(&wire, first_replica)| Partial { first_replica, wire }).collect();
-        let subtrees = local_subtrees(&machines).into_iter();
+        let subtrees = self.subtrees_for_owners().unwrap_or_else(|| local_subtrees(&machines)).into_iter();
         subtrees.map(|subtree| self.merge_at_member(merge, &replicas[subtree], 0)).collect()
     }
 

@@ -2,6 +2,7 @@
 
 mod exchange;
 mod gather;
+mod owners;
 mod sharded;
 mod split;
 mod variables;
@@ -9,6 +10,8 @@ mod variables;
 use std::rc::Rc;
 
 use exchange::Exchanges;
+pub(crate) use owners::Ownable;
+use owners::Owners;
 use rustc_hash::FxHashMap;
 use stepwise_graph::{NodeId, Op, Pure, Value};
 use stepwise_tensor::Tensor;
@@ -17,12 +20,12 @@ use variables::Writes;
 use crate::flow::{Flow, Layout};
 use crate::net::{Net, Size, WireId, Wires, Work};
 use crate::place::Placement;
-use crate::{Action, MachineId, Place, TaskId};
+use crate::{Action, ExchangeForm, MachineId, Place, TaskId};
 
 /// A tensor up to this size may wait for others to share a message, whatever made it.
 const SMALL_BYTES: u64 = 16 << 10;
 
-pub(crate) fn lower(flow: &Flow, placement: &Placement) -> Net {
+pub(crate) fn lower(flow: &Flow, placement: &Placement, ownable: &Ownable, form: ExchangeForm) -> Net {
     let mut lowering = Lowering {
         flow,
         placement,
@@ -37,8 +40,17 @@ pub(crate) fn lower(flow: &Flow, placement: &Placement) -> Net {
         summed_bytes: gather::summed_bytes(flow),
         exchanges: Exchanges::default(),
         writes: Writes::new(flow),
+        owners: Owners::default(),
     };
-    flow.nodes().for_each(|(id, _)| lowering.lower_node(id));
+    // Owners must have the ids of all of a table's lookups before they can serve any.
+    let has_owners = form != ExchangeForm::Direct;
+    let nodes = flow.nodes().map(|(id, _)| id);
+    let (first, rest): (Vec<_>, Vec<_>) = nodes.partition(|&id| has_owners && ownable.leads_to_ids(id));
+    first.into_iter().for_each(|id| lowering.lower_node(id));
+    if has_owners {
+        lowering.appoint_owners(ownable, form);
+    }
+    rest.into_iter().for_each(|id| lowering.lower_node(id));
     lowering.gate.clear();
     for (&fetch, position) in flow.fetches.iter().zip(0..) {
         lowering.node = fetch.node;
@@ -66,6 +78,7 @@ struct Lowering<'a> {
     summed_bytes: FxHashMap<u32, u64>,
     exchanges: Exchanges,
     writes: Writes,
+    owners: Owners,
 }
 
 impl Lowering<'_> {
@@ -83,15 +96,20 @@ impl Lowering<'_> {
             Op::Pure(pure) => self.pure(pure),
             Op::Input { .. } => single(self.feed()),
             Op::Read(variable) => self.read(*variable),
-            Op::Lookup(variable) => self.lookup(*variable),
+            Op::Lookup(variable) => {
+                self.lookup_through_owners(*variable).unwrap_or_else(|| self.lookup(*variable))
+            }
             Op::Update(variable, kind) => self.update(*variable, *kind),
             Op::ReplicaIndex { .. } => self.constants(|replica| Tensor::scalar(replica as i64)),
             Op::Split { .. } => self.split(),
             Op::SplitBy => self.split_by(),
             Op::Join => single(self.join()),
             Op::ReplicaSum => single(self.replica_sum()),
-            Op::SumRows { variable } => self.sum_rows(*variable),
+            Op::SumRows { variable } => {
+                self.sum_rows_through_owners().unwrap_or_else(|| self.sum_rows(*variable))
+            }
         };
+        self.repeat_on_owners();
     }
 
     fn feed(&mut self) -> WireId {
@@ -145,8 +163,14 @@ impl Lowering<'_> {
         match self.flow.layout(value.node) {
             Layout::Replicated => self.piece(value, piece),
             layout @ Layout::ByShard(_) if layout == self.flow.layout(self.node) => self.piece(value, piece),
+            _ if self.flow.layout(self.node) == Layout::Replicated => self.whole_in_replica(value, place),
             _ => self.whole(value, place),
         }
+    }
+
+    /// An unreplicated value for a replica, which gets a variable from its owners if it has any.
+    fn whole_in_replica(&mut self, value: Value, place: Place) -> WireId {
+        self.owners.served(value.node, place.machine()).unwrap_or_else(|| self.whole(value, place))
     }
 
     /// An input of the current node, in each of its replicas.
@@ -155,7 +179,7 @@ impl Lowering<'_> {
         let is_replicated = self.flow.layout(value.node) == Layout::Replicated;
         let replica = |(replica, &task)| match is_replicated {
             true => self.piece(value, replica),
-            false => self.whole(value, Place::Task(task)),
+            false => self.whole_in_replica(value, Place::Task(task)),
         };
         spread.iter().enumerate().map(replica).collect()
     }

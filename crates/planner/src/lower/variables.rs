@@ -29,6 +29,11 @@ impl Writes {
         });
         Self { last: updates.collect(), pending: FxHashMap::default() }
     }
+
+    /// The variable's last update, if the step has any.
+    pub fn last_of(&self, variable: VariableRef) -> Option<NodeId> {
+        self.last.get(&variable).copied()
+    }
 }
 
 impl<'a> Lowering<'a> {
@@ -69,12 +74,25 @@ impl<'a> Lowering<'a> {
     }
 
     pub(super) fn read_rows(&mut self, variable: VariableRef, index: u32, ids: WireId, count: u64) -> WireId {
+        self.read_rows_with_slack(ShardRef { variable, index }, ids, count, None)
+    }
+
+    /// With a `slack` the rows are read early, and so are off the chain.
+    pub(super) fn read_rows_with_slack(
+        &mut self,
+        shard: ShardRef,
+        ids: WireId,
+        count: u64,
+        slack: Option<WireId>,
+    ) -> WireId {
+        let ShardRef { variable, index } = shard;
         let (costs, bytes) = (self.flow.costs, count.saturating_mul(self.row_bytes(variable)));
         let home = Place::Task(self.placement.homes[variable.index()][index as usize]);
+        let action = if slack.is_some() { Action::ReadRowsEarly(shard) } else { Action::ReadRows(shard) };
         let work = Work {
             seconds: count as f64 * costs.row_seconds + costs.touch(bytes),
-            chained: self.flow.late_variables[variable.index()],
-            ..self.work(Action::ReadRows(ShardRef { variable, index }), home, [ids])
+            chained: self.flow.late_variables[variable.index()] && slack.is_none(),
+            ..self.work(action, home, [ids].into_iter().chain(slack))
         };
         self.push(work, [Size::of(bytes)], true)[0]
     }

@@ -2,13 +2,13 @@
 //!
 //! Every move is given a round, later than that of every move that it depends on. Only moves of the same round
 //! share a message, so bundling cannot make a cycle. Tensors leave a task or an agent in the first round that they
-//! can, and enter a task in the last round that delays nothing.
+//! can, unless their [`Dispatch`] says otherwise, and enter a task in the last round that delays nothing.
 
 use rustc_hash::FxHashMap;
 use stepwise_graph::NodeId;
 
 use crate::Place;
-use crate::net::{Net, Wires};
+use crate::net::{Dispatch, Net, Wires};
 
 /// One send and its receive.
 #[derive(Clone)]
@@ -21,7 +21,7 @@ pub(crate) struct Message {
     pub bytes: u64,
     /// Whether it is on the critical chain. What is not may run many steps ahead, so the two never mix.
     pub chained: bool,
-    /// Whether it is for a standby.
+    /// Whether only the commit waits for it: it is for a standby, or all that it carries is trailing.
     pub is_mirrored: bool,
     /// All that it carries comes from messages of earlier rounds.
     pub round: u32,
@@ -55,13 +55,15 @@ pub(crate) fn bundle(net: &Net, urgency: &[f64]) -> Vec<Message> {
                 node: work.node,
                 bytes: 0,
                 chained,
-                is_mirrored,
+                is_mirrored: true,
                 round,
                 urgency,
                 after: Wires::new(),
             });
         }
         let message = &mut messages[index];
+        let is_frame = from.machine() != to.machine();
+        message.is_mirrored &= is_mirrored || (is_frame && wire.dispatch == Dispatch::Trailing);
         message.urgency = message.urgency.max(urgency);
         message.sent.push(work.inputs[0]);
         message.received.extend(work.outputs());
@@ -82,12 +84,18 @@ fn earliest_rounds(net: &Net) -> Vec<u32> {
     net.work.iter().map(round).collect()
 }
 
-/// Moves the work of each task, and the moves into it, to the round in which their results are first needed.
+/// Moves some work to the round in which its results are first needed: that of each task, the moves into it, and
+/// whatever makes or moves a tensor that is not dispatched early.
 fn delay_arrivals(net: &Net, earliest: &[u32]) -> Vec<u32> {
     let mut needed: Vec<Option<u32>> = vec![None; net.wires.len()];
     let mut rounds = earliest.to_vec();
     for (work, round) in net.work.iter().zip(&mut rounds).rev() {
-        if matches!(work.place, Place::Task(_)) {
+        let can_wait = |wire| match net.wire(wire).dispatch {
+            Dispatch::Early => false,
+            Dispatch::JustInTime => true,
+            Dispatch::Trailing => work.action.is_none(),
+        };
+        if matches!(work.place, Place::Task(_)) || work.outputs().next().is_some_and(can_wait) {
             *round = work.outputs().filter_map(|wire| needed[wire.index()]).min().unwrap_or(*round);
         }
         let by = *round - u32::from(work.action.is_none());

@@ -60,7 +60,7 @@ impl Cutter {
         let position = draft.instructions.len() as u32;
         let rank = match work.action {
             Some(Action::Receive) => 0,
-            Some(Action::Send { .. } | Action::Write(..) | Action::Fetch(_)) => {
+            Some(Action::Send { .. } | Action::Write(..) | Action::Fetch(_) | Action::Keep(_)) => {
                 work.needs().map(|wire| self.slots[wire.index()].1).max().unwrap_or(0)
             }
             _ => position + 1,

@@ -6,7 +6,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::fan::{Fan, even_parts};
 use crate::links::Links;
-use crate::net::{Net, Wire, WireId, Wires, Work, stripes_of};
+use crate::net::{Dispatch, Net, Wire, WireId, Wires, Work, stripes_of};
 use crate::{Action, Costs, MachineId, Place};
 
 /// Tensors that go from one machine to the same others, and so can share one tree's frames.
@@ -22,7 +22,7 @@ pub(crate) fn insert_transfers(Net { work, wires }: Net, links: &Links, costs: &
     let mut convoy_bytes: FxHashMap<Convoy, u64> = FxHashMap::default();
     for (wire, readers) in wires.iter().zip(&readers) {
         let convoy = convoy(wire, readers);
-        if wire.bundled && convoy.1.len() > 1 {
+        if wire.bundled && convoy.1.len() > 1 && wire.dispatch == Dispatch::Early {
             *convoy_bytes.entry(convoy).or_default() += wire.size.bytes;
         }
     }
@@ -72,7 +72,7 @@ impl Mover<'_> {
     }
 
     fn broadcast(&mut self, wire: WireId, convoy @ (source, machines, _): &Convoy) {
-        if let [] | [_] = machines[..] {
+        if machines.len() < 2 || self.net.wire(wire).dispatch != Dispatch::Early {
             return machines.iter().for_each(|&machine| self.cross(wire, *source, machine));
         }
         let Wire { size, node, bundled, .. } = *self.net.wire(wire);
@@ -142,9 +142,10 @@ impl Mover<'_> {
     /// Over one link, unless it is already there.
     fn hop(&mut self, wire: WireId, from: Place, to: Place) {
         if self.copy(wire, to).is_none() {
-            let Wire { size, node, bundled, .. } = *self.net.wire(wire);
+            let Wire { size, node, bundled, dispatch, .. } = *self.net.wire(wire);
             let work = Work { action: None, ..Work::new(Action::Receive, to, self.copy(wire, from), node) };
             let copy = self.net.push(work, [size], bundled)[0];
+            self.net.set_dispatch(copy, dispatch);
             self.copies.insert((wire, to), copy);
         }
     }

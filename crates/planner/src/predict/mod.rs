@@ -13,7 +13,7 @@ use model::{Job, Kind};
 
 use crate::explain::time;
 use crate::net::{Net, Work};
-use crate::{Cluster, Costs, Place};
+use crate::{Cluster, Costs, Place, REACH};
 
 /// What is expected of a plan.
 #[derive(Clone, Debug, PartialEq)]
@@ -43,7 +43,7 @@ impl Model {
     /// Predicts the time per step from the costs of the parts. No measured time of a whole step goes into it.
     pub fn forecast(&self, cluster: &Cluster, costs: &Costs) -> Forecast {
         let priced = Priced::new(self, cluster, costs);
-        let window = costs.steps_in_flight.clamp(1, self.most_in_flight);
+        let window = self.useful_window(costs);
         let [latency, chain] = [false, true].map(|chain_alone| steady::one_step(&priced, chain_alone));
         let mut limits: Vec<_> = priced
             .busiest_processes(cluster)
@@ -55,8 +55,8 @@ impl Model {
         let useful = (2.0 * latency / busiest.max(chain)).ceil().max(2.0).min(f64::from(window)) as usize;
         let roughly = chain.max(latency / f64::from(window));
         let seconds = steady::period(&priced, useful).unwrap_or(roughly).max(busiest);
-        let for_memory =
-            if window < costs.steps_in_flight { ", which is all that memory allows" } else { "" };
+        let is_short_of_memory = window == self.most_in_flight && window < costs.steps_in_flight;
+        let for_memory = if is_short_of_memory { ", which is all that memory allows" } else { "" };
         limits.push((chain, format!("{} from reading the variables to updating them", time(chain))));
         limits.push((
             latency,
@@ -66,7 +66,19 @@ impl Model {
         let mut text =
             format!("Predicted cost: {} a step, from {basis} costs. What limits it:", time(seconds));
         limits.iter().for_each(|(_, line)| text += &format!("\n  {line}"));
-        Forecast { seconds, overlap: latency / seconds, text }
+        Forecast { seconds, overlap: latency / seconds + f64::from(self.steps_to_look_ahead()), text }
+    }
+
+    /// How many steps can overlap. Owners help only in a streak of steps, and need some of them just to look ahead.
+    fn useful_window(&self, costs: &Costs) -> u32 {
+        if self.has_owners && !costs.has_streaks {
+            return 1;
+        }
+        costs.steps_in_flight.min(self.most_in_flight).saturating_sub(self.steps_to_look_ahead()).max(1)
+    }
+
+    fn steps_to_look_ahead(&self) -> u32 {
+        if self.has_owners { 2 * REACH as u32 } else { 0 }
     }
 }
 

@@ -1,14 +1,14 @@
 //! A plan as jobs that wait for one another.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use stepwise_graph::NodeId;
+use stepwise_graph::{NodeId, VariableRef};
 
 use crate::net::{Net, WireId};
 use crate::partition::Message;
-use crate::{Action, Place, ShardRef};
+use crate::{Action, Place, REACH, Register, ShardRef};
 
 /// All that is needed to predict a plan's cost, or to compare a trace with it.
 #[derive(Clone, Debug, PartialEq)]
@@ -17,6 +17,7 @@ pub struct Model {
     pub(super) jobs: Vec<Job>,
     pub(super) places: Vec<Place>,
     pub(super) most_in_flight: u32,
+    pub(super) has_owners: bool,
 }
 
 /// An instruction, or one end of a message.
@@ -25,10 +26,11 @@ pub(super) struct Job {
     pub process: u32,
     pub kind: Kind,
     pub chained: bool,
+    /// Whether it makes a value for which the next step waits.
     pub is_write: bool,
     /// How many jobs of its own step it waits for.
     pub needs: u32,
-    /// Positions past the last job stand for the jobs of the next step.
+    /// Positions past the last job stand for the jobs of later steps.
     pub followers: SmallVec<[u32; 4]>,
 }
 
@@ -46,9 +48,10 @@ pub(super) enum Kind {
 
 impl Model {
     pub(crate) fn new(net: &Net, messages: &[Message], urgency: &[f64], most_in_flight: u32) -> Self {
-        let model = Self { jobs: Vec::new(), places: Vec::new(), most_in_flight };
-        let (processes, needs, shards) = Default::default();
-        let mut builder = Builder { model, processes, makers: vec![0; net.wires.len()], needs, shards };
+        let model = Self { jobs: Vec::new(), places: Vec::new(), most_in_flight, has_owners: false };
+        let (processes, needs, stores, owned) = Default::default();
+        let mut builder =
+            Builder { model, processes, makers: vec![0; net.wires.len()], needs, stores, owned };
         messages.iter().for_each(|message| builder.add_message(message));
         builder.add_work(net, urgency);
         builder.add_launches();
@@ -76,8 +79,23 @@ struct Builder {
     /// The job that fills each wire.
     makers: Vec<u32>,
     needs: Vec<(WireId, u32)>,
-    /// The jobs that touch each copy of each shard.
-    shards: BTreeMap<(Place, ShardRef), Vec<u32>>,
+    stores: BTreeMap<(Place, Store), Users>,
+    /// The variables that the next step gets from owners.
+    owned: BTreeSet<VariableRef>,
+}
+
+/// Something that one step writes and later ones wait for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Store {
+    Shard(ShardRef),
+    Register(Register),
+}
+
+#[derive(Default)]
+struct Users {
+    writer: Option<u32>,
+    /// Each job that waits for the writer, and how many steps later it comes.
+    waiters: Vec<(u32, u32)>,
 }
 
 impl Builder {
@@ -112,7 +130,7 @@ impl Builder {
         let mut work: Vec<_> =
             work.filter_map(|(work, &urgency)| Some((work, work.action.as_ref()?, urgency))).collect();
         // A write follows at once on what it needs, as in a real program.
-        let is_write = |action: &Action| matches!(action, Action::Write(..));
+        let is_write = |action: &Action| matches!(action, Action::Write(..) | Action::Keep(_));
         work.sort_by(|a, b| is_write(b.1).cmp(&is_write(a.1)).then(b.2.total_cmp(&a.2)));
         let mut is_cold = vec![false; net.wires.len()];
         let arrivals =
@@ -124,13 +142,27 @@ impl Builder {
             let cold_bytes = net.bytes(cold);
             let kind = Kind::Work { node: work.node, name: action.name(), seconds: work.seconds, cold_bytes };
             let job = self.add(work.place, kind, work.chained);
-            self.model.jobs[job as usize].is_write = is_write(action);
             work.outputs().for_each(|wire| self.makers[wire.index()] = job);
             self.needs.extend(work.needs().map(|wire| (wire, job)));
-            if let Action::Read(shard) | Action::ReadRows(shard) | Action::Write(shard, _) = action {
-                self.shards.entry((work.place, *shard)).or_default().push(job);
-            }
+            self.note_stores(work.place, action, job);
         }
+    }
+
+    fn note_stores(&mut self, place: Place, action: &Action, job: u32) {
+        if let Action::ReadUnlessKept(shard) | Action::ReadRowsEarly(shard) = action {
+            self.owned.insert(shard.variable);
+        }
+        let (store, writes, steps_later) = match *action {
+            Action::Read(shard) | Action::ReadRows(shard) => (Store::Shard(shard), false, Some(1)),
+            Action::ReadRowsEarly(shard) => (Store::Shard(shard), false, Some(REACH as u32 + 1)),
+            Action::Write(shard, _) => (Store::Shard(shard), true, Some(1)),
+            Action::Keep(register) => (Store::Register(register), true, None),
+            Action::Recall { register, steps_back } => (Store::Register(register), false, Some(steps_back)),
+            _ => return,
+        };
+        let users = self.stores.entry((place, store)).or_default();
+        users.writer = users.writer.or(writes.then_some(job));
+        users.waiters.extend(steps_later.map(|steps| (job, steps)));
     }
 
     /// A launch mostly rides with a transfer, but "staged" is a message of its own.
@@ -155,11 +187,13 @@ impl Builder {
             jobs[follower as usize].needs += 1;
         }
         let next_step = jobs.len() as u32;
-        for users in self.shards.values() {
-            if let Some(&write) = users.iter().find(|&&job| jobs[job as usize].is_write) {
-                jobs[write as usize].followers.extend(users.iter().map(|job| next_step + job));
+        for ((_, store), Users { writer, waiters }) in self.stores {
+            if let Some(writer) = writer.map(|writer| &mut jobs[writer as usize]) {
+                writer.followers.extend(waiters.iter().map(|(job, steps)| steps * next_step + job));
+                writer.is_write =
+                    !matches!(store, Store::Shard(shard) if self.owned.contains(&shard.variable));
             }
         }
-        self.model
+        Model { has_owners: !self.owned.is_empty(), ..self.model }
     }
 }

@@ -9,6 +9,7 @@ use stepwise_graph::serial::Interpreter;
 use stepwise_graph::{Op, Step};
 use stepwise_planner::{Homes, Place, Plan};
 use stepwise_protocol::step::{Launch, Transfer, Watermark};
+use stepwise_protocol::streak::Streaks;
 use stepwise_protocol::{Epoch, PlanId, StepId, StepKey, VariableId, Version};
 use stepwise_tensor::Tensor;
 use stepwise_worker::{Event, Executor, Shards};
@@ -45,6 +46,7 @@ pub struct Pipeline<'a> {
     /// The variables' versions after the last step that has committed, and after the last that was launched.
     committed: Vec<Version>,
     tentative: Vec<Version>,
+    streaks: Streaks,
     fetched: Vec<Vec<Tensor>>,
 }
 
@@ -64,9 +66,9 @@ impl<'a> Pipeline<'a> {
                 executor.enter(WORKSPACE, epoch);
             }
         }
-        let (links, flights, fetched) = Default::default();
+        let (links, flights, streaks, fetched) = Default::default();
         let (committed, tentative) = (versions.clone(), versions);
-        Self { step, plans, homes, processes, links, flights, epoch, committed, tentative, fetched }
+        Self { step, plans, homes, processes, links, flights, epoch, committed, tentative, streaks, fetched }
     }
 
     /// Runs the requests with up to `window` in flight, and ends the epoch just after launching each of those whose
@@ -103,8 +105,12 @@ impl<'a> Pipeline<'a> {
         let ticket = StepId((self.fetched.len() + self.flights.len()) as u64 + 1);
         let key = StepKey { workspace: WORKSPACE, epoch: self.epoch, ticket };
         let watermark = Watermark { committed: StepId(self.fetched.len() as u64), ..Watermark::default() };
-        let launch = Launch { watermark, ..launch_of(key, PlanId(*position as u64), self.tentative.clone()) };
+        let (id, versions) = (PlanId(*position as u64), self.tentative.clone());
         note_writes(self.step, key, &mut self.tentative);
+        let variables: Vec<_> = (0..versions.len() as u32).map(VariableId).collect();
+        let is_written = |variable: &VariableId| self.tentative[variable.index()] == key.version();
+        let predecessors = self.streaks.extend(key, id, &variables, &versions, is_written);
+        let launch = Launch { watermark, predecessors, ..launch_of(key, id, versions) };
         let places = programs(plan).into_keys();
         self.flights.push_back(Flight { key, unfinished: places.len(), fetches: Vec::new() });
         for place in places {

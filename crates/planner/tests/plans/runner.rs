@@ -81,6 +81,7 @@ pub fn launch_of(key: StepKey, plan: PlanId, versions: Vec<Version>) -> Launch {
         plan,
         versions,
         shard_versions: Vec::new(),
+        predecessors: Vec::new(),
         watermark: Watermark::default(),
         trace: None,
     }

@@ -6,7 +6,7 @@ use stepwise_graph::ops::{BinaryOp, Cast, Cell, Column, DataFile, Dataset, ReadB
 use stepwise_graph::serial::Interpreter;
 use stepwise_graph::{Op, Pure, Step, TaskKind, UpdateKind};
 use stepwise_planner::{
-    Action, Cluster, Costs, Instruction, MachineId, Place, Placer, Plan, Program, Request,
+    Action, Cluster, Costs, ExchangeForm, Instruction, MachineId, Place, Placer, Plan, Program, Request,
 };
 use stepwise_tensor::{DType, Tensor};
 
@@ -218,7 +218,9 @@ fn a_read_that_is_only_an_anchor_moves_no_data() {
 /// The sends that wait for something besides what they carry, on links of 1.5 Gbit/s and 1 ms.
 fn sends_that_give_way(model: Ranker) -> Vec<Place> {
     let costs = Costs { network_bytes_per_second: 190e6, frame_latency_seconds: 1e-3, ..Costs::default() };
-    let (plan, _) = plan_with(&model.step(), &cluster(80, 400, 8), Placer::Cost, &costs).unwrap();
+    let (plan, _) =
+        plan_with(&model.step(), &cluster(80, 400, 8), Placer::CostWith(ExchangeForm::Direct), &costs)
+            .unwrap();
     println!("{}", plan.forecast.text);
     let waits = |x: &Instruction| matches!(x.action, Action::Send { .. }) && !x.after.is_empty();
     instructions(&plan).filter(|(_, x)| waits(x)).map(|(place, _)| place).collect()

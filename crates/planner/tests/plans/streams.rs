@@ -1,7 +1,8 @@
 //! Long streams of steps equal the serial run, whatever the order of their messages.
 
 use stepwise_graph::Step;
-use stepwise_planner::{Cluster, Homes, MachineId, Placer, Plan, Request};
+use stepwise_planner::{Cluster, ExchangeForm, Homes, MachineId, Placer, Plan, Request};
+use stepwise_protocol::coverage::{Probe, take_hits};
 
 use crate::equivalence::{odd_costs, random_cluster, seeds};
 use crate::pipeline::Pipeline;
@@ -33,7 +34,10 @@ fn run_stream(step: &Step, rows: usize, seed: u64) {
     let mut dice = Dice(!seed);
     let mut clusters = std::iter::repeat_with(|| random_cluster(&mut dice));
     let cluster = clusters.find(|it| it.tasks.last().unwrap().id.machine != MachineId(0)).unwrap();
-    let placers = [seed, !seed].map(|seed| dice.pick(&[Placer::Cost, Placer::Random(seed)]));
+    let placers = [seed, !seed].map(|seed| {
+        let [flat, nested] = [ExchangeForm::Flat, ExchangeForm::Nested].map(Placer::CostWith);
+        dice.pick(&[Placer::Cost, flat, nested, Placer::Random(seed), Placer::Random(seed ^ 1)])
+    });
     println!("seed {seed}, {placers:?}");
     let (plans, homes) = two_plans(step, &cluster, placers, &mut dice);
     let (most_batch, interruptions) = (dice.pick(&[8, 30]), dice.pick(&[0, 1, 4]));
@@ -49,6 +53,16 @@ fn run_stream(step: &Step, rows: usize, seed: u64) {
 #[test]
 fn of_random_trainers() {
     seeds(60).for_each(|seed| run_stream(&random_trainer(seed), TABLE_ROWS, seed));
+    let hits = take_hits();
+    for probe in [
+        Probe::KeptValueRecalled,
+        Probe::RowServedByItsOwner,
+        Probe::RowAwaitedAtItsShard,
+        Probe::RowsReadEarly,
+        Probe::EpochEndedInAStreak,
+    ] {
+        assert!(hits.count(probe) >= 10, "{hits:?}");
+    }
 }
 
 #[test]

@@ -27,6 +27,7 @@ pub fn instructions(plan: &Plan) -> impl Iterator<Item = (Place, &Instruction)> 
 pub fn validate(plan: &Plan, step: &Step, cluster: &Cluster, homes: &[Homes]) {
     let programs = programs(plan);
     programs.values().for_each(|program| slots_are_filled_once_before_use(program));
+    programs.values().for_each(|program| registers_are_filled_once(program));
     sends_match_receives(plan, &programs);
     links_are_legal(plan, cluster);
     launches_reach_every_machine(plan);
@@ -44,6 +45,18 @@ fn slots_are_filled_once_before_use(program: &Program) {
             .for_each(|slot| assert!(!std::mem::replace(&mut filled[slot.index()], true)));
     }
     assert!(filled.into_iter().all(|filled| filled));
+}
+
+fn registers_are_filled_once(program: &Program) {
+    let (mut filled, mut used) = (BTreeSet::new(), BTreeSet::new());
+    for instruction in &program.instructions {
+        match instruction.action {
+            Action::Keep(register) => assert!(filled.insert(register), "two tensors share a register"),
+            Action::Recall { register, .. } | Action::Preview { register, .. } => _ = used.insert(register),
+            _ => {}
+        }
+    }
+    assert_eq!(filled, used);
 }
 
 fn sends_match_receives(plan: &Plan, programs: &BTreeMap<Place, &Program>) {
@@ -100,7 +113,12 @@ fn launches_reach_every_machine(plan: &Plan) {
 fn shards_are_touched_only_by_their_holders(plan: &Plan, step: &Step, homes: &[Homes]) {
     let mut written = BTreeSet::new();
     for (place, instruction) in instructions(plan) {
-        if let Action::Read(shard) | Action::ReadRows(shard) | Action::Write(shard, _) = instruction.action {
+        if let Action::Read(shard)
+        | Action::ReadUnlessKept(shard)
+        | Action::ReadRows(shard)
+        | Action::ReadRowsEarly(shard)
+        | Action::Write(shard, _) = instruction.action
+        {
             assert!(holders(plan, homes, shard).any(|holder| holder == place));
             let is_write = matches!(instruction.action, Action::Write(..));
             assert!(!is_write || written.insert((shard, place)), "two writes");

@@ -183,7 +183,7 @@ impl Connection {
         placer: &str,
     ) -> PyResult<(u64, Bound<'py, PyAny>)> {
         self.sender(py)?;
-        let (pending, id) = self.client.compile(Step::clone(&step.step), parse(&format!("{placer:?}"))?);
+        let (pending, id) = self.client.compile(Step::clone(&step.step), parse(placer)?);
         Ok((id.0, value(py, wait(py, pending)?)?))
     }
 

@@ -1,12 +1,14 @@
 //! The kernels that carry rows and sums between replicas and shards.
 
+mod directory;
 mod products;
 mod route;
 mod rows;
 mod tree;
 
+pub(crate) use directory::classify;
 pub(crate) use products::sum_of_products;
-pub(crate) use route::{combine, route, stitch};
+pub(crate) use route::{combine, find, reroute, route, route_to_owners, stitch};
 pub(crate) use rows::{collect, concat, deal, divide, divide_by};
 use stepwise_planner::Routing;
 use stepwise_tensor::{Result, Tensor, TensorError};

@@ -5,7 +5,8 @@
 
 use std::hint::select_unpredictable;
 
-use stepwise_planner::Routing;
+use rustc_hash::FxHashMap;
+use stepwise_planner::{OwnerRouting, Routing};
 use stepwise_tensor::sum::Addend;
 use stepwise_tensor::{DType, Result, Shape, Tensor, copy_row, prefetch, vectorized, with_addend};
 
@@ -48,15 +49,6 @@ impl<'a> Map<'a> {
         Self { shapes, counts, starts, mentions: mentions.as_chunks().0, picks: picks.as_chunks().0 }
     }
 
-    fn source_shapes(&self) -> Vec<Shape> {
-        let mut rest = self.shapes;
-        let next = || {
-            let rank = *rest.split_off_first()? as usize;
-            Some(rest.split_off(..rank)?.iter().map(|&length| length as usize).collect())
-        };
-        std::iter::from_fn(next).collect()
-    }
-
     #[inline(always)]
     fn mentions_of(&self, distinct: usize) -> &'a [[u32; 2]] {
         &self.mentions[self.starts[distinct] as usize..self.starts[distinct + 1] as usize]
@@ -95,24 +87,73 @@ fn number_ids(sources: &[Tensor], total: usize) -> Result<(Vec<i64>, Vec<u32>)> 
 
 /// Gives the map, and then each target's distinct ids.
 pub(crate) fn route(routing: &Routing, sources: &[Tensor]) -> Result<Vec<Tensor>> {
+    route_by(sources, routing.targets, |id| target_of(routing, id))
+}
+
+/// As [`route`], toward owners.
+pub(crate) fn route_to_owners(routing: OwnerRouting, sources: &[Tensor]) -> Result<Vec<Tensor>> {
+    route_by(sources, routing.targets, |id| Ok(routing.target_of(id) as usize))
+}
+
+fn route_by(
+    sources: &[Tensor],
+    targets: u32,
+    target_of: impl Fn(i64) -> Result<usize>,
+) -> Result<Vec<Tensor>> {
     let total: usize = sources.iter().map(Tensor::len).sum();
     let lengths = || sources.iter().flat_map(Tensor::shape).copied();
     if lengths().chain([total]).any(|length| length > i32::MAX as usize) {
         return Err(mismatch(format!("{total} ids are too many for one step")));
     }
-    let (distinct, mut mentioned) = number_ids(sources, total)?;
+    let (distinct, mentioned) = number_ids(sources, total)?;
+    let shapes = sources.iter().flat_map(|ids| [ids.shape().len()].into_iter().chain(ids.shape().to_vec()));
+    let shapes: Vec<u32> = shapes.map(|length| length as u32).collect();
+    sort_by_target(&shapes, &distinct, mentioned, targets, |position| target_of(distinct[position]))
+}
 
-    // A counting sort of the distinct ids by target, and then another of the mentions by distinct id.
-    let mut counts = vec![0; routing.targets as usize];
+/// Makes a route again for the same sources, given each of its targets' ids and then each one's marks.
+pub(crate) fn reroute(
+    far: &Routing,
+    near: OwnerRouting,
+    map: &Tensor,
+    targets: &[Tensor],
+) -> Result<Vec<Tensor>> {
+    let (map, (ids, marks)) = (Map::from_tensor(map), targets.split_at(targets.len() / 2));
+    let fits =
+        |lists: &[Tensor]| lists.iter().map(Tensor::len).eq(map.counts.iter().map(|&count| count as usize));
+    if !fits(ids) || !fits(marks) {
+        return Err(mismatch("the marks do not match the ids that were routed"));
+    }
+    let distinct = Vec::from_iter(ids.iter().map(Tensor::values::<i64>)).concat();
+    let marks = Vec::from_iter(marks.iter().map(Tensor::bytes)).concat();
+    let bases = offsets(map.counts.iter().copied());
+    let mentioned = map.picks.iter().map(|&[target, position]| bases[target as usize] + position).collect();
+    let target = |position: usize| match marks[position] {
+        0 => target_of(far, distinct[position]),
+        _ => Ok((far.targets + near.target_of(distinct[position])) as usize),
+    };
+    sort_by_target(map.shapes, &distinct, mentioned, far.targets + near.targets, target)
+}
+
+/// A counting sort of the distinct ids by target, and then another of the mentions by distinct id. Each mention, and the
+/// argument of `target_of`, is a position in `distinct`.
+fn sort_by_target(
+    shapes: &[u32],
+    distinct: &[i64],
+    mut mentioned: Vec<u32>,
+    targets: u32,
+    target_of: impl Fn(usize) -> Result<usize>,
+) -> Result<Vec<Tensor>> {
+    let mut counts = vec![0; targets as usize];
     let mut places = Vec::with_capacity(distinct.len());
-    for &id in &distinct {
-        let target = target_of(routing, id)?;
+    for position in 0..distinct.len() {
+        let target = target_of(position)?;
         places.push([target as u32, bump(&mut counts[target])]);
     }
     let mut ids = Tensor::scratch(DType::I64, &[places.len()])?;
     let (sorted, bases) = (ids.values_mut::<i64>(), offsets(counts.iter().copied()));
     let rank = |[target, position]: [u32; 2]| bases[target as usize] + position;
-    places.iter().zip(&distinct).for_each(|(&place, &id)| sorted[rank(place) as usize] = id);
+    places.iter().zip(distinct).for_each(|(&place, &id)| sorted[rank(place) as usize] = id);
     let picks: Vec<[u32; 2]> = mentioned.iter().map(|&id| places[id as usize]).collect();
     let mut times = vec![0; places.len()];
     for (id, &pick) in mentioned.iter_mut().zip(&picks) {
@@ -120,18 +161,42 @@ pub(crate) fn route(routing: &Routing, sources: &[Tensor]) -> Result<Vec<Tensor>
         times[*id as usize] += 1;
     }
     let starts = offsets(times);
-    let (mut mentions, mut next, mut mentioned) = (vec![[0; 2]; total], starts.clone(), mentioned.iter());
-    for (source, tensor) in (0..).zip(sources) {
-        for (position, &id) in (0..tensor.len() as u32).zip(&mut mentioned) {
+    let (mut mentions, mut next, mut mentioned) =
+        (vec![[0; 2]; picks.len()], starts.clone(), mentioned.iter());
+    for (source, shape) in (0..).zip(source_shapes(shapes)) {
+        for (position, &id) in (0..shape.iter().product::<usize>() as u32).zip(&mut mentioned) {
             mentions[bump(&mut next[id as usize]) as usize] = [source, position];
         }
     }
-
-    let shapes = sources.iter().flat_map(|ids| [ids.shape().len()].into_iter().chain(ids.shape().to_vec()));
-    let shapes: Vec<u32> = shapes.map(|length| length as u32).collect();
-    let map = Map { shapes: &shapes, counts: &counts, starts: &starts, mentions: &mentions, picks: &picks }
-        .to_tensor()?;
+    let map =
+        Map { shapes, counts: &counts, starts: &starts, mentions: &mentions, picks: &picks }.to_tensor()?;
     Ok([map].into_iter().chain(cut(&ids, counts.iter().map(|&count| count as usize))).collect())
+}
+
+/// A map for [`stitch`] alone, which takes the row of each id from the first of `lists` that has it.
+pub(crate) fn find(ids: &Tensor, lists: &[Tensor]) -> Result<Tensor> {
+    let total = lists.iter().map(Tensor::len).sum();
+    let mut places: FxHashMap<i64, [u32; 2]> = FxHashMap::with_capacity_and_hasher(total, Default::default());
+    for (list, known) in lists.iter().enumerate().rev() {
+        places.extend(
+            known.values::<i64>().iter().zip(0..).map(|(&id, position)| (id, [list as u32, position])),
+        );
+    }
+    let pick = |id: &i64| {
+        places.get(id).copied().ok_or_else(|| mismatch(format!("internal error: no owner has row {id}")))
+    };
+    let picks: Vec<[u32; 2]> = ids.values().iter().map(pick).collect::<Result<_>>()?;
+    let counts: Vec<u32> = lists.iter().map(|list| list.len() as u32).collect();
+    Map { shapes: &[1, picks.len() as u32], counts: &counts, starts: &[], mentions: &picks, picks: &picks }
+        .to_tensor()
+}
+
+fn source_shapes(mut shapes: &[u32]) -> Vec<Shape> {
+    let next = || {
+        let rank = *shapes.split_off_first()? as usize;
+        Some(shapes.split_off(..rank)?.iter().map(|&length| length as usize).collect())
+    };
+    std::iter::from_fn(next).collect()
 }
 
 fn bump(counter: &mut u32) -> u32 {
@@ -144,7 +209,7 @@ pub(crate) fn stitch(map: &Tensor, targets: &[Tensor]) -> Result<Vec<Tensor>> {
     if !targets.iter().map(Tensor::rows).eq(map.counts.iter().map(|&count| count as usize)) {
         return Err(mismatch("the rows do not match the ids that were routed"));
     }
-    let shapes = map.source_shapes();
+    let shapes = source_shapes(map.shapes);
     let lengths = || shapes.iter().map(|shape| shape.iter().product::<usize>());
     let mut all = Tensor::scratch(first.dtype(), &[&[map.mentions.len()], first.row_shape()].concat())?;
     let out = all.bytes_mut();
@@ -174,7 +239,7 @@ fn pick_rows(picks: &[[u32; 2]], targets: &[Tensor], out: &mut [u8]) {
 /// From each source's values to each target's sums.
 pub(crate) fn combine(leaves: &[u32], map: &Tensor, sources: &[Tensor]) -> Result<Vec<Tensor>> {
     let map = Map::from_tensor(map);
-    let shapes = map.source_shapes();
+    let shapes = source_shapes(map.shapes);
     if sources.is_empty() || shapes.len() != sources.len() || leaves.len() != sources.len() {
         return Err(mismatch("the values do not match the ids that were routed"));
     }

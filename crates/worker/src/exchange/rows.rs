@@ -62,10 +62,10 @@ pub(crate) fn divide_by(x: &Tensor, lengths: &[Tensor]) -> Result<Vec<Tensor>> {
 
 /// Concatenates along the first axis.
 pub(crate) fn concat(parts: &[Tensor]) -> Result<Tensor> {
-    let first = alike_rows(parts)?;
-    if parts.len() == 1 {
-        return Ok(first.clone());
+    if let [only] = parts {
+        return Ok(only.clone());
     }
+    let first = alike_rows(parts)?;
     join_bytes(first, parts.iter().map(Tensor::rows).sum(), parts.iter().map(Tensor::bytes))
 }
 

@@ -30,8 +30,10 @@ impl Executor {
                 self.ready.insert(turn.run_id);
                 if let Some((trace, bytes, start)) = turn.traced {
                     let (key, index, needed, written) = (run.key, turn.instruction, None, None);
-                    self.recorder
-                        .record(trace, Ran { key, index, instruction, start, bytes, needed, written });
+                    self.recorder.record(
+                        trace,
+                        Ran { key, index, instruction, start, bytes, needed, written, recalled: None },
+                    );
                 }
             }
             Err(failure) => events.push(self.end(turn.run_id, Some(failure))),

@@ -6,6 +6,7 @@ mod fusion;
 mod loops;
 mod perform;
 mod recorder;
+mod registers;
 mod run;
 mod schedule;
 mod table;
@@ -27,6 +28,7 @@ use self::loops::Loop;
 use self::perform::ShardVersion;
 pub use self::recorder::Clock;
 use self::recorder::Recorder;
+use self::registers::{Registers, Waiter};
 use self::run::Run;
 use self::schedule::Schedule;
 use self::table::Table;
@@ -77,6 +79,7 @@ pub struct Executor {
     early: BTreeMap<StepKey, Vec<Transfer>>,
     /// The instructions that wait for each version.
     blocked: BTreeMap<ShardVersion, Vec<(RunId, u32)>>,
+    registers: Registers,
     /// The loops under way, in the order of their turns.
     loops: VecDeque<Loop>,
     /// Whether the last turn was a loop's.
@@ -96,6 +99,7 @@ impl Executor {
     pub fn uninstall(&mut self, plan: PlanId) {
         self.tables.remove(&plan);
         self.schedule.keep_only(|plan| self.tables.contains_key(plan));
+        self.drop_stale_registers();
     }
 
     /// The epoch that each workspace is in, or was last in.
@@ -181,6 +185,9 @@ impl Executor {
             .into_iter()
             .flatten()
             .for_each(|transfer| run.receive(table, transfer, &mut self.recorder));
+        if table.uses_registers {
+            self.registers.note_launch(launch.plan, key);
+        }
         self.last_run_id += 1;
         self.run_ids.insert(key, self.last_run_id);
         self.runs.insert(self.last_run_id, (table.clone(), run));
@@ -203,7 +210,17 @@ impl Executor {
 
     /// Wakes the instructions that wait for a version which the shard now has.
     pub fn version_arrived(&mut self, workspace: WorkspaceId, shard: ShardId, version: Version) {
-        for (run_id, instruction) in self.blocked.remove(&(workspace, shard, version)).into_iter().flatten() {
+        let waiters = self.blocked.remove(&(workspace, shard, version));
+        self.wake(waiters.unwrap_or_default());
+    }
+
+    fn wake_register_waiters(&mut self) {
+        let waiters = self.registers.take_woken();
+        self.wake(waiters);
+    }
+
+    fn wake(&mut self, waiters: Vec<Waiter>) {
+        for (run_id, instruction) in waiters {
             if let Some((_, run)) = self.runs.get_mut(&run_id) {
                 run.make_ready(instruction);
                 self.ready.insert(run_id);
@@ -216,9 +233,11 @@ impl Executor {
         !self.ready.is_empty() || !self.loops.is_empty()
     }
 
-    /// Whether nothing of any step is held.
+    /// Whether nothing of any step is held, apart from what an installed plan keeps for its next one.
     pub fn is_empty(&self) -> bool {
-        self.runs.is_empty() && self.early.is_empty()
+        self.runs.is_empty()
+            && self.early.is_empty()
+            && !self.registers.has_leftovers(|plan| self.tables.contains_key(plan))
     }
 
     fn end(&mut self, run_id: RunId, failure: Option<Failure>) -> Event {
@@ -228,6 +247,13 @@ impl Executor {
         }
         self.run_ids.remove(&run.key);
         self.ready.remove(&run_id);
+        if table.uses_registers {
+            self.registers.note_end(run.claim.plan, run.key);
+            self.wake_register_waiters();
+            if !self.tables.contains_key(&run.claim.plan) {
+                self.drop_stale_registers();
+            }
+        }
         self.loops.retain(|turn| turn.run_id != run_id);
         run.fetches.sort_by_key(|(position, _)| *position);
         match failure {
@@ -243,6 +269,14 @@ impl Executor {
         self.ready.retain(|run_id| self.runs.contains_key(run_id));
         self.loops.retain(|turn| self.runs.contains_key(&turn.run_id));
         self.blocked.retain(|_, waiting| waiting.iter().any(|(run_id, _)| self.runs.contains_key(run_id)));
+        self.drop_stale_registers();
+    }
+
+    fn drop_stale_registers(&mut self) {
+        let is_current = |key: StepKey| {
+            self.standings.get(&key.workspace).is_some_and(|at| at.open && at.epoch == key.epoch)
+        };
+        self.registers.keep_only(is_current, |plan| self.tables.contains_key(plan));
     }
 }
 

@@ -5,11 +5,13 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use stepwise_graph::ops::Outputs;
 use stepwise_planner::{Action, Instruction, ShardRef};
+use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::shard::Shard;
 use stepwise_protocol::step::{Failure, Transfer};
-use stepwise_protocol::{ShardId, Version, WorkspaceId};
+use stepwise_protocol::{ShardId, StepKey, Version, WorkspaceId};
 use stepwise_tensor::{DType, Result, Tensor, TensorError};
 
+use super::registers::Registers;
 use super::run::Run;
 use super::table::Table;
 use super::{Event, Shards};
@@ -31,16 +33,53 @@ impl Run {
     /// The version that `action` reads or builds on, if it touches a shard.
     #[inline]
     pub(super) fn needed(&self, table: &Table, action: &Action) -> Option<ShardVersion> {
-        let (Action::Read(shard) | Action::ReadRows(shard) | Action::Write(shard, _)) = action else {
-            return None;
-        };
-        Some(self.shard_version(table, *shard))
+        match *action {
+            Action::ReadUnlessKept(_) if !self.predecessors.is_empty() => None,
+            Action::Read(shard)
+            | Action::ReadUnlessKept(shard)
+            | Action::ReadRows(shard)
+            | Action::ReadRowsEarly(shard)
+            | Action::Write(shard, _) => Some(self.shard_version(table, shard)),
+            _ => None,
+        }
+    }
+
+    /// The version from which an early read can take its rows, or else the one that it must wait for.
+    ///
+    /// Rule: an early read names every version that would do, and a shard that has none of them cannot answer.
+    fn early_version(
+        &self,
+        named: Version,
+        slack: &Tensor,
+        shard: Option<&Shard>,
+    ) -> std::result::Result<Version, Version> {
+        if shard.is_some_and(|shard| shard.holds(named)) {
+            return Ok(named);
+        }
+        let tickets = self.predecessors.iter().take(slack.values::<i64>()[0] as usize + 1);
+        let mut earlier = tickets.map(|&ticket| StepKey { ticket, ..self.key }.version());
+        // The predecessors made no version of a variable that the plan only reads.
+        if earlier.next() != Some(named) {
+            return Err(named);
+        }
+        let head = shard.map(Shard::head);
+        earlier.clone().find(|&version| Some(version) == head).ok_or(earlier.next_back().unwrap_or(named))
     }
 
     /// That version, if it is not there yet. A write needs it to be the newest.
     #[inline]
-    pub(super) fn awaited(&self, table: &Table, action: &Action, shards: &Shards) -> Option<ShardVersion> {
+    pub(super) fn awaited(
+        &self,
+        table: &Table,
+        instruction: &Instruction,
+        shards: &Shards,
+    ) -> Option<ShardVersion> {
+        let action = &instruction.action;
         let needed @ (workspace, id, version) = self.needed(table, action)?;
+        if let (Action::ReadRowsEarly(_), &[_, slack]) = (action, &instruction.inputs[..]) {
+            let early = self.early_version(version, self.peek(slack), shards.get(&(workspace, id)));
+            return early.err().map(|version| (workspace, id, version));
+        }
         let is_there = |shard: &Shard| match action {
             Action::Write(..) => shard.head() == version,
             _ => shard.holds(version),
@@ -56,6 +95,12 @@ impl Run {
         Some((workspace, id, self.key.version()))
     }
 
+    /// The step whose register `action` reads, if it is a recall.
+    pub(super) fn recalled(&self, action: &Action) -> Option<StepKey> {
+        let Action::Recall { steps_back, .. } = *action else { return None };
+        self.position().predecessor(steps_back)
+    }
+
     /// Runs an action that awaits nothing.
     #[inline]
     pub(super) fn perform(
@@ -64,6 +109,7 @@ impl Run {
         action: &Action,
         inputs: &mut Vec<Tensor>,
         shards: &mut Shards,
+        registers: &mut Registers,
         events: &mut Vec<Event>,
     ) -> Result<Outputs> {
         const AWAITED: &str = "the version was awaited";
@@ -81,7 +127,18 @@ impl Run {
                 events.push(Event::Send(to, Transfer { key: self.key, edge, tensors: inputs.split_off(0) }));
                 Ok(Outputs::new())
             }
-            (Action::Read(shard), _) => {
+            (Action::Keep(_) | Action::Recall { .. } | Action::Preview { .. }, _) => {
+                registers.perform(self.position(), action, inputs.pop()).map(Outputs::from_iter)
+            }
+            (Action::ReadUnlessKept(_), _) if !self.predecessors.is_empty() => token(),
+            (Action::ReadRowsEarly(shard), [ids, slack]) => {
+                let (workspace, id, named) = self.shard_version(table, *shard);
+                let shard = &shards[&(workspace, id)];
+                let version = self.early_version(named, slack, Some(shard)).expect(AWAITED);
+                Probe::RowsReadEarly.hit_if(version != named);
+                shard.read_rows(version, ids).expect(AWAITED).map(one)
+            }
+            (Action::Read(shard) | Action::ReadUnlessKept(shard), _) => {
                 let (workspace, id, version) = self.shard_version(table, *shard);
                 Ok(one(shards[&(workspace, id)].read(version).expect(AWAITED)))
             }
@@ -99,6 +156,16 @@ impl Run {
                 token()
             }
             (Action::Route(routing), ids) => exchange::route(routing, ids).map(Outputs::from_vec),
+            (Action::RouteToOwners(routing), ids) => {
+                exchange::route_to_owners(*routing, ids).map(Outputs::from_vec)
+            }
+            (Action::Reroute(far, near), [map, targets @ ..]) => {
+                exchange::reroute(far, *near, map, targets).map(Outputs::from_vec)
+            }
+            (Action::Classify { lookups }, ids) => {
+                exchange::classify(*lookups as usize, ids).map(Outputs::from_vec)
+            }
+            (Action::Find, [ids, lists @ ..]) => exchange::find(ids, lists).map(one),
             (Action::Stitch, [map, rows @ ..]) => exchange::stitch(map, rows).map(Outputs::from_vec),
             (Action::Combine { leaves }, [map, values @ ..]) => {
                 exchange::combine(leaves, map, values).map(Outputs::from_vec)

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use stepwise_graph::UpdateKind;
-use stepwise_planner::{Action, EdgeId, Instruction, Place, Slot};
+use stepwise_planner::{Action, EdgeId, Instruction, Place, Register, Slot};
 use stepwise_protocol::{ShardId, StepKey, TraceId};
 use stepwise_tensor::Tensor;
 use stepwise_trace::{Cause, Span, Timeline, Touch};
@@ -31,6 +31,7 @@ struct Recording {
     /// The span that filled each slot, and the one that wrote each version.
     fillers: rustc_hash::FxHashMap<(StepKey, Slot), u32>,
     writers: BTreeMap<ShardVersion, u32>,
+    keepers: BTreeMap<(StepKey, Register), u32>,
 }
 
 /// An instruction that has just run.
@@ -42,6 +43,8 @@ pub(super) struct Ran<'a> {
     pub(super) bytes: usize,
     pub(super) needed: Option<ShardVersion>,
     pub(super) written: Option<ShardVersion>,
+    /// The step whose register it read.
+    pub(super) recalled: Option<StepKey>,
 }
 
 impl Recorder {
@@ -102,10 +105,18 @@ fn touch(shard: ShardId, ids: &Tensor) -> Option<Touch> {
 }
 
 impl Recording {
-    fn add(&mut self, Ran { key, index, instruction, start, bytes, needed, written }: Ran, end: i64) {
+    fn add(
+        &mut self,
+        Ran { key, index, instruction, start, bytes, needed, written, recalled }: Ran,
+        end: i64,
+    ) {
         let Instruction { action, inputs, after, outputs, node } = instruction;
         let fillers = inputs.iter().chain(after).filter_map(|&slot| self.fillers.get(&(key, slot)));
-        let last = fillers.chain(needed.and_then(|version| self.writers.get(&version))).max();
+        let keeper = match (action, recalled) {
+            (Action::Recall { register, .. }, Some(step)) => self.keepers.get(&(step, *register)),
+            _ => None,
+        };
+        let last = fillers.chain(needed.and_then(|version| self.writers.get(&version))).chain(keeper).max();
         let (cause, sent) = match (action, last.map_or(Cause::Launch, |&span| Cause::Span(span))) {
             (Action::Receive, _) => (Cause::Transfer(EdgeId(index)), None),
             (&Action::Send { to, edge }, cause) => (cause, Some((to, edge))),
@@ -119,5 +130,8 @@ impl Recording {
         self.spans.push(Span { step: key.ticket.0, node: *node, label, start, end, bytes, cause, sent });
         self.fillers.extend(outputs.iter().map(|&slot| ((key, slot), position)));
         self.writers.extend(written.map(|version| (version, position)));
+        if let Action::Keep(register) = action {
+            self.keepers.insert((key, *register), position);
+        }
     }
 }

@@ -2,11 +2,12 @@
 
 use stepwise_planner::{Action, Instruction, Slot};
 use stepwise_protocol::step::{Launch, Transfer};
-use stepwise_protocol::{StepKey, TraceId, Version};
+use stepwise_protocol::{StepId, StepKey, TraceId, Version};
 use stepwise_tensor::{Form, Tensor};
 
 use super::fusion::Lesson;
 use super::recorder::{Ran, Recorder};
+use super::registers::Position;
 use super::schedule::Claim;
 use super::table::Table;
 
@@ -18,6 +19,7 @@ pub(super) struct Run {
     /// The version of each variable that this step reads and builds on.
     pub(super) versions: Vec<Version>,
     pub(super) shard_versions: Vec<(stepwise_planner::ShardRef, Version)>,
+    pub(super) predecessors: Vec<StepId>,
     pub(super) feeds: Vec<Tensor>,
     pub(super) fetches: Vec<(u32, Tensor)>,
     /// Instructions that have not run.
@@ -46,6 +48,7 @@ impl Run {
             trace: launch.trace,
             versions: launch.versions.clone(),
             shard_versions: launch.shard_versions.clone(),
+            predecessors: launch.predecessors.clone(),
             feeds,
             fetches: Vec::new(),
             left,
@@ -82,6 +85,15 @@ impl Run {
 
     pub(super) fn input_bytes(&self, instruction: &Instruction) -> usize {
         instruction.inputs.iter().flat_map(|slot| &self.slots[slot.index()]).map(|x| x.bytes().len()).sum()
+    }
+
+    pub(super) fn position(&self) -> Position<'_> {
+        Position { plan: self.claim.plan, key: self.key, predecessors: &self.predecessors }
+    }
+
+    /// What a slot holds, for an instruction that is ready and has not yet taken it.
+    pub(super) fn peek(&self, slot: Slot) -> &Tensor {
+        self.slots[slot.index()].as_ref().expect("its reader is ready")
     }
 
     /// The last reader of a slot gets the tensor itself, so that it can be overwritten or freed at once.
@@ -130,7 +142,16 @@ impl Run {
                     (recorder.now(), tensors.iter().map(|tensor| tensor.bytes().len()).sum());
                 recorder.record(
                     trace,
-                    Ran { key, index: edge.0, instruction, start, bytes, needed: None, written: None },
+                    Ran {
+                        key,
+                        index: edge.0,
+                        instruction,
+                        start,
+                        bytes,
+                        needed: None,
+                        written: None,
+                        recalled: None,
+                    },
                 );
             }
             self.waits[edge.index()] = 0;

@@ -4,6 +4,7 @@ use stepwise_planner::{Action, Instruction, Program, Slot};
 use stepwise_protocol::VariableId;
 
 use super::fusion::Block;
+use super::registers::Registers;
 
 /// Everything about a program that is the same in every step.
 pub(crate) struct Table {
@@ -16,6 +17,8 @@ pub(crate) struct Table {
     pub(super) reads: Vec<u32>,
     /// The instructions that wait for nothing.
     pub(super) sources: Vec<u32>,
+    /// Whether its steps keep tensors for one another.
+    pub(super) uses_registers: bool,
     /// The instructions that wait for each slot, end to end.
     waiters: Vec<u32>,
     waiter_starts: Vec<u32>,
@@ -40,7 +43,19 @@ impl Table {
             .for_each(|list| waiter_starts.push(waiter_starts[waiter_starts.len() - 1] + list.len() as u32));
         let sources = (0..).zip(&waits).filter(|(_, waits)| **waits == 0).map(|(index, _)| index).collect();
         let (instructions, waiters) = (program.instructions, waiters.concat());
-        Self { instructions, variables, waits, reads, sources, waiters, waiter_starts, blocks: Vec::new() }
+        let uses_registers =
+            instructions.iter().any(|instruction| Registers::are_used_by(&instruction.action));
+        Self {
+            instructions,
+            variables,
+            waits,
+            reads,
+            sources,
+            uses_registers,
+            waiters,
+            waiter_starts,
+            blocks: Vec::new(),
+        }
     }
 
     pub(super) fn with_blocks(self, blocks: Vec<Option<Box<Block>>>) -> Self {
@@ -69,7 +84,10 @@ pub(crate) fn starts_by_itself(program: &Program) -> bool {
         {
             receives = true;
             outputs.iter().for_each(|slot| received[slot.index()] = true);
-        } else if matches!(action, Action::Send { .. } | Action::Write(..) | Action::Read(_)) {
+        } else if matches!(
+            action,
+            Action::Send { .. } | Action::Write(..) | Action::Read(_) | Action::ReadUnlessKept(_)
+        ) {
             return true;
         }
     }

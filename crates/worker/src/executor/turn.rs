@@ -11,6 +11,7 @@ use stepwise_tensor::Tensor;
 use super::loops::Loop;
 use super::perform::{ShardVersion, contain_panic};
 use super::recorder::{Ran, Recorder};
+use super::registers::Registers;
 use super::run::Run;
 use super::schedule::SLICE;
 use super::table::Table;
@@ -31,6 +32,7 @@ struct Turn<'a> {
     run: &'a mut Run,
     shards: &'a mut Shards,
     blocked: &'a mut BTreeMap<ShardVersion, Vec<(RunId, u32)>>,
+    registers: &'a mut Registers,
     loops: &'a mut VecDeque<Loop>,
     recorder: &'a mut Recorder,
     events: &'a mut Vec<Event>,
@@ -82,10 +84,11 @@ impl Executor {
         events: &mut Vec<Event>,
         events_before: usize,
     ) {
-        let Self { runs, blocked, loops, recorder, .. } = self;
+        let Self { runs, blocked, registers, loops, recorder, .. } = self;
         let ((table, run), began) = (runs.get_mut(&run_id).expect("a ready id has a run"), recorder.now());
         let (inputs, written) = Default::default();
-        let mut turn = Turn { run_id, table, run, shards, blocked, loops, recorder, events, inputs, written };
+        let mut turn =
+            Turn { run_id, table, run, shards, blocked, registers, loops, recorder, events, inputs, written };
         let (outcome, written) = (turn.play(began, events_before), turn.written);
         self.schedule.charge(&mut run.claim, began, recorder.now());
         if outcome.is_err() || run.left == 0 {
@@ -96,6 +99,7 @@ impl Executor {
         for (workspace, shard, version) in written {
             self.version_arrived(workspace, shard, version);
         }
+        self.wake_register_waiters();
     }
 }
 
@@ -104,8 +108,13 @@ impl Turn<'_> {
     fn play(&mut self, began: i64, events_before: usize) -> Result<Stop, Failure> {
         while let Some(index) = self.run.next_ready() {
             let instruction = &self.table.instructions[index as usize];
-            if let Some(version) = self.run.awaited(self.table, &instruction.action, self.shards) {
+            if let Some(version) = self.run.awaited(self.table, instruction, self.shards) {
                 self.blocked.entry(version).or_default().push((self.run_id, index));
+                continue;
+            }
+            if Registers::are_used_by(&instruction.action)
+                && self.registers.holds_up(self.run.position(), &instruction.action, (self.run_id, index))
+            {
                 continue;
             }
             let has_news =
@@ -160,16 +169,28 @@ impl Turn<'_> {
             || inputs.iter().any(|input| input.bytes().len() >= LONG_INSTRUCTION_BYTES);
         let outputs = match block {
             Some(block) => block.run(inputs, &mut run.lesson),
-            None => {
-                contain_panic(instruction, || run.perform(table, action, inputs, self.shards, self.events))
-            }
+            None => contain_panic(instruction, || {
+                run.perform(table, action, inputs, self.shards, self.registers, self.events)
+            }),
         };
         inputs.clear();
         run.finish(table, &instruction.outputs, outputs?);
         self.written.extend(run.written(table, action));
         if let Some((trace, bytes, start)) = traced {
             let (key, needed, written) = (run.key, run.needed(table, action), run.written(table, action));
-            recorder.record(trace, Ran { key, index, instruction, start, bytes, needed, written });
+            recorder.record(
+                trace,
+                Ran {
+                    key,
+                    index,
+                    instruction,
+                    start,
+                    bytes,
+                    needed,
+                    written,
+                    recalled: run.recalled(action),
+                },
+            );
         }
         Ok(is_timed)
     }

@@ -14,7 +14,7 @@ mod towers;
 use std::cell::Cell;
 
 use stepwise_graph::{Initializer, Origin, Step, Variable};
-use stepwise_planner::Placer;
+use stepwise_planner::{ExchangeForm, Placer};
 use stepwise_protocol::client::VariableInfo;
 use stepwise_tensor::{DType, Tensor};
 
@@ -160,7 +160,9 @@ impl Workspace {
     /// A workspace with the same variables, in which most steps train and this one's programs run among them.
     pub fn with_training(&self, random: &mut Random) -> Self {
         let recipe = |build: Build, random: &mut Random| {
-            (build, Random::new(random.bits()), Placer::Random(random.bits()))
+            let [flat, nested] = [ExchangeForm::Flat, ExchangeForm::Nested].map(Placer::CostWith);
+            let anywhere = Placer::Random(random.bits());
+            (build, Random::new(random.bits()), random.one_of([flat, nested, anywhere]))
         };
         let mut chosen = vec![recipe(towers::build, random); random.one_of([4, 12])];
         chosen.extend([recipe(towers::build, random), recipe(nudge::build, random)]);

@@ -57,7 +57,7 @@ pub(super) fn place(setting: Setting, room: &mut Room, placer: Placer) -> Result
 
 fn assign(problem: &Problem, placer: Placer, dice: &mut Option<Dice>) -> Vec<Assignment> {
     match placer {
-        Placer::Cost => best_in_steady_state(problem),
+        Placer::Cost | Placer::CostWith(_) => best_in_steady_state(problem),
         Placer::Greedy => vec![list::schedule(problem, Aim::EarliestFinish)],
         Placer::RoundRobin => vec![in_turn(problem, |unit, _| unit)],
         Placer::Random(_) => {

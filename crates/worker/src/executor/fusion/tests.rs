@@ -46,6 +46,7 @@ impl Bench {
             plan: PLAN,
             versions: vec![],
             shard_versions: vec![],
+            predecessors: vec![],
             watermark,
             priority,
             trace: None,

@@ -15,7 +15,7 @@ const SILENCE_TICKS: u32 = 30;
 const PROBE_TICKS: u32 = 6000;
 
 pub enum MeshEvent {
-    Message(MachineId, PeerMessage),
+    Message(MachineId, Box<PeerMessage>),
     Broke(MachineId),
 }
 
@@ -129,7 +129,9 @@ impl Mesh {
         };
         peer.link.iter_mut().for_each(|link| link.ticks_since_read = 0);
         match signal {
-            Signal::Received(_, Message::Peer(message)) => self.events.push(MeshEvent::Message(id, message)),
+            Signal::Received(_, Message::Peer(message)) => {
+                self.events.push(MeshEvent::Message(id, message.into()))
+            }
             Signal::Received(_, Message::Ping) => {}
             _ => peer.close(id, &mut self.events, env),
         }

@@ -101,7 +101,7 @@ impl Machine {
         }
         for event in std::mem::take(&mut self.mesh.events) {
             match event {
-                MeshEvent::Message(peer, message) => self.agent.peer_said(peer, message),
+                MeshEvent::Message(peer, message) => self.agent.peer_said(peer, *message),
                 MeshEvent::Broke(peer) => self.leader.report(Report::LinkBroke(peer), env),
             }
         }

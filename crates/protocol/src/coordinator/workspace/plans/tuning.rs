@@ -30,6 +30,10 @@ const SIGHTINGS: usize = 3;
 const TRIAL_SPELLS: u32 = 4;
 const TRIAL_MARGIN: f64 = 1.05;
 
+/// Owners are no use to a step if more than this share of about this many launches start a new streak.
+const MOST_STREAK_STARTS: f64 = 0.2;
+const LAUNCHES_REMEMBERED: f64 = 64.0;
+
 /// After a search or a review, none that could wait is begun for this many times as long as it took.
 const REST: u32 = 5;
 /// In a large cluster a change of plan stops training for a second or more, so each step of slack adds this to the
@@ -69,6 +73,8 @@ pub struct Tuning {
     timings: Arc<Timings>,
     /// How many steps its clients keep in flight.
     in_flight: Option<u32>,
+    /// The share of its recent launches that had no predecessor.
+    streak_starts: f64,
     /// The forecast after the last search for a better plan, if that knew the measured costs.
     searched_seconds: Option<f64>,
     shunning: Shunning,
@@ -85,10 +91,17 @@ pub struct Tuning {
 impl Tuning {
     pub fn costs(&self, cx: &Context) -> Costs {
         let steps_in_flight = self.in_flight.unwrap_or(cx.settings.in_flight as u32);
+        let has_streaks = self.streak_starts < MOST_STREAK_STARTS;
         let feed_shapes = self.feeds.shapes().to_vec();
-        let mut costs = Costs { timings: self.timings.clone(), feed_shapes, steps_in_flight, ..cx.costs() };
+        let mut costs =
+            Costs { timings: self.timings.clone(), feed_shapes, steps_in_flight, has_streaks, ..cx.costs() };
         costs.lags.retain(|&machine, _| self.shunning.heeds(machine));
         costs
+    }
+
+    pub fn note_launch(&mut self, has_predecessor: bool) {
+        self.streak_starts +=
+            (f64::from(u8::from(!has_predecessor)) - self.streak_starts) / LAUNCHES_REMEMBERED;
     }
 
     /// What a forecast has to be multiplied by, for all that the model leaves out.

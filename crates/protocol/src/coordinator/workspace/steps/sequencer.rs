@@ -231,12 +231,17 @@ impl Workspace {
         let state = cx.state(self.id);
         let key = StepKey { workspace: self.id, epoch: state.epoch, ticket: self.order.take_ticket(state) };
         let (versions, shard_versions) = self.order.take_versions(state, &route, key.version());
+        let is_written = |variable: &_| route.writes.contains(variable);
+        let predecessors =
+            self.order.streaks.extend(key, route.plan, &route.variables, &versions, is_written);
+        self.plans.entry(step.planned.fingerprint).tuning.note_launch(!predecessors.is_empty());
         let trace = self.mark_for_trace(key, &step.compiled.step, &route);
         let launch = Launch {
             key,
             plan: route.plan,
             versions,
             shard_versions,
+            predecessors,
             watermark: self.watermark(cx),
             priority,
             trace,

@@ -1,0 +1,220 @@
+//! Owners of dense variables. Each owns a stripe of rows: a sum over replicas becomes a reduce-scatter to the owners, and
+//! a read becomes an all-gather of what they kept in the step before.
+
+use std::ops::Range;
+use std::rc::Rc;
+
+use rustc_hash::FxHashMap;
+use stepwise_graph::{NodeId, VariableRef};
+
+use super::nest::{Nest, NestNode};
+use super::ownable::{Family, Rows};
+use super::{Division, Member, Owned, Team};
+use crate::lower::Lowering;
+use crate::net::{Dispatch, Size, WireId, Wires};
+use crate::{Action, MachineId, Place, Register, ShardRef};
+
+/// Each stripe costs every machine a tensor in and a tensor out, so a small variable has few.
+const LEAST_STRIPE_BYTES: u64 = 1 << 10;
+
+/// Which rows of a family's variables each owner has.
+pub(super) struct Stripes {
+    nest: Rc<Nest>,
+    /// Where each owner's rows start, and then where the last one's end. A scalar counts as one row.
+    bounds: Vec<usize>,
+}
+
+impl Stripes {
+    /// `next_owner` is where the last small family ended, so that they do not all burden the first owners.
+    fn new(nest: Rc<Nest>, rows: usize, bytes: u64, next_owner: &mut usize) -> Self {
+        let owners = nest.owners().len();
+        let stripes = ((bytes / LEAST_STRIPE_BYTES) as usize).clamp(1, owners.min(rows));
+        let first = if *next_owner + stripes <= owners { *next_owner } else { 0 };
+        if stripes < owners {
+            *next_owner = first + stripes;
+        }
+        let bound = |owner: usize| owner.saturating_sub(first).min(stripes) * rows / stripes;
+        Self { bounds: (0..=owners).map(bound).collect(), nest }
+    }
+
+    fn rows_of(&self, node: &NestNode) -> Range<usize> {
+        self.bounds[node.owners.start]..self.bounds[node.owners.end]
+    }
+
+    fn share_of(&self, node: &NestNode) -> f64 {
+        self.rows_of(node).len() as f64 / self.bounds[self.bounds.len() - 1] as f64
+    }
+
+    fn size_at(&self, node: &NestNode, whole_bytes: u64) -> Size {
+        Size::of((whole_bytes as f64 * self.share_of(node)) as u64)
+    }
+
+    /// The owners that have any rows.
+    fn members(&self) -> impl Iterator<Item = &NestNode> {
+        self.nest.owners().iter().filter(|owner| !self.rows_of(owner).is_empty())
+    }
+
+    /// The positions of a node's targets that have any rows.
+    fn targets_of<'a>(&'a self, node: &'a NestNode) -> impl Iterator<Item = usize> + 'a {
+        node.targets.iter().copied().filter(|&target| !self.rows_of(&self.nest.nodes()[target]).is_empty())
+    }
+}
+
+impl Lowering<'_> {
+    pub(super) fn appoint_dense_owners(
+        &mut self,
+        family: &Family,
+        nest: Rc<Nest>,
+        next_owner: &mut usize,
+    ) -> Team {
+        let rows = if let Rows::All(rows) = family.rows { rows } else { 1 };
+        let stripes = Rc::new(Stripes::new(nest, rows, self.flow.bytes(family.served[0].into()), next_owner));
+        let member =
+            |owner: &NestNode| Member { place: Place::Agent(owner.machine), share: stripes.share_of(owner) };
+        let mut team = Team {
+            division: Division::Dense(stripes.clone()),
+            members: stripes.members().map(member).collect(),
+            values: FxHashMap::default(),
+            variables: Default::default(),
+        };
+        for (&variable, &read) in &family.variables {
+            self.node = read;
+            team.variables.insert(variable, self.recall_stripes(&stripes, variable));
+        }
+        for &read in &family.served {
+            self.node = read;
+            let variable = self.flow.node(read).op.variable().expect("it reads a variable");
+            self.all_gather(&stripes, &team.variables[&variable].before, read);
+        }
+        team
+    }
+
+    /// Each owner's stripe, from the step before or else from the shards.
+    fn recall_stripes(&mut self, stripes: &Stripes, variable: VariableRef) -> Owned {
+        let homes = self.homes(variable);
+        // All but the first step of a streak send nothing, and that is what the forecast should count.
+        let read = |(home, index)| {
+            self.emit(Action::ReadUnlessKept(ShardRef { variable, index }), home, [], [Size::default()])[0]
+        };
+        let parts: Wires = homes.zip(0..).map(read).collect();
+        let whole = match parts[..] {
+            [only] => only,
+            _ => {
+                self.emit(Action::Concat, Place::Agent(self.net.machine(parts[0])), parts, [Size::default()])
+                    [0]
+            }
+        };
+        let bytes = self.flow.bytes(self.output());
+        let registers: Vec<Register> = stripes.members().map(|_| self.owners.new_register()).collect();
+        let defaults = self.divide_among_owners(stripes, whole);
+        let recall = |((owner, default), &register): ((&NestNode, WireId), &Register)| {
+            self.recall(
+                Place::Agent(owner.machine),
+                (register, 1),
+                default,
+                stripes.size_at(owner, bytes),
+                true,
+            )
+        };
+        let before: Vec<WireId> = stripes.members().zip(defaults).zip(&registers).map(recall).collect();
+        Owned { registers, after: before.clone(), before }
+    }
+
+    /// Each owner's stripe of a whole tensor, cut where the tensor is.
+    pub(super) fn divide_among_owners(&mut self, stripes: &Stripes, whole: WireId) -> Vec<WireId> {
+        let (machine, bytes) = (self.net.machine(whole), self.net.bytes([whole]));
+        self.divide_among(stripes, &Vec::from_iter(stripes.members()), whole, machine, bytes).to_vec()
+    }
+
+    /// Divides a tensor that has the rows of all these nodes, and no others.
+    fn divide_among(
+        &mut self,
+        stripes: &Stripes,
+        nodes: &[&NestNode],
+        x: WireId,
+        at: MachineId,
+        whole_bytes: u64,
+    ) -> Wires {
+        if nodes.len() == 1 {
+            return Wires::from_slice(&[x]);
+        }
+        let start = stripes.rows_of(nodes[0]).start;
+        let ends = nodes.iter().map(|node| (stripes.rows_of(node).end - start) as u32);
+        let bounds: Vec<u32> = [0].into_iter().chain(ends).collect();
+        let action = Action::Divide { of: bounds[nodes.len()], bounds };
+        self.emit(action, Place::Agent(at), [x], nodes.iter().map(|node| stripes.size_at(node, whole_bytes)))
+    }
+
+    /// Puts the owners' stripes together on every machine that has replicas.
+    fn all_gather(&mut self, stripes: &Stripes, kept: &[WireId], read: NodeId) {
+        let (nodes, bytes) = (stripes.nest.nodes(), self.flow.bytes(read.into()));
+        let (mut values, mut kept) = (vec![None; nodes.len()], kept.iter().copied().rev());
+        // A machine may host several nodes that lead to the same owners.
+        let mut joined: FxHashMap<(MachineId, Range<usize>), WireId> = FxHashMap::default();
+        for (index, node) in
+            nodes.iter().enumerate().rev().filter(|(_, node)| !stripes.rows_of(node).is_empty())
+        {
+            let parts: Wires = node.targets.iter().filter_map(|&target| values[target]).collect();
+            let join = || {
+                self.emit_pass(
+                    Action::Concat,
+                    Place::Agent(node.machine),
+                    parts,
+                    &[stripes.size_at(node, bytes)],
+                    0,
+                )[0]
+            };
+            let wire = match node.targets.is_empty() {
+                true => kept.next().expect("every owner with rows has kept them"),
+                false => *joined.entry((node.machine, node.owners.clone())).or_insert_with(join),
+            };
+            self.net.set_dispatch(wire, Dispatch::JustInTime);
+            values[index] = Some(wire);
+        }
+        for (leaf, value) in stripes.nest.leaves().iter().zip(values) {
+            self.owners.served.insert((read, leaf.machine), value.expect("a leaf leads to every owner"));
+        }
+    }
+
+    /// The replicas of each partial sum that [`Self::sum_through_owners`] wants, if the current node has owners.
+    pub(in crate::lower) fn subtrees_for_owners(&self) -> Option<Vec<Range<usize>>> {
+        let (_, Division::Dense(stripes)) = self.team()? else { return None };
+        Some(stripes.nest.subtrees().to_vec())
+    }
+
+    /// Sums the current node's partial sums, one for each leaf, on its owners if it has any. Gives the whole sum, which
+    /// only the shards wait for.
+    pub(in crate::lower) fn sum_through_owners(
+        &mut self,
+        partials: impl Iterator<Item = WireId>,
+    ) -> Option<WireId> {
+        let (team, Division::Dense(stripes)) = self.team()? else { return None };
+        let (nodes, size) = (stripes.nest.nodes(), self.size(self.output()));
+        let (mut terms, mut partials, mut sums) = (vec![Wires::new(); nodes.len()], partials, Vec::new());
+        for (index, node) in nodes.iter().enumerate().filter(|(_, node)| !stripes.rows_of(node).is_empty()) {
+            let sum = partials.next().unwrap_or_else(|| {
+                let leaves = node.sources.iter().map(|&source| nodes[source].first_replica).collect();
+                let (place, sizes) = (Place::Agent(node.machine), [stripes.size_at(node, size.bytes)]);
+                self.emit_pass(
+                    Action::TreeSum { leaves },
+                    place,
+                    std::mem::take(&mut terms[index]),
+                    &sizes,
+                    0,
+                )[0]
+            });
+            if node.targets.is_empty() {
+                self.net.set_dispatch(sum, Dispatch::Trailing);
+                sums.push(sum);
+                continue;
+            }
+            let targets: Vec<&NestNode> = stripes.targets_of(node).map(|target| &nodes[target]).collect();
+            let parts = self.divide_among(&stripes, &targets, sum, node.machine, size.bytes);
+            stripes.targets_of(node).zip(parts).for_each(|(target, part)| terms[target].push(part));
+        }
+        let whole = self.emit_pass(Action::Concat, self.site(), sums[..].into(), &[size], 0)[0];
+        let output = self.output();
+        self.owners.teams[team].values.insert(output, sums);
+        Some(whole)
+    }
+}

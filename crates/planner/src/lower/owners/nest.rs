@@ -1,0 +1,187 @@
+//! The butterfly network that joins replicas to their owners.
+//!
+//! It starts from the aligned subtrees of replicas that each lie on one machine. Each level merges groups of those into
+//! larger aligned subtrees, and divides the owners among the machines of each group. After the last level one group holds
+//! every replica, and each of its nodes is one owner. A flat network has just that level.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use crate::fan::{aligned_groups, local_subtrees};
+use crate::lower::exchange::MOST_PEERS;
+use crate::{ExchangeForm, MachineId, OwnerRouting, TaskId};
+
+/// Beyond this many machines, a nested network has three levels instead of two.
+const MOST_MACHINES_FOR_TWO_LEVELS: usize = 256;
+/// Every owner talks to every machine that holds shards, so a large cluster has no more owners than this.
+const OWNERS_OF_MANY_MACHINES: usize = 64;
+
+pub(super) struct Nest {
+    /// The replicas' own nodes first and the owners last, each after its sources.
+    nodes: Vec<NestNode>,
+    /// The replicas of each leaf.
+    subtrees: Vec<Range<usize>>,
+    owners: usize,
+}
+
+/// Where one aligned subtree of replicas meets, for some of the owners.
+pub(super) struct NestNode {
+    pub machine: MachineId,
+    pub first_replica: u32,
+    /// The owners that it leads to.
+    pub owners: Range<usize>,
+    /// The nodes that it merges, in order of replica, and its position among the targets of each.
+    pub sources: Vec<usize>,
+    pub position: usize,
+    /// The nodes among which it divides its owners equally.
+    pub targets: Vec<usize>,
+}
+
+impl Nest {
+    /// Whether replicas on these tasks can have a network of this form.
+    pub fn is_possible(spread: &[TaskId], form: ExchangeForm) -> bool {
+        match form {
+            ExchangeForm::Direct => true,
+            ExchangeForm::Flat => (2..=MOST_PEERS).contains(&count_machines(spread)),
+            ExchangeForm::Nested => count_machines(spread) >= 4,
+        }
+    }
+
+    /// Where the form is not possible, it takes the other.
+    pub fn new(spread: &[TaskId], form: ExchangeForm) -> Self {
+        let machines: Vec<_> = spread.iter().map(|task| task.machine).collect();
+        let (subtrees, count) = (local_subtrees(&machines), count_machines(spread));
+        let is_flat = !Self::is_possible(spread, ExchangeForm::Nested)
+            || form == ExchangeForm::Flat && count <= MOST_PEERS;
+        let (radix, fan_outs) = if is_flat { (count, vec![count]) } else { nested_levels(count) };
+        let owners = fan_outs.iter().product();
+        let node = |subtree: &Range<usize>| NestNode {
+            machine: machines[subtree.start],
+            first_replica: subtree.start as u32,
+            owners: 0..owners,
+            sources: Vec::new(),
+            position: 0,
+            targets: Vec::new(),
+        };
+        let mut nest =
+            Self { nodes: subtrees.iter().map(node).collect(), subtrees: subtrees.clone(), owners };
+        let mut groups: Vec<Vec<usize>> = (0..subtrees.len()).map(|node| vec![node]).collect();
+        for (level, &fan_out) in fan_outs.iter().enumerate() {
+            let leaves: Vec<u32> = groups.iter().map(|group| nest.nodes[group[0]].first_replica).collect();
+            let radix = match level {
+                _ if level + 1 == fan_outs.len() => groups.len(),
+                0 => radix * subtrees.len() / count,
+                _ => radix,
+            };
+            let mut loads = BTreeMap::new();
+            let merge = |members: Range<usize>| nest.merge(&groups[members], fan_out, &mut loads);
+            groups = aligned_groups(&leaves, radix).into_iter().map(merge).collect();
+        }
+        assert!(groups.len() == 1 && groups[0].len() == owners, "every owner has heard from every replica");
+        nest
+    }
+
+    /// Makes one group out of several, with `fan_out` nodes for each of theirs. `loads` counts each machine's nodes.
+    fn merge(
+        &mut self,
+        members: &[Vec<usize>],
+        fan_out: usize,
+        loads: &mut BTreeMap<MachineId, usize>,
+    ) -> Vec<usize> {
+        let first = self.nodes.len();
+        for part in 0..members[0].len() {
+            let sources: Vec<usize> = members.iter().map(|group| group[part]).collect();
+            let (first_replica, owners) =
+                (self.nodes[sources[0]].first_replica, self.nodes[sources[0]].owners.clone());
+            let stride = owners.len() / fan_out;
+            for position in 0..fan_out {
+                let hosts = sources.iter().map(|&source| self.nodes[source].machine);
+                let machine = hosts.min_by_key(|host| loads.get(host).copied()).expect("a group has members");
+                *loads.entry(machine).or_default() += 1;
+                let (node, start) = (self.nodes.len(), owners.start + position * stride);
+                sources.iter().for_each(|&source| self.nodes[source].targets.push(node));
+                let (owners, sources, targets) = (start..start + stride, sources.clone(), Vec::new());
+                self.nodes.push(NestNode { machine, first_replica, owners, sources, position, targets });
+            }
+        }
+        (first..self.nodes.len()).collect()
+    }
+
+    pub fn nodes(&self) -> &[NestNode] {
+        &self.nodes
+    }
+
+    /// The nodes of the replicas' own machines, which come first.
+    pub fn leaves(&self) -> &[NestNode] {
+        &self.nodes[..self.subtrees.len()]
+    }
+
+    pub fn subtrees(&self) -> &[Range<usize>] {
+        &self.subtrees
+    }
+
+    /// The nodes of the owners, which come last.
+    pub fn owners(&self) -> &[NestNode] {
+        &self.nodes[self.nodes.len() - self.owners..]
+    }
+
+    /// How a node divides ids among its targets. An owner keeps them all together.
+    pub fn routing(&self, node: &NestNode) -> OwnerRouting {
+        let targets = node.targets.len().max(1);
+        OwnerRouting {
+            owners: self.owners as u32,
+            stride: (node.owners.len() / targets) as u32,
+            targets: targets as u32,
+        }
+    }
+}
+
+fn count_machines(spread: &[TaskId]) -> usize {
+    spread.iter().map(|task| task.machine).collect::<BTreeSet<_>>().len()
+}
+
+/// How many groups each level but the last merges, and into how many parts each level divides its owners. The first is a
+/// power of two, since only those make aligned subtrees.
+fn nested_levels(machines: usize) -> (usize, Vec<usize>) {
+    let levels = if machines <= MOST_MACHINES_FOR_TWO_LEVELS { 2 } else { 3 };
+    let mut powers_of_two = (1..).map(|exponent| 1usize << exponent);
+    let radix = powers_of_two.find(|radix| radix.pow(levels) >= machines).expect("there is no end");
+    let radix = radix.min(1 << (machines / 2).ilog2());
+    let mut owners = if machines <= MOST_PEERS { machines } else { OWNERS_OF_MANY_MACHINES };
+    let fan_out = |level| {
+        let parts = if level == levels { owners } else { owners.min(radix) };
+        owners /= parts;
+        parts
+    };
+    (radix, (1..=levels).map(fan_out).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn spread(machines: u32, tasks: u16) -> Vec<TaskId> {
+        let tasks_of = |machine| (0..tasks).map(move |index| TaskId { machine: MachineId(machine), index });
+        (0..machines).flat_map(tasks_of).collect()
+    }
+
+    #[test]
+    fn levels_suit_the_number_of_machines() {
+        let fan_outs = [4, 6, 50, 125, 500].map(|machines| nested_levels(machines).1);
+        assert_eq!(fan_outs, [&[2, 2][..], &[2, 3], &[8, 6], &[16, 7], &[8, 8, 1]]);
+    }
+
+    #[test]
+    fn no_machine_is_two_owners() {
+        for (machines, tasks) in [(50, 8), (50, 5), (125, 32), (7, 1)] {
+            for form in [ExchangeForm::Flat, ExchangeForm::Nested] {
+                let nest = Nest::new(&spread(machines, tasks), form);
+                let hosts: BTreeSet<_> = nest.owners().iter().map(|owner| owner.machine).collect();
+                assert!(hosts.len() == nest.owners().len() || tasks == 5 && form == ExchangeForm::Nested);
+                assert!(
+                    nest.owners().iter().enumerate().all(|(index, owner)| owner.owners == (index..index + 1))
+                );
+            }
+        }
+    }
+}

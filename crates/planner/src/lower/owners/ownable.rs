@@ -1,0 +1,297 @@
+//! Finds the variables that can have owners: those that replicas read, and whose updates are row-wise.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use stepwise_graph::{NodeId, Op, Pure, TensorType, UpdateKind, Value, VariableRef};
+
+use super::nest::Nest;
+use crate::flow::{Flow, Layout};
+use crate::lower::exchange::MOST_PEERS;
+use crate::place::Placement;
+use crate::{ExchangeForm, TaskId};
+
+/// The most variables that a plan's description names.
+const MOST_NAMED: usize = 6;
+
+/// What owners could take over in one placement of a step.
+pub(crate) struct Ownable {
+    pub(super) families: Vec<Family>,
+    /// For each node, whether the ids of an ownable table depend on it.
+    leads_to_ids: Vec<bool>,
+}
+
+/// Some variables whose rows are updated together, such as weights and their optimizer's state.
+pub(super) struct Family {
+    /// The tasks of the replicas that read them.
+    pub spread: Rc<[TaskId]>,
+    pub rows: Rows,
+    /// Each variable, with a node that reads it.
+    pub variables: BTreeMap<VariableRef, NodeId>,
+    /// The nodes that owners repeat: sums, reads, operations and updates.
+    pub nodes: BTreeSet<NodeId>,
+    /// The replicas' lookups, or the reads of whole variables that they use.
+    pub served: Vec<NodeId>,
+}
+
+/// Which rows a step updates.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Rows {
+    /// The distinct ids of this `SumRows`.
+    Listed(NodeId),
+    /// All of this many.
+    All(usize),
+    /// The variables are scalars.
+    Scalar,
+}
+
+impl Ownable {
+    pub fn find(flow: &Flow, placement: &Placement) -> Self {
+        let finder = Finder::new(flow, placement);
+        let mut families: Vec<Family> = flow.nodes().filter_map(|(id, _)| finder.table(id)).collect();
+        let mut leads_to_ids = vec![false; flow.id_limit()];
+        for family in &families {
+            let Rows::Listed(key) = family.rows else { continue };
+            for &user in family.served.iter().chain([&key]) {
+                leads_to_ids[flow.node(user).inputs[0].node.index()] = true;
+            }
+        }
+        for (id, _) in flow.nodes().rev() {
+            if leads_to_ids[id.index()] {
+                sources(flow, id).for_each(|source| leads_to_ids[source.index()] = true);
+            }
+        }
+        for family in flow.nodes().filter_map(|(id, _)| finder.dense(id)) {
+            join(&mut families, family);
+        }
+        Self { families, leads_to_ids }
+    }
+
+    /// The forms of exchange that are possible, the direct one first.
+    pub fn forms(&self) -> Vec<ExchangeForm> {
+        let suits =
+            |form: &ExchangeForm| self.families.iter().any(|family| Nest::is_possible(&family.spread, *form));
+        let with_owners = [ExchangeForm::Flat, ExchangeForm::Nested].into_iter().filter(suits);
+        [ExchangeForm::Direct].into_iter().chain(with_owners).collect()
+    }
+
+    /// A line for a plan's description, or nothing if the plan has no owners.
+    pub fn describe(&self, flow: &Flow, form: ExchangeForm) -> String {
+        let form = match form {
+            ExchangeForm::Direct => return String::new(),
+            ExchangeForm::Flat => "flat",
+            ExchangeForm::Nested => "nested",
+        };
+        let served = self.families.iter().flat_map(|family| &family.served);
+        let variables: BTreeSet<_> = served.filter_map(|&id| flow.node(id).op.variable()).collect();
+        let named = variables
+            .iter()
+            .take(MOST_NAMED)
+            .map(|&variable| format!("'{}'", flow.graph.variable(variable).name));
+        let rest = (variables.len() > MOST_NAMED).then(|| format!("{} more", variables.len() - MOST_NAMED));
+        let names = named.chain(rest).collect::<Vec<_>>().join(", ");
+        format!("\nOwners: the replicas' machines update {names} for the next step, in a {form} exchange.")
+    }
+
+    pub(in crate::lower) fn leads_to_ids(&self, id: NodeId) -> bool {
+        self.leads_to_ids[id.index()]
+    }
+}
+
+/// Adds a dense family, or merges it with the one that it overlaps. If it cannot, its variables do without owners.
+fn join(families: &mut Vec<Family>, new: Family) {
+    let mut overlapping = families.iter_mut().filter(|family| !family.nodes.is_disjoint(&new.nodes));
+    match (overlapping.next(), overlapping.next()) {
+        (None, _) => families.push(new),
+        (Some(family), None) if family.spread == new.spread => {
+            family.variables.extend(new.variables);
+            family.nodes.extend(new.nodes);
+            family.served.extend(new.served);
+        }
+        _ => {}
+    }
+}
+
+fn sources<'a>(flow: &'a Flow, id: NodeId) -> impl Iterator<Item = NodeId> + 'a {
+    let node = flow.node(id);
+    node.inputs.iter().map(|input| input.node).chain(node.after.iter().copied())
+}
+
+struct Finder<'a> {
+    flow: &'a Flow<'a>,
+    placement: &'a Placement,
+    /// For each variable, its updates in order.
+    updates: Vec<Vec<NodeId>>,
+    /// For each node, whether it can run before the step before has finished.
+    is_early: Vec<bool>,
+    /// For each node, its rows if owners could make them in stripes from sums over replicas and dense variables.
+    striped: Vec<Option<Rows>>,
+}
+
+impl<'a> Finder<'a> {
+    fn new(flow: &'a Flow<'a>, placement: &'a Placement) -> Self {
+        let mut updates = vec![Vec::new(); flow.graph.variables().len()];
+        for (id, node) in flow.nodes() {
+            if let Op::Update(variable, _) = node.op {
+                updates[variable.index()].push(id);
+            }
+        }
+        let (is_early, striped) = (vec![false; flow.id_limit()], vec![None; flow.id_limit()]);
+        let mut finder = Self { flow, placement, updates, is_early, striped };
+        for (id, node) in flow.nodes() {
+            let waits = match node.op {
+                Op::Read(variable) | Op::Lookup(variable) => flow.late_variables[variable.index()],
+                Op::Update(..) | Op::SumRows { .. } | Op::ReplicaSum => true,
+                _ => false,
+            };
+            finder.is_early[id.index()] =
+                !waits && sources(flow, id).all(|source| finder.is_early[source.index()]);
+            finder.striped[id.index()] = finder.stripes_of(id);
+        }
+        finder
+    }
+
+    /// The tasks of a node's replicas, if they are on several machines.
+    fn spread(&self, id: NodeId) -> Option<&'a Rc<[TaskId]>> {
+        let spread = self.placement.spreads[id.index()].as_ref().filter(|_| self.flow.width(id).is_some())?;
+        spread.iter().any(|task| task.machine != spread[0].machine).then_some(spread)
+    }
+
+    /// The family of the tables that are updated with the sums of `key`, if it is a `SumRows`.
+    fn table(&self, key: NodeId) -> Option<Family> {
+        let flow = self.flow;
+        let Op::SumRows { variable: summed } = flow.node(key).op else { return None };
+        let has_early_ids = |id: NodeId| {
+            let node = flow.node(id);
+            let ids = node.inputs[0].node;
+            node.after.is_empty() && self.is_early[ids.index()] && flow.layout(ids) == Layout::Replicated
+        };
+        let spread = self.spread(key).filter(|_| has_early_ids(key))?.clone();
+        let holders: BTreeSet<_> =
+            self.placement.homes[summed.index()].iter().map(|home| home.machine).collect();
+        let is_keyed = |variable: VariableRef| {
+            self.updates[variable.index()].iter().all(|&update| match flow.node(update).inputs[..] {
+                [ids, values] => {
+                    flow.shard_key(ids, variable) == Some(key)
+                        && flow.layout(values.node) == Layout::ByShard(key)
+                }
+                _ => false,
+            })
+        };
+        let is_served = |&(id, variable): &(NodeId, VariableRef)| {
+            flow.late_variables[variable.index()]
+                && is_keyed(variable)
+                && self.spread(id) == Some(&spread)
+                && has_early_ids(id)
+        };
+        let lookups = flow.nodes().filter_map(|(id, node)| match node.op {
+            Op::Lookup(variable) => Some((id, variable)),
+            _ => None,
+        });
+        let served: Vec<NodeId> = lookups.filter(is_served).map(|(id, _)| id).collect();
+        let (variables, mut nodes) = self.closure(&served, |id| flow.layout(id) == Layout::ByShard(key));
+        nodes.retain(|id| !served.contains(id));
+        let is_repeatable =
+            |&id: &NodeId| matches!(flow.node(id).op, Op::Update(..)) || flow.node(id).after.is_empty();
+        let is_sound = variables.keys().copied().all(is_keyed) && nodes.iter().all(is_repeatable);
+        let family = Family { spread, rows: Rows::Listed(key), variables, nodes, served };
+        (is_sound && !family.served.is_empty() && holders.len() <= MOST_PEERS).then_some(family)
+    }
+
+    /// The family of the variable that `read` reads, if it is a dense one that replicas use.
+    fn dense(&self, read: NodeId) -> Option<Family> {
+        let flow = self.flow;
+        let Op::Read(variable) = flow.node(read).op else { return None };
+        let rows = self.striped[read.index()].filter(|_| flow.late_variables[variable.index()])?;
+        let mut replicated =
+            flow.readers(read).iter().filter(|&&reader| flow.layout(reader) == Layout::Replicated);
+        let spread = replicated.find_map(|&reader| self.spread(reader))?;
+        let is_sum = |id: NodeId| flow.node(id).op == Op::ReplicaSum;
+        let is_inside = |id: NodeId| {
+            self.striped[id.index()] == Some(rows) && (!is_sum(id) || self.spread(id) == Some(spread))
+        };
+        let (variables, nodes) = self.closure(&[read], is_inside);
+        let family = Family { spread: spread.clone(), rows, variables, nodes, served: vec![read] };
+        family.nodes.iter().any(|&id| is_sum(id)).then_some(family)
+    }
+
+    /// All that owners need in order to update the variables that `reads` read: their updates, and as much of what
+    /// those depend on as `is_inside` allows, which may bring in further variables.
+    fn closure(
+        &self,
+        reads: &[NodeId],
+        is_inside: impl Fn(NodeId) -> bool,
+    ) -> (BTreeMap<VariableRef, NodeId>, BTreeSet<NodeId>) {
+        let (mut variables, mut nodes, mut pending) = (BTreeMap::new(), BTreeSet::new(), reads.to_vec());
+        while let Some(id) = pending.pop() {
+            if !nodes.insert(id) {
+                continue;
+            }
+            let node = self.flow.node(id);
+            match node.op {
+                Op::Read(variable) | Op::Lookup(variable) => {
+                    variables.entry(variable).or_insert(id);
+                    pending.extend(&self.updates[variable.index()]);
+                }
+                Op::Pure(_) | Op::Update(..) => {
+                    let rowed = node.inputs.iter().filter(|&&input| has_rows_of(self.flow, id, input));
+                    pending.extend(rowed.map(|input| input.node).filter(|&input| is_inside(input)));
+                }
+                _ => {}
+            }
+        }
+        (variables, nodes)
+    }
+
+    fn stripes_of(&self, id: NodeId) -> Option<Rows> {
+        let (flow, node) = (self.flow, self.flow.node(id));
+        let [output] = &node.outputs[..] else { return None };
+        let rows = rows_of(output).filter(|_| node.after.is_empty())?;
+        let can_be_striped = match &node.op {
+            Op::ReplicaSum => true,
+            Op::Read(variable) => {
+                let is_whole = |&update: &NodeId| {
+                    let update = flow.node(update);
+                    matches!(update.op, Op::Update(_, UpdateKind::Assign | UpdateKind::Add))
+                        && flow.type_of(update.inputs[0]) == output
+                };
+                let updates = &self.updates[variable.index()];
+                !updates.is_empty() && updates.iter().all(is_whole)
+            }
+            Op::Pure(pure) => {
+                let rowed = || node.inputs.iter().filter(|&&input| has_rows_of(flow, id, input));
+                !matches!(flow.layout(id), Layout::Replicated | Layout::ByShard(_) | Layout::Anywhere)
+                    && node.constraint == Default::default()
+                    && rowed().all(|&input| rows_of(flow.type_of(input)) == Some(rows))
+                    && rowed().any(|input| self.striped[input.node.index()].is_some())
+                    && self.is_rowwise(pure, &node.inputs, rows)
+            }
+            _ => false,
+        };
+        can_be_striped.then_some(rows)
+    }
+
+    fn is_rowwise(&self, pure: &Pure, inputs: &[Value], rows: Rows) -> bool {
+        match rows {
+            Rows::Scalar => pure.bodies().next().is_none() && !matches!(pure, Pure::ReadBatch(_)),
+            _ => pure.is_rowwise(&Vec::from_iter(inputs.iter().map(|&input| self.flow.type_of(input)))),
+        }
+    }
+}
+
+/// Whether a row-wise operation or an update takes rows from this input, and not the whole of it.
+pub(super) fn has_rows_of(flow: &Flow, id: NodeId, input: Value) -> bool {
+    let rank = |&value: &Value| flow.type_of(value).dims.len();
+    matches!(flow.node(id).op, Op::Update(..))
+        || flow.node(id).inputs.iter().map(rank).max() == Some(rank(&input))
+}
+
+/// `None` unless the shape is certain and has some elements.
+fn rows_of(ty: &TensorType) -> Option<Rows> {
+    let lengths: Option<Vec<usize>> =
+        ty.dims.iter().map(|dim| dim.known().filter(|&length| length > 0)).collect();
+    match lengths?.first() {
+        None => Some(Rows::Scalar),
+        Some(&rows) => u32::try_from(rows).is_ok().then_some(Rows::All(rows)),
+    }
+}

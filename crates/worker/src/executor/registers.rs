@@ -1,0 +1,169 @@
+//! The tensors that steps keep for the steps of the same plan that come just before and after them.
+//!
+//! They are the only state that an executor holds from one step to the next. None is the only copy of anything, and all of
+//! them go with their epoch or their plan.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use stepwise_planner::{Action, REACH, Register};
+use stepwise_protocol::coverage::Probe;
+use stepwise_protocol::{PlanId, StepId, StepKey};
+use stepwise_tensor::{DType, Result, Tensor};
+
+use super::RunId;
+
+/// An instruction of one run.
+pub(super) type Waiter = (RunId, u32);
+
+#[derive(Default)]
+pub(super) struct Registers {
+    /// For each plan that keeps anything, its recent steps in order of launch.
+    plans: BTreeMap<PlanId, VecDeque<Record>>,
+    /// The instructions that may now be able to run.
+    woken: Vec<Waiter>,
+}
+
+/// What one step has kept, and who waits for it.
+struct Record {
+    key: StepKey,
+    is_running: bool,
+    kept: BTreeMap<Register, Tensor>,
+    /// Later steps' recalls of its registers.
+    recalls: Vec<(Register, Waiter)>,
+    /// Its own previews of later steps' registers.
+    previews: Vec<(Register, Waiter)>,
+}
+
+/// The step that an instruction belongs to.
+#[derive(Clone, Copy)]
+pub(super) struct Position<'a> {
+    pub plan: PlanId,
+    pub key: StepKey,
+    pub predecessors: &'a [StepId],
+}
+
+impl Registers {
+    /// Whether a program with this action needs a record of its steps.
+    pub fn are_used_by(action: &Action) -> bool {
+        matches!(action, Action::Keep(_) | Action::Recall { .. } | Action::Preview { .. })
+    }
+
+    pub fn note_launch(&mut self, plan: PlanId, key: StepKey) {
+        let (kept, recalls, previews) = Default::default();
+        self.plans.entry(plan).or_default().push_back(Record {
+            key,
+            is_running: true,
+            kept,
+            recalls,
+            previews,
+        });
+    }
+
+    /// Notes that a step has finished here or failed, and forgets what no step can still recall.
+    pub fn note_end(&mut self, plan: PlanId, key: StepKey) {
+        let Some(records) = self.plans.get_mut(&plan) else { return };
+        records.iter_mut().filter(|record| record.key == key).for_each(|record| record.is_running = false);
+        while records.len() > REACH && records.range(..=REACH).all(|record| !record.is_running) {
+            records.pop_front();
+        }
+        for record in records.iter_mut().filter(|record| record.is_running).take(REACH + 1) {
+            self.woken.extend(record.previews.drain(..).map(|(_, waiter)| waiter));
+        }
+    }
+
+    /// Forgets the steps of epochs that have ended, and the plans that are gone and have no step running.
+    pub fn keep_only(
+        &mut self,
+        is_current: impl Fn(StepKey) -> bool,
+        is_installed: impl Fn(&PlanId) -> bool,
+    ) {
+        self.plans.retain(|plan, records| {
+            Probe::EpochEndedInAStreak
+                .hit_if(records.iter().any(|it| it.is_running && !it.kept.is_empty() && !is_current(it.key)));
+            records.retain(|record| is_current(record.key));
+            is_installed(plan) || records.iter().any(|record| record.is_running)
+        });
+    }
+
+    /// Whether anything is held for a plan that `is_installed` does not accept.
+    pub fn has_leftovers(&self, is_installed: impl Fn(&PlanId) -> bool) -> bool {
+        !self.plans.keys().all(is_installed)
+    }
+
+    pub fn take_woken(&mut self) -> Vec<Waiter> {
+        std::mem::take(&mut self.woken)
+    }
+
+    /// Whether an action has to wait. If so, `waiter` is woken when it is worth asking again.
+    ///
+    /// Rule: a recall takes only what the predecessor that its launch names has kept, and waits for that as a read waits
+    /// for its version. A preview waits only while enough earlier steps are running, since those never wait for it.
+    pub fn holds_up(&mut self, step: Position, action: &Action, waiter: Waiter) -> bool {
+        let records = self.plans.entry(step.plan).or_default();
+        match *action {
+            Action::Recall { register, steps_back } => {
+                let Some(key) = step.predecessor(steps_back) else { return false };
+                // A predecessor that was never launched here can never commit, and nor can this step.
+                let Some(record) = records.iter_mut().find(|record| record.key == key) else { return true };
+                let waits = !record.kept.contains_key(&register);
+                record.recalls.extend(waits.then_some((register, waiter)));
+                waits
+            }
+            Action::Preview { register, steps_ahead } => {
+                let own = position_of(records, step.key);
+                let has_come =
+                    records.get(own + steps_ahead as usize).is_some_and(|it| it.kept.contains_key(&register));
+                let waits =
+                    !has_come && records.range(..own).filter(|record| record.is_running).count() > REACH;
+                records[own].previews.extend(waits.then_some((register, waiter)));
+                waits
+            }
+            _ => false,
+        }
+    }
+
+    /// Runs an action that [`Self::are_used_by`] accepts, and that nothing holds up. Gives its output, if it has one.
+    pub fn perform(
+        &mut self,
+        step: Position,
+        action: &Action,
+        mut input: Option<Tensor>,
+    ) -> Result<Option<Tensor>> {
+        let records = self.plans.get_mut(&step.plan).expect("the step was launched");
+        let own = position_of(records, step.key);
+        match *action {
+            Action::Keep(register) => {
+                // This copies what another process has only lent, which must not be kept past the step.
+                input.iter_mut().for_each(|x| _ = x.bytes_mut());
+                records[own].kept.extend(input.map(|x| (register, x)));
+                let is_for_it = |(awaited, _): &mut (Register, Waiter)| *awaited == register;
+                self.woken.extend(records[own].recalls.extract_if(.., is_for_it).map(|(_, waiter)| waiter));
+                for earlier in records.range_mut(own.saturating_sub(REACH)..own) {
+                    self.woken.extend(earlier.previews.extract_if(.., is_for_it).map(|(_, waiter)| waiter));
+                }
+                Ok(None)
+            }
+            Action::Recall { register, steps_back } => {
+                let Some(key) = step.predecessor(steps_back) else { return Ok(input) };
+                Probe::KeptValueRecalled.hit();
+                Ok(Some(records[position_of(records, key)].kept[&register].clone()))
+            }
+            Action::Preview { register, steps_ahead } => {
+                let kept =
+                    records.get(own + steps_ahead as usize).and_then(|later| later.kept.get(&register));
+                kept.cloned().map_or_else(|| Tensor::scratch(DType::I64, &[0]), Ok).map(Some)
+            }
+            _ => unreachable!("it uses no register"),
+        }
+    }
+}
+
+impl Position<'_> {
+    pub fn predecessor(self, steps_back: u32) -> Option<StepKey> {
+        self.predecessors.get(steps_back as usize - 1).map(|&ticket| StepKey { ticket, ..self.key })
+    }
+}
+
+fn position_of(records: &VecDeque<Record>, key: StepKey) -> usize {
+    records.iter().position(|record| record.key == key).expect("its record is kept while it can be used")
+}
