@@ -15,3 +15,17 @@ variable that the call uses is on a running task, whose machine is cut off from 
 
 A simpler judge would start the clock again at every commit ahead of the call. We rejected it, because it would let a step wait without
 end for an unreachable shard, as long as the steps ahead of it used other variables.
+
+**Is it as strict?** We broke the system in six ways, and had both judges rule on the same 3,000 seeds of each, half of them with slow steps.
+
+| Broken how | Both fail | Only the old | Only the new |
+|---|---|---|---|
+| The client waits 6 s longer | 47 | 2 | 0 |
+| Its patience is renewed by each commit | 3 | 1 | 0 |
+| The same, and the leader never gives up | 4 | 1 | 0 |
+| Its patience is renewed by each new leader | 11 | 3 | 0 |
+| It is renewed by a leader that says it is troubled | 16 | 3 | 0 |
+| The same, and the leader never gives up | 69 | 2 | 0 |
+
+The new judge catches every one of the six. The twelve runs that only the old one fails are calls that took 30.1 to 33.9 s, and ended within 25 s
+of a moment when their session's backlog had moved and all that they needed was within reach. So they kept the promise.

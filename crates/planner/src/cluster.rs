@@ -1,5 +1,7 @@
 //! What the planner knows of the machines.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use stepwise_graph::TaskKind;
 
@@ -70,6 +72,8 @@ pub struct Cluster {
     pub tasks: Vec<Task>,
     /// Pairs of machines that cannot reach each other. A plan sends nothing directly between them.
     pub cuts: Vec<(MachineId, MachineId)>,
+    /// The zone of each machine that has one. A shard's copies go to different zones where they can.
+    pub zones: BTreeMap<MachineId, String>,
 }
 
 impl Cluster {

@@ -65,6 +65,6 @@ impl Links {
             }
         }
         let tasks = cluster.tasks.iter().filter(|task| best.contains_key(&task.id.machine));
-        Cluster { tasks: tasks.cloned().collect(), cuts: cluster.cuts.clone() }
+        Cluster { tasks: tasks.cloned().collect(), cuts: cluster.cuts.clone(), zones: cluster.zones.clone() }
     }
 }

@@ -504,6 +504,9 @@ pub struct MachineStatus {
     pub name: String,
     /// Where other agents reach it.
     pub address: String,
+    /// The zone that its operator gave it, or nothing.
+    #[serde(default)]
+    pub zone: String,
     /// Whether its agent is answering.
     pub up: bool,
     /// Whether it is still held in reserve.

@@ -129,6 +129,8 @@ pub struct Join {
     pub host: Host,
     /// Whether it is held in reserve until another machine is lost.
     pub spare: bool,
+    /// The operator's name for the machines that may fail together with it, such as a rack. Empty if it has none.
+    pub zone: String,
     /// Its tasks.
     pub tasks: Vec<TaskSpec>,
     /// How they are.
@@ -261,12 +263,15 @@ pub struct Charge {
     pub shard: ShardId,
     /// Its rows.
     pub rows: Range<usize>,
-    /// Its last committed version.
+    /// Its last committed version, or for a lagging copy the last that it had.
     pub version: Version,
     /// An older version with the same value, after a rollback. A shard that can go back to it need not be loaded.
     pub restored_from: Option<Version>,
     /// The version that is being saved. What an earlier leader had begun of any other save is dropped.
     pub saving: Option<Version>,
+    /// Whether the shard has gone on without this copy. The task sets it aside, where no step or chore can use it, until it
+    /// becomes live again or a stream starts from it.
+    pub is_lagging: bool,
 }
 
 /// A machine's part of a plan, and what its references mean.

@@ -38,6 +38,12 @@ pub enum Probe {
     // Shards and copies.
     /// A standby whose load had failed was loaded again, because its home was out of reach.
     StandbyReloadedWithoutHome,
+    /// A copy that had been given up was sent only the rows that it had missed.
+    CopyCaughtUpOnChangedRows,
+    /// A copy that had been given up had missed no step, and became a standby again.
+    CopyReinstated,
+    /// A shard got a copy in another zone, because all of its copies were in one.
+    CopyMovedToAnotherZone,
     // Plans.
     /// A step used a shard that its variable's last write had left out.
     UsedShardLeftOutOfWrite,

@@ -97,6 +97,8 @@ pub enum StreamMessage {
         start: usize,
         /// Whether this is the stream's first message.
         opens: bool,
+        /// The committed version that the receiver had before the stream, if it had any.
+        base: Option<Version>,
     },
     /// The parts of a [`stepwise_protocol::shard::Consignment`].
     Piece {

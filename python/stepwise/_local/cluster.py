@@ -35,6 +35,7 @@ def local(
     *,
     tls: bool = False,
     spares: int = 0,
+    zones: int = 1,
     store: Folder | None = None,
     read_roots: Folder | Sequence[Folder] = (),
     shard_grace: float | None = None,
@@ -54,6 +55,7 @@ def local(
             default it is temporary.
         tls: Whether to use mutual TLS, with credentials made in `data`.
         spares: How many more machines to hold in reserve.
+        zones: How many zones to deal the machines out to, in turn: `zone-0` and up.
         store: Where checkpoints go instead: a folder, or an `s3://` URL.
         read_roots: The folders and `s3://` URLs under which `sw.data` may read.
         shard_grace: The seconds that a shard may be unreachable before its workspace rolls back.
@@ -69,6 +71,7 @@ def local(
         "machines": machines,
         "masters": masters,
         "spares": spares,
+        "zones": zones,
         "store": store,
         "shard-grace": shard_grace,
         "parameter-memory": parameter_memory,

@@ -10,7 +10,7 @@ use stepwise_protocol::coordinator::Settings;
 
 use crate::faults::{
     AMNESIA, CRASH_AND_SPOIL, DELAY_REPORTS, DEPOSE, FAULTS, Fault, Harm, LATE_WRITES, LATER_FAULTS, SPOILT,
-    STORE_LOSSES, STORE_OUTAGES, STRAND, SURVIVABLE, UNPUBLISHED_LOSSES,
+    STORE_LOSSES, STORE_OUTAGES, STRAND, SURVIVABLE, UNPUBLISHED_LOSSES, ZONE_FAULTS,
 };
 use crate::programs::Workspace;
 use crate::random::Random;
@@ -53,6 +53,8 @@ pub enum Family {
     /// The store hangs, is unmounted or loses parts, among full saves and scrubs. In the end every machine restarts, and
     /// the workspace must come back from its last checkpoint.
     Stores,
+    /// Every shard has two copies, whole zones fail one at a time, and no step may be lost.
+    Zones,
 }
 
 impl std::fmt::Display for Family {
@@ -102,6 +104,7 @@ pub struct MachineSpec {
     pub name: String,
     pub tasks: Vec<TaskSpec>,
     pub spare: bool,
+    pub zone: String,
     /// Whether it listens on another port after each restart.
     pub moves: bool,
 }
@@ -136,6 +139,7 @@ impl Scenario {
             Family::Listings => Self::draw_with_listings(random),
             Family::Training => Self::draw_with_training(random),
             Family::Stores => Self::draw_with_store_faults(random),
+            Family::Zones => Self::draw_with_zones(random),
         }
     }
 
@@ -177,6 +181,18 @@ impl Scenario {
             (scenario.workspaces[0].clone(), Habits::draw(scenario.storm, None, random));
         scenario.clients.push(Script { workload: KEEP, workspace, run: "keeper".into(), habits });
         scenario
+    }
+
+    fn draw_with_zones(random: &mut Random) -> Self {
+        let mut scenario = Self { copies: Copies::Enough, ..Self::draw_plain(1.0, random) };
+        let (zones, least) = (random.within(2..=3), random.within(4..=6));
+        scenario
+            .machines
+            .extend((scenario.machines.len()..least).map(|index| MachineSpec::draw(index, random)));
+        for (index, machine) in scenario.machines.iter_mut().enumerate() {
+            machine.zone = format!("zone-{}", index % zones);
+        }
+        Self { faults: ZONE_FAULTS.to_vec(), ..scenario }
     }
 
     fn draw_with_quotas(random: &mut Random) -> Self {
@@ -376,7 +392,13 @@ impl MachineSpec {
             }));
         }
         let spare = index > 0 && random.chance(0.1);
-        Self { name: format!("machine-{index}"), tasks, spare, moves: random.chance(0.5) }
+        Self {
+            name: format!("machine-{index}"),
+            tasks,
+            spare,
+            zone: String::new(),
+            moves: random.chance(0.5),
+        }
     }
 }
 

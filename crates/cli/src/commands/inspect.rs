@@ -169,7 +169,10 @@ fn machine_row(machine: &MachineStatus) -> [String; 8] {
     [
         machine.name.clone(),
         state(machine).into(),
-        machine.address.clone(),
+        match machine.zone.as_str() {
+            "" => machine.address.clone(),
+            zone => format!("{} in {zone}", machine.address),
+        },
         tasks_up(TaskKind::Parameter),
         tasks_up(TaskKind::Compute),
         ByteSize(machine.tasks.iter().map(|task| task.shard_bytes).sum()).to_string(),

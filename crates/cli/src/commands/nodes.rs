@@ -137,6 +137,9 @@ pub struct Agent {
     /// Hold the machine in reserve until another is lost
     #[arg(long)]
     spare: bool,
+    /// Its rack or zone. A shard's copies are kept in different zones, so that losing one loses no step
+    #[arg(long, value_name = "NAME", env = "STEPWISE_ZONE")]
+    zone: Option<String>,
     /// A folder or s3://BUCKET/PREFIX under which graphs may read data. Repeat it for more [default: none]
     #[arg(long = "read-root", value_name = "LOCATION", env = "STEPWISE_READ_ROOT", hide_env_values = true)]
     read_roots: Vec<String>,
@@ -162,7 +165,7 @@ impl Agent {
             specs(TaskKind::Compute, self.first_compute, compute_tasks),
         ]
         .concat();
-        let Self { join, listen, spare, read_roots, node: Node { advertise, insecure, .. }, .. } = self;
+        let Self { join, listen, spare, zone, read_roots, node: Node { advertise, insecure, .. }, .. } = self;
         // As a master does, so that one file can serve every machine.
         let advertise = advertise.or_else(|| listen.starts_with("0.0.0.0:").then(process::host_name));
         Ok(stepwise_worker::run_agent(AgentConfig {
@@ -172,6 +175,7 @@ impl Agent {
             advertise,
             tasks,
             spare,
+            zone: zone.unwrap_or_default(),
             security,
             insecure,
             read_roots,

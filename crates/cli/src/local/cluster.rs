@@ -30,6 +30,9 @@ pub struct Options {
     /// How many masters: 1, or 3 or 5 to survive the loss of some
     #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=9))]
     masters: u8,
+    /// How many zones to deal the machines out to, in turn. A shard's copies are kept in different zones
+    #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    zones: u16,
     /// The folder for logs and checkpoints. Given the same one again, the cluster goes on from them
     #[arg(long, value_name = "FOLDER", env = "STEPWISE_DATA", default_value = DEFAULT_DATA)]
     pub data: PathBuf,
@@ -88,6 +91,7 @@ pub struct Cluster {
     folder: Folder,
     record: Record,
     store: String,
+    zones: usize,
     shard_grace: Option<Duration>,
     read_roots: Vec<String>,
     offers: Offers,
@@ -108,6 +112,7 @@ impl Cluster {
             store: options.store.unwrap_or_else(|| folder.path().join("store").display().to_string()),
             offers: options.offers.sharing_memory(options.size.parameter_tasks, options.size.compute_tasks),
             node_credentials: options.tls.then(|| folder.ensure_credentials()).transpose()?,
+            zones: options.zones.into(),
             shard_grace: options.shard_grace,
             read_roots: options.read_roots,
             nodes: Vec::new(),
@@ -149,6 +154,10 @@ impl Cluster {
             format!("--compute-tasks={}", machine.compute.len()),
             format!("--first-compute={}", machine.compute.start),
         ];
+        if self.zones > 1 {
+            let agents = self.nodes.iter().filter(|node| node.role == Role::Agent).count();
+            flags.push(format!("--zone=zone-{}", agents % self.zones));
+        }
         // With a core to spare for each, agents do not get in each other's way.
         if std::thread::available_parallelism().is_ok_and(|cores| self.record.machines.len() > cores.get()) {
             flags.push(format!("--core={}", self.nodes.len()));

@@ -28,7 +28,7 @@ pub struct Vacancy<'a> {
 
 /// A task for each vacancy, where one has room.
 ///
-/// Shards that share a home stay together, so that a standby can repeat their optimizer's arithmetic. Among
+/// A task in another zone than the home comes before any in the same. Shards that share a home stay together, so that a standby can repeat their optimizer's arithmetic. Among
 /// equals the next machine wins, so that one machine's writes go to one other, in one frame.
 pub fn place_copies(vacancies: &[Vacancy], cluster: &Cluster) -> Vec<Option<TaskId>> {
     let mut families = BTreeMap::<_, Vec<usize>>::new();
@@ -109,11 +109,13 @@ impl Chooser<'_> {
         let allowed = Allowed::by(constraint, cluster).ok();
         let is_apart = |id: TaskId| vacancy.holders.iter().all(|holder| holder.machine != id.machine);
         let fits = |&at: &usize| self.room.free_bytes[at] >= bytes && is_apart(cluster.tasks[at].id);
+        let home_zone = cluster.zones.get(&vacancy.holders[0].machine);
         let best = (0..cluster.tasks.len()).filter(fits).min_by_key(|&at| {
             let task = &cluster.tasks[at];
             let used = task.spec.memory_bytes - self.room.free_bytes[at];
             let grain = bytes.max(GRAIN_BYTES);
             (
+                cluster.zones.get(&task.id.machine) == home_zone,
                 vacancy.beside != Some(task.id),
                 !allowed.as_ref().is_some_and(|allowed| allowed.contains(at)),
                 (task.spec.kind != TaskKind::Parameter, task.spare),

@@ -33,7 +33,7 @@ fn cluster(parameter_tasks: usize, compute_tasks: usize, per_machine: usize) -> 
             spare: false,
         }));
     }
-    Cluster { tasks, cuts: Vec::new() }
+    Cluster { tasks, ..Cluster::default() }
 }
 
 /// Plans a step whose variables are all new, and validates the plan.

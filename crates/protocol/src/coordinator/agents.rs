@@ -188,8 +188,12 @@ impl Coordinator {
         if let Some(id) = known {
             let entry = &self.cx.ledger.machines[id.index()];
             if entry.tasks == join.tasks {
+                let has_moved = entry.zone != join.zone;
                 if (entry.spare, entry.presence) != (spare, presence) {
                     self.cx.record(Change::Machine { id, spare, presence });
+                }
+                if has_moved {
+                    self.cx.record(Change::Zone(id, join.zone.clone()));
                 }
                 return id;
             }
@@ -199,6 +203,7 @@ impl Coordinator {
             name: join.name.clone(),
             tasks: join.tasks.clone(),
             spare,
+            zone: join.zone.clone(),
             draining: false,
             presence,
         };
@@ -212,7 +217,8 @@ impl Coordinator {
     /// Has a machine that just joined check its shards, and clear those that are no longer its own.
     fn reenter(&mut self, machine: MachineId, entered: &[WorkspaceId]) {
         for (id, workspace) in &mut self.workspaces {
-            if entered.contains(id) || self.cx.roster(*id).machines.contains(&machine) {
+            let is_lagging = self.cx.state(*id).lagging.iter().any(|(_, copy)| copy.task.machine == machine);
+            if entered.contains(id) || is_lagging || self.cx.roster(*id).machines.contains(&machine) {
                 workspace.enter(&mut self.cx, machine);
             }
         }
@@ -342,6 +348,8 @@ impl Context {
 fn flaw_in(join: &Join) -> Option<&'static str> {
     if join.name.is_empty() || join.name.len() > 255 {
         Some("a machine's name must have 1 to 255 bytes")
+    } else if join.zone.len() > 255 {
+        Some("a zone's name must have at most 255 bytes")
     } else if join.tasks.len() >= usize::from(u16::MAX) || join.tasks.len() != join.health.tasks.len() {
         Some("the machine has too many tasks, or does not say how each is")
     } else if !join.tasks.iter().all(|task| task.speed.is_finite() && task.speed > 0.0) {

@@ -234,7 +234,7 @@ mod tests {
             load: 0.0,
             spare: false,
         };
-        let cluster = Cluster { tasks: (0..16).map(task).collect(), cuts: Vec::new() };
+        let cluster = Cluster { tasks: (0..16).map(task).collect(), ..Cluster::default() };
         let (whole, (cuts, homes, standbys, costs, incumbent)) = (cluster.clone(), Default::default());
         Search {
             step,

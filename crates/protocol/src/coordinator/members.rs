@@ -123,6 +123,11 @@ impl Context {
         }
     }
 
+    /// Whether a task is up, or at worst only suspected.
+    pub fn is_usable_or_suspected(&self, task: TaskId) -> bool {
+        self.outage(task).is_none()
+    }
+
     /// Checks that the home of a variable's shard can be reached.
     pub fn reach(&self, variable: &str, shard: u32, home: TaskId) -> Result<(), Wait> {
         let (since, why) = match self.outage(home) {
@@ -220,7 +225,12 @@ impl Context {
                 });
             }
         }
-        Cluster { tasks, cuts: Vec::new() }
+        let labelled = self.machines().filter(|(_, entry)| !entry.zone.is_empty());
+        Cluster {
+            tasks,
+            cuts: Vec::new(),
+            zones: labelled.map(|(id, entry)| (id, entry.zone.clone())).collect(),
+        }
     }
 
     /// Adds each task's load, leaving out one plan on those that are `own`.

@@ -32,6 +32,7 @@ mod tests;
 mod wait;
 mod watchers;
 mod workspace;
+mod zones;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -53,6 +53,7 @@ impl Coordinator {
             MachineStatus {
                 name: entry.name.clone(),
                 address: machine.address.clone(),
+                zone: entry.zone.clone(),
                 up: machine.connection.is_some(),
                 spare: reserve.contains(&id),
                 draining: entry.draining,
@@ -82,10 +83,10 @@ impl Coordinator {
                 lost_steps: state.lost_steps(),
                 bytes: book.bytes(),
                 loading_bytes: self.workspaces[id].loading_bytes(&self.cx),
-                missing_copies: book.catalog.values().map(|entry| entry.missing_copies()).sum(),
                 saving: self.workspaces[id].save_progress(),
                 damaged_parts: state.saving.damaged().len() as u32,
                 is_checkpoint_damaged: book.base().is_some_and(|base| state.saving.damage_in(base).is_some()),
+                missing_copies: book.catalog.values().map(|entry| self.cx.missing_copies(entry)).sum(),
             }
         });
         statuses.collect()

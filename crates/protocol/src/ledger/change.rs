@@ -49,6 +49,8 @@ pub(crate) enum Change {
         presence: Presence,
     },
     Drain(MachineId, bool),
+    /// A machine has joined again with another label.
+    Zone(MachineId, String),
     /// Replaces the list of the shards' holders that are out of reach.
     Absences(BTreeMap<TaskId, Duration>),
     /// Takes some off it.

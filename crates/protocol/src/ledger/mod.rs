@@ -8,9 +8,9 @@ pub(crate) mod change;
 mod checkpoints;
 pub(crate) mod fetches;
 pub(crate) mod format;
-mod given_up;
 pub(crate) mod history;
 mod invariants;
+pub(crate) mod lagging;
 pub(crate) mod layers;
 pub(crate) mod manifest;
 pub(crate) mod packed;
@@ -72,6 +72,7 @@ pub(crate) struct MachineEntry {
     pub name: String,
     pub tasks: Vec<TaskSpec>,
     pub spare: bool,
+    pub zone: String,
     pub draining: bool,
     pub presence: Presence,
 }
@@ -224,6 +225,7 @@ impl Ledger {
                 self.count_presence(before, *presence);
             }
             Change::Drain(id, draining) => self.machines[id.index()].draining = *draining,
+            Change::Zone(id, zone) => self.machines[id.index()].zone.clone_from(zone),
             Change::Absences(absences) => self.absences.clone_from(absences),
             Change::Returned(tasks) => self.absences.retain(|task, _| !tasks.contains(task)),
             Change::Incoming(stretch) => self.incoming.insert(stretch.clone()),

@@ -10,8 +10,8 @@ use stepwise_tensor::Tensor;
 use super::catalog::{Entry, SavedState};
 use super::change::{Commit, Edit, RollBack, SessionEdit};
 use super::fetches::KeptFetches;
-use super::given_up::GivenUp;
 use super::history::{History, Request, RunId};
+use super::lagging::LaggingCopies;
 use super::manifest::{RESERVED_STEPS, Serial, Token};
 use super::saving::Saving;
 use super::sessions::Sessions;
@@ -53,7 +53,7 @@ pub(crate) struct WorkspaceState {
     pub fetches: KeptFetches,
     pub saving: Saving,
     pub uploads: BTreeMap<UploadId, Upload>,
-    given_up: GivenUp,
+    pub lagging: LaggingCopies,
 }
 
 /// An upload that has not ended, and whose parts are therefore kept.
@@ -231,7 +231,7 @@ impl WorkspaceState {
             fetches: KeptFetches::default(),
             saving: Saving::default(),
             uploads: BTreeMap::new(),
-            given_up: GivenUp::default(),
+            lagging: LaggingCopies::default(),
         }
     }
 
@@ -290,12 +290,12 @@ impl WorkspaceState {
     }
 
     pub(super) fn begin_term(&mut self) {
-        self.given_up.reinstate(&mut self.book);
+        self.lagging.reinstate(&mut self.book);
         self.begin_epoch();
     }
 
     pub(super) fn edit(&mut self, edit: &Edit) {
-        self.given_up.follow(edit, &self.book);
+        self.lagging.follow(edit, &self.book);
         if edit.is_tallied() {
             self.tally = self.tally.next();
         }

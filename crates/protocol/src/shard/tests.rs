@@ -77,7 +77,7 @@ proptest! {
         let mut shard = Shard::new(FIRST, vector(&versions[0].1), versions[0].0);
         let (mut epoch, mut mark, mut parent) = (Epoch(1), Watermark::default(), 0);
         let (mut copy, mut cursor) = (vec![-1; ROWS], 0);
-        shard.open_stream(StreamId(1));
+        shard.open_stream(StreamId(1), None);
         for step in moves {
             let next = Version { epoch, ticket: StepId(versions.len() as u64) };
             let committed = mark.committed.index();

@@ -7,6 +7,7 @@ use stepwise_tensor::{Result, Tensor};
 
 use super::changes::Bitmap;
 use super::{Shard, past};
+use crate::coverage::Probe;
 use crate::{StreamId, Version};
 
 /// The rows that one stream's receiver lacks.
@@ -28,10 +29,16 @@ pub struct Consignment {
 }
 
 impl Shard {
-    /// Starts a stream with every row unsent. Any other stream ends.
-    pub fn open_stream(&mut self, stream: StreamId) {
+    /// Starts a stream to a receiver that has the committed version `base`, or nothing. Any other stream ends.
+    pub fn open_stream(&mut self, stream: StreamId, base: Option<Version>) {
         let mut rows = Bitmap::new(self.value.rows());
-        rows.set_all();
+        match base.and_then(|base| self.changes.since(base)) {
+            Some(changed) => {
+                Probe::CopyCaughtUpOnChangedRows.hit();
+                rows.set_words(&changed);
+            }
+            None => rows.set_all(),
+        }
         self.unsent = Some(Unsent { stream, rows });
     }
 

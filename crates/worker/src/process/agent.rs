@@ -67,8 +67,18 @@ impl AgentProcess {
     fn start(config: AgentConfig) -> Result<Self, WorkerError> {
         let listen = config.check()?;
         let upload_listen = SocketAddr::new(listen.ip(), config.upload_port);
-        let AgentConfig { name, join: masters, advertise, tasks, spare, security, read_roots, core, .. } =
-            config;
+        let AgentConfig {
+            name,
+            join: masters,
+            advertise,
+            tasks,
+            spare,
+            zone,
+            security,
+            read_roots,
+            core,
+            ..
+        } = config;
         let poll = Poll::new()?;
         let task_count = tasks.len();
         let mut children = Children::new(tasks.clone(), read_roots, poll.registry())?;
@@ -89,6 +99,7 @@ impl AgentProcess {
             upload_address,
             host,
             spare,
+            zone,
             tasks,
             health,
             workspaces: vec![],

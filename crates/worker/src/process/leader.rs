@@ -224,7 +224,7 @@ mod tests {
 
         let (poll, (events, mut heard)) = (mio::Poll::new().unwrap(), mpsc::channel(1));
         let waker = Arc::new(mio::Waker::new(poll.registry(), mio::Token(0)).unwrap());
-        let (name, address, upload_address, incarnation, host, spare, tasks, health, workspaces) =
+        let (name, address, upload_address, incarnation, host, spare, zone, tasks, health, workspaces) =
             Default::default();
         let (_, join) = watch::channel(Join {
             name,
@@ -233,6 +233,7 @@ mod tests {
             upload_address,
             host,
             spare,
+            zone,
             tasks,
             health,
             workspaces,

@@ -47,6 +47,8 @@ pub struct AgentConfig {
     pub tasks: Vec<TaskSpec>,
     /// Whether to wait in reserve until another machine is lost.
     pub spare: bool,
+    /// The name of the machines that may fail together with this one. It may be empty.
+    pub zone: String,
     /// How connections are protected.
     pub security: Security,
     /// Allows listening beyond loopback without TLS.

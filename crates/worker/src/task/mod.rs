@@ -2,6 +2,7 @@
 
 mod chores;
 mod import;
+mod lagging;
 mod load;
 mod recut;
 mod save;
@@ -18,6 +19,7 @@ use stepwise_protocol::{Epoch, Part, Piece, ShardId, StoreId, VariableId, Worksp
 
 use self::chores::Chores;
 pub use self::chores::PartId;
+use self::lagging::LaggingCopies;
 use self::stream::Streams;
 use self::uploads::{Finished, UploadReads};
 use crate::executor::{BatchId, BatchRequest, Clock, Event, Executor, Shards};
@@ -66,6 +68,7 @@ pub struct Task {
     streams: Streams,
     uploads: UploadReads,
     store: Option<StoreId>,
+    lagging: LaggingCopies,
     /// Watermarks that shards have yet to hear of. During a save they then copy old rows, so that waits with the chores.
     unfolded: Vec<(WorkspaceId, Watermark)>,
     outputs: Vec<TaskOutput>,
@@ -94,6 +97,7 @@ impl Task {
         self.executor.is_empty()
             && self.chores.is_empty()
             && self.streams.is_empty()
+            && self.lagging.is_empty()
             && self.unfolded.is_empty()
     }
 
@@ -227,7 +231,8 @@ impl Task {
         }
         match order.chore {
             Chore::Copy(pass) => {
-                self.outputs.push(self.streams.begin_pass(shard, (pass, order.id, order.version)))
+                let base = self.lagging.take(shard);
+                self.outputs.push(self.streams.begin_pass(shard, (pass, order.id, order.version), base))
             }
             Chore::CloseStream(stream) => {
                 self.streams.abandon(stream);
@@ -237,11 +242,13 @@ impl Task {
         }
     }
 
-    fn enter(&mut self, workspace: WorkspaceId, epoch: Epoch, wanted: &[Charge]) {
+    fn enter(&mut self, workspace: WorkspaceId, epoch: Epoch, charges: &[Charge]) {
         let order = self.executor.enter(workspace, epoch);
         if order.is_lt() {
             return;
         }
+        self.lagging.enter(workspace, charges, &mut self.shards);
+        let wanted: &[Charge] = &Vec::from_iter(charges.iter().filter(|charge| !charge.is_lagging).cloned());
         let versions: std::collections::BTreeMap<_, _> =
             wanted.iter().map(|charge| (charge.shard, charge.version)).collect();
         self.chores.settle_successors((workspace, epoch), &versions, &mut self.shards);
@@ -256,8 +263,10 @@ impl Task {
         }
         self.chores.keep_loading_only(workspace, &versions, &self.shards, &mut self.outputs);
         self.chores.keep_saving_only(workspace, wanted, &mut self.outputs);
-        if !wanted.is_empty() {
-            let missing = versions.into_keys().filter(|&id| !self.shards.contains_key(&(workspace, id)));
+        if !charges.is_empty() {
+            let is_here =
+                |id| self.shards.contains_key(&(workspace, id)) || self.lagging.has((workspace, id));
+            let missing = charges.iter().map(|charge| charge.shard).filter(|&id| !is_here(id));
             self.outputs.push(TaskOutput::Agent(FromTask::Holding(workspace, epoch, missing.collect())));
         }
     }

@@ -28,6 +28,8 @@ pub(super) struct Streams {
 struct Incoming {
     shard: (WorkspaceId, ShardId),
     value: Tensor,
+    /// The version that `value` had when the stream began, if it began from a lagging copy.
+    base: Option<Version>,
     /// The pass under way, its chore, and the version that it must end at if it is the last.
     pass: (Pass, ChoreId, Version),
 }
@@ -49,15 +51,18 @@ impl Streams {
         &mut self,
         shard: (WorkspaceId, ShardId),
         (pass, chore, version): (Pass, ChoreId, Version),
+        lagging: Option<Shard>,
     ) -> TaskOutput {
         let (stream, opens) = (pass.stream, !self.incoming.contains_key(&pass.stream));
-        let value = match self.incoming.remove(&stream) {
-            Some(incoming) => Ok(incoming.value),
-            None => Tensor::private(pass.dtype, &pass.shape),
+        let fits = |copy: &Shard| copy.rows().start == pass.first_row && copy.value().shape() == pass.shape;
+        let (base, value) = match (self.incoming.remove(&stream), lagging.filter(fits)) {
+            (Some(incoming), _) => (incoming.base, Ok(incoming.value)),
+            (None, Some(copy)) => (Some(copy.head()), Ok(copy.into_value())),
+            (None, None) => (None, Tensor::private(pass.dtype, &pass.shape)),
         };
         TaskOutput::Agent(match value {
             Ok(value) => {
-                let incoming = Incoming { shard, value, pass: (pass, chore, version) };
+                let incoming = Incoming { shard, value, base, pass: (pass, chore, version) };
                 self.incoming.entry(stream).or_insert(incoming).ask(0, opens)
             }
             Err(error) => FromTask::Chore(chore, Err(invalid(error))),
@@ -72,8 +77,13 @@ impl Streams {
         shards: &mut Shards,
     ) -> Option<FromTask> {
         match message {
-            StreamMessage::Ask { stream, shard, start, opens } => {
-                let piece = shards.get_mut(&shard).and_then(|shard| next_piece(shard, stream, start, opens));
+            StreamMessage::Ask { stream, shard, start, opens, base } => {
+                let piece = shards.get_mut(&shard).and_then(|shard| {
+                    if opens {
+                        shard.open_stream(stream, base);
+                    }
+                    next_piece(shard, stream, start)
+                });
                 Some(FromTask::Stream(from, piece.unwrap_or(StreamMessage::Refusal(stream))))
             }
             StreamMessage::Refusal(stream) => {
@@ -92,7 +102,7 @@ impl Streams {
                     (Ok(()), None) => Err(ChoreError::Gone),
                     (Err(error), _) => Err(invalid(error)),
                 };
-                let Incoming { shard, value, pass: (pass, ..) } = self.incoming.remove(&stream)?;
+                let Incoming { shard, value, pass: (pass, ..), .. } = self.incoming.remove(&stream)?;
                 if outcome.is_ok() {
                     shards.insert(shard, Shard::new(pass.first_row, value, version));
                 }
@@ -105,7 +115,10 @@ impl Streams {
 impl Incoming {
     fn ask(&self, start: usize, opens: bool) -> FromTask {
         let Pass { stream, from, .. } = self.pass.0;
-        FromTask::Stream(from, StreamMessage::Ask { stream, shard: self.shard, start, opens })
+        FromTask::Stream(
+            from,
+            StreamMessage::Ask { stream, shard: self.shard, start, opens, base: self.base },
+        )
     }
 
     fn lay(&mut self, tensors: &[Tensor]) -> Result<(), TensorError> {
@@ -125,10 +138,7 @@ impl Incoming {
     }
 }
 
-fn next_piece(shard: &mut Shard, stream: StreamId, start: usize, opens: bool) -> Option<StreamMessage> {
-    if opens {
-        shard.open_stream(stream);
-    }
+fn next_piece(shard: &mut Shard, stream: StreamId, start: usize) -> Option<StreamMessage> {
     let bytes = (shard.value().bytes().len() / PIECES_A_SHARD).clamp(SLICE_BYTES, MOST_PIECE_BYTES);
     let Consignment { rows, values, next, exact } = shard.take_unsent(stream, start, bytes)?.ok()?;
     Some(StreamMessage::Piece { stream, tensors: vec![rows, values], next, exact })

@@ -37,7 +37,14 @@ fn enter(task: &mut Task, epoch: u64, version: Version) {
     task.handle(ToTask::Enter(
         WORKSPACE,
         Epoch(epoch),
-        vec![Charge { shard: SHARD, rows: 0..ROWS, version, restored_from: None, saving: None }],
+        vec![Charge {
+            shard: SHARD,
+            rows: 0..ROWS,
+            version,
+            restored_from: None,
+            saving: None,
+            is_lagging: false,
+        }],
     ));
 }
 

@@ -6,7 +6,7 @@ use stepwise_protocol::ledger::ShardCopies;
 use stepwise_protocol::shard::Shard;
 
 use super::{Verdict, require};
-use crate::world::World;
+use crate::world::{Machine, World};
 
 /// Once all is calm, each shard has just as many copies as it should, on different machines that are not being
 /// drained, and they are equal.
@@ -23,6 +23,16 @@ pub fn check(world: &World) -> Verdict {
             "{copies:?} has {} held",
             held.len()
         );
+        let zones = |keep: &dyn Fn(&str) -> bool| -> BTreeSet<_> {
+            world
+                .machines()
+                .map(Machine::introduction)
+                .filter(|it| keep(&it.name))
+                .map(|it| &it.zone)
+                .collect()
+        };
+        let used = zones(&|name| holders.iter().any(|(machine, _)| *machine == name)).len();
+        require!(used >= zones(&|_| true).len().min(held.len()), "copies", "{copies:?} are all in one zone");
         let is_like_first =
             |other: &&Shard| (other.head(), other.value()) == (held[0].head(), held[0].value());
         require!(held.iter().all(is_like_first), "copies", "the copies of {shard:?} differ");

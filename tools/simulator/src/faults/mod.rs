@@ -6,6 +6,7 @@ mod masters;
 mod network;
 mod store;
 mod tasks;
+mod zones;
 
 use std::time::Duration;
 
@@ -115,6 +116,9 @@ pub const SURVIVABLE: &[Fault] = &[
     tasks::CRASH_PARAMETER,
     tasks::FREEZE,
 ];
+
+/// Those that harm one zone at most.
+pub const ZONE_FAULTS: &[Fault] = &[zones::CRASH, zones::CUT_OFF, masters::CRASH];
 
 /// How long after a machine's fault has healed the leader may still act on it.
 const AFTERMATH: Duration = Duration::from_secs(5);

@@ -99,7 +99,7 @@ pub const PARTITION: Fault = Fault {
     },
 };
 
-fn cut(left: &[Node], right: &[Node], world: &mut World, random: &mut Random) -> Option<Blow> {
+pub(super) fn cut(left: &[Node], right: &[Node], world: &mut World, random: &mut Random) -> Option<Blow> {
     let (arrow, rightward, leftward) =
         random.one_of([("->", true, false), ("<-", false, true), ("<->", true, true), ("<->", true, true)]);
     let mut routes = Vec::new();

@@ -360,6 +360,7 @@ impl World {
             address: String::new(),
             upload_address: format!("machine-{machine}:1"),
             spare: false,
+            zone: String::new(),
             tasks: vec![TaskSpec {
                 name: format!("task-{machine}"),
                 kind,

@@ -47,6 +47,7 @@ impl Machine {
             upload_address: String::new(),
             host: Host { id: me.node.0 as u64 / 3, cores: 2 },
             spare: spec.spare,
+            zone: spec.zone,
             tasks: spec.tasks,
             health: Health { tasks: tasks.iter().map(TaskProcess::health).collect(), ..Health::default() },
             workspaces: Vec::new(),

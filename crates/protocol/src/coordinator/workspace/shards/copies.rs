@@ -3,15 +3,17 @@
 //! A shard's *holders* are its home, which steps read, and its standbys, which repeat every write. Each change to
 //! them is a record in the log, made while no step that uses the shard can commit.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stepwise_graph::TaskKind;
 use stepwise_planner::{Cluster, MachineId, TaskId, Vacancy, place_copies, standby_beside};
 
+use super::lagging::LaggingRoll;
 use crate::coordinator::context::Context;
 use crate::coordinator::members::Outage;
 use crate::coordinator::workspace::Workspace;
+use crate::coverage::Probe;
 use crate::ledger::catalog::Entry;
 use crate::ledger::change::Edit;
 use crate::ledger::workspace::Book;
@@ -30,8 +32,9 @@ pub struct Copies {
     reviewed_at: Duration,
     /// When holders changed, if more changes may follow from the roll call. Planning waits for those.
     unsettled_since: Option<Duration>,
-    /// The shards that failed over, onto tasks that have work of their own.
-    displaced: BTreeSet<ShardId>,
+    /// The shards that failed over, onto tasks that have work of their own, and the home that each had before.
+    displaced: BTreeMap<ShardId, TaskId>,
+    pub(super) lagging: LaggingRoll,
 }
 
 impl Copies {
@@ -41,7 +44,7 @@ impl Copies {
 
     /// Forgets what it knew by the numbers of a variable's shards.
     pub(super) fn renumber(&mut self, variable: VariableId) {
-        self.displaced.retain(|shard| shard.variable != variable);
+        self.displaced.retain(|shard, _| shard.variable != variable);
     }
 }
 
@@ -56,11 +59,11 @@ impl Workspace {
         }
         (self.copies.reviewed_at, self.copies.unsettled_since) = (cx.now, None);
         self.forget_hopeless_destinations(cx);
-        self.copies.displaced.retain(|shard| cx.book(self.id).catalog.contains_key(&shard.variable));
+        self.copies.displaced.retain(|shard, _| cx.book(self.id).catalog.contains_key(&shard.variable));
         if cx.members.assembled && cx.quiet() >= QUIET && self.streams.can_open(cx.now) {
             self.recruit(cx);
         }
-        let mut changes = Vec::new();
+        let mut changes = self.reinstatements(cx);
         for (shard, entry) in shards(cx.book(self.id)).filter(|(at, it)| it.holders(at.index).count() > 1) {
             let holders: Vec<_> = entry.holders(shard.index).collect();
             let better =
@@ -79,11 +82,29 @@ impl Workspace {
         }
     }
 
+    /// New holders for the shards that have a lagging copy which has missed no step.
+    fn reinstatements(&self, cx: &Context) -> Vec<(ShardId, Vec<TaskId>)> {
+        let state = cx.state(self.id);
+        let short: BTreeSet<_> = state.lagging.iter().map(|(shard, _)| shard).collect();
+        let reinstate = |shard: ShardId| {
+            let (entry, copy) =
+                (&state.book.catalog[&shard.variable], self.copies.lagging.found(cx, state, shard)?);
+            let is_needed = self.copies.lagging.is_last_hope(shard)
+                || cx.outage(entry.homes[shard.index as usize]).is_some();
+            let is_welcome = is_needed || cx.is_good_host(copy.task);
+            Probe::CopyReinstated
+                .hit_if(copy.version == entry.version_of(shard.index) && is_welcome)
+                .then(|| (shard, entry.holders(shard.index).chain([copy.task]).collect()))
+        };
+        short.into_iter().filter_map(reinstate).collect()
+    }
+
     /// Records a shard's holders, the home first. [`Self::follow_holders`] must come next.
     pub(super) fn set_holders(&mut self, cx: &mut Context, shard: ShardId, holders: Vec<TaskId>) {
         let before: Vec<_> = cx.book(self.id).catalog[&shard.variable].holders(shard.index).collect();
         for &dropped in before.iter().filter(|task| !holders.contains(task)) {
             self.shards.forget(shard, dropped);
+            self.copies.lagging.forget(shard, dropped);
             if cx.is_draining(dropped.machine) {
                 // Plans that still compute there need not any longer.
                 cx.members.growth += 1;
@@ -92,8 +113,10 @@ impl Workspace {
         if self.moves.destinations.get(&shard) == Some(&holders[0]) {
             self.moves.destinations.remove(&shard);
             self.copies.displaced.remove(&shard);
+        } else if self.copies.displaced.get(&shard) == Some(&holders[0]) {
+            self.copies.displaced.remove(&shard);
         } else if holders[0] != before[0] {
-            self.copies.displaced.insert(shard);
+            self.copies.displaced.entry(shard).or_insert(before[0]);
         }
         cx.edit(self.id, Edit::Holders(shard, holders));
     }
@@ -125,16 +148,19 @@ impl Workspace {
         }
         let home = match self.moves.destinations.get(&shard) {
             Some(destination) => *holders.iter().find(|&task| task == destination)?,
-            None if !cx.is_draining(holders[0].machine) => holders[0],
+            None if !cx.is_draining(holders[0].machine) => self.best_home(cx, shard, holders),
             None => {
                 let lasting = holders.iter().filter(|task| !cx.is_draining(task.machine));
                 *lasting.min_by_key(|&&task| !cx.is_for_shards(task))?
             }
         };
-        // The old home is the first to go, after those that are being drained.
+        // The old home is the first to go, after those that are being drained and those in the new home's zone.
         let mut others: Vec<_> = holders.iter().copied().filter(|&task| task != home).collect();
         let chosen = self.moves.standbys.get(&shard).copied();
-        others.sort_by_key(|&task| (cx.is_draining(task.machine), Some(task) != chosen, task == holders[0]));
+        others.sort_by_key(|&task| {
+            let shares_zone = cx.zone(task.machine) == cx.zone(home.machine);
+            (cx.is_draining(task.machine), shares_zone, Some(task) != chosen, task == holders[0])
+        });
         let mut kept = vec![home];
         if self.pins().any(|pin| pin < self.streams.sealed_at) {
             // A save or a read may need a version that only the older copies have.
@@ -148,10 +174,18 @@ impl Workspace {
         Some(kept)
     }
 
-    /// Opens a stream for each shard that has too few copies, or is to go where it has none.
+    /// Which of its holders a shard should have as its home: the one that it had before it failed over, once that is fit again.
+    fn best_home(&self, cx: &Context, shard: ShardId, holders: &[TaskId]) -> TaskId {
+        let former = self.copies.displaced.get(&shard).copied();
+        former
+            .filter(|task| holders.contains(task) && cx.is_good_host(*task) && cx.is_for_shards(*task))
+            .unwrap_or(holders[0])
+    }
+
+    /// Opens a stream for each shard that has too few copies, has them all in one zone, or is to go where it has none.
     fn recruit(&mut self, cx: &mut Context) {
-        let book = cx.book(self.id);
-        let (mut streams, mut short) = (Vec::new(), Vec::new());
+        let (state, book, has_zones) = (cx.state(self.id), cx.book(self.id), cx.has_zones());
+        let (mut streams, mut short, mut in_one_zone) = (Vec::new(), Vec::new(), BTreeSet::new());
         for (shard, entry) in shards(book) {
             let destination =
                 self.moves.destinations.get(&shard).or(self.moves.standbys.get(&shard)).copied();
@@ -159,13 +193,24 @@ impl Workspace {
                 destination.filter(|&task| entry.holders(shard.index).all(|holder| holder != task));
             let is_short = lasting_copies(cx, entry, shard.index) < entry.copies as usize;
             let home = entry.homes[shard.index as usize];
-            if (is_short || destination.is_some())
+            let lagging =
+                self.copies.lagging.found(cx, state, shard).filter(|copy| cx.is_good_host(copy.task));
+            if let Some(copy) = lagging.filter(|_| destination.is_none()) {
+                // It has far less to fetch than a new copy, unless that is about to be sealed. Then no stream can open.
+                self.streams.cancel_unless_to(shard, copy.task);
+            }
+            let is_exposed = !is_short && has_zones && cx.are_in_one_zone(entry, shard.index);
+            in_one_zone.extend(is_exposed.then_some(shard));
+            if (is_short || is_exposed || destination.is_some())
                 && !self.streams.has(shard)
                 && self.is_sound(cx, shard, home)
             {
-                match destination {
-                    Some(task) => streams.push((shard, task)),
-                    None => short.push(shard),
+                match (destination, lagging) {
+                    (Some(task), _) => streams.push((shard, task)),
+                    // It is about to be reinstated.
+                    (None, Some(copy)) if copy.version == entry.version_of(shard.index) => {}
+                    (None, Some(copy)) => streams.push((shard, copy.task)),
+                    (None, None) => short.push(shard),
                 }
             }
         }
@@ -175,7 +220,11 @@ impl Workspace {
             let tasks = place_copies(&vacancies, &cx.hosts());
             for ((shard, vacancy), task) in short.into_iter().zip(&vacancies).zip(tasks) {
                 let Some(task) = task else { continue };
-                let relieves = self.copies.displaced.contains(&shard) && !homes.contains(&task);
+                let is_apart = cx.zone(task.machine) != cx.zone(vacancy.holders[0].machine);
+                if in_one_zone.contains(&shard) && !Probe::CopyMovedToAnotherZone.hit_if(is_apart) {
+                    continue;
+                }
+                let relieves = self.copies.displaced.contains_key(&shard) && !homes.contains(&task);
                 if cx.is_for_shards(task) && (relieves || cx.is_draining(vacancy.holders[0].machine)) {
                     self.moves.destinations.entry(shard).or_insert(task);
                 }
@@ -201,6 +250,11 @@ impl Context {
     /// A compute task should hold nothing that matters, so it becomes a home only for want of any other.
     pub(super) fn is_for_shards(&self, task: TaskId) -> bool {
         self.ledger.machines[task.machine.index()].tasks[usize::from(task.index)].kind == TaskKind::Parameter
+    }
+
+    /// Whether a task can take a copy, and there is no reason to prefer another.
+    pub(super) fn is_good_host(&self, task: TaskId) -> bool {
+        self.can_host(task)
     }
 
     pub(super) fn can_host(&self, task: TaskId) -> bool {

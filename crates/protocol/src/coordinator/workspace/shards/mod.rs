@@ -2,13 +2,14 @@
 //!
 //! The ledger says which tasks should hold each shard, and `states` what the leader knows of each copy: from the
 //! `roll_call` that starts every epoch, and from the `loads` of those that were missing. `copies` changes the holders,
-//! `streams` makes new copies, and `moves` answers requests for them. `rehoming` places the shards that have no holder
+//! `streams` makes new copies or brings `lagging` ones up to date, and `moves` answers requests for them. `rehoming` places the shards that have no holder
 //! left, and `reshard` changes how many there are, as `divisions` lays them out. `heat` cuts and spreads a shard
 //! that gets far more than its share of the work.
 
 mod copies;
 mod divisions;
 mod heat;
+mod lagging;
 mod loads;
 mod moves;
 mod rehoming;

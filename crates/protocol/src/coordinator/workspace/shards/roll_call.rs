@@ -6,7 +6,7 @@ use super::states::State;
 use crate::control::{Charge, Command, NewEpoch};
 use crate::coordinator::context::Context;
 use crate::coordinator::workspace::Workspace;
-use crate::{Epoch, ShardId};
+use crate::{Epoch, ShardId, Version};
 
 impl Workspace {
     /// Tells a machine of the epoch, unless it has been told or cannot be.
@@ -20,16 +20,22 @@ impl Workspace {
             return;
         }
         let (roster, state) = (cx.roster(self.id), cx.state(self.id));
-        let charge = |(task, shard): (TaskId, ShardId)| {
+        let charge = |task: TaskId, shard: ShardId, lagging_at: Option<Version>| {
             let entry = &state.book.catalog[&shard.variable];
-            let (rows, version) = (entry.sharding().range(shard.index), entry.version_of(shard.index));
+            let (rows, version) =
+                (entry.sharding().range(shard.index), lagging_at.unwrap_or(entry.version_of(shard.index)));
             let restored_from = state.saving.restored_from(shard.variable, version);
             let saving = state.saving.under_way().and_then(|(_, cut)| {
                 cut.versions.contains_key(&shard.variable).then(|| cut.version_of(shard))
             });
-            (task.index, Charge { shard, rows, version, restored_from, saving })
+            (
+                task.index,
+                Charge { shard, rows, version, restored_from, saving, is_lagging: lagging_at.is_some() },
+            )
         };
-        let shards: Vec<_> = roster.on(machine).map(charge).collect();
+        let mut shards: Vec<_> = roster.on(machine).map(|(task, shard)| charge(task, shard, None)).collect();
+        let lagging = state.lagging.iter().filter(|(_, copy)| copy.task.machine == machine);
+        shards.extend(lagging.map(|(shard, copy)| charge(copy.task, shard, Some(copy.version))));
         if !shards.is_empty() {
             self.shards.holders.insert(machine);
         }
@@ -58,6 +64,7 @@ impl Workspace {
         if epoch != state.epoch {
             return;
         }
+        self.order.broken |= self.copies.lagging.hear(state, task, missing);
         let (mut lost, mut failovers) = (None, Vec::new());
         for (_, shard) in roster.on(task.machine).filter(|&(holder, _)| holder == task) {
             let (entry, index) = (&state.book.catalog[&shard.variable], shard.index);
@@ -69,7 +76,7 @@ impl Workspace {
             } else if entry.holders(index).count() > 1 {
                 // If the others turn out to have lost theirs too, the last to say so causes the rollback.
                 failovers.push((shard, entry.holders(index).filter(|&holder| holder != task).collect()));
-            } else {
+            } else if !self.copies.lagging.may_replace(cx, state, shard) {
                 lost =
                     Some(format!("{} no longer has shard {index} of '{}'", cx.task_name(task), entry.name()));
             }
@@ -78,6 +85,8 @@ impl Workspace {
             // No step that uses these shards is running, since they were never vouched for in this epoch.
             failovers.into_iter().for_each(|(shard, holders)| self.set_holders(cx, shard, holders));
             self.follow_holders(cx);
+            // The ledger now has them as lagging, and this is all that the task will say of them in this epoch.
+            self.copies.lagging.hear(cx.state(self.id), task, missing);
         }
         if let Some(reason) = lost {
             if cx.state(self.id).is_doubted {

@@ -71,6 +71,13 @@ impl Streams {
         self.open.contains_key(&shard)
     }
 
+    /// Gives up a shard's stream if it goes to any other task than this.
+    pub fn cancel_unless_to(&mut self, shard: ShardId, to: TaskId) {
+        if let Some(stream) = self.open.get_mut(&shard).filter(|stream| stream.to != to) {
+            stream.failure = Some(ChoreError::Gone);
+        }
+    }
+
     pub fn awaits(&self, chore: ChoreId) -> bool {
         self.open.values().any(|stream| stream.pass == Some(chore))
     }
