@@ -164,3 +164,49 @@ def test_a_drained_machine_can_be_stopped_and_an_undrained_one_is_used_again(cop
             session.move("table", 1, to=task)
         cluster.drain(machines[0], undo=True)
         assert session.move("table", 1, to=machines[0]) == task
+
+
+@pytest.mark.parametrize("harm", [signal.SIGKILL, signal.SIGSTOP])
+def test_a_whole_zone_can_go(harm):
+    with sw.local(6, 3, machines=9, zones=3) as cluster, cluster.session() as session:
+        machines, struck = cluster.status()["machines"], []
+        zone_of = {task["name"]: machine["zone"] for machine in machines for task in machine["tasks"]}
+        try:
+            with training(session, copies=2):
+                for info in session.variables():
+                    for home, [standby] in zip(info.homes, info.standbys, strict=True):
+                        assert zone_of[home] != zone_of[standby]
+                zone = zone_of[holders(session)[0]]
+                for machine in (machine for machine in machines if machine["zone"] == zone):
+                    struck += signal_machine(cluster, machine["name"], harm)
+                eventually(lambda: zone not in map(zone_of.get, holders(session)))
+                eventually(lambda: is_protected(cluster, session))
+                assert len({zone_of[task] for task in holders(session)}) == 2
+        finally:
+            for node in struck if harm == signal.SIGSTOP else ():
+                os.kill(node.pid, signal.SIGCONT)
+
+
+def test_a_copy_that_was_left_behind_catches_up_on_only_the_rows_that_changed():
+    def received():
+        return next(it["received_bytes"] for it in cluster.status()["machines"] if it["name"] == machine)
+
+    rows = 400_000
+    with sw.local(2, 0, machines=2) as cluster, cluster.session() as session:
+        trainer = Trainer(session, rows=rows, copies=2)
+        trainer.run(0, 10)
+        before = holders(session)
+        machine = machine_of(cluster, before[0])
+        asleep = signal_machine(cluster, machine, signal.SIGSTOP)
+        try:
+            trainer.run(10, 20)
+            assert holders(session) == before[1:]
+        finally:
+            for node in asleep:
+                os.kill(node.pid, signal.SIGCONT)
+        eventually(lambda: holders(session) == before and is_protected(cluster, session))
+        signal_machine(cluster, machine_of(cluster, before[1]), signal.SIGKILL)
+        trainer.run(20, 30)
+        assert session.losses() == []
+        assert state(session) == state_after(30, rows=rows)
+        assert received() < rows * 16 * 4 / 10

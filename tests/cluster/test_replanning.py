@@ -19,8 +19,8 @@ PATIENCE_SECONDS = 90
 class Run:
     """Keeps steps in flight."""
 
-    def __init__(self, session):
-        self.trainer, self.batches, self.pending = Trainer(session), 0, deque()
+    def __init__(self, session, **model):
+        self.trainer, self.batches, self.pending = Trainer(session, **model), 0, deque()
 
     def until(self, condition):
         deadline = time.monotonic() + PATIENCE_SECONDS
@@ -85,4 +85,23 @@ def test_work_leaves_a_machine_that_stays_slow(roles, spares):
             run.until(lambda text: "compute-1" not in text)
         assert ("compute-3" in run.trainer.step.explain()) == bool(spares)
         assert task_status(cluster, "compute-1")["pid"] == victim.pid
+        run.check(session)
+
+
+def test_a_slow_parameter_machine_hands_over_to_its_standbys_and_is_taken_back():
+    def homes():
+        return {home for info in session.variables() for home in info.homes}
+
+    with sw.local(3, 3, machines=6) as cluster, cluster.session() as session:
+        run, nodes = Run(session, copies=2), cluster.nodes()
+        run.until(lambda _: run.batches > 100)
+        victim = next(node for node in nodes if node.name == "parameter-1")
+        assert victim.name in homes()
+        with slowed([node for node in nodes if node.machine == victim.machine]):
+            run.until(lambda _: victim.name not in homes())
+            assert (
+                "late"
+                in next(m for m in cluster.status()["machines"] if m["name"] == victim.machine)["avoided"]
+            )
+        run.until(lambda _: victim.name in homes())
         run.check(session)

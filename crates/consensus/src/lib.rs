@@ -16,6 +16,7 @@
 pub mod admin;
 mod disk;
 mod error;
+mod failover;
 mod leadership;
 mod life;
 mod node;

@@ -6,10 +6,10 @@ use stepwise_transport::{Connection, Security};
 use tokio::sync::{Mutex, watch};
 
 use crate::disk::{Disk, Label, Remains, off_thread};
-use crate::life::{Birth, Life, has_leader};
+use crate::life::{Birth, Life, leads};
 use crate::raft::{LifeId, random_id};
 use crate::rpc::{Stage, Standing};
-use crate::{Error, Leadership, Machine, Result, rejoin, server};
+use crate::{Error, Leadership, Machine, Result, failover, rejoin, server};
 
 /// How to run one member.
 #[derive(Clone, Debug)]
@@ -86,7 +86,9 @@ impl<M: Machine> Node<M> {
     /// The address of the leader, if this member has lately heard from one.
     pub fn leader(&self) -> Option<String> {
         let metrics = self.life().ok()?.metrics();
-        let leader = metrics.current_leader.filter(|_| has_leader(&metrics))?;
+        let is_heard =
+            leads(&metrics) || failover::silence(&metrics).is_some_and(|it| it < 2 * failover::DIAL_AFTER);
+        let leader = metrics.current_leader.filter(|_| is_heard)?;
         Some(metrics.membership_config.get_node(&leader)?.address.clone())
     }
 

@@ -513,6 +513,9 @@ pub struct MachineStatus {
     pub spare: bool,
     /// Whether shards and work are being kept off it.
     pub draining: bool,
+    /// Why plans are avoiding it, if they are.
+    #[serde(default)]
+    pub avoided: Option<String>,
     /// Whether it holds any shard or any part of a plan.
     pub in_use: bool,
     /// Its agent's process.

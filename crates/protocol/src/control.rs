@@ -32,6 +32,8 @@ pub enum Command {
     Refuse(String),
     /// Answers each heartbeat, so that an agent notices a silent leader and looks for another.
     Pong,
+    /// Asks for a [`Report::Alive`] at once, however busy the agent is.
+    Ping,
     /// Says how often to be heard from, and how long to wait. It follows a welcome, and the cluster's growth.
     Relax(crate::Slack),
     /// Drops a workspace's uncommitted work. Answered by [`Report::Entered`], and by a [`Report::Holding`]
@@ -81,6 +83,10 @@ pub enum Report {
     Heartbeat(Health),
     /// When the report before it was sent, by the agent's clock. It follows each [`Report::Staged`] and each heartbeat.
     SentAt(stepwise_trace::lateness::Stamp),
+    /// Answers a [`Command::Ping`].
+    Alive,
+    /// Stands in for a heartbeat that is late because the agent's loop is busy. It is answered like one.
+    Busy,
     /// A connection to this peer broke, so transfers in either direction may have been lost.
     LinkBroke(MachineId),
     /// The agent has entered the epoch, and each task will before it sees any later message.
@@ -159,6 +165,8 @@ pub struct Welcome {
     pub machine: MachineId,
     /// Where checkpoints go: a folder, or an `s3://` URL.
     pub store: String,
+    /// The leader's own address among the masters'.
+    pub leader: String,
     /// Every master's address, since they can be replaced.
     pub masters: Vec<String>,
 }
@@ -226,8 +234,6 @@ pub struct RoundTrip {
     pub bytes: u32,
     /// How long it took.
     pub nanos: u64,
-    /// How late it was in leaving.
-    pub overdue_nanos: u64,
 }
 
 /// How a task is. One that dies is restarted at once, empty and with no plans, under a new incarnation.

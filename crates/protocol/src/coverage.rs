@@ -49,6 +49,14 @@ pub enum Probe {
     UsedShardLeftOutOfWrite,
     /// A step took a variant of its plan because a shard that it did not need was away.
     PlannedAroundAbsentShard,
+    /// A step needed a plan while the planner was searching for a better one.
+    NeededPlanReplacedSearch,
+    /// Steps went on without a machine that had not answered a ping.
+    SuspectWasLeft,
+    /// Such a machine answered after all.
+    SuspicionWasWrong,
+    /// A slow machine's shard made its standby its home.
+    StragglerHandedOver,
     // Workers.
     /// A plan's streak ended because another plan had written one of its variables.
     StreakEndedByAnotherWriter,

@@ -177,3 +177,18 @@ fn the_last_checkpoint_restores_whatever_the_store_has_lost() {
         assert!(summary.probes.count(probe) > 0, "{probe:?}");
     }
 }
+
+#[test]
+fn no_step_is_lost_with_a_whole_zone() {
+    let summary = kept_promises(Zones.cases(0..150));
+    assert!(summary.faults > 200 && summary.rollbacks == 0, "{summary:?}");
+    for probe in [
+        Probe::CopyMovedToAnotherZone,
+        Probe::CopyCaughtUpOnChangedRows,
+        Probe::CopyReinstated,
+        Probe::SuspectWasLeft,
+        Probe::SuspicionWasWrong,
+    ] {
+        assert!(summary.probes.count(probe) > 0, "no seed reached {probe:?}");
+    }
+}

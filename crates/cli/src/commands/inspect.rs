@@ -141,6 +141,9 @@ fn describe_machines(machines: &[MachineStatus], all: bool) -> String {
         let heading = ["machine", "state", "address", "parameter", "compute", "shards", "sent", "received"];
         text += &Table::new(heading, listed.iter().copied().map(machine_row)).to_string();
     }
+    for (name, why) in machines.iter().filter_map(|it| Some((&it.name, it.avoided.as_ref()?))) {
+        text += &format!("Plans avoid {name} for now, because {why}.\n");
+    }
     if listed.len() < machines.len() {
         text += &format!("(--all lists {} more)\n", count((machines.len() - listed.len()) as u64));
     }
@@ -153,6 +156,7 @@ fn state(machine: &MachineStatus) -> &'static str {
         MachineStatus { draining: true, in_use: true, .. } => "draining",
         MachineStatus { draining: true, .. } => "drained",
         _ if machine.tasks.iter().any(|task| !task.up) => "DEGRADED",
+        MachineStatus { avoided: Some(_), .. } => "SLOW",
         MachineStatus { spare: true, .. } => "spare",
         _ => "up",
     }

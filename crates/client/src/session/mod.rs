@@ -29,7 +29,9 @@ const OPEN: CallId = CallId(1);
 /// After this much silence the leader is asked whether it still leads. A step may honestly take minutes.
 const PING_AFTER: Duration = Duration::from_millis(400);
 /// After this much the other masters are asked too. The link is kept, in case it is only slow.
-const SEARCH_AFTER: Duration = Duration::from_millis(1500);
+const SEARCH_AFTER: Duration = Duration::from_millis(600);
+/// A leader that has been silent for this long does not count as answering.
+const PROMPT: Duration = Duration::from_millis(1500);
 /// After this much, plus the time that feeds take to send, a new link to the same master is tried as well.
 const REDIAL_AFTER: Duration = Duration::from_secs(5);
 /// A leader vouches until it notices a fault, which takes it 3 s, or up to 9 s in the largest clusters. So its word
@@ -158,7 +160,7 @@ impl Session {
         let Some(oldest) = self.calls.waiting_since() else { return self.search.stop(&mut self.outputs) };
         let waited = now.saturating_sub(oldest.max(self.vouched_at));
         if waited >= self.limits.patience {
-            if self.link.as_ref().is_some_and(|link| link.open && now < link.silent_since + SEARCH_AFTER) {
+            if self.link.as_ref().is_some_and(|link| link.open && now < link.silent_since + PROMPT) {
                 return self.give_up(format!("the cluster met one fault after another for {waited:.0?}"));
             }
             if let Some(refusal) = &self.refusal {
@@ -191,7 +193,7 @@ impl Session {
         let Some(link) = self.link.as_mut().filter(|link| link.id == from) else {
             return self.adopt(now, from);
         };
-        if now >= std::mem::replace(&mut link.silent_since, now) + SEARCH_AFTER {
+        if now >= std::mem::replace(&mut link.silent_since, now) + PROMPT {
             link.prompt_since = now;
         }
         self.search.stop(&mut self.outputs);

@@ -102,11 +102,11 @@ fn entry_bytes(entry: &Entry) -> usize {
 }
 
 /// A follower waits out the leader's lease, which is the longest timeout, and then a random timeout: 1.6 to
-/// 2.2 s of silence in all, or more than ten heartbeats.
+/// 2.2 s of silence in all, or more than twenty heartbeats. `failover` cuts that short when the leader is gone.
 pub(crate) fn config() -> openraft::Config {
     let longest_ms = 1100;
     openraft::Config {
-        heartbeat_interval: 150,
+        heartbeat_interval: 70,
         election_timeout_min: 500,
         election_timeout_max: longest_ms,
         enable_pre_vote: Some(true),

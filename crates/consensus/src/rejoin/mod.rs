@@ -16,7 +16,7 @@ use crate::life::{Birth, Life, has_leader, leads};
 use crate::node::Phase;
 use crate::raft::{LifeId, Metrics, term_of};
 use crate::rpc::{Link, Reply, Request};
-use crate::{Error, Machine, Node, Result, seats};
+use crate::{Error, Machine, Node, Result, failover, seats};
 
 const CHECK: Duration = Duration::from_millis(50);
 /// A life with no leader starts to ask around after this long.
@@ -36,7 +36,10 @@ pub(crate) async fn supervise<M: Machine>(node: &Node<M>) -> Infallible {
             }
         };
         tracing::info!(life = life.id, lineage = life.group.lineage, "entered the masters' group");
-        let reason = look_after(node, &life).await;
+        let reason = tokio::select! {
+            reason = look_after(node, &life) => reason,
+            never = failover::watch_leader(&life) => match never {},
+        };
         tracing::warn!(life = life.id, reason, "starting a new life");
         if let Err(error) = node.end_life(life.id).await {
             tracing::error!(%error, "cannot read the log back");

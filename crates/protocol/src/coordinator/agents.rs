@@ -20,6 +20,8 @@ use crate::{Epoch, WorkspaceId};
 const CUT_MEMORY: Duration = Duration::from_secs(6);
 /// What an agent is given to find a new leader, beyond the time that it takes to miss the old one.
 const REJOIN: Duration = Duration::from_secs(1);
+/// A machine that is filling its memory with shards can stall for seconds, and to give it up would only start its loads again.
+const SILENCE_WHILE_LOADING: Duration = Duration::from_secs(8);
 
 impl Coordinator {
     pub(super) fn report(&mut self, connection: ConnectionId, report: Report) {
@@ -43,7 +45,12 @@ impl Coordinator {
             Report::Superseded => self.durability.note_later_term(&mut self.cx),
             Report::Heartbeat(health) => self.heartbeat(machine, health),
             Report::SentAt(stamp) => self.cx.delays.time_report(machine, stamp, self.last_input, self.cx.now),
-            Report::LinkBroke(peer) => self.tell_all(Fault::LinkBroke(machine, peer)),
+            Report::Alive => self.ping_answered(machine),
+            Report::Busy => self.cx.pong(machine),
+            Report::LinkBroke(peer) => {
+                self.blame_link(machine, peer);
+                self.tell_all(Fault::LinkBroke(machine, peer));
+            }
             Report::Entered(id, epoch) => {
                 self.visit(id, |workspace, cx| workspace.entered(cx, machine, epoch))
             }
@@ -90,6 +97,7 @@ impl Coordinator {
     pub(super) fn report_arriving(&mut self, connection: ConnectionId) {
         if let Some(&machine) = self.cx.members.by_connection.get(&connection) {
             self.cx.members.machines[machine.index()].heard = Some(self.cx.now);
+            self.cx.health.note_bulk(machine);
             self.cx.pong(machine);
         }
     }
@@ -104,19 +112,24 @@ impl Coordinator {
         self.cx.out.at_once(Effect::Close(connection));
         tracing::warn!(machine = self.cx.ledger.machines[id.index()].name, "lost a machine");
         self.set_presence(id, Presence::Away);
+        self.cx.health.note_lost(id, self.cx.now);
         self.cx.join_wave();
         self.tell_all(Fault::MachineLost(id));
     }
 
     pub(super) fn watch_agents(&mut self) {
         let (now, silence) = (self.cx.now, self.cx.silence());
-        let is_silent =
-            |id: &MachineId| self.cx.members.machines[id.index()].heard < now.checked_sub(silence);
+        let is_silent = |&id: &MachineId| {
+            let has_been_for = |time| self.cx.members.machines[id.index()].heard < now.checked_sub(time);
+            has_been_for(silence)
+                && (has_been_for(SILENCE_WHILE_LOADING)
+                    || !self.workspaces.values().any(|it| it.is_loading_on(id)))
+        };
         let silent: Vec<_> = self.cx.members.by_connection.values().copied().filter(is_silent).collect();
         silent.into_iter().for_each(|id| self.lose(id));
         self.cx.watch_wave();
         self.cx.members.cuts.retain(|_, reported| now - *reported < CUT_MEMORY);
-        if !self.cx.members.assembled && now >= silence + REJOIN * self.cx.slack().factor() {
+        if !self.cx.members.assembled && self.has_waited_for_assembly() {
             Vec::from_iter(self.awaited()).into_iter().for_each(|id| self.set_presence(id, Presence::Away));
         }
         self.check_assembly();
@@ -127,6 +140,16 @@ impl Coordinator {
             self.cx.members.assembled = true;
             self.stirred.extend(self.workspaces.keys());
         }
+    }
+
+    /// Agents look for a new leader all at once, so once most have come and no more are coming, the rest have probably failed.
+    /// After a restart of the masters it is worth waiting longer, for a witness.
+    fn has_waited_for_assembly(&self) -> bool {
+        let (cx, rejoin) = (&self.cx, REJOIN * self.cx.slack().factor());
+        let have_most_come = cx.members.by_connection.len() > self.awaited().count()
+            && cx.now - cx.members.found_at >= rejoin
+            && cx.ledger.workspaces.values().all(|state| !state.is_doubted);
+        have_most_come || cx.now >= cx.silence() + rejoin
     }
 
     fn awaited(&self) -> impl Iterator<Item = MachineId> {
@@ -169,8 +192,8 @@ impl Coordinator {
             ..Machine::default()
         };
         let (store, masters) = (cx.leadership.store.clone(), cx.leadership.masters.clone());
-        let welcome =
-            Welcome { cluster: cx.ledger.cluster, term: cx.leadership.term, machine: id, store, masters };
+        let (cluster, term, leader) = (cx.ledger.cluster, cx.leadership.term, cx.leadership.address.clone());
+        let welcome = Welcome { cluster, term, machine: id, store, leader, masters };
         cx.command(id, Command::Welcome(welcome));
         let told =
             if cx.slack() == slack { vec![id] } else { cx.members.by_connection.values().copied().collect() };
@@ -237,9 +260,8 @@ impl Coordinator {
             return self.lose(id);
         }
         cx.pong(id);
-        cx.gauges.hear(id, &health.round_trips, cx.now);
         cx.delays.hear(id, &health.delays, cx.now);
-        cx.gauges.hear_load(id, health.agent_nanos, cx.now);
+        cx.gauges.hear(&health.round_trips);
         cx.members.machines[id.index()].has_testified = true;
         cx.members.machines[id.index()].heard_at_step = cx.gauges.steps;
         if !health.round_trips.is_empty() {
@@ -250,6 +272,7 @@ impl Coordinator {
             let is_up = peer != id && self.cx.members.connection(peer).is_some() && !self.cx.is_overdue(peer);
             if is_up && self.cx.members.cuts.insert((id.min(peer), id.max(peer)), self.cx.now).is_none() {
                 tracing::warn!(%id, %peer, "two machines cannot reach each other");
+                self.blame_link(id, peer);
                 self.tell_all(Fault::Cut(id, peer));
             }
         }
@@ -320,7 +343,7 @@ impl Coordinator {
         self.cx.record(Change::Machine { id, spare, presence });
     }
 
-    fn note_growth(&mut self) {
+    pub(super) fn note_growth(&mut self) {
         self.cx.members.growth += 1;
         self.cx.members.grew_at = self.cx.now;
         self.stirred.extend(self.workspaces.keys());

@@ -9,6 +9,7 @@ use stepwise_planner::{MachineId, TaskId};
 use super::delays::Delays;
 use super::durability::{Fence, Gate, Leases};
 use super::gauges::Gauges;
+use super::health::Health;
 use super::io::{Effect, StoreCall, StoreCallId};
 use super::members::Members;
 use super::outbox::Outbox;
@@ -29,6 +30,7 @@ pub(super) struct Context {
     pub members: Members,
     pub gauges: Gauges,
     pub delays: Delays,
+    pub health: Health,
     pub precedence: Precedence,
     pub leadership: Leadership,
     pub settings: Settings,
@@ -66,6 +68,7 @@ impl Context {
             members: Members::default(),
             gauges: Gauges::default(),
             delays: Delays::default(),
+            health: Health::default(),
             precedence: Precedence::default(),
             ledger,
             leadership,

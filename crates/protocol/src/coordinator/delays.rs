@@ -137,6 +137,7 @@ pub(super) fn describe(fault: Fault, ledger: &Ledger) -> (String, String) {
     let link = |one, other| format!("{} -> {}", machine_name(one, ledger), machine_name(other, ledger));
     let (noun, name, event) = match fault {
         Fault::MachineLost(machine) => ("machine", machine_name(machine, ledger), "was lost"),
+        Fault::Suspected(machine) => ("machine", machine_name(machine, ledger), "stopped answering"),
         Fault::TaskCrashed(task) => ("task", task_name(task, ledger), "crashed"),
         Fault::TaskStopped(task) => ("task", task_name(task, ledger), "froze"),
         Fault::LinkBroke(one, other) => ("the link", link(one, other), "broke"),
@@ -223,6 +224,7 @@ mod tests {
     fn causes(reports: &[(u32, DelaySource, u64)]) -> Vec<(CauseKind, String, f64)> {
         let (mut ledger, mut delays, now) = (Ledger::default(), Delays::default(), Duration::from_secs(9));
         ledger.machines.extend((0..8).map(|number| MachineEntry {
+            zone: String::new(),
             name: format!("m{number}"),
             tasks: Vec::new(),
             spare: false,

@@ -35,6 +35,8 @@ enum Work {
 /// Finds a plan for a step.
 #[derive(Debug)]
 pub(super) struct Search {
+    /// Comes back with the outcome.
+    pub job: u64,
     pub step: Arc<Step>,
     /// Those that each of its variables really has.
     pub cuts: Vec<Cuts>,
@@ -71,8 +73,8 @@ pub struct Planned {
 
 #[derive(Debug)]
 pub(super) enum Outcome {
-    /// With the forecast for the plan to beat, by the same costs.
-    Plan(Result<(Plan, Vec<Homes>), Unplanned>, Option<Forecast>),
+    /// With the job, and the forecast for the plan to beat, by the same costs.
+    Plan(u64, Result<(Plan, Vec<Homes>), Unplanned>, Option<Forecast>),
     Review(PlanId, Option<(Calibration, Forecast)>),
 }
 
@@ -101,6 +103,7 @@ impl PlanJob {
                 let reduction = Reduction::apply(&mut search);
                 let forecast = |model: &Arc<Model>| guarded(|| model.forecast(&search.whole, &search.costs));
                 Outcome::Plan(
+                    search.job,
                     search.run().map(|planned| reduction.undo(planned)),
                     search.incumbent.as_ref().and_then(forecast),
                 )
@@ -237,6 +240,7 @@ mod tests {
         let cluster = Cluster { tasks: (0..16).map(task).collect(), ..Cluster::default() };
         let (whole, (cuts, homes, standbys, costs, incumbent)) = (cluster.clone(), Default::default());
         Search {
+            job: 0,
             step,
             cuts,
             subsets: Vec::new(),

@@ -57,6 +57,8 @@ pub(super) struct Machine {
     /// When it was last heard. It has not been in this term if there is none.
     pub heard: Option<Duration>,
     pub health: Health,
+    /// Whether steps have gone on without it, because it has not answered a ping.
+    pub is_suspected: bool,
     /// Whether it has sent a heartbeat on this connection, and so any progress that it had to report.
     pub has_testified: bool,
     /// Whether this is its first connection, so that all it knows is from earlier terms.
@@ -89,10 +91,21 @@ impl Members {
         self.machines.get(machine.index())?.connection
     }
 
-    /// The life of a machine's agent, if it is connected.
+    /// Whether a machine is connected, and not suspected.
+    pub fn is_responsive(&self, machine: MachineId) -> bool {
+        self.connection(machine).is_some() && !self.machines[machine.index()].is_suspected
+    }
+
+    /// The machines that are connected but suspected, and when each was last heard.
+    pub fn suspects(&self) -> impl Iterator<Item = (MachineId, Duration)> {
+        let suspects = self.by_connection.values().filter(|&&machine| !self.is_responsive(machine));
+        suspects.filter_map(|&machine| Some((machine, self.machines[machine.index()].heard?)))
+    }
+
+    /// The life of a machine's agent, if it is responsive.
     pub fn witness(&self, machine: MachineId) -> Option<Witness> {
-        self.connection(machine)?;
-        Some(Witness { machine, incarnation: self.machines[machine.index()].incarnation })
+        self.is_responsive(machine)
+            .then(|| Witness { machine, incarnation: self.machines[machine.index()].incarnation })
     }
 
     pub fn is_present(&self, witness: Witness) -> bool {
@@ -117,6 +130,7 @@ impl Context {
         }
         let machine = &self.members.machines[task.machine.index()];
         match (machine.connection, machine.heard) {
+            (Some(_), Some(heard)) if machine.is_suspected => Some(Outage::Since(heard)),
             (Some(_), _) => machine.frozen.get(&task.index).copied().map(Outage::Since),
             (None, Some(heard)) => Some(Outage::Since(heard)),
             (None, None) => Some(Outage::Unseen),
@@ -125,7 +139,8 @@ impl Context {
 
     /// Whether a task is up, or at worst only suspected.
     pub fn is_usable_or_suspected(&self, task: TaskId) -> bool {
-        self.outage(task).is_none()
+        self.members.connection(task.machine).is_some()
+            && !self.members.machines[task.machine.index()].frozen.contains_key(&task.index)
     }
 
     /// Checks that the home of a variable's shard can be reached.
@@ -246,8 +261,9 @@ impl Context {
 
     /// The spares still held back. Each ordinary machine that is away, draining or slow calls up the one most like it.
     pub fn reserve(&self) -> Vec<MachineId> {
-        let is_up =
-            |id| self.members.connection(id).is_some() && !self.is_draining(id) && !self.gauges.is_slow(id);
+        let is_up = |id| {
+            self.members.is_responsive(id) && !self.is_draining(id) && self.health.straggler(id).is_none()
+        };
         let mut spares: Vec<_> = self.machines().filter(|(id, entry)| entry.spare && is_up(*id)).collect();
         for (_, lost) in self.machines().filter(|(id, entry)| !entry.spare && !is_up(*id)) {
             let likeness = |spare: &MachineEntry| {

@@ -5,7 +5,7 @@
 //!
 //! `clients` and `agents` take in what arrives, and pass most of it to a `workspace`. Whatever is decided changes the
 //! ledger in the `context`, and whatever is said waits in the `outbox` until that change is durable. The rest
-//! concerns the cluster as a whole: its `members` and their `absences`, its speed (`gauges`), who may use how much (`allowances`,
+//! concerns the cluster as a whole: its `members` and their `absences`, their `health` and `zones`, its speed (`gauges`), who may use how much (`allowances`,
 //! `precedence`), and what must outlast the log (`durability`).
 //!
 //! The code that keeps each of the protocol's rules is marked with a comment that starts `Rule:`.
@@ -18,6 +18,7 @@ mod context;
 mod delays;
 mod durability;
 mod gauges;
+mod health;
 mod io;
 mod job;
 mod members;
@@ -139,7 +140,7 @@ impl Coordinator {
             Input::Confirmed => self.cx.out.confirmed(),
             Input::Planned(Planned { workspace, outcome }) => {
                 self.visit(workspace, |workspace, cx| match *outcome {
-                    Outcome::Plan(plan, incumbent) => workspace.planned(cx, plan, incumbent),
+                    Outcome::Plan(job, plan, incumbent) => workspace.planned(cx, job, plan, incumbent),
                     Outcome::Review(plan, findings) => workspace.reviewed(cx, plan, findings),
                 })
             }
@@ -194,8 +195,7 @@ impl Coordinator {
     fn tick(&mut self) {
         self.watch_agents();
         self.cx.count_absences();
-        (self.cx.gauges.slack, self.cx.gauges.machines) =
-            (self.cx.slack(), self.cx.members.by_connection.len());
+        self.watch_health();
         self.cx.gauges.tick(self.cx.now);
         self.cx.precedence.tick(self.cx.now);
         self.durability.tick(&mut self.cx);

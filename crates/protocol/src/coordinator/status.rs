@@ -57,6 +57,7 @@ impl Coordinator {
                 up: machine.connection.is_some(),
                 spare: reserve.contains(&id),
                 draining: entry.draining,
+                avoided: cx.health.straggler(id).map(ToString::to_string),
                 in_use: (0..entry.tasks.len() as u16).any(|index| is_in_use(TaskId { machine: id, index })),
                 pid: machine.health.pid,
                 sent_bytes: machine.health.sent_bytes,

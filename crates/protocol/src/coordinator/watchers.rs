@@ -37,7 +37,7 @@ impl Coordinator {
     fn pulse(&self, user: Option<&str>) -> Pulse {
         let open = self.workspaces.iter().filter(|&(&id, _)| self.cx.book(id).admits(user));
         let workspaces = open.zip(self.workspace_statuses(user));
-        let slow = self.cx.machines().filter(|&(id, _)| self.cx.gauges.is_slow(id));
+        let slow = self.cx.machines().filter(|&(id, _)| self.cx.health.straggler(id).is_some());
         Pulse {
             term: self.cx.leadership.term,
             leader: self.cx.leadership.address.clone(),

@@ -63,11 +63,6 @@ impl Bitmap {
         if self.all { u64::MAX } else { self.words[index] }
     }
 
-    /// Sets the rows whose bits are set in `words`.
-    pub(super) fn set_words(&mut self, words: &[u64]) {
-        self.words.iter_mut().zip(words).for_each(|(word, other)| *word |= other);
-    }
-
     pub(super) fn set_all(&mut self) {
         self.all = true;
     }

@@ -35,7 +35,7 @@ impl Shard {
         match base.and_then(|base| self.changes.since(base)) {
             Some(changed) => {
                 Probe::CopyCaughtUpOnChangedRows.hit();
-                rows.set_words(&changed);
+                rows = changed;
             }
             None => rows.set_all(),
         }

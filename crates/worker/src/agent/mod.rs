@@ -5,7 +5,6 @@ mod probe;
 mod steps;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use stepwise_planner::{MachineId, Place, TaskId};
 use stepwise_protocol::control::{Command, Host, NewEpoch, Report, RoundTrip, Welcome};
@@ -87,10 +86,9 @@ impl Agent {
         self
     }
 
-    /// Probes one of its peers. This is due about ten times a second, and is told how late it comes.
-    pub fn probe(&mut self, overdue: Duration) {
-        let probe =
-            self.prober.probe(self.id(), &self.peers(), self.executor.now(), overdue.as_nanos() as u64);
+    /// Probes one of its peers. This is due about ten times a second.
+    pub fn probe(&mut self) {
+        let probe = self.prober.probe(self.id(), &self.peers(), self.executor.now());
         self.outputs.extend(probe.map(|(peer, message)| AgentOutput::Peer(peer, message)));
     }
 
@@ -170,6 +168,7 @@ impl Agent {
     /// Obeys the leader. Commands that concern only the connection or the process are the caller's.
     pub fn command(&mut self, command: Command) {
         match command {
+            Command::Ping => self.outputs.push(AgentOutput::Leader(Report::Alive)),
             Command::Enter(epoch) => self.enter(epoch),
             Command::Buried(workspace) => drop(self.tallies().remove(&workspace)),
             Command::Witness(workspace, tally) => {
@@ -314,8 +313,15 @@ mod tests {
 
     /// Welcomes the agent to a cluster, and gives the tallies that it then swears to.
     fn testimony(agent: &mut Agent, cluster: u64) -> Option<Vec<(WorkspaceId, Tally)>> {
-        let (term, machine, store, masters) = Default::default();
-        assert!(agent.welcome(Welcome { cluster: ClusterId(cluster), term, machine, store, masters }));
+        let (term, machine, store, leader, masters) = Default::default();
+        assert!(agent.welcome(Welcome {
+            cluster: ClusterId(cluster),
+            term,
+            machine,
+            store,
+            leader,
+            masters
+        }));
         std::mem::take(&mut agent.outputs).into_iter().find_map(|output| match output {
             AgentOutput::Leader(Report::Progress(_, tallies)) => Some(tallies),
             _ => None,

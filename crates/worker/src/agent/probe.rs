@@ -1,5 +1,5 @@
 //! Times round trips to other agents. They go the same way as transfers, through both agents' loops, so they show
-//! the latency and the bandwidth that a step meets, and which machine is holding steps up.
+//! the latency and the bandwidth that a step meets.
 
 use std::collections::BTreeSet;
 
@@ -20,7 +20,6 @@ const MOST_UNREPORTED: usize = 64;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
     sent: i64,
-    overdue_nanos: u64,
     bytes: u32,
 }
 
@@ -41,7 +40,6 @@ impl Prober {
         own: MachineId,
         peers: &BTreeSet<MachineId>,
         now: i64,
-        overdue_nanos: u64,
     ) -> Option<(MachineId, PeerMessage)> {
         let turn = (self.sent + u64::from(own.0)).checked_rem(peers.len() as u64)?;
         let mut peer = *peers.iter().nth(turn as usize)?;
@@ -55,7 +53,7 @@ impl Prober {
                 ballast.extend(Tensor::zeros(DType::F32, &[BALLAST_BYTES / 4]));
             }
         }
-        let stamp = Stamp { sent: now, overdue_nanos, bytes: (ballast.len() * BALLAST_BYTES) as u32 };
+        let stamp = Stamp { sent: now, bytes: (ballast.len() * BALLAST_BYTES) as u32 };
         Some((peer, PeerMessage::Probe(stamp, ballast)))
     }
 
@@ -63,11 +61,11 @@ impl Prober {
         if host != self.host.id {
             self.distant.insert(peer);
         }
-        let Stamp { sent, overdue_nanos, bytes } = stamp;
+        let Stamp { sent, bytes } = stamp;
         if let Ok(nanos) = u64::try_from(now.saturating_sub(sent))
             && self.round_trips.len() < MOST_UNREPORTED
         {
-            self.round_trips.push(RoundTrip { peer, bytes, nanos, overdue_nanos });
+            self.round_trips.push(RoundTrip { peer, bytes, nanos });
         }
     }
 }
@@ -79,7 +77,7 @@ mod tests {
     #[test]
     fn machines_that_start_together_probe_different_peers() {
         let peers = BTreeSet::from_iter((0..8).map(MachineId));
-        let first = |own| Some(Prober::default().probe(MachineId(own), &peers, 0, 0)?.0);
+        let first = |own| Some(Prober::default().probe(MachineId(own), &peers, 0)?.0);
         assert_eq!(BTreeSet::from_iter((8..16).filter_map(first)), peers);
     }
 }

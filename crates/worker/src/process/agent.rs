@@ -164,7 +164,7 @@ impl AgentProcess {
             self.tick();
         }
         if now >= self.next_probe {
-            self.agent.probe(now - self.next_probe);
+            self.agent.probe();
             // At uneven times, or they could fall into step with a throttle and never meet it.
             self.next_probe =
                 now + (TICK / 2 + TICK * (super::clock() / 1000 % 97) as u32 / 97) * self.slack.factor();

@@ -10,11 +10,18 @@ use stepwise_protocol::step::Failure;
 use stepwise_transport::{self as transport, Receiver, Security, Sender, Service};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout};
 
 use super::{TICK, luck};
 
+/// A leader answers each heartbeat. Once an answer is this late, the agent asks the other masters whether one of them leads now.
+/// It keeps its connection meanwhile, and hangs up only after `SILENCE_TICKS`.
+const SEARCH_TICKS: u32 = 7;
 const SILENCE_TICKS: u32 = 25;
+/// The thread speaks for the agent's loop whenever that has said nothing for this long, but only so many times in a row, since the
+/// loop may be stuck.
+const BUSY_AFTER: Duration = Duration::from_secs(1);
+const MOST_BUSY_REPORTS: u32 = 4;
 const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// The longest pause between two tries of a machine that has never joined, and cannot know how many others are trying.
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
@@ -59,58 +66,60 @@ pub(super) fn start(
 
 impl LeaderLink {
     async fn run(mut self) {
+        let mut successor = None;
         while !self.events.is_closed() {
-            let (welcome, sender, receiver) = match self.find().await {
+            let found = match successor.take() {
+                Some(joined) => Ok(joined),
+                None => self.search(None).find().await,
+            };
+            let (welcome, sender, receiver) = match found {
                 Ok(joined) => joined,
                 Err(reason) => return self.tell(LeaderEvent::Refused(reason)).await,
             };
             if !welcome.masters.is_empty() {
                 self.masters.clone_from(&welcome.masters);
             }
+            let search = self.search(Some(&welcome.leader));
             let (reports, queued) = mpsc::unbounded_channel();
+            let (answers, is_late) = (reports.downgrade(), watch::Sender::new(false));
+            let slack = self.slack.unwrap_or_default();
             self.tell(LeaderEvent::Joined(welcome, reports)).await;
-            let error = tokio::select! {
-                error = speak(sender, queued) => error,
-                error = self.listen(receiver) => error,
+            tokio::select! {
+                error = speak(sender, queued, slack) => tracing::info!(%error, "lost the leader"),
+                error = self.listen(receiver, answers, &is_late) => tracing::info!(%error, "lost the leader"),
+                joined = search.find_while(is_late.subscribe()) => successor = Some(joined),
             };
-            tracing::info!(%error, "lost the leader");
             self.tell(LeaderEvent::Lost).await;
-            sleep(pause(self.slack, 0) / 2).await;
-        }
-    }
-
-    /// Asks every master at once, so that a frozen one costs no time.
-    async fn find(&self) -> Result<Joined, String> {
-        let mut attempts = JoinSet::new();
-        for address in &self.masters {
-            attempts.spawn(keep_asking(
-                address.clone(),
-                self.masters.clone(),
-                self.security.clone(),
-                self.join.clone(),
-                self.slack,
-            ));
-        }
-        let mut refusal = "there is no master to join".to_string();
-        while let Some(outcome) = attempts.join_next().await {
-            match outcome.map_err(|error| error.to_string())? {
-                Ok(joined) => return Ok(joined),
-                Err(Refusal { reason, by_leader: true }) => return Err(reason),
-                Err(Refusal { reason, .. }) => refusal = reason,
+            if successor.is_none() {
+                sleep(pause(self.slack, 0) / 2).await;
             }
         }
-        Err(refusal)
     }
 
-    async fn listen(&mut self, mut receiver: Receiver<Command>) -> transport::Error {
+    fn search(&self, except: Option<&str>) -> Search {
+        let asked = self.masters.iter().filter(|master| Some(master.as_str()) != except).cloned().collect();
+        let (known, security, join) = (self.masters.clone(), self.security.clone(), self.join.clone());
+        Search { asked, known, security, join, slack: self.slack }
+    }
+
+    /// Passes commands on, and answers pings itself, so that they time the machine and not the work in the agent's loop.
+    async fn listen(
+        &mut self,
+        mut receiver: Receiver<Command>,
+        answers: mpsc::WeakUnboundedSender<Report>,
+        is_late: &watch::Sender<bool>,
+    ) -> transport::Error {
         let (mut ticks, mut silent) = (interval(TICK), 0);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         while silent < self.slack.unwrap_or_default().patience(SILENCE_TICKS) {
+            let late = silent >= SEARCH_TICKS * self.slack.unwrap_or_default().factor();
+            is_late.send_if_modified(|was_late| std::mem::replace(was_late, late) != late);
             tokio::select! {
                 command = receiver.recv_or_progress() => {
                     silent = 0;
                     match command {
                         Ok(None | Some(Command::Pong)) => {}
+                        Ok(Some(Command::Ping)) => drop(answers.upgrade().map(|answers| answers.send(Report::Alive))),
                         Ok(Some(command)) => {
                             if let Command::Relax(slack) = command {
                                 self.slack = Some(slack);
@@ -133,15 +142,74 @@ impl LeaderLink {
     }
 }
 
-async fn speak(mut sender: Sender<Report>, mut reports: mpsc::UnboundedReceiver<Report>) -> transport::Error {
-    let mut batch = Vec::new();
-    while reports.recv_many(&mut batch, 256).await > 0 {
+/// A search for the leader among some of the masters.
+struct Search {
+    asked: Vec<String>,
+    known: Vec<String>,
+    security: Security,
+    join: watch::Receiver<Join>,
+    slack: Option<Slack>,
+}
+
+impl Search {
+    /// Asks them all at once, so that a frozen one costs no time.
+    async fn find(&self) -> Result<Joined, String> {
+        let mut attempts = JoinSet::new();
+        for address in &self.asked {
+            let (known, security) = (self.known.clone(), self.security.clone());
+            attempts.spawn(keep_asking(address.clone(), known, security, self.join.clone(), self.slack));
+        }
+        let mut refusal = "there is no master to join".to_string();
+        while let Some(outcome) = attempts.join_next().await {
+            match outcome.map_err(|error| error.to_string())? {
+                Ok(joined) => return Ok(joined),
+                Err(Refusal { reason, by_leader: true }) => return Err(reason),
+                Err(Refusal { reason, .. }) => refusal = reason,
+            }
+        }
+        Err(refusal)
+    }
+
+    /// Searches only while the present leader is late. A master sends a welcome only once its log has taken the machine in, so
+    /// one that does has replaced that leader.
+    async fn find_while(&self, mut is_late: watch::Receiver<bool>) -> Joined {
+        loop {
+            let _ = is_late.wait_for(|&is_late| is_late).await;
+            tokio::select! {
+                Ok(joined) = self.find() => return joined,
+                _ = is_late.wait_for(|&is_late| !is_late) => {}
+            }
+        }
+    }
+}
+
+async fn speak(
+    mut sender: Sender<Report>,
+    mut reports: mpsc::UnboundedReceiver<Report>,
+    slack: Slack,
+) -> transport::Error {
+    let (busy_after, most_busy_reports) = (BUSY_AFTER * slack.factor(), MOST_BUSY_REPORTS / slack.factor());
+    let (mut batch, mut loop_spoke_at, mut busy_reports) = (Vec::new(), Instant::now(), 0);
+    loop {
+        let due = loop_spoke_at + busy_after * (busy_reports + 1);
+        tokio::select! {
+            count = reports.recv_many(&mut batch, 256) => if count == 0 { return transport::Error::Closed },
+            () = sleep_until(due), if busy_reports < most_busy_reports => {
+                busy_reports += 1;
+                batch.push(Report::Busy);
+            }
+        }
+        if batch.iter().any(|report| !matches!(report, Report::Alive | Report::Busy)) {
+            (loop_spoke_at, busy_reports) = (Instant::now(), 0);
+        } else if busy_reports == most_busy_reports && !batch.contains(&Report::Busy) {
+            // Answers to pings must not hide a loop that is stuck, so they wait for it.
+            continue;
+        }
         let queued = batch.drain(..).try_for_each(|report| queue(&mut sender, &report));
         if let Err(error) = queued.and(sender.flush().await) {
             return error;
         }
     }
-    transport::Error::Closed
 }
 
 /// An answer too large for a frame fails its own request. Hanging up would only have it asked for again.
@@ -251,8 +319,9 @@ mod tests {
             }
             heard.recv().await
         };
+        let (answers, is_late) = (mpsc::unbounded_channel().0.downgrade(), watch::Sender::new(false));
         tokio::select! {
-            error = link.listen(commands) => panic!("it gave up on the leader: {error}"),
+            error = link.listen(commands, answers, &is_late) => panic!("it gave up on the leader: {error}"),
             event = trickle => assert!(matches!(event, Some(LeaderEvent::Command(command)) if command == long)),
         }
     }

@@ -104,10 +104,16 @@ impl Witnesses {
         let candidates = (present.iter().copied().filter(holds))
             .chain(holders.iter().filter_map(|&machine| members.witness(machine)))
             .chain(away.iter().copied().filter(|it| holds(it) && members.witness(it.machine).is_none()));
-        let mut chosen = BTreeSet::new();
-        for candidate in candidates {
-            if chosen.len() < WITNESSES {
-                chosen.insert(candidate);
+        let candidates: Vec<_> = candidates.collect();
+        let mut chosen = BTreeSet::<Witness>::new();
+        // Two in one zone could be lost together, so a second from the same zone is the last resort.
+        for must_be_apart in [true, false] {
+            for &candidate in &candidates {
+                let is_apart =
+                    chosen.iter().all(|other| cx.zone(other.machine) != cx.zone(candidate.machine));
+                if chosen.len() < WITNESSES && (is_apart || !must_be_apart) {
+                    chosen.insert(candidate);
+                }
             }
         }
         if chosen.is_empty() {

@@ -6,6 +6,7 @@ mod drops;
 mod faults;
 mod fence;
 mod first_values;
+mod health;
 mod loads;
 mod long_steps;
 mod old_disks;

@@ -35,6 +35,8 @@ pub struct Agent {
     pub connection: Option<ConnectionId>,
     pub is_silent: bool,
     pub is_deaf: bool,
+    /// While it is stalled, its reports wait here.
+    pub stalled: Option<Vec<Report>>,
     pub unreachable: Vec<MachineId>,
     /// Those of its newest plan.
     pub peers: Vec<MachineId>,
@@ -196,6 +198,12 @@ impl World {
     pub fn report(&mut self, machine: usize, report: Report) {
         self.queue_report(machine, report);
         self.settle();
+    }
+
+    /// Delivers what a stalled machine has had to say.
+    pub fn wake(&mut self, machine: usize) {
+        let reports = self.agents[machine].stalled.take().into_iter().flatten();
+        reports.for_each(|report| self.report(machine, report));
     }
 
     pub fn input(&mut self, input: Input) {
@@ -374,7 +382,9 @@ impl World {
     }
 
     fn queue_report(&mut self, machine: usize, report: Report) {
-        if let Agent { connection: Some(connection), is_silent: false, .. } = self.agents[machine] {
+        if let Some(reports) = &mut self.agents[machine].stalled {
+            reports.push(report);
+        } else if let Agent { connection: Some(connection), is_silent: false, .. } = self.agents[machine] {
             self.inputs.push_back(Input::Report(connection, report));
         }
     }
@@ -498,6 +508,7 @@ impl World {
                 self.agents[machine].tallies.insert(workspace, tally);
                 self.queue_report(machine, Report::Witnessed(workspace, tally));
             }
+            Command::Ping => self.queue_report(machine, Report::Alive),
             Command::Buried(workspace) => drop(self.agents[machine].tallies.remove(&workspace)),
             Command::Install(install) => {
                 self.queue_report(machine, Report::Installed(install.id));

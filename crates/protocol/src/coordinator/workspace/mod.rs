@@ -128,6 +128,7 @@ impl Workspace {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
+        self.leave_suspects(cx);
         self.end_broken_epoch(cx);
         self.adjourn_trial(cx);
         self.watch_homes(cx);

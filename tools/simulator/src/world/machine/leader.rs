@@ -6,11 +6,14 @@ use crate::world::network::Socket;
 use crate::world::signal::{Message, Signal};
 use crate::world::{Env, Node};
 
+const SEARCH_TICKS: u32 = 7;
 const SILENCE_TICKS: u32 = 25;
 const JOIN_TICKS: u32 = 50;
 
 pub enum LeaderEvent {
     Joined(Welcome),
+    /// Another leader has welcomed the machine while it still had a connection to the last.
+    Replaced(Welcome),
     Command(Command),
     Lost,
 }
@@ -23,11 +26,18 @@ pub struct LeaderLink {
     /// Each master's address, and the join that it has yet to answer.
     masters: Vec<(String, Option<Line>)>,
     joined: Option<Line>,
+    /// The address of the last master to welcome it.
+    leader: String,
 }
 
 impl LeaderLink {
     pub fn new(node: Node, masters: Vec<String>) -> Self {
-        Self { node, masters: masters.into_iter().map(|address| (address, None)).collect(), joined: None }
+        Self {
+            node,
+            masters: masters.into_iter().map(|address| (address, None)).collect(),
+            joined: None,
+            leader: String::new(),
+        }
     }
 
     pub fn owns(&self, socket: Socket) -> bool {
@@ -57,17 +67,26 @@ impl LeaderLink {
             Signal::Received(_, Message::Command(command)) => Some(command),
             _ => None,
         };
-        if let Some((_, silent)) = &mut self.joined {
+        if let Some((_, silent)) = self.joined.as_mut().filter(|(own, _)| *own == socket) {
             *silent = 0;
+            if command.is_some() {
+                self.stop_asking(env);
+            }
             return Some(command.map_or_else(|| self.lose(env), LeaderEvent::Command));
         }
         self.masters.iter_mut().for_each(|(_, line)| *line = line.filter(|(own, _)| *own != socket));
         match command {
             Some(Command::Welcome(welcome)) => {
-                let others = self.masters.iter_mut().filter_map(|(_, line)| line.take());
-                others.for_each(|(other, _)| env.abort(other));
+                self.stop_asking(env);
+                let had_leader = self.joined.is_some();
+                self.hang_up(env);
                 self.joined = Some((socket, 0));
-                return Some(LeaderEvent::Joined(welcome));
+                self.leader.clone_from(&welcome.leader);
+                return Some(if had_leader {
+                    LeaderEvent::Replaced(welcome)
+                } else {
+                    LeaderEvent::Joined(welcome)
+                });
             }
             Some(Command::Refuse(reason)) => panic!("a sound machine was refused: {reason}"),
             _ => env.close(socket),
@@ -78,9 +97,12 @@ impl LeaderLink {
     pub fn tick(&mut self, join: &Join, env: &mut Env) -> Option<LeaderEvent> {
         if let Some((_, silent)) = &mut self.joined {
             *silent += 1;
-            return (*silent >= SILENCE_TICKS).then(|| self.lose(env));
+            if !(SEARCH_TICKS..SILENCE_TICKS).contains(silent) {
+                return (*silent >= SILENCE_TICKS).then(|| self.lose(env));
+            }
         }
-        for (address, line) in &mut self.masters {
+        let except = self.joined.map(|_| &self.leader);
+        for (address, line) in self.masters.iter_mut().filter(|(address, _)| Some(address) != except) {
             match line {
                 Some((_, silent)) if *silent < JOIN_TICKS => *silent += 1,
                 Some(_) => line.take().into_iter().for_each(|(socket, _)| env.abort(socket)),
@@ -92,6 +114,10 @@ impl LeaderLink {
             }
         }
         None
+    }
+
+    fn stop_asking(&mut self, env: &mut Env) {
+        self.masters.iter_mut().filter_map(|(_, line)| line.take()).for_each(|(socket, _)| env.abort(socket));
     }
 
     fn lose(&mut self, env: &mut Env) -> LeaderEvent {

@@ -143,6 +143,10 @@ impl Machine {
                 self.speak(env);
                 self.heartbeat(env);
             }
+            LeaderEvent::Replaced(welcome) => {
+                self.hear_leader(LeaderEvent::Lost, env);
+                self.hear_leader(LeaderEvent::Joined(welcome), env);
+            }
             LeaderEvent::Lost => {
                 self.agent.leader_lost();
                 self.mesh.want(&self.agent.peers(), env);
@@ -200,7 +204,7 @@ impl Machine {
         Hold::ALL.into_iter().for_each(|hold| self.agent.send_held(hold));
         // Most of a seed's time is idle, and probing all through it would be most of the work.
         if std::mem::take(&mut self.has_worked) {
-            self.agent.probe(Duration::ZERO);
+            self.agent.probe();
         }
         let froze = self.tasks.iter_mut().fold(false, |froze, task| task.tick(env) | froze);
         let known = self.mesh.unreachable().eq(self.join.health.unreachable.iter().copied());

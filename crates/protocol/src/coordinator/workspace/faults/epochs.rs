@@ -16,6 +16,8 @@ use crate::step::Failure;
 #[derive(Clone, Copy, Debug)]
 pub(in crate::coordinator) enum Fault {
     MachineLost(MachineId),
+    /// A machine is holding steps up and does not answer. It may only have stalled, so its chores go on.
+    Suspected(MachineId),
     /// A task died, perhaps because of a step, and has restarted empty.
     TaskCrashed(TaskId),
     /// A task froze, or was restarted for that.
@@ -32,7 +34,7 @@ impl Fault {
         match self {
             Self::MachineLost(machine) => task.machine == machine,
             Self::TaskCrashed(stopped) | Self::TaskStopped(stopped) => task == stopped,
-            Self::LinkBroke(..) | Self::Cut(..) => false,
+            Self::Suspected(_) | Self::LinkBroke(..) | Self::Cut(..) => false,
         }
     }
 }
@@ -53,6 +55,13 @@ impl Workspace {
                 let is_holder = self.shards.is_holder(machine);
                 self.shards.leave(machine);
                 is_holder || self.order.flights().any(|flight| flight.route.has(machine))
+            }
+            Fault::Suspected(machine) => {
+                self.note_fault_on(cx, machine);
+                if self.shards.is_holder(machine) {
+                    self.copies.unsettle(cx.now);
+                }
+                self.order.flights().any(|flight| flight.route.has(machine))
             }
             Fault::TaskCrashed(task) | Fault::TaskStopped(task) => {
                 self.note_fault_on(cx, task.machine);

@@ -7,6 +7,7 @@
 mod epochs;
 mod rollback;
 mod suspects;
+mod suspicion;
 mod wrecks;
 
 pub(in crate::coordinator) use self::epochs::Fault;

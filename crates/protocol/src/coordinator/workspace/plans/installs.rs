@@ -97,6 +97,10 @@ impl Route {
         self.machines.binary_search(&machine).is_ok()
     }
 
+    pub fn machines(&self) -> impl Iterator<Item = MachineId> {
+        self.machines.iter().copied()
+    }
+
     pub fn uses(&self, task: TaskId) -> bool {
         self.tasks.binary_search(&task).is_ok()
     }
@@ -143,7 +147,7 @@ impl Layout {
     /// Whether everything that it uses is up and connected.
     pub fn is_usable(&self, cx: &Context) -> bool {
         let is_linked = |(&machine, part): (&MachineId, &MachinePlan)| {
-            cx.members.connection(machine).is_some()
+            cx.members.is_responsive(machine)
                 && !part.peers.iter().any(|&peer| cx.members.is_cut(machine, peer))
         };
         self.plan.machines.iter().all(is_linked) && self.tasks().all(|task| cx.outage(task).is_none())
@@ -168,8 +172,8 @@ impl PlanEntry {
         self.installation.as_ref().map(|installation| &installation.route)
     }
 
-    /// Whether a step could be launched on it now.
-    pub(super) fn is_ready(&self) -> bool {
+    /// Whether its steps can be launched.
+    pub fn is_ready(&self) -> bool {
         self.installation.as_ref().is_some_and(|installation| installation.ready)
     }
 
@@ -248,6 +252,14 @@ impl Plans {
             .filter(|entry| entry.route().is_some_and(|route| route.plan == plan))
     }
 
+    /// Whether a lag is at least a fifth of the time that some step takes, or was forecast to.
+    pub fn would_notice(&self, lag: Duration) -> bool {
+        let mut seconds = self.entries.values().filter_map(|entry| {
+            entry.tuning.pace.seconds.or(entry.layout.as_ref().map(|layout| layout.plan.forecast.seconds))
+        });
+        seconds.any(|seconds| 5.0 * lag.as_secs_f64() >= seconds)
+    }
+
     pub fn retire(&mut self, fingerprint: Fingerprint) {
         let installation = self.entry(fingerprint).installation.take();
         self.retired.extend(installation.map(|installation| installation.route));
@@ -263,7 +275,7 @@ impl Plans {
         for entry in self.entries.values_mut() {
             let (Some(layout), Some(route)) = (&entry.layout, entry.route()) else { continue };
             let is_spoilt = match fault {
-                Fault::MachineLost(machine) => route.has(machine),
+                Fault::MachineLost(machine) | Fault::Suspected(machine) => route.has(machine),
                 Fault::TaskCrashed(task) | Fault::TaskStopped(task) => route.uses(task),
                 Fault::Cut(one, other) => {
                     layout.plan.machines.get(&one).is_some_and(|p| p.peers.contains(&other))

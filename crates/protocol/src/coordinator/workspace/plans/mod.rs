@@ -14,7 +14,6 @@ mod pace;
 mod placement;
 mod planning;
 mod readiness;
-mod shunning;
 mod tuning;
 mod variants;
 

@@ -24,9 +24,7 @@ const COLLAPSE: f64 = 4.0;
 pub struct Pace {
     pub(super) plan: Option<PlanId>,
     pub(super) spell: Spell,
-    /// The two before it.
-    recent: [Spell; 2],
-    last_commit: Duration,
+    pub last_commit: Duration,
     pub(super) spells: u32,
     /// The time per step in the last spell, the best one, and the one before the last review.
     pub seconds: Option<f64>,
@@ -94,7 +92,7 @@ impl Pace {
             return None;
         }
         self.spells += 1;
-        (self.seconds, self.recent) = (self.spell.seconds(), [self.recent[1], self.spell]);
+        self.seconds = self.spell.seconds();
         self.best_seconds = self.seconds.into_iter().chain(self.best_seconds).reduce(f64::min);
         let is_slower = |then: f64| self.seconds.is_some_and(|now| now > DRIFT * then);
         self.slowdown
@@ -105,18 +103,6 @@ impl Pace {
             self.slowdown = Some(Slowdown { seconds, looks: 0, late: Vec::new() });
         }
         Some(std::mem::take(&mut self.spell))
-    }
-
-    /// The time per step over the last two spells, and since.
-    pub(super) fn mean_lately(&self) -> Option<f64> {
-        let spells = || self.recent.iter().chain([&self.spell]);
-        let (steps, busy) = (spells().map(|it| it.steps).sum(), spells().map(|it| it.busy).sum());
-        Spell { steps, busy, ..Spell::default() }.seconds()
-    }
-
-    /// And in the better of those two.
-    pub(super) fn best_lately(&self) -> Option<f64> {
-        Some(self.recent[0].seconds()?.min(self.recent[1].seconds()?))
     }
 
     pub(super) fn is_review_due(&self) -> bool {

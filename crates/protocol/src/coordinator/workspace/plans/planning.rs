@@ -17,6 +17,7 @@ use crate::coordinator::members::shard_bytes;
 use crate::coordinator::wait::Wait;
 use crate::coordinator::workspace::Workspace;
 use crate::coordinator::workspace::steps::Session;
+use crate::coverage::Probe;
 use crate::ledger::catalog::Declaration;
 use crate::ledger::change::Edit;
 use crate::{ShardId, VariableId};
@@ -32,6 +33,10 @@ type Bindings = Vec<Option<(VariableId, Homes, Standbys, Sharding)>>;
 /// What the planner is working on.
 #[derive(Debug)]
 pub struct Planning {
+    /// Tells its outcome from that of a search which it has taken the place of.
+    job: u64,
+    /// False if the step has a plan that works, and this is only a search for a better one.
+    is_needed: bool,
     compiled: Arc<Compiled>,
     bindings: Bindings,
     /// For the variables that do not exist.
@@ -45,6 +50,17 @@ impl Planning {
     pub(super) fn is_of(&self, step: Fingerprint) -> bool {
         self.compiled.fingerprint == step
     }
+}
+
+/// Why a step is planned.
+#[derive(Clone, Copy, PartialEq)]
+enum Purpose {
+    /// It has no plan that works.
+    Needed,
+    /// There are tasks that its plan did not know of.
+    Grown,
+    /// There may be a faster plan, which is taken only if it promises enough.
+    Faster,
 }
 
 #[derive(Debug)]
@@ -61,7 +77,7 @@ impl Workspace {
         if entry.route().is_some() || entry.layout.as_ref().is_some_and(|layout| layout.is_usable(cx)) {
             return Ok(());
         }
-        self.plan(cx, fingerprint, false)?;
+        self.plan(cx, fingerprint, Purpose::Needed)?;
         Err(Wait::Busy)
     }
 
@@ -73,20 +89,19 @@ impl Workspace {
             return;
         };
         let has_grown = layout.growth != cx.members.growth || entry.tuning.feeds.is_new();
-        if has_grown
-            || (is_rested && entry.tuning.wants_search(cx, entry.compiled.placer, &layout.plan.forecast))
-        {
-            let _ = self.plan(cx, fingerprint, !has_grown);
+        if has_grown || entry.tuning.wants_search(cx, entry.compiled.placer, layout, is_rested) {
+            let _ = self.plan(cx, fingerprint, if has_grown { Purpose::Grown } else { Purpose::Faster });
         }
     }
 
     pub fn planned(
         &mut self,
         cx: &mut Context,
+        job: u64,
         outcome: Result<(Plan, Vec<Homes>), Unplanned>,
         incumbent: Option<Forecast>,
     ) {
-        let Some(planning) = self.plans.planning.take() else { return };
+        let Some(planning) = self.plans.planning.take_if(|planning| planning.job == job) else { return };
         self.plans.effort.end_search(cx);
         // If the catalog has changed meanwhile, whoever still wants a plan asks again.
         if self.bind(cx, &planning.compiled).ok().as_ref() != Some(&planning.bindings) {
@@ -94,7 +109,7 @@ impl Workspace {
         }
         let (compiled, growth) = (planning.compiled.clone(), planning.growth);
         let entry = self.plans.entry(compiled.fingerprint);
-        let (plan, homes) = match outcome {
+        let (mut plan, homes) = match outcome {
             Ok(planned) => planned,
             Err(why) => return entry.refuse(Refusal { why, at: cx.now, growth }),
         };
@@ -103,13 +118,17 @@ impl Workspace {
         {
             return;
         }
+        for finding in cx.health.stragglers().filter(|it| !plan.machines.contains_key(&it.machine)) {
+            let name = &cx.ledger.machines[finding.machine.index()].name;
+            plan.description += &format!("\nIt leaves out {name}, because {finding}.");
+        }
         let book = cx.book(self.id);
         let id_of = |name| book.variable(name).expect("it was bound or created").0;
         let variables: Vec<_> =
             compiled.step.graph.variables().iter().map(|variable| id_of(&variable.name)).collect();
         let shardings = variables.iter().map(|id| book.catalog[id].sharding()).collect();
         let layout = Layout { plan, variables, shardings, homes, growth };
-        self.adopt(cx, compiled.fingerprint, layout, incumbent.is_some());
+        self.adopt(compiled.fingerprint, layout, incumbent.is_some());
     }
 
     /// Creates a step's new variables where its plan has them. False if there is no longer room for them, or if their
@@ -146,13 +165,13 @@ impl Workspace {
     }
 
     /// Makes this a step's plan. If it was chosen only for its speed, the old one is kept to fall back on.
-    fn adopt(&mut self, cx: &Context, fingerprint: Fingerprint, layout: Layout, is_for_speed: bool) {
+    fn adopt(&mut self, fingerprint: Fingerprint, layout: Layout, is_for_speed: bool) {
         let entry = self.plans.entry(fingerprint);
         let is_same =
             |old: &Layout| old.plan.root == layout.plan.root && old.plan.machines == layout.plan.machines;
         let is_same = entry.layout.as_ref().is_some_and(is_same);
         let old = entry.layout.take().filter(|_| is_for_speed && !is_same);
-        entry.tuning.begin_trial(cx, old, &layout);
+        entry.tuning.begin_trial(old);
         (entry.layout, entry.refusal) = (Some(layout), None);
         if !is_same {
             self.plans.retire(fingerprint);
@@ -160,7 +179,7 @@ impl Workspace {
     }
 
     /// Sets the planner to work on a step, if it can be.
-    fn plan(&mut self, cx: &mut Context, fingerprint: Fingerprint, must_gain: bool) -> Result<(), Wait> {
+    fn plan(&mut self, cx: &mut Context, fingerprint: Fingerprint, purpose: Purpose) -> Result<(), Wait> {
         let compiled = self.plans.entry(fingerprint).compiled.clone();
         let bindings = self.bind(cx, &compiled)?;
         if let Some(refusal) = &self.plans.entry(fingerprint).refusal {
@@ -199,9 +218,15 @@ impl Workspace {
         let is_own = |task| own.as_ref().is_some_and(|route| route.uses(task));
         let entry = self.plans.entry(fingerprint);
         entry.tuning.begin_search(cx);
+        let (job, is_needed) = (cx.fresh_id(), purpose == Purpose::Needed);
         let search = Search {
+            job,
             costs: entry.tuning.costs(cx),
-            incumbent: entry.layout.as_ref().filter(|_| must_gain).map(|layout| layout.plan.model.clone()),
+            incumbent: entry
+                .layout
+                .as_ref()
+                .filter(|_| purpose == Purpose::Faster)
+                .map(|layout| layout.plan.model.clone()),
             step: compiled.step.clone(),
             cuts,
             subsets: (0..bindings.len()).map(|at| compiled.subset(at).cloned()).collect(),
@@ -217,13 +242,16 @@ impl Workspace {
         cx.out.at_once(Effect::Plan(Box::new(PlanJob::search(self.id, search))));
         let (growth, used) = (cx.members.growth, shard_bytes(&cx.ledger));
         self.plans.effort.begin(cx.now);
-        self.plans.planning = Some(Planning { compiled, bindings, declarations, growth, used });
+        Probe::NeededPlanReplacedSearch.hit_if(self.plans.planning.is_some());
+        self.plans.planning =
+            Some(Planning { job, is_needed, compiled, bindings, declarations, growth, used });
         Ok(())
     }
 
+    /// Whether a plan that is needed could be begun now. It takes the place of a search for a better one.
     pub(super) fn can_plan(&self, cx: &Context) -> bool {
         let is_settled = cx.members.assembled && cx.members.wave.is_none() && self.copies.are_settled();
-        is_settled && self.plans.planning.is_none()
+        is_settled && self.plans.planning.as_ref().is_none_or(|planning| !planning.is_needed)
     }
 
     fn bind(&self, cx: &Context, compiled: &Compiled) -> Result<Bindings, Wait> {

@@ -15,7 +15,6 @@ use super::compiled::Fingerprint;
 use super::feeds::FeedShapes;
 use super::installs::Layout;
 use super::pace::{DRIFT, Pace, Slowdown};
-use super::shunning::Shunning;
 use crate::PlanId;
 use crate::coordinator::context::Context;
 use crate::coordinator::io::Effect;
@@ -77,7 +76,8 @@ pub struct Tuning {
     streak_starts: f64,
     /// The forecast after the last search for a better plan, if that knew the measured costs.
     searched_seconds: Option<f64>,
-    shunning: Shunning,
+    /// How many verdicts on stragglers the last search knew of.
+    verdicts: u64,
     /// The logarithm of the measured pace over the forecast, as the reviews have found it. Plans are compared without it.
     log_correction: f64,
     /// How many new plans have proved slower. Each doubles the gain that the next must promise.
@@ -93,10 +93,7 @@ impl Tuning {
         let steps_in_flight = self.in_flight.unwrap_or(cx.settings.in_flight as u32);
         let has_streaks = self.streak_starts < MOST_STREAK_STARTS;
         let feed_shapes = self.feeds.shapes().to_vec();
-        let mut costs =
-            Costs { timings: self.timings.clone(), feed_shapes, steps_in_flight, has_streaks, ..cx.costs() };
-        costs.lags.retain(|&machine, _| self.shunning.heeds(machine));
-        costs
+        Costs { timings: self.timings.clone(), feed_shapes, steps_in_flight, has_streaks, ..cx.costs() }
     }
 
     pub fn note_launch(&mut self, has_predecessor: bool) {
@@ -111,7 +108,7 @@ impl Tuning {
 
     /// Notes that the planner is starting from all that is known now.
     pub fn begin_search(&mut self, cx: &Context) {
-        self.shunning.begin_search(&cx.gauges);
+        self.verdicts = cx.health.verdicts();
         if self.feeds.is_new() {
             // These were measured against estimates for other shapes.
             (self.timings, self.log_correction, self.pace) = Default::default();
@@ -123,13 +120,16 @@ impl Tuning {
         self.searched_seconds = (self.pace.reviews >= REVIEWS_BEFORE_SEARCH).then_some(forecast.seconds);
     }
 
-    pub fn wants_search(&self, cx: &Context, placer: Placer, forecast: &Forecast) -> bool {
+    /// Whether a plan uses a straggler that has been found since it was made, or is due a search for another reason.
+    pub fn wants_search(&self, cx: &Context, placer: Placer, layout: &Layout, is_rested: bool) -> bool {
+        let forecast = &layout.plan.forecast;
+        let has_new_straggler = self.verdicts != cx.health.verdicts() && slow_machines(cx, layout) > 0;
         let has_drifted = |then: f64| forecast.seconds > DRIFT * then || then > DRIFT * forecast.seconds;
         let knows_better =
             self.pace.reviews >= REVIEWS_BEFORE_SEARCH && self.searched_seconds.is_none_or(has_drifted);
         // The placers that are kept for comparison stay as they are.
         !matches!(placer, Placer::Greedy | Placer::RoundRobin)
-            && (self.shunning.has_news(&cx.gauges) || knows_better && self.trial.is_none())
+            && (has_new_straggler || is_rested && knows_better && self.trial.is_none())
     }
 
     pub fn is_worth_a_change(&self, cx: &Context, old: &Forecast, new: &Forecast) -> bool {
@@ -138,26 +138,14 @@ impl Tuning {
     }
 
     /// Notes a new plan. If it was chosen only for its speed, the `old` one is kept to fall back on.
-    pub fn begin_trial(&mut self, cx: &Context, old: Option<Layout>, new: &Layout) {
-        let has_left_any = old.as_ref().is_some_and(|old| slow_machines(cx, old) > slow_machines(cx, new));
-        self.shunning.note_change(self.pace.mean_lately().filter(|_| has_left_any));
+    pub fn begin_trial(&mut self, old: Option<Layout>) {
         let paces = self.pace.seconds.into_iter().chain(self.pace.spell.seconds());
         self.trial = old.zip(paces.reduce(f64::max));
-    }
-
-    /// Follows each spell.
-    fn watch_shunning(&mut self, now: Duration) {
-        if let Some(seconds) = self.pace.mean_lately().filter(|_| self.pace.spells >= TRIAL_SPELLS) {
-            self.shunning.weigh(seconds, now);
-        }
-        if let Some(seconds) = self.pace.best_lately() {
-            self.shunning.watch(seconds, now);
-        }
     }
 }
 
 fn slow_machines(cx: &Context, layout: &Layout) -> usize {
-    layout.plan.machines.keys().filter(|&&machine| cx.gauges.is_slow(machine)).count()
+    cx.health.stragglers().filter(|it| layout.plan.machines.contains_key(&it.machine)).count()
 }
 
 impl Workspace {
@@ -179,7 +167,6 @@ impl Workspace {
             tuning.pace = Pace::of(plan);
         }
         let Some(spell) = tuning.pace.count(cx, launched) else { return };
-        tuning.watch_shunning(cx.now);
         let in_flight = (spell.flown.as_secs_f64() / spell.busy.as_secs_f64()).round().max(1.0) as u32;
         // If memory is what holds steps back, the clients may well be offering more.
         tuning.in_flight = (in_flight < most_in_flight).then_some(in_flight);
@@ -277,7 +264,8 @@ impl Workspace {
         for (machine, lag_seconds) in late {
             slowdown.late.push(machine);
             if slowdown.late.iter().filter(|&&other| other == machine).count() >= SIGHTINGS {
-                cx.gauges.ban(machine, lag_seconds, cx.now);
+                cx.health
+                    .note_late_tasks(machine, Duration::try_from_secs_f64(lag_seconds).unwrap_or_default());
             }
         }
     }

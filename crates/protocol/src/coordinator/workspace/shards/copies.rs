@@ -11,6 +11,7 @@ use stepwise_planner::{Cluster, MachineId, TaskId, Vacancy, place_copies, standb
 
 use super::lagging::LaggingRoll;
 use crate::coordinator::context::Context;
+use crate::coordinator::health::Symptom;
 use crate::coordinator::members::Outage;
 use crate::coordinator::workspace::Workspace;
 use crate::coverage::Probe;
@@ -20,7 +21,8 @@ use crate::ledger::workspace::Book;
 use crate::{ShardId, VariableId};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
-/// How long a machine may be out of touch before its copies are dead, if there are others.
+/// How long a machine may be out of touch before its copies are left behind, if there are others. While steps
+/// are waiting it has a quarter of this, which is enough to connect again.
 const FAILOVER_GRACE: Duration = Duration::from_secs(1);
 /// How long the reports of one fault take to come in, at most.
 const REPORTS_TAKE: Duration = Duration::from_millis(500);
@@ -40,6 +42,11 @@ pub struct Copies {
 impl Copies {
     pub fn are_settled(&self) -> bool {
         self.unsettled_since.is_none()
+    }
+
+    /// Has the holders reviewed as soon as the coming roll call is over.
+    pub fn unsettle(&mut self, now: Duration) {
+        self.unsettled_since.get_or_insert(now);
     }
 
     /// Forgets what it knew by the numbers of a variable's shards.
@@ -135,7 +142,7 @@ impl Workspace {
                 || (cx.members.is_cut(machine, best) && !has_relay(cx, machine, best))
         };
         let is_dead = |task: TaskId| {
-            is_cut_off(task.machine) || has_lapsed(cx, task) || self.shards.has_failed(shard, task)
+            is_cut_off(task.machine) || self.has_lapsed(cx, task) || self.shards.has_failed(shard, task)
         };
         let left: Vec<_> = holders.iter().copied().filter(|&task| !is_dead(task)).collect();
         (left.len() < holders.len()).then_some(left)
@@ -174,12 +181,20 @@ impl Workspace {
         Some(kept)
     }
 
-    /// Which of its holders a shard should have as its home: the one that it had before it failed over, once that is fit again.
+    /// Which of its holders a shard should have as its home. That is the one that it had before it failed over, or else the
+    /// present one, unless that is a straggler whose lag matters to the steps.
     fn best_home(&self, cx: &Context, shard: ShardId, holders: &[TaskId]) -> TaskId {
-        let former = self.copies.displaced.get(&shard).copied();
-        former
-            .filter(|task| holders.contains(task) && cx.is_good_host(*task) && cx.is_for_shards(*task))
-            .unwrap_or(holders[0])
+        let is_fit = |task: &TaskId| {
+            cx.can_host(*task) && cx.is_for_shards(*task) && cx.health.straggler(task.machine).is_none()
+        };
+        let former = self.copies.displaced.get(&shard).copied().filter(|task| holders.contains(task));
+        let is_slow =
+            cx.health.straggler(holders[0].machine).is_some_and(|it| self.plans.would_notice(it.lag));
+        let standby = holders[1..]
+            .iter()
+            .copied()
+            .find(|task| Probe::StragglerHandedOver.hit_if(is_slow && is_fit(task)));
+        former.filter(is_fit).or(standby).unwrap_or(holders[0])
     }
 
     /// Opens a stream for each shard that has too few copies, has them all in one zone, or is to go where it has none.
@@ -210,6 +225,9 @@ impl Workspace {
                     // It is about to be reinstated.
                     (None, Some(copy)) if copy.version == entry.version_of(shard.index) => {}
                     (None, Some(copy)) => streams.push((shard, copy.task)),
+                    // A lagging copy's machine is about to answer, or to be given up.
+                    (None, None)
+                        if state.lagging.of(shard).iter().any(|copy| is_suspected(cx, copy.task)) => {}
                     (None, None) => short.push(shard),
                 }
             }
@@ -234,6 +252,24 @@ impl Workspace {
         streams.into_iter().for_each(|(shard, task)| self.open_stream(cx, shard, task));
     }
 
+    /// Whether a task has been away for too long to wait for, when another has a copy.
+    fn has_lapsed(&self, cx: &Context, task: TaskId) -> bool {
+        let are_steps_waiting = self.order.pending_steps > 0
+            && !self.order.flights().any(|flight| flight.route.has(task.machine));
+        let grace = FAILOVER_GRACE * cx.slack().factor();
+        match cx.outage(task) {
+            None => false,
+            Some(Outage::Gone) => true,
+            // Machines that an old leader has held on to come late and together. To give up the copies of all but the
+            // first would leave none to spare.
+            Some(Outage::Unseen) => cx.members.assembled && cx.now - cx.members.found_at >= grace,
+            Some(Outage::Since(_)) if is_suspected(cx, task) => are_steps_waiting,
+            // A task that its agent calls frozen has been so for seconds already.
+            Some(Outage::Since(_)) if cx.members.connection(task.machine).is_some() => true,
+            Some(Outage::Since(since)) => cx.now - since >= if are_steps_waiting { grace / 4 } else { grace },
+        }
+    }
+
     fn is_sound(&self, cx: &Context, shard: ShardId, task: TaskId) -> bool {
         self.shards.is_held(shard, task) && cx.outage(task).is_none()
     }
@@ -245,6 +281,10 @@ impl Context {
         let mut cluster = self.cluster();
         cluster.tasks.retain(|task| self.can_host(task.id));
         cluster
+            .tasks
+            .iter_mut()
+            .for_each(|task| task.spare |= self.health.straggler(task.id.machine).is_some());
+        cluster
     }
 
     /// A compute task should hold nothing that matters, so it becomes a home only for want of any other.
@@ -255,6 +295,7 @@ impl Context {
     /// Whether a task can take a copy, and there is no reason to prefer another.
     pub(super) fn is_good_host(&self, task: TaskId) -> bool {
         self.can_host(task)
+            && self.health.straggler(task.machine).is_none_or(|it| it.symptom != Symptom::Flapping)
     }
 
     pub(super) fn can_host(&self, task: TaskId) -> bool {
@@ -290,18 +331,6 @@ fn has_relay(cx: &Context, one: MachineId, other: MachineId) -> bool {
     cx.cluster().tasks.iter().any(|task| joins(task.id.machine))
 }
 
-/// Whether a task has been away for too long to wait for, when another has a copy.
-fn has_lapsed(cx: &Context, task: TaskId) -> bool {
-    let grace = FAILOVER_GRACE * cx.slack().factor();
-    match cx.outage(task) {
-        None => false,
-        Some(Outage::Gone) => true,
-        // Machines that an old leader has held on to come late and together. To give up the copies of all but the
-        // first would leave none to spare.
-        Some(Outage::Unseen) => cx.members.assembled && cx.now - cx.members.found_at >= grace,
-        // A task that its agent calls frozen has been so for seconds already.
-        Some(Outage::Since(since)) => {
-            cx.members.connection(task.machine).is_some() || cx.now - since >= grace
-        }
-    }
+pub(super) fn is_suspected(cx: &Context, task: TaskId) -> bool {
+    cx.members.connection(task.machine).is_some() && !cx.members.is_responsive(task.machine)
 }

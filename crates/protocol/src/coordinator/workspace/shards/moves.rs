@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use stepwise_graph::TaskKind;
 use stepwise_planner::{TaskId, place_copies};
 
-use super::copies::vacancy;
+use super::copies::{is_suspected, vacancy};
 use crate::ShardId;
 use crate::client::{Error, Move, Reply};
 use crate::coordinator::context::Context;
@@ -86,7 +86,7 @@ impl Workspace {
             let home =
                 catalog.get(&shard.variable).and_then(|entry| entry.homes.get(shard.index as usize).copied());
             home.is_some_and(|home| home != *task && !cx.members.is_cut(home.machine, task.machine))
-                && cx.can_host(*task)
+                && (cx.can_host(*task) || is_suspected(cx, *task))
         });
         self.moves.standbys.retain(|shard, task| {
             let entry =

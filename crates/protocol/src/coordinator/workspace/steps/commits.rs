@@ -107,6 +107,7 @@ impl Workspace {
         let number = seat.unwrap_or(cx.book(self.id).committed);
         self.keys.commit(cx.state(self.id), step.key, number);
         self.order.suspects.acquit(step.key);
+        self.order.committed_at = cx.now;
         self.order.note_recorded(cx.out.position(), ticket);
         let (root, launched) = (flight.route.root, flight.launched);
         let times = StepTimes { number, root, arrived: step.arrived, launched, recorded: cx.now };

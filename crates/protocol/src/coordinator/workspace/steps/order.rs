@@ -51,6 +51,8 @@ pub struct Order {
     /// The steps that are queued or running, and their feeds.
     pub pending_steps: usize,
     pub pending_bytes: usize,
+    /// When a step last committed.
+    pub committed_at: Duration,
     /// The last ticket given in this epoch.
     launched: StepId,
     /// The highest ticket whose commit is durable. For each commit since, its record's position and its ticket.

@@ -21,6 +21,8 @@ const WINDOWS_AHEAD_OF_LOG: usize = 3;
 const MOST_WINDOWS: usize = 32;
 /// How often the watermark goes to every shard, for those that no launch reaches.
 const SPREAD_EVERY: Duration = Duration::from_secs(1);
+/// Feeds of this size can hold up a ping that follows them.
+const BULK_BYTES: usize = 128 << 10;
 
 /// What came of a session's turn.
 enum Turn {
@@ -246,6 +248,9 @@ impl Workspace {
             priority,
             trace,
         };
+        if step.feeds.iter().map(|feed| feed.bytes().len()).sum::<usize>() >= BULK_BYTES {
+            cx.health.note_bulk(route.root);
+        }
         cx.command_at_once(route.root, Command::Launch(launch, step.feeds.clone()));
         Flight { key, route, launched: cx.now, outcome: None, seat: None }
     }
