@@ -60,6 +60,8 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Rehearsing the chain](rehearsing-the-chain.md)
 - [Measuring costs, and planning again](measuring-costs.md)
 - [A thousand machines](a-thousand-machines.md)
+- [Suspecting early, and making that cheap](suspecting-early.md)
+- [One policy for stragglers](one-straggler-policy.md)
 
 ## Running it
 

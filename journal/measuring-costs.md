@@ -1,5 +1,7 @@
 # Measuring costs, and planning again
 
+*Its rules for slow machines were replaced by [one policy](one-straggler-policy.md).*
+
 **Problem.** The planner's constants described loopback with a core for every process. Real machines are a hundred
 times further apart, one box runs 540 processes on 32 cores, and a machine can turn slow in the middle of a run.
 

@@ -22,6 +22,7 @@ mod net;
 mod partition;
 mod place;
 mod plan;
+mod precedent;
 mod predict;
 mod program;
 mod request;
@@ -31,6 +32,8 @@ pub use cluster::{Cluster, MachineId, Place, Task, TaskId, TaskSpec};
 pub use costs::{Costs, Timings};
 pub use place::{Vacancy, place_copies, place_shards, standby_beside};
 pub use plan::{ExchangeForm, Homes, MachinePlan, Placer, Plan, Standbys};
+use precedent::Choices;
+pub use precedent::Precedent;
 pub use predict::{Calibration, Forecast, Model, Observation, Spent, Timing, is_late, quantile};
 pub use program::{
     Action, EdgeId, Instruction, OwnerRouting, Program, REACH, Register, Routing, ShardRef, Slot, UploadRead,
@@ -50,18 +53,41 @@ pub fn plan(request: &Request) -> Result<(Plan, Vec<Homes>), GraphError> {
     let placer = if let Placer::CostWith(_) = request.placer { Placer::Cost } else { request.placer };
     let search = |is_cautious| {
         let finalists = place::place(&flow, &cluster, request.homes, placer, is_cautious)?;
-        let drafts =
-            finalists.into_iter().map(|placement| Draft::best(request, &flow, &cluster, &links, placement));
+        let drafts = finalists
+            .into_iter()
+            .map(|placement| Draft::best(request, &flow, &cluster, &links, placement, None));
         let seconds = |draft: &Result<Draft, _>| draft.as_ref().map_or(f64::INFINITY, Draft::wary_seconds);
         drafts.min_by(|a, b| seconds(a).total_cmp(&seconds(b))).expect("there is a placement")
     };
-    let Draft { placement, exchange, standbys, net, messages, urgency, model, forecast } =
-        search(false).or_else(|_| search(true))?;
+    let draft = search(false).or_else(|_| search(true))?;
+    Ok(finish(draft, request, &flow, &cluster, &links))
+}
+
+/// Plans a step as it was planned before, moving only what has lost its task. That takes no search and no forecast, so it is
+/// several times quicker than [`plan`]. Gives `None` if the step has new variables, or cannot be placed so.
+pub fn repair(request: &Request, precedent: &Precedent) -> Option<(Plan, Vec<Homes>)> {
+    let links = links::Links::new(request.cluster);
+    let cluster = links.island(request.cluster, request.homes);
+    let flow = flow::Flow::new(request.step, request.costs);
+    let placement = place::repair(&flow, &cluster, request.homes, precedent)?;
+    let draft = Draft::best(request, &flow, &cluster, &links, placement, Some(precedent)).ok()?;
+    Some(finish(draft, request, &flow, &cluster, &links))
+}
+
+fn finish(
+    draft: Draft,
+    request: &Request,
+    flow: &flow::Flow,
+    cluster: &Cluster,
+    links: &links::Links,
+) -> (Plan, Vec<Homes>) {
+    let Draft { placement, exchange, standbys, net, messages, urgency, model, forecast, choices } = draft;
+    let precedent = Precedent::new(&placement, choices, &forecast).into();
     let operations = net.work.iter().filter(|work| work.is_operation()).count() as u64;
-    let report = explain::Report { flow: &flow, cluster: &cluster, placement: &placement };
-    let traffic = Traffic::new(&flow, &net, &messages).into();
+    let report = explain::Report { flow, cluster, placement: &placement };
+    let traffic = Traffic::new(flow, &net, &messages).into();
     let description = report.describe_plan(request.placer, operations, model.places()) + &exchange;
-    let machines = partition::machine_plans(net, &messages, placement.root, &links, &urgency);
+    let machines = partition::machine_plans(net, &messages, placement.root, links, &urgency);
     let plan = Plan {
         root: placement.root,
         machines,
@@ -69,10 +95,11 @@ pub fn plan(request: &Request) -> Result<(Plan, Vec<Homes>), GraphError> {
         operations,
         forecast,
         model: model.into(),
+        precedent,
         description,
         traffic,
     };
-    Ok((plan, placement.homes))
+    (plan, placement.homes)
 }
 
 /// Frames give way only if that cuts a step to this share, since a wait has risks that no forecast shows.
@@ -92,6 +119,7 @@ struct Draft {
     urgency: Vec<f64>,
     model: Model,
     forecast: Forecast,
+    choices: Choices,
 }
 
 impl Draft {
@@ -107,10 +135,16 @@ impl Draft {
         cluster: &Cluster,
         links: &links::Links,
         placement: place::Placement,
+        precedent: Option<&Precedent>,
     ) -> Result<Self, GraphError> {
         let ownable = lower::Ownable::find(flow, &placement);
-        let draft = |form| Self::new(request, flow, cluster, links, placement.clone(), (&ownable, form));
+        let draft =
+            |form| Self::new(request, flow, cluster, links, placement.clone(), (&ownable, form), precedent);
         let possible = ownable.forms();
+        if let Some(precedent) = precedent {
+            let form = precedent.choices.form;
+            return draft(if possible.contains(&form) { form } else { ExchangeForm::Direct });
+        }
         let wanted = match request.placer {
             Placer::Cost => None,
             Placer::Greedy | Placer::RoundRobin => Some(ExchangeForm::Direct),
@@ -141,6 +175,7 @@ impl Draft {
         links: &links::Links,
         placement: place::Placement,
         (ownable, form): (&lower::Ownable, ExchangeForm),
+        precedent: Option<&Precedent>,
     ) -> Result<Self, GraphError> {
         let (costs, known) = (request.costs, (request.homes, request.standbys));
         let standbys = place::place_standbys(flow.graph.variables(), known, &placement.homes, cluster)?;
@@ -148,18 +183,40 @@ impl Draft {
         let net = partition::mirror_writes(net, &standbys, links, costs);
         let urgency = predict::urgency(&net, costs);
         let most_in_flight = memory::steps_that_fit(flow, cluster, &placement, &net, &urgency)?;
+        let exchange = ownable.describe(flow, form);
+        if let Some(precedent) = precedent {
+            let choices = Choices { form, ..precedent.choices };
+            let eager = partition::bundle(&net, &urgency);
+            let messages = choices
+                .gives_way
+                .then(|| partition::give_way(&net, &eager, costs))
+                .flatten()
+                .unwrap_or(eager);
+            let (model, forecast) =
+                (Model::new(&net, &messages, &urgency, most_in_flight), precedent.forecast());
+            return Ok(Self {
+                exchange,
+                forecast,
+                placement,
+                standbys,
+                net,
+                messages,
+                urgency,
+                model,
+                choices,
+            });
+        }
         let priced = |messages: Vec<partition::Message>| {
             let model = Model::new(&net, &messages, &urgency, most_in_flight);
             (model.forecast(cluster, costs), model, messages)
         };
         let eager = priced(partition::bundle(&net, &urgency));
         let patient = eager.1.shows_steady_state().then(|| partition::give_way(&net, &eager.2, costs));
-        let (forecast, model, messages) = match patient.flatten().map(priced) {
-            Some(patient) if patient.0.seconds < WORTH_WAITING * eager.0.seconds => patient,
-            _ => eager,
+        let ((forecast, model, messages), gives_way) = match patient.flatten().map(priced) {
+            Some(patient) if patient.0.seconds < WORTH_WAITING * eager.0.seconds => (patient, true),
+            _ => (eager, false),
         };
         Ok(Self {
-            exchange: ownable.describe(flow, form),
             forecast,
             placement,
             standbys,
@@ -167,6 +224,8 @@ impl Draft {
             messages,
             urgency,
             model,
+            exchange,
+            choices: Choices { form, gives_way },
         })
     }
 }

@@ -55,6 +55,8 @@ pub struct Plan {
     pub forecast: Forecast,
     /// For later forecasts.
     pub model: Arc<Model>,
+    /// For repairing it.
+    pub precedent: Arc<crate::Precedent>,
     /// Its placement, for people.
     pub description: String,
     /// Its transfers, for people.

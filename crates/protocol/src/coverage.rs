@@ -49,6 +49,8 @@ pub enum Probe {
     UsedShardLeftOutOfWrite,
     /// A step took a variant of its plan because a shard that it did not need was away.
     PlannedAroundAbsentShard,
+    /// A plan was made from the decisions behind the last one.
+    PlanWasRepaired,
     /// A step needed a plan while the planner was searching for a better one.
     NeededPlanReplacedSearch,
     /// Steps went on without a machine that had not answered a ping.

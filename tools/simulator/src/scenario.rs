@@ -417,6 +417,10 @@ impl Pace {
 }
 
 /// In a third of the scenarios, saves and reads visit their shards in turn, as they do in a large cluster.
-fn with_few_chores(settings: Settings) -> Settings {
+fn with_few_chores(mut settings: Settings) -> Settings {
+    // Likewise, plans are repaired in two thirds of them, however small they are.
+    if settings.spell_steps != 2 {
+        settings.least_repaired_instructions = 0;
+    }
     if settings.checkpoints_kept == 2 { Settings { chores_at_once: 2, ..settings } } else { settings }
 }

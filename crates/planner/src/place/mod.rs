@@ -4,6 +4,7 @@ mod affinity;
 mod constraints;
 mod copies;
 mod dice;
+mod repair;
 mod replicas;
 mod room;
 mod shards;
@@ -16,6 +17,7 @@ use constraints::Constraints;
 pub(crate) use copies::place_standbys;
 pub use copies::{Vacancy, place_copies, standby_beside};
 pub(crate) use dice::Dice;
+pub(crate) use repair::repair;
 use room::Room;
 pub use shards::place_shards;
 pub(crate) use shards::row_bytes;
@@ -64,7 +66,7 @@ pub(crate) fn place(
     };
     let homes = variables::place(flow, &mut room, &constraints, &affinity, homes)?;
     constraints.settle_variables(flow, &room, &homes)?;
-    let spreads = replicas::place(flow, &mut room, &mut constraints)?;
+    let spreads = replicas::place(flow, &mut room, &mut constraints, None)?;
     let root = choose_root(flow, &mut room, &homes, &spreads);
     let placement =
         Placement { root, homes, spreads, tasks: Vec::new(), free_bytes: room.free_bytes.clone() };

@@ -11,8 +11,8 @@ use stepwise_graph::{GraphError, NodeId, Op, TaskKind};
 use super::Room;
 use super::affinity::Sets;
 use super::constraints::{Allowed, Anchor, Constraints, NOT_NEAR};
-use crate::TaskId;
 use crate::flow::{Flow, Layout};
+use crate::{MachineId, Precedent, TaskId};
 
 /// Nodes that have as many replicas and may use the same tasks. Replica `i` of each is on one task.
 struct Gang {
@@ -25,6 +25,7 @@ pub(super) fn place(
     flow: &Flow,
     room: &mut Room,
     constraints: &mut Constraints,
+    precedent: Option<&Precedent>,
 ) -> Result<Vec<Option<Rc<[TaskId]>>>, GraphError> {
     pin_near_singles(flow, room, constraints)?;
     let mut spreads = vec![None; flow.id_limit()];
@@ -35,7 +36,11 @@ pub(super) fn place(
         let tasks = room.with_memory(&gang.allowed, kind, memory(flow, largest));
         let tasks = tasks.map_err(|message| flow.graph.blame(largest, message))?;
         let seconds = gang.members.iter().map(|&id| flow.seconds(id) + flow.costs.instruction_seconds).sum();
-        let spread = spread(room, &tasks, gang.replicas as usize, seconds);
+        let before = precedent.and_then(|precedent| precedent.spread_of(&gang.members));
+        let spread = match before.filter(|before| before.len() == gang.replicas as usize) {
+            Some(before) => respread(room, &tasks, before),
+            None => spread(room, &tasks, gang.replicas as usize, seconds),
+        };
         spread.iter().for_each(|&task| room.busy[task] += seconds * room.slowness(task));
         let spread: Rc<[TaskId]> = spread.into_iter().map(|task| room.id(task)).collect();
         gang.members.iter().for_each(|id| spreads[id.index()] = Some(spread.clone()));
@@ -127,4 +132,26 @@ fn spread(room: &mut Room, tasks: &[usize], replicas: usize, seconds: f64) -> Ve
         chosen.chunk_by(|&a, &b| room.id(a).machine == room.id(b).machine).collect();
     machines.sort_by_key(|replicas| (Reverse(replicas.len().trailing_zeros()), Reverse(replicas.len())));
     machines.concat()
+}
+
+/// Leaves each replica where it was, if that is one of `tasks`. The others go to idle tasks in order, so that a spare machine
+/// takes over a whole subtree. Failing that they go to different machines, since a step waits for its busiest.
+fn respread(room: &Room, tasks: &[usize], before: &[TaskId]) -> Vec<usize> {
+    let keep = |&task: &TaskId| room.position(task).filter(|task| tasks.binary_search(task).is_ok());
+    let kept: Vec<_> = before.iter().map(keep).collect();
+    let mut counts = vec![0u32; room.busy.len()];
+    kept.iter().flatten().for_each(|&task| counts[task] += 1);
+    let mut ranks: FxHashMap<MachineId, u32> = FxHashMap::default();
+    let entry = |&task: &usize| {
+        let rank = ranks.entry(room.id(task).machine).or_default();
+        *rank += 1;
+        Reverse((counts[task], room.busy[task].to_bits(), if counts[task] == 0 { 0 } else { *rank }, task))
+    };
+    let mut least_loaded: BinaryHeap<_> = tasks.iter().map(entry).collect();
+    let mut next = || {
+        let Reverse((count, busy, rank, task)) = least_loaded.pop().expect("there is a task");
+        least_loaded.push(Reverse((count + 1, busy, rank, task)));
+        task
+    };
+    kept.into_iter().map(|task| task.unwrap_or_else(&mut next)).collect()
 }

@@ -6,6 +6,7 @@ mod pipeline;
 mod placement;
 mod random_graph;
 mod random_trainer;
+mod repair;
 mod runner;
 mod shape;
 mod sketch;

@@ -6,12 +6,13 @@ use std::sync::Arc;
 
 use stepwise_graph::{Cuts, GraphError, Origin, Step, TaskKind, VariableRef};
 use stepwise_planner::{
-    Calibration, Cluster, Costs, Forecast, Homes, MachineId, Model, Observation, Placer, Plan, Request,
-    Spent, Standbys,
+    Calibration, Cluster, Costs, Forecast, Homes, MachineId, Model, Observation, Placer, Plan, Precedent,
+    Request, Spent, Standbys,
 };
 use stepwise_trace::Trace;
 
 use super::subsets::Reduction;
+use crate::coverage::Probe;
 use crate::ledger::shard_versions::ShardSubset;
 use crate::{PlanId, WorkspaceId};
 
@@ -51,6 +52,8 @@ pub(super) struct Search {
     pub costs: Costs,
     /// The plan to beat, if the step has one that would do.
     pub incumbent: Option<Arc<Model>>,
+    /// The decisions behind the step's last plan, if that is to be repaired.
+    pub precedent: Option<Arc<Precedent>>,
 }
 
 /// Fits the costs to what a plan was seen to do.
@@ -163,7 +166,12 @@ impl Search {
         }
         let (step, homes, costs) = (&*self.step, &self.homes, &self.costs);
         let request = Request { step, cluster, homes, standbys: &self.standbys, placer: self.placer, costs };
-        let planned = guarded(|| stepwise_planner::plan(&request));
+        let planned = guarded(|| {
+            let repaired =
+                self.precedent.as_ref().and_then(|precedent| stepwise_planner::repair(&request, precedent));
+            Probe::PlanWasRepaired.hit_if(repaired.is_some());
+            repaired.map_or_else(|| stepwise_planner::plan(&request), Ok)
+        });
         let (plan, homes) =
             planned.unwrap_or_else(|| Err(refusal("the planner failed on it, which is a bug")))?;
         let crosses = |(one, other): &(MachineId, MachineId)| {
@@ -241,6 +249,7 @@ mod tests {
         let (whole, (cuts, homes, standbys, costs, incumbent)) = (cluster.clone(), Default::default());
         Search {
             job: 0,
+            precedent: None,
             step,
             cuts,
             subsets: Vec::new(),

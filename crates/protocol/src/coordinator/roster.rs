@@ -47,7 +47,7 @@ impl Context {
     /// Only what is known to be both frequent and harmless keeps a roster.
     pub(super) fn drop_stale_rosters(&mut self, change: &Change) {
         match change {
-            Change::In(_, Edit::Commit(_) | Edit::Seat(_) | Edit::Session(..)) => {}
+            Change::In(_, Edit::Commit(_) | Edit::Precedent(..) | Edit::Seat(_) | Edit::Session(..)) => {}
             Change::AddMachine(_) | Change::Machine { .. } | Change::Returned(_) => {}
             Change::In(id, _) => drop(self.rosters.remove(id)),
             _ => self.rosters.clear(),

@@ -57,6 +57,8 @@ pub struct Settings {
     pub spell_steps: u32,
     /// How much faster a new plan must promise to be, to replace one that works.
     pub least_gain_percent: i32,
+    /// A plan with this many instructions is repaired after a fault. A search for a smaller one takes no time to speak of.
+    pub least_repaired_instructions: usize,
     /// A task that reads and writes fewer bytes of a table's rows in a step is never hot, however idle the others are.
     pub least_hot_bytes: u64,
 }
@@ -78,6 +80,7 @@ impl Default for Settings {
             spell: Duration::from_millis(500),
             spell_steps: 16,
             least_gain_percent: 12,
+            least_repaired_instructions: 2000,
             least_hot_bytes: 1 << 20,
         }
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stepwise_graph::{Cuts, GraphError};
-use stepwise_planner::{Homes, MachineId, TaskId};
+use stepwise_planner::{Homes, MachineId, Precedent, TaskId};
 use stepwise_tensor::Tensor;
 
 use super::catalog::{Declaration, Division, SavedState};
@@ -95,6 +95,8 @@ pub(crate) enum Edit {
     Recut(VariableId, Cuts),
     BeginUpload(UploadId, Upload),
     EndUpload(UploadId),
+    /// The decisions behind the plan of the step with this fingerprint.
+    Precedent(u128, Arc<Precedent>),
     Share(Vec<String>),
     BeginRun(String),
     Acknowledge(String, Generation),
@@ -150,7 +152,8 @@ impl Edit {
             // A client whose upload has been forgotten is given another folder, or is refused when it names the parts.
             Self::BeginUpload(..) | Self::EndUpload(_) => false,
             // No client hears of these.
-            Self::Serial
+            Self::Precedent(..)
+            | Self::Serial
             | Self::Saving(_)
             | Self::Archived(_)
             | Self::Unarchived(_)

@@ -14,6 +14,7 @@ pub(crate) mod lagging;
 pub(crate) mod layers;
 pub(crate) mod manifest;
 pub(crate) mod packed;
+mod precedents;
 pub mod saved;
 pub(crate) mod saving;
 pub(crate) mod sessions;

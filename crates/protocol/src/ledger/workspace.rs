@@ -13,6 +13,7 @@ use super::fetches::KeptFetches;
 use super::history::{History, Request, RunId};
 use super::lagging::LaggingCopies;
 use super::manifest::{RESERVED_STEPS, Serial, Token};
+use super::precedents::Precedents;
 use super::saving::Saving;
 use super::sessions::Sessions;
 use crate::client::{Loss, SessionId, UNNAMED_RUN};
@@ -54,6 +55,7 @@ pub(crate) struct WorkspaceState {
     pub saving: Saving,
     pub uploads: BTreeMap<UploadId, Upload>,
     pub lagging: LaggingCopies,
+    pub precedents: Precedents,
 }
 
 /// An upload that has not ended, and whose parts are therefore kept.
@@ -232,6 +234,7 @@ impl WorkspaceState {
             saving: Saving::default(),
             uploads: BTreeMap::new(),
             lagging: LaggingCopies::default(),
+            precedents: Precedents::default(),
         }
     }
 
@@ -303,6 +306,7 @@ impl WorkspaceState {
         let book = &mut self.book;
         match edit {
             Edit::Epoch => self.begin_epoch(),
+            Edit::Precedent(fingerprint, precedent) => self.precedents.keep(*fingerprint, precedent.clone()),
             Edit::Commit(commit) => self.commit(commit),
             Edit::Seat(request) => {
                 let seat = self.append(request);

@@ -119,7 +119,7 @@ impl LeaderLink {
                     silent = 0;
                     match command {
                         Ok(None | Some(Command::Pong)) => {}
-                        Ok(Some(Command::Ping)) => drop(answers.upgrade().map(|answers| answers.send(Report::Alive))),
+                        Ok(Some(Command::Ping)) => answers.upgrade().into_iter().for_each(|answers| _ = answers.send(Report::Alive)),
                         Ok(Some(command)) => {
                             if let Command::Relax(slack) = command {
                                 self.slack = Some(slack);

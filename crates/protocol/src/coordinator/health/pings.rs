@@ -31,6 +31,8 @@ struct Record {
     /// Whether a long message shares the connection with the ping, so that its round trip shows nothing.
     is_behind_bulk: bool,
     round_trips: VecDeque<Duration>,
+    /// None until it has answered often enough.
+    lag: Option<Duration>,
 }
 
 impl Pings {
@@ -74,6 +76,9 @@ impl Pings {
             record.round_trips.pop_front();
         }
         record.round_trips.push_back(now - record.pinged_at);
+        let mut trips = Vec::from(record.round_trips.clone());
+        trips.sort_unstable();
+        record.lag = trips.into_iter().rev().nth(LATE_TRIPS - 1);
         Some(now - record.pinged_at)
     }
 
@@ -95,11 +100,6 @@ impl Pings {
 
     /// The lag of each machine that has answered often enough to have one.
     pub fn lags(&self) -> Vec<(MachineId, Duration)> {
-        let lag = |(&machine, record): (&MachineId, &Record)| {
-            let mut trips = Vec::from(record.round_trips.clone());
-            trips.sort_unstable();
-            Some((machine, *trips.iter().rev().nth(LATE_TRIPS - 1)?))
-        };
-        self.machines.iter().filter_map(lag).collect()
+        self.machines.iter().filter_map(|(&machine, record)| Some((machine, record.lag?))).collect()
     }
 }

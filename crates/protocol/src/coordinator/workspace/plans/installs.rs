@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stepwise_graph::Sharding;
-use stepwise_planner::{Homes, MachineId, MachinePlan, Place, Plan, TaskId};
+use stepwise_planner::{Homes, MachineId, MachinePlan, Place, Plan, Precedent, TaskId};
 
 use super::compiled::{Compiled, Fingerprint};
 use super::compiles::Compiling;
@@ -48,6 +48,8 @@ pub struct PlanEntry {
     /// Sessions and their steps hold the other references.
     pub compiled: Arc<Compiled>,
     pub layout: Option<Layout>,
+    /// The decisions behind its last plan if that was a large one, and how far the cluster had grown when they were made.
+    pub precedent: Option<(Arc<Precedent>, u64)>,
     pub refusal: Option<Refusal>,
     pub tuning: Tuning,
     pub(super) installation: Option<Installation>,
@@ -161,6 +163,7 @@ impl PlanEntry {
             compiled: Arc::new(compiled),
             tuning,
             layout: None,
+            precedent: None,
             refusal: None,
             installation: None,
             holdup: None,

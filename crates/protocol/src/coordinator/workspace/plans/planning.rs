@@ -26,6 +26,8 @@ use crate::{ShardId, VariableId};
 const REFUSAL_STANDS: Duration = Duration::from_secs(1);
 /// Until no machine has joined for this long, more are expected: no refusal is final, and no plan is redone.
 const SETTLING: Duration = Duration::from_secs(1);
+/// For this long a new leader repairs the last one's plans. A step that comes later was not running, and can wait for a search.
+const INHERITED_FOR: Duration = Duration::from_secs(15);
 
 /// Each of a step's variables that exists.
 type Bindings = Vec<Option<(VariableId, Homes, Standbys, Sharding)>>;
@@ -41,7 +43,9 @@ pub struct Planning {
     bindings: Bindings,
     /// For the variables that do not exist.
     declarations: Vec<Declaration>,
+    /// How far the cluster had grown, and how far it had at the last search if this is only a repair.
     growth: u64,
+    searched_growth: u64,
     /// The memory that shards took on each task.
     used: BTreeMap<TaskId, u64>,
 }
@@ -107,11 +111,11 @@ impl Workspace {
         if self.bind(cx, &planning.compiled).ok().as_ref() != Some(&planning.bindings) {
             return;
         }
-        let (compiled, growth) = (planning.compiled.clone(), planning.growth);
+        let (compiled, growth) = (planning.compiled.clone(), planning.searched_growth);
         let entry = self.plans.entry(compiled.fingerprint);
         let (mut plan, homes) = match outcome {
             Ok(planned) => planned,
-            Err(why) => return entry.refuse(Refusal { why, at: cx.now, growth }),
+            Err(why) => return entry.refuse(Refusal { why, at: cx.now, growth: planning.growth }),
         };
         if incumbent.as_ref().is_some_and(|forecast| entry.keeps_its_plan(cx, forecast, &plan.forecast))
             || !self.create_variables(cx, planning, &homes, &plan.standbys)
@@ -127,6 +131,12 @@ impl Workspace {
         let variables: Vec<_> =
             compiled.step.graph.variables().iter().map(|variable| id_of(&variable.name)).collect();
         let shardings = variables.iter().map(|id| book.catalog[id].sharding()).collect();
+        if plan.model.instructions() >= cx.settings.least_repaired_instructions {
+            self.plans.entry(compiled.fingerprint).precedent = Some((plan.precedent.clone(), growth));
+            if cx.state(self.id).precedents.would_keep(compiled.fingerprint.0, &plan.precedent) {
+                cx.edit(self.id, Edit::Precedent(compiled.fingerprint.0, plan.precedent.clone()));
+            }
+        }
         let layout = Layout { plan, variables, shardings, homes, growth };
         self.adopt(compiled.fingerprint, layout, incumbent.is_some());
     }
@@ -219,7 +229,13 @@ impl Workspace {
         let entry = self.plans.entry(fingerprint);
         entry.tuning.begin_search(cx);
         let (job, is_needed) = (cx.fresh_id(), purpose == Purpose::Needed);
+        let inherited = || Some((cx.state(self.id).precedents.get(fingerprint.0)?, cx.members.growth));
+        let precedent = entry.precedent.clone().or_else(|| inherited().filter(|_| cx.now < INHERITED_FOR));
+        let precedent = precedent.filter(|_| is_needed);
+        // A repair uses no task that the last search did not know of, unless it has to.
+        let searched_growth = precedent.as_ref().map_or(cx.members.growth, |&(_, growth)| growth);
         let search = Search {
+            precedent: precedent.map(|(precedent, _)| precedent),
             job,
             costs: entry.tuning.costs(cx),
             incumbent: entry
@@ -243,8 +259,16 @@ impl Workspace {
         let (growth, used) = (cx.members.growth, shard_bytes(&cx.ledger));
         self.plans.effort.begin(cx.now);
         Probe::NeededPlanReplacedSearch.hit_if(self.plans.planning.is_some());
-        self.plans.planning =
-            Some(Planning { job, is_needed, compiled, bindings, declarations, growth, used });
+        self.plans.planning = Some(Planning {
+            job,
+            is_needed,
+            compiled,
+            bindings,
+            declarations,
+            growth,
+            searched_growth,
+            used,
+        });
         Ok(())
     }
 

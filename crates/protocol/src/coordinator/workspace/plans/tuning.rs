@@ -187,6 +187,7 @@ impl Workspace {
             );
             tuning.regrets += 1;
             tuning.searched_seconds = Some(old.plan.forecast.seconds);
+            entry.precedent = entry.precedent.take().map(|_| (old.plan.precedent.clone(), old.growth));
             entry.layout = Some(old);
             self.plans.retire(fingerprint);
         } else if can_review && (tuning.pace.is_review_due() || self.heat.wants_review(fingerprint)) {

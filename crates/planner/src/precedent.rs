@@ -1,0 +1,59 @@
+//! What a search for a plan decided, so that the plan can be repaired after a fault without another search.
+
+use serde::{Deserialize, Serialize};
+use stepwise_graph::NodeId;
+
+use crate::place::Placement;
+use crate::{ExchangeForm, Forecast, Homes, TaskId};
+
+/// The decisions behind a plan. It is far smaller than the plan, and only advice: any precedent gives a correct plan.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Precedent {
+    pub(crate) homes: Vec<Homes>,
+    /// The task of each replica, for the first node of each set of nodes that share them.
+    pub(crate) spreads: Vec<(NodeId, Vec<TaskId>)>,
+    /// For each node that needs one task.
+    pub(crate) tasks: Vec<Option<TaskId>>,
+    pub(crate) choices: Choices,
+    seconds: f64,
+    overlap: f64,
+}
+
+/// The choices, other than placement, that are made by comparing forecasts.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Choices {
+    pub form: ExchangeForm,
+    /// Whether frames that are off the chain wait for those on it.
+    pub gives_way: bool,
+}
+
+impl Precedent {
+    pub(crate) fn new(placement: &Placement, choices: Choices, forecast: &Forecast) -> Self {
+        let mut spreads: Vec<(NodeId, &std::rc::Rc<[TaskId]>)> = Vec::new();
+        for (id, spread) in (0..).map(NodeId).zip(&placement.spreads) {
+            let is_new = |spread: &&_| !spreads.iter().any(|(_, other)| std::rc::Rc::ptr_eq(spread, other));
+            spreads.extend(spread.as_ref().filter(is_new).map(|spread| (id, spread)));
+        }
+        Self {
+            homes: placement.homes.clone(),
+            spreads: spreads.into_iter().map(|(id, spread)| (id, spread.to_vec())).collect(),
+            tasks: placement.tasks.clone(),
+            choices,
+            seconds: forecast.seconds,
+            overlap: forecast.overlap,
+        }
+    }
+
+    /// Where these nodes' replicas were.
+    pub(crate) fn spread_of(&self, nodes: &[NodeId]) -> Option<&[TaskId]> {
+        let first = nodes.iter().min()?;
+        self.spreads.iter().find(|(id, _)| id == first).map(|(_, spread)| &spread[..])
+    }
+
+    /// The old forecast, which stands in for a repaired plan's until that has been measured.
+    pub(crate) fn forecast(&self) -> Forecast {
+        let time = crate::explain::time(self.seconds);
+        let text = format!("Predicted cost: {time} a step, as for the plan that this one was repaired from.");
+        Forecast { seconds: self.seconds, overlap: self.overlap, text }
+    }
+}

@@ -1,0 +1,117 @@
+//! Plans that are repaired after a machine is lost.
+
+use std::collections::BTreeSet;
+use std::time::Instant;
+
+use stepwise_graph::Step;
+use stepwise_graph::serial::Interpreter;
+use stepwise_planner::{Cluster, Costs, Homes, MachineId, Placer, Plan, Request, repair};
+
+use crate::equivalence::{random_cluster, seeds};
+use crate::models::{Ranker, irregular};
+use crate::random_graph::{Dice, random_feeds, random_step};
+use crate::runner::Runner;
+use crate::validate::validate;
+use crate::{cluster, plan, plan_with};
+
+/// The shards of the lost machine go to the first task that is left.
+fn without(
+    lost: MachineId,
+    step: &Step,
+    cluster: &Cluster,
+    (old, homes): &(Plan, Vec<Homes>),
+) -> Option<(Plan, Vec<Homes>)> {
+    let mut cluster = Cluster { cuts: Vec::new(), ..cluster.clone() };
+    cluster.tasks.retain(|task| task.id.machine != lost);
+    let heir = cluster.tasks.first()?.id;
+    let rehome = |homes: &Homes| {
+        Some(homes.iter().map(|&home| if home.machine == lost { heir } else { home }).collect())
+    };
+    let (homes, costs): (Vec<_>, _) = (homes.iter().map(rehome).collect(), Costs::default());
+    let request = Request {
+        step,
+        cluster: &cluster,
+        homes: &homes,
+        standbys: &[],
+        placer: Placer::Cost,
+        costs: &costs,
+    };
+    repair(&request, &old.precedent).inspect(|(plan, homes)| validate(plan, step, &cluster, homes))
+}
+
+fn machines(plan: &Plan) -> BTreeSet<u32> {
+    plan.machines.keys().map(|machine| machine.0).collect()
+}
+
+#[test]
+fn repaired_random_graphs_equal_the_serial_run() {
+    let (serial, mut repaired) = (Interpreter::new(), 0);
+    for seed in seeds(100) {
+        println!("seed {seed}");
+        let (step, mut dice) = (random_step(seed), Dice(!seed));
+        let (cluster, placer) = (random_cluster(&mut dice), dice.pick(&[Placer::Cost, Placer::Random(seed)]));
+        let old = plan_with(&step, &cluster, placer, &Costs::default()).unwrap();
+        let lost = dice.pick(&Vec::from_iter(old.0.machines.keys().copied()));
+        let Some((plan, homes)) = without(lost, &step, &cluster, &old) else { continue };
+        Runner::new(&step, &plan, &homes, serial.clone())
+            .run(&[(); 3].map(|()| random_feeds(&step, &mut dice)));
+        repaired += 1;
+    }
+    assert!(repaired > 70, "only {repaired} could be repaired");
+}
+
+#[test]
+fn a_spare_takes_a_lost_machines_place_and_no_other_task_gets_new_work() {
+    let (step, cluster) = (Ranker { towers: 64, shards: 16, ..Ranker::FULL }.step(), cluster(16, 72, 8));
+    let old = plan(&step, &cluster);
+    assert_eq!(machines(&old.0), (0..10).collect());
+    let (new, _) = without(MachineId(5), &step, &cluster, &old).unwrap();
+    assert_eq!(machines(&new), (0..11).filter(|&machine| machine != 5).collect());
+    let sizes = |plan: &Plan, machine| {
+        Vec::from_iter(plan.machines[&MachineId(machine)].tasks.values().map(|it| it.slots))
+    };
+    assert_eq!(sizes(&new, 10), sizes(&old.0, 5));
+}
+
+#[test]
+fn with_no_spare_the_lost_replicas_go_to_different_machines() {
+    let (step, cluster) = (Ranker { towers: 96, shards: 16, ..Ranker::FULL }.step(), cluster(16, 96, 8));
+    let old = plan(&step, &cluster);
+    let (new, _) = without(MachineId(5), &step, &cluster, &old).unwrap();
+    let usual = old.0.machines[&MachineId(5)].tasks[&1].slots;
+    let doubled = |machine: u32| {
+        new.machines[&MachineId(machine)].tasks.values().filter(|it| 2 * it.slots > 3 * usual).count()
+    };
+    let doubled: Vec<_> = machines(&new).into_iter().filter(|&machine| machine >= 2).map(doubled).collect();
+    assert_eq!((doubled.iter().sum::<usize>(), doubled.iter().max()), (8, Some(&1)));
+}
+
+/// Run with `cargo test --release -p stepwise-planner -- --ignored --nocapture`.
+#[test]
+#[ignore = "a benchmark"]
+fn report_repair_times() {
+    let cases = [
+        ("400 towers", Ranker::FULL.step(), cluster(80, 408, 8)),
+        ("4,000 towers", Ranker { towers: 4000, shards: 800, ..Ranker::FULL }.step(), cluster(800, 4000, 32)),
+        ("3,000 operations", irregular(3000, 50, true), cluster(80, 400, 8)),
+    ];
+    for (name, step, cluster) in cases {
+        let (old, homes) = plan(&step, &cluster);
+        let (homes, costs): (Vec<_>, _) = (homes.into_iter().map(Some).collect(), Costs::default());
+        let request = Request {
+            step: &step,
+            cluster: &cluster,
+            homes: &homes,
+            standbys: &[],
+            placer: Placer::Cost,
+            costs: &costs,
+        };
+        for _ in 0..3 {
+            let began = Instant::now();
+            let searched = (stepwise_planner::plan(&request).unwrap(), began.elapsed());
+            let began = Instant::now();
+            let repaired = (repair(&request, &old.precedent).unwrap(), began.elapsed());
+            println!("{name}: searched in {:.1?}, repaired in {:.1?}", searched.1, repaired.1);
+        }
+    }
+}

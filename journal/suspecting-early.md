@@ -1,0 +1,41 @@
+# Suspecting early, and making that cheap
+
+**Problem.** Each fault of the bad night paused training for 3.0 to 3.5 s, nearly all of it the wait for a silent machine or leader. That wait
+could not simply be cut. Healthy machines stall for 0.4 s, and giving one up was dear: its agent dropped its plans and its saves, and with two
+copies its shards were thrown away and streamed again, which takes a minute at 15 GB.
+
+## Machines
+
+We separated two decisions. *Suspecting* a machine only means that steps go on without it. *Giving it up* is as it was, after 3 s.
+
+| Way to notice | Why, or why not |
+|---|---|
+| Heartbeats ten times a second | The leader's load would grow with the cluster. They also come from the agent's loop, so a busy agent looks dead |
+| Peers report whom they wait for | Every machine waits for someone in a stalled step, so the leader would have to trace the chain back |
+| **The leader pings,** at most 800 a second, and all machines at once when a step is overdue | Bounded load at any size. The thread that holds the connection answers, so work does not look like failure. The same round trips show stragglers |
+
+Only the last was built. A machine is suspected only if that would help: steps wait for it, every shard on it has another copy, and the running steps
+have not had more than three times as long as it has been silent. So a step of a minute is not started again for a stall of a second.
+
+## Copies
+
+The ledger already remembered the copies that were given up with no step committed since. It now remembers them, with their versions, until the shard
+has enough copies again, and tells their tasks to set them aside. A shard already knows which rows have changed since each save, so a stream can
+start from the old copy and send only those. Nothing new has to be trusted: the stream's last pass must end at the committed version, as before.
+
+The simulator found one mistake in its first 1,000 seeds. A copy that was dropped because its task had restarted empty was taken for a lagging copy
+that had not answered yet, and a rollback waited for it for ever.
+
+## The leader
+
+Shorter Raft timeouts would make an election of every long turn of the leader's one thread, and of every busy test machine. We kept them, and added
+evidence: a follower that has missed heartbeats for 0.2 s dials the leader's port. A kernel accepts a connection however busy its processes are. If the
+dial is refused or unanswered, the follower ends its lease and stands, with a pre-vote. A frozen process still takes the old 2 s.
+
+That alone would have gained nothing, because agents waited 2.5 s and clients 1.5 s before they looked for another leader. Both now ask the other
+masters after about 0.6 s, and keep the old connection until one answers, so a wrong guess costs a few handshakes.
+
+## Zones
+
+Copies go to different zones before any other preference. The simulator's new family, in which whole zones fail, found that this was not enough: both of a
+workspace's witnesses could be in the lost zone, and a restart of the masters then rolled it back. Witnesses are now chosen apart too.
