@@ -20,6 +20,11 @@ groups:
         labels: {severity: page}
         annotations:
           summary: The checkpoint store is failing.
+      - alert: StepwiseCertificateExpiring
+        expr: min(stepwise_certificate_expiry_seconds) < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: The nodes' certificate expires within 30 days.
       - alert: StepwiseMachineDown
         expr: max by (machine) (stepwise_machine_up) == 0
         for: 1m

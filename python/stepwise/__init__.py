@@ -37,7 +37,7 @@ from stepwise._ops.elementwise import *
 from stepwise._ops.indexing import *
 from stepwise._ops.layout import *
 from stepwise._ops.reductions import *
-from stepwise._session.allowances import allow
+from stepwise._session.allowances import allow, revoke
 from stepwise._session.base import Session
 from stepwise._session.maintenance import drain
 from stepwise._session.records import Checkpoint, Commit, DamagedPart, Result, VariableInfo
@@ -55,12 +55,14 @@ from stepwise.errors import (
     InvalidRequest,
     KeyConflict,
     LaunchError,
+    LimitExceeded,
     Loss,
     OutcomeUnknown,
     Overloaded,
     PlacementError,
     ResultExpired,
     SaveUnfinished,
+    SecurityWarning,
     StepFailed,
     StepsLost,
     Unavailable,
@@ -69,14 +71,15 @@ from stepwise.errors import (
 __all__ = [
     "Cancelled", "Checkpoint", "CheckpointError", "Commit", "CompiledStep", "DamagedPart", "Denied", "Error",
     "FitReport",
-    "Graph", "GraphError", "InvalidRequest", "KeyConflict", "LaunchError", "LocalCluster", "Loss", "Node",
+    "Graph", "GraphError", "InvalidRequest", "KeyConflict", "LaunchError",
+    "LimitExceeded", "LocalCluster", "Loss", "Node",
     "OutcomeUnknown", "Overloaded", "PlacementError", "Ragged", "RemoteSession", "Result", "ResultExpired",
-    "SaveUnfinished", "Session",
+    "SaveUnfinished", "SecurityWarning", "Session",
     "SparseRows", "StepFailed", "StepsLost", "Tensor", "Trace", "Unavailable", "Update", "Variable",
     "VariableInfo", "all_gather", "all_mean", "all_sum", "allow", "bool_", "cond", "connect", "data",
     "drain", "fit", "float32", "float64", "grad", "grad_or_none", "group", "init", "int32", "int64",
     "launch", "layers", "local", "metrics", "nn", "optim", "random", "replica_count", "replica_index",
-    "replicate", "scan", "schedules", "serial", "when", "while_loop",
+    "replicate", "revoke", "scan", "schedules", "serial", "when", "while_loop",
 ]  # fmt: skip
 __all__ += ["Cause", "SlowStep"]
 __all__ += _creation.__all__

@@ -48,6 +48,17 @@ class Overloaded(Error):
     """Too much is waiting already. The step was not applied."""
 
 
+class LimitExceeded(Error):
+    """The call would take its user beyond `limit`, such as `"workspaces"`. It was not applied.
+
+    Trying again does not help until something is given up, or an operator raises the limit with `sw.allow`.
+    """
+
+    def __init__(self, message: str, limit: str | None = None) -> None:
+        super().__init__(message)
+        self.limit = limit
+
+
 class KeyConflict(Error):
     """`key` was already used for different work. The step was not applied."""
 
@@ -159,3 +170,7 @@ class InvalidRequest(Error):
 
 class LaunchError(Error):
     """A cluster, or one of its nodes, could not be started."""
+
+
+class SecurityWarning(UserWarning):
+    """A workspace is somebody else's, or credentials are about to expire."""

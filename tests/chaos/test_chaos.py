@@ -51,6 +51,11 @@ def test_second_copies_lose_no_step_through_failovers_rebuilds_and_moves():
     assert report["violations"] == 0 and report["faults"] >= 12 and report["steps"] > 0
 
 
+def test_hostile_users_cost_the_others_no_step_and_no_error_of_their_own():
+    report = chaos("--survivable --hostile --seed 4 --faults 6 --longest-fault 4 --workspaces 1 --clients 2")
+    assert report["violations"] == 0 and report["faults"] >= 6 and report["steps"] > 0
+
+
 def test_a_shard_fails_over_from_a_home_that_is_killed_frozen_or_cut_off(tmp_path):
     in_private_network("lost_holder.py", tmp_path)
 

@@ -47,4 +47,4 @@ def test_strangers_are_denied_and_a_workspace_opens_once_shared(tmp_path):
             with pytest.raises(sw.Denied):
                 sw.connect(cluster.address, "private", credentials=credentials)
         owner.share("ada")
-        sw.connect(cluster.address, "private", credentials=ada).close()
+        sw.connect(cluster.address, "private", owner="local", credentials=ada).close()

@@ -149,7 +149,8 @@ def test_an_operator_sets_quotas_and_priorities_and_a_user_cannot(cluster):
         with pytest.raises(sw.PlacementError, match="quota of the user 'bob'"):
             other.compile(updates=filling)
         assert workspace(cluster, "bob")["priority"] == "low"
-        assert one.status()["allowances"] == [[{"user": "bob"}, {"memory_bytes": MIB, "priority": "low"}]]
+        [(subject, allowance)] = one.status()["allowances"]
+        assert (subject, allowance["memory_bytes"], allowance["priority"]) == ({"user": "bob"}, MIB, "low")
         one.drop("most")
         other.compile(updates=filling).run()
 

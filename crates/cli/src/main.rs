@@ -72,15 +72,17 @@ enum Command {
     Drain(maintain::Drain),
     /// Move a shard to another task, while training goes on
     Move(maintain::Move),
-    /// Set a memory quota and a priority, for a user or a workspace
+    /// Set a memory quota, a priority and limits, for a user or a workspace
     Allow(allow::Allow),
+    /// End a user's access, at once and for good
+    Revoke(allow::Revoke),
     /// List, add, remove or replace a cluster's masters
     Masters(masters::Masters),
     /// Run one master of a real cluster
     Master(nodes::Master),
     /// Run one machine of a real cluster: an agent and its tasks
     Agent(nodes::Agent),
-    /// Make a cluster's TLS credentials, or add users to them
+    /// Make a cluster's TLS credentials, add users to them, or renew them
     Credentials(credentials::Credentials),
     /// Run a benchmark
     #[command(disable_help_flag = true)]
@@ -134,6 +136,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Drain(drain) => drain.run(),
         Command::Move(request) => request.run(),
         Command::Allow(allow) => allow.run(),
+        Command::Revoke(revoke) => revoke.run(),
         Command::Masters(masters) => masters.run(),
         Command::Master(master) => master.run(),
         Command::Agent(agent) => agent.run(),

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
+use rustix::fs::Mode;
 use rustix::process::{self, Pid, Resource, Rlimit, Signal, WaitOptions, WaitStatus};
 
 /// Allows as many open files as may be had. The usual 1,024 is too few for a master of a large cluster.
@@ -10,6 +11,11 @@ pub fn raise_open_files_limit() {
     let maximum = process::getrlimit(Resource::Nofile).maximum;
     // A small cluster runs well enough under the old limit.
     let _ = process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+/// Makes whatever this process and its children write, such as checkpoints and logs, readable by its own user alone.
+pub fn keep_files_private() {
+    process::umask(Mode::RWXG | Mode::RWXO);
 }
 
 /// Has the kernel kill this process, even while it is frozen, when `parent` ends.

@@ -30,7 +30,8 @@ struct World {
 
 impl World {
     fn new() -> Self {
-        let identity = Identity { workspace: "w".into(), run: "r".into(), session: SessionId(1) };
+        let identity =
+            Identity { workspace: "w".into(), owner: None, run: "r".into(), session: SessionId(1) };
         let mut session = Session::new(vec!["b".into()], Some(identity), Limits::default());
         let empty = Step { graph: Graph::default(), feeds: vec![], fetches: vec![], plotted: vec![] };
         let (compile, step) = session.compile(Duration::ZERO, empty, Placer::Cost);

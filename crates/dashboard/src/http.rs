@@ -14,7 +14,7 @@ use stepwise_transport::web::Stream;
 pub type Request = hyper::Request<Incoming>;
 pub type Response = hyper::Response<Full<Bytes>>;
 
-/// No connection is kept longer, so one that never reads its answer cannot hold a seat for good.
+/// No connection is kept longer, so one that never reads its answer cannot hold its slot for good.
 const LIFETIME: Duration = Duration::from_secs(600);
 /// The browser itself sees to it that nothing is loaded from elsewhere, or sent there.
 const POLICY: &str = "default-src 'self'; frame-ancestors 'none'; base-uri 'none'; form-action 'none'";

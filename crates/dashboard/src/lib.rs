@@ -15,18 +15,20 @@ mod metrics;
 mod monitor;
 mod routes;
 mod series;
+mod slots;
 mod timeline;
 
 use std::sync::Arc;
 
 use stepwise_transport::Security;
 use stepwise_transport::web::Visitor;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 
 use crate::monitor::Monitor;
+use crate::slots::Slots;
 
-/// The connections that are served at once: of those with credentials, and again of those without.
-const VISITORS: usize = 256;
+/// The connections that may wait for the dashboard's thread to take them.
+const VISITORS: usize = 4096;
 
 /// The master that a dashboard is served by.
 #[derive(Clone, Debug)]
@@ -52,15 +54,12 @@ pub fn start(config: Config) -> std::io::Result<mpsc::Sender<Visitor>> {
 
 async fn serve(monitor: Arc<Monitor>, mut visitors: mpsc::Receiver<Visitor>) {
     tokio::spawn(monitor.clone().keep_sampling());
-    let [members, strangers] = [(); 2].map(|()| Arc::new(Semaphore::new(VISITORS)));
+    let mut slots = Slots::default();
     while let Some(Visitor { peer, address, stream }) = visitors.recv().await {
-        let seats = if peer.is_some() { &members } else { &strangers };
-        let Ok(seat) = seats.clone().try_acquire_owned() else { continue };
-        let monitor = monitor.clone();
-        let answer = move |request| routes::answer(monitor.clone(), peer.clone(), address, request);
-        tokio::spawn(async move {
-            http::serve(stream, answer).await;
-            drop(seat);
-        });
+        let (monitor, caller) = (monitor.clone(), peer.clone());
+        let answer = move |request| routes::answer(monitor.clone(), caller.clone(), address, request);
+        slots.admit(peer, address.ip(), tokio::spawn(http::serve(stream, answer)).abort_handle());
+        // It gets a turn before any later one can push it out.
+        tokio::task::yield_now().await;
     }
 }

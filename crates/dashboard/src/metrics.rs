@@ -1,6 +1,7 @@
 //! The cluster in Prometheus's text format. There are series for machines and workspaces, but not for tasks.
 
 use std::fmt::Write;
+use std::time::Duration;
 
 use stepwise_protocol::client::MachineStatus;
 use stepwise_protocol::watch::Vitals;
@@ -94,10 +95,17 @@ fn label(name: &str, value: &str) -> String {
 }
 
 /// With no leader there is nothing about the cluster, rather than figures that look steady because they are old.
-pub fn render(state: &State, this: &str, user: Option<&str>) -> String {
+pub fn render(state: &State, this: &str, user: Option<&str>, time_left: Option<Duration>) -> String {
     let (mut page, pulse) = (Page::default(), &state.pulse);
     page.single("has_leader", "Whether a leader has answered this master lately.", state.is_fresh());
     page.single("is_leader", "Whether this master leads.", state.is_fresh() && pulse.leader == this);
+    if let Some(left) = time_left {
+        page.single(
+            "certificate_expiry_seconds",
+            "How long this master's certificate has left.",
+            left.as_secs() as f64,
+        );
+    }
     if state.is_fresh() {
         page.single("term", "The leader's term.", pulse.term.0 as f64);
         page.single("masters", "How many masters the cluster has.", pulse.masters.len() as f64);

@@ -24,8 +24,8 @@ const STALE_AFTER: Duration = Duration::from_secs(6);
 const FLEET_KEPT: Duration = Duration::from_millis(1500);
 /// How long a visitor waits for the leader's word on machines, before making do with the last.
 const FLEET_PATIENCE: Duration = Duration::from_secs(1);
-/// Plans and traces that may be awaited at once.
-const QUESTIONS: usize = 8;
+/// Plans and traces that one user may await at once.
+const QUESTIONS: usize = 4;
 
 pub struct Monitor {
     pub config: Config,
@@ -33,7 +33,7 @@ pub struct Monitor {
     state: Mutex<State>,
     /// When the leader was last asked about machines. Held while it is being.
     fleet_asked: tokio::sync::Mutex<Option<Instant>>,
-    questions: Semaphore,
+    questions: Mutex<BTreeMap<Option<String>, Arc<Semaphore>>>,
 }
 
 #[derive(Default)]
@@ -54,7 +54,7 @@ impl Monitor {
             config,
             state: Mutex::default(),
             fleet_asked: tokio::sync::Mutex::default(),
-            questions: Semaphore::new(QUESTIONS),
+            questions: Mutex::default(),
         })
     }
 
@@ -84,7 +84,11 @@ impl Monitor {
     /// Asks the leader on a user's behalf.
     pub async fn ask(&self, watch: Watch, user: Option<String>) -> Result<Reply, Error> {
         let busy = |_| Error::Overloaded("too many plans and traces are awaited already".into());
-        let _turn = self.questions.try_acquire().map_err(busy)?;
+        let _turn = {
+            let mut questions = self.questions.lock().unwrap_or_else(PoisonError::into_inner);
+            let own = questions.entry(user.clone()).or_insert_with(|| Arc::new(Semaphore::new(QUESTIONS)));
+            own.clone().try_acquire_owned().map_err(busy)?
+        };
         self.call(Request::Watch(watch, user)).await
     }
 

@@ -33,6 +33,9 @@ pub async fn answer(
         _ if is_rebound(&monitor, from, &request) => {
             text(StatusCode::FORBIDDEN, "that is not this host's name")
         }
+        (_, Some(Peer::User(name))) if monitor.state().pulse.revoked.contains(&name) => {
+            text(StatusCode::FORBIDDEN, format!("the user '{name}' has been revoked"))
+        }
         (_, Some(Peer::Node)) => route(&monitor, None, request).await,
         (_, Some(Peer::User(name))) => route(&monitor, Some(name), request).await,
     }
@@ -56,7 +59,12 @@ async fn route(monitor: &Monitor, user: Option<String>, request: Request) -> Res
     match (request.method(), request.uri().path()) {
         (&Method::GET, "/metrics") => {
             monitor.refresh_fleet().await;
-            respond(StatusCode::OK, metrics::TYPE, metrics::render(&monitor.state(), this, user.as_deref()))
+            let time_left = monitor.config.security.tls().map(|tls| tls.time_left());
+            respond(
+                StatusCode::OK,
+                metrics::TYPE,
+                metrics::render(&monitor.state(), this, user.as_deref(), time_left),
+            )
         }
         (&Method::GET, "/api/overview") => {
             monitor.refresh_fleet().await;

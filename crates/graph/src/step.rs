@@ -94,7 +94,8 @@ impl Step {
         }
     }
 
-    fn check_size(&self) -> Result<(), GraphError> {
+    /// Its operations and edges, counting each once for every replica or shard that it touches.
+    pub fn expanded_size(&self) -> u64 {
         let graph = &self.graph;
         let replicas = |id: NodeId| graph.nodes().get(id.index()).and_then(|node| node.replicas).unwrap_or(1);
         let expanded = |id: NodeId| {
@@ -107,10 +108,12 @@ impl Step {
                 .saturating_add(outputs)
                 .saturating_add(variable.map_or(0, |variable| variable.shards.into()))
         };
-        let counts = [graph.nodes().len(), graph.variables().len(), self.fetches.len()];
-        if counts.iter().any(|&count| count > MAX_NODES)
-            || graph.ids().map(expanded).fold(0, u64::saturating_add) > MAX_EXPANDED_SIZE
-        {
+        graph.ids().map(expanded).fold(0, u64::saturating_add)
+    }
+
+    fn check_size(&self) -> Result<(), GraphError> {
+        let counts = [self.graph.nodes().len(), self.graph.variables().len(), self.fetches.len()];
+        if counts.iter().any(|&count| count > MAX_NODES) || self.expanded_size() > MAX_EXPANDED_SIZE {
             return Err(Self::blame(format!(
                 "it has over {MAX_NODES} operations, or over {MAX_EXPANDED_SIZE} operations and edges in all replicas"
             )));

@@ -62,7 +62,8 @@ async fn redirect(connection: Connection, leader: Option<String>) -> stepwise_tr
     }
     let (mut sender, mut receiver) = connection.split::<Answer, (CallId, Request)>();
     loop {
-        let (call, _) = receiver.recv().await?;
+        // Only the call's number matters, so no request is decoded or kept.
+        let call: CallId = receiver.skip().await?;
         sender.send(&(call, Err(Error::NotLeader(leader.clone())))).await?;
     }
 }

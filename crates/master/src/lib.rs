@@ -10,10 +10,13 @@
 //!                                    └ leading ─▶ link ⇄ reign ⇄ Coordinator
 //! ```
 
+mod audit;
 mod config;
 mod door;
 mod link;
+mod planners;
 mod reign;
+mod shares;
 mod store;
 
 use std::convert::Infallible;
@@ -31,6 +34,7 @@ use stepwise_transport::{Listener, Service};
 
 pub use config::MasterConfig;
 use door::Door;
+use planners::Planners;
 pub use stepwise_consensus::admin;
 
 /// The log is compacted at this size, or at the ledger's if that is larger.
@@ -82,6 +86,7 @@ impl Machine for Replicated {
 struct Master {
     node: Arc<Node<Replicated>>,
     door: Door,
+    planners: Planners,
     address: String,
     store: Arc<Store>,
     store_location: String,
@@ -112,7 +117,15 @@ async fn serve(config: MasterConfig) -> Result<Infallible, Error> {
         compact_bytes: COMPACT_BYTES,
     };
     let node = Node::open(member).await?;
-    let master = Arc::new(Master { node, door: Door::default(), address, store, store_location, settings });
+    let master = Arc::new(Master {
+        node,
+        door: Door::default(),
+        planners: Planners::new(),
+        address,
+        store,
+        store_location,
+        settings,
+    });
     tokio::select! {
         never = master.node.run() => Ok(never),
         never = accept(&master, listener) => Ok(never),

@@ -4,20 +4,28 @@
 //! that falls behind is not read from and its steps wait, and one that falls too far behind is dropped. So is
 //! any peer that stops.
 
+use std::future::poll_fn;
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 use stepwise_protocol::client::{self, CallId, Reply, Request};
 use stepwise_protocol::control::{Command, Report};
 use stepwise_protocol::coordinator::{ConnectionId, Input};
+use stepwise_protocol::limits::Limit;
 use stepwise_transport::{Connection, Error, Receiver, Sender, frame};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 use tokio::time::{Instant, timeout};
 
+use crate::shares::{Backlog, Share};
+
+/// A larger request waits for room among its user's, and is decoded on another thread.
+const LARGE_MESSAGE_BYTES: usize = 256 << 10;
 /// A client's next request is not read while this much waits to be written to it.
 const BACKLOG_BYTES: usize = 16 << 20;
-/// A client is dropped if this much is already waiting when there is more for it. An agent never is: what waits for
+/// A client that is behind is dropped if this much waits for all of its user's connections. An agent never is: what waits for
 /// it is bounded by the feeds and plans that the coordinator has admitted, and would only be sent again.
 const MAX_BACKLOG_BYTES: usize = frame::MAX_MESSAGE_BYTES;
 /// A peer is dropped if it takes none of what is waiting for this long.
@@ -33,25 +41,28 @@ pub(crate) enum Outbox {
     Agent(mpsc::UnboundedSender<Command>),
 }
 
-/// What differs between the two kinds of link, named by what the master sends on it.
-pub(crate) trait Outgoing: Serialize + Sized {
-    type Incoming: DeserializeOwned;
-    /// Only clients are held back. An agent's reports are always read, or a busy machine would seem dead.
-    const IS_CLIENT: bool;
+/// An input on its way to the coordinator.
+pub(crate) struct Arrival {
+    pub input: Input,
+    /// That of the client who sent it, if one did.
+    pub share: Option<Arc<Share>>,
+    /// The room that it takes in that share, until it has been handled.
+    pub permits: [Option<OwnedSemaphorePermit>; 2],
+}
 
-    fn input(id: ConnectionId, message: Self::Incoming) -> Input;
+impl From<Input> for Arrival {
+    fn from(input: Input) -> Self {
+        Self { input, share: None, permits: [None, None] }
+    }
+}
+
+/// What the master sends on a link.
+trait Outgoing: Serialize + Sized {
     /// What to send in place of a message that is too large.
     fn excuse(self, error: &Error) -> Option<Self>;
 }
 
 impl Outgoing for Answer {
-    type Incoming = (CallId, Request);
-    const IS_CLIENT: bool = true;
-
-    fn input(id: ConnectionId, (call, request): Self::Incoming) -> Input {
-        Input::Request(id, call, request)
-    }
-
     fn excuse(self, error: &Error) -> Option<Self> {
         let excuse = match self.1 {
             Ok(Reply::Committed(step, _)) => client::Error::ResultExpired(step),
@@ -62,79 +73,144 @@ impl Outgoing for Answer {
 }
 
 impl Outgoing for Command {
-    type Incoming = Report;
-    const IS_CLIENT: bool = false;
-
-    fn input(id: ConnectionId, report: Report) -> Input {
-        Input::Report(id, report)
-    }
-
     fn excuse(self, _: &Error) -> Option<Self> {
         None
     }
 }
 
-/// Carries messages both ways until either end has had enough, and then says so to the coordinator.
-pub(crate) async fn carry<T: Outgoing>(
+/// Carries an agent's messages both ways until either end has had enough. Its reports are always read, or a busy
+/// machine would seem dead.
+pub(crate) async fn carry_agent(
     id: ConnectionId,
     connection: Connection,
-    outbox: mpsc::UnboundedReceiver<T>,
-    inputs: mpsc::Sender<Input>,
+    outbox: mpsc::UnboundedReceiver<Command>,
+    inputs: mpsc::Sender<Arrival>,
 ) {
     let address = connection.address;
-    let (sender, receiver) = connection.split();
-    let (backlogged, held_back) = watch::channel(false);
-    let ended = tokio::select! {
-        ended = write(sender, outbox, backlogged) => ended,
-        ended = tell_of_backlog(id, &inputs, held_back.clone()), if T::IS_CLIENT => ended,
-        ended = read::<T>(id, receiver, &inputs, held_back) => ended,
+    let (sender, mut receiver) = connection.split::<Command, Report>();
+    let read = async {
+        loop {
+            let report = receiver.recv_or_progress().await?;
+            let input = report.map_or(Input::Arriving(id), |report| Input::Report(id, report));
+            inputs.send(input.into()).await.map_err(|_| Error::Closed)?;
+        }
     };
+    let ended = tokio::select! {
+        ended = write(sender, outbox, |_| Ok(())) => ended,
+        ended = read => ended,
+    };
+    tell_of_end(id, address, ended, &inputs).await;
+}
+
+/// The same for a client, whose user is charged for the time that it takes.
+pub(crate) async fn carry_client(
+    id: ConnectionId,
+    connection: Connection,
+    outbox: mpsc::UnboundedReceiver<Answer>,
+    inputs: mpsc::Sender<Arrival>,
+    share: Arc<Share>,
+) {
+    let (address, time_left) = (connection.address, connection.time_left);
+    let (sender, receiver) = connection.split();
+    let ((backlogged, held_back), mut backlog) = (watch::channel(false), Backlog::new(share.clone()));
+    let note_backlog = |bytes: usize| {
+        let is_behind = bytes > BACKLOG_BYTES;
+        backlogged.send_if_modified(|was| std::mem::replace(was, is_behind) != is_behind);
+        match backlog.update(bytes) {
+            all if is_behind && all > MAX_BACKLOG_BYTES => Err(Error::TooLarge(all)),
+            _ => Ok(()),
+        }
+    };
+    let mut carry = pin!(async {
+        tokio::select! {
+            ended = write(sender, outbox, note_backlog) => ended,
+            ended = tell_of_backlog(id, &inputs, held_back.clone()) => ended,
+            ended = read_requests(id, receiver, &inputs, held_back.clone(), &share) => ended,
+            // A client that has renewed its certificate connects again, and notices nothing.
+            () = tokio::time::sleep(time_left.unwrap_or_default()), if time_left.is_some() => Ok(()),
+        }
+    });
+    let metered = poll_fn(|context| {
+        let (began, poll) = (Instant::now(), carry.as_mut().poll(context));
+        share.charge(began.elapsed());
+        poll
+    });
+    tell_of_end(id, address, metered.await, &inputs).await;
+}
+
+async fn tell_of_end(
+    id: ConnectionId,
+    address: SocketAddr,
+    ended: Result<(), Error>,
+    inputs: &mpsc::Sender<Arrival>,
+) {
     match ended {
         Ok(()) | Err(Error::Closed | Error::Io(_)) => tracing::debug!(%address, ?ended, "a connection ended"),
         Err(error) => tracing::warn!(%address, %error, "dropped a connection"),
     }
-    let _ = inputs.send(Input::Disconnected(id)).await;
+    let _ = inputs.send(Input::Disconnected(id).into()).await;
 }
 
 async fn tell_of_backlog(
     id: ConnectionId,
-    inputs: &mpsc::Sender<Input>,
+    inputs: &mpsc::Sender<Arrival>,
     mut backlogged: watch::Receiver<bool>,
 ) -> Result<(), Error> {
     loop {
         backlogged.changed().await.map_err(|_| Error::Closed)?;
         let is_behind = *backlogged.borrow_and_update();
-        inputs.send(Input::Backlogged(id, is_behind)).await.map_err(|_| Error::Closed)?;
+        inputs.send(Input::Backlogged(id, is_behind).into()).await.map_err(|_| Error::Closed)?;
     }
 }
 
-async fn read<T: Outgoing>(
+async fn read_requests(
     id: ConnectionId,
-    mut receiver: Receiver<T::Incoming>,
-    inputs: &mpsc::Sender<Input>,
+    mut receiver: Receiver<(CallId, Request)>,
+    inputs: &mpsc::Sender<Arrival>,
     mut held_back: watch::Receiver<bool>,
+    share: &Arc<Share>,
 ) -> Result<(), Error> {
     loop {
-        if T::IS_CLIENT {
-            held_back.wait_for(|held_back| !held_back).await.map_err(|_| Error::Closed)?;
+        held_back.wait_for(|held_back| !held_back).await.map_err(|_| Error::Closed)?;
+        let bytes = receiver.next_size().await?;
+        let is_large = bytes > LARGE_MESSAGE_BYTES;
+        let large = if is_large { Some(share.room_for_large_message().await) } else { None };
+        share.turn().await;
+        // A message has a little more in it than the tensors that its sender thinks of.
+        let most = share.message_bytes();
+        let input = match Limit::MessageBytes.check(bytes as u64, most as u64) {
+            Err(exceeded) if bytes > most + most / 64 + 1024 => {
+                Input::Refused(id, receiver.skip().await?, exceeded.into())
+            }
+            _ => {
+                let (call, request) =
+                    if is_large { receiver.recv_large().await? } else { receiver.recv().await? };
+                Input::Request(id, call, request)
+            }
+        };
+        // Any other request may take the coordinator a long time, which is known only afterwards.
+        let is_quick = matches!(input, Input::Request(_, _, Request::Submit(_) | Request::Ping));
+        let waiting = if is_quick { None } else { Some(share.room_for_request().await) };
+        if !is_quick {
+            share.turn().await;
         }
-        let message = receiver.recv_or_progress().await?;
-        let input = message.map_or(Input::Arriving(id), |message| T::input(id, message));
-        inputs.send(input).await.map_err(|_| Error::Closed)?;
+        let arrival = Arrival { input, share: Some(share.clone()), permits: [large, waiting] };
+        inputs.send(arrival).await.map_err(|_| Error::Closed)?;
     }
 }
 
+/// `note_backlog` is told how much waits to be written, and may give up on the peer.
 async fn write<T: Outgoing>(
     mut sender: Sender<T>,
     mut outbox: mpsc::UnboundedReceiver<T>,
-    backlogged: watch::Sender<bool>,
+    mut note_backlog: impl FnMut(usize) -> Result<(), Error>,
 ) -> Result<(), Error> {
     let mut messages = Vec::new();
     // Whether the socket has yet to take something, and since when it has taken nothing.
     let mut waiting_since = None;
     loop {
         let before = sender.queued_bytes();
-        backlogged.send_if_modified(|was| std::mem::replace(was, before > BACKLOG_BYTES) != *was);
+        note_backlog(before)?;
         let mut open = true;
         tokio::select! {
             biased;
@@ -155,6 +231,7 @@ async fn write<T: Outgoing>(
             _ => {}
         }
         for message in messages.drain(..) {
+            note_backlog(sender.queued_bytes())?;
             queue(&mut sender, message)?;
             waiting_since.get_or_insert_with(Instant::now);
         }
@@ -162,9 +239,6 @@ async fn write<T: Outgoing>(
 }
 
 fn queue<T: Outgoing>(sender: &mut Sender<T>, message: T) -> Result<(), Error> {
-    if T::IS_CLIENT && sender.queued_bytes() > MAX_BACKLOG_BYTES {
-        return Err(Error::TooLarge(sender.queued_bytes()));
-    }
     sender.queue(&message).or_else(|error| match message.excuse(&error) {
         Some(excuse) => sender.queue(&excuse),
         None => Err(error),
@@ -179,7 +253,7 @@ mod tests {
 
     struct Ends {
         outbox: mpsc::UnboundedSender<Answer>,
-        inbox: mpsc::Receiver<Input>,
+        inbox: mpsc::Receiver<Arrival>,
         requests: Sender<(CallId, Request)>,
         answers: Receiver<Answer>,
     }
@@ -190,7 +264,7 @@ mod tests {
         let (client, master) =
             tokio::join!(connect(&address, Service::Client, &Security::Plain), listener.accept());
         let ((outbox, queued), (inputs, inbox)) = (mpsc::unbounded_channel(), mpsc::channel(1));
-        tokio::spawn(carry::<Answer>(ConnectionId(1), master, queued, inputs));
+        tokio::spawn(carry_client(ConnectionId(1), master, queued, inputs, Arc::new(Share::new(1 << 20))));
         let (requests, answers) = client.unwrap().split();
         Ends { outbox, inbox, requests, answers }
     }
@@ -209,12 +283,12 @@ mod tests {
         }
         let mut read = 0;
         while let Ok(input) = timeout(Duration::from_millis(300), inbox.recv()).await {
-            read += usize::from(!matches!(input, Some(Input::Backlogged(_, true))));
+            read += usize::from(!matches!(input.map(|it| it.input), Some(Input::Backlogged(_, true))));
         }
         assert!(read <= 1, "only the read that was under way may finish");
         assert!(answers.recv().await.unwrap() == large_answer());
         while read < 3 {
-            match inbox.recv().await {
+            match inbox.recv().await.map(|it| it.input) {
                 Some(Input::Request(..)) => read += 1,
                 other => assert!(matches!(other, Some(Input::Backlogged(..)))),
             }
@@ -227,8 +301,8 @@ mod tests {
         ends.outbox.send(large_answer()).unwrap();
         tokio::time::pause();
         let began = Instant::now();
-        assert!(matches!(ends.inbox.recv().await, Some(Input::Backlogged(_, true))));
-        assert!(matches!(ends.inbox.recv().await, Some(Input::Disconnected(_))));
+        assert!(matches!(ends.inbox.recv().await.map(|it| it.input), Some(Input::Backlogged(_, true))));
+        assert!(matches!(ends.inbox.recv().await.map(|it| it.input), Some(Input::Disconnected(_))));
         assert!(began.elapsed() >= STALL);
     }
 
@@ -244,6 +318,23 @@ mod tests {
         feeds.truncate(MAX_BACKLOG_BYTES + 1);
         sender.queue_frames(feeds);
         assert!(queue(&mut sender, Command::Pong).is_ok());
+    }
+
+    #[tokio::test]
+    async fn a_request_over_the_limit_is_refused_unread_and_the_next_ones_are_served() {
+        let Ends { outbox: _outbox, mut inbox, mut requests, answers: _answers } = link().await;
+        let named = |bytes| Request::DropVariable("x".repeat(bytes));
+        let sent = [(CallId(300), named(3 << 20)), (CallId(301), named(600 << 10)), (CallId(302), named(1))];
+        sent.iter().for_each(|message| requests.queue(message).unwrap());
+        let heard = async {
+            let first = inbox.recv().await.unwrap().input;
+            assert!(matches!(first, Input::Refused(_, CallId(300), client::Error::Limit(_))));
+            for (call, request) in &sent[1..] {
+                let input = inbox.recv().await.unwrap().input;
+                assert!(matches!(input, Input::Request(_, it, asked) if (it, &asked) == (*call, request)));
+            }
+        };
+        tokio::join!(requests.flush(), heard).0.unwrap();
     }
 
     #[tokio::test]

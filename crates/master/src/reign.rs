@@ -11,20 +11,21 @@ use stepwise_checkpoint::Store;
 use stepwise_consensus::{Event, Leadership};
 use stepwise_protocol::Term;
 use stepwise_protocol::client::Reply;
-use stepwise_protocol::coordinator::{self, ConnectionId, Coordinator, Effect, Input, PlanJob, TICK};
+use stepwise_protocol::coordinator::{self, ConnectionId, Coordinator, Effect, Input, TICK};
 use stepwise_protocol::ledger::Applied;
 use stepwise_transport::{Connection, Peer, Service};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 
-use crate::link::{self, Outbox};
+use crate::audit::Audit;
+use crate::link::{self, Arrival, Outbox};
+use crate::planners::Planners;
+use crate::shares::{Share, Shares};
 use crate::{Master, Replicated, store};
 
 /// Links wait once this many inputs do.
 const INPUTS: usize = 256;
-/// How many plans are made at once.
-const PLANNERS: usize = 4;
 
 /// Why a reign ended.
 type End = &'static str;
@@ -38,9 +39,11 @@ struct Reign {
     cpu_before: f64,
     links: HashMap<ConnectionId, Outbox>,
     last_link: ConnectionId,
-    inputs: mpsc::Sender<Input>,
+    inputs: mpsc::Sender<Arrival>,
     tasks: JoinSet<()>,
-    planners: Arc<Semaphore>,
+    planners: Planners,
+    shares: Shares,
+    audit: Audit,
 }
 
 pub(crate) async fn run(master: Arc<Master>, leadership: Leadership<Replicated>) -> End {
@@ -51,7 +54,11 @@ pub(crate) async fn run(master: Arc<Master>, leadership: Leadership<Replicated>)
 }
 
 impl Reign {
-    fn new(master: Arc<Master>, mut leadership: Leadership<Replicated>, inputs: mpsc::Sender<Input>) -> Self {
+    fn new(
+        master: Arc<Master>,
+        mut leadership: Leadership<Replicated>,
+        inputs: mpsc::Sender<Arrival>,
+    ) -> Self {
         let terms = coordinator::Leadership {
             term: Term(leadership.term),
             founding: leadership.founding,
@@ -71,35 +78,66 @@ impl Reign {
             last_link: ConnectionId(0),
             inputs,
             tasks: JoinSet::new(),
-            planners: Arc::new(Semaphore::new(PLANNERS)),
+            planners: master.planners.clone(),
+            shares: Shares::default(),
+            audit: Audit::default(),
         }
     }
 
     async fn serve(
         mut self,
         mut arrivals: mpsc::Receiver<Connection>,
-        mut inbox: mpsc::Receiver<Input>,
+        mut inbox: mpsc::Receiver<Arrival>,
     ) -> ControlFlow<End, std::convert::Infallible> {
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut batch = Vec::new();
+        // Who sent each input of the last batch, unless it was a node.
+        let mut senders: Vec<Option<Arc<Share>>> = Vec::new();
         loop {
+            let began = Instant::now();
             self.coordinator.effects().into_iter().try_for_each(|effect| self.perform(effect))?;
+            let each = began.elapsed() / senders.len().max(1) as u32;
+            senders.drain(..).flatten().for_each(|share| share.charge(each));
             tokio::select! {
-                _ = inbox.recv_many(&mut batch, INPUTS) => batch.drain(..).for_each(|input| self.handle(input)),
+                _ = inbox.recv_many(&mut batch, INPUTS) => {
+                    senders.extend(batch.drain(..).map(|arrival| self.take(arrival)));
+                }
                 event = self.leadership.next() => self.follow(event)?,
                 Some(connection) = arrivals.recv() => self.admit(connection),
-                _ = ticks.tick() => self.handle(Input::Tick),
+                _ = ticks.tick() => self.tick(),
                 Some(Err(_)) = self.tasks.join_next() => Break("a job panicked, and its answer will never come")?,
             }
         }
     }
 
+    fn tick(&mut self) {
+        self.handle(Input::Tick);
+        self.shares.review(&self.coordinator);
+        self.planners.start_due();
+    }
+
+    /// Handles an input, at the cost of the client who sent it, if one did. Gives that client's share.
+    fn take(&mut self, Arrival { input, share, permits }: Arrival) -> Option<Arc<Share>> {
+        let began = share.is_some().then(Instant::now);
+        self.handle(input);
+        drop(permits);
+        share.zip(began).map(|(share, began)| {
+            share.charge(began.elapsed());
+            share
+        })
+    }
+
     fn handle(&mut self, input: Input) {
         // A link that the coordinator has closed may still have had something on its way.
         let is_wanted = match &input {
+            Input::Request(id, call, request) if self.links.contains_key(id) => {
+                self.audit.asked(*id, *call, request);
+                true
+            }
             Input::Request(id, ..) | Input::Report(id, _) => self.links.contains_key(id),
             Input::Disconnected(id) => {
+                self.audit.disconnected(*id);
                 self.links.remove(id);
                 true
             }
@@ -128,7 +166,7 @@ impl Reign {
         if connection.service == Service::Agent {
             let (outbox, commands) = mpsc::unbounded_channel();
             self.links.insert(id, Outbox::Agent(outbox));
-            self.tasks.spawn(link::carry(id, connection, commands, inputs));
+            self.tasks.spawn(link::carry_agent(id, connection, commands, inputs));
         } else {
             let user = match &connection.peer {
                 Peer::User(name) => Some(name.clone()),
@@ -136,7 +174,9 @@ impl Reign {
             };
             let (outbox, answers) = mpsc::unbounded_channel();
             self.links.insert(id, Outbox::Client(outbox));
-            self.tasks.spawn(link::carry(id, connection, answers, inputs));
+            let share = self.shares.for_connection(user.as_deref(), &self.coordinator);
+            self.audit.connected(id, user.as_deref(), connection.address);
+            self.tasks.spawn(link::carry_client(id, connection, answers, inputs, share));
             self.handle(Input::ClientConnected(id, user));
         }
     }
@@ -149,6 +189,7 @@ impl Reign {
                     status.load.seconds = self.began.elapsed().as_secs_f64();
                     status.load.cpu_seconds = cpu_seconds() - self.cpu_before;
                 }
+                self.audit.answered(id, call, &outcome);
                 if let Some(Outbox::Client(outbox)) = self.links.get(&id) {
                     let _ = outbox.send((call, outcome));
                 }
@@ -161,32 +202,31 @@ impl Reign {
             Effect::Close(id) => drop(self.links.remove(&id)),
             Effect::Propose(record) => self.leadership.propose(record),
             Effect::Confirm => self.leadership.confirm(),
-            Effect::Plan(job) => self.spawn(plan(job, self.planners.clone())),
+            Effect::Plan(job) => {
+                let planned = self.planners.clone().run(job);
+                self.spawn(async move { planned.await.map(Input::Planned) });
+            }
             Effect::Store(id, call) => {
                 self.store = self.store.expecting(self.coordinator.store_identity());
                 let store = self.store.clone();
-                self.spawn(async move { Input::Stored(id, store::call(&store, call).await) });
+                self.spawn(async move { Some(Input::Stored(id, store::call(&store, call).await)) });
             }
             Effect::Resign => return Break("the coordinator resigned"),
         }
         Continue(())
     }
 
-    fn spawn(&mut self, job: impl Future<Output = Input> + Send + 'static) {
+    fn spawn(&mut self, job: impl Future<Output = Option<Input>> + Send + 'static) {
         let inputs = self.inputs.clone();
-        self.tasks.spawn(async move { drop(inputs.send(job.await).await) });
+        self.tasks.spawn(async move {
+            if let Some(input) = job.await {
+                let _ = inputs.send(input.into()).await;
+            }
+        });
     }
 }
 
 fn cpu_seconds() -> f64 {
     let time = clock_gettime(ClockId::ProcessCPUTime);
     time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
-}
-
-async fn plan(job: Box<PlanJob>, planners: Arc<Semaphore>) -> Input {
-    let _turn = planners.acquire().await;
-    let began = Instant::now();
-    let planned = tokio::task::spawn_blocking(move || job.run()).await;
-    tracing::debug!(took = ?began.elapsed(), "planned");
-    Input::Planned(planned.expect("a plan job turns the planner's panics into errors"))
 }

@@ -142,6 +142,9 @@ impl Net {
 
     /// Appends work, and makes its outputs.
     pub fn push(&mut self, mut work: Work, sizes: impl IntoIterator<Item = Size>, bundled: bool) -> Wires {
+        if self.work.len().is_multiple_of(256) {
+            stepwise_tensor::cancel::check();
+        }
         work.chained = work.chained || work.needs().any(|id| self.wire(id).chained);
         let Work { place, node, chained, .. } = work;
         let first = self.wires.len() as u32;

@@ -3,6 +3,7 @@
 //! A connection carries `(CallId, Request)` one way and `(CallId, Result<Reply, Error>)` the other. Requests
 //! take effect in the order sent; replies come in any order.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -10,6 +11,7 @@ use stepwise_graph::{GraphError, Step, TaskKind};
 use stepwise_planner::Placer;
 use stepwise_tensor::{Tensor, id};
 
+use crate::limits::{Exceeded, Limit};
 use crate::upload::{UploadId, UploadTargets};
 use crate::watch::{PlanView, Pulse, SlowStep, Watch};
 use crate::{Generation, Rows, StepId};
@@ -118,6 +120,10 @@ pub enum Request {
     UploadPiece(UploadId, Rows, Tensor),
     /// Ends an upload, so that its parts are deleted unless a variable has taken them.
     EndUpload(UploadId),
+    /// Ends a user's access at once, and for good. It is otherwise like `Allow`.
+    Revoke(String),
+    /// Answered by [`Reply::Stranger`].
+    Stranger,
 }
 
 /// What a request may leave behind, which decides what its caller is told when no leader can confirm it.
@@ -145,6 +151,7 @@ impl Request {
             Self::Share(_) => Consequence::Change("the change of users"),
             Self::Move(_) => Consequence::Change("the move"),
             Self::Allow(..) => Consequence::Change("the allowance"),
+            Self::Revoke(_) => Consequence::Change("the revocation"),
             Self::Drain(..) => Consequence::Change("the drain"),
             // The step's own outcome says whether it was cancelled.
             Self::Cancel(_) => Consequence::None,
@@ -167,6 +174,7 @@ impl Request {
             | Self::Upload(..)
             | Self::UploadPiece(..)
             | Self::EndUpload(_)
+            | Self::Stranger
             | Self::Watch(..) => Consequence::None,
         }
     }
@@ -212,12 +220,19 @@ pub enum Subject {
 }
 
 /// What an operator has granted.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Allowance {
     /// The most that variables may take. Lowering it removes none, but no more can be made.
     pub memory_bytes: Option<u64>,
     /// The priority of steps.
     pub priority: Option<Priority>,
+    /// For users: the limits that differ from the defaults.
+    pub limits: BTreeMap<Limit, u64>,
+    /// For a workspace: the only user who may make it, and the only one for whom the rest counts.
+    pub owner: Option<String>,
+    /// For a user: whether their access has ended. No later allowance clears it.
+    pub is_revoked: bool,
 }
 
 /// Who is calling.
@@ -225,6 +240,8 @@ pub struct Allowance {
 pub struct Open {
     /// The workspace, which is created if it is new.
     pub workspace: String,
+    /// Whose workspace the caller means, if that is not the caller's own.
+    pub owner: Option<String>,
     /// The run that keys and acknowledged losses belong to.
     pub run: String,
     /// The session.
@@ -305,6 +322,8 @@ pub enum Reply {
     Part(crate::Part),
     /// A workspace's slowest steps, slowest first.
     SlowSteps(Vec<SlowStep>),
+    /// The owner of the session's workspace, if that is another user whom the session did not name.
+    Stranger(Option<String>),
 }
 
 /// Why a request failed. Each says whether a step happened.
@@ -359,6 +378,20 @@ pub enum Error {
     /// finish it says this, since every other error means that nothing has changed.
     #[error("{0}. It may or may not take effect; make the call again to settle it")]
     Unconfirmed(String),
+    /// The request would take its user beyond a limit, and waiting will not help. Not applied.
+    #[error(transparent)]
+    Limit(Exceeded),
+}
+
+impl From<Exceeded> for Error {
+    fn from(exceeded: Exceeded) -> Self {
+        match exceeded.limit {
+            Limit::QueuedSteps | Limit::QueuedBytes | Limit::Snapshots => {
+                Self::Overloaded(exceeded.to_string())
+            }
+            _ => Self::Limit(exceeded),
+        }
+    }
 }
 
 impl Error {

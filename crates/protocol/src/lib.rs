@@ -8,6 +8,7 @@ pub mod coordinator;
 pub mod coverage;
 mod ids;
 pub mod ledger;
+pub mod limits;
 mod part;
 mod ranges;
 pub mod shard;

@@ -25,8 +25,25 @@ pub struct Launch {
     pub watermark: Watermark,
     /// Its workspace's priority.
     pub priority: Priority,
+    /// Whose time and memory it takes.
+    pub tenant: Tenancy,
     /// The trace to record it in, if any.
     pub trace: Option<TraceId>,
+}
+
+/// What workers know of the user whose step they run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tenancy {
+    /// The same for all of one user's steps, under any leader.
+    pub id: u32,
+    /// The most that the step's fetches may take together.
+    pub fetch_bytes: u32,
+}
+
+impl Default for Tenancy {
+    fn default() -> Self {
+        Self { id: 0, fetch_bytes: u32::MAX }
+    }
 }
 
 /// How much of a workspace's past is still needed.
@@ -81,11 +98,13 @@ pub struct Failure {
     pub message: String,
     /// Whether something outside the step was out of reach, so that the same step may succeed later.
     pub is_transient: bool,
+    /// Whether it was refused memory, and so may succeed with fewer steps beside it.
+    pub is_out_of_memory: bool,
 }
 
 impl Failure {
     /// A failure that is the step's own fault.
     pub fn new(node: NodeId, message: impl ToString) -> Self {
-        Self { node, message: message.to_string(), is_transient: false }
+        Self { node, message: message.to_string(), is_transient: false, is_out_of_memory: false }
     }
 }

@@ -96,6 +96,8 @@ pub struct Pulse {
     pub store_error: Option<String>,
     /// The machines that plans are avoiding, because they answer others late.
     pub slow_machines: Vec<String>,
+    /// The users whose access has ended. Only a node is told.
+    pub revoked: Vec<String>,
     /// Those that the caller may open.
     pub workspaces: Vec<Vitals>,
 }

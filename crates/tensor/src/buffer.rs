@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering, fence};
 use std::sync::{Arc, OnceLock};
 
+use crate::account::Charge;
 use crate::managed::Managed;
 use crate::{Element, Result, TensorError};
 
@@ -39,8 +40,8 @@ pub(crate) const MAPPED_BYTES: usize = 4 << 20;
 
 pub(crate) enum Buffer {
     Inline([u64; INLINE_WORDS]),
-    Heap(Box<[u64]>),
-    Managed(Managed),
+    Heap(Box<[u64]>, Charge),
+    Managed(Managed, Charge),
 }
 
 impl Buffer {
@@ -57,27 +58,47 @@ impl Buffer {
         if bytes <= INLINE_WORDS * 8 {
             return Ok(Self::Inline([0; INLINE_WORDS]));
         }
-        let poolable = bytes <= LIMIT_BYTES.load(Ordering::Relaxed);
-        match POOL.get().filter(|_| poolable).and_then(|pool| pool.allocate(bytes)) {
-            Some(memory) => Ok(Self::Managed(Managed::new(memory))),
-            None => Self::private(bytes),
+        let charge = Self::admit(bytes)?;
+        match POOL.get().and_then(|pool| pool.allocate(bytes)) {
+            Some(memory) => Ok(Self::Managed(Managed::new(memory), charge)),
+            None => Self::zeroed(bytes, charge),
         }
     }
 
     /// Zeroes that no other process can see.
     pub(crate) fn private(bytes: usize) -> Result<Self> {
         if bytes <= INLINE_WORDS * 8 {
-            Ok(Self::Inline([0; INLINE_WORDS]))
-        } else if bytes > LIMIT_BYTES.load(Ordering::Relaxed) {
-            Err(TensorError::TooLarge(bytes))
-        } else if bytes < MAPPED_BYTES {
-            Ok(Self::Heap(vec![0; bytes.div_ceil(8)].into()))
-        } else {
-            let pages = memmap2::MmapMut::map_anon(bytes).map_err(|_| TensorError::TooLarge(bytes))?;
-            // Only a hint: a kernel without huge pages gives small ones.
-            #[cfg(target_os = "linux")]
-            let _ = pages.advise(memmap2::Advice::HugePage);
-            Ok(Self::Managed(Managed::new(Box::new(pages))))
+            return Ok(Self::Inline([0; INLINE_WORDS]));
+        }
+        Self::zeroed(bytes, Self::admit(bytes)?)
+    }
+
+    #[inline]
+    fn admit(bytes: usize) -> Result<Charge> {
+        if bytes > LIMIT_BYTES.load(Ordering::Relaxed) {
+            return Err(TensorError::TooLarge(bytes));
+        }
+        if bytes >= MAPPED_BYTES {
+            crate::cancel::check();
+        }
+        Charge::for_new(bytes)
+    }
+
+    fn zeroed(bytes: usize, charge: Charge) -> Result<Self> {
+        if bytes < MAPPED_BYTES {
+            return Ok(Self::Heap(vec![0; bytes.div_ceil(8)].into(), charge));
+        }
+        let pages = memmap2::MmapMut::map_anon(bytes).map_err(|_| TensorError::TooLarge(bytes))?;
+        // Only a hint: a kernel without huge pages gives small ones.
+        #[cfg(target_os = "linux")]
+        let _ = pages.advise(memmap2::Advice::HugePage);
+        Ok(Self::Managed(Managed::new(Box::new(pages)), charge))
+    }
+
+    pub(crate) fn charge(&self) -> Option<&Charge> {
+        match self {
+            Self::Inline(_) => None,
+            Self::Heap(_, charge) | Self::Managed(_, charge) => Some(charge),
         }
     }
 
@@ -85,8 +106,8 @@ impl Buffer {
     pub(crate) fn bytes(&self) -> &[u8] {
         match self {
             Self::Inline(words) => bytemuck::cast_slice(words),
-            Self::Heap(words) => bytemuck::cast_slice(words),
-            Self::Managed(memory) => memory.bytes(),
+            Self::Heap(words, _) => bytemuck::cast_slice(words),
+            Self::Managed(memory, _) => memory.bytes(),
         }
     }
 
@@ -109,8 +130,8 @@ impl Buffer {
     fn bytes_mut(&mut self) -> Option<&mut [u8]> {
         match self {
             Self::Inline(words) => Some(bytemuck::cast_slice_mut(words)),
-            Self::Heap(words) => Some(bytemuck::cast_slice_mut(words)),
-            Self::Managed(memory) => memory.bytes_mut(),
+            Self::Heap(words, _) => Some(bytemuck::cast_slice_mut(words)),
+            Self::Managed(memory, _) => memory.bytes_mut(),
         }
     }
 }

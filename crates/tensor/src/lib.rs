@@ -3,7 +3,9 @@
 //! Every kernel gives the same bits on every machine: the order of each floating-point sum is fixed by
 //! shapes alone, never by the instruction set that happens to be there.
 
+pub mod account;
 mod buffer;
+pub mod cancel;
 mod dtype;
 mod error;
 mod form;

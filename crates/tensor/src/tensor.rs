@@ -1,6 +1,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use crate::account::{Account, Charge, LEAST_COUNTED_BYTES};
 use crate::buffer::Buffer;
 use crate::managed::Managed;
 use crate::{DType, Element, Memory, Result, TensorError};
@@ -118,7 +119,7 @@ impl Tensor {
         if held.len() < bytes || held.as_ptr().align_offset(dtype.size()) != 0 {
             return Err(misfit(held.len(), dtype, shape));
         }
-        let buffer = Arc::new(Buffer::Managed(Managed::new(memory)));
+        let buffer = Arc::new(Buffer::Managed(Managed::new(memory), Charge::default()));
         Ok(Self { dtype, shape: to_shape(shape), span: 0..bytes, buffer })
     }
 
@@ -171,6 +172,16 @@ impl Tensor {
     pub fn values<T: Element>(&self) -> &[T] {
         assert_eq!(T::DTYPE, self.dtype);
         bytemuck::cast_slice(self.bytes())
+    }
+
+    /// Charges its memory to `account` from now on, in place of any other.
+    #[inline]
+    pub fn charge_to(&self, account: &Arc<dyn Account>) {
+        if self.span.len() >= LEAST_COUNTED_BYTES
+            && let Some(charge) = self.buffer.charge()
+        {
+            charge.transfer(account.clone(), self.buffer.bytes().len());
+        }
     }
 
     /// Whether writing needs no copy: nothing else holds these bytes.

@@ -34,6 +34,8 @@ pub struct Connection {
     pub peer: Peer,
     /// Where that end is.
     pub address: SocketAddr,
+    /// For a caller under TLS, how long its certificate had left when it called.
+    pub time_left: Option<Duration>,
     halves: (Reader, Writer),
 }
 
@@ -76,7 +78,7 @@ impl Connection {
                 tls_halves(stream.into())
             }
         };
-        Ok(Self { service, peer: Peer::Node, address, halves })
+        Ok(Self { service, peer: Peer::Node, address, time_left: None, halves })
     }
 
     pub(crate) async fn answer(
@@ -97,6 +99,7 @@ impl Connection {
                 service,
                 peer: Peer::Node,
                 address,
+                time_left: None,
                 halves: plain_halves(socket),
             }));
         };
@@ -109,16 +112,19 @@ impl Connection {
             hello::read(&mut socket).await?;
             hello::write(&mut socket, Verdict::NeedsTls as u8).await?;
             return Err(Error::Denied("the caller has no credentials".into()));
+        } else {
+            turnstile.take_turn().await;
         }
         let mut stream = tokio_rustls::TlsAcceptor::from(tls.server.clone()).accept(socket).await?;
         let peer = Peer::from_certificates(stream.get_ref().1.peer_certificates())?;
+        let time_left = Some(tls.time_left_for(stream.get_ref().1.peer_certificates()));
         let first = stream.read_u8().await?;
         if web::starts_request(first) {
             let stream = Box::new(web::unread(first, stream));
             return Ok(Arrival::Visitor(Visitor { peer: Some(peer), address, stream }));
         }
         let service = hello::answer(&mut web::unread(first, &mut stream), &peer).await?;
-        Ok(Arrival::Member(Self { service, peer, address, halves: tls_halves(stream.into()) }))
+        Ok(Arrival::Member(Self { service, peer, address, time_left, halves: tls_halves(stream.into()) }))
     }
 }
 
@@ -244,6 +250,54 @@ impl<T: DeserializeOwned> Receiver<T> {
             }
             self.fill().await?;
         }
+    }
+
+    /// The size of the next message, once its header has come. Nothing is lost if this is cancelled.
+    pub async fn next_size(&mut self) -> Result<usize> {
+        loop {
+            if let Some(bytes) = frame::message_bytes(&self.buffer[self.consumed..])? {
+                return Ok(bytes);
+            }
+            self.fill().await?;
+        }
+    }
+
+    /// Throws the next message away as it arrives, and gives the `P` that it starts with. It must not be cancelled.
+    pub async fn skip<P: DeserializeOwned>(&mut self) -> Result<P> {
+        const PREFIX_BYTES: usize = 32;
+        let mut left = frame::HEADER_BYTES + self.next_size().await?;
+        while self.buffer.len() - self.consumed < left.min(frame::HEADER_BYTES + PREFIX_BYTES) {
+            self.fill().await?;
+        }
+        let prefix = postcard::take_from_bytes(&self.buffer[self.consumed + frame::HEADER_BYTES..]);
+        let (prefix, _) = prefix.map_err(|error| Error::Malformed(error.to_string()))?;
+        loop {
+            let taken = left.min(self.buffer.len() - self.consumed);
+            self.consumed += taken;
+            left -= taken;
+            if left == 0 {
+                return Ok(prefix);
+            }
+            self.fill().await?;
+        }
+    }
+
+    /// Like [`recv`](Self::recv), but checks and decodes the message on another thread. It must not be cancelled.
+    pub async fn recv_large(&mut self) -> Result<T>
+    where
+        T: Send + 'static,
+    {
+        let bytes = frame::HEADER_BYTES + self.next_size().await?;
+        self.buffer.drain(..std::mem::take(&mut self.consumed));
+        self.buffer.reserve_exact((bytes + READ_BYTES).saturating_sub(self.buffer.len()));
+        while self.buffer.len() < bytes {
+            self.fill().await?;
+        }
+        let later = self.buffer.split_off(bytes);
+        let whole = std::mem::replace(&mut self.buffer, later);
+        let decoded = tokio::task::spawn_blocking(move || frame::decode(&whole)).await;
+        let decoded = decoded.map_err(|error| Error::Malformed(error.to_string()))??;
+        Ok(decoded.expect("the whole frame had arrived").0)
     }
 
     /// The next message if an earlier read already brought it in. Makes no system call.

@@ -1,45 +1,123 @@
 //! Making a cluster's credentials.
 //!
 //! ```text
-//! FOLDER/ca.pem, ca.key     the authority: keep it off the cluster, it is needed only to add users
+//! FOLDER/ca.key             the newest authority's key: keep it off the cluster
+//! FOLDER/ca.pem             every authority that is trusted, the newest first
 //! FOLDER/node/              for every master and agent
 //! FOLDER/users/NAME/        for one user
 //! ```
 //!
 //! Each subfolder stands alone, and is what [`Security::load`](crate::Security::load) takes.
+//!
+//! An authority is replaced in three stages, and the subfolders are handed out after each. [`add_authority`] makes everyone
+//! trust the new one too, [`renew`] has it sign every certificate, and [`retire_authorities`] ends the trust in the old.
 
 use std::fmt::Display;
 use std::fs::{self, DirBuilder, OpenOptions};
 use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose, SanType};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 
-use crate::security::{NODE_NAME, USER_PREFIX};
+use crate::expiry::{expiry_of, time_of_day};
+use crate::security::{NODE_NAME, USER_PREFIX, provider};
 use crate::{Error, Result};
 
 pub(crate) const AUTHORITY_FILE: &str = "ca.pem";
 pub(crate) const CERTIFICATE_FILE: &str = "cert.pem";
 pub(crate) const KEY_FILE: &str = "key.pem";
 const AUTHORITY_KEY_FILE: &str = "ca.key";
+const END_OF_CERTIFICATE: &str = "-----END CERTIFICATE-----";
+
+/// How long a node's or a user's certificate lasts by default. None outlasts its authority.
+pub const LIFETIME: Duration = Duration::from_secs(365 * 24 * 3600);
+const AUTHORITY_LIFETIME: Duration = LIFETIME.saturating_mul(10);
 
 /// Makes a new authority and the nodes' credentials, and returns the nodes' folder. Overwrites nothing.
 pub fn create(folder: &Path) -> Result<PathBuf> {
-    let key = new_key().map_err(failure(folder))?;
-    let certificate = authority().self_signed(&key).map_err(failure(folder))?;
-    write_private(folder, AUTHORITY_KEY_FILE, &key.serialize_pem())?;
-    write_private(folder, AUTHORITY_FILE, &certificate.pem())?;
+    create_lasting(folder, LIFETIME)
+}
 
-    let mut node = named("Stepwise node");
-    node.subject_alt_names = vec![SanType::DnsName(NODE_NAME.try_into().map_err(failure(folder))?)];
-    node.extended_key_usages = vec![ServerAuth, ClientAuth];
-    issue(folder, &node, node_folder(folder))
+/// Like [`create`], for a certificate that lasts this long.
+pub fn create_lasting(folder: &Path, lifetime: Duration) -> Result<PathBuf> {
+    refuse_to_overwrite(&folder.join(AUTHORITY_KEY_FILE))?;
+    refuse_to_overwrite(&node_folder(folder).join(KEY_FILE))?;
+    make_authority(folder, "")?;
+    issue(folder, node().map_err(failure(folder))?, node_folder(folder), lifetime)
 }
 
 /// Makes credentials for one more user under the authority in `folder`, and returns the user's folder.
 pub fn add_user(folder: &Path, name: &str) -> Result<PathBuf> {
+    add_user_lasting(folder, name, LIFETIME)
+}
+
+/// Like [`add_user`], for a certificate that lasts this long.
+pub fn add_user_lasting(folder: &Path, name: &str, lifetime: Duration) -> Result<PathBuf> {
+    let user = user(folder, name)?;
+    refuse_to_overwrite(&user_folder(folder, name).join(KEY_FILE))?;
+    issue(folder, user, user_folder(folder, name), lifetime)
+}
+
+/// Replaces the key and the certificate of a user, or else of the nodes, and returns their folder.
+pub fn renew(folder: &Path, name: Option<&str>, lifetime: Duration) -> Result<PathBuf> {
+    let (holder, target) = match name {
+        Some(name) => (user(folder, name)?, user_folder(folder, name)),
+        None => (node().map_err(failure(folder))?, node_folder(folder)),
+    };
+    read(&target, CERTIFICATE_FILE)?;
+    issue(folder, holder, target, lifetime)
+}
+
+/// Makes a new authority, which signs from now on, and has every holder trust it beside the old ones.
+pub fn add_authority(folder: &Path) -> Result<()> {
+    make_authority(folder, &read(folder, AUTHORITY_FILE)?)?;
+    hand_out_authorities(folder)
+}
+
+/// Has every holder trust only the newest authority. It refuses while the nodes' certificate is from an older one.
+pub fn retire_authorities(folder: &Path) -> Result<()> {
+    let all = read(folder, AUTHORITY_FILE)?;
+    let newest = all.split_inclusive(END_OF_CERTIFICATE).next().unwrap_or_default().to_owned() + "\n";
+    if !is_signed_by(&read(&node_folder(folder), CERTIFICATE_FILE)?, &newest) {
+        return Err(failure(folder)(
+            "the nodes' certificate is not from the newest authority; renew it first",
+        ));
+    }
+    write_private(folder, AUTHORITY_FILE, &newest)?;
+    hand_out_authorities(folder)
+}
+
+/// The users who have credentials in `folder`, in order.
+pub fn users(folder: &Path) -> Vec<String> {
+    let entries = fs::read_dir(folder.join("users")).into_iter().flatten().flatten();
+    let mut names: Vec<_> = entries.filter_map(|entry| entry.file_name().into_string().ok()).collect();
+    names.sort();
+    names
+}
+
+/// How long the certificate in a node's or a user's folder has left.
+pub fn time_left(holder: &Path) -> Result<Duration> {
+    Ok(expiry_in(holder, CERTIFICATE_FILE)?.saturating_sub(time_of_day()))
+}
+
+/// How long the newest authority has left.
+pub fn authority_time_left(folder: &Path) -> Result<Duration> {
+    Ok(expiry_in(folder, AUTHORITY_FILE)?.saturating_sub(time_of_day()))
+}
+
+fn node() -> Result<CertificateParams, rcgen::Error> {
+    let mut node = named("Stepwise node");
+    node.subject_alt_names = vec![SanType::DnsName(NODE_NAME.try_into()?)];
+    node.extended_key_usages = vec![ServerAuth, ClientAuth];
+    Ok(node)
+}
+
+fn user(folder: &Path, name: &str) -> Result<CertificateParams> {
     let allowed = |c: char| c.is_ascii_alphanumeric() || "._-@".contains(c);
     if name.len() > 64 || !name.starts_with(|c: char| c.is_ascii_alphanumeric()) || !name.chars().all(allowed)
     {
@@ -50,7 +128,7 @@ pub fn add_user(folder: &Path, name: &str) -> Result<PathBuf> {
     let uri = format!("{USER_PREFIX}{name}").try_into().map_err(failure(folder))?;
     user.subject_alt_names = vec![SanType::URI(uri)];
     user.extended_key_usages = vec![ClientAuth];
-    issue(folder, &user, user_folder(folder, name))
+    Ok(user)
 }
 
 /// Where [`create`] puts the nodes' credentials.
@@ -73,7 +151,6 @@ fn named(name: &str) -> CertificateParams {
     let mut params = CertificateParams::default();
     params.distinguished_name.push(DnType::CommonName, name);
     params.not_before = rcgen::date_time_ymd(2000, 1, 1);
-    params.not_after = rcgen::date_time_ymd(9999, 1, 1);
     params
 }
 
@@ -84,25 +161,85 @@ fn authority() -> CertificateParams {
     params
 }
 
-fn issue(folder: &Path, holder: &CertificateParams, target: PathBuf) -> Result<PathBuf> {
-    let read = |name| fs::read_to_string(folder.join(name)).map_err(failure(&folder.join(name)));
-    let authority_key = KeyPair::from_pem(&read(AUTHORITY_KEY_FILE)?).map_err(failure(folder))?;
+fn ending_at(mut params: CertificateParams, expiry: Duration) -> CertificateParams {
+    params.not_after = rcgen::date_time_ymd(1970, 1, 1) + Duration::from_secs(expiry.as_secs());
+    params
+}
+
+/// `older` holds the authorities that stay trusted. The key goes last, so that whatever signs is trusted already.
+fn make_authority(folder: &Path, older: &str) -> Result<()> {
     let key = new_key().map_err(failure(folder))?;
+    let params = ending_at(authority(), time_of_day() + AUTHORITY_LIFETIME);
+    let certificate = params.self_signed(&key).map_err(failure(folder))?;
+    write_private(folder, AUTHORITY_FILE, &(certificate.pem() + older))?;
+    write_private(folder, AUTHORITY_KEY_FILE, &key.serialize_pem())
+}
+
+fn hand_out_authorities(folder: &Path) -> Result<()> {
+    let authorities = read(folder, AUTHORITY_FILE)?;
+    let mut holders =
+        users(folder).into_iter().map(|name| user_folder(folder, &name)).chain([node_folder(folder)]);
+    holders.try_for_each(|holder| write_private(&holder, AUTHORITY_FILE, &authorities))
+}
+
+fn is_signed_by(node: &str, authority: &str) -> bool {
+    let verify = || {
+        let [node, authority] =
+            [node, authority].map(|pem| CertificateDer::from_pem_slice(pem.as_bytes()).ok());
+        let (node, authority) = (node?, authority?);
+        let anchors = [webpki::anchor_from_trusted_cert(&authority).ok()?];
+        let algorithms = provider().signature_verification_algorithms.all;
+        let (now, usage) =
+            (rustls::pki_types::UnixTime::since_unix_epoch(time_of_day()), webpki::KeyUsage::server_auth());
+        let node = webpki::EndEntityCert::try_from(&node).ok()?;
+        node.verify_for_usage(algorithms, &anchors, &[], now, usage, None, None).ok().map(drop)
+    };
+    verify().is_some()
+}
+
+fn issue(folder: &Path, holder: CertificateParams, target: PathBuf, lifetime: Duration) -> Result<PathBuf> {
+    let authority_key = KeyPair::from_pem(&read(folder, AUTHORITY_KEY_FILE)?).map_err(failure(folder))?;
+    let left = authority_time_left(folder)?;
+    if left.is_zero() {
+        return Err(failure(folder)("the authority has expired; make another with --new-authority"));
+    }
+    let (key, holder) =
+        (new_key().map_err(failure(folder))?, ending_at(holder, time_of_day() + lifetime.min(left)));
     let certificate =
         holder.signed_by(&key, &Issuer::new(authority(), authority_key)).map_err(failure(folder))?;
+    write_private(&target, AUTHORITY_FILE, &read(folder, AUTHORITY_FILE)?)?;
     write_private(&target, KEY_FILE, &key.serialize_pem())?;
     write_private(&target, CERTIFICATE_FILE, &certificate.pem())?;
-    write_private(&target, AUTHORITY_FILE, &read(AUTHORITY_FILE)?)?;
     Ok(target)
 }
 
-fn write_private(folder: &Path, name: &str, text: &str) -> Result<()> {
+fn read(folder: &Path, name: &str) -> Result<String> {
+    fs::read_to_string(folder.join(name)).map_err(failure(&folder.join(name)))
+}
+
+/// Of the first certificate in a file.
+fn expiry_in(folder: &Path, name: &str) -> Result<Duration> {
     let path = folder.join(name);
+    expiry_of(&CertificateDer::from_pem_file(&path).map_err(failure(&path))?).map_err(failure(&path))
+}
+
+fn refuse_to_overwrite(path: &Path) -> Result<()> {
+    if path.exists() {
+        Err(failure(path)("the file exists; to replace credentials, use --renew"))
+    } else {
+        Ok(())
+    }
+}
+
+/// Replaces a file at one stroke, since a running process may read it at any moment.
+fn write_private(folder: &Path, name: &str, text: &str) -> Result<()> {
+    let (path, draft) = (folder.join(name), folder.join(format!(".{name}.{}", std::process::id())));
     let write = || {
         DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&path)?;
+        let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
         file.write_all(text.as_bytes())?;
-        file.sync_all()
+        file.sync_all()?;
+        fs::rename(&draft, &path)
     };
     write().map_err(failure(&path))
 }

@@ -56,8 +56,15 @@ impl Error {
 impl From<std::io::Error> for Error {
     fn from(error: std::io::Error) -> Self {
         use rustls::AlertDescription as Alert;
+        use rustls::CertificateError as Flaw;
         use rustls::Error as Tls;
         match error.get_ref().and_then(|inner| inner.downcast_ref::<Tls>()) {
+            Some(Tls::InvalidCertificate(Flaw::Expired | Flaw::ExpiredContext { .. })) => {
+                Self::Denied("the peer's credentials have expired".into())
+            }
+            Some(Tls::AlertReceived(Alert::CertificateExpired)) => Self::Denied(
+                "these credentials have expired; renew them with `stepwise credentials --renew`".into(),
+            ),
             Some(tls @ (Tls::InvalidCertificate(_) | Tls::NoCertificatesPresented)) => {
                 Self::Denied(format!("the peer's credentials are not this cluster's ({tls})"))
             }

@@ -40,19 +40,27 @@ fn seal(frame: &mut [u8]) -> Result<()> {
     Ok(())
 }
 
-/// The first message in `bytes` and the size of its frame, or `None` if it has not all arrived.
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<Option<(T, usize)>> {
-    let Some((header, rest)) = bytes.split_first_chunk::<HEADER_BYTES>() else { return Ok(None) };
-    let word = |at: usize| u32::from_le_bytes([header[at], header[at + 1], header[at + 2], header[at + 3]]);
-    if crc32fast::hash(&header[..8]) != word(8) {
+fn word(frame: &[u8], at: usize) -> u32 {
+    u32::from_le_bytes([frame[at], frame[at + 1], frame[at + 2], frame[at + 3]])
+}
+
+/// The size of the first message in `bytes`, or `None` if its header has not all arrived.
+pub fn message_bytes(bytes: &[u8]) -> Result<Option<usize>> {
+    let Some(header) = bytes.first_chunk::<HEADER_BYTES>() else { return Ok(None) };
+    if crc32fast::hash(&header[..8]) != word(header, 8) {
         return Err(Error::Malformed("a frame's header fails its checksum".into()));
     }
-    let length = word(0) as usize;
-    if length > MAX_MESSAGE_BYTES {
-        return Err(Error::TooLarge(length));
+    match word(header, 0) as usize {
+        length if length > MAX_MESSAGE_BYTES => Err(Error::TooLarge(length)),
+        length => Ok(Some(length)),
     }
-    let Some(body) = rest.get(..length) else { return Ok(None) };
-    if crc32fast::hash(body) != word(4) {
+}
+
+/// The first message in `bytes` and the size of its frame, or `None` if it has not all arrived.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<Option<(T, usize)>> {
+    let Some(length) = message_bytes(bytes)? else { return Ok(None) };
+    let Some(body) = bytes[HEADER_BYTES..].get(..length) else { return Ok(None) };
+    if crc32fast::hash(body) != word(bytes, 4) {
         return Err(Error::Malformed("a frame fails its checksum".into()));
     }
     match postcard::take_from_bytes(body) {

@@ -6,8 +6,10 @@
 mod connection;
 pub mod credentials;
 mod error;
+mod expiry;
 pub mod frame;
 mod hello;
+mod keyring;
 mod listener;
 mod security;
 mod tuning;
@@ -16,6 +18,7 @@ pub mod web;
 
 pub use connection::{Connection, Receiver, Sender, connect};
 pub use error::{Error, Result};
+pub use expiry::WARNING_PERIOD;
 pub use hello::{PROTOCOL_VERSION, Service};
 pub use listener::Listener;
 pub use security::{Peer, Security, Tls};

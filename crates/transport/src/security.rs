@@ -4,13 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustls::crypto::{CryptoProvider, ring};
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::WebPkiClientVerifier;
-use rustls::time_provider::TimeProvider;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::{ClientConfig, ServerConfig};
 
-use crate::credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, failure};
+use crate::credentials::failure;
+use crate::expiry::{SteadyClock, WARNING_PERIOD, expiry_of};
+use crate::keyring::Keyring;
 use crate::{Error, Result};
 
 /// The name in every node's certificate and in no user's. Addresses play no part, so nodes can move.
@@ -69,17 +68,32 @@ pub struct Tls {
     pub server: Arc<ServerConfig>,
     /// Whose credentials they are.
     pub holder: Peer,
+    keyring: Arc<Keyring>,
+    clock: Arc<SteadyClock>,
 }
 
 impl Security {
     /// Loads a node's or a user's folder, as [`credentials`](crate::credentials) makes them.
     pub fn load(folder: &Path) -> Result<Self> {
-        fn read<T: PemObject>(path: &Path) -> Result<T> {
-            T::from_pem_file(path).map_err(failure(path))
+        let provider = Arc::new(provider());
+        let tls = Tls::new(Keyring::load(folder, provider.clone())?, provider).map_err(failure(folder))?;
+        if tls.time_left().is_zero() {
+            return Err(failure(folder)(
+                "they have expired; an operator renews them with `stepwise credentials --renew`",
+            ));
         }
-        let certificate = read(&folder.join(CERTIFICATE_FILE))?;
-        let (authority, key) = (read(&folder.join(AUTHORITY_FILE))?, read(&folder.join(KEY_FILE))?);
-        Tls::new(authority, certificate, key).map(Self::Tls).map_err(failure(folder))
+        Ok(Self::Tls(tls))
+    }
+
+    /// What to tell the holder, if the certificate expires soon.
+    pub fn expiry_warning(&self) -> Option<String> {
+        let (tls, left) =
+            self.tls().map(|tls| (tls, tls.time_left())).filter(|(_, left)| *left < WARNING_PERIOD)?;
+        Some(format!(
+            "the credentials of {} expire in {:.1} days; an operator renews them with `stepwise credentials --renew`",
+            tls.holder,
+            left.as_secs_f64() / 86_400.0
+        ))
     }
 
     /// TLS if there is a folder, and otherwise plain.
@@ -113,50 +127,43 @@ impl Tls {
         ServerName::try_from(NODE_NAME).expect("the constant is a DNS name")
     }
 
-    fn new(
-        authority: CertificateDer<'static>,
-        certificate: CertificateDer<'static>,
-        key: PrivateKeyDer<'static>,
-    ) -> Result<Self, Box<dyn std::error::Error>> {
-        let chain = vec![certificate];
-        let holder = Peer::from_certificates(Some(&chain))?;
-        let mut roots = RootCertStore::empty();
-        roots.add(authority)?;
-        let (roots, provider) = (Arc::new(roots), Arc::new(provider()));
+    /// How long the certificate that is in use now has left.
+    pub fn time_left(&self) -> Duration {
+        self.keyring.keys().expiry.saturating_sub(self.clock.now())
+    }
 
-        let mut client = ClientConfig::builder_with_details(provider.clone(), Arc::new(StoppedClock))
+    /// The same for a peer's chain, which rustls has verified.
+    pub(crate) fn time_left_for(&self, chain: Option<&[CertificateDer<'_>]>) -> Duration {
+        let expiry = chain.and_then(<[_]>::first).and_then(|leaf| expiry_of(leaf).ok());
+        expiry.unwrap_or_default().saturating_sub(self.clock.now())
+    }
+
+    fn new(keyring: Keyring, provider: Arc<CryptoProvider>) -> Result<Self, rustls::Error> {
+        let (keyring, clock) = (Arc::new(keyring), Arc::new(SteadyClock::new()));
+        // "Dangerous" is only rustls's word for a verifier of one's own. The keyring calls the standard ones.
+        let mut client = ClientConfig::builder_with_details(provider.clone(), clock.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_root_certificates(roots.clone())
-            .with_client_auth_cert(chain.clone(), key.clone_key())?;
+            .dangerous()
+            .with_custom_certificate_verifier(keyring.clone())
+            .with_client_cert_resolver(keyring.clone());
         client.resumption = rustls::client::Resumption::disabled();
 
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
-        let mut server = ServerConfig::builder_with_details(provider, Arc::new(StoppedClock))
+        let mut server = ServerConfig::builder_with_details(provider, clock.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_client_cert_verifier(verifier)
-            .with_single_cert(chain, key)?;
+            .with_client_cert_verifier(keyring.clone())
+            .with_cert_resolver(keyring.clone());
         server.send_tls13_tickets = 0;
-        Ok(Self { client: Arc::new(client), server: Arc::new(server), holder })
+        let holder = keyring.keys().holder.clone();
+        Ok(Self { client: Arc::new(client), server: Arc::new(server), holder, keyring, clock })
     }
 }
 
 /// AES-128-GCM comes first because it is the cheapest per byte, and tensors cross these links.
 #[allow(deprecated, reason = "ring lacks post-quantum key exchange, which we do without")]
-fn provider() -> CryptoProvider {
+pub(crate) fn provider() -> CryptoProvider {
     use ring::cipher_suite::{TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256};
     CryptoProvider {
         cipher_suites: vec![TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256],
         ..ring::default_provider()
-    }
-}
-
-/// Certificates do not expire, and are checked against a fixed date: a machine whose clock jumps must not be
-/// locked out of its cluster. To withdraw credentials, make new ones.
-#[derive(Debug)]
-struct StoppedClock;
-
-impl TimeProvider for StoppedClock {
-    fn current_time(&self) -> Option<UnixTime> {
-        Some(UnixTime::since_unix_epoch(Duration::from_secs(1_800_000_000)))
     }
 }

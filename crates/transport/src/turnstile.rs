@@ -18,11 +18,19 @@ pub(crate) struct Turnstile {
     is_wanted: Box<dyn Fn() -> bool + Send + Sync>,
     /// When the next unwanted one may come in.
     next: Mutex<Instant>,
+    /// Held for a turn of the event loop by each caller that is no agent.
+    others: Mutex<()>,
 }
 
 impl Turnstile {
     pub fn new(is_wanted: impl Fn() -> bool + Send + Sync + 'static) -> Self {
-        Self { is_wanted: Box::new(is_wanted), next: Mutex::new(Instant::now()) }
+        Self { is_wanted: Box::new(is_wanted), next: Mutex::new(Instant::now()), others: Mutex::new(()) }
+    }
+
+    /// Waits until any other caller may shake hands. However many call at once, the thread's other work goes between.
+    pub async fn take_turn(&self) {
+        let _turn = self.others.lock().await;
+        tokio::task::yield_now().await;
     }
 
     /// Whether to shake hands with an agent. If not, it is hung up on and will call again.

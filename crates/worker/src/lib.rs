@@ -11,7 +11,7 @@ mod process;
 mod task;
 
 pub use agent::{Agent, AgentOutput, Hold};
-pub use executor::{Clock, Event, Executor, Shards};
+pub use executor::{Clock, Event, Executor, Job, Shards, Spawner};
 pub use message::{FromTask, PeerMessage, StreamMessage, ToTask};
 pub use process::{AgentConfig, WorkerError, WorkerHeap, run_agent, run_task};
 pub use task::{PartId, Task, TaskOutput};

@@ -7,14 +7,14 @@ import dataclasses
 import os
 import time
 import weakref
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
 from stepwise._local.command import run_command
 from stepwise._local.nodes import Node, Role, described, with_tasks
 from stepwise._local.supervisor import Supervisor
-from stepwise._session.allowances import Priority, allow
+from stepwise._session.allowances import Priority, allow, revoke
 from stepwise._session.connection import Connection, Folder
 from stepwise._session.maintenance import drain
 from stepwise._session.remote import RemoteSession, connect
@@ -109,13 +109,18 @@ class LocalCluster:
         self._last_status = self.status()
 
     def session(
-        self, workspace: str = "default", run: str | None = None, *, user: str | None = None
+        self,
+        workspace: str = "default",
+        run: str | None = None,
+        *,
+        user: str | None = None,
+        owner: str | None = None,
     ) -> RemoteSession:
         """Opens a session, as a `user` of that name if the cluster is under TLS. See `sw.connect`."""
         if not self._supervisor.stop.alive:
             raise LaunchError("the cluster has stopped")
         credentials = self.credentials if user is None else self.credentials_of(user)
-        session = connect(self.address, workspace, run, credentials=credentials)
+        session = connect(self.address, workspace, run, owner=owner, credentials=credentials)
         # `sw.local(...).session(...)` must not lose its cluster to the garbage collector.
         session._cluster = self
         self._sessions.add(session)
@@ -137,10 +142,18 @@ class LocalCluster:
         workspace: str | None = None,
         memory: int | None = None,
         priority: Priority | None = None,
+        limits: Mapping[str, int] | None = None,
+        owner: str | None = None,
     ) -> None:
-        """Sets a quota and a priority, as the cluster's operator. See `sw.allow`."""
-        limits = {"memory": memory, "priority": priority}
-        allow(self.address, user=user, workspace=workspace, **limits, credentials=self._node_credentials)
+        """Sets a quota, a priority and limits, as the cluster's operator. See `sw.allow`."""
+        allowance = {"memory": memory, "priority": priority, "limits": limits, "owner": owner}
+        allow(self.address, user=user, workspace=workspace, **allowance, credentials=self._node_credentials)
+
+    def revoke(self, user: str) -> None:
+        """Ends a user's access at once, and for good. See `sw.revoke`."""
+        if not self.credentials:
+            raise LaunchError("only a cluster under TLS tells users apart; start it with tls=True")
+        revoke(self.address, user, credentials=self._node_credentials)
 
     def status(self) -> dict[str, Any]:
         """The cluster as its leader sees it, as `stepwise status --json` gives it."""

@@ -7,13 +7,14 @@ import json
 import os
 import re
 import threading
+import warnings
 import weakref
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 from stepwise import _core
 from stepwise._session.cancellable import Cancellable
-from stepwise.errors import Error, InvalidRequest, OutcomeUnknown
+from stepwise.errors import Error, InvalidRequest, OutcomeUnknown, SecurityWarning
 
 Addresses = str | Iterable[str]
 Folder = str | os.PathLike[str]
@@ -68,11 +69,13 @@ class Connection:
     """Owns a native connection and the thread that settles its futures."""
 
     def __init__(
-        self, addresses: Addresses, names: tuple[str, str] | None, credentials: Folder | None
+        self, addresses: Addresses, names: tuple[str, str, str | None] | None, credentials: Folder | None
     ) -> None:
         self.native = _core.Connection(
             _masters(addresses), names, credentials or os.environ.get("STEPWISE_CREDENTIALS") or None
         )
+        if self.native.expiry_warning:
+            warnings.warn(self.native.expiry_warning, SecurityWarning, stacklevel=4)
         self._settler = threading.Thread(
             target=_settle, args=(self.native,), name="stepwise-futures", daemon=True
         )

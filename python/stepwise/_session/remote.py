@@ -8,6 +8,7 @@ import functools
 import json
 import math
 import time
+import warnings
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
@@ -28,7 +29,7 @@ from stepwise._session.snapshot import Rows, Snapshot
 from stepwise._session.step import Committed
 from stepwise._session.trace import Trace
 from stepwise._session.uploads import Assignment, Upload
-from stepwise.errors import Error, InvalidRequest, Loss, StepsLost
+from stepwise.errors import Error, InvalidRequest, Loss, SecurityWarning, StepsLost
 
 CHUNKS_IN_FLIGHT = 16
 FED_BYTES = 1 << 20
@@ -38,28 +39,46 @@ SAVING_POLL_SECONDS = 0.5
 
 
 def connect(
-    addresses: Addresses, workspace: str, run: str | None = None, *, credentials: Folder | None = None
+    addresses: Addresses,
+    workspace: str,
+    run: str | None = None,
+    *,
+    owner: str | None = None,
+    credentials: Folder | None = None,
 ) -> RemoteSession:
     """Opens a session on a running cluster, creating the workspace if it is new.
 
     `addresses` are one or more of its masters, as a list or with commas between. Keys and acknowledged losses
     belong to the `run`, so name it to resume after a crash. A cluster under TLS needs `credentials`, a user's
     folder as `stepwise credentials` makes it; the default is `$STEPWISE_CREDENTIALS`.
+
+    To use a workspace that another user has shared, name its `owner`, who can read and change all of it.
+    Otherwise opening it gives a `SecurityWarning`, and making a variable there raises `Denied`.
     """
-    return RemoteSession(addresses, workspace, run, credentials)
+    return RemoteSession(addresses, workspace, run, credentials, owner)
 
 
 class RemoteSession(Session):
     """A session on a cluster. It outlasts any leader: when one dies, calls only pause."""
 
     def __init__(
-        self, addresses: Addresses, workspace: str, run: str | None, credentials: Folder | None
+        self,
+        addresses: Addresses,
+        workspace: str,
+        run: str | None,
+        credentials: Folder | None,
+        owner: str | None = None,
     ) -> None:
         super().__init__(workspace, run)
-        self._connection = Connection(addresses, (workspace, self.run), credentials)
+        self._connection = Connection(addresses, (workspace, self.run, owner), credentials)
         self._native = self._connection.native
         try:
-            self._connection.call("Ping")
+            if stranger := self._connection.call("Stranger"):
+                message = (
+                    f"the workspace {workspace!r} belongs to the user {stranger!r}, who can read and change "
+                    f"all of it. Connect with owner={stranger!r} if you mean that, or choose another name"
+                )
+                warnings.warn(message, SecurityWarning, stacklevel=3)
         except BaseException:
             self.close(wait=False)
             raise

@@ -12,6 +12,7 @@ from typing import Any
 import stepwise as sw
 from stepwise.bench import BENCHMARKS, Options, run, verify_record
 from stepwise.bench.harness import STUDIES
+from stepwise.bench.hostile import ATTACKS
 from stepwise.bench.irregular import FAMILIES
 
 
@@ -84,6 +85,8 @@ def parser() -> argparse.ArgumentParser:
         help="default %(default)s; hand is for irregular",
     )
     add("--users", type=COUNT, metavar="N", help="in the crowd, or clients in the swarm; default %(default)s")
+    add("--hostile", action="store_true", help="add users to the crowd who attack the cluster in nine ways")
+    add("--attacks", nargs="+", choices=ATTACKS, metavar="NAME", help="only these of them: %(choices)s")
 
     add = parser.add_argument_group("the run").add_argument
     add(

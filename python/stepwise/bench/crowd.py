@@ -2,16 +2,21 @@
 
 The main job runs alone, then in the crowd at high priority, then alone again, and its rates are compared.
 Before that the crowd has the cluster to itself, and before that each of its jobs does. The figures of traffic
-and of the leader's load count the crowd's share too.
+and of the leader's load count the crowd's share too. With --hostile, the users of `hostile` come with the
+crowd, and the main job has two copies.
 """
 
 from __future__ import annotations
 
+import contextlib
 import dataclasses
 import math
 import multiprocessing
 import random
+import threading
 import time
+import urllib.request
+from collections.abc import Iterator
 from concurrent.futures import Executor, Future, ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -20,6 +25,7 @@ import numpy as np
 
 import stepwise as sw
 from stepwise.bench import figures, verify
+from stepwise.bench.hostile import Attackers
 from stepwise.bench.job import Client
 from stepwise.bench.larkspur import larkspur
 from stepwise.bench.options import Options
@@ -75,14 +81,45 @@ def crowd(options: Options) -> dict[str, Any]:
         site.session.compile(clients[0].fetch, clients[0].updates, placer=options.placer)
         arrival = time.monotonic() + WARM_UP_SECONDS + span / 2
         guests = _invite(pool, groups, arrival, span, options)
-        record, beside = train(site, clients), _visits(guests)
-        found = meter.read(record) | _main_job(record, arrival, span)
+        with _under_attack(site, arrival, span) as attacks:
+            record, beside = train(site, clients), _visits(guests)
+        found = meter.read(record) | _main_job(record, arrival, span) | attacks
         found |= _small_jobs(solitary, together, beside, span)
         if options.verify:
             differences = next(verify.differences(site.session, clients, record, options), None)
             found["verified"] = differences is None and all(visit.is_serial for visit in together + beside)
         priorities = {it["name"]: it["priority"] for it in site.session.status()["workspaces"]}
         return found | {"users": options.users, "priority": priorities[site.workspace]}
+
+
+@contextlib.contextmanager
+def _under_attack(site: Site, arrival: float, span: float) -> Iterator[dict[str, Any]]:
+    """Gives figures that are filled in at the end: what hostile users got, and how health checks fared."""
+    found: dict[str, Any] = {}
+    if not site.options.hostile:
+        yield found
+        return
+    if site.cluster is None or not site.credentials:
+        raise sw.LaunchError("--hostile needs a cluster of the benchmark's own, under TLS")
+    failures, stopped, term = [], threading.Event(), site.leader_load()["term"]
+
+    def probe() -> None:
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        while not stopped.wait(0.2):
+            for master in site.address.split(","):
+                try:
+                    opener.open(f"http://{master}/healthz", timeout=1).close()
+                except OSError as error:
+                    failures.append(error)
+
+    attackers = Attackers(site.address, site.cluster.credentials_of, arrival, span, only=site.options.attacks)
+    threading.Thread(target=probe, daemon=True).start()
+    try:
+        yield found
+    finally:
+        stopped.set()
+        found |= {"hostile_outcomes": attackers.stop(), "failed_health_checks": len(failures)}
+    found["leader_changed"] = site.leader_load()["term"] != term
 
 
 def _user(site: Site, number: int) -> User:
@@ -152,8 +189,11 @@ def _main_job(record: Record, arrival: float, span: float) -> dict[str, Any]:
     crowded = rate(arrival, arrival + span)
     return {
         "steps_per_minute": round(crowded, 1),
-        "steps_per_minute_before_and_after": [round(rate, 1) for rate in alone],
+        "steps_per_minute_before_and_after": [round(float(rate), 1) for rate in alone],
         "share_of_rate_kept": round(crowded / max(np.mean(alone), 1e-9), 3),
+        "longest_pause_s": round(float(np.diff(times[times >= arrival - 1]).max(initial=0)), 3),
+        "main_job_retries": sum(report.retries for report in record.reports),
+        "main_job_lost_steps": sum(report.lost_steps for report in record.reports),
     }
 
 

@@ -36,6 +36,8 @@ class Options:
     seed: int = 1
     placer: str = "cost"
     users: int = 60
+    hostile: bool = False
+    attacks: list[str] | None = None
 
     seconds: float | None = None
     steps: int | None = None
@@ -53,6 +55,8 @@ class Options:
     progress: bool | None = None
 
     def __post_init__(self) -> None:
+        if self.hostile and self.copies is None:
+            object.__setattr__(self, "copies", 2)
         for name, calm, at_night in (("copies", 1, 2), ("spares", 0, 2)):
             if getattr(self, name) is None:
                 object.__setattr__(self, name, at_night if self.faults else calm)

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 import stepwise as sw
+from stepwise.bench.hostile import TASK_BYTES
 from stepwise.bench.irregular import unequal_tasks
 from stepwise.bench.job import Tasks
 from stepwise.bench.options import Options
@@ -111,6 +112,8 @@ def open_site(options: Options) -> Iterator[Site]:
     if options.connect is None:
         settings = {"tls": options.tls, "spares": options.spares, "store": options.store}
         settings |= unequal_tasks(options) if options.name == "irregular" else {}
+        if options.hostile:
+            settings["parameter_memory"] = max(TASK_BYTES, int(8e6 * options.shard_mb))
         began = time.monotonic()
         settings["read_roots"] = options.input_folder or ()
         with sw.local(*options.local_size, options.masters, options.data, **settings) as cluster:

@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import Any
 
 import stepwise as sw
+from stepwise.bench.hostile import TASK_BYTES, Attackers
 from stepwise.chaos import records
 from stepwise.chaos.check import check
 from stepwise.chaos.cluster import Cluster, layout
@@ -62,6 +63,7 @@ def parser() -> argparse.ArgumentParser:
     add = parser.add_argument
     add("--copies", type=int, choices=[1, 2], help="of each shard; with either, shards are also moved about")
     add("--survivable", action="store_true", help="2 copies, one machine harmed at a time, and no step lost")
+    add("--hostile", action="store_true", help="meanwhile, other users attack the cluster in nine ways")
     add("--hot", action="store_true", help="train on wide rows of one shard, so that it is cut and spread")
     parser.add_argument("--only", type=lambda text: text.split(","), metavar="FAULTS", help="use just these")
     parser.add_argument("--connect", metavar="ADDRESSES", help="load a running cluster, and inject no faults")
@@ -86,6 +88,8 @@ def parse() -> argparse.Namespace:
         options.copies, options.only = 2, options.only or [*ON_ONE_MACHINE, *ON_NO_MACHINE]
         if beyond := set(options.only) - {*ON_ONE_MACHINE, *ON_NO_MACHINE}:
             command.error(f"copies cannot be sure to survive {', '.join(sorted(beyond))}")
+    if options.hostile and options.connect:
+        command.error("hostile users need credentials of their own, and so a cluster that is started here")
     if options.copies == 2 and options.machines < 2:
         command.error("two copies need two machines")
     options.only = options.only or [kind for kind in FAULTS if options.copies or kind not in MOVES]
@@ -133,6 +137,8 @@ def storm_own_cluster(options: argparse.Namespace, folder: Path) -> None:
     with contextlib.ExitStack() as stack:
         cluster = Cluster(folder / "cluster", network, options.masters, options.shard_grace)
         stack.callback(cluster.close)
+        if options.hostile:
+            cluster.agent_flags = [f"--parameter-memory={TASK_BYTES}"]
         for counts in layout(options.parameter_tasks, options.compute_tasks, options.machines):
             cluster.add_machine(*counts)
         cluster.wait_until_up()
@@ -143,6 +149,9 @@ def storm_own_cluster(options: argparse.Namespace, folder: Path) -> None:
 
         load = Load(cluster.address, folder, shapes(options), options.clients, options.seed, wrap)
         stack.callback(load.close)
+        if options.hostile:
+            attackers = Attackers(cluster.address, cluster.add_user, wrap=wrap)
+            stack.callback(lambda: say(f"the hostile users got {attackers.stop()}"))
         recorder = records.Recorder(folder / records.FAULTS)
         storms = Storms(
             cluster, load, recorder, options.seed, kinds, options.longest_fault, say, options.survivable

@@ -113,15 +113,25 @@ class Cluster:
         self.address = ",".join(f"{host}:{PORT}" for host in hosts)
         self.masters = [self._master(f"master-{i}", host, shard_grace) for i, host in enumerate(hosts)]
         self.machines: list[Node] = []
+        self.agent_flags: list[str] = []
         self._machines_made = 0
 
     @property
     def nodes(self) -> list[Node]:
         return [*self.masters, *self.machines]
 
+    def add_user(self, name: str) -> Path:
+        """Makes credentials for one more user."""
+        run_command("credentials", self._folder / "credentials", f"--user={name}")
+        return self.credentials.with_name(name)
+
     def add_machine(self, parameter_tasks: int, compute_tasks: int) -> Node:
         name, self._machines_made = f"machine-{self._machines_made}", self._machines_made + 1
-        counts = [f"--parameter-tasks={parameter_tasks}", f"--compute-tasks={compute_tasks}"]
+        counts = [
+            f"--parameter-tasks={parameter_tasks}",
+            f"--compute-tasks={compute_tasks}",
+            *self.agent_flags,
+        ]
         node = self._start(
             name, self.network.add_host(), ["agent", f"--name={name}", f"--join={self.address}", *counts]
         )

@@ -297,7 +297,9 @@ def move_shard(strike: Strike) -> Course:
     workspace = strike.dice.choice(status["workspaces"])["name"]
     names = strike.dice.sample(["table", "table/adagrad", "weights", "stamps", "accounts"], 3)
     strike.targets += [*names, to]
-    connection = Connection(strike.cluster.address, (workspace, "unnamed-mover"), strike.cluster.credentials)
+    connection = Connection(
+        strike.cluster.address, (workspace, "unnamed-mover", None), strike.cluster.credentials
+    )
     connection.start({"Move": {"shards": [(name, 0) for name in names], "to": to}})
     yield strike.seconds()
     connection.close(wait=False)

@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import Any
 
 from stepwise._local import executable, run_command
+from stepwise._session.allowances import revoke
 from stepwise._session.connection import Connection
 from stepwise._session.remote import RemoteSession, connect
 from stepwise.errors import Error, LaunchError
@@ -64,6 +65,10 @@ class LaunchedCluster:
         session = connect(self.address, workspace, run, credentials=self.credentials)
         self._sessions.add(session)
         return session
+
+    def revoke(self, user: str) -> None:
+        """Ends a user's access at once, and for good. See `sw.revoke`."""
+        revoke(self.address, user, credentials=self.credentials.parent.with_name("node"))
 
     def status(self) -> dict[str, Any]:
         """The cluster as its leader sees it, as `stepwise status --json` gives it."""

@@ -189,6 +189,7 @@ fn machine_row(machine: &MachineStatus) -> [String; 8] {
 pub(super) fn open(config: Config, workspace: &str) -> anyhow::Result<Client> {
     let session = stepwise_client::random();
     let identity = Identity {
+        owner: None,
         workspace: workspace.into(),
         run: format!("{UNNAMED_RUN}{session:x}"),
         session: SessionId(session),

@@ -60,8 +60,24 @@ impl Node {
         self.die_with.map_or(Ok(()), process::die_with)?;
         process::raise_open_files_limit();
         logs::start(self.log.clone(), self.log_format);
-        Ok(Security::from_folder(self.credentials.as_deref())?)
+        process::keep_files_private();
+        let security = Security::from_folder(self.credentials.as_deref())?;
+        if security.tls().is_some() {
+            warn_of_expiry(security.clone())?;
+        }
+        Ok(security)
     }
+}
+
+/// Logs a warning every hour, for as long as the node's certificate is about to expire.
+fn warn_of_expiry(security: Security) -> std::io::Result<()> {
+    let watch = move || {
+        loop {
+            security.expiry_warning().inspect(|warning| tracing::warn!("{warning}"));
+            std::thread::sleep(Duration::from_secs(3600));
+        }
+    };
+    std::thread::Builder::new().name("expiry".into()).stack_size(256 << 10).spawn(watch).map(drop)
 }
 
 #[derive(Args)]

@@ -42,6 +42,7 @@ pub struct Up {
 
 impl Up {
     pub fn run(self) -> anyhow::Result<()> {
+        crate::process::keep_files_private();
         if self.detach && !self.detached {
             return self.detach();
         }

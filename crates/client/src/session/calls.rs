@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use stepwise_protocol::client::{CallId, CompiledId, Consequence, Error, Reply, Request, SnapshotId, Submit};
+use stepwise_protocol::limits::Limit;
 use stepwise_tensor::Tensor;
 
 use super::{LinkId, OPEN, Outcome, Output};
@@ -44,7 +45,8 @@ impl Call {
     /// What to say when a leader refuses the last attempt. That speaks for earlier attempts too only if the leader has
     /// looked up a step's key, which it does unless it turns the caller or the request away unread.
     fn refused(&self, refusal: Error) -> Error {
-        let covers_all = self.step().is_some() && !matches!(refusal, Error::Denied(_) | Error::Invalid(_));
+        let covers_all = self.step().is_some()
+            && !matches!(refusal, Error::Denied(_) | Error::Invalid(_) | Error::Limit(_));
         if self.attempts > 1 && !covers_all { self.in_doubt(refusal) } else { refusal }
     }
 }
@@ -299,5 +301,5 @@ fn is_contagious(error: &Error) -> bool {
             | Error::Overloaded(_)
             | Error::OutcomeUnknown(_)
             | Error::StepsLost(_)
-    )
+    ) || matches!(error, Error::Limit(exceeded) if exceeded.limit != Limit::MessageBytes)
 }

@@ -29,6 +29,8 @@ pub enum Output {
 pub struct Identity {
     /// The workspace.
     pub workspace: String,
+    /// Whose it is, if not the caller's own.
+    pub owner: Option<String>,
     /// The run that its keys belong to.
     pub run: String,
     /// Random.

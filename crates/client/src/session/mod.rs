@@ -284,10 +284,11 @@ impl Session {
             pinged: false,
             silent_since: now,
         });
-        if let Some(Identity { workspace, run, session }) = self.identity.clone() {
+        if let Some(Identity { workspace, owner, run, session }) = self.identity.clone() {
             self.attempt += 1;
             let open = Open {
                 workspace,
+                owner,
                 run,
                 session,
                 attempt: self.attempt,

@@ -82,6 +82,24 @@ fn a_call_with_known_shapes_fails_late_only_because_of_its_values() {
     });
 }
 
+/// An executor trusts the estimate to keep an operation with a huge output off its main thread.
+#[test]
+fn the_effort_of_an_operation_covers_what_it_writes_beyond_its_inputs() {
+    let tested = try_calls(30_000, Values::Hostile, AWKWARD, |case, _| {
+        let effort = case.op.effort(&case.inputs);
+        let Ok(outputs) = eval(&case.op, &case.inputs) else { return false };
+        let held = if let Pure::Constant(value) = &case.op { value.len() } else { 0 };
+        let read = held + case.inputs.iter().map(Tensor::len).sum::<usize>();
+        let written = outputs.iter().map(Tensor::len).max().unwrap_or(0);
+        assert!(
+            written <= read.max(1) || 4.0 * effort >= written as f64,
+            "{effort} ns for {written} elements"
+        );
+        true
+    });
+    assert_eq!(tested.len(), NAMES, "{tested:?}");
+}
+
 #[test]
 fn bits_do_not_depend_on_instruction_set_alignment_or_reuse() {
     let tested = try_calls(30_000, Values::Hostile, AWKWARD, |case, dice| {

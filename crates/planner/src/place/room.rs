@@ -69,6 +69,7 @@ impl<'a> Room<'a> {
     /// Ever wider sets of the allowed tasks, to be tried in turn: those of the right kind before the others,
     /// and spares only when the rest will not do. Tasks that were asked for by name are all alike, unless they lag.
     pub fn choices(&self, allowed: &Allowed, kind: Option<TaskKind>) -> Vec<Vec<usize>> {
+        stepwise_tensor::cancel::check();
         let tasks = &self.cluster.tasks;
         let tier = |task: usize| match allowed.is_named {
             _ if self.lagging[task] => 4,

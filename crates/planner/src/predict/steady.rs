@@ -103,6 +103,7 @@ pub(super) fn period(priced: &Priced, window: usize) -> Option<f64> {
     (0..window).for_each(|step| simulation.launch(step));
     let mut commits = Vec::new();
     while commits.len() < window + timed {
+        stepwise_tensor::cancel::check();
         simulation.advance()?;
         while commits.len() < window + timed && simulation.left[commits.len()] == 0 {
             simulation.launch(commits.len() + window);

@@ -77,6 +77,7 @@ pub fn assert_shards_equal(
 pub fn launch_of(key: StepKey, plan: PlanId, versions: Vec<Version>) -> Launch {
     Launch {
         priority: Default::default(),
+        tenant: Default::default(),
         key,
         plan,
         versions,

@@ -13,7 +13,21 @@ use crate::ledger::workspace::Book;
 const ALLOWANCES: usize = 16_384;
 
 impl Context {
-    pub fn allow(&mut self, subject: Subject, allowance: Allowance) -> Result<(), Error> {
+    /// A revocation keeps the rest of its user's allowance, and any other allowance keeps a revocation.
+    pub fn allow(&mut self, subject: Subject, asked: Allowance) -> Result<(), Error> {
+        let before = self.ledger.allowances.get(&subject).cloned().unwrap_or_default();
+        let is_revoked = asked.is_revoked || before.is_revoked;
+        let allowance = Allowance { is_revoked, ..if asked.is_revoked { before } else { asked } };
+        let is_misplaced = match subject {
+            Subject::Workspace(_) => is_revoked || !allowance.limits.is_empty(),
+            Subject::User(_) => allowance.owner.is_some(),
+            Subject::EachUser => is_revoked || allowance.owner.is_some(),
+        };
+        if is_misplaced {
+            return Err(Error::Invalid(
+                "limits and revocations are for users, and an owner is for a workspace".into(),
+            ));
+        }
         let is_too_long =
             matches!(&subject, Subject::User(name) | Subject::Workspace(name) if name.len() > NAME_BYTES);
         let is_one_more = allowance != Allowance::default() && !self.ledger.allowances.contains_key(&subject);
@@ -30,8 +44,11 @@ impl Context {
             return Priority::default();
         }
         let book = self.book(id);
-        let own = self.ledger.allowances.get(&Subject::Workspace(book.name.clone()));
-        own.into_iter().chain(self.owners_allowances(book)).find_map(|it| it.priority).unwrap_or_default()
+        let own = self.allowance_of(book);
+        own.into_iter()
+            .chain(self.allowances_of(book.owner.as_deref()))
+            .find_map(|it| it.priority)
+            .unwrap_or_default()
     }
 
     /// Checks that these new variables would leave a workspace and its owner within their quotas.
@@ -47,19 +64,49 @@ impl Context {
             _ => Ok(()),
         }
         };
-        let own = self.ledger.allowances.get(&Subject::Workspace(book.name.clone()));
+        let own = self.allowance_of(book);
         check(format!("the workspace '{}'", book.name), own.and_then(|it| it.memory_bytes), book.bytes())?;
         let owned = self.ledger.workspaces.values().filter(|state| state.book.owner == book.owner);
         check(
             book.owner.as_ref().map_or("the cluster's users".into(), |owner| format!("the user '{owner}'")),
-            self.owners_allowances(book).find_map(|it| it.memory_bytes),
+            self.allowances_of(book.owner.as_deref()).find_map(|it| it.memory_bytes),
             owned.map(|state| state.book.bytes()).sum(),
         )
     }
 
-    /// The one that names the owner comes first.
-    fn owners_allowances(&self, book: &Book) -> impl Iterator<Item = &Allowance> {
-        let subjects = book.owner.clone().map(Subject::User).into_iter().chain([Subject::EachUser]);
-        subjects.filter_map(|subject| self.ledger.allowances.get(&subject))
+    /// The one that names the user comes first.
+    pub fn allowances_of(&self, user: Option<&str>) -> impl Iterator<Item = &Allowance> {
+        let named =
+            user.filter(|_| !self.ledger.allowances.is_empty()).map(|user| Subject::User(user.into()));
+        named
+            .into_iter()
+            .chain([Subject::EachUser])
+            .filter_map(|subject| self.ledger.allowances.get(&subject))
+    }
+
+    /// The user for whom an operator has reserved a workspace's name.
+    pub fn reserved_for(&self, name: &str) -> Option<&str> {
+        self.ledger.allowances.get(&Subject::Workspace(name.into()))?.owner.as_deref()
+    }
+
+    pub fn revoked_users(&self) -> impl Iterator<Item = &str> {
+        self.ledger.allowances.iter().filter_map(|(subject, allowance)| match subject {
+            Subject::User(name) if allowance.is_revoked => Some(name.as_str()),
+            _ => None,
+        })
+    }
+
+    /// Checks that a user has not been revoked.
+    pub fn check_standing(&self, user: Option<&str>) -> Result<(), Error> {
+        match user.filter(|_| self.allowances_of(user).any(|allowance| allowance.is_revoked)) {
+            Some(user) => Err(Error::Denied(format!("the user '{user}' has been revoked"))),
+            None => Ok(()),
+        }
+    }
+
+    /// A workspace's own, unless that was meant for another user's workspace of the same name.
+    fn allowance_of(&self, book: &Book) -> Option<&Allowance> {
+        let named = self.ledger.allowances.get(&Subject::Workspace(book.name.clone()));
+        named.filter(|allowance| allowance.owner.is_none() || book.is_owner(allowance.owner.as_deref()))
     }
 }

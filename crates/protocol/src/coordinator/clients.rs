@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::Coordinator;
+use super::access::Access;
 use super::io::{ConnectionId, Effect};
 use super::outbox::Caller;
 use super::workspace::Workspace;
 use crate::WorkspaceId;
-use crate::client::{CallId, Error, Open, Reply, Request, SessionId};
+use crate::client::{Allowance, CallId, Error, Open, Reply, Request, SessionId, Subject, UNNAMED_RUN};
 use crate::ledger::change::Change;
 use crate::ledger::manifest::{new_folder, stem_of_folder, stem_of_name};
 use crate::ledger::workspace::Book;
@@ -23,9 +24,16 @@ const ROLL_CALL_WAIT: Duration = Duration::from_secs(5);
 #[derive(Debug)]
 pub(super) struct Client {
     pub user: Option<String>,
+    pub access: Access,
     pub binding: Binding,
     /// Its unanswered calls that are about the cluster, and so need no witness.
     pub asides: BTreeSet<CallId>,
+}
+
+impl Client {
+    pub fn new(user: Option<String>, access: Access) -> Self {
+        Self { user, access, binding: Binding::None, asides: BTreeSet::new() }
+    }
 }
 
 #[derive(Debug)]
@@ -39,10 +47,30 @@ pub(super) enum Binding {
 impl Coordinator {
     pub(super) fn request(&mut self, caller: Caller, request: Request) {
         let Some(client) = self.clients.get_mut(&caller.connection) else { return };
-        if matches!(request, Request::Ping | Request::Status | Request::Drain(..) | Request::Allow(..)) {
+        if matches!(
+            request,
+            Request::Ping
+                | Request::Status
+                | Request::Stranger
+                | Request::Drain(..)
+                | Request::Allow(..)
+                | Request::Revoke(_)
+        ) {
             client.asides.insert(caller.call);
         }
+        if let Err(error) = client.access.check(&self.cx, client.user.as_deref()) {
+            return self.cx.out.refuse(caller, error);
+        }
+        if let (Request::Compile(_, step, _), &Binding::Session(id, _)) = (&request, &client.binding)
+            && self.workspaces.contains_key(&id)
+            && let Err(error) = client.access.check_compile(&self.cx, id, step)
+        {
+            return self.cx.out.refuse(caller, error);
+        }
         match (request, &client.binding) {
+            (Request::Stranger, _) => {
+                self.cx.out.reply(caller, Ok(Reply::Stranger(client.access.stranger())))
+            }
             (Request::Ping, Binding::Session(id, _))
                 if self.workspaces.get(id).is_some_and(|workspace| workspace.is_troubled(&self.cx)) =>
             {
@@ -66,12 +94,17 @@ impl Coordinator {
                 let outcome = self.drain(&name, draining);
                 self.cx.out.reply(caller, outcome);
             }
-            (Request::Allow(..), _) if client.user.is_some() => {
-                let why = "quotas and priorities are set with the nodes' credentials";
+            (Request::Allow(..) | Request::Revoke(_), _) if client.user.is_some() => {
+                let why = "quotas, priorities and revocations are set with the nodes' credentials";
                 self.cx.out.refuse(caller, Error::Denied(why.into()));
             }
             (Request::Allow(subject, allowance), _) => {
                 self.durability.allow(&mut self.cx, caller, subject, allowance)
+            }
+            (Request::Revoke(user), _) => {
+                let revocation = Allowance { is_revoked: true, ..Allowance::default() };
+                self.request(caller, Request::Allow(Subject::User(user), revocation));
+                self.expel_clients();
             }
             (Request::Watch(watch, on_behalf_of), _) => {
                 let user = client.user.clone().or(on_behalf_of);
@@ -177,12 +210,18 @@ impl Coordinator {
         if !cx.ledger.recovered || awaits_tombstone || awaits_fence {
             return self.await_store(waited);
         }
+        // After old disks, the revocation is known before the workspace has the new manifest that is awaited below.
+        cx.check_standing(user.as_deref())?;
         let id = match named {
             Some(id) => id,
             None => self.create_workspace(open, user.clone())?,
         };
         if !self.cx.book(id).admits(user.as_deref()) {
             return Err(Error::Denied(format!("the workspace '{}' is not shared with you", open.workspace)));
+        }
+        self.check_owner(caller.connection, id, open)?;
+        if !self.cx.book(id).runs.contains_key(&open.run) && !open.run.starts_with(UNNAMED_RUN) {
+            self.workspaces[&id].check_records(&self.cx, 0)?;
         }
         if self.cx.state(id).is_doubted {
             return self.await_witness(waited);
@@ -241,6 +280,14 @@ impl Coordinator {
                 "the store cannot tell '{name}' from another workspace's name"
             )));
         }
+        if let Some(meant) =
+            open.owner.as_ref().filter(|&meant| owner.as_ref().is_some_and(|user| user != meant))
+        {
+            return Err(Error::Denied(format!(
+                "the user '{meant}' has shared no workspace '{name}' with you"
+            )));
+        }
+        self.cx.check_new_workspace(&name, owner.as_deref())?;
         self.cx.record(Change::Serial);
         let (id, serial) = (self.cx.ledger.next_workspace, self.cx.ledger.serial);
         let book = Book { folder: new_folder(&name, serial), name, owner, serial, ..Book::default() };

@@ -16,6 +16,7 @@ use super::outbox::Outbox;
 use super::precedence::Precedence;
 use super::roster::Roster;
 use super::settings::{Leadership, Settings};
+use super::tenants::Tenants;
 use crate::control::Command;
 use crate::ledger::change::{Change, Edit};
 use crate::ledger::workspace::{Book, WorkspaceState};
@@ -32,6 +33,7 @@ pub(super) struct Context {
     pub delays: Delays,
     pub health: Health,
     pub precedence: Precedence,
+    pub tenants: Tenants,
     pub leadership: Leadership,
     pub settings: Settings,
     /// How long this leader has been awake. Its own stalls do not count, so they are blamed on no one else.
@@ -70,6 +72,7 @@ impl Context {
             delays: Delays::default(),
             health: Health::default(),
             precedence: Precedence::default(),
+            tenants: Tenants::default(),
             ledger,
             leadership,
             settings,

@@ -24,6 +24,8 @@ pub enum Input {
     ClientConnected(ConnectionId, Option<String>),
     /// A client's next request.
     Request(ConnectionId, CallId, Request),
+    /// A request that the driver did not read, such as for its size, and what to answer.
+    Refused(ConnectionId, CallId, Error),
     /// Whether a client has fallen behind in taking its replies. Its steps wait while it has.
     Backlogged(ConnectionId, bool),
     /// An agent's next report. Its first is a [`Report::Join`].

@@ -9,9 +9,12 @@ use stepwise_planner::{
     Calibration, Cluster, Costs, Forecast, Homes, MachineId, Model, Observation, Placer, Plan, Precedent,
     Request, Spent, Standbys,
 };
+use stepwise_tensor::cancel::CancelToken;
 use stepwise_trace::Trace;
 
+use super::context::Context;
 use super::subsets::Reduction;
+use crate::client::Priority;
 use crate::coverage::Probe;
 use crate::ledger::shard_versions::ShardSubset;
 use crate::{PlanId, WorkspaceId};
@@ -24,7 +27,36 @@ const MOST_PLAN_BYTES: usize = 512 << 20;
 #[derive(Debug)]
 pub struct PlanJob {
     workspace: WorkspaceId,
+    claim: PlanClaim,
+    token: CancelToken,
     work: Work,
+}
+
+/// What decides when a [`PlanJob`] has its turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PlanClaim {
+    /// The user whom it is for.
+    pub tenant: u32,
+    /// Its workspace's priority.
+    pub priority: Priority,
+    /// Whether a workspace of higher priority is busy.
+    pub is_outranked: bool,
+    /// False if the step has a plan that works, and this can only make it faster.
+    pub is_needed: bool,
+    /// Whether submitted steps are waiting for it.
+    pub is_awaited: bool,
+    /// About the memory that it will take.
+    pub bytes: u64,
+}
+
+/// Cancels a job when the coordinator forgets that it asked for it.
+#[derive(Debug)]
+pub(super) struct CancelOnDrop(CancelToken);
+
+impl Drop for CancelOnDrop {
+    fn drop(&mut self) {
+        self.0.cancel();
+    }
 }
 
 #[derive(Debug)]
@@ -71,6 +103,8 @@ pub(super) struct Review {
 #[derive(Debug)]
 pub struct Planned {
     pub(super) workspace: WorkspaceId,
+    /// The result of a job that was cancelled is ignored, even if it was ready by then.
+    pub(super) token: CancelToken,
     pub(super) outcome: Box<Outcome>,
 }
 
@@ -90,12 +124,51 @@ pub(super) struct Unplanned {
 }
 
 impl PlanJob {
-    pub(super) fn search(workspace: WorkspaceId, search: Search) -> Self {
-        Self { workspace, work: Work::Search(search) }
+    pub(super) fn search(
+        cx: &Context,
+        workspace: WorkspaceId,
+        search: Search,
+        bytes: u64,
+        is_needed: bool,
+        has_steps: bool,
+    ) -> Self {
+        let (tenant, priority) = (cx.tenant_id(workspace), cx.priority(workspace));
+        let claim = PlanClaim {
+            tenant,
+            priority,
+            is_outranked: cx.precedence.is_any_above(priority),
+            is_needed,
+            is_awaited: is_needed && has_steps,
+            bytes,
+        };
+        Self { workspace, claim, token: CancelToken::default(), work: Work::Search(search) }
     }
 
-    pub(super) fn review(workspace: WorkspaceId, review: Review) -> Self {
-        Self { workspace, work: Work::Review(review) }
+    pub(super) fn review(cx: &Context, workspace: WorkspaceId, review: Review) -> Self {
+        let (tenant, priority) = (cx.tenant_id(workspace), cx.priority(workspace));
+        let claim = PlanClaim {
+            tenant,
+            priority,
+            is_outranked: cx.precedence.is_any_above(priority),
+            is_needed: false,
+            is_awaited: false,
+            bytes: 0,
+        };
+        Self { workspace, claim, token: CancelToken::default(), work: Work::Review(review) }
+    }
+
+    pub(super) fn cancel_on_drop(&self) -> CancelOnDrop {
+        CancelOnDrop(self.token.clone())
+    }
+
+    /// Its standing in the queue.
+    pub fn claim(&self) -> PlanClaim {
+        self.claim
+    }
+
+    /// The coordinator cancels this once it no longer wants the result. Work that runs under it then stops.
+    pub fn token(&self) -> CancelToken {
+        self.token.clone()
     }
 
     /// Does the work: a pure function, which may take seconds and does not panic.
@@ -113,7 +186,7 @@ impl PlanJob {
             }
             Work::Review(review) => Outcome::Review(review.plan, guarded(|| review.run())),
         };
-        Planned { workspace: self.workspace, outcome: Box::new(outcome) }
+        Planned { workspace: self.workspace, token: self.token, outcome: Box::new(outcome) }
     }
 }
 

@@ -11,6 +11,7 @@
 //! The code that keeps each of the protocol's rules is marked with a comment that starts `Rule:`.
 
 mod absences;
+mod access;
 mod agents;
 mod allowances;
 mod clients;
@@ -28,6 +29,7 @@ mod roster;
 mod settings;
 mod status;
 mod subsets;
+mod tenants;
 #[cfg(test)]
 mod tests;
 mod wait;
@@ -39,10 +41,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 pub use io::{ConnectionId, Effect, Input, StoreCall, StoreCallId, StoreOutput};
-pub use job::{PlanJob, Planned};
+pub use job::{PlanClaim, PlanJob, Planned};
 pub use settings::{Leadership, Settings};
 
-use self::clients::{Binding, Client};
+use self::clients::Client;
 use self::context::Context;
 use self::durability::ClusterDurability;
 use self::job::Outcome;
@@ -117,10 +119,8 @@ impl Coordinator {
             return;
         }
         match input {
-            Input::ClientConnected(connection, user) => {
-                self.clients
-                    .insert(connection, Client { user, binding: Binding::None, asides: BTreeSet::new() });
-            }
+            Input::ClientConnected(connection, user) => self.client_connected(connection, user),
+            Input::Refused(connection, call, error) => self.cx.out.refuse(Caller { connection, call }, error),
             Input::Request(connection, call, request) => self.request(Caller { connection, call }, request),
             Input::Backlogged(connection, is_behind) => self.backlogged(connection, is_behind),
             Input::Report(connection, report) => self.report(connection, report),
@@ -138,7 +138,8 @@ impl Coordinator {
                 self.stirred.extend(waiting.map(|(id, _)| id));
             }
             Input::Confirmed => self.cx.out.confirmed(),
-            Input::Planned(Planned { workspace, outcome }) => {
+            Input::Planned(planned) if planned.token.is_cancelled() => {}
+            Input::Planned(Planned { workspace, outcome, .. }) => {
                 self.visit(workspace, |workspace, cx| match *outcome {
                     Outcome::Plan(job, plan, incumbent) => workspace.planned(cx, job, plan, incumbent),
                     Outcome::Review(plan, findings) => workspace.reviewed(cx, plan, findings),
@@ -200,6 +201,8 @@ impl Coordinator {
         self.cx.precedence.tick(self.cx.now);
         self.durability.tick(&mut self.cx);
         self.workspaces.values_mut().for_each(|workspace| workspace.tick(&mut self.cx));
+        self.count_usage();
+        self.expel_clients();
         self.stirred.extend(self.workspaces.keys());
     }
 

@@ -74,6 +74,11 @@ impl Precedence {
         }
     }
 
+    /// Whether a workspace of higher priority is busy anywhere.
+    pub fn is_any_above(&self, priority: Priority) -> bool {
+        self.busy[priority as usize + 1..].iter().any(|above| !above.is_empty())
+    }
+
     /// If a step of this priority is outranked, how wide it is beside the widest step that outranks it.
     pub fn outranked(&self, priority: Priority, footprint: Footprint) -> Option<f64> {
         let above = self.busy[priority as usize + 1..].iter().flat_map(BTreeMap::values);

@@ -25,7 +25,7 @@ impl Coordinator {
                 ..LeaderLoad::default()
             },
             machines: self.machine_statuses(),
-            allowances: allowances.map(|(subject, allowance)| (subject.clone(), *allowance)).collect(),
+            allowances: allowances.map(|(subject, allowance)| (subject.clone(), allowance.clone())).collect(),
             workspaces,
         }
     }

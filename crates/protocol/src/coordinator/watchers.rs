@@ -10,6 +10,7 @@ use crate::watch::{Pulse, Watch};
 
 impl Coordinator {
     pub(super) fn watch(&mut self, caller: Caller, watch: Watch, user: Option<&str>) -> Result<(), Error> {
+        self.cx.check_standing(user)?;
         let reply = match watch {
             Watch::Pulse => Reply::Pulse(self.pulse(user)),
             Watch::Plans(name) => {
@@ -44,6 +45,7 @@ impl Coordinator {
             masters: self.cx.leadership.masters.clone(),
             slow_machines: slow.map(|(_, entry)| entry.name.clone()).collect(),
             store_error: self.cx.store_error.clone(),
+            revoked: self.cx.revoked_users().filter(|_| user.is_none()).map(String::from).collect(),
             workspaces: workspaces
                 .map(|((_, workspace), status)| workspace.vitals(&self.cx, status))
                 .collect(),

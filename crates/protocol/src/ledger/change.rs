@@ -102,6 +102,8 @@ pub(crate) enum Edit {
     Acknowledge(String, Generation),
     EndRun(String),
     Session(SessionId, SessionEdit),
+    /// Forgets the oldest kept fetches, until the rest weigh no more than this.
+    TrimFetches(usize),
     /// Takes the next serial number, for a save or a manifest.
     Serial,
     Saving(SavingEdit),
@@ -148,7 +150,7 @@ impl Edit {
             // A run has no session until the store knows of it, and is told again of a loss if need be.
             Self::BeginRun(_) | Self::Acknowledge(..) => false,
             // These matter only to calls that are unanswered, and so are sent again.
-            Self::Epoch | Self::Seat(_) | Self::Session(..) => false,
+            Self::Epoch | Self::Seat(_) | Self::Session(..) | Self::TrimFetches(_) => false,
             // A client whose upload has been forgotten is given another folder, or is refused when it names the parts.
             Self::BeginUpload(..) | Self::EndUpload(_) => false,
             // No client hears of these.

@@ -38,7 +38,15 @@ impl KeptFetches {
         let at = self.kept.partition_point(|kept| kept.step < step);
         self.kept.insert(at, Kept { step, weight: weight(fetches), tensors });
         self.weight += weight(fetches);
-        while self.weight > KEPT_BYTES
+        self.trim(KEPT_BYTES);
+    }
+
+    pub fn weight(&self) -> usize {
+        self.weight
+    }
+
+    pub fn trim(&mut self, most: usize) {
+        while self.weight > most
             && let Some(oldest) = self.kept.pop_front()
         {
             self.weight -= oldest.weight;

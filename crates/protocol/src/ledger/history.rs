@@ -143,6 +143,11 @@ impl History {
         self.packed.insert(stretch.first, stretch);
     }
 
+    /// About what keys that do not count take, whether or not their steps stand.
+    pub fn irregular_bytes(&self) -> usize {
+        self.packed.values().map(|stretch| stretch.irregular_bytes()).sum()
+    }
+
     pub fn get(&self, step: StepId) -> Option<Request> {
         self.between(step, step).next().map(|(_, request)| request)
     }

@@ -247,7 +247,9 @@ impl Ledger {
             Change::Allow(subject, allowance) if *allowance == Allowance::default() => {
                 self.allowances.remove(subject);
             }
-            Change::Allow(subject, allowance) => drop(self.allowances.insert(subject.clone(), *allowance)),
+            Change::Allow(subject, allowance) => {
+                drop(self.allowances.insert(subject.clone(), allowance.clone()))
+            }
             Change::In(id, edit) => {
                 let state = self.workspaces.get_mut(id).expect("only a workspace that exists is edited");
                 if let Edit::Serial = edit {

@@ -86,6 +86,11 @@ impl Packed {
         Self { first: *first, previous: *previous, steps: requests.len(), lines: lines.into() }
     }
 
+    /// What it takes beyond the number and the hash of work that even a counting key needs.
+    pub fn irregular_bytes(&self) -> usize {
+        self.lines.len().saturating_sub(18 * self.steps)
+    }
+
     /// The requests at these offsets. All before them are read too, but cheaply.
     pub fn requests(&self, offsets: Range<usize>) -> impl Iterator<Item = Request> {
         let (mut stems, mut lines) = (Vec::<Parts>::new(), &self.lines[..]);

@@ -360,6 +360,7 @@ impl WorkspaceState {
             Edit::EndRun(run) => {
                 book.runs.entry(run.clone()).and_modify(|run| run.ended = true);
             }
+            Edit::TrimFetches(most) => self.fetches.trim(*most),
             Edit::Session(session, edit) => self.sessions.edit(*session, edit, book.generation()),
             Edit::Serial => unreachable!("the ledger gives out serial numbers"),
             Edit::Saving(edit) => self.saving.edit(edit),

@@ -36,6 +36,9 @@ type PyFinished<'py> = (Py<PyAny>, u64, Option<Bound<'py, PyAny>>, Option<PyErr>
 pub(super) struct Connection {
     client: Client,
     security: Security,
+    /// What to tell the user, if the credentials expire soon.
+    #[pyo3(get)]
+    expiry_warning: Option<String>,
     /// The process that has the client's thread. A fork of it has none.
     owner: u32,
     /// Bounded by the client's limits, as long as `finished` is being called.
@@ -99,18 +102,19 @@ impl Connection {
 
 #[pymethods]
 impl Connection {
-    /// `names` are the workspace and the run. Without them it can only ask for status.
+    /// `names` are the workspace, the run and the workspace's owner. Without them it can only ask for status.
     #[new]
     fn new(
         py: Python<'_>,
         masters: Vec<String>,
-        names: Option<(String, String)>,
+        names: Option<(String, String, Option<String>)>,
         credentials: Option<PathBuf>,
     ) -> PyResult<Self> {
         let security = Security::from_folder(credentials.as_deref())
             .map_err(|error| exception(py, Error::Denied(error.to_string())))?;
+        let expiry_warning = security.expiry_warning();
         let session = SessionId(stepwise_client::random());
-        let identity = names.map(|(workspace, run)| Identity { workspace, run, session });
+        let identity = names.map(|(workspace, run, owner)| Identity { workspace, owner, run, session });
         let client = Client::start(Config {
             masters,
             security: security.clone(),
@@ -121,6 +125,7 @@ impl Connection {
         Ok(Self {
             client,
             security,
+            expiry_warning,
             owner: std::process::id(),
             sender: Mutex::new(Some(sender)),
             receiver: Mutex::new(receiver),

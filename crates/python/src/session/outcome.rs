@@ -52,6 +52,7 @@ pub(super) fn exception(py: Python<'_>, error: Error) -> PyErr {
             Error::ResultExpired(step) => errors.call_method1("ResultExpired", (&text, step.0)),
             Error::OutcomeUnknown(key) => errors.call_method1("OutcomeUnknown", (&text, key)),
             Error::Unconfirmed(_) => errors.call_method1("OutcomeUnknown", (&text,)),
+            Error::Limit(exceeded) => errors.call_method1("LimitExceeded", (&text, exceeded.limit.name())),
             Error::StepsLost(losses) => steps_lost(&errors, losses),
             Error::Checkpoint(_) => errors.call_method1("CheckpointError", (&text,)),
             Error::SaveUnfinished(_) => errors.call_method1("SaveUnfinished", (&text,)),

@@ -56,7 +56,10 @@ pub fn argsort(x: &Tensor, axis: usize) -> Result<Tensor> {
             let values = &x.values::<T>()[start..];
             let at = |position: i64| values[position as usize * around.inner];
             order.iter_mut().zip(0..).for_each(|(slot, position)| *slot = position);
-            order.sort_unstable_by(|&a, &b| compare(at(a), at(b)).then(a.cmp(&b)));
+            order.sort_unstable_by(|&a, &b| {
+                crate::cancel::check_now_and_then(a);
+                compare(at(a), at(b)).then(a.cmp(&b))
+            });
             positions[start..]
                 .iter_mut()
                 .step_by(around.inner)

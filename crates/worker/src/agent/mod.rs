@@ -15,7 +15,7 @@ use self::layby::Layby;
 use self::probe::Prober;
 pub(crate) use self::probe::Stamp;
 use self::steps::{Part, Staging};
-use crate::executor::{Clock, Executor};
+use crate::executor::{Clock, Executor, Spawner};
 use crate::{FromTask, PeerMessage, StreamMessage, ToTask};
 
 /// What an agent wants done. Messages to one place must arrive in this order.
@@ -76,6 +76,13 @@ impl Agent {
     #[must_use]
     pub fn with_clock(mut self, clock: Clock) -> Self {
         self.executor.use_clock(clock);
+        self
+    }
+
+    /// See [`Executor::isolate_users`].
+    #[must_use]
+    pub fn isolating_users(mut self, memory_bytes: usize, spawner: Spawner) -> Self {
+        self.executor.isolate_users(memory_bytes, spawner);
         self
     }
 

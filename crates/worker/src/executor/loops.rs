@@ -1,42 +1,152 @@
-//! Loops run in slices, in turn with each other and with everything else, so that one that never ends
-//! holds up no other step. A new epoch drops it like any other work.
+//! Instructions that take more than one turn: loops, and kernels that are too long for the executor's thread.
+//!
+//! Loops run in slices, in turn with each other and with everything else, so that one that never ends holds up no other
+//! step. Long kernels go to the [`background`](super::background). A new epoch drops either like any other work.
 
-use stepwise_graph::ops::Execution;
+use stepwise_graph::UpdateKind;
+use stepwise_graph::ops::{Execution, Outputs, Progress};
+use stepwise_planner::{Action, Instruction};
 use stepwise_protocol::TraceId;
+use stepwise_protocol::shard::Shard;
+use stepwise_protocol::step::Failure;
+use stepwise_tensor::Tensor;
 
-use super::perform::contain_panic;
+use super::large_rows::{SlicedRead, new_value};
+use super::memory::Holder;
+use super::perform::{compute, contain_harmless_panic, contain_panic};
 use super::recorder::Ran;
-use super::{Event, Executor, RunId};
+use super::table::Table;
+use super::{Event, Executor, RunId, Shards};
 
-/// An instruction that has begun and not ended.
-pub(super) struct Loop {
+/// An instruction that has its inputs and has not ended.
+pub(super) struct Unfinished {
     pub run_id: RunId,
     pub instruction: u32,
-    pub execution: Execution,
+    pub work: Work,
     /// If its step is being traced: the trace, the bytes of its inputs, and when it began.
     pub traced: Option<(TraceId, usize, i64)>,
 }
 
+pub(super) enum Work {
+    /// A branch or a loop.
+    Sliced(Execution),
+    /// One long kernel, with its inputs.
+    Kernel(Vec<Tensor>),
+    /// A block whose inputs are not of the forms that it was fused for. They may be of any size.
+    Unfused(Vec<Tensor>),
+    /// A read of many rows, which only the executor's thread can resume.
+    Rows(SlicedRead),
+    /// A write of a whole shard, with a stand-in for the shard and the write's inputs.
+    NewValue(Option<Box<Shard>>, Vec<Tensor>),
+}
+
+impl Unfinished {
+    /// Does the next part, unless that is a kernel of more than `longest` nanoseconds.
+    pub fn resume(&mut self, table: &Table, longest: f64) -> Result<Progress, Failure> {
+        let instruction = &table.instructions[self.instruction as usize];
+        match &mut self.work {
+            Work::Sliced(execution) => contain_panic(instruction, || execution.resume_within(longest)),
+            Work::Rows(_) => unreachable!("rows are read where the shard is"),
+            _ if longest.is_finite() => Ok(Progress::LongKernel),
+            Work::NewValue(stand_in, inputs) => {
+                let Action::Write(_, updates) = &instruction.action else {
+                    unreachable!("only a write has one")
+                };
+                let (stand_in, mut inputs) =
+                    (stand_in.take().expect("it is resumed once"), std::mem::take(inputs));
+                let value =
+                    contain_harmless_panic(instruction, || new_value(*stand_in, updates, &mut inputs))?;
+                Ok(Progress::Done(Outputs::from_buf([value])))
+            }
+            Work::Kernel(inputs) => {
+                let mut inputs = std::mem::take(inputs);
+                contain_panic(instruction, || compute(&instruction.action, &mut inputs)).map(Progress::Done)
+            }
+            Work::Unfused(inputs) => {
+                let block = table.block(self.instruction).expect("only a block is unfused");
+                block.run_members(&std::mem::take(inputs)).map(Progress::Done)
+            }
+        }
+    }
+}
+
 impl Executor {
-    /// Runs a slice of the loop that has waited longest.
-    pub(super) fn advance_loop(&mut self, events: &mut Vec<Event>) {
+    /// Runs a slice of the instruction that has waited longest.
+    pub(super) fn advance_loop(&mut self, shards: &mut Shards, events: &mut Vec<Event>) {
         let Some(mut turn) = self.loops.pop_front() else { return };
-        let (table, run) = self.runs.get_mut(&turn.run_id).expect("a loop ends with its run");
+        let (table, run) = self.runs.get(&turn.run_id).expect("a loop ends with its run");
         let instruction = &table.instructions[turn.instruction as usize];
-        match contain_panic(instruction, || turn.execution.resume()) {
-            Ok(None) => self.loops.push_back(turn),
-            Ok(Some(outputs)) => {
+        let charging = run.holder.as_ref().map(Holder::charging_steps);
+        let outcome = match (&mut turn.work, run.needed(table, &instruction.action)) {
+            _ if run.awaited(table, instruction, shards).is_some() => Err(shard_gone(instruction)),
+            (Work::Rows(read), Some((workspace, id, version))) => {
+                contain_panic(instruction, || read.resume(&shards[&(workspace, id)], version))
+            }
+            _ => turn.resume(table, self.background.longest_instruction(run.priority, self.recorder.now())),
+        };
+        drop(charging);
+        self.follow(turn, outcome, shards, events);
+    }
+
+    /// Takes in what the background has done.
+    pub(super) fn collect_background(&mut self, shards: &mut Shards, events: &mut Vec<Event>) {
+        while let Some((turn, outcome)) = self.background.take_finished() {
+            let Some((table, run)) = self.runs.get(&turn.run_id) else { continue };
+            let instruction = &table.instructions[turn.instruction as usize];
+            let outcome = match outcome {
+                None => Err(transient(instruction, "the system refused a thread for it")),
+                Some(_) if run.awaited(table, instruction, shards).is_some() => Err(shard_gone(instruction)),
+                Some(outcome) => outcome,
+            };
+            self.follow(turn, outcome, shards, events);
+        }
+    }
+
+    fn follow(
+        &mut self,
+        turn: Unfinished,
+        mut outcome: Result<Progress, Failure>,
+        shards: &mut Shards,
+        events: &mut Vec<Event>,
+    ) {
+        let (table, run) = self.runs.get_mut(&turn.run_id).expect("its run is still going");
+        let instruction = &table.instructions[turn.instruction as usize];
+        if let (&Action::Write(shard, _), Ok(Progress::Done(value))) = (&instruction.action, &mut outcome) {
+            let (assign, mut value) =
+                (Action::Write(shard, vec![UpdateKind::Assign]), value.drain(..).collect());
+            outcome = contain_panic(instruction, || {
+                run.perform(table, &assign, &mut value, shards, &mut self.registers, events)
+            })
+            .map(Progress::Done);
+        }
+        let (needed, written) =
+            (run.needed(table, &instruction.action), run.written(table, &instruction.action));
+        match outcome {
+            Ok(Progress::Paused) => self.loops.push_back(turn),
+            Ok(Progress::LongKernel) => self.background.submit(turn, table.clone(), run, self.recorder.now()),
+            Ok(Progress::Done(outputs)) => {
                 run.finish(table, &instruction.outputs, outputs);
                 self.ready.insert(turn.run_id);
                 if let Some((trace, bytes, start)) = turn.traced {
-                    let (key, index, needed, written) = (run.key, turn.instruction, None, None);
+                    let (key, index) = (run.key, turn.instruction);
                     self.recorder.record(
                         trace,
                         Ran { key, index, instruction, start, bytes, needed, written, recalled: None },
                     );
                 }
+                if let Some((workspace, shard, version)) = written {
+                    self.version_arrived(workspace, shard, version);
+                }
             }
             Err(failure) => events.push(self.end(turn.run_id, Some(failure))),
         }
     }
+}
+
+fn shard_gone(instruction: &Instruction) -> Failure {
+    transient(instruction, "its shard left the task while it ran")
+}
+
+fn transient(instruction: &Instruction, message: &str) -> Failure {
+    Failure { is_transient: true, ..Failure::new(instruction.node, message) }
 }

@@ -1,9 +1,12 @@
 //! Runs programs, for agents and tasks alike. It does no I/O: launches and transfers are handed in, and
 //! [`Event`]s come out. Nothing ever blocks; an instruction that must wait is simply not ready.
 
+mod background;
 mod batches;
 mod fusion;
+mod large_rows;
 mod loops;
+mod memory;
 mod perform;
 mod recorder;
 mod registers;
@@ -15,16 +18,21 @@ mod turn;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use stepwise_graph::NodeId;
 use stepwise_planner::{Place, Program};
 use stepwise_protocol::shard::Shard;
 use stepwise_protocol::step::{Failure, Launch, Transfer, Watermark};
 use stepwise_protocol::{Epoch, PlanId, ShardId, StepId, StepKey, TraceId, VariableId, Version, WorkspaceId};
 use stepwise_tensor::Tensor;
+use stepwise_tensor::account::Charging;
 use stepwise_trace::Timeline;
 
+use self::background::Background;
+pub use self::background::{Job, Spawner};
 pub use self::batches::{BatchId, BatchRequest};
 use self::fusion::Tables;
-use self::loops::Loop;
+use self::loops::Unfinished;
+use self::memory::Memory;
 use self::perform::ShardVersion;
 pub use self::recorder::Clock;
 use self::recorder::Recorder;
@@ -81,7 +89,10 @@ pub struct Executor {
     blocked: BTreeMap<ShardVersion, Vec<(RunId, u32)>>,
     registers: Registers,
     /// The loops under way, in the order of their turns.
-    loops: VecDeque<Loop>,
+    loops: VecDeque<Unfinished>,
+    background: Background,
+    /// There is none if memory is not limited.
+    memory: Option<Memory>,
     /// Whether the last turn was a loop's.
     looped_last: bool,
     last_run_id: RunId,
@@ -149,6 +160,22 @@ impl Executor {
         self.recorder.clock = Some(clock);
     }
 
+    /// Holds its steps and shards to this much memory, and gives it threads for long instructions.
+    pub fn isolate_users(&mut self, memory_bytes: usize, spawner: Spawner) {
+        self.memory = Some(Memory::new(memory_bytes));
+        self.background.use_spawner(spawner);
+    }
+
+    /// Whether a thread from the spawner has yet to wake it.
+    pub fn awaits_background(&self) -> bool {
+        self.background.is_awaited()
+    }
+
+    /// Charges the old versions that a workspace's shards now make to its owner, until the result is dropped.
+    pub fn charging_shards_of(&self, workspace: WorkspaceId) -> Option<Charging> {
+        Some(self.memory.as_ref()?.owner_of(workspace)?.charging_writes(&[]))
+    }
+
     /// The time by that clock.
     pub fn now(&self) -> i64 {
         self.recorder.now()
@@ -178,8 +205,11 @@ impl Executor {
         let new = current && is_live(&self.standings, key) && !self.run_ids.contains_key(&key);
         let Some(tables) = self.tables.get(&launch.plan).filter(|_| new) else { return false };
         let (table, lesson) = tables.choose(launch.trace.is_some());
-        let claim = self.schedule.claim(launch.plan, launch.priority, self.recorder.now());
+        let now = self.recorder.now();
+        let claim = self.schedule.claim(launch.plan, launch.priority, now);
         let mut run = Run::new(table, launch, claim, lesson, feeds);
+        run.holder = self.memory.as_mut().map(|memory| memory.holder_for(launch));
+        self.background.note_launch(launch.priority, now);
         self.early
             .remove(&key)
             .into_iter()
@@ -230,7 +260,7 @@ impl Executor {
 
     /// Whether [`Self::advance`] has anything to do.
     pub fn is_ready(&self) -> bool {
-        !self.ready.is_empty() || !self.loops.is_empty()
+        !self.ready.is_empty() || !self.loops.is_empty() || self.background.has_finished()
     }
 
     /// Whether nothing of any step is held, apart from what an installed plan keeps for its next one.
@@ -238,6 +268,18 @@ impl Executor {
         self.runs.is_empty()
             && self.early.is_empty()
             && !self.registers.has_leftovers(|plan| self.tables.contains_key(plan))
+    }
+
+    /// Fails the steps of whoever holds the most, if others have had to take the process beyond its limit.
+    fn enforce_memory_limit(&mut self, shards: &Shards, events: &mut Vec<Event>) {
+        let Some(memory) = &mut self.memory else { return };
+        memory.measure(shards, self.recorder.now());
+        let Some(culprit) = memory.culprit() else { return };
+        let is_culprits = |run: &Run| run.holder.as_ref().is_some_and(|holder| Arc::ptr_eq(holder, &culprit));
+        let doomed = self.runs.iter().filter(|(_, (_, run))| is_culprits(run)).map(|(&run_id, _)| run_id);
+        for run_id in doomed.collect::<Vec<_>>() {
+            events.push(self.end(run_id, Some(Failure::new(NodeId(u32::MAX), culprit.refuse(0)))));
+        }
     }
 
     fn end(&mut self, run_id: RunId, failure: Option<Failure>) -> Event {
@@ -257,7 +299,11 @@ impl Executor {
         self.loops.retain(|turn| turn.run_id != run_id);
         run.fetches.sort_by_key(|(position, _)| *position);
         match failure {
-            Some(failure) => Event::Failed(run.key, failure),
+            Some(failure) => {
+                self.background.keep_only(|other| other != run_id);
+                let is_out_of_memory = run.holder.is_some_and(|holder| holder.take_refusal());
+                Event::Failed(run.key, Failure { is_out_of_memory, ..failure })
+            }
             None => Event::Done(run.key, run.fetches.into_iter().map(|(_, fetch)| fetch).collect()),
         }
     }
@@ -268,6 +314,10 @@ impl Executor {
         self.runs.retain(|_, (_, run)| self.run_ids.contains_key(&run.key));
         self.ready.retain(|run_id| self.runs.contains_key(run_id));
         self.loops.retain(|turn| self.runs.contains_key(&turn.run_id));
+        self.background.keep_only(|run_id| self.runs.contains_key(&run_id));
+        if let Some(memory) = &mut self.memory {
+            memory.keep_only(|workspace| self.standings.contains_key(workspace));
+        }
         self.blocked.retain(|_, waiting| waiting.iter().any(|(run_id, _)| self.runs.contains_key(run_id)));
         self.drop_stale_registers();
     }

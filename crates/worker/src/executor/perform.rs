@@ -3,9 +3,11 @@
 use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
+use stepwise_graph::Pure;
 use stepwise_graph::ops::Outputs;
 use stepwise_planner::{Action, Instruction, ShardRef};
 use stepwise_protocol::coverage::Probe;
+use stepwise_protocol::limits::Limit;
 use stepwise_protocol::shard::Shard;
 use stepwise_protocol::step::{Failure, Transfer};
 use stepwise_protocol::{ShardId, StepKey, Version, WorkspaceId};
@@ -116,11 +118,14 @@ impl Run {
         let one = |tensor| Outputs::from_buf([tensor]);
         let token = || Tensor::scratch(DType::Bool, &[0]).map(one);
         match (action, &mut inputs[..]) {
-            (Action::Compute(pure), inputs) => pure.eval(inputs),
             (Action::Signal, _) => token(),
             (Action::Feed(feed), _) => Ok(one(self.feeds[*feed as usize].clone())),
             (Action::Fetch(fetch), [x]) => {
                 self.fetches.push((*fetch, x.clone()));
+                self.fetch_bytes += x.bytes().len();
+                Limit::MessageBytes.check(self.fetch_bytes as u64, self.tenant.fetch_bytes.into()).map_err(
+                    |over| TensorError::Invalid(format!("the step's fetches are too large: {over}")),
+                )?;
                 Ok(Outputs::new())
             }
             (&Action::Send { to, edge }, _) => {
@@ -148,6 +153,7 @@ impl Run {
             }
             (Action::Write(shard, updates), inputs) => {
                 let (workspace, id, _) = self.shard_version(table, *shard);
+                let _charging = self.holder.as_ref().map(|holder| holder.charging_writes(inputs));
                 shards.get_mut(&(workspace, id)).expect(AWAITED).stage(
                     self.key.version(),
                     updates,
@@ -155,36 +161,79 @@ impl Run {
                 )?;
                 token()
             }
-            (Action::Route(routing), ids) => exchange::route(routing, ids).map(Outputs::from_vec),
-            (Action::RouteToOwners(routing), ids) => {
-                exchange::route_to_owners(*routing, ids).map(Outputs::from_vec)
-            }
-            (Action::Reroute(far, near), [map, targets @ ..]) => {
-                exchange::reroute(far, *near, map, targets).map(Outputs::from_vec)
-            }
-            (Action::Classify { lookups }, ids) => {
-                exchange::classify(*lookups as usize, ids).map(Outputs::from_vec)
-            }
-            (Action::Find, [ids, lists @ ..]) => exchange::find(ids, lists).map(one),
-            (Action::Stitch, [map, rows @ ..]) => exchange::stitch(map, rows).map(Outputs::from_vec),
-            (Action::Combine { leaves }, [map, values @ ..]) => {
-                exchange::combine(leaves, map, values).map(Outputs::from_vec)
-            }
-            (Action::Deal(routing), [ids, values]) => {
-                exchange::deal(routing, ids, values).map(Outputs::from_vec)
-            }
-            (Action::Collect, pairs) => exchange::collect(pairs).map(one),
-            (Action::TreeSum { leaves }, terms) => exchange::tree_sum(leaves, terms).map(one),
-            (Action::SumOf { term, leaves }, inputs) => {
-                exchange::sum_of_products(term, leaves, inputs).map(one)
-            }
-            (Action::Divide { of, bounds }, [x]) => exchange::divide(x, *of, bounds).map(Outputs::from_vec),
-            (Action::DivideBy, [x, lengths @ ..]) => exchange::divide_by(x, lengths).map(Outputs::from_vec),
-            (Action::Concat, parts) => exchange::concat(parts).map(one),
-            (Action::Part(sharded, shard), inputs) => sharded.part(*shard, inputs),
-            (Action::Merge(sharded), parts) => sharded.merge(parts).map(one),
-            (_, inputs) => Err(TensorError::Mismatch(format!("the plan gave it {} inputs", inputs.len()))),
+            (action, inputs) => compute(action, inputs),
         }
+    }
+}
+
+/// Runs an action whose outputs depend on its inputs alone, and which any thread may therefore run.
+#[inline]
+pub(super) fn compute(action: &Action, inputs: &mut [Tensor]) -> Result<Outputs> {
+    let one = |tensor| Outputs::from_buf([tensor]);
+    match (action, inputs) {
+        (Action::Compute(pure), inputs) => pure.eval(inputs),
+        (Action::Route(routing), ids) => exchange::route(routing, ids).map(Outputs::from_vec),
+        (Action::RouteToOwners(routing), ids) => {
+            exchange::route_to_owners(*routing, ids).map(Outputs::from_vec)
+        }
+        (Action::Reroute(far, near), [map, targets @ ..]) => {
+            exchange::reroute(far, *near, map, targets).map(Outputs::from_vec)
+        }
+        (Action::Classify { lookups }, ids) => {
+            exchange::classify(*lookups as usize, ids).map(Outputs::from_vec)
+        }
+        (Action::Find, [ids, lists @ ..]) => exchange::find(ids, lists).map(one),
+        (Action::Stitch, [map, rows @ ..]) => exchange::stitch(map, rows).map(Outputs::from_vec),
+        (Action::Combine { leaves }, [map, values @ ..]) => {
+            exchange::combine(leaves, map, values).map(Outputs::from_vec)
+        }
+        (Action::Deal(routing), [ids, values]) => exchange::deal(routing, ids, values).map(Outputs::from_vec),
+        (Action::Collect, pairs) => exchange::collect(pairs).map(one),
+        (Action::TreeSum { leaves }, terms) => exchange::tree_sum(leaves, terms).map(one),
+        (Action::SumOf { term, leaves }, inputs) => exchange::sum_of_products(term, leaves, inputs).map(one),
+        (Action::Divide { of, bounds }, [x]) => exchange::divide(x, *of, bounds).map(Outputs::from_vec),
+        (Action::DivideBy, [x, lengths @ ..]) => exchange::divide_by(x, lengths).map(Outputs::from_vec),
+        (Action::Concat, parts) => exchange::concat(parts).map(one),
+        (Action::Part(sharded, shard), inputs) => sharded.part(*shard, inputs),
+        (Action::Merge(sharded), parts) => sharded.merge(parts).map(one),
+        (_, inputs) => Err(TensorError::Mismatch(format!("the plan gave it {} inputs", inputs.len()))),
+    }
+}
+
+/// Rough nanoseconds for an action that [`compute`] runs, and zero for any other.
+#[inline]
+pub(super) fn effort(action: &Action, inputs: &[Tensor]) -> f64 {
+    const BYTE_NS: f64 = 0.125;
+    const ID_BYTE_NS: f64 = 1.0;
+    let bytes = || inputs.iter().map(|input| input.bytes().len()).sum::<usize>() as f64;
+    match (action, inputs) {
+        (Action::Compute(pure), _) => pure.effort(inputs),
+        (Action::SumOf { term, .. }, _) => {
+            inputs.chunks(2).map(|factors| Pure::from(term.clone()).effort(factors)).sum()
+        }
+        // The map has a few words for each row that is written.
+        (Action::Stitch, [map, rows, ..]) => {
+            (map.bytes().len() / 16) as f64 * rows.row_bytes() as f64 * BYTE_NS
+        }
+        (Action::Part(sharded, _), _) => sharded.op.effort(inputs),
+        (Action::Merge(_), _) => bytes() * BYTE_NS,
+        (
+            Action::Route(_)
+            | Action::RouteToOwners(_)
+            | Action::Reroute(..)
+            | Action::Classify { .. }
+            | Action::Find,
+            _,
+        ) => bytes() * ID_BYTE_NS,
+        (
+            Action::Combine { .. }
+            | Action::Deal(_)
+            | Action::Collect
+            | Action::TreeSum { .. }
+            | Action::Concat,
+            _,
+        ) => bytes() * BYTE_NS,
+        _ => 0.0,
     }
 }
 
@@ -194,17 +243,25 @@ pub(super) fn contain_panic<T>(
     instruction: &Instruction,
     work: impl FnOnce() -> Result<T>,
 ) -> std::result::Result<T, Failure> {
-    let outcome = catch_unwind(AssertUnwindSafe(work));
-    let outcome = outcome.unwrap_or_else(|panic| Err(describe(&instruction.action, panic)));
+    let outcome = catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|panic| match instruction.action {
+        // The shard may be half written, so it must not answer again.
+        Action::Write(..) => resume_unwind(panic),
+        _ => Err(describe(panic)),
+    });
+    outcome.map_err(|error| Failure::new(instruction.node, error))
+}
+
+/// The same, for work that touches no shard whatever its instruction.
+pub(super) fn contain_harmless_panic<T>(
+    instruction: &Instruction,
+    work: impl FnOnce() -> Result<T>,
+) -> std::result::Result<T, Failure> {
+    let outcome = catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|panic| Err(describe(panic)));
     outcome.map_err(|error| Failure::new(instruction.node, error))
 }
 
 #[cold]
-fn describe(action: &Action, panic: Box<dyn Any + Send>) -> TensorError {
-    if matches!(action, Action::Write(..)) {
-        // The shard may be half written, so it must not answer again.
-        resume_unwind(panic);
-    }
+fn describe(panic: Box<dyn Any + Send>) -> TensorError {
     let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
     TensorError::Invalid(format!("internal error: {}", text.unwrap_or("a kernel panicked")))
 }

@@ -1,11 +1,15 @@
 //! One step's progress through one program.
 
+use std::sync::Arc;
+
 use stepwise_planner::{Action, Instruction, Slot};
-use stepwise_protocol::step::{Launch, Transfer};
+use stepwise_protocol::client::Priority;
+use stepwise_protocol::step::{Launch, Tenancy, Transfer};
 use stepwise_protocol::{StepId, StepKey, TraceId, Version};
 use stepwise_tensor::{Form, Tensor};
 
 use super::fusion::Lesson;
+use super::memory::Holder;
 use super::recorder::{Ran, Recorder};
 use super::registers::Position;
 use super::schedule::Claim;
@@ -14,6 +18,10 @@ use super::table::Table;
 pub(super) struct Run {
     pub(super) key: StepKey,
     pub(super) claim: Claim,
+    pub(super) priority: Priority,
+    pub(super) tenant: Tenancy,
+    /// Who is charged for its tensors, if memory is limited here.
+    pub(super) holder: Option<Arc<Holder>>,
     pub(super) lesson: Lesson,
     pub(super) trace: Option<TraceId>,
     /// The version of each variable that this step reads and builds on.
@@ -22,6 +30,7 @@ pub(super) struct Run {
     pub(super) predecessors: Vec<StepId>,
     pub(super) feeds: Vec<Tensor>,
     pub(super) fetches: Vec<(u32, Tensor)>,
+    pub(super) fetch_bytes: usize,
     /// Instructions that have not run.
     pub(super) left: usize,
     slots: Vec<Option<Tensor>>,
@@ -44,6 +53,9 @@ impl Run {
         let mut run = Self {
             key: launch.key,
             claim,
+            priority: launch.priority,
+            tenant: launch.tenant,
+            holder: None,
             lesson,
             trace: launch.trace,
             versions: launch.versions.clone(),
@@ -51,6 +63,7 @@ impl Run {
             predecessors: launch.predecessors.clone(),
             feeds,
             fetches: Vec::new(),
+            fetch_bytes: 0,
             left,
             slots: vec![None; table.reads.len()],
             reads: table.reads.clone(),
@@ -154,6 +167,7 @@ impl Run {
                     },
                 );
             }
+            self.holder.iter().for_each(|holder| holder.receive(&tensors));
             self.waits[edge.index()] = 0;
             self.finish(table, &instruction.outputs, tensors);
         }

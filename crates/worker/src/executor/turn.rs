@@ -3,19 +3,21 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use stepwise_graph::Pure;
-use stepwise_graph::ops::Execution;
+use stepwise_graph::ops::{Execution, Progress};
 use stepwise_planner::Action;
 use stepwise_protocol::step::Failure;
 use stepwise_tensor::Tensor;
 
-use super::loops::Loop;
-use super::perform::{ShardVersion, contain_panic};
+use super::fusion::Lesson;
+use super::loops::{Unfinished, Work};
+use super::memory::Holder;
+use super::perform::{ShardVersion, contain_panic, effort};
 use super::recorder::{Ran, Recorder};
 use super::registers::Registers;
 use super::run::Run;
 use super::schedule::SLICE;
 use super::table::Table;
-use super::{BatchId, BatchRequest, Event, Executor, RunId, Shards};
+use super::{BatchId, BatchRequest, Event, Executor, RunId, Shards, large_rows};
 
 const MOST_STEPS_TOGETHER: usize = 8;
 /// What was sent goes out before an instruction with this many bytes of input starts.
@@ -33,7 +35,9 @@ struct Turn<'a> {
     shards: &'a mut Shards,
     blocked: &'a mut BTreeMap<ShardVersion, Vec<(RunId, u32)>>,
     registers: &'a mut Registers,
-    loops: &'a mut VecDeque<Loop>,
+    loops: &'a mut VecDeque<Unfinished>,
+    /// The most effort that one instruction may take in this thread.
+    longest: f64,
     recorder: &'a mut Recorder,
     events: &'a mut Vec<Event>,
     /// The inputs of the instruction in hand.
@@ -53,9 +57,11 @@ impl Executor {
     /// that are running ahead are taken together, so that what they send shares its writes and wake-ups.
     /// While there are loops, every other turn is a slice of one.
     pub fn advance(&mut self, shards: &mut Shards, events: &mut Vec<Event>) {
+        self.collect_background(shards, events);
+        self.enforce_memory_limit(shards, events);
         self.looped_last = !self.loops.is_empty() && (self.ready.is_empty() || !self.looped_last);
         if self.looped_last {
-            return self.advance_loop(events);
+            return self.advance_loop(shards, events);
         }
         let oldest = self.runs.first_key_value().map(|(&run_id, _)| run_id);
         let events_before = events.len();
@@ -87,8 +93,22 @@ impl Executor {
         let Self { runs, blocked, registers, loops, recorder, .. } = self;
         let ((table, run), began) = (runs.get_mut(&run_id).expect("a ready id has a run"), recorder.now());
         let (inputs, written) = Default::default();
-        let mut turn =
-            Turn { run_id, table, run, shards, blocked, registers, loops, recorder, events, inputs, written };
+        let longest = self.background.longest_instruction(run.priority, began);
+        let _charging = run.holder.as_ref().map(Holder::charging_steps);
+        let mut turn = Turn {
+            run_id,
+            table,
+            run,
+            shards,
+            blocked,
+            registers,
+            loops,
+            longest,
+            recorder,
+            events,
+            inputs,
+            written,
+        };
         let (outcome, written) = (turn.play(began, events_before), turn.written);
         self.schedule.charge(&mut run.claim, began, recorder.now());
         if outcome.is_err() || run.left == 0 {
@@ -133,7 +153,7 @@ impl Turn<'_> {
         Ok(Stop::NothingIsReady)
     }
 
-    /// Runs an instruction, or hands it on if it is a loop or reads data. True if it is time to look at the clock.
+    /// Runs an instruction, or hands it on if it is a loop, is long or reads data. True if it is time to look at the clock.
     #[inline(always)]
     fn start(&mut self, index: u32) -> Result<bool, Failure> {
         let Self { run_id, table, ref mut run, ref mut inputs, ref mut recorder, .. } = *self;
@@ -146,11 +166,20 @@ impl Turn<'_> {
         {
             recorder.note_rows(trace, shard, action, inputs);
         }
+        let block = table.block(index);
+        let mut defer = |work| {
+            self.loops.push_back(Unfinished { run_id, instruction: index, work, traced });
+            Ok(false)
+        };
+        if let Some((workspace, shard, _)) = run.needed(table, action)
+            && let Some(work) =
+                large_rows::instead_of(action, inputs, &self.shards[&(workspace, shard)], self.longest)
+        {
+            return defer(work);
+        }
         match action {
             Action::Compute(pure) if pure.loops() => {
-                let execution = Execution::new(pure.clone(), std::mem::take(inputs));
-                self.loops.push_back(Loop { run_id, instruction: index, execution, traced });
-                return Ok(false);
+                return defer(Work::Sliced(Execution::new(pure.clone(), std::mem::take(inputs))));
             }
             Action::Compute(Pure::ReadBatch(read)) => {
                 let (id, inputs) = (BatchId { run_id, instruction: index }, std::mem::take(inputs));
@@ -163,18 +192,30 @@ impl Turn<'_> {
             }
             _ => {}
         }
-        let block = table.block(index);
         let is_timed = run.left.is_multiple_of(UNTIMED_INSTRUCTIONS)
             || block.is_some()
             || inputs.iter().any(|input| input.bytes().len() >= LONG_INSTRUCTION_BYTES);
-        let outputs = match block {
-            Some(block) => block.run(inputs, &mut run.lesson),
-            None => contain_panic(instruction, || {
+        let effort = if block.is_some() { 0.0 } else { effort(action, inputs) };
+        let outputs = match (block.map(|block| block.run(inputs)), action) {
+            (Some(Some(outputs)), _) => outputs,
+            (Some(None), _) => {
+                run.lesson = Lesson::WrongGuess;
+                return defer(Work::Unfused(std::mem::take(inputs)));
+            }
+            (None, Action::Compute(branch @ Pure::Cond(_))) => {
+                let mut execution = Execution::new(branch.clone(), std::mem::take(inputs));
+                match contain_panic(instruction, || execution.resume_within(self.longest))? {
+                    Progress::Done(outputs) => outputs,
+                    Progress::Paused | Progress::LongKernel => return defer(Work::Sliced(execution)),
+                }
+            }
+            _ if effort > self.longest => return defer(Work::Kernel(std::mem::take(inputs))),
+            _ => contain_panic(instruction, || {
                 run.perform(table, action, inputs, self.shards, self.registers, self.events)
-            }),
+            })?,
         };
         inputs.clear();
-        run.finish(table, &instruction.outputs, outputs?);
+        run.finish(table, &instruction.outputs, outputs);
         self.written.extend(run.written(table, action));
         if let Some((trace, bytes, start)) = traced {
             let (key, needed, written) = (run.key, run.needed(table, action), run.written(table, action));
@@ -192,6 +233,6 @@ impl Turn<'_> {
                 },
             );
         }
-        Ok(is_timed)
+        Ok(is_timed || effort >= LONGEST_DEAFNESS as f64)
     }
 }

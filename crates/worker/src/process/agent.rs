@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use mio::{Events, Poll, Token, Waker};
 use stepwise_fabric::remote::{LinkDelay, Mesh, MeshEvent};
-use stepwise_planner::MachineId;
+use stepwise_planner::{MachineId, TaskSpec};
 use stepwise_protocol::Slack;
 use stepwise_protocol::control::{Command, DelaySource, Health, Join, Report};
 use stepwise_trace::lateness;
@@ -81,6 +81,7 @@ impl AgentProcess {
         } = config;
         let poll = Poll::new()?;
         let task_count = tasks.len();
+        let memory_bytes = own_memory(&tasks);
         let mut children = Children::new(tasks.clone(), read_roots, poll.registry())?;
         let leader_token = children.end_token();
         let mesh = Mesh::bind(listen, security.clone(), poll.registry(), Token(leader_token.0 + 1))?;
@@ -106,8 +107,12 @@ impl AgentProcess {
         });
         let waker = Arc::new(Waker::new(poll.registry(), leader_token)?);
         let resolver = Resolver::new(waker.clone());
+        let ringer = waker.clone();
+        let spawner = super::threads::spawner(|_| {}, move || drop(ringer.wake()));
         let leader_events = leader::start(masters, security, join.subscribe(), waker)?;
-        let (agent, next_tick) = (Agent::new(lives).with_clock(super::clock).on_host(host), Instant::now());
+        let agent =
+            Agent::new(lives).with_clock(super::clock).on_host(host).isolating_users(memory_bytes, spawner);
+        let next_tick = Instant::now();
         Ok(Self {
             agent,
             poll,
@@ -351,6 +356,13 @@ impl AgentProcess {
         let delays = self.delays.take(Instant::now());
         self.report(Report::Heartbeat(Health { round_trips, delays, ..health }));
     }
+}
+
+/// The most that steps may hold in an agent. Whatever passes through it is on its way to or from its tasks.
+fn own_memory(tasks: &[TaskSpec]) -> usize {
+    const LEAST_BYTES: u64 = 1 << 30;
+    let of_tasks = tasks.iter().map(|task| task.memory_bytes).fold(0, u64::saturating_add);
+    usize::try_from(of_tasks.max(LEAST_BYTES)).unwrap_or(usize::MAX)
 }
 
 fn health(children: &Children, mesh: &Mesh<PeerMessage>) -> Health {

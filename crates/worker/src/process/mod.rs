@@ -15,6 +15,7 @@ mod names;
 mod pace;
 mod store;
 mod task;
+mod threads;
 mod upload_server;
 
 use std::net::SocketAddr;

@@ -106,7 +106,7 @@ struct TaskProcess {
     task: Task,
     store: StoreThreads,
     data: DataReader,
-    /// Rung by the threads of those two.
+    /// Rung by the threads of those two, and by those that run long instructions.
     bell: Bell,
     channel: Channel,
     input: File,
@@ -121,8 +121,17 @@ struct TaskProcess {
 impl TaskProcess {
     fn new(setup: Setup, pool: RegionPool, input: File, output: File) -> Result<Self, WorkerError> {
         let bell = Bell::new()?;
+        let (segment, ringer, region, speed) =
+            (pool.segment().clone(), bell.clone(), setup.region, setup.speed);
+        let worked = move |time: Duration| {
+            let slowed = time.div_f64(speed.min(1.0));
+            std::thread::sleep(slowed.saturating_sub(time));
+            segment.pulse(region).busy_nanoseconds.fetch_add(slowed.as_nanos() as u64, Relaxed);
+        };
+        let spawner = super::threads::spawner(worked, move || ringer.ring());
+        let memory_bytes = usize::try_from(setup.memory_bytes).unwrap_or(usize::MAX);
         Ok(Self {
-            task: Task::default().with_clock(super::clock),
+            task: Task::default().with_clock(super::clock).isolating_users(memory_bytes, spawner),
             store: StoreThreads::new(bell.clone()),
             data: DataReader::new(stepwise_data::Roots::default().allow(&setup.read_roots)?, bell.clone()),
             bell,
@@ -191,7 +200,7 @@ impl TaskProcess {
     fn wait(&mut self) -> io::Result<bool> {
         let busy = self.task.is_ready() || self.task.has_chores();
         let rest = if self.task.is_ready() { Duration::ZERO } else { self.rest() };
-        let expects_bell = self.store.is_awaited() || self.data.is_awaited();
+        let expects_bell = self.store.is_awaited() || self.data.is_awaited() || self.task.awaits_background();
         if !busy && !expects_bell {
             // It saves a system call, and blocks in the read.
             return Ok(true);

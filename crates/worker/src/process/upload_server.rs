@@ -11,7 +11,7 @@ use stepwise_checkpoint::Store;
 use stepwise_protocol::upload::{UploadAnswer, UploadGrant, UploadId, UploadMessage};
 use stepwise_protocol::{Piece, Rows};
 use stepwise_tensor::Tensor;
-use stepwise_transport::{Connection, Listener, Security};
+use stepwise_transport::{Connection, Listener, Peer, Receiver, Security};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 
@@ -19,6 +19,10 @@ use super::{WorkerError, new_incarnation};
 
 /// Each holds one piece at a time.
 const MOST_CONNECTIONS: usize = 16;
+const MOST_CONNECTIONS_A_USER: usize = 8;
+/// A larger first message or piece is not read. A piece is larger than a few MiB only if one row is.
+const MOST_BEGIN_BYTES: usize = 1 << 10;
+const MOST_PIECE_BYTES: usize = 256 << 20;
 /// A client may get here before the leader's grant does.
 const GRANT_WAIT: Duration = Duration::from_secs(5);
 /// A connection that brings no piece for this long is closed.
@@ -50,8 +54,15 @@ impl UploadServer {
         let (port, (grants, watched)) = (listener.local_addr().port(), watch::channel(Grants::new()));
         let accept = async move {
             let room = Arc::new(Semaphore::new(MOST_CONNECTIONS));
+            let mut shares = BTreeMap::new();
             loop {
-                tokio::spawn(serve(listener.accept().await, watched.clone(), room.clone()));
+                let connection = listener.accept().await;
+                let most =
+                    if connection.peer == Peer::Node { MOST_CONNECTIONS } else { MOST_CONNECTIONS_A_USER };
+                let share = shares
+                    .entry(connection.peer.to_string())
+                    .or_insert_with(|| Arc::new(Semaphore::new(most)));
+                tokio::spawn(serve(connection, watched.clone(), [share.clone(), room.clone()]));
             }
         };
         std::thread::Builder::new().name("uploads".into()).spawn(move || runtime.block_on(accept))?;
@@ -84,21 +95,30 @@ impl UploadServer {
 async fn serve(
     connection: Connection,
     mut grants: watch::Receiver<Grants>,
-    room: Arc<Semaphore>,
+    [share, room]: [Arc<Semaphore>; 2],
 ) -> Option<()> {
     let (mut answers, mut messages) = connection.split::<UploadAnswer, UploadMessage>();
-    let UploadMessage::Begin(id) = timeout(GRANT_WAIT, messages.recv()).await.ok()?.ok()? else {
+    let UploadMessage::Begin(id) =
+        timeout(GRANT_WAIT, receive(&mut messages, MOST_BEGIN_BYTES)).await.ok()??
+    else {
         return None;
     };
     timeout(GRANT_WAIT, grants.wait_for(|grants| grants.contains_key(&id))).await.ok()?.ok()?;
+    let _share = timeout(IDLE, share.acquire()).await.ok()?;
     let _turn = timeout(IDLE, room.acquire()).await.ok()?;
     loop {
-        let UploadMessage::Piece(rows, values) = timeout(IDLE, messages.recv()).await.ok()?.ok()? else {
+        let UploadMessage::Piece(rows, values) =
+            timeout(IDLE, receive(&mut messages, MOST_PIECE_BYTES)).await.ok()??
+        else {
             return None;
         };
         let upload = grants.borrow().get(&id).cloned()?;
         timeout(IDLE, answers.send(&upload.write(rows, values).await)).await.ok()?.ok()?;
     }
+}
+
+async fn receive(messages: &mut Receiver<UploadMessage>, most_bytes: usize) -> Option<UploadMessage> {
+    if messages.next_size().await.ok()? > most_bytes { None } else { messages.recv().await.ok() }
 }
 
 impl Upload {

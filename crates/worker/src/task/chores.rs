@@ -24,6 +24,9 @@ pub(super) const SLICE_BYTES: usize = 256 << 10;
 const MOST_SAVES_AT_ONCE: usize = 16;
 const SMALL_SAVES_BYTES: usize = 4 << 20;
 
+/// After this many slices, the workspace that had the last goes to the back of the queue.
+const SLICES_A_TURN: u64 = 16;
+
 /// One request to the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PartId {
@@ -102,6 +105,7 @@ pub(super) struct Chores {
     resets: u64,
     /// Each shard's last finished save, in case the leader that was told of it has gone: its folder, version and output.
     saved: BTreeMap<(WorkspaceId, ShardId), (String, Version, ChoreOutput)>,
+    slices: u64,
     /// What [`Chore::LoadSuccessor`] has made. They outlive a leader, since the log may already count on them.
     successors: Shards,
 }
@@ -367,6 +371,12 @@ impl Chores {
         shards: &mut Shards,
         outputs: &mut Vec<TaskOutput>,
     ) -> Option<(WorkspaceId, ShardId, Version)> {
+        self.slices += 1;
+        if self.slices.is_multiple_of(SLICES_A_TURN) {
+            // Each workspace's own chores keep their order.
+            let served = self.jobs[self.first_ready()?].shard.0;
+            self.jobs.make_contiguous().sort_by_key(|job| job.shard.0 == served);
+        }
         let position = self.first_ready()?;
         let Job { number, chores, shard, version, work } = &mut self.jobs[position];
         let progress = match work {

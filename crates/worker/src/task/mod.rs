@@ -22,7 +22,7 @@ pub use self::chores::PartId;
 use self::lagging::LaggingCopies;
 use self::stream::Streams;
 use self::uploads::{Finished, UploadReads};
-use crate::executor::{BatchId, BatchRequest, Clock, Event, Executor, Shards};
+use crate::executor::{BatchId, BatchRequest, Clock, Event, Executor, Shards, Spawner};
 use crate::{FromTask, ToTask};
 
 /// What a task wants done.
@@ -79,6 +79,13 @@ impl Task {
     #[must_use]
     pub fn with_clock(mut self, clock: Clock) -> Self {
         self.executor.use_clock(clock);
+        self
+    }
+
+    /// See [`Executor::isolate_users`].
+    #[must_use]
+    pub fn isolating_users(mut self, memory_bytes: usize, spawner: Spawner) -> Self {
+        self.executor.isolate_users(memory_bytes, spawner);
         self
     }
 
@@ -168,6 +175,11 @@ impl Task {
     /// Whether [`Self::advance`] has anything to do.
     pub fn is_ready(&self) -> bool {
         self.executor.is_ready()
+    }
+
+    /// See [`Executor::awaits_background`].
+    pub fn awaits_background(&self) -> bool {
+        self.executor.awaits_background()
     }
 
     /// Runs some of the step whose turn it is.
@@ -278,6 +290,7 @@ impl Task {
     }
 
     fn fold(&mut self, workspace: WorkspaceId, watermark: &Watermark) {
+        let _charging = self.executor.charging_shards_of(workspace);
         let first = (workspace, ShardId { variable: VariableId(0), index: 0 });
         let own = self.shards.range_mut(first..).take_while(|((owner, _), _)| *owner == workspace);
         own.for_each(|(_, shard)| shard.fold(watermark));

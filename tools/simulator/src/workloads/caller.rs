@@ -93,7 +93,7 @@ impl Desk {
             Ask::Drain(machine, draining) => Request::Drain(machine.clone(), *draining),
             Ask::Allow(user) => Request::Allow(
                 Subject::User(user.clone()),
-                Allowance { memory_bytes: Some(1), priority: None },
+                Allowance { memory_bytes: Some(1), ..Allowance::default() },
             ),
             Ask::Status => Request::Status,
             Ask::Save => Request::Save,
@@ -121,7 +121,7 @@ impl Caller {
     ) -> Self {
         let id = random.bits();
         let (workspace, run) = (script.workspace.name.clone(), script.run.clone());
-        let identity = Identity { workspace, run, session: SessionId(id) };
+        let identity = Identity { workspace, owner: None, run, session: SessionId(id) };
         let desk = Desk {
             session: Session::new(masters, Some(identity), Limits::default()),
             history,

@@ -10,10 +10,30 @@ use crate::{Pure, TensorType, Value};
 /// The work in one slice, in rough nanoseconds. It is counted and not timed, so runs can be replayed.
 const SLICE: usize = 200_000;
 const CALL: usize = 100;
-const BYTES_A_NANOSECOND: usize = 8;
 
-/// What is left of a slice.
-type Budget = usize;
+/// What a slice may still do.
+struct Budget {
+    left: usize,
+    /// It stops before any kernel whose [`Pure::effort`] is above this.
+    longest_kernel: f64,
+    has_met_long_kernel: bool,
+}
+
+/// How a slice ended.
+pub enum Progress {
+    /// The operation has ended, with these outputs.
+    Done(Outputs),
+    /// There is more to do.
+    Paused,
+    /// The next kernel is longer than the caller allowed, and has not begun.
+    LongKernel,
+}
+
+impl Budget {
+    fn spend(&mut self, nanoseconds: usize) {
+        self.left = self.left.saturating_sub(nanoseconds);
+    }
+}
 
 /// One operation under way.
 pub struct Execution(State);
@@ -33,7 +53,20 @@ impl Execution {
 
     /// Works for a fraction of a millisecond, or for one long kernel. Gives the outputs once it has ended.
     pub fn resume(&mut self) -> Result<Option<Outputs>> {
-        Ok(self.work(&mut { SLICE })?.map(Outputs::from_vec))
+        Ok(match self.resume_within(f64::INFINITY)? {
+            Progress::Done(outputs) => Some(outputs),
+            Progress::Paused | Progress::LongKernel => None,
+        })
+    }
+
+    /// Like [`Self::resume`], but begins no kernel of more than this many nanoseconds.
+    pub fn resume_within(&mut self, longest_kernel: f64) -> Result<Progress> {
+        let mut budget = Budget { left: SLICE, longest_kernel, has_met_long_kernel: false };
+        Ok(match self.work(&mut budget)? {
+            Some(outputs) => Progress::Done(Outputs::from_vec(outputs)),
+            None if budget.has_met_long_kernel => Progress::LongKernel,
+            None => Progress::Paused,
+        })
     }
 
     fn work(&mut self, budget: &mut Budget) -> Result<Option<Vec<Tensor>>> {
@@ -43,7 +76,15 @@ impl Execution {
                     Pure::Cond(cond) => State::Branch(choose(cond, std::mem::take(inputs))?),
                     Pure::While(op) => State::While(Box::new(Looping::new(op, std::mem::take(inputs))?)),
                     Pure::Scan(op) => State::Scan(Box::new(Scanning::new(op, std::mem::take(inputs))?)),
-                    plain => return plain.eval(inputs).map(|outputs| Some(outputs.into_vec())),
+                    plain => {
+                        let effort = plain.effort(inputs);
+                        budget.spend(effort as usize);
+                        if effort > budget.longest_kernel {
+                            (budget.left, budget.has_met_long_kernel) = (0, true);
+                            return Ok(None);
+                        }
+                        return plain.eval(inputs).map(|outputs| Some(outputs.into_vec()));
+                    }
                 };
                 self.work(budget)
             }
@@ -71,7 +112,7 @@ struct Frame {
     line: usize,
     slots: Vec<Option<Tensor>>,
     reads: Vec<u32>,
-    /// That line, if it is a branch or a loop that has begun.
+    /// That line, if it is a branch, a loop or a long kernel that has its inputs.
     inner: Option<Box<Execution>>,
 }
 
@@ -88,8 +129,8 @@ impl Frame {
     fn work(&mut self, budget: &mut Budget) -> Result<Option<Vec<Tensor>>> {
         let body = self.body.clone();
         let source = &body.0.source;
-        while *budget > 0 {
-            *budget = budget.saturating_sub(CALL);
+        while budget.left > 0 {
+            budget.spend(CALL);
             let Some(line) = source.lines.get(self.line) else {
                 let results: Vec<_> = source.results.iter().map(|&result| self.take(result)).collect();
                 return check_types(&source.types, &results).map(|()| Some(results));
@@ -109,14 +150,13 @@ impl Frame {
             return Ok(inner.work(budget)?.map(Outputs::from_vec));
         }
         let mut inputs: SmallVec<[Tensor; 3]> = line.inputs.iter().map(|&input| self.take(input)).collect();
-        if line.op.bodies().next().is_some() {
+        let effort = line.op.effort(&inputs);
+        if line.op.bodies().next().is_some() || effort > budget.longest_kernel {
             self.inner = Some(Box::new(Execution::new(line.op.clone(), inputs.into_vec())));
             return Ok(None);
         }
-        let outputs = line.op.eval(&mut inputs)?;
-        let bytes: usize = inputs.iter().chain(&outputs).map(|x| x.bytes().len()).sum();
-        *budget = budget.saturating_sub(bytes / BYTES_A_NANOSECOND);
-        Ok(Some(outputs))
+        budget.spend(effort as usize);
+        line.op.eval(&mut inputs).map(Some)
     }
 
     fn put(&mut self, first_slot: usize, tensors: impl IntoIterator<Item = Tensor>) {

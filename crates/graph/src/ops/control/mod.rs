@@ -11,7 +11,7 @@ use stepwise_tensor::{DType, Result, Tensor, ensure};
 
 pub use self::body::Body;
 pub(crate) use self::body::{Line, Source};
-pub use self::execution::Execution;
+pub use self::execution::{Execution, Progress};
 use super::operation::{Inputs, Operation, Sizes};
 use super::rules::{dim_at, unify};
 use super::{Outputs, Pure};

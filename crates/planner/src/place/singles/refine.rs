@@ -26,6 +26,7 @@ pub(super) fn refine(
     let (mut culprits, mut busy) = (evaluator.culprits(), evaluator.busy.clone());
     let mut mover = Mover { problem, levels, dice: Dice(0) };
     for _ in 0..moves {
+        stepwise_tensor::cancel::check();
         let from = if culprits.is_empty() || mover.dice.below(4) == 0 { &movable } else { &culprits };
         let unit = from[mover.dice.below(from.len())];
         let Some(changed) = mover.propose(unit, &assignment, &busy) else { continue };

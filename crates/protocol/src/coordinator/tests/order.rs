@@ -181,7 +181,7 @@ fn a_snapshot_holds_its_place_while_training_goes_on() {
     // These fit a client's message, but not a chore's. Their pages are never written, and so take no memory.
     let crowd = Rows::Listed(Tensor::private(DType::I64, &[(1 << 27) - 8]).unwrap());
     let read = world.send(&mut client, Request::Read(snapshot, "v".into(), crowd));
-    assert!(matches!(world.reply(&client, read), Some(Err(Error::Invalid(_)))));
+    assert!(matches!(world.reply(&client, read), Some(Err(Error::Limit(_)))));
 }
 
 #[test]

@@ -41,7 +41,12 @@ fn launch_of(world: &mut World) -> Launch {
 
 fn allow(world: &mut World, subject: Subject, memory_bytes: Option<u64>, priority: Option<Priority>) {
     let mut operator = world.client("operator");
-    world.call(&mut operator, Request::Allow(subject, Allowance { memory_bytes, priority })).unwrap();
+    world
+        .call(
+            &mut operator,
+            Request::Allow(subject, Allowance { memory_bytes, priority, ..Allowance::default() }),
+        )
+        .unwrap();
 }
 
 #[test]
@@ -173,8 +178,10 @@ fn a_quota_covers_all_of_a_users_workspaces_and_is_freed_by_a_drop() {
     let mut second = client_of(&mut world, "second", Some("ada"), adding_to("v"));
     client_of(&mut world, "third", Some("bob"), adding_to("v"));
     assert!(matches!(compile(&mut world, &mut second, adding_to("u")), Err(Error::Placement(_))));
-    let more =
-        Request::Allow(Subject::User("ada".into()), Allowance { memory_bytes: Some(999), priority: None });
+    let more = Request::Allow(
+        Subject::User("ada".into()),
+        Allowance { memory_bytes: Some(999), ..Allowance::default() },
+    );
     assert!(matches!(world.call(&mut second, more), Err(Error::Denied(_))));
     world.call(&mut first, Request::DropWorkspace).unwrap();
     compile(&mut world, &mut second, adding_to("u")).unwrap();
@@ -219,7 +226,7 @@ fn an_allowance_is_confirmed_only_once_no_old_or_empty_disk_can_undo_it() {
 
     let mut operator = world.client("operator");
     world.store_is_full = true;
-    let request = Request::Allow(ada(), Allowance { memory_bytes: Some(4), priority: None });
+    let request = Request::Allow(ada(), Allowance { memory_bytes: Some(4), ..Allowance::default() });
     assert!(
         matches!(world.call(&mut operator, request), Err(Error::Unconfirmed(why)) if why.contains("full"))
     );

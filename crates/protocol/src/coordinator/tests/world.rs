@@ -258,8 +258,15 @@ impl World {
 
     pub fn stranger(&mut self, run: &str, user: Option<&str>) -> Client {
         let (workspace, session) = ("w".into(), SessionId(self.fresh_id()));
-        let open =
-            Open { workspace, run: run.into(), session, attempt: 0, generation: None, seen: StepId(0) };
+        let open = Open {
+            workspace,
+            owner: None,
+            run: run.into(),
+            session,
+            attempt: 0,
+            generation: None,
+            seen: StepId(0),
+        };
         Client {
             connection: ConnectionId(0),
             open,

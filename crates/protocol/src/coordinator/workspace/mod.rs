@@ -18,6 +18,7 @@ mod plans;
 mod shards;
 mod snapshots;
 mod steps;
+mod usage;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -64,6 +65,8 @@ pub(super) struct Workspace {
     meter: Meter,
     slow_steps: SlowSteps,
     tracing: Option<Tracing>,
+    /// What its variables, runs and losses take in the ledger, as of the last tick.
+    book_bytes: u64,
     /// When a fault last ended an epoch or held a request up.
     troubled_at: Option<Duration>,
     /// Who has dropped the workspace.
@@ -95,6 +98,7 @@ impl Workspace {
             durability: WorkspaceDurability::new(cx, id),
             slow_steps: SlowSteps::default(),
             tracing: None,
+            book_bytes: 0,
             troubled_at: None,
             dropped_by: None,
         }
@@ -137,6 +141,7 @@ impl Workspace {
         self.slow_steps.tick(cx, &cx.book(self.id).name, self.pending_steps() > 0);
         self.expire_snapshots(cx);
         self.tidy_plans(cx);
+        self.review_usage(cx);
         self.leave_draining_machines(cx);
         self.spread_watermark(cx);
         self.appoint_witnesses(cx);

@@ -1,4 +1,4 @@
-//! The stored form of quotas and priorities.
+//! The stored form of quotas, priorities, limits and revocations.
 
 use std::collections::BTreeMap;
 
@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Flaw, decode, encode};
 use crate::client::{Allowance, Priority, Subject};
+use crate::limits::Limit;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -19,6 +20,13 @@ struct StoredAllowance {
     subject: StoredSubject,
     memory_bytes: Option<u64>,
     priority: Option<StoredPriority>,
+    /// By name.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    limits: BTreeMap<String, u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    owner: Option<String>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    revoked: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -38,14 +46,17 @@ enum StoredPriority {
 }
 
 pub(crate) fn encode_allowances(allowances: &BTreeMap<Subject, Allowance>) -> Vec<u8> {
-    let store = |(subject, &Allowance { memory_bytes, priority }): (&Subject, &Allowance)| StoredAllowance {
+    let store = |(subject, allowance): (&Subject, &Allowance)| StoredAllowance {
         subject: match subject.clone() {
             Subject::EachUser => StoredSubject::EachUser,
             Subject::User(name) => StoredSubject::User(name),
             Subject::Workspace(name) => StoredSubject::Workspace(name),
         },
-        memory_bytes,
-        priority: priority.map(|priority| match priority {
+        memory_bytes: allowance.memory_bytes,
+        limits: allowance.limits.iter().map(|(limit, &most)| (limit.name().into(), most)).collect(),
+        owner: allowance.owner.clone(),
+        revoked: allowance.is_revoked,
+        priority: allowance.priority.map(|priority| match priority {
             Priority::Low => StoredPriority::Low,
             Priority::Normal => StoredPriority::Normal,
             Priority::High => StoredPriority::High,
@@ -55,7 +66,7 @@ pub(crate) fn encode_allowances(allowances: &BTreeMap<Subject, Allowance>) -> Ve
 }
 
 pub(crate) fn decode_allowances(bytes: &[u8]) -> Result<BTreeMap<Subject, Allowance>, Flaw> {
-    let load = |StoredAllowance { subject, memory_bytes, priority }| {
+    let load = |StoredAllowance { subject, memory_bytes, priority, limits, owner, revoked }| {
         let subject = match subject {
             StoredSubject::EachUser => Subject::EachUser,
             StoredSubject::User(name) => Subject::User(name),
@@ -66,7 +77,10 @@ pub(crate) fn decode_allowances(bytes: &[u8]) -> Result<BTreeMap<Subject, Allowa
             StoredPriority::Normal => Priority::Normal,
             StoredPriority::High => Priority::High,
         });
-        (subject, Allowance { memory_bytes, priority })
+        // A limit that this release does not have must not cost the file its revocations.
+        let limits =
+            limits.into_iter().filter_map(|(name, most)| Some((Limit::named(&name)?, most))).collect();
+        (subject, Allowance { memory_bytes, priority, limits, owner, is_revoked: revoked })
     };
     let stored: StoredAllowances = decode("allowances", bytes)?;
     Ok(stored.allowances.into_iter().map(load).collect())

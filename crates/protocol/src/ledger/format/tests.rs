@@ -15,6 +15,7 @@ use crate::ledger::history::{Request, RunId, Stretch};
 use crate::ledger::layers::Layer;
 use crate::ledger::manifest::{self, ManifestName, Serial, Token};
 use crate::ledger::workspace::{Archive, Book, LossEntry, Run};
+use crate::limits::Limit;
 use crate::{Generation, Part, StepId, Term, VariableId, Version};
 
 /// Checks that this is what the golden file holds, and gives the file's bytes.
@@ -139,10 +140,14 @@ fn history_matches_its_golden_file() {
 
 #[test]
 fn allowances_match_their_golden_file() {
-    let allowance = |memory_bytes, priority| Allowance { memory_bytes, priority: Some(priority) };
+    let allowance =
+        |memory_bytes, priority| Allowance { memory_bytes, priority: Some(priority), ..Allowance::default() };
+    let limits = Limit::ALL.into_iter().zip(1..).collect();
     let allowances = BTreeMap::from([
         (Subject::EachUser, allowance(Some(1 << 40), Priority::Low)),
         (Subject::User("ada".into()), allowance(None, Priority::Normal)),
+        (Subject::User("eve".into()), Allowance { limits, is_revoked: true, ..Allowance::default() }),
+        (Subject::Workspace("night".into()), Allowance { owner: Some("ada".into()), ..Allowance::default() }),
         (Subject::Workspace("ranker".into()), allowance(None, Priority::High)),
     ]);
     assert_eq!(decode_allowances(&golden("allowances", &encode_allowances(&allowances))), Ok(allowances));

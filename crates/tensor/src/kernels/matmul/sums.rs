@@ -5,7 +5,7 @@
 use std::mem::MaybeUninit;
 
 use super::lanes::Lanes;
-use super::tiles::{Matrix, multiply_add};
+use super::tiles::{LONG_PRODUCT, Matrix, multiply_add};
 use crate::kernels::Number;
 use crate::rows::prefetch_far;
 
@@ -54,7 +54,11 @@ pub(super) unsafe fn sum<V: Lanes>(output: &mut [V::Element], terms: &[Term<'_, 
         );
     }
     let mut column = 0;
+    let is_long = output.len().saturating_mul(terms[0].b.shape()[0]) >= LONG_PRODUCT;
     while column < columns {
+        if is_long {
+            crate::cancel::check();
+        }
         let left = (columns - column).div_ceil(V::WIDTH);
         let vectors = if V::PLENTIFUL && left >= 4 { 4 } else { left.min(2) };
         let width = (columns - column).min(vectors * V::WIDTH);

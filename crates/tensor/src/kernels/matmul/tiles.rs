@@ -11,6 +11,8 @@ use crate::rows::prefetch_far;
 
 /// Steps along the summed axis between visits to the output, so that a panel stays in the first-level cache.
 const DEPTH_BLOCK: usize = 96;
+/// A product of this many multiply-adds can be cancelled part of the way through.
+pub(super) const LONG_PRODUCT: usize = 1 << 20;
 /// The lanes in the widest vector.
 const MAX_WIDTH: usize = 16;
 
@@ -135,10 +137,14 @@ pub(super) unsafe fn product<V: Lanes>(
     b: Matrix<'_, V::Element>,
 ) {
     assert!(a.columns == b.rows && output.len() == a.rows * b.columns && b.has_dense_rows());
+    let is_long = output.len().saturating_mul(b.rows) >= LONG_PRODUCT;
     // A block of the summed axis at a time, so that `b` is read once, from its start to its end.
     for step in (0..b.rows).step_by(DEPTH_BLOCK) {
         let mut column = 0;
         while column < b.columns {
+            if is_long {
+                crate::cancel::check();
+            }
             let left = (b.columns - column).div_ceil(V::WIDTH);
             let vectors = if V::PLENTIFUL && left >= 4 { 4 } else { left.min(2) };
             let columns = (b.columns - column).min(vectors * V::WIDTH);

@@ -9,7 +9,6 @@ use stepwise_protocol::step::Failure;
 use stepwise_tensor::Tensor;
 use stepwise_tensor::routine::Routine;
 
-use super::Lesson;
 use crate::executor::perform::contain_panic;
 
 /// Its slots are those of the plain table.
@@ -22,18 +21,14 @@ pub(in crate::executor) struct Block {
 }
 
 impl Block {
-    /// Gives just what the members would.
+    /// Gives just what the members would, unless they have to be run one by one.
     #[inline]
-    pub fn run(&self, inputs: &[Tensor], lesson: &mut Lesson) -> Result<Outputs, Failure> {
-        if let Ok(Some(outputs)) = catch_unwind(AssertUnwindSafe(|| self.routine.run(inputs))) {
-            return Ok(Outputs::from_vec(outputs));
-        }
-        *lesson = Lesson::WrongGuess;
-        self.run_members(inputs)
+    pub fn run(&self, inputs: &[Tensor]) -> Option<Outputs> {
+        catch_unwind(AssertUnwindSafe(|| self.routine.run(inputs))).ok().flatten().map(Outputs::from_vec)
     }
 
     #[cold]
-    fn run_members(&self, inputs: &[Tensor]) -> Result<Outputs, Failure> {
+    pub fn run_members(&self, inputs: &[Tensor]) -> Result<Outputs, Failure> {
         let mut slots: FxHashMap<Slot, Tensor> = self.inputs.iter().copied().zip(inputs.to_vec()).collect();
         let last_readers: FxHashMap<Slot, usize> = (self.members.iter().enumerate())
             .flat_map(|(position, member)| member.inputs.iter().map(move |&slot| (slot, position)))

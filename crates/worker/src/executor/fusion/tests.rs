@@ -49,6 +49,7 @@ impl Bench {
             predecessors: vec![],
             watermark,
             priority,
+            tenant: Default::default(),
             trace: None,
         };
         assert!(self.executor.launch(&launch, vec![]));

@@ -14,6 +14,7 @@ const PING_TICKS: u32 = 5;
 const SILENCE_TICKS: u32 = 30;
 const PROBE_TICKS: u32 = 6000;
 
+#[allow(clippy::large_enum_variant, reason = "nearly every packet is a message")]
 pub enum MeshEvent {
     Message(MachineId, Box<PeerMessage>),
     Broke(MachineId),

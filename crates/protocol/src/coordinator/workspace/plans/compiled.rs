@@ -11,6 +11,9 @@ use twox_hash::XxHash3_128;
 use super::variants::{Subsets, TouchedRows};
 use crate::ledger::shard_versions::ShardSubset;
 
+/// What the planner needs for each operation and edge of each replica.
+const PLANNED_BYTES: u64 = 200;
+
 /// A hash of all that a client sent to compile. Sessions that send the same share a plan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Fingerprint(pub u128);
@@ -20,6 +23,8 @@ pub struct Compiled {
     pub step: Arc<Step>,
     pub placer: Placer,
     pub fingerprint: Fingerprint,
+    /// About what it and its plan take in the leader.
+    pub bytes: u64,
     /// The variables that it updates.
     pub writes: Vec<VariableRef>,
     /// A hash of what it computes, which a request's key is bound to. It leaves out source lines, placement
@@ -46,9 +51,20 @@ impl Compiled {
         let nodes: Vec<_> = nodes.iter().map(|node| (bare(&node.op), &node.inputs, &node.after)).collect();
         let variables: Vec<_> = variables.iter().map(|v| (&v.name, v.dtype, &v.shape)).collect();
         let meaning = hash(&(nodes, variables, &step.feeds, &step.fetches));
-        let fingerprint = Fingerprint(hash(&(&step, placer)));
+        let sent = postcard::to_stdvec(&(&step, placer)).expect("a graph always serializes");
+        let fingerprint = Fingerprint(XxHash3_128::oneshot(&sent));
+        let bytes = 2 * sent.len() as u64 + PLANNED_BYTES * step.expanded_size();
         let fed_ids = Arc::new(FedIds::new(&step));
-        Ok(Self { step: Arc::new(step), placer, fingerprint, writes, meaning, fed_ids, variant_of: None })
+        Ok(Self {
+            step: Arc::new(step),
+            placer,
+            fingerprint,
+            bytes,
+            writes,
+            meaning,
+            fed_ids,
+            variant_of: None,
+        })
     }
 
     /// The rows that it can touch with these feeds, which have been checked against it.

@@ -14,6 +14,7 @@ use crate::coordinator::io::ConnectionId;
 use crate::coordinator::outbox::Caller;
 use crate::coordinator::wait::Patience;
 use crate::coordinator::workspace::Workspace;
+use crate::limits::Limit;
 
 const COMPILED_A_SESSION: usize = 4096;
 
@@ -57,7 +58,13 @@ impl Workspace {
         if session.compiled.len().max(self.plans.compiles.len()) >= COMPILED_A_SESSION {
             return Err(Error::Overloaded("too many steps are compiled; release some".into()));
         }
+        let operations = step.graph.nodes().len().max(step.graph.variables().len()).max(step.fetches.len());
+        Limit::Operations.check(operations as u64, cx.limit_in(self.id, Limit::Operations))?;
         let compiled = Compiled::new(step, placer).map_err(Error::Graph)?;
+        if !self.plans.entries.contains_key(&compiled.fingerprint) {
+            let wanted = self.plans.compiled_bytes() + compiled.bytes;
+            cx.check_usage(self.id, Limit::CompiledBytes, |it| it.compiled_bytes, wanted)?;
+        }
         self.first_values.admit(cx, &compiled)?;
         let entry = self
             .plans

@@ -27,6 +27,8 @@ use crate::{PlanId, ShardId, VariableId};
 const LINGER: Duration = Duration::from_secs(2);
 /// How long a variant outlives its last use, while the step that it is a variant of is compiled.
 const VARIANT_LINGER: Duration = Duration::from_secs(30);
+/// How long a plan runs one step at a time after it has run out of memory.
+const SINGLY_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Default)]
 pub struct Plans {
@@ -41,6 +43,8 @@ pub struct Plans {
     pub(super) recent_variants: RecentVariants,
     /// Installed, but not to be launched again.
     retired: Vec<Arc<Route>>,
+    /// The plans that run one step at a time because a task ran out of memory, and since when.
+    single: BTreeMap<PlanId, Duration>,
 }
 
 #[derive(Debug)]
@@ -263,6 +267,19 @@ impl Plans {
         seconds.any(|seconds| 5.0 * lag.as_secs_f64() >= seconds)
     }
 
+    pub fn compiled_bytes(&self) -> u64 {
+        self.entries.values().map(|entry| entry.compiled.bytes).sum()
+    }
+
+    /// Has a plan run one step at a time for a while. False if it already does.
+    pub fn run_singly(&mut self, plan: PlanId, now: Duration) -> bool {
+        self.single.insert(plan, now).is_none()
+    }
+
+    pub fn runs_singly(&self, plan: PlanId) -> bool {
+        self.single.contains_key(&plan)
+    }
+
     pub fn retire(&mut self, fingerprint: Fingerprint) {
         let installation = self.entry(fingerprint).installation.take();
         self.retired.extend(installation.map(|installation| installation.route));
@@ -335,6 +352,10 @@ impl Workspace {
     }
 
     pub fn tidy_plans(&mut self, cx: &mut Context) {
+        self.cancel_unwanted_planning(cx);
+        // A step that takes longer than that must not be restarted for ever.
+        let is_slow = self.order.flights().any(|flight| cx.now - flight.launched >= SINGLY_FOR / 2);
+        self.plans.single.retain(|_, since| is_slow || cx.now - *since < SINGLY_FOR);
         let Plans { entries, retired, .. } = &mut self.plans;
         let in_use = entries.values().filter(|entry| Arc::strong_count(&entry.compiled) > 1);
         let in_use: BTreeSet<_> = in_use.map(|entry| entry.compiled.fingerprint).collect();

@@ -12,15 +12,16 @@ use super::installs::{Layout, PlanEntry};
 use crate::client::{Error, SessionId};
 use crate::coordinator::context::Context;
 use crate::coordinator::io::Effect;
-use crate::coordinator::job::{PlanJob, Search, Unplanned};
+use crate::coordinator::job::{CancelOnDrop, PlanJob, Search, Unplanned};
 use crate::coordinator::members::shard_bytes;
 use crate::coordinator::wait::Wait;
 use crate::coordinator::workspace::Workspace;
 use crate::coordinator::workspace::steps::Session;
+use crate::coordinator::workspace::usage::record_bytes_of;
 use crate::coverage::Probe;
 use crate::ledger::catalog::Declaration;
 use crate::ledger::change::Edit;
-use crate::{ShardId, VariableId};
+use crate::{ShardId, VariableId, WorkspaceId};
 
 /// How long the planner's refusal stands as the answer, unless the cluster grows.
 const REFUSAL_STANDS: Duration = Duration::from_secs(1);
@@ -48,6 +49,7 @@ pub struct Planning {
     searched_growth: u64,
     /// The memory that shards took on each task.
     used: BTreeMap<TaskId, u64>,
+    _cancel: CancelOnDrop,
 }
 
 impl Planning {
@@ -150,10 +152,11 @@ impl Workspace {
         homes: &[Homes],
         standbys: &[Standbys],
     ) -> bool {
-        let is_within_quota = cx.check_quota(self.id, &declarations).is_ok();
+        let is_within_quota = cx.check_quota(self.id, &declarations).is_ok()
+            && self.check_new_variables(cx, declarations.iter().map(|it| &it.variable)).is_ok();
         let held = bindings.iter().zip(homes.iter().zip(standbys)).filter(|(bound, _)| bound.is_none());
         let new: Vec<_> = declarations.into_iter().zip(held.map(|(_, held)| held)).collect();
-        if !is_within_quota || !fit(cx, &used, &new) {
+        if !is_within_quota || !fit(cx, self.id, &used, &new) {
             return false;
         }
         let placed: Vec<_> = new.iter().map(|(declaration, (homes, _))| (declaration, *homes)).collect();
@@ -213,6 +216,9 @@ impl Workspace {
             cx,
             variables.filter(|(_, bound)| bound.is_none()).map(|(variable, _)| variable),
         )?;
+        let unbound =
+            compiled.step.graph.variables().iter().zip(&bindings).filter(|(_, bound)| bound.is_none());
+        self.check_new_variables(cx, unbound.map(|(variable, _)| variable)).map_err(Wait::Hopeless)?;
         let new = (0..).zip(&bindings).filter(|(_, bound)| bound.is_none());
         let cuts = cuts(compiled.step.graph.variables(), &bindings);
         let users = users_of(&self.sessions, fingerprint);
@@ -226,6 +232,8 @@ impl Workspace {
         // A step's old plan is no rival to its new one.
         let own = self.plans.entry(fingerprint).route().cloned();
         let is_own = |task| own.as_ref().is_some_and(|route| route.uses(task));
+        let new_bytes = declarations.iter().map(Declaration::bytes).fold(0, u64::saturating_add);
+        let (id, is_awaited) = (self.id, self.pending_steps() > 0);
         let entry = self.plans.entry(fingerprint);
         entry.tuning.begin_search(cx);
         let (job, is_needed) = (cx.fresh_id(), purpose == Purpose::Needed);
@@ -234,6 +242,8 @@ impl Workspace {
         let precedent = precedent.filter(|_| is_needed);
         // A repair uses no task that the last search did not know of, unless it has to.
         let searched_growth = precedent.as_ref().map_or(cx.members.growth, |&(_, growth)| growth);
+        let offered =
+            |cluster| if new_bytes == 0 { cluster } else { cx.leaving_room(cluster, id, new_bytes) };
         let search = Search {
             precedent: precedent.map(|(precedent, _)| precedent),
             job,
@@ -252,10 +262,12 @@ impl Workspace {
                 .iter()
                 .map(|bound| bound.as_ref().map_or_else(Vec::new, |it| it.2.clone()))
                 .collect(),
-            cluster: cx.loaded(cx.cluster(), is_own),
-            whole: cx.loaded(cx.whole_cluster(), is_own),
+            cluster: cx.loaded(offered(cx.cluster()), is_own),
+            whole: cx.loaded(offered(cx.whole_cluster()), is_own),
         };
-        cx.out.at_once(Effect::Plan(Box::new(PlanJob::search(self.id, search))));
+        let work = PlanJob::search(cx, self.id, search, compiled.bytes, is_needed, is_awaited);
+        let _cancel = work.cancel_on_drop();
+        cx.out.at_once(Effect::Plan(Box::new(work)));
         let (growth, used) = (cx.members.growth, shard_bytes(&cx.ledger));
         self.plans.effort.begin(cx.now);
         Probe::NeededPlanReplacedSearch.hit_if(self.plans.planning.is_some());
@@ -268,8 +280,37 @@ impl Workspace {
             growth,
             searched_growth,
             used,
+            _cancel,
         });
         Ok(())
+    }
+
+    /// Stops the planner if no session, compile or step holds what it is working on any more.
+    pub(super) fn cancel_unwanted_planning(&mut self, cx: &mut Context) {
+        let entries = &self.plans.entries;
+        let is_unwanted = |planning: &mut Planning| match planning.compiled.original() {
+            // Steps hold the original, and not its variant.
+            Some(original) => {
+                entries.get(&original).is_none_or(|entry| Arc::strong_count(&entry.compiled) == 1)
+            }
+            // The plan's entry and the planning itself are two.
+            None => Arc::strong_count(&planning.compiled) <= 2,
+        };
+        if self.plans.planning.take_if(is_unwanted).is_some() {
+            self.plans.effort.end_search(cx);
+        }
+    }
+
+    fn check_new_variables<'a>(
+        &self,
+        cx: &Context,
+        new: impl Iterator<Item = &'a Variable> + Clone,
+    ) -> Result<(), Error> {
+        cx.check_new_shards(self.id, new.clone().map(|variable| u64::from(variable.shards)).sum())?;
+        match new.map(record_bytes_of).sum() {
+            0 => Ok(()),
+            bytes => Ok(self.check_records(cx, bytes)?),
+        }
     }
 
     /// Whether a plan that is needed could be begun now. It takes the place of a search for a better one.
@@ -414,7 +455,12 @@ pub fn await_parameter_tasks<'a>(
 }
 
 /// Whether new variables' homes are still up, and still have room if other workspaces have taken any of it.
-fn fit(cx: &Context, used: &BTreeMap<TaskId, u64>, new: &[(Declaration, (&Homes, &Standbys))]) -> bool {
+fn fit(
+    cx: &Context,
+    id: WorkspaceId,
+    used: &BTreeMap<TaskId, u64>,
+    new: &[(Declaration, (&Homes, &Standbys))],
+) -> bool {
     let mut needed = BTreeMap::<TaskId, u64>::new();
     for (declaration, (homes, standbys)) in new {
         for (shard, (home, standbys)) in (0..).zip(homes.iter().zip(*standbys)) {
@@ -423,9 +469,10 @@ fn fit(cx: &Context, used: &BTreeMap<TaskId, u64>, new: &[(Declaration, (&Homes,
             }
         }
     }
+    let (now, new_bytes) = (cx.whole_cluster(), new.iter().map(|(declaration, _)| declaration.bytes()).sum());
     needed.keys().all(|&home| cx.outage(home).is_none())
-        && cx.whole_cluster().tasks.iter().all(|task| {
-            let is_as_planned = task.used_bytes <= used.get(&task.id).copied().unwrap_or(0);
+        && now.tasks.iter().zip(cx.leaving_room(now.clone(), id, new_bytes).tasks).all(|(bare, task)| {
+            let is_as_planned = bare.used_bytes <= used.get(&task.id).copied().unwrap_or(0);
             needed
                 .get(&task.id)
                 .is_none_or(|bytes| is_as_planned || task.used_bytes + bytes <= task.spec.memory_bytes)

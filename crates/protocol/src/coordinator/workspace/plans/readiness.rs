@@ -53,7 +53,9 @@ impl Workspace {
             None => entry.install(cx),
         };
         let (route, is_installed) = (installation.route.clone(), installation.unanswered.is_empty());
-        cx.installs.insert(route.plan, self.id);
+        if cx.installs.insert(route.plan, self.id).is_none() {
+            cx.reserve_for_plan(route.plan, |task| route.uses(task), route.most_in_flight);
+        }
         route.machines.iter().for_each(|&machine| self.enter(cx, machine));
         Wait::gravest(route.variables.iter().map(|&variable| self.check_variable(cx, variable, &route)))?;
         if !is_installed || !route.machines.iter().all(|&machine| self.shards.has_entered(machine)) {

@@ -205,7 +205,8 @@ impl Workspace {
         let spent = entry.tuning.pace.spent(cx, layout.plan.machines.keys().copied());
         let (model, costs) = (layout.plan.model.clone(), entry.tuning.costs(cx));
         let review = Review { plan, model, trace, spent, cluster: cx.whole_cluster(), costs };
-        cx.out.at_once(Effect::Plan(Box::new(PlanJob::review(self.id, review))));
+        let job = PlanJob::review(cx, self.id, review);
+        cx.out.at_once(Effect::Plan(Box::new(job)));
         self.plans.is_reviewing = true;
         self.plans.effort.begin(cx.now);
     }

@@ -235,7 +235,7 @@ impl Workspace {
         if !short.is_empty() {
             let homes: BTreeSet<_> = book.catalog.values().flat_map(|entry| &entry.homes).collect();
             let vacancies: Vec<_> = short.iter().map(|&shard| vacancy(book, shard)).collect();
-            let tasks = place_copies(&vacancies, &cx.hosts());
+            let tasks = place_copies(&vacancies, &cx.leaving_room(cx.hosts(), self.id, 0));
             for ((shard, vacancy), task) in short.into_iter().zip(&vacancies).zip(tasks) {
                 let Some(task) = task else { continue };
                 let is_apart = cx.zone(task.machine) != cx.zone(vacancy.holders[0].machine);

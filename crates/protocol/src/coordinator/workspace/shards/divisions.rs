@@ -8,7 +8,7 @@ use crate::client::Error;
 use crate::coordinator::context::Context;
 use crate::ledger::catalog::{Division, Entry};
 use crate::ledger::workspace::Book;
-use crate::{ShardId, VariableId};
+use crate::{ShardId, VariableId, WorkspaceId};
 
 /// What becomes of the old shards while the new ones load.
 #[derive(Clone, Copy, PartialEq)]
@@ -36,11 +36,16 @@ pub(super) fn changes(book: &Book, counts: &[(String, u32)]) -> Result<Vec<(Vari
 /// Variables that shared their tasks go on doing so if they can.
 pub(super) fn divide(
     cx: &Context,
-    book: &Book,
+    workspace: WorkspaceId,
     changed: &[(VariableId, Variable)],
     old_shards: OldShards,
 ) -> Result<Vec<Division>, Error> {
-    let (mut cluster, mut divided) = (cx.cluster(), book.clone());
+    let book = cx.book(workspace);
+    let shards_before: u64 =
+        changed.iter().map(|(id, _)| u64::from(book.catalog[id].declaration.variable.shards)).sum();
+    let shards_after: u64 = changed.iter().map(|(_, variable)| u64::from(variable.shards)).sum();
+    cx.check_new_shards(workspace, shards_after.saturating_sub(shards_before))?;
+    let (mut cluster, mut divided) = (cx.leaving_room(cx.cluster(), workspace, 0), book.clone());
     if cluster.tasks.is_empty() {
         return Err(Error::Unavailable("no task is up to hold the shards".into()));
     }

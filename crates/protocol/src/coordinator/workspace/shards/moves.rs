@@ -6,14 +6,13 @@ use stepwise_graph::TaskKind;
 use stepwise_planner::{TaskId, place_copies};
 
 use super::copies::{is_suspected, vacancy};
-use crate::ShardId;
 use crate::client::{Error, Move, Reply};
 use crate::coordinator::context::Context;
 use crate::coordinator::outbox::Caller;
 use crate::coordinator::wait::{Patience, Wait};
 use crate::coordinator::workspace::Workspace;
 use crate::ledger::catalog::Entry;
-use crate::ledger::workspace::Book;
+use crate::{ShardId, WorkspaceId};
 
 const MOVES_WAITING: usize = 1024;
 
@@ -58,9 +57,9 @@ impl Workspace {
         };
         let shards = request.shards.iter().map(find).collect::<Result<Vec<_>, _>>()?;
         let tasks = match &request.to {
-            Some(name) => vec![named_task(cx, book, &shards, name)?; shards.len()],
+            Some(name) => vec![named_task(cx, self.id, &shards, name)?; shards.len()],
             None => {
-                let mut hosts = cx.hosts();
+                let mut hosts = cx.leaving_room(cx.hosts(), self.id, 0);
                 hosts.tasks.retain(|task| task.spec.kind == TaskKind::Parameter);
                 place_copies(&Vec::from_iter(shards.iter().map(|&shard| vacancy(book, shard))), &hosts)
             }
@@ -73,7 +72,7 @@ impl Workspace {
         };
         let pair =
             |(shard, task): (ShardId, Option<TaskId>)| Ok((shard, task.ok_or_else(|| no_room(shard))?));
-        let shards = shards.into_iter().zip(tasks).map(pair).collect::<Result<Vec<_>, _>>()?;
+        let shards = shards.into_iter().zip(tasks).map(pair).collect::<Result<Vec<_>, Error>>()?;
         self.moves.destinations.extend(shards.iter().copied());
         self.moves.waiting.push(Waiting { caller, shards, patience: Patience::new(cx.now) });
         Ok(())
@@ -138,8 +137,13 @@ impl Workspace {
 }
 
 /// The task of this name, or the best parameter task on the machine of this name. None if there is no room for the shards.
-fn named_task(cx: &Context, book: &Book, shards: &[ShardId], name: &str) -> Result<Option<TaskId>, Error> {
-    let mut tasks = cx.whole_cluster().tasks;
+fn named_task(
+    cx: &Context,
+    id: WorkspaceId,
+    shards: &[ShardId],
+    name: &str,
+) -> Result<Option<TaskId>, Error> {
+    let (book, mut tasks) = (cx.book(id), cx.leaving_room(cx.whole_cluster(), id, 0).tasks);
     tasks.retain(|task| task.spec.name == name || cx.ledger.machines[task.id.machine.index()].name == name);
     if tasks.is_empty() {
         return Err(Error::Invalid(format!("there is no task or machine '{name}'")));

@@ -198,9 +198,8 @@ impl Workspace {
         {
             return Err(Error::Unavailable(why));
         }
-        let book = cx.book(self.id);
-        divide(cx, book, changed, old_shards).map_err(|error| match error {
-            Error::Placement(_) if divide(cx, book, changed, OldShards::Dropped).is_ok() => {
+        divide(cx, self.id, changed, old_shards).map_err(|error| match error {
+            Error::Placement(_) if divide(cx, self.id, changed, OldShards::Dropped).is_ok() => {
                 Error::Placement(changed[0].1.blame(
                     "there is no room for its new shards beside the old ones. Add tasks, or give up the old ones \
                      first with `session.restore(session.save(), shards=...)`",

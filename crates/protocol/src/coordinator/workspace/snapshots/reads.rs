@@ -12,17 +12,14 @@ use crate::control::{Chore, ChoreOutput};
 use crate::coordinator::context::Context;
 use crate::coordinator::io::ConnectionId;
 use crate::coordinator::outbox::Caller;
-use crate::coordinator::settings::PAYLOAD_BYTES;
 use crate::coordinator::wait::Patience;
 use crate::coordinator::workspace::Workspace;
 use crate::ledger::catalog::Entry;
 use crate::ledger::saving::Cut;
+use crate::limits::Limit;
 use crate::{Rows, ShardId, StepId, VariableId, Version};
 
-const SNAPSHOTS: usize = 256;
 const READS: usize = 1024;
-/// What a workspace's reads under way may take together.
-const READ_BYTES: u64 = 1 << 30;
 /// Shards keep old rows for a snapshot, so a stalled client must not hold one for ever.
 const SNAPSHOT_IDLE: Duration = Duration::from_secs(120);
 
@@ -54,6 +51,14 @@ impl Reads {
     pub fn pins(&self) -> impl Iterator<Item = StepId> {
         let cuts = self.snapshots.values().map(|snapshot| &snapshot.cut);
         cuts.chain(self.under_way.iter().map(|read| &read.cut)).flat_map(|cut| cut.pins.iter().copied())
+    }
+
+    pub fn snapshots(&self) -> usize {
+        self.snapshots.len()
+    }
+
+    pub fn awaited_bytes(&self) -> u64 {
+        self.under_way.iter().map(|read| read.bytes).sum()
     }
 
     pub fn callers(&self) -> impl Iterator<Item = Caller> {
@@ -89,9 +94,7 @@ impl Workspace {
 
     pub fn pin(&mut self, cx: &mut Context, session: SessionId, caller: Caller) -> Result<Reply, Error> {
         self.check_losses(cx, session)?;
-        if self.reads.snapshots.len() >= SNAPSHOTS {
-            return Err(Error::Overloaded("too many snapshots are pinned".into()));
-        }
+        cx.check_usage(self.id, Limit::Snapshots, |it| it.snapshots, self.reads.snapshots() as u64 + 1)?;
         // The seed keeps it apart from any that the client had from an earlier leader.
         let id = SnapshotId(cx.leadership.seed.wrapping_add(cx.fresh_id()));
         let snapshot = Snapshot {
@@ -125,14 +128,13 @@ impl Workspace {
         // Listed ids go to their shards in one message, and may be larger than the rows that come back.
         let id_bytes = if matches!(rows, Rows::Listed(_)) { size_of::<i64>() as u64 } else { 0 };
         let bytes = count.saturating_mul(entry.declaration.row_bytes().max(id_bytes));
-        if bytes > PAYLOAD_BYTES as u64 {
-            return Err(Error::Invalid(format!("one read may have at most {} MiB", PAYLOAD_BYTES >> 20)));
-        }
-        let reads = &mut self.reads.under_way;
-        if reads.len() >= READS || reads.iter().map(|read| read.bytes).sum::<u64>() + bytes > READ_BYTES {
+        let cut = snapshot.cut.clone();
+        Limit::MessageBytes.check(bytes, cx.limit_in(self.id, Limit::MessageBytes))?;
+        self.check_queued_bytes(cx, bytes)?;
+        if self.reads.under_way.len() >= READS {
             return Err(Error::Overloaded("too much is being read already".into()));
         }
-        reads.push(Read { session, caller, cut: snapshot.cut.clone(), variable, rows, bytes, errand: None });
+        self.reads.under_way.push(Read { session, caller, cut, variable, rows, bytes, errand: None });
         Ok(())
     }
 

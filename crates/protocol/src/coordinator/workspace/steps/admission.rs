@@ -12,6 +12,7 @@ use crate::coordinator::workspace::Workspace;
 use crate::ledger::change::{Edit, SessionEdit};
 use crate::ledger::history::Request;
 use crate::ledger::workspace::weight;
+use crate::limits::Limit;
 
 const KEY_BYTES: usize = 1024;
 const STREAK_IS_BROKEN: &str = "an earlier step of the session could not be run";
@@ -49,7 +50,7 @@ impl Workspace {
                     return self.enqueue(Item { session, caller, patience, job });
                 }
                 Err(error) => {
-                    if matches!(error, Error::Overloaded(_)) {
+                    if matches!(error, Error::Overloaded(_) | Error::Limit(_)) {
                         self.break_streak(cx, session, caller.call, step.streak);
                     }
                     self.verdict(cx, &step, error)
@@ -171,7 +172,9 @@ impl Workspace {
                 "{steps} steps with {bytes} bytes of feeds are already waiting"
             )));
         }
-        Ok(())
+        cx.check_usage(self.id, Limit::QueuedSteps, |it| it.queued_steps, steps as u64 + 1)?;
+        self.check_queued_bytes(cx, weight(&step.feeds) as u64)?;
+        Ok(self.check_records(cx, 0)?)
     }
 
     fn break_streak(&self, cx: &mut Context, session: SessionId, call: CallId, streak: u64) {

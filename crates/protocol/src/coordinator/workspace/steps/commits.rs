@@ -14,6 +14,9 @@ use crate::ledger::change::{Commit, Edit, SessionEdit};
 use crate::ledger::workspace::{KEPT_BYTES_A_STEP, weight};
 use crate::step::Failure;
 
+/// The most of a failure's text that is logged and kept.
+const FAILURE_BYTES: usize = 4096;
+
 impl Workspace {
     pub fn awaits_log(&self) -> bool {
         self.order.undurable() > 0
@@ -48,6 +51,7 @@ impl Workspace {
         };
         cx.precedence.landed(flight.key, cx.now);
         let key = flight.key;
+        let plan = flight.route.plan;
         match flight.outcome.take().expect("it is due") {
             Ok(fetches) => {
                 self.note_traced_outcome(key, Ok(()));
@@ -62,6 +66,10 @@ impl Workspace {
                 let item = self.order.remove(at).item;
                 self.fail_for_now(cx, item, failure);
             }
+            // It may have run out only because of the steps in flight behind it.
+            Err(failure) if failure.is_out_of_memory && self.plans.run_singly(plan, cx.now) => {
+                self.end_epoch(cx)
+            }
             // Only now is the fault known to be its own: until now its inputs were tentative.
             Err(failure) => {
                 let item = self.wreck(cx, at);
@@ -74,7 +82,11 @@ impl Workspace {
     }
 
     /// Fails a step by its own fault. The caller ends the epoch, or leaves a wreck.
-    pub fn fail_step(&mut self, cx: &mut Context, item: Item, error: GraphError) {
+    pub fn fail_step(&mut self, cx: &mut Context, item: Item, mut error: GraphError) {
+        for text in [&mut error.message, &mut error.operation] {
+            text.truncate(text.floor_char_boundary(FAILURE_BYTES));
+        }
+        self.keys.charge(error.message.len() + error.operation.len() + error.origin.0.len());
         log_in!(info, cx.state(self.id), %error, "a step failed");
         self.discharge(&item);
         self.meter.outcomes.note_failure(&error);
@@ -98,6 +110,7 @@ impl Workspace {
         let (Flight { key, seat, .. }, writes) = (&flight, flight.route.writes.clone());
         assert_eq!(key.epoch, cx.state(self.id).epoch, "a step commits only in the epoch that it ran in");
         assert!(seat.is_none() || writes.is_empty(), "only a step that writes nothing has a reserved number");
+        let key_bytes = step.request.key.len();
         let (call, ticket, seat, request) = (caller.call, key.ticket, *seat, step.request);
         let subsets = flight.route.subsets.clone();
         cx.edit(
@@ -105,7 +118,7 @@ impl Workspace {
             Edit::Commit(Commit { session, call, ticket, seat, request, writes, subsets, kept }),
         );
         let number = seat.unwrap_or(cx.book(self.id).committed);
-        self.keys.commit(cx.state(self.id), step.key, number);
+        self.keys.commit(cx.state(self.id), (step.key, key_bytes), number);
         self.order.suspects.acquit(step.key);
         self.order.committed_at = cx.now;
         self.order.note_recorded(cx.out.position(), ticket);

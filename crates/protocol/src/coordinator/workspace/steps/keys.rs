@@ -8,9 +8,13 @@ use std::collections::{BTreeMap, HashMap};
 use twox_hash::XxHash3_128;
 
 use crate::StepId;
+use crate::coordinator::workspace::usage::RECORD_COPIES;
 use crate::ledger::history::Request;
 use crate::ledger::packed::split_key;
 use crate::ledger::workspace::WorkspaceState;
+
+/// What an entry in the index takes, and one step in a report of a loss.
+const ENTRY_BYTES: u64 = 100;
 
 /// A key and its run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -34,6 +38,8 @@ pub struct Keys {
     committed: BTreeMap<KeyHash, Series>,
     /// How many attempts at each request are queued or running. It is never walked, so nothing depends on its order.
     pending: HashMap<KeyHash, u32>,
+    /// What the history and this index take in a master. A key that follows the one before counts as one byte.
+    record_bytes: u64,
 }
 
 impl KeyHash {
@@ -54,7 +60,22 @@ impl Keys {
     /// Follows a rollback, which frees the keys of the steps that it undid.
     pub fn reindex(&mut self, state: &WorkspaceState) {
         self.committed.clear();
-        state.steps(StepId(0)).for_each(|(step, request)| self.commit(state, KeyHash::of(&request), step));
+        self.record_bytes = 0;
+        for (step, request) in state.steps(StepId(0)) {
+            self.commit(state, (KeyHash::of(&request), request.key.len()), step);
+        }
+        // Steps that were undone stay in the history.
+        let whole_history = RECORD_COPIES * state.history.irregular_bytes() as u64;
+        self.record_bytes = self.record_bytes.max(whole_history) + ENTRY_BYTES * state.lost_steps();
+    }
+
+    pub fn record_bytes(&self) -> u64 {
+        self.record_bytes
+    }
+
+    /// Counts something else that a request has left in the ledger.
+    pub fn charge(&mut self, bytes: usize) {
+        self.record_bytes += RECORD_COPIES * bytes as u64;
     }
 
     /// Whether a step that stands has used up a key.
@@ -88,14 +109,16 @@ impl Keys {
     }
 
     /// Notes a step that is in the history by now.
-    pub fn commit(&mut self, state: &WorkspaceState, key: KeyHash, step: StepId) {
+    pub fn commit(&mut self, state: &WorkspaceState, (key, key_bytes): (KeyHash, usize), step: StepId) {
         if let Some((first, series)) = self.committed.range_mut(..key).next_back()
             && (first.stem, series.last_number + 1) == (key.stem, key.number)
             && series.last_step < step
             && state.history.start_of(step) <= Some(series.first_step)
         {
             (series.last_number, series.last_step) = (key.number, step);
+            self.record_bytes += 1;
         } else {
+            self.record_bytes += ENTRY_BYTES + RECORD_COPIES * key_bytes as u64;
             self.committed.insert(key, Series { last_number: key.number, first_step: step, last_step: step });
         }
     }

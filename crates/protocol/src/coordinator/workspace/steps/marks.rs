@@ -126,6 +126,7 @@ impl Workspace {
                     return Err(Error::Checkpoint(why));
                 }
                 let state = state.clone();
+                self.check_records(cx, 0)?;
                 self.divide_for_restore(cx, &state, counts)?;
                 self.roll_back(cx, Some(state.serial), Some(format!("the checkpoint '{id}' was restored")));
                 cx.edit(self.id, Edit::Session(session, SessionEdit::Did(caller.call)));

@@ -171,9 +171,10 @@ impl Workspace {
         match item.expect("a step is waiting").patience.bear(wait, cx) {
             None => return Turn::Passed,
             // A machine may join, and make room for the next step, just after this one has found none.
-            Some(error @ (Error::Unavailable(_) | Error::Checkpoint(_) | Error::Placement(_))) => {
-                self.fail_queued_steps(cx, id, &error)
-            }
+            Some(
+                error
+                @ (Error::Unavailable(_) | Error::Checkpoint(_) | Error::Placement(_) | Error::Limit(_)),
+            ) => self.fail_queued_steps(cx, id, &error),
             Some(error) => {
                 let item = self.next_of(id);
                 self.discharge(&item);
@@ -196,7 +197,7 @@ impl Workspace {
     /// Whether there is no memory for another step of this plan.
     fn has_enough_of(&self, route: &Route) -> bool {
         let running = self.order.flights().filter(|flight| flight.route.plan == route.plan);
-        running.count() >= route.most_in_flight as usize
+        running.count() >= if self.plans.runs_singly(route.plan) { 1 } else { route.most_in_flight as usize }
     }
 
     /// A retry waits for the attempt in flight, and then finds its outcome.
@@ -246,6 +247,7 @@ impl Workspace {
             predecessors,
             watermark: self.watermark(cx),
             priority,
+            tenant: cx.tenancy(self.id),
             trace,
         };
         if step.feeds.iter().map(|feed| feed.bytes().len()).sum::<usize>() >= BULK_BYTES {

@@ -1,0 +1,103 @@
+//! How long an operation will take on the tensors in hand, so that an executor can keep long ones off its main thread.
+//!
+//! Unlike [`Pure::cost`], this is asked before each call and knows no output shapes. It only has to be right to within
+//! a small factor, and never blind to an output that is far larger than the inputs.
+
+use stepwise_tensor::{DType, Tensor};
+
+use super::Pure;
+
+/// Nanoseconds for each element that an operation reads or writes, for each that it sorts, and for each multiply-add.
+const ELEMENT_NS: f64 = 0.5;
+const SORTED_ELEMENT_NS: f64 = 50.0;
+const FLOAT_MULTIPLY_ADD_NS: f64 = 0.03;
+const INTEGER_MULTIPLY_ADD_NS: f64 = 0.5;
+
+impl Pure {
+    /// Rough nanoseconds for these inputs, which need not be valid. Branches and loops count only their arguments.
+    #[inline]
+    pub fn effort(&self, inputs: &[Tensor]) -> f64 {
+        let read = || inputs.iter().map(Tensor::len).sum::<usize>() as f64;
+        let elements = match (self, inputs) {
+            (Self::Constant(_) | Self::Dim { .. } | Self::Identity(_) | Self::StopGradient(_), _) => 0.0,
+            (Self::Reshape(_) | Self::ExpandDims(_) | Self::Squeeze(_), _) => 0.0,
+            (Self::Argsort(_) | Self::Unique(_) | Self::TopK(_), _) => return read() * SORTED_ELEMENT_NS,
+            (Self::Matmul(op), [a, b]) => {
+                return read() * ELEMENT_NS + product_ns(a, op.transpose_a, b, op.transpose_b);
+            }
+            (Self::Binary(_) | Self::Select(_), _) => broadcast_elements(inputs.iter().map(Tensor::shape)),
+            (Self::Gather(op), [x, ids]) => ids.len() as f64 * beside_axis(x, op.axis).max(1.0),
+            (Self::BroadcastTo(op), [_, lengths @ ..]) => shaped(&op.shape, lengths),
+            (Self::Arange(op), lengths) => shaped(&[op.length], lengths),
+            (Self::RandomUniform(op), lengths) => shaped(&op.shape, lengths),
+            (Self::RandomNormal(op), lengths) => shaped(&op.shape, lengths),
+            (Self::RandomIntegers(op), lengths) => shaped(&op.shape, lengths),
+            (Self::OneHot(op), [ids]) => ids.len() as f64 * op.depth as f64,
+            (Self::Unslice(op), [x, length @ ..]) => {
+                shaped(&[op.length], length) * beside_axis(x, op.slice.axis)
+            }
+            (Self::SegmentSum(op), [values, ids, segments @ ..]) => {
+                let row = values.shape().iter().skip(ids.shape().len());
+                read() + shaped(&[op.segments], segments) * elements(row)
+            }
+            (Self::Repeat(_), [x, counts]) => read() + total(counts) * beside_axis(x, 0),
+            (Self::Pad(op), [x]) => {
+                let padded = |(&length, &(before, after))| length as f64 + before as f64 + after as f64;
+                x.shape().iter().zip(&op.widths).map(padded).product()
+            }
+            (Self::Reduce(_) | Self::SumTo(_), [x, ..]) => {
+                x.shape().iter().map(|&n| n.max(1) as f64).product()
+            }
+            _ => read(),
+        };
+        elements * ELEMENT_NS
+    }
+}
+
+fn elements<'a>(lengths: impl Iterator<Item = &'a usize>) -> f64 {
+    lengths.map(|&length| length as f64).product()
+}
+
+/// The elements for each position along one axis.
+fn beside_axis(x: &Tensor, axis: usize) -> f64 {
+    elements(x.shape().iter().enumerate().filter(|(at, _)| *at != axis).map(|(_, length)| length))
+}
+
+/// The elements of a shape whose gaps are filled by the first of `lengths`.
+fn shaped(shape: &[Option<usize>], lengths: &[Tensor]) -> f64 {
+    let mut lengths = lengths.iter().map(total);
+    shape.iter().map(|length| length.map_or_else(|| lengths.next().unwrap_or(0.0), |n| n as f64)).product()
+}
+
+/// The sum of some counts. There is no time to add up very many, and then their number alone is reason enough.
+fn total(counts: &Tensor) -> f64 {
+    match counts.dtype() {
+        _ if counts.len() > 1 << 20 => f64::from(u32::MAX),
+        DType::I32 => counts.values::<i32>().iter().map(|&count| f64::from(count.max(0))).sum(),
+        DType::I64 => counts.values::<i64>().iter().map(|&count| count.max(0) as f64).sum(),
+        _ => 0.0,
+    }
+}
+
+fn broadcast_elements<'a>(shapes: impl Iterator<Item = &'a [usize]> + Clone) -> f64 {
+    let rank = shapes.clone().map(<[usize]>::len).max().unwrap_or(0);
+    let longest = |from_end| shapes.clone().filter_map(|shape| shape.iter().rev().nth(from_end)).max();
+    elements((0..rank).filter_map(longest))
+}
+
+fn product_ns(a: &Tensor, transpose_a: bool, b: &Tensor, transpose_b: bool) -> f64 {
+    /// An operand's stack, the length that it gives the output, and the length that is summed over.
+    fn factor(x: &Tensor, sums_last: bool) -> (&[usize], f64, f64) {
+        match *x.shape() {
+            [ref stack @ .., rows, columns] if sums_last => (stack, rows as f64, columns as f64),
+            [ref stack @ .., rows, columns] => (stack, columns as f64, rows as f64),
+            _ => (&[], 1.0, x.len() as f64),
+        }
+    }
+    let ((a_stack, rows, depth), (b_stack, columns, _)) = (factor(a, !transpose_a), factor(b, transpose_b));
+    let multiply_add_ns = if a.dtype().is_float() { FLOAT_MULTIPLY_ADD_NS } else { INTEGER_MULTIPLY_ADD_NS };
+    broadcast_elements([a_stack, b_stack].into_iter())
+        * rows
+        * columns
+        * (ELEMENT_NS + depth * multiply_add_ns)
+}

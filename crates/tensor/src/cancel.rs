@@ -1,0 +1,54 @@
+//! Stopping a long computation from another thread.
+//!
+//! Kernels and the planner are pure functions with no handle to pass down. So the token belongs to the thread, and
+//! [`check`] leaves the computation by unwinding, which frees whatever it held.
+
+use std::cell::RefCell;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+thread_local! {
+    static CURRENT: RefCell<Option<CancelToken>> = const { RefCell::new(None) };
+}
+
+/// Shared by a computation and whoever may stop it.
+#[derive(Clone, Debug, Default)]
+pub struct CancelToken(Arc<AtomicBool>);
+
+impl CancelToken {
+    /// Makes the computation stop at its next [`check`].
+    pub fn cancel(&self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether [`Self::cancel`] has been called.
+    pub fn is_cancelled(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+
+    /// Does `work` on this thread, and gives its result unless it was cancelled.
+    pub fn run<T>(&self, work: impl FnOnce() -> T) -> Option<T> {
+        let outer = CURRENT.replace(Some(self.clone()));
+        let outcome = catch_unwind(AssertUnwindSafe(work));
+        CURRENT.set(outer);
+        // The work may have caught the unwinding itself, and made an error of it that nobody should see.
+        (!self.is_cancelled()).then(|| outcome.unwrap_or_else(|panic| resume_unwind(panic)))
+    }
+}
+
+/// Unwinds to [`CancelToken::run`] if this thread's work has been cancelled. It takes a few nanoseconds.
+#[inline(never)]
+pub fn check() {
+    if CURRENT.with_borrow(|token| token.as_ref().is_some_and(CancelToken::is_cancelled)) {
+        resume_unwind(Box::new("cancelled"));
+    }
+}
+
+/// Checks for one position in many thousands, and so costs an inner loop next to nothing.
+#[inline(always)]
+pub(crate) fn check_now_and_then(position: i64) {
+    if position & 0xFFFF == 0xFFFF {
+        check();
+    }
+}

@@ -1,0 +1,259 @@
+//! Holds the sum of all steps' tensors to one process's memory, and decides whose steps fail when it is reached.
+//!
+//! The leader sees to it that the shards fit. The rest is for steps, and one user may have all of it while nobody else
+//! wants any. Once it is full, the user who holds the most is refused any more, and loses the steps that are running.
+//! Everybody else carries on meanwhile, so the limit may be passed for as long as that takes.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, Mutex, PoisonError, Weak};
+
+use stepwise_protocol::WorkspaceId;
+use stepwise_protocol::step::Launch;
+use stepwise_tensor::account::{Account, Charging, charging};
+use stepwise_tensor::{Result, Tensor, TensorError};
+
+use super::Shards;
+
+/// The nanoseconds between two measurements of the shards.
+const MEASURE_EVERY: i64 = 20_000_000;
+/// Steps may go over by this part of the limit, since the planner does not count a kernel's own scratch space.
+const SLACK: usize = 16;
+
+/// The memory of one task or agent.
+pub(super) struct Memory {
+    budget: Arc<Budget>,
+    /// The owner of each workspace that has run a step here.
+    owners: BTreeMap<WorkspaceId, Arc<Holder>>,
+    measured_at: Option<i64>,
+}
+
+struct Budget {
+    limit: usize,
+    /// What shards take, with the old versions that count.
+    taken: AtomicUsize,
+    /// What all steps hold.
+    used: AtomicUsize,
+    holders: Mutex<Vec<Weak<Holder>>>,
+}
+
+/// What one user holds.
+pub(super) struct Holder {
+    id: u32,
+    budget: Arc<Budget>,
+    steps: AtomicUsize,
+    /// What writes have made or taken over: shards' new values, and what is needed to undo them or to read a snapshot.
+    writes: Arc<Writes>,
+    /// How far that is above the size of the user's shards.
+    retained: AtomicUsize,
+    /// The priority of the user's latest step. Each level counts as holding a quarter as much.
+    level: AtomicUsize,
+    was_refused: AtomicBool,
+}
+
+/// A write is never refused memory, since it cannot stop half way.
+#[derive(Default)]
+struct Writes(AtomicUsize);
+
+impl Memory {
+    pub fn new(limit: usize) -> Self {
+        let (taken, used, holders) = Default::default();
+        let budget = Budget { limit, taken, used, holders };
+        Self { budget: Arc::new(budget), owners: BTreeMap::new(), measured_at: None }
+    }
+
+    pub fn holder_for(&mut self, launch: &Launch) -> Arc<Holder> {
+        let holder =
+            self.owners.entry(launch.key.workspace).or_insert_with(|| self.budget.holder(launch.tenant.id));
+        holder.level.store(launch.priority as usize, Relaxed);
+        holder.clone()
+    }
+
+    pub fn owner_of(&self, workspace: WorkspaceId) -> Option<&Arc<Holder>> {
+        self.owners.get(&workspace)
+    }
+
+    pub fn keep_only(&mut self, exists: impl Fn(&WorkspaceId) -> bool) {
+        self.owners.retain(|workspace, _| exists(workspace));
+        self.measured_at = None;
+    }
+
+    /// Works out how much room the shards leave, if that is due.
+    pub fn measure(&mut self, shards: &Shards, now: i64) {
+        if self.measured_at.is_some_and(|at| (0..MEASURE_EVERY).contains(&(now - at))) {
+            return;
+        }
+        self.measured_at = Some(now);
+        let bytes_of = |id: Option<u32>| -> usize {
+            let is_counted = |workspace| id.is_none() || self.owners.get(workspace).map(|it| it.id) == id;
+            let counted = shards.iter().filter(|((workspace, _), _)| is_counted(workspace));
+            counted.map(|(_, shard)| shard.value().bytes().len()).sum()
+        };
+        let mut taken = bytes_of(None);
+        for holder in self.owners.values() {
+            holder.retained.store(0, Relaxed);
+        }
+        for holder in self.owners.values() {
+            let written = holder.writes.0.load(Relaxed);
+            // Several workspaces share a holder, and less than the slack is not worth a walk through the shards.
+            if written > self.budget.limit / SLACK && holder.retained.load(Relaxed) == 0 {
+                let retained = written.saturating_sub(bytes_of(Some(holder.id)));
+                holder.retained.store(retained, Relaxed);
+                taken += retained;
+                // Old versions may go at any moment, and must not then be held against anyone.
+                self.measured_at.take_if(|_| retained > 0);
+            }
+        }
+        self.budget.taken.store(taken, Relaxed);
+    }
+
+    /// The user whose steps must go, if the limit has been passed.
+    #[inline]
+    pub fn culprit(&self) -> Option<Arc<Holder>> {
+        if self.budget.has_room_for(0) { None } else { self.budget.heaviest().filter(|it| it.weight(0) > 0) }
+    }
+}
+
+impl Budget {
+    fn holder(self: &Arc<Self>, id: u32) -> Arc<Holder> {
+        let mut holders = self.holders.lock().unwrap_or_else(PoisonError::into_inner);
+        holders.retain(|holder| holder.strong_count() > 0);
+        holders.iter().filter_map(Weak::upgrade).find(|holder| holder.id == id).unwrap_or_else(|| {
+            let (steps, writes, retained, level, was_refused) = Default::default();
+            let holder =
+                Arc::new(Holder { id, budget: self.clone(), steps, writes, retained, level, was_refused });
+            holders.push(Arc::downgrade(&holder));
+            holder
+        })
+    }
+
+    #[inline]
+    fn has_room_for(&self, bytes: usize) -> bool {
+        let wanted = (self.used.load(Relaxed) + self.taken.load(Relaxed)).saturating_add(bytes);
+        wanted <= self.limit.saturating_add(self.limit / SLACK)
+    }
+
+    #[cold]
+    fn heaviest(&self) -> Option<Arc<Holder>> {
+        let holders = self.holders.lock().unwrap_or_else(PoisonError::into_inner);
+        holders.iter().filter_map(Weak::upgrade).max_by_key(|holder| holder.weight(0))
+    }
+}
+
+impl Holder {
+    /// Charges the thread's new tensors to this user's steps.
+    pub fn charging_steps(self: &Arc<Self>) -> Charging {
+        charging(self.clone())
+    }
+
+    /// Charges them to this user's shards instead, along with `values`, which a shard may keep.
+    pub fn charging_writes(&self, values: &[Tensor]) -> Charging {
+        let account: Arc<dyn Account> = self.writes.clone();
+        values.iter().for_each(|value| value.charge_to(&account));
+        charging(account)
+    }
+
+    /// Counts tensors that another process has sent.
+    pub fn receive(self: &Arc<Self>, tensors: &[Tensor]) {
+        let account: Arc<dyn Account> = self.clone();
+        tensors.iter().for_each(|tensor| tensor.charge_to(&account));
+    }
+
+    /// Whether it has been refused memory since the last call.
+    pub fn take_refusal(&self) -> bool {
+        self.was_refused.swap(false, Relaxed)
+    }
+
+    /// Notes that it cannot have `bytes` more, and says why.
+    pub fn refuse(&self, bytes: usize) -> TensorError {
+        self.was_refused.store(true, Relaxed);
+        let [steps, retained, taken] =
+            [&self.steps, &self.retained, &self.budget.taken].map(|it| it.load(Relaxed));
+        let room = self.budget.limit.saturating_sub(taken);
+        TensorError::Invalid(format!(
+            "it does not fit in memory: the limit 'task_memory' is {} bytes here, of which shards leave {room} for all \
+             steps. Your steps need {}, and your unsaved or pinned old versions hold {retained}",
+            self.budget.limit,
+            steps.saturating_add(bytes)
+        ))
+    }
+
+    fn weight(&self, more_bytes: usize) -> usize {
+        let held = self.steps.load(Relaxed) + self.retained.load(Relaxed);
+        held.saturating_add(more_bytes) >> (2 * self.level.load(Relaxed))
+    }
+}
+
+impl Account for Holder {
+    #[inline]
+    fn admit(&self, bytes: usize) -> Result<()> {
+        let is_lighter = |other: Arc<Self>| self.weight(bytes) < other.weight(0);
+        if self.budget.has_room_for(bytes) || self.budget.heaviest().is_some_and(is_lighter) {
+            Ok(())
+        } else {
+            Err(self.refuse(bytes))
+        }
+    }
+
+    fn charge(&self, bytes: usize) {
+        self.steps.fetch_add(bytes, Relaxed);
+        self.budget.used.fetch_add(bytes, Relaxed);
+    }
+
+    fn refund(&self, bytes: usize) {
+        let before = self.steps.fetch_sub(bytes, Relaxed);
+        debug_assert!(before >= bytes, "only what was charged is refunded");
+        self.budget.used.fetch_sub(bytes, Relaxed);
+    }
+}
+
+impl Account for Writes {
+    fn admit(&self, _: usize) -> Result<()> {
+        Ok(())
+    }
+
+    fn charge(&self, bytes: usize) {
+        self.0.fetch_add(bytes, Relaxed);
+    }
+
+    fn refund(&self, bytes: usize) {
+        self.0.fetch_sub(bytes, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stepwise_tensor::DType;
+
+    use super::*;
+
+    fn make(holder: &Arc<Holder>, mebibytes: usize) -> Result<Tensor> {
+        let _charging = holder.charging_steps();
+        Tensor::scratch(DType::Bool, &[mebibytes << 20])
+    }
+
+    #[test]
+    fn the_sum_is_limited_and_only_whoever_holds_the_most_is_refused() {
+        let memory = Memory::new(16 << 20);
+        let (greedy, modest) = (memory.budget.holder(1), memory.budget.holder(2));
+        let hoard = [make(&greedy, 8).unwrap(), make(&greedy, 8).unwrap()];
+        assert!(make(&greedy, 2).unwrap_err().to_string().contains("task_memory"));
+        assert!(memory.culprit().is_none());
+
+        let _little = make(&modest, 2).unwrap();
+        assert_eq!(memory.culprit().map(|holder| holder.id), Some(1));
+        assert!(make(&modest, 15).is_err(), "it would then hold the most itself");
+        drop(hoard);
+        assert!(memory.culprit().is_none() && make(&modest, 15).is_ok());
+    }
+
+    #[test]
+    fn a_higher_priority_may_hold_four_times_as_much_before_it_is_the_culprit() {
+        let memory = Memory::new(16 << 20);
+        let (high, normal) = (memory.budget.holder(1), memory.budget.holder(2));
+        high.level.store(1, Relaxed);
+        let _held = [make(&normal, 5).unwrap(), make(&high, 13).unwrap()];
+        assert_eq!(memory.culprit().map(|holder| holder.id), Some(2));
+    }
+}
