@@ -109,7 +109,7 @@ def test_the_shards_that_were_not_cut_are_still_saved_by_increments(cluster):
         # However long the cut takes to come, few of the cold rows change.
         job = Job(session, spacing=10)
         job.train(1)
-        early = session.save()
+        early = session.save(full=True)
         job.train_until(is_spread)
         job.train(8)
         late, late_state = session.save(), state(session)

@@ -135,6 +135,32 @@ def test_a_scrub_names_a_flipped_bit_and_the_next_save_does_without_that_part(cl
     table.assert_survives_the_loss_of_every_shard()
 
 
+def test_history_is_merged_and_is_written_again_if_it_is_damaged(cluster, store):
+    table = Counting(cluster, rows=10)
+    for _ in range(40):
+        table.add([0])
+        table.session.save()
+    eventually(lambda: len(list(store.rglob("history/*"))) < 16)
+    flip_a_bit(damaged := min(store.rglob("history/*")))
+    table.session.scrub()
+    table.session.save()
+    eventually(lambda: not damaged.exists())
+    cluster.close()
+    with sw.local(1, 1, store=store) as again, again.session("counting") as session:
+        assert len(session.history()) == 40
+
+
+def test_a_shard_that_has_moved_saves_only_what_changed(cluster):
+    table = Counting(cluster, rows=400_000)
+    table.add([1, 2, 399_999])
+    table.session.save()
+    table.add([3])
+    table.session.move("table", 0, to=table.session.variables()[0].homes[1])
+    table.add([4])
+    assert table.session.save().bytes < 2000
+    table.assert_survives_the_loss_of_every_shard()
+
+
 def test_damage_is_found_in_the_background(cluster, store):
     table = Counting(cluster)
     table.add()

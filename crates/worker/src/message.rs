@@ -104,12 +104,12 @@ pub enum StreamMessage {
     Piece {
         /// The stream.
         stream: StreamId,
-        /// The rows' positions, and their values.
+        /// The rows' positions and their values, and then the shard's marks if the piece is `exact`.
         tensors: Vec<Tensor>,
         /// Where the pass goes on.
         next: Option<usize>,
-        /// The version that the receiver now has, if it has one.
-        exact: Option<Version>,
+        /// The version that the receiver now has, if it has one, and the one that the marks go back to.
+        exact: Option<(Version, Version)>,
     },
     /// The task no longer has the shard, or the stream.
     Refusal(StreamId),

@@ -114,7 +114,8 @@ pub(crate) enum Edit {
         keep: usize,
     },
     /// The store holds the next file of history.
-    Archived(Archive),
+    /// The file takes the place of all but this many of the earlier ones.
+    Archived(usize, Archive),
     /// The store has lost the file of history that follows this many. It and all later ones are to be written again.
     Unarchived(usize),
     /// The store holds this manifest, which reserves the step numbers up to `reserved`.
@@ -157,7 +158,7 @@ impl Edit {
             Self::Precedent(..)
             | Self::Serial
             | Self::Saving(_)
-            | Self::Archived(_)
+            | Self::Archived(..)
             | Self::Unarchived(_)
             | Self::Published { .. }
             | Self::Activity(_)

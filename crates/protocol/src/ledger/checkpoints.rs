@@ -7,8 +7,7 @@ use rustc_hash::FxHashSet;
 
 use super::catalog::{SavedState, SavedVariable};
 use super::workspace::Book;
-use crate::Part;
-use crate::ranges::overlap;
+use crate::{Part, VariableId};
 
 impl SavedVariable {
     pub fn rows(&self) -> Range<usize> {
@@ -26,10 +25,9 @@ impl SavedVariable {
 
 impl SavedState {
     /// Every part that restoring it reads, with the variable that the part is of.
-    pub fn needed_parts(&self) -> impl Iterator<Item = (&SavedVariable, &Part)> {
-        let parts =
-            |saved| SavedVariable::parts_for(saved, saved.rows()).into_iter().map(move |it| (saved, it));
-        self.variables.values().flat_map(parts)
+    pub fn needed_parts(&self) -> impl Iterator<Item = (VariableId, &Part)> {
+        let parts = self.variables.iter().map(|(&id, saved)| (id, saved.parts_for(saved.rows())));
+        parts.flat_map(|(id, parts)| parts.into_iter().map(move |part| (id, part)))
     }
 
     /// The whole checkpoint, given that this has only the layers that its own save wrote.
@@ -46,15 +44,16 @@ impl SavedState {
 
 impl Book {
     /// Every part that a kept checkpoint needs, once, with the variable that it is of.
-    pub fn needed_parts(&self) -> impl Iterator<Item = (&SavedVariable, &Part)> {
+    pub fn needed_parts(&self) -> impl Iterator<Item = (VariableId, &Part)> {
         let mut seen = FxHashSet::default();
         let parts = self.checkpoints.iter().flat_map(|state| state.needed_parts());
         parts.filter(move |(_, part)| seen.insert(part.path.as_str()))
     }
 
-    /// Whether a kept checkpoint needs the part with this path and span.
-    pub fn needs_part(&self, path: &str, span: &Range<usize>) -> bool {
-        self.checkpoints.iter().any(|state| state.needs_part(path, span))
+    /// The variable as a kept checkpoint has it, if that needs this part of it.
+    pub fn user_of(&self, variable: VariableId, part: &Part) -> Option<&SavedVariable> {
+        let mut saved = self.checkpoints.iter().filter_map(|state| state.variables.get(&variable));
+        saved.find(|saved| saved.parts_for(part.span.clone()).contains(&part))
     }
 
     /// Makes a checkpoint the base. An interim checkpoint lasts only until the next, and pushes no other out.
@@ -69,13 +68,5 @@ impl Book {
         let keep = keep.max(1) + usize::from(state.is_interim);
         self.checkpoints.push(state);
         self.checkpoints.drain(..self.checkpoints.len().saturating_sub(keep));
-    }
-}
-
-impl SavedState {
-    /// Whether restoring it reads the part with this path and span.
-    pub fn needs_part(&self, path: &str, span: &Range<usize>) -> bool {
-        let near = self.variables.values().filter(|saved| overlap(&saved.rows(), span));
-        near.flat_map(|saved| saved.parts_for(span.clone())).any(|part| part.path == path)
     }
 }

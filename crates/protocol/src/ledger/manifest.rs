@@ -5,7 +5,7 @@
 //! manifests/STEM/SERIAL                          the newest describes the workspace with that name,
 //! manifests/STEM/SERIAL.dropped                  or is a tombstone, which says that there is none
 //! manifests/allowances/SERIAL                    the newest has every quota and priority
-//! workspaces/FOLDER/history/TOKEN-FIRST-LAST     steps and their keys
+//! workspaces/FOLDER/history/SERIAL.FIRST-LAST    steps and their keys
 //! workspaces/FOLDER/initializers/SERIAL/...      first values too large for the log
 //! workspaces/FOLDER/parts/SERIAL/...             what one save wrote
 //! ```
@@ -129,8 +129,12 @@ pub(crate) fn initializers_of(folder: &str) -> String {
     format!("{}initializers/", data_of(folder))
 }
 
-pub(crate) fn history_path(folder: &str, after: StepId, Archive { token, last }: Archive) -> String {
-    format!("{}history/{:010}-{:012}-{:012}", data_of(folder), token.0, after.0.saturating_add(1), last.0)
+pub(crate) fn history_of(folder: &str) -> String {
+    format!("{}history/", data_of(folder))
+}
+
+pub(crate) fn history_path(folder: &str, after: StepId, Archive { serial, last }: Archive) -> String {
+    format!("{}{serial}.{:012}-{:012}", history_of(folder), after.0.saturating_add(1), last.0)
 }
 
 /// The path of each file of a workspace's history, in order.

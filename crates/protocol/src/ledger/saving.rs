@@ -1,6 +1,6 @@
 //! What a new leader needs in order to carry on with a workspace's saves. None of it goes in a manifest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -29,6 +29,8 @@ pub(crate) struct Saving {
     under_way: Option<(Serial, Arc<Cut>)>,
     full_since: Option<Serial>,
     damaged: BTreeMap<String, DamagedPart>,
+    /// For each kept checkpoint that needs a damaged part, the path of one.
+    damaged_checkpoints: BTreeMap<Serial, String>,
     restore_point: StepId,
     /// The version that the last rollback gave every variable, and the older versions that had the same values.
     restored: (Version, BTreeMap<VariableId, Version>),
@@ -41,10 +43,10 @@ pub(crate) enum SavingEdit {
     Abandoned,
     /// A full save is rewriting every row that was last rewritten at or before this serial number, or none is.
     Full(Option<Serial>),
-    /// A part that a kept checkpoint needs is missing, or is not what was written.
-    Damaged(DamagedPart),
-    /// The part at this path, which was damaged, has been read back whole.
-    Intact(String),
+    /// These parts are missing, or are not what was written.
+    Damaged(Vec<DamagedPart>),
+    /// The parts at these paths, which were damaged, have been read back whole.
+    Intact(Vec<String>),
 }
 
 impl Saving {
@@ -63,7 +65,7 @@ impl Saving {
 
     /// A damaged part that this checkpoint needs.
     pub fn damage_in(&self, state: &SavedState) -> Option<&DamagedPart> {
-        self.damaged.values().find(|part| state.needs_part(&part.path, &part.rows))
+        self.damaged.get(self.damaged_checkpoints.get(&state.serial)?)
     }
 
     /// The ticket as of which the shards had the values that a rollback would bring back.
@@ -77,14 +79,33 @@ impl Saving {
         old.get(&variable).copied().filter(|_| version == *new)
     }
 
-    pub(super) fn edit(&mut self, edit: &SavingEdit) {
+    pub(super) fn edit(&mut self, edit: &SavingEdit, book: &Book) {
         match edit {
             SavingEdit::Begun(serial, cut) => self.under_way = Some((*serial, cut.clone())),
             SavingEdit::Abandoned => self.under_way = None,
             SavingEdit::Full(since) => self.full_since = *since,
-            SavingEdit::Damaged(part) => drop(self.damaged.insert(part.path.clone(), part.clone())),
-            SavingEdit::Intact(path) => drop(self.damaged.remove(path)),
+            SavingEdit::Damaged(parts) => {
+                self.damaged.extend(parts.iter().map(|part| (part.path.clone(), part.clone())));
+                self.find_needed_damage(book);
+            }
+            SavingEdit::Intact(paths) => {
+                paths.iter().for_each(|path| drop(self.damaged.remove(path)));
+                self.find_needed_damage(book);
+            }
         }
+    }
+
+    /// Notes which checkpoints are damaged, and gives the paths of the damaged parts that any of them needs.
+    fn find_needed_damage<'a>(&mut self, book: &'a Book) -> BTreeSet<&'a str> {
+        self.damaged_checkpoints.clear();
+        let mut needed = BTreeSet::new();
+        for state in book.checkpoints.iter().filter(|_| !self.damaged.is_empty()) {
+            for (_, part) in state.needed_parts().filter(|(_, part)| self.damaged.contains_key(&part.path)) {
+                self.damaged_checkpoints.entry(state.serial).or_insert_with(|| part.path.clone());
+                needed.insert(part.path.as_str());
+            }
+        }
+        needed
     }
 
     /// Follows a checkpoint that has just been added to `book`.
@@ -92,7 +113,8 @@ impl Saving {
         self.under_way = None;
         let tickets = state.variables.values().map(|saved| saved.version.ticket);
         self.restore_point = tickets.max().unwrap_or(self.restore_point);
-        self.damaged.retain(|path, part| book.needs_part(path, &part.rows));
+        let needed = self.find_needed_damage(book);
+        self.damaged.retain(|path, _| needed.contains(path.as_str()));
     }
 
     /// Follows a rollback that is about to give every variable in `book` the new `version`.

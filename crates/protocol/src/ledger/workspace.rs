@@ -12,7 +12,7 @@ use super::change::{Commit, Edit, RollBack, SessionEdit};
 use super::fetches::KeptFetches;
 use super::history::{History, Request, RunId};
 use super::lagging::LaggingCopies;
-use super::manifest::{RESERVED_STEPS, Serial, Token};
+use super::manifest::{RESERVED_STEPS, Serial};
 use super::precedents::Precedents;
 use super::saving::Saving;
 use super::sessions::Sessions;
@@ -118,8 +118,8 @@ pub(crate) struct Book {
 /// A file of history. It starts after the last step of the one before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Archive {
-    /// That of the leader who wrote it.
-    pub token: Token,
+    /// It names the file, and no other.
+    pub serial: Serial,
     pub last: StepId,
 }
 
@@ -363,14 +363,15 @@ impl WorkspaceState {
             Edit::TrimFetches(most) => self.fetches.trim(*most),
             Edit::Session(session, edit) => self.sessions.edit(*session, edit, book.generation()),
             Edit::Serial => unreachable!("the ledger gives out serial numbers"),
-            Edit::Saving(edit) => self.saving.edit(edit),
+            Edit::Saving(edit) => self.saving.edit(edit, book),
             Edit::Saved { state, keep } => {
                 book.add_checkpoint(state, *keep);
                 self.saving.note_checkpoint(state, book);
             }
             Edit::Unarchived(kept) => book.archives.truncate(*kept),
-            Edit::Archived(archive) => {
+            Edit::Archived(kept, archive) => {
                 assert!(archive.last > book.archived(), "files of history follow each other");
+                book.archives.truncate(*kept);
                 book.archives.push(*archive);
             }
             Edit::Published { serial, generation, reserved, tally } => {

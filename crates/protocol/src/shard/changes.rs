@@ -59,6 +59,15 @@ impl Bitmap {
         masks(rows).for_each(|(index, mask)| self.words[index] |= other.word(index) & mask);
     }
 
+    pub(super) fn from_words(words: Vec<u64>) -> Self {
+        Self { words, all: false }
+    }
+
+    /// The words that hold its `rows` bits.
+    pub(super) fn words(&self, rows: usize) -> impl Iterator<Item = u64> {
+        masks(0..rows).map(|(index, mask)| self.word(index) & mask)
+    }
+
     fn word(&self, index: usize) -> u64 {
         if self.all { u64::MAX } else { self.words[index] }
     }
@@ -127,6 +136,20 @@ impl Changes {
         Self { stretches: [(loaded, Bitmap::new(inherited.words.len() * 64))].into(), inherited }
     }
 
+    /// Goes on from another shard's record, which began at `start`.
+    pub(super) fn resumed(start: Version, changed: Bitmap, inherited: Bitmap) -> Self {
+        Self { stretches: [(start, changed)].into(), inherited }
+    }
+
+    /// A version that is no later than the last checkpoint's unless two saves in a row have failed, and at least the rows
+    /// written after it.
+    pub(super) fn since_last_checkpoint(&self) -> (Version, Bitmap) {
+        let first = self.stretches.len().saturating_sub(2);
+        let (start, mut changed) = self.stretches[first].clone();
+        self.stretches.range(first + 1..).for_each(|(_, rows)| changed.include(rows));
+        (start, changed)
+    }
+
     /// The oldest version whose changes it knows.
     pub(super) fn start(&self) -> Version {
         self.stretches[0].0
@@ -145,11 +168,11 @@ impl Changes {
     }
 
     /// Starts a stretch at `version`, with the rows that have been written since then.
-    pub(super) fn cut(&mut self, version: Version, later: Bitmap) {
+    pub(super) fn cut(&mut self, version: Version, later: impl FnOnce() -> Bitmap) {
         if self.stretches.back().is_some_and(|(start, _)| *start >= version) {
             return;
         }
-        self.stretches.push_back((version, later));
+        self.stretches.push_back((version, later()));
         if self.stretches.len() > SAVES_REMEMBERED {
             // Merged and not dropped, so that any number of failed saves forgets no row.
             let (_, second) = self.stretches.remove(1).expect("there are several");

@@ -7,6 +7,7 @@ mod changes;
 #[cfg(test)]
 mod compaction_tests;
 mod invariants;
+mod marks;
 mod past;
 mod selection;
 mod snapshot;
@@ -23,6 +24,7 @@ use stepwise_tensor::{DType, Result, Tensor, TensorError};
 
 pub use self::changes::Bitmap;
 use self::changes::Changes;
+pub use self::marks::Marks;
 use self::past::{Overwritten, Wanted};
 pub(crate) use self::selection::COMPACTION_CYCLE;
 pub use self::selection::{Run, Selection};
@@ -221,6 +223,15 @@ impl Shard {
     pub fn fold(&mut self, watermark: &Watermark) {
         while let Some(write) = self.writes.pop_front_if(|write| watermark.has_passed(write.after.ticket)) {
             let snapshot = Snapshot::new(write.before, write.after, self.value.row_bytes());
+            if watermark.saving.iter().any(|pin| snapshot.tickets.contains(pin)) {
+                // A standby is never asked to save, but may take over, and should then know what has changed since.
+                self.changes.cut(write.before, || {
+                    let mut later = Bitmap::new(self.value.rows());
+                    let writes = std::iter::once(&write).chain(&self.writes);
+                    writes.flat_map(|write| &write.overwritten).for_each(|it| it.mark(&mut later));
+                    later
+                });
+            }
             if snapshot.is_pinned(watermark) || is_restore_point(&snapshot, watermark, self.changes.start()) {
                 self.snapshots.push(snapshot);
             }
@@ -254,7 +265,7 @@ impl Shard {
         let mut later = Bitmap::new(self.value.rows());
         self.overwritten_since(newer).for_each(|overwritten| overwritten.mark(&mut later));
         snapshot.inspect(|snapshot| snapshot.mark(&mut later));
-        self.changes.cut(version, later);
+        self.changes.cut(version, || later);
         self.saved = Some((version, 0));
         let (changed, written) = (self.changes.since(order.since), self.changes.written());
         Some(Selection::new(self.rows(), self.value.row_bytes(), changed, &written, order))

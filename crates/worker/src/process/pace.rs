@@ -18,10 +18,6 @@ const STAGGER_BYTES: usize = 4 << 20;
 const MOST_ARREARS: Duration = Duration::from_millis(100);
 /// With no step for this long there is nothing to give way to. A stall in commits must not pass for that.
 const QUIET: Duration = Duration::from_millis(300);
-/// Each new leader begins a save afresh, so while leaders last less than this a paced save might never end.
-const SHORT_REIGN: Duration = Duration::from_secs(20);
-/// Losses that are closer than this belong to one election.
-const ELECTION: Duration = Duration::from_secs(2);
 /// The lull begins this far through the usual time from one step's end to the next.
 const LULL: f64 = 0.7;
 /// A slice that is due waits no longer than this for a lull. It must be well within the arrears.
@@ -33,8 +29,6 @@ pub(super) struct Pace {
     rhythm: Option<(Instant, Duration)>,
     stepped_at: Option<Instant>,
     schedule: Option<Schedule>,
-    lost_leader_at: Option<Instant>,
-    hurries_until: Option<Instant>,
 }
 
 struct Schedule {
@@ -44,17 +38,6 @@ struct Schedule {
 }
 
 impl Pace {
-    /// After two losses in a short time, saves go at full speed for a while.
-    pub(super) fn note_lost_leader(&mut self, now: Instant) {
-        if self
-            .lost_leader_at
-            .replace(now)
-            .is_some_and(|then| (ELECTION..SHORT_REIGN).contains(&(now - then)))
-        {
-            self.hurries_until = Some(now + SHORT_REIGN);
-        }
-    }
-
     /// Follows the rhythm of steps, while there is a save to fit into it.
     pub(super) fn note_step_ended(&mut self, now: impl FnOnce() -> Instant) {
         self.rhythm = self.schedule.is_some().then(now).map(|now| match self.rhythm {
@@ -70,8 +53,7 @@ impl Pace {
         if has_steps {
             self.stepped_at = Some(now);
         }
-        let must_hurry = self.hurries_until.is_some_and(|end| now < end);
-        if unsaved_bytes == 0 || must_hurry || self.stepped_at.is_none_or(|then| now - then >= QUIET) {
+        if unsaved_bytes == 0 || self.stepped_at.is_none_or(|then| now - then >= QUIET) {
             self.schedule = None;
             return Duration::ZERO;
         }
@@ -162,18 +144,5 @@ mod tests {
                 assert!(millis > 16 || in_lulls > 0.98, "{bytes}, {millis}: {in_lulls}");
             }
         }
-    }
-
-    #[test]
-    fn a_save_is_not_paced_while_leaders_keep_going() {
-        let is_paced = |losses: &[u64], age: u64| {
-            let (mut pace, began) = (Pace::default(), Instant::now());
-            let at = |seconds| began + Duration::from_secs(seconds);
-            losses.iter().for_each(|&loss| pace.note_lost_leader(at(loss)));
-            pace.rest(at(age), 100_000_000, true);
-            !pace.rest(at(age), 99_000_000, true).is_zero()
-        };
-        assert!(!is_paced(&[0, 6], 7) && !is_paced(&[0, 6, 7], 8));
-        assert!(is_paced(&[6], 7) && is_paced(&[5, 6], 7) && is_paced(&[0, 60], 61) && is_paced(&[0, 6], 60));
     }
 }

@@ -17,7 +17,7 @@ use super::data::DataReader;
 use super::pace::Pace;
 use super::store::{Outcome, StoreThreads};
 use super::{TICK, WorkerError};
-use crate::{FromTask, Task, TaskOutput, ToTask};
+use crate::{FromTask, Task, TaskOutput};
 
 /// The first frame that an agent writes to a new task.
 #[derive(Serialize, Deserialize)]
@@ -186,9 +186,6 @@ impl TaskProcess {
         if readable {
             self.channel.fill(&mut self.input)?;
             while let Some(message) = self.channel.receive()? {
-                if matches!(message, ToTask::Reset) {
-                    self.pace.note_lost_leader(Instant::now());
-                }
                 self.task.handle(message);
             }
         }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use stepwise_protocol::control::Charge;
-use stepwise_protocol::shard::Shard;
+use stepwise_protocol::shard::{Marks, Shard};
 use stepwise_protocol::{VariableId, Version, WorkspaceId};
 use stepwise_tensor::{Result, Tensor};
 
@@ -47,8 +47,8 @@ pub(super) fn take_up(workspace: WorkspaceId, charges: &[Charge], shards: &mut S
         }
         let mut scraps = Scraps::of(held.into_values(), &others);
         for Charge { shard, rows, version, .. } in others {
-            if let Some(Ok(value)) = scraps.take(rows) {
-                shards.insert((workspace, *shard), Shard::new(rows.start, value, *version));
+            if let Some(Ok((value, marks))) = scraps.take(rows) {
+                shards.insert((workspace, *shard), Shard::with_marks(rows.start, value, *version, marks));
             }
         }
     }
@@ -64,7 +64,7 @@ fn by_first_row(shards: Vec<Shard>) -> BTreeMap<usize, Shard> {
 }
 
 /// Runs of one variable's rows, by their first. None crosses the edge of a shard that is wanted.
-struct Scraps(BTreeMap<usize, Tensor>);
+struct Scraps(BTreeMap<usize, (Tensor, Marks)>);
 
 impl Scraps {
     fn of(shards: impl Iterator<Item = Shard>, wanted: &[&Charge]) -> Self {
@@ -77,25 +77,30 @@ impl Scraps {
             edges.sort_unstable();
             edges.dedup();
             let lengths: Vec<_> = edges.windows(2).map(|pair| pair[1] - pair[0]).collect();
+            let all = shard.marks();
+            let marks: Vec<_> =
+                edges.windows(2).map(|pair| all.slice(pair[0] - rows.start..pair[1] - rows.start)).collect();
             let portions = match lengths.len() {
                 0 | 1 => vec![shard.into_value()],
                 // What cannot be had is reported missing, like any other loss.
                 _ => shard.into_value().into_portions(&lengths).unwrap_or_default(),
             };
-            scraps.extend(edges.into_iter().zip(portions));
+            scraps.extend(edges.into_iter().zip(portions.into_iter().zip(marks)));
         }
         Self(scraps)
     }
 
     /// `None` unless all the rows are here.
-    fn take(&mut self, rows: &Range<usize>) -> Option<Result<Tensor>> {
-        let (mut runs, mut end) = (Vec::new(), rows.start);
+    fn take(&mut self, rows: &Range<usize>) -> Option<Result<(Tensor, Marks)>> {
+        let (mut runs, mut marks, mut end) = (Vec::new(), Vec::new(), rows.start);
         while end < rows.end {
-            let run = self.0.remove(&end)?;
+            let (run, own_marks) = self.0.remove(&end)?;
+            marks.push(own_marks);
             end += run.rows();
             runs.push(run);
         }
-        if runs.len() > 1 { Some(join(runs, rows.len())) } else { runs.pop().map(Ok) }
+        let value = if runs.len() > 1 { join(runs, rows.len()) } else { Ok(runs.pop()?) };
+        Some(value.map(|value| (value, Marks::join(&marks))))
     }
 }
 

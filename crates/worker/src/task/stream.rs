@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use stepwise_planner::TaskId;
 use stepwise_protocol::control::{ChoreError, ChoreOutput, Pass};
-use stepwise_protocol::shard::{Consignment, Shard};
+use stepwise_protocol::shard::{Consignment, Marks, Shard};
 use stepwise_protocol::{ChoreId, ShardId, StreamId, Version, WorkspaceId};
 use stepwise_tensor::{Tensor, TensorError};
 
@@ -98,14 +98,17 @@ impl Streams {
                         return Some(FromTask::Chore(chore, Ok(ChoreOutput::Copied)));
                     }
                     // Rule: a stale copy never answers. It becomes a shard only as the version that it equals.
-                    (Ok(()), None) if exact == Some(version) => Ok(ChoreOutput::Copied),
+                    (Ok(()), None) if let Some((_, since)) = exact.filter(|exact| exact.0 == version) => {
+                        incoming.marks(since, &tensors).map_err(invalid)
+                    }
                     (Ok(()), None) => Err(ChoreError::Gone),
                     (Err(error), _) => Err(invalid(error)),
                 };
                 let Incoming { shard, value, pass: (pass, ..), .. } = self.incoming.remove(&stream)?;
-                if outcome.is_ok() {
-                    shards.insert(shard, Shard::new(pass.first_row, value, version));
-                }
+                let outcome = outcome.map(|marks| {
+                    shards.insert(shard, Shard::with_marks(pass.first_row, value, version, marks));
+                    ChoreOutput::Copied
+                });
                 Some(FromTask::Chore(chore, outcome))
             }
         }
@@ -121,10 +124,16 @@ impl Incoming {
         )
     }
 
+    fn marks(&self, since: Version, tensors: &[Tensor]) -> Result<Marks, TensorError> {
+        let marks =
+            tensors.get(2).ok_or_else(|| TensorError::Mismatch("the last piece has no marks".into()))?;
+        Marks::from_tensor(self.value.rows(), since, marks)
+    }
+
     fn lay(&mut self, tensors: &[Tensor]) -> Result<(), TensorError> {
         let (size, width) = (self.value.rows(), self.value.row_bytes());
         let (rows, values) = match tensors {
-            [rows, values] if values.bytes().len() == rows.len() * width => (rows, values),
+            [rows, values, ..] if values.bytes().len() == rows.len() * width => (rows, values),
             _ => return Err(TensorError::Mismatch("a piece is not of this shard".into())),
         };
         let (to, mut from) = (self.value.bytes_mut(), values.bytes());
@@ -141,5 +150,7 @@ impl Incoming {
 fn next_piece(shard: &mut Shard, stream: StreamId, start: usize) -> Option<StreamMessage> {
     let bytes = (shard.value().bytes().len() / PIECES_A_SHARD).clamp(SLICE_BYTES, MOST_PIECE_BYTES);
     let Consignment { rows, values, next, exact } = shard.take_unsent(stream, start, bytes)?.ok()?;
-    Some(StreamMessage::Piece { stream, tensors: vec![rows, values], next, exact })
+    let (since, marks) = exact.map(|_| shard.marks().to_tensor()).transpose().ok()?.unzip();
+    let tensors = [rows, values].into_iter().chain(marks).collect();
+    Some(StreamMessage::Piece { stream, tensors, next, exact: exact.zip(since) })
 }

@@ -10,7 +10,7 @@ use crate::coordinator::context::Context;
 use crate::coordinator::io::{StoreCall, StoreCallId};
 use crate::ledger::change::Edit;
 use crate::ledger::format::{encode_history, encode_manifest};
-use crate::ledger::manifest::{self, ManifestName, RESERVED_STEPS, Serial, Token};
+use crate::ledger::manifest::{self, ManifestName, RESERVED_STEPS, Serial};
 use crate::ledger::workspace::{Activity, Archive, WorkspaceState};
 use crate::{StepId, WorkspaceId};
 
@@ -20,6 +20,10 @@ const GATHER: Duration = Duration::from_secs(1);
 const HEARTBEAT: Duration = Duration::from_secs(10);
 /// The stretches of history in one file.
 const STRETCHES_A_FILE: usize = 16;
+/// Each save adds a file of history. The newest are merged once there are this many that span no more than this many
+/// steps, so that the number of files follows the steps and not the saves.
+const FILES_A_MERGE: usize = 16;
+const MERGED_STEPS: u64 = 32_768;
 
 #[derive(Debug)]
 pub(super) struct Publisher {
@@ -28,6 +32,8 @@ pub(super) struct Publisher {
     has_changed: bool,
     /// Whether there may be parts that nothing needs.
     has_garbage: bool,
+    /// Whether there may be files of history that nothing needs.
+    has_old_history: bool,
     writing: Option<Writing>,
     sweeps: Vec<Sweep>,
     begun_at: Duration,
@@ -47,7 +53,8 @@ pub struct Unrecorded {
 
 #[derive(Debug)]
 enum Writing {
-    History(StoreCallId, Archive),
+    /// With the number of earlier files that it leaves in place.
+    History(StoreCallId, usize, Archive),
     Manifest {
         write: FencedWrite,
         /// What to record once it counts.
@@ -60,7 +67,16 @@ impl Publisher {
     /// The last leader may have left changes unpublished.
     pub fn new(id: WorkspaceId) -> Self {
         let (writing, sweeps, begun_at, retry_at) = Default::default();
-        Self { id, has_changed: true, has_garbage: true, writing, sweeps, begun_at, retry_at }
+        Self {
+            id,
+            has_changed: true,
+            has_garbage: true,
+            has_old_history: true,
+            writing,
+            sweeps,
+            begun_at,
+            retry_at,
+        }
     }
 
     pub fn note_change(&mut self) {
@@ -71,18 +87,27 @@ impl Publisher {
         self.has_garbage = true;
     }
 
-    /// Writes the history again from the file that follows `intact` others, before any further manifest.
-    pub fn rewrite_history(&mut self, cx: &mut Context, intact: usize) {
+    /// Writes the history again from this file on, before any further manifest. False if the file is no longer needed.
+    pub fn rewrite_history(&mut self, cx: &mut Context, path: &str) -> bool {
+        let Some(intact) = manifest::history_paths(cx.book(self.id)).iter().position(|it| it == path) else {
+            return false;
+        };
+        tracing::warn!(path, "a file of history is missing or damaged, and will be written again");
         self.writing.take_if(|writing| matches!(writing, Writing::History(..)));
         self.has_changed = true;
+        self.has_old_history = true;
         cx.edit(self.id, Edit::Unarchived(intact));
+        true
     }
 
     /// Begins the next write, if a manifest is due or `is_wanted` at once.
     pub fn advance(&mut self, cx: &mut Context, is_wanted: bool, unrecorded: impl FnOnce() -> Unrecorded) {
-        let Some(token) = cx.fence.token() else { return };
-        if self.writing.is_none() && cx.now >= self.retry_at && (is_wanted || self.is_due(cx)) {
-            let history = self.write_history(cx, token);
+        if cx.fence.token().is_some()
+            && self.writing.is_none()
+            && cx.now >= self.retry_at
+            && (is_wanted || self.is_due(cx))
+        {
+            let history = self.write_history(cx);
             self.writing = Some(history.unwrap_or_else(|| self.write_manifest(cx, unrecorded)));
         }
     }
@@ -90,8 +115,8 @@ impl Publisher {
     pub fn on_answer(&mut self, cx: &mut Context, call: StoreCallId, answer: &StoreResult) {
         advance_sweeps(cx, &mut self.sweeps, call, answer);
         let progress = match &mut self.writing {
-            // The name has this leader's token, so a file that is already there is from an earlier try.
-            Some(Writing::History(awaited, _)) if *awaited == call => {
+            // Nobody else can have this name, so if it was taken, it was by the store client's own retry.
+            Some(Writing::History(awaited, ..)) if *awaited == call => {
                 if answer.is_ok() {
                     Progress::Done
                 } else {
@@ -103,7 +128,10 @@ impl Publisher {
         };
         match (progress, self.writing.take_if(|_| progress != Progress::Pending)) {
             (_, None) => {}
-            (Progress::Done, Some(Writing::History(_, archive))) => cx.edit(self.id, Edit::Archived(archive)),
+            (Progress::Done, Some(Writing::History(_, kept, archive))) => {
+                self.has_old_history |= kept < cx.book(self.id).archives.len();
+                cx.edit(self.id, Edit::Archived(kept, archive));
+            }
             (Progress::Done, Some(Writing::Manifest { write, published, garbage })) => {
                 cx.edit(self.id, *published);
                 cx.gate.release_stored(&Awaited::Workspace(self.id), write.name().serial, &mut cx.out);
@@ -114,6 +142,7 @@ impl Publisher {
             _ => {
                 self.has_changed = true;
                 self.has_garbage = true;
+                self.has_old_history = true;
                 self.retry_at = cx.now + STORE_RETRY;
                 gate::give_up_on_store(cx, &Awaited::Workspace(self.id), Duration::ZERO);
             }
@@ -132,16 +161,25 @@ impl Publisher {
     }
 
     /// Writes the next file of history that a manifest would refer to, if the store lacks one.
-    fn write_history(&self, cx: &mut Context, token: Token) -> Option<Writing> {
+    fn write_history(&self, cx: &mut Context) -> Option<Writing> {
         let WorkspaceState { book, history, .. } = cx.state(self.id);
         let named =
             book.checkpoints.iter().map(|state| state.step).chain(book.losses.iter().map(|loss| loss.from));
-        let (after, needed) = (book.archived(), named.max().filter(|&needed| needed > book.archived())?);
-        let stretches: Vec<_> = history.extract(after, needed).take(STRETCHES_A_FILE).collect();
-        let archive = Archive { token, last: stretches.last().map_or(needed, |stretch| stretch.last()) };
+        let needed = named.max().filter(|&needed| needed > book.archived())?;
+        let end_of = |files: usize| book.archives[..files].last().map_or(StepId(0), |archive| archive.last);
+        let files = book.archives.len();
+        let recent = (0..files).rev().take_while(|&kept| needed.0 - end_of(kept).0 <= MERGED_STEPS).count();
+        let (kept, most_stretches) =
+            if recent >= FILES_A_MERGE { (files - recent, usize::MAX) } else { (files, STRETCHES_A_FILE) };
+        let after = end_of(kept);
+        let stretches: Vec<_> = history.extract(after, needed).take(most_stretches).collect();
+        let last = stretches.last().map(|stretch| stretch.last()).filter(|&last| last > book.archived());
+        cx.edit(self.id, Edit::Serial);
+        let book = cx.book(self.id);
+        let archive = Archive { serial: book.serial, last: last.unwrap_or(needed) };
         let path = manifest::history_path(&book.folder, after, archive);
         let call = cx.store(Some(self.id), StoreCall::Create(path, encode_history(stretches)));
-        Some(Writing::History(call, archive))
+        Some(Writing::History(call, kept, archive))
     }
 
     fn write_manifest(&mut self, cx: &mut Context, unrecorded: impl FnOnce() -> Unrecorded) -> Writing {
@@ -156,6 +194,7 @@ impl Publisher {
             let unneeded = [Garbage::parts(book, save), Garbage::first_values(book, inline, being_written)];
             garbage.extend(unneeded.map(|garbage| garbage.sparing(cx.leases.paths_in(&book.folder))));
         }
+        garbage.extend(std::mem::take(&mut self.has_old_history).then(|| Garbage::history(book)));
         self.has_changed = false;
         self.begun_at = cx.now;
         let published = Edit::Published { serial, generation: book.generation(), reserved, tally: *tally };

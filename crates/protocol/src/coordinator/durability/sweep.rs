@@ -73,6 +73,12 @@ impl Garbage {
         self
     }
 
+    pub fn history(book: &Book) -> Self {
+        let needed = manifest::history_paths(book).into_iter().collect();
+        let folder = manifest::history_of(&book.folder);
+        Self { folder, before: Some(book.serial), needed, being_written: BTreeSet::new() }
+    }
+
     fn includes(&self, path: &str) -> bool {
         let serial = Serial::under(&self.folder, path).filter(|serial| !self.being_written.contains(serial));
         let is_older = |before| serial.is_some_and(|serial| serial < before);

@@ -71,9 +71,9 @@ impl WorkspaceDurability {
         self.publisher.note_garbage();
     }
 
-    /// Follows the loss of the file of history that comes after `intact` others.
-    pub fn rewrite_history(&mut self, cx: &mut Context, intact: usize) {
-        self.publisher.rewrite_history(cx, intact);
+    /// Follows the loss of a file of history. Says whether that file was still needed.
+    pub fn rewrite_history(&mut self, cx: &mut Context, path: &str) -> bool {
+        self.publisher.rewrite_history(cx, path)
     }
 
     /// Notes a new generation, whose manifest steps will wait for.

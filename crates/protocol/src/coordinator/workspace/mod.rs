@@ -124,7 +124,7 @@ impl Workspace {
             self.answer_moves(cx);
             self.advance_reads(cx);
             self.advance_saves(cx);
-            self.scrubber.advance(cx, self.meter.saved_at);
+            self.scrubber.advance(cx, &mut self.durability, self.meter.saved_at);
             self.advance_durability(cx);
             self.advance_trace(cx);
         }
@@ -228,6 +228,10 @@ impl Workspace {
             self.first_values.on_store_answer(cx, call, outcome);
         } else if self.saves.awaits_store(call) {
             self.saves.heard_from_store(outcome, cx.now);
+        } else if self.scrubber.awaits_store(call) {
+            if let Some(path) = self.scrubber.heard_from_store(call, outcome, cx.now) {
+                self.durability.rewrite_history(cx, &path);
+            }
         } else {
             self.durability.on_store_answer(cx, call, &outcome);
         }

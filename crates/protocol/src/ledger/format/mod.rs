@@ -69,6 +69,16 @@ fn encode(kind: &str, value: &impl Serialize) -> Vec<u8> {
 }
 
 fn decode<T: DeserializeOwned>(kind: &str, bytes: &[u8]) -> Result<T, Flaw> {
+    serde_json::from_slice(checked_body(kind, bytes)?)
+        .map_err(|error| format!("it cannot be decoded: {error}"))
+}
+
+/// Checks that a file of history is what was written, which is far quicker than decoding it.
+pub(crate) fn verify_history(bytes: &[u8]) -> Result<(), Flaw> {
+    checked_body("history", bytes).map(drop)
+}
+
+fn checked_body<'a>(kind: &str, bytes: &'a [u8]) -> Result<&'a [u8], Flaw> {
     if EARLY_MAGIC.iter().any(|magic| bytes.starts_with(magic)) {
         return Err(format!("it is in a format older than version {VERSION}, which cannot be read"));
     }
@@ -86,7 +96,7 @@ fn decode<T: DeserializeOwned>(kind: &str, bytes: &[u8]) -> Result<T, Flaw> {
     if checksum != format!("{:016x}", XxHash3_64::oneshot(body)) {
         return Err("its checksum is wrong".into());
     }
-    serde_json::from_slice(body).map_err(|error| format!("it cannot be decoded: {error}"))
+    Ok(body)
 }
 
 /// Decodes each item of a list.

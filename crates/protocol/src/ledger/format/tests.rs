@@ -118,8 +118,8 @@ fn book() -> Book {
         catalog,
         base: Some(serial(2, 5)),
         archives: vec![
-            Archive { token: Token(1), last: StepId(4) },
-            Archive { token: Token(2), last: StepId(8) },
+            Archive { serial: serial(1, 3), last: StepId(4) },
+            Archive { serial: serial(2, 6), last: StepId(8) },
         ],
     }
 }

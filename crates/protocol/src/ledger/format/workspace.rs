@@ -9,7 +9,7 @@ use super::variable::{Declarations, StoredDeclaration, StoredVariable};
 use super::{Flaw, decode, decode_all, encode};
 use crate::ledger::catalog::Entry;
 use crate::ledger::history::RunId;
-use crate::ledger::manifest::{Serial, Token};
+use crate::ledger::manifest::Serial;
 use crate::ledger::workspace::{Archive, Book, LossEntry, Run};
 use crate::{Generation, StepId, VariableId, Version};
 
@@ -47,7 +47,7 @@ struct StoredManifest {
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct StoredArchive {
-    token: u32,
+    serial: String,
     last: u64,
 }
 
@@ -117,7 +117,7 @@ pub(crate) fn encode_manifest(book: &Book, reserved: StepId) -> Vec<u8> {
         history: book
             .archives
             .iter()
-            .map(|it| StoredArchive { token: it.token.0, last: it.last.0 })
+            .map(|it| StoredArchive { serial: it.serial.to_string(), last: it.last.0 })
             .collect(),
         runs: book.runs.iter().map(store_run).collect(),
         losses: book.losses.iter().map(store_loss).collect(),
@@ -150,7 +150,8 @@ pub(crate) fn decode_manifest(bytes: &[u8]) -> Result<Book, Flaw> {
         exact,
         reason,
     };
-    let load_archive = |StoredArchive { token, last }| Archive { token: Token(token), last: StepId(last) };
+    let load_archive =
+        |StoredArchive { serial, last }| Ok(Archive { serial: serial.parse()?, last: StepId(last) });
     let book = Book {
         name: stored.name,
         folder: stored.folder,
@@ -167,7 +168,7 @@ pub(crate) fn decode_manifest(bytes: &[u8]) -> Result<Book, Flaw> {
         losses: stored.losses.into_iter().map(load_loss).collect(),
         checkpoints: decode_all(stored.checkpoints, |checkpoint| checkpoint.load(&declarations, &layers))?,
         base: stored.base.map(|serial| serial.parse()).transpose()?,
-        archives: stored.history.into_iter().map(load_archive).collect(),
+        archives: decode_all(stored.history, load_archive)?,
     };
     if !is_consistent(&book) {
         return Err("it contradicts itself".into());

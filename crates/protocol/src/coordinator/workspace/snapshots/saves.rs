@@ -247,15 +247,16 @@ impl Workspace {
     fn find_flaw(&mut self, cx: &mut Context, written: &SavedState, paths: &[String]) -> Option<String> {
         let present: FxHashSet<_> = paths.iter().map(String::as_str).collect();
         let history = std::mem::take(&mut self.saves.queue[0].history);
-        if let Some(lost) = history.iter().position(|path| !present.contains(path.as_str())) {
-            log_in!(warn, cx.state(self.id), path = history[lost], "the store has lost some history");
-            self.durability.rewrite_history(cx, lost);
+        for path in history.iter().filter(|path| !present.contains(path.as_str())) {
+            if self.durability.rewrite_history(cx, path) {
+                break;
+            }
         }
         let state = cx.state(self.id);
         let whole = written.stacked_on(state.book.base());
         let own_folder = save_orders::folder_of(&state.book, written.serial);
         let (mut flaw, mut missing) = (None, Vec::new());
-        for (saved, part) in whole.needed_parts() {
+        for (id, part) in whole.needed_parts() {
             if let Some(damaged) = state.saving.damaged().get(&part.path) {
                 flaw = Some(damaged.reason.clone());
             } else if !present.contains(part.path.as_str()) {
@@ -270,14 +271,14 @@ impl Workspace {
                 let (path, rows) = (part.path.clone(), part.span.clone());
                 missing.push(DamagedPart {
                     path,
-                    variable: saved.declaration.variable.name.clone(),
+                    variable: whole.variables[&id].declaration.variable.name.clone(),
                     rows,
                     reason,
                 });
             }
         }
-        for part in missing {
-            cx.edit(self.id, Edit::Saving(SavingEdit::Damaged(part)));
+        if !missing.is_empty() {
+            cx.edit(self.id, Edit::Saving(SavingEdit::Damaged(missing)));
         }
         flaw
     }
