@@ -4,7 +4,7 @@
 
 It alternates spells with and without saves, and then makes a full save beside the ordinary ones. After that
 it prints "ready for a fault", and waits for someone to kill a parameter task. The last line is JSON.
-`stepwise bench --verify-record run.json` then holds the run to the serial interpreter.
+`stepwise bench larkspur --verify-record run.json` then holds the run to the serial interpreter.
 """
 
 from __future__ import annotations
@@ -53,7 +53,8 @@ class Night:
             threading.Thread(target=self.keep_saving, daemon=True).start()
             self.compare_rates()
             self.figures["first_checkpoint_after_first_step_s"] = round(self.saves[0][1] - first, 1)
-            self.save_in_full()
+            self.save_often() if self.given.many else self.save_in_full()
+            say("ready for a fault:", self.figures)
             self.await_recovery()
         finally:
             self.is_over.set()
@@ -87,6 +88,15 @@ class Night:
         self.figures |= {f"steps_per_minute_{kind}_saves": found for kind, found in rates.items()}
         self.figures["longest_gap_s"] = max(gaps)
 
+    def save_often(self) -> None:
+        sizes = []
+        for count in range(1, self.given.many + 1):
+            sizes.append(self.session.save(progress=False).bytes)
+            if count % 50 == 0:
+                say(f"{count} saves; the last 50 were of {min(sizes[-50:]):,} to {max(sizes[-50:]):,} bytes")
+        self.figures["largest_save_over_median"] = round(max(sizes[1:]) / np.median(sizes), 2)
+        self.is_saving.set()
+
     def save_in_full(self) -> None:
         began = self.due = now()
         self.is_saving.set()
@@ -108,7 +118,6 @@ class Night:
             "steps_per_minute_in_full_save": self.rate(began),
             "longest_gap_in_full_save_s": self.longest_gap(began),
         }
-        say("ready for a fault:", self.figures)
 
     def await_recovery(self) -> None:
         began, seen = now(), self.record.seen
@@ -141,6 +150,7 @@ def main() -> None:
         parser.add_argument(f"--{name}", type=int, default=default)
     for name, default in [("shard-mb", 7500), ("save-every", 30), ("fault-wait", 120)]:
         parser.add_argument(f"--{name}", type=float, default=default)
+    parser.add_argument("--many", type=int, help="make this many saves in a row, in place of the full one")
     parser.add_argument("--record", help="a file for the run's order and hashes")
     given = parser.parse_args()
     options = Options("larkspur", shard_mb=given.shard_mb, copies=given.copies)
