@@ -93,6 +93,14 @@ impl Job {
         self.is_load() || self.is_save()
     }
 
+    /// `None` if it is a load.
+    fn unsaved_bytes(&self) -> Option<usize> {
+        match &self.work {
+            Work::Save(save) => Some(save.bytes_left()),
+            Work::Load(..) | Work::Import(_) => None,
+        }
+    }
+
     fn is_wanted(&self) -> bool {
         !self.chores.is_empty()
     }
@@ -191,13 +199,13 @@ impl Chores {
         };
         self.last_job += 1;
         match work {
-            Ok(work) => self.jobs.push_back(Job {
-                number: self.last_job,
-                chores: vec![id],
-                shard: key,
-                version,
-                work,
-            }),
+            Ok(work) => {
+                let job = Job { number: self.last_job, chores: vec![id], shard: key, version, work };
+                // The shortest save goes first, so that a small workspace does not wait for a large one's.
+                let is_longer =
+                    |other: &Job| job.unsaved_bytes().is_some_and(|own| other.unsaved_bytes() > Some(own));
+                self.jobs.insert(self.jobs.iter().position(is_longer).unwrap_or(self.jobs.len()), job);
+            }
             Err(error) => answer(&[id], &Err(error), outputs),
         }
     }
@@ -345,11 +353,7 @@ impl Chores {
 
     /// `None` if there is a load.
     pub(super) fn unsaved_bytes(&self) -> Option<usize> {
-        let left = |job: &Job| match &job.work {
-            Work::Save(save) => Some(save.bytes_left()),
-            Work::Load(..) | Work::Import(_) => None,
-        };
-        self.jobs.iter().filter(|job| job.is_wanted()).map(left).sum()
+        self.jobs.iter().filter(|job| job.is_wanted()).map(Job::unsaved_bytes).sum()
     }
 
     fn first_ready(&self) -> Option<usize> {

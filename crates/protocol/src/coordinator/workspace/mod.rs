@@ -125,6 +125,9 @@ impl Workspace {
             self.advance_reads(cx);
             self.advance_saves(cx);
             self.scrubber.advance(cx, &mut self.durability, self.meter.saved_at);
+            if self.scrubber.is_troubled(cx) {
+                self.troubled_at = Some(cx.now);
+            }
             self.advance_durability(cx);
             self.advance_trace(cx);
         }

@@ -140,6 +140,9 @@ impl Errands {
                 Err(why) => watch.note_failure(why, now),
             }
         }
+        if errand.outstanding == 0 {
+            watch.note_idle(now);
+        }
         if watch.may_retry(now) {
             errand.unsent.splice(..0, errand.stalled.drain(..));
         }

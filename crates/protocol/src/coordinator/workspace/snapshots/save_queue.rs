@@ -155,6 +155,10 @@ impl Saves {
         &mut self.queue[0].patience
     }
 
+    pub(super) fn uses_store(&self) -> bool {
+        matches!(self.queue.front(), Some(Save { stage: Stage::Writing(..) | Stage::Checking(..), .. }))
+    }
+
     pub fn awaits_store(&self, call: StoreCallId) -> bool {
         matches!(self.queue.front(), Some(Save { stage: Stage::Checking(_, Listing::Asked(asked)), .. }) if *asked == call)
     }

@@ -93,6 +93,9 @@ impl Workspace {
                 self.saves.store = StoreWatch::new(cx.now);
             }
         }
+        if self.saves.uses_store() && self.saves.store.is_troubled(cx.book(self.id).bytes(), cx.now) {
+            self.troubled_at = Some(cx.now);
+        }
         self.report_store_outage(cx);
         self.forget_idle_full_save(cx);
     }
@@ -207,6 +210,7 @@ impl Workspace {
                 Stage::Checked(written) => return Some(Ok(written.clone())),
             };
             self.saves.queue[0].stage = next;
+            self.saves.store.note_idle(cx.now);
         }
     }
 
@@ -321,7 +325,6 @@ impl Workspace {
             return;
         };
         let (now, patience) = (cx.now, cx.settings.patience);
-        self.troubled_at = Some(now);
         let why = format!("the checkpoint store failed: {why}");
         let is_overdue = |save: &Save| (now - since).min(save.patience.waited(now)) >= patience;
         for save in self.saves.queue.iter_mut().filter(|save| is_overdue(save)) {
