@@ -124,7 +124,7 @@ class Session(ABC):
 
         If the store is away, this raises `SaveUnfinished`, and the save may still finish when it is back.
         """
-        saved = self.start_save(full=full)
+        saved = self.start_save(full=True) if full else self.start_save()
         self._await_save(saved, progress)
         return saved.result()
 

@@ -1,6 +1,7 @@
 //! The I/O around [`crate::Agent`] and [`crate::Task`]: real processes, pipes, sockets and stores.
 
 mod agent;
+mod backoff;
 mod bell;
 mod berth;
 mod children;

@@ -9,7 +9,9 @@
 
 use std::time::{Duration, Instant};
 
-/// How long saves are to take, unless even the least rate is quicker or the store is slower.
+use super::backoff::Backoff;
+
+/// How long saves are to take, unless even the least rate is quicker, or the store is slower, or steps suffer.
 const SPREAD_SECONDS: f64 = 8.0;
 const LEAST_BYTES_A_SECOND: f64 = 12e6;
 /// Each task starts late by a random share of one part, so that their parts do not reach the store together.
@@ -29,6 +31,7 @@ pub(super) struct Pace {
     rhythm: Option<(Instant, Duration)>,
     stepped_at: Option<Instant>,
     schedule: Option<Schedule>,
+    backoff: Backoff,
 }
 
 struct Schedule {
@@ -39,8 +42,10 @@ struct Schedule {
 
 impl Pace {
     /// Follows the rhythm of steps, while there is a save to fit into it.
-    pub(super) fn note_step_ended(&mut self, now: impl FnOnce() -> Instant) {
-        self.rhythm = self.schedule.is_some().then(now).map(|now| match self.rhythm {
+    pub(super) fn note_step_ended(&mut self, now: Instant) {
+        let save_rate = self.schedule.as_ref().map(|schedule| self.backoff.limit(schedule.bytes_a_second));
+        self.backoff.note_step_ended(now, save_rate);
+        self.rhythm = self.schedule.is_some().then_some(now).map(|now| match self.rhythm {
             Some((then, Duration::ZERO)) => (now, now - then),
             Some((then, usual)) => (now, (usual * 7 + (now - then)) / 8),
             None => (now, Duration::ZERO),
@@ -58,7 +63,7 @@ impl Pace {
             return Duration::ZERO;
         }
         let schedule = self.schedule.get_or_insert_with(|| Schedule::new(now, unsaved_bytes));
-        schedule.follow(now, unsaved_bytes);
+        schedule.follow(now, unsaved_bytes, &self.backoff);
         let (due, latest) = (schedule.next_slice, schedule.next_slice + MOST_WAIT_FOR_LULL);
         let start = match self.rhythm.map(|(ended, usual)| ended + usual.mul_f64(LULL)) {
             Some(lull) if due <= lull => lull.min(latest),
@@ -76,12 +81,12 @@ impl Schedule {
     }
 
     /// Charges for what has been copied since the last call, and speeds up if another save has begun.
-    fn follow(&mut self, now: Instant, unsaved_bytes: usize) {
+    fn follow(&mut self, now: Instant, unsaved_bytes: usize, backoff: &Backoff) {
         self.bytes_a_second = self.bytes_a_second.max(rate_for(unsaved_bytes));
         let copied = std::mem::replace(&mut self.unsaved_bytes, unsaved_bytes).saturating_sub(unsaved_bytes);
         let earliest = now.checked_sub(MOST_ARREARS).unwrap_or(now);
-        self.next_slice =
-            self.next_slice.max(earliest) + Duration::from_secs_f64(copied as f64 / self.bytes_a_second);
+        self.next_slice = self.next_slice.max(earliest)
+            + Duration::from_secs_f64(copied as f64 / backoff.limit(self.bytes_a_second));
     }
 }
 
@@ -127,7 +132,7 @@ mod tests {
                 rest if now + rest < next_end => now += rest,
                 _ => {
                     (now, next_end) = (next_end, next_end + step);
-                    pace.note_step_ended(|| now);
+                    pace.note_step_ended(now);
                 }
             }
         }

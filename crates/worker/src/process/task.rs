@@ -230,7 +230,7 @@ impl TaskProcess {
             TaskOutput::ReadBatch(request) => self.data.ask(request, &mut self.task),
             TaskOutput::Agent(message) => {
                 if matches!(message, FromTask::Staged(_)) {
-                    self.pace.note_step_ended(Instant::now);
+                    self.pace.note_step_ended(Instant::now());
                 }
                 self.channel.queue(message);
             }

@@ -1,0 +1,89 @@
+//! Slows a task's saves while steps suffer from them, and lets them speed up again when steps do not.
+//!
+//! A task cannot see who else uses its link, its cores or the store's. It can see how often steps end, and every task of
+//! a workspace sees the same, so they all give way together.
+
+use std::time::{Duration, Instant};
+
+/// The time between steps is judged over at least this long, and this many steps.
+const WINDOW: Duration = Duration::from_secs(1);
+const WINDOW_STEPS: u32 = 8;
+/// Saves give way while steps take this much longer than they do with no save.
+const TOLERATED_SLOWDOWN: f64 = 1.25;
+/// However much steps suffer, a large save goes this fast, so that it ends.
+const LEAST_BYTES_A_SECOND: f64 = 24e6;
+/// A longer gap between two steps is a pause in training, and says nothing of their speed.
+const PAUSE: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct Backoff {
+    /// The usual seconds between two steps while nothing is being saved.
+    calm_seconds: Option<f64>,
+    window: Option<Window>,
+    /// The most bytes a second that saves may take, if steps have suffered from more.
+    limit: Option<f64>,
+}
+
+struct Window {
+    began: Instant,
+    last_step: Instant,
+    steps: u32,
+    /// The fastest that a save was going at any of its steps.
+    save_rate: Option<f64>,
+}
+
+impl Backoff {
+    /// The rate for a save that would otherwise go at `wanted`.
+    pub fn limit(&self, wanted: f64) -> f64 {
+        wanted.min(self.limit.unwrap_or(wanted))
+    }
+
+    /// `save_rate` is the bytes a second that saves were allowed, if there are any.
+    pub fn note_step_ended(&mut self, now: Instant, save_rate: Option<f64>) {
+        let fresh = Window { began: now, last_step: now, steps: 0, save_rate: None };
+        let Some(window) = self.window.as_mut().filter(|window| now - window.last_step < PAUSE) else {
+            self.window = Some(fresh);
+            return;
+        };
+        window.last_step = now;
+        window.steps += 1;
+        window.save_rate = window.save_rate.into_iter().chain(save_rate).reduce(f64::max);
+        if now - window.began < WINDOW || window.steps < WINDOW_STEPS {
+            return;
+        }
+        let seconds = (now - window.began).as_secs_f64() / f64::from(window.steps);
+        match (window.save_rate, self.calm_seconds) {
+            (None, calm) => {
+                self.calm_seconds = Some(calm.map_or(seconds, |calm| (3.0 * calm + seconds) / 4.0))
+            }
+            (Some(rate), Some(calm)) if seconds > TOLERATED_SLOWDOWN * calm => {
+                self.limit = Some(LEAST_BYTES_A_SECOND.max(0.75 * rate));
+            }
+            (Some(rate), _) => self.limit = self.limit.map(|limit| limit.max(1.15 * rate)),
+        }
+        self.window = Some(fresh);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The rate of a save after a minute, if it wants 1 GB/s and the seconds of a step depend so on its rate.
+    fn settled_rate(step_seconds: impl Fn(f64) -> f64) -> f64 {
+        let (mut backoff, began, mut age) = (Backoff::default(), Instant::now(), 0.0);
+        while age < 70.0 {
+            let rate = (age > 10.0).then(|| backoff.limit(1e9));
+            age += step_seconds(rate.unwrap_or(0.0));
+            backoff.note_step_ended(began + Duration::from_secs_f64(age), rate);
+        }
+        backoff.limit(1e9)
+    }
+
+    #[test]
+    fn a_save_takes_what_steps_can_spare_and_never_stops() {
+        assert_eq!(settled_rate(|_| 0.05), 1e9);
+        assert!((70e6..125e6).contains(&settled_rate(|rate| 0.05 * (1.0 + rate / 400e6))));
+        assert_eq!(settled_rate(|rate| if rate > 0.0 { 0.1 } else { 0.05 }), LEAST_BYTES_A_SECOND);
+    }
+}
