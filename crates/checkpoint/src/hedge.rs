@@ -6,7 +6,7 @@ use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 /// A request is sent again when it has taken this many times the usual, but never sooner than [`LEAST_DELAY`].
 const TIMES_THE_USUAL: u32 = 3;
@@ -22,21 +22,29 @@ impl Hedge {
         Self { usual_micros: AtomicU64::new(guess.as_micros() as u64) }
     }
 
-    /// Runs a request that may safely be repeated, up to three times at once. It fails when the first try does.
+    /// Runs a request that may safely be repeated, twice at once at most. It fails when the first try does.
     pub async fn run<T, F: Future<Output = io::Result<T>>>(&self, request: impl Fn() -> F) -> io::Result<T> {
         let delay = LEAST_DELAY.max(TIMES_THE_USUAL * Duration::from_micros(self.usual_micros.load(Relaxed)));
         let timed = async || {
             let began = Instant::now();
             request().await.inspect(|_| self.learn(began.elapsed()))
         };
-        let after = async |delay| {
+        // The first try is never given up, since the store may only be slow. Each later one has longer than the last.
+        let later_tries = async {
+            let mut allowed = 2 * delay;
             sleep(delay).await;
-            timed().await
+            loop {
+                let deadline = Instant::now() + allowed;
+                if let Ok(Ok(answer)) = timeout_at(deadline, timed()).await {
+                    return answer;
+                }
+                sleep_until(deadline).await;
+                allowed += delay;
+            }
         };
         tokio::select! {
             outcome = timed() => outcome,
-            Ok(answer) = after(delay) => Ok(answer),
-            Ok(answer) = after(3 * delay) => Ok(answer),
+            answer = later_tries => Ok(answer),
         }
     }
 
@@ -70,6 +78,7 @@ mod tests {
         let hedge = Hedge::new(Duration::ZERO);
         assert_eq!(run(&hedge, &[40, 0]).await, (2, 2));
         assert_eq!(run(&hedge, &[40, 40, 0]).await, (6, 3));
+        assert_eq!(run(&hedge, &[40, 40, 40, 0]).await, (12, 4));
         assert_eq!(run(&hedge, &[5, 5]).await, (5, 2));
         assert_eq!(run(&hedge, &[5]).await, (5, 1));
     }

@@ -161,6 +161,22 @@ impl Store {
         piece.map_err(|reason| StoreError::Damaged { place: self.place(&part.path), reason })
     }
 
+    /// Like [`Self::read_part`], but a part also counts as damaged if the store fails to give it twice, and answers well
+    /// otherwise. That is how a bad sector or a lost volume shows.
+    pub async fn verify_part(&self, part: &Part) -> Result<Piece> {
+        let mut is_second_try = false;
+        loop {
+            let (place, reason) = match self.read_part(part).await {
+                Err(StoreError::Unavailable { place, reason }) if self.identity.is_some() => (place, reason),
+                outcome => return outcome,
+            };
+            self.prove_identity().await?;
+            if std::mem::replace(&mut is_second_try, true) {
+                return Err(StoreError::Damaged { place, reason: format!("it cannot be read: {reason}") });
+            }
+        }
+    }
+
     /// Writes a record durably, unless the name is taken. Of any that race, one wins.
     pub async fn create(&self, name: &str, contents: impl Into<Vec<u8>>) -> Result<Created> {
         self.prove_identity_before_writing().await?;

@@ -158,6 +158,19 @@ async fn a_store_that_lacks_the_identity_is_neither_written_to_nor_believed() {
     assert!(matches!(store.read_part(&part).await, Err(StoreError::Damaged { .. })));
 }
 
+#[tokio::test]
+async fn a_part_that_a_working_store_cannot_give_fails_verification() {
+    let (root, store) = folder();
+    let store = store.expecting(Some(store.identify(StoreId(7)).await.unwrap()));
+    let (part, path) = (store.write_part("part", &small_piece()).await.unwrap(), root.path().join("part"));
+    fs::remove_file(&path).unwrap();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    assert!(matches!(store.read_part(&part).await, Err(StoreError::Unavailable { .. })));
+    assert!(matches!(store.verify_part(&part).await, Err(StoreError::Damaged { .. })));
+    fs::remove_file(root.path().join("identity")).unwrap();
+    assert!(matches!(store.verify_part(&part).await, Err(StoreError::Unavailable { .. })));
+}
+
 /// Opening a pipe that no one writes to hangs just as a dead file server does.
 #[tokio::test]
 async fn a_file_system_that_hangs_is_an_error() {

@@ -118,7 +118,12 @@ impl StoreThreads {
     fn begin_reads(&mut self) -> io::Result<()> {
         while let Some((id, part)) = self.intake.admit() {
             let store = self.store();
-            let read = async move { Ok(store?.read_part(&part).await?) };
+            let read = async move {
+                Ok(match id {
+                    PartId::Verification { .. } => store?.verify_part(&part).await?,
+                    _ => store?.read_part(&part).await?,
+                })
+            };
             self.spawn(READING, true, async move { Outcome::Read(id, read.await) })?;
         }
         Ok(())
