@@ -25,6 +25,17 @@ A task builds its whole range before it writes. Pieces of fixed size would have 
 much of a shard, so every piece would have read them again. The step is planned first, so the task is one that has room for that shard.
 That room is not reserved meanwhile.
 
+One run on a box of 32 cores at a load average of about 100, with the store in memory. The source is 4.1 GB in four shards, with a tenth of
+its rows trained over four saves. The times say little; the bytes are exact.
+
+| The new variable | Written | Copy | Load |
+|---|---|---|---|
+| The same shape | 0.40 GB | 8.1 s | 4.3 s |
+| An eighth more rows | 0.40 GB | 6.3 s | 7.7 s |
+| An eighth more columns | 4.61 GB | 15.7 s | 10.4 s |
+
+Nothing larger has been run, and nothing on real machines.
+
 ## Around the leader
 
 Clients need not have the store's credentials, and tasks have no sockets. So an agent takes a client's pieces on a port and a thread of its
@@ -35,6 +46,8 @@ falls back to the leader, since its initial values of up to a gigabyte went that
 variable behind, in every later checkpoint. It could also have been a checkpoint with one more layer, loaded as a reshard is; that reads
 whole shards for a small write, and fails if another session writes meanwhile. It is instead an ordinary step, whose update has no inputs. Each
 shard, and each second copy, reads its own rows from the store and stages them. The price is that old and new rows are both held until it commits.
+
+In the same run, writing all 4.1 GB took 13.8 s. The leader's memory peaked at 109 MB, an agent's at 83 MB, and a task's at 2.2 times its shard.
 
 ## What went wrong
 

@@ -114,6 +114,7 @@ def test_an_older_checkpoint_can_be_named_even_in_the_same_workspace(connect):
         assert bits(session.read(sw.Graph().variable(name, (1000, 8), init=init))) == bits(saved)
 
 
+@pytest.mark.filterwarnings("error")
 def test_an_optimizers_state_can_start_from_the_checkpoint_too(connect):
     def night(session, init):
         graph = sw.Graph()
@@ -226,7 +227,9 @@ def test_only_what_the_user_may_read_can_be_a_source(cluster, tmp_path):
 
 def test_a_warm_start_of_a_variable_that_began_cold_is_warned_of_and_a_resumed_one_is_not(cluster):
     def warm(name):
-        return sw.Graph().variable(name, (1000, 8), init=sw.init.from_checkpoint("resumed", "table"))
+        return sw.Graph().variable(
+            name, (1000, 8), init=sw.init.from_checkpoint("resumed", "table"), shards=3
+        )
 
     with cluster.session("resumed") as session:
         last_night(session)

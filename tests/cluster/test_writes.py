@@ -1,9 +1,11 @@
 """`session.write`, and initial values that are too large for a step to carry."""
 
+import itertools
 import signal
 import subprocess
 import sys
 import textwrap
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -200,6 +202,60 @@ def test_a_client_that_can_reach_no_agent_goes_by_way_of_the_leader(cluster, mon
         assert bits(session.read(table)) == bits(numbers(SHAPE))
         session.write(table, numbers(SHAPE, 1))
         assert bits(session.read(table)) == bits(numbers(SHAPE, 1))
+
+
+def test_writes_and_warm_starts_among_training_steps_equal_the_serial_replay_through_faults():
+    def declare():
+        graph = sw.Graph(copies=2)
+        table = graph.variable("table", (100_000, 16), init=sw.init.uniform(), shards=3)
+        ids = graph.input("ids", (None,), "int64")
+        return table, {"fetch": table[ids].sum(), "updates": table.scatter_add(ids, 0.25)}
+
+    def ids(index):
+        return {"ids": np.random.default_rng(index).integers(0, 100_000, 64)}
+
+    def write(session, index):
+        rows = slice(index * 7001 % 50_000, None) if index % 2 else None
+        return session.write("table", numbers((100_000, 16), index)[rows or slice(None)], rows)
+
+    def train():
+        window = []
+        for index in itertools.takewhile(lambda _: not done.is_set(), itertools.count()):
+            window.append((index, step.submit(ids(index))))
+            if index >= 8:
+                window[index - 8][1].result()
+        return {future.result().step: (index, future.result().value) for index, future in window}
+
+    (table, work), done, writes, copies = declare(), threading.Event(), {}, {}
+    with sw.local(4, 1, machines=5, masters=3) as cluster, ThreadPoolExecutor(1) as pool:
+        session, writer, heir = cluster.session("night"), cluster.session("night"), cluster.session("heir")
+        step = session.compile(**work)
+        training = pool.submit(train)
+        try:
+            for index in range(8):
+                if index in (2, 6):
+                    cluster.restart(cluster.leader())
+                elif index == 4:
+                    send(cluster, writer.variables()[0].homes[0], signal.SIGKILL)
+                writes[write(writer, index).step] = index
+                saved = writer.save()
+                init = sw.init.from_checkpoint("night", "table", saved)
+                copies[saved.step] = heir.read(sw.Graph().variable(f"copy{index}", table.shape, init=init))
+        finally:
+            done.set()
+        trained, last = training.result(), session.read(table)
+        assert [commit.step for commit in session.history()] == sorted([*trained, *writes])
+
+    with sw.serial() as replay:
+        step = replay.compile(**declare()[1])
+        for number in sorted([*trained, *writes]):
+            if number in writes:
+                write(replay, writes[number])
+            else:
+                assert step.run(ids(trained[number][0])).value == trained[number][1]
+            if number in copies:
+                assert bits(replay.read("table")) == bits(copies.pop(number))
+        assert bits(replay.read("table")) == bits(last) and not copies and len(trained) > 100
 
 
 def test_without_the_store_a_large_write_fails_and_changes_nothing(tmp_path):

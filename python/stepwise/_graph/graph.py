@@ -56,6 +56,7 @@ class Graph:
     def __init__(self, *, copies: int = 1) -> None:
         self.copies = as_int(copies, "Graph", "copies", range(1, 3))
         self._nodes = Nodes(self)
+        self._warm_started: set[str] = set()
         self._carried_bytes = 0
         # The initial arrays that steps do not carry, by their variables' names.
         self._held_arrays: dict[str, np.ndarray] = {}
@@ -141,13 +142,17 @@ class Graph:
         origin = user_line()
         digest = _digest(held if held is not None else first[1] or first[0])
         if existing is not None:
-            if digest not in (None, self._initializers[name]):
+            # An optimizer declares its state afresh, after the user has declared a warm start for it.
+            is_fallback = name in self._warm_started and not isinstance(init, Import)
+            if digest not in (None, self._initializers[name]) and not is_fallback:
                 warn_of_unused_initializers([name], f"it was declared at {existing.origin}. {_AFRESH}")
             return existing
         self._initializers[name] = digest
         index = self._nodes.native.declare(
             name, (dtype.name, shape), (shards, copies), first, self._nodes.scope, origin
         )
+        if isinstance(init, Import):
+            self._warm_started.add(name)
         if held is not None:
             self._held_arrays[name] = held
         # The read is shared by every use of the variable, so no enclosing block applies to it.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::io;
 use std::sync::{Arc, mpsc};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use stepwise_checkpoint::Store;
 use stepwise_data::{DataError, Roots, TensorRead, TensorRows};
@@ -22,6 +22,9 @@ const WRITING: Niceness = 10;
 const READING: Niceness = 0;
 /// Smaller writes are no load on the store or the link, and go at once.
 const LARGE_BYTES: usize = 1 << 20;
+
+/// A file system that hangs is like a store that is away. One read is about 16 MB.
+const FILE_READ_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(super) enum Outcome {
     Written(PartId, Result<Part, ChoreError>),
@@ -105,11 +108,16 @@ impl StoreThreads {
     /// An import reads its file here, since it has the same need of threads.
     pub(super) fn read_file(&mut self, job: u64, read: TensorRead, roots: Arc<Roots>) -> io::Result<()> {
         self.spawn(READING, false, async move {
-            let outcome = match tokio::task::spawn_blocking(move || read.perform(&roots)).await {
-                Ok(Ok(rows)) => Ok(rows),
-                Ok(Err(error @ DataError::Unreachable { .. })) => Err(ChoreError::Store(error.to_string())),
-                Ok(Err(error)) => Err(ChoreError::Invalid(error.to_string())),
-                Err(panic) => Err(ChoreError::Invalid(panic.to_string())),
+            let silence = ChoreError::Store(format!("{} does not answer", read.path));
+            let reading = tokio::task::spawn_blocking(move || read.perform(&roots));
+            let outcome = match tokio::time::timeout(FILE_READ_TIMEOUT, reading).await {
+                Ok(Ok(Ok(rows))) => Ok(rows),
+                Ok(Ok(Err(error @ DataError::Unreachable { .. }))) => {
+                    Err(ChoreError::Store(error.to_string()))
+                }
+                Ok(Ok(Err(error))) => Err(ChoreError::Invalid(error.to_string())),
+                Ok(Err(panic)) => Err(ChoreError::Invalid(panic.to_string())),
+                Err(_) => Err(silence),
             };
             Outcome::FileRead(job, outcome)
         })

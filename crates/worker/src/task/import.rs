@@ -212,6 +212,8 @@ impl Import {
             .map_err(|why| ChoreError::Invalid(format!("the source {why}")))?;
         stepwise_graph::Import::overlay(&source, &mut wanted);
         self.draft.add(self.next_row, &base, &wanted);
+        // Rows that need no writing are progress too.
+        self.has_news |= self.next_row % self.rows_in(PART_BYTES) < count;
         self.next_row += count;
         if count < held.rows() {
             self.input = Input::Held { rows: held.slice_rows(count..held.rows()), is_last };
