@@ -235,6 +235,24 @@ def test_torchrecs_collections_take_jagged_and_weighted_input_and_update_only_th
         np.testing.assert_allclose(value, (expected | {"gradient": weight.grad})[key].detach(), atol=1e-6)
 
 
+def test_features_can_be_reordered_weighted_by_position_and_padded():
+    from torchrec.modules.feature_processor_ import PositionWeightedModuleCollection
+
+    class Sequences(nn.Module):
+        def __init__(self):
+            super().__init__()
+            self.by_position = PositionWeightedModuleCollection({"a": 4, "b": 4})
+            nn.init.normal_(self.by_position.position_weights["b"])
+
+        def forward(self, features):
+            swapped = self.by_position(features).permute([1, 0])
+            return swapped["b"].to_padded_dense_weights(2, -1) * swapped["a"].to_padded_dense(2)
+
+    module, (keyed, g, inputs, feeds) = Sequences(), jagged_features()
+    actual = run(sw.torch.load(module, (keyed,), g)(inputs), feeds)
+    np.testing.assert_allclose(actual, module(keyed).detach(), atol=1e-6)
+
+
 def test_a_module_may_build_its_own_keyed_jagged_tensor():
     class Wrapper(nn.Module):
         def __init__(self):

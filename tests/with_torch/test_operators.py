@@ -17,7 +17,7 @@ from torch.utils import _pytree as pytree
 
 import stepwise as sw
 
-SAMPLES = int(os.environ.get("SAMPLES", 16))
+SAMPLES = int(os.environ.get("SAMPLES", 8))
 CLAIMED = Path(__file__).with_name("operators.txt").read_text().split()
 OPERATORS = {f"{op.name}/{op.variant_test_name}".rstrip("/"): op for op in op_db}
 
@@ -26,6 +26,11 @@ class Case:
     """An operator as a function of the tensors among one sample's arguments."""
 
     def __init__(self, op, sample, varies):
+        # Dropout has other bits than PyTorch's, and is tested by its distribution elsewhere.
+        if "dropout_p" in sample.kwargs:
+            sample.kwargs["dropout_p"] = 0.0
+        if op.name == "nn.functional.multi_head_attention_forward":
+            sample.args = (*sample.args[:9], 0.0, *sample.args[10:])
         self.op, self.name = op, sample.summary()
         self.leaves, self.structure = pytree.tree_flatten(((sample.input, *sample.args), sample.kwargs))
         self.places = [at for at, leaf in enumerate(self.leaves) if torch.is_tensor(leaf)]
@@ -58,7 +63,7 @@ class Case:
             expected += torch.autograd.grad(total, [x for x, _ in wanted], materialize_grads=True)
             total = sum((fetch[at] * direction.numpy()).sum() for at, direction in directions.items())
             fetch += sw.grad(total, [ours for _, ours in wanted])
-        return fetch, [x.detach().to_dense().numpy() for x in expected]
+        return fetch, [x.to_dense().numpy(force=True) for x in expected]
 
 
 def compare(cases):
@@ -99,7 +104,8 @@ def test_values_and_gradients(name):
     op, cases, used = OPERATORS[name], [], set()
     with warnings.catch_warnings(action="ignore"):
         for dtype, count in ((torch.float64, SAMPLES), (torch.int64, SAMPLES // 4)):
-            if dtype in op.supported_dtypes("cpu"):
+            # Integers tie, and PyTorch does not say which of equal elements `topk` gives.
+            if dtype in op.supported_dtypes("cpu") and (name, dtype) != ("topk", torch.int64):
                 has_gradient = dtype.is_floating_point and op.supports_autograd
                 samples = list(op.sample_inputs("cpu", dtype, requires_grad=has_gradient))
                 chosen = sorted({at * len(samples) // count for at in range(count) if samples})

@@ -12,6 +12,7 @@ import sympy
 import torch
 from torch import fx
 from torch.export.graph_signature import InputKind, OutputKind
+from torch.fx.experimental.symbolic_shapes import statically_known_true
 
 from stepwise._graph import dtypes
 from stepwise.torch._program import Expression, Node, Program, Ref, Type, refs_in
@@ -91,12 +92,33 @@ def _live_nodes(
         if (value := folder.constant(node)) is not None:
             constants[node.name] = value
         elif node.op == "call_function":
-            op = str(node.target) if hasattr(node.target, "_schema") else node.target.__name__
+            op = _op_of(node)
             nodes.append(
                 Node(node.name, op, _arguments(node), _result(node.meta.get("val")), origin_of(node))
             )
             needed.update(refs_in(nodes[-1].args))
     return nodes[::-1], constants
+
+
+def _op_of(node: fx.Node) -> str:
+    if node.target is torch.ops.aten.as_strided.default and _keeps_every_element(node):
+        return "aten.alias.default"
+    return str(node.target) if hasattr(node.target, "_schema") else node.target.__name__
+
+
+def _keeps_every_element(node: fx.Node) -> bool:
+    """Whether new strides differ only on axes of length 1, as when pooling keeps a channels-last layout."""
+    before, after = node.args[0].meta["val"], node.meta["val"]
+    old, new = (
+        [
+            x.ndim,
+            x.storage_offset(),
+            *x.shape,
+            *(x.stride(at) for at in range(x.ndim) if not statically_known_true(x.size(at) == 1)),
+        ]
+        for x in (before, after)
+    )
+    return len(old) == len(new) and all(statically_known_true(a == b) for a, b in zip(old, new, strict=True))
 
 
 class _Folder:

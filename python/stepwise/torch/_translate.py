@@ -85,7 +85,8 @@ class _Translator:
                 if isinstance(length, int) and x.shape[axis] is None:
                     message = (
                         f"the module's code needs a fixed length on axis {axis} of an input, and was traced "
-                        f"with the example's {length}: declare the input with the length that it really has"
+                        f"with the example's {length}: declare the input with the length that it really "
+                        "has, or give its dataset drop_remainder=True"
                     )
                     x = sw.check(sw.size(x, axis) == length, message, x)
             self._values[name] = self._refined(x, ty)

@@ -10,6 +10,7 @@ from stepwise.torch._rules import (
     elementwise,
     embeddings,
     indexing,
+    jagged,
     layout,
     networks,
     random,

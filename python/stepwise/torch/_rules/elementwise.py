@@ -176,6 +176,12 @@ def power(x: Tensor, exponent: Any, *, call: Call) -> Tensor:
     return x ** as_tensor(exponent, x.dtype)
 
 
+@rule("round.decimals")
+def round_to(x: Tensor, decimals: int) -> Tensor:
+    scale = 10.0 ** abs(decimals)
+    return sw.round(x * scale) / scale if decimals >= 0 else sw.round(x / scale) * scale
+
+
 @rule("where.self")
 def where(condition: Tensor, a: Any, b: Any, *, call: Call) -> Tensor:
     return sw.where(condition, *call.cast(a, b))

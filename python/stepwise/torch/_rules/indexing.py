@@ -13,6 +13,7 @@ from stepwise.torch._rules.table import (
     axis_of,
     is_number,
     rule,
+    with_gradient_of,
 )
 
 
@@ -23,6 +24,14 @@ def _key(indices: list[Tensor | None]) -> tuple[Any, ...]:
 def _positions(x: Tensor) -> Tensor:
     """The place of each element of `x` in `x.ravel()`."""
     return sw.arange(sw.size(x)).reshape(sw.shape(x))
+
+
+def _overwrite(x: Tensor, ids: Tensor, values: Tensor, axis: int = 0) -> Tensor:
+    """`sw.scatter`, but as in PyTorch a value gets its place's gradient even if a duplicate id overwrote it."""
+    if x.dtype.kind != "f":
+        return sw.scatter(x, ids, values, axis)
+    zeroes = with_gradient_of(sw.zeros_like(values), sw.where(sw.isfinite(values), values, 0))
+    return sw.scatter_add(sw.scatter(x, ids, sw.stop_gradient(values), axis), ids, zeroes, axis)
 
 
 @rule("index.Tensor", "_unsafe_index.Tensor")
@@ -41,7 +50,7 @@ def index_select(x: Tensor, dim: int, ids: Tensor) -> Tensor:
 
 @rule("index_put", "_unsafe_index_put")
 def index_put(x: Tensor, indices: list[Tensor | None], values: Tensor, accumulate: bool) -> Tensor:
-    values, write = values.astype(x.dtype), sw.scatter_add if accumulate else sw.scatter
+    values, write = values.astype(x.dtype), sw.scatter_add if accumulate else _overwrite
     given = [axis for axis, index in enumerate(indices) if index is not None]
     if len(given) == 1:
         axis, ids = given[0], indices[given[0]]
@@ -90,7 +99,8 @@ def _scattered(x: Tensor, dim: int, ids: Tensor, source: Any) -> tuple[Tensor, T
 
 @rule("scatter.src", "scatter.value")
 def scatter(x: Tensor, dim: int, ids: Tensor, source: Any) -> Tensor:
-    return sw.scatter(x.ravel(), *_scattered(x, dim, ids, source)).reshape(sw.shape(x))
+    write = _overwrite if isinstance(source, Tensor) else sw.scatter
+    return write(x.ravel(), *_scattered(x, dim, ids, source)).reshape(sw.shape(x))
 
 
 @rule("scatter_add")
@@ -187,12 +197,17 @@ def bincount(ids: Tensor, weights: Tensor | None, least: Any) -> Tensor:
     return sw.segment_sum(sw.ones_like(ids, "int64") if weights is None else weights, ids, count)
 
 
+@rule("histc")
+def histogram(x: Tensor, bins: int, low: float, high: float) -> Tensor:
+    x = sw.stop_gradient(x.ravel())
+    if low == high:
+        low, high = x.min(), x.max()
+        low, high = low - (low == high), high + (low == high)
+    places = ((x - low) * bins / (high - low)).astype("int64").clip(0, bins - 1)
+    return sw.segment_sum(((x >= low) & (x <= high)).astype("int64"), places, bins)
+
+
 @rule("_unique2")
 def unique(x: Tensor, _sorted: bool, wants_inverse: bool, wants_counts: bool) -> list[Tensor | None]:
     values, inverse, counts = sw.unique(x.ravel(), return_inverse=True, return_counts=True)
     return [values, inverse.reshape(sw.shape(x)) if wants_inverse else None, counts if wants_counts else None]
-
-
-@rule("fbgemm::asynchronous_complete_cumsum")
-def offsets(lengths: Tensor) -> Tensor:
-    return sw.pad(sw.cumsum(lengths, -1), [(0, 0)] * (lengths.ndim - 1) + [(1, 0)])
