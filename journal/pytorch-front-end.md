@@ -39,3 +39,20 @@ A meta tensor has no values, and the calls that initialized it have left no trac
 again under a recorder, and a last call of `normal_`, `uniform_` or `fill_` becomes the variable's initializer. An initializer
 cannot zero one row, so the padding row of such a table is masked where it is read, and is zeroed before the weights are
 given back.
+
+## What the checks found
+
+PyTorch's operator samples found one difference in gradients. When `index_put` or `scatter` writes one place twice, our own
+scatter gives the gradient to the value that stays, which is the true derivative. PyTorch gives it to both. The rule now does as
+PyTorch does. Exporting each sample by itself took half a second, nearly all of it a fixed cost of `run_decompositions`, so an
+operator's samples go into one module.
+
+The [table of models](../docs/pytorch.md#models-from-public-libraries) was timed on a quiet machine of 32 cores, eight models at
+a time, each on four cores of its own, at `0a87cde`'s rules. FT-Transformer failed in that run, for its use of `len`, and has no row.
+
+Seventeen more models were then tried that the rules had not been written for. Nine agreed at once. Four were refused for five
+operations between them, which were added: a Swin transformer, Mixtral, and two uses of TorchRec's jagged tensors. Torch-RecHub's
+SASRec builds its positions with NumPy, and so needs inputs of a fixed batch. Its MIND draws random numbers, so it could not be compared. The predictions of DeBERTa and of a ResNet
+differed by 2e-4 in float32, and agreed in float64, so that is rounding.
+
+Packed sequences are still refused. Their shapes depend on values in ways that PyTorch's own recurrent modules branch on.

@@ -27,7 +27,7 @@ def _positions(x: Tensor) -> Tensor:
 
 
 def _overwrite(x: Tensor, ids: Tensor, values: Tensor, axis: int = 0) -> Tensor:
-    """`sw.scatter`, but as in PyTorch a value gets its place's gradient even if a duplicate id overwrote it."""
+    """`sw.scatter`, but as in PyTorch a value gets its place's gradient even if a later one replaced it."""
     if x.dtype.kind != "f":
         return sw.scatter(x, ids, values, axis)
     zeroes = with_gradient_of(sw.zeros_like(values), sw.where(sw.isfinite(values), values, 0))
@@ -142,6 +142,12 @@ def scatter_reduce(x: Tensor, dim: int, ids: Tensor, source: Tensor, how: str, i
 def index_add(x: Tensor, dim: int, ids: Tensor, source: Tensor, alpha: Any) -> Tensor:
     source = source if is_number(alpha, 1) else source * as_tensor(alpha, x.dtype)
     return sw.scatter_add(x, ids.ravel(), source, dim) if x.ndim else x + source.reshape(())
+
+
+@rule("index_fill.int_Scalar", "index_fill.int_Tensor")
+def index_fill(x: Tensor, dim: int, ids: Tensor, value: Any) -> Tensor:
+    filled = sw.scatter(_with_an_axis(x), ids.ravel(), as_tensor(value, x.dtype), dim)
+    return filled if x.ndim else filled.reshape(())
 
 
 @rule("nonzero")

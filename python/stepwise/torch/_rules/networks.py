@@ -126,7 +126,7 @@ def group_norm(
     groups: int, epsilon: float,
 ) -> list[Tensor]:  # fmt: skip
     y, mean, variance = _standardized(x.reshape(batch, groups, channels // groups * area), [2], epsilon)
-    moments = [sw.stop_gradient(it).squeeze(2) for it in (mean, sw.rsqrt(variance + epsilon))]
+    moments = [it.squeeze(2) for it in (mean, sw.rsqrt(variance + epsilon))]
     return [_affine(y.reshape(sw.shape(x)), *_by_channel(x, weight, bias)), *moments]
 
 

@@ -52,6 +52,13 @@ def normal(x: Tensor, mean: float, deviation: float, *, call: Call) -> Tensor:
     return randn_like(x, call=call) * deviation + mean
 
 
+@rule("normal.Tensor_float", "normal.float_Tensor", "normal.Tensor_Tensor")
+def normal_around(mean: Any, deviation: Any, *, call: Call) -> Tensor:
+    mean, deviation = call.cast(mean, deviation)
+    # In PyTorch no gradient passes through such a sample.
+    return sw.stop_gradient(mean + deviation * randn_like(mean + deviation, call=call))
+
+
 @rule("exponential")
 def exponential(x: Tensor, rate: float, *, call: Call) -> Tensor:
     # A uniform number may be exactly 0, and callers take the logarithm of this.
