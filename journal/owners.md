@@ -39,11 +39,11 @@ Shards, versions, commits and checkpoints do not change. A shard still receives 
 the update itself, and stages it. Owners repeat that update for the rows that the next steps want, like the forwarding
 paths of a processor's pipeline. Nothing that they hold is ever the only copy.
 
-**Streaks.** The leader names a step's *predecessors* in its launch: the last few steps, if they were of the same plan,
+**Successions.** The leader names a step's *predecessors* in its launch: the last few steps, if they were of the same plan,
 in the same epoch, and nothing else has written any of the plan's variables since. Another session's write, a failed or
-cancelled step, a new plan, a move and a restore all end the streak, and the next step has no predecessors. Since a
+cancelled step, a new plan, a move and a restore all end the succession, and the next step has no predecessors. Since a
 version names one value for good, this one rule is all that keeps the owners coherent. We considered letting each process
-work the streak out from the launches that it has seen, but then safety would rest on their all having seen the same.
+work the succession out from the launches that it has seen, but then safety would rest on their all having seen the same.
 
 **Three instructions cross steps.** `Keep` stores a tensor under the step's ticket. `Recall` waits for what a predecessor
 kept, and gives a default if there is no such predecessor. `Preview` gives what a later step has kept, if it comes in
@@ -77,7 +77,7 @@ changes.
 ## Order of building
 
 1. Slow and lossy links in the fault harness; streams of random training steps; the simulator's `training` family.
-2. Streaks, the three instructions, and dense owners.
+2. Successions, the three instructions, and dense owners.
 3. Tables.
 4. The forecast's edges between steps, and the choice among direct, flat and nested.
 5. Real machines, then tuning and pruning.

@@ -62,3 +62,10 @@ def test_a_shard_fails_over_from_a_home_that_is_killed_frozen_or_cut_off(tmp_pat
 
 def test_an_impaired_link_really_is_slow_or_lossy_until_it_is_repaired(tmp_path):
     in_private_network("impaired_link.py", tmp_path)
+
+
+@pytest.mark.parametrize("flags", ["--placer flat --shard-grace 10", "--placer nested --survivable"])
+def test_the_promises_hold_when_owners_serve_the_next_step(flags):
+    report = chaos(f"--seed 4 --faults 10 --longest-fault 4 --machines 7 --workspaces 1 --clients 4 {flags}")
+    assert report["violations"] == 0 and report["faults"] >= 10
+    assert {"KeptValueRecalled", "RowServedByItsOwner", "EpochEndedInASuccession"} <= set(report["probes"])

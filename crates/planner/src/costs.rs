@@ -40,7 +40,7 @@ pub struct Costs {
     /// How many steps a client keeps in flight.
     pub steps_in_flight: u32,
     /// Whether its steps mostly follow one another, with no other plan writing their variables in between.
-    pub has_streaks: bool,
+    pub runs_in_succession: bool,
     /// The cores that all processes share, when one box poses as many machines.
     pub shared_cores: Option<u32>,
     /// Otherwise, the cores that each machine has for its agent and its tasks.
@@ -98,7 +98,7 @@ impl Default for Costs {
             network_bytes_per_second: 1.5e9,
             socket_bytes_per_second: 1.5e9,
             steps_in_flight: 16,
-            has_streaks: true,
+            runs_in_succession: true,
             shared_cores: None,
             machine_cores: None,
             lags: BTreeMap::new(),

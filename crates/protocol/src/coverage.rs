@@ -60,10 +60,10 @@ pub enum Probe {
     /// A slow machine's shard made its standby its home.
     StragglerHandedOver,
     // Workers.
-    /// A plan's streak ended because another plan had written one of its variables.
-    StreakEndedByAnotherWriter,
+    /// A plan's succession ended because another plan had written one of its variables.
+    SuccessionEndedByAnotherWriter,
     /// An epoch ended while running steps had kept tensors for later ones.
-    EpochEndedInAStreak,
+    EpochEndedInASuccession,
     /// A step took a tensor that an earlier one had kept.
     KeptValueRecalled,
     /// A directory found that an owner has a row which a step reads.

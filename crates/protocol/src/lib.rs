@@ -14,7 +14,7 @@ mod ranges;
 pub mod shard;
 mod slack;
 pub mod step;
-pub mod streak;
+pub mod succession;
 pub mod upload;
 pub mod watch;
 

@@ -19,7 +19,7 @@ pub struct Launch {
     pub versions: Vec<Version>,
     /// The shards that that step left out, in order, each with the version of the last step that did write it.
     pub shard_versions: Vec<(ShardRef, Version)>,
-    /// The steps just before it in its [streak](crate::streak), the latest first.
+    /// The steps just before it in its [succession](crate::succession), the latest first.
     pub predecessors: Vec<StepId>,
     /// What shards may forget.
     pub watermark: Watermark,

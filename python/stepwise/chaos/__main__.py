@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import Any
 
 import stepwise as sw
+from stepwise._session.base import PLACERS
 from stepwise.bench.hostile import TASK_BYTES, Attackers
 from stepwise.chaos import records
 from stepwise.chaos.check import check
@@ -26,6 +27,7 @@ from stepwise.chaos.network import enter_private_network, open_network
 from stepwise.chaos.storms import Storms
 from stepwise.chaos.workload import HOT_WIDTH, Shape
 
+PROBES = "probes.json"
 EXAMPLES = """examples:
   stepwise chaos --seed 7 --seconds 120
   stepwise chaos --faults 100 --only kill_leader,cut_between_workers
@@ -65,6 +67,7 @@ def parser() -> argparse.ArgumentParser:
     add("--survivable", action="store_true", help="2 copies, one machine harmed at a time, and no step lost")
     add("--hostile", action="store_true", help="meanwhile, other users attack the cluster in nine ways")
     add("--hot", action="store_true", help="train on wide rows of one shard, so that it is cut and spread")
+    add("--placer", choices=PLACERS, default="cost", help="for training; flat and nested give rows owners")
     parser.add_argument("--only", type=lambda text: text.split(","), metavar="FAULTS", help="use just these")
     parser.add_argument("--connect", metavar="ADDRESSES", help="load a running cluster, and inject no faults")
     parser.add_argument("--record", type=Path, metavar="FOLDER", help="keep the records and logs here")
@@ -107,6 +110,7 @@ def shapes(options: argparse.Namespace) -> list[Shape]:
             max(options.width, HOT_WIDTH) if options.hot else options.width,
             options.copies or 1,
             options.hot,
+            options.placer,
         )
         for index in range(options.workspaces)
     ]
@@ -160,6 +164,7 @@ def storm_own_cluster(options: argparse.Namespace, folder: Path) -> None:
         load.finish()
         if options.hot:
             say(f"hot shards were balanced {cluster.balancings()} times")
+        (folder / PROBES).write_text(json.dumps(cluster.probes()))
         for node, line in cluster.panics():
             recorder.write("death", node=node, message=line)
 
@@ -185,6 +190,8 @@ def main() -> int:
     if not options.check:
         (load_running_cluster if options.connect else storm_own_cluster)(options, folder)
     report = check(folder)
+    if (folder / PROBES).exists():
+        report["probes"] = json.loads((folder / PROBES).read_text())
     if report["violations"]:
         say(f"the records are in {folder}")
     elif not options.check and not options.record:

@@ -193,8 +193,8 @@ class _RecordingCompiler:
     session: sw.Session
     call: Callable[..., Any]
 
-    def compile(self, *arguments: Any) -> sw.CompiledStep:
-        return self.call("compile", lambda: self.session.compile(*arguments))
+    def compile(self, *arguments: Any, **options: Any) -> sw.CompiledStep:
+        return self.call("compile", lambda: self.session.compile(*arguments, **options))
 
 
 def _describe_result(result: sw.Result) -> Event:

@@ -5,10 +5,12 @@ from __future__ import annotations
 import concurrent.futures
 import contextlib
 import os
+import re
 import shutil
 import signal
 import subprocess
 import time
+from collections import Counter
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -45,8 +47,14 @@ class Node:
             self.kill()
         if self.process is None and not self.gone:
             with self.log.open("ab") as log:
+                level = os.environ.get("STEPWISE_LOG", "info")
                 self.process = subprocess.Popen(
-                    self.command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+                    self.command,
+                    env=os.environ | {"STEPWISE_LOG": f"{level},coverage=debug"},
+                    stdin=subprocess.DEVNULL,
+                    stdout=log,
+                    stderr=log,
+                    start_new_session=True,
                 )
 
     def signal(self, number: int) -> None:
@@ -195,6 +203,14 @@ class Cluster:
         """How often a leader has set out to cut, move or join the pieces of a hot shard."""
         logs = (self._folder / "logs").iterdir()
         return sum(log.read_text(errors="replace").count("balancing a variable") for log in logs)
+
+    def probes(self) -> Counter[str]:
+        """How often its agents have reached each of the cases that the engine marks with a probe."""
+        hits: Counter[str] = Counter()
+        for log in (self._folder / "logs").iterdir():
+            for probe, count in re.findall(r"reached (\w+) (\d+) times", log.read_text(errors="replace")):
+                hits[probe] += int(count)
+        return hits
 
     @property
     def store(self) -> Path:

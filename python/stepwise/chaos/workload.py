@@ -35,6 +35,8 @@ class Shape:
     copies: int = 1
     hot: bool = False
     """Whether training keeps to one shard at a time."""
+    placer: str = "cost"
+    """For the training step."""
 
     @property
     def rows(self) -> int:
@@ -96,6 +98,7 @@ class Workload:
                 sw.optim.Adagrad(0.05).minimize(loss),
                 stamps.scatter_assign(every_shard, sw.hash(stamped + token)),
             ],
+            placer=shape.placer,
         )
         # Two rows, so most shards take no part and later steps may be served early.
         balances = accounts[ids]

@@ -40,8 +40,8 @@ fn the_promises_hold_when_owners_serve_the_next_step() {
         Probe::RowServedByItsOwner,
         Probe::RowAwaitedAtItsShard,
         Probe::RowsReadEarly,
-        Probe::StreakEndedByAnotherWriter,
-        Probe::EpochEndedInAStreak,
+        Probe::SuccessionEndedByAnotherWriter,
+        Probe::EpochEndedInASuccession,
     ] {
         assert_reached(&summary, probe);
     }

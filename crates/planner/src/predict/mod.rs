@@ -69,9 +69,9 @@ impl Model {
         Forecast { seconds, overlap: latency / seconds + f64::from(self.steps_to_look_ahead()), text }
     }
 
-    /// How many steps can overlap. Owners help only in a streak of steps, and need some of them just to look ahead.
+    /// How many steps can overlap. Owners help only in a succession of steps, and need some of them just to look ahead.
     fn useful_window(&self, costs: &Costs) -> u32 {
-        if self.has_owners && !costs.has_streaks {
+        if self.has_owners && !costs.runs_in_succession {
             return 1;
         }
         costs.steps_in_flight.min(self.most_in_flight).saturating_sub(self.steps_to_look_ahead()).max(1)

@@ -9,7 +9,7 @@ use stepwise_graph::serial::Interpreter;
 use stepwise_graph::{Op, Step};
 use stepwise_planner::{Homes, Place, Plan};
 use stepwise_protocol::step::{Launch, Transfer, Watermark};
-use stepwise_protocol::streak::Streaks;
+use stepwise_protocol::succession::Successions;
 use stepwise_protocol::{Epoch, PlanId, StepId, StepKey, VariableId, Version};
 use stepwise_tensor::Tensor;
 use stepwise_worker::{Event, Executor, Shards};
@@ -46,7 +46,7 @@ pub struct Pipeline<'a> {
     /// The variables' versions after the last step that has committed, and after the last that was launched.
     committed: Vec<Version>,
     tentative: Vec<Version>,
-    streaks: Streaks,
+    successions: Successions,
     fetched: Vec<Vec<Tensor>>,
 }
 
@@ -66,9 +66,21 @@ impl<'a> Pipeline<'a> {
                 executor.enter(WORKSPACE, epoch);
             }
         }
-        let (links, flights, streaks, fetched) = Default::default();
+        let (links, flights, successions, fetched) = Default::default();
         let (committed, tentative) = (versions.clone(), versions);
-        Self { step, plans, homes, processes, links, flights, epoch, committed, tentative, streaks, fetched }
+        Self {
+            step,
+            plans,
+            homes,
+            processes,
+            links,
+            flights,
+            epoch,
+            committed,
+            tentative,
+            successions,
+            fetched,
+        }
     }
 
     /// Runs the requests with up to `window` in flight, and ends the epoch just after launching each of those whose
@@ -109,7 +121,7 @@ impl<'a> Pipeline<'a> {
         note_writes(self.step, key, &mut self.tentative);
         let variables: Vec<_> = (0..versions.len() as u32).map(VariableId).collect();
         let is_written = |variable: &VariableId| self.tentative[variable.index()] == key.version();
-        let predecessors = self.streaks.extend(key, id, &variables, &versions, is_written);
+        let predecessors = self.successions.extend(key, id, &variables, &versions, is_written);
         let launch = Launch { watermark, predecessors, ..launch_of(key, id, versions) };
         let places = programs(plan).into_keys();
         self.flights.push_back(Flight { key, unfinished: places.len(), fetches: Vec::new() });

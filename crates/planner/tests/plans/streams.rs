@@ -59,7 +59,7 @@ fn of_random_trainers() {
         Probe::RowServedByItsOwner,
         Probe::RowAwaitedAtItsShard,
         Probe::RowsReadEarly,
-        Probe::EpochEndedInAStreak,
+        Probe::EpochEndedInASuccession,
     ] {
         assert!(hits.count(probe) >= 10, "{hits:?}");
     }

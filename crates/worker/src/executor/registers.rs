@@ -78,7 +78,7 @@ impl Registers {
         is_installed: impl Fn(&PlanId) -> bool,
     ) {
         self.plans.retain(|plan, records| {
-            Probe::EpochEndedInAStreak
+            Probe::EpochEndedInASuccession
                 .hit_if(records.iter().any(|it| it.is_running && !it.kept.is_empty() && !is_current(it.key)));
             records.retain(|record| is_current(record.key));
             is_installed(plan) || records.iter().any(|record| record.is_running)

@@ -92,7 +92,7 @@ impl Lowering<'_> {
     /// Each owner's stripe, from the step before or else from the shards.
     fn recall_stripes(&mut self, stripes: &Stripes, variable: VariableRef) -> Owned {
         let homes = self.homes(variable);
-        // All but the first step of a streak send nothing, and that is what the forecast should count.
+        // All but the first step of a succession send nothing, and that is what the forecast should count.
         let read = |(home, index)| {
             self.emit(Action::ReadUnlessKept(ShardRef { variable, index }), home, [], [Size::default()])[0]
         };

@@ -29,8 +29,8 @@ const SIGHTINGS: usize = 3;
 const TRIAL_SPELLS: u32 = 4;
 const TRIAL_MARGIN: f64 = 1.05;
 
-/// Owners are no use to a step if more than this share of about this many launches start a new streak.
-const MOST_STREAK_STARTS: f64 = 0.2;
+/// Owners are no use to a step if more than this share of about this many launches start a new succession.
+const MOST_SUCCESSION_STARTS: f64 = 0.2;
 const LAUNCHES_REMEMBERED: f64 = 64.0;
 
 /// After a search or a review, none that could wait is begun for this many times as long as it took.
@@ -73,7 +73,7 @@ pub struct Tuning {
     /// How many steps its clients keep in flight.
     in_flight: Option<u32>,
     /// The share of its recent launches that had no predecessor.
-    streak_starts: f64,
+    succession_starts: f64,
     /// The forecast after the last search for a better plan, if that knew the measured costs.
     searched_seconds: Option<f64>,
     /// How many verdicts on stragglers the last search knew of.
@@ -91,14 +91,20 @@ pub struct Tuning {
 impl Tuning {
     pub fn costs(&self, cx: &Context) -> Costs {
         let steps_in_flight = self.in_flight.unwrap_or(cx.settings.in_flight as u32);
-        let has_streaks = self.streak_starts < MOST_STREAK_STARTS;
+        let runs_in_succession = self.succession_starts < MOST_SUCCESSION_STARTS;
         let feed_shapes = self.feeds.shapes().to_vec();
-        Costs { timings: self.timings.clone(), feed_shapes, steps_in_flight, has_streaks, ..cx.costs() }
+        Costs {
+            timings: self.timings.clone(),
+            feed_shapes,
+            steps_in_flight,
+            runs_in_succession,
+            ..cx.costs()
+        }
     }
 
     pub fn note_launch(&mut self, has_predecessor: bool) {
-        self.streak_starts +=
-            (f64::from(u8::from(!has_predecessor)) - self.streak_starts) / LAUNCHES_REMEMBERED;
+        self.succession_starts +=
+            (f64::from(u8::from(!has_predecessor)) - self.succession_starts) / LAUNCHES_REMEMBERED;
     }
 
     /// What a forecast has to be multiplied by, for all that the model leaves out.

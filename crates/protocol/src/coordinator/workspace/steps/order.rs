@@ -26,7 +26,7 @@ use crate::coverage::Probe;
 use crate::ledger::shard_versions::ShardVersions;
 use crate::ledger::workspace::WorkspaceState;
 use crate::step::{Failure, Watermark};
-use crate::streak::Streaks;
+use crate::succession::Successions;
 use crate::{Epoch, ShardId, StepId, StepKey, VariableId, Version};
 
 /// The part of the order that has not committed.
@@ -43,7 +43,7 @@ pub struct Order {
     flying: BTreeMap<SessionId, usize>,
     /// The versions left by the last running step that writes each variable.
     tentative: BTreeMap<VariableId, (Version, ShardVersions)>,
-    pub streaks: Streaks,
+    pub successions: Successions,
     /// Whether something has happened that ends the epoch.
     pub broken: bool,
     pub suspects: Suspects,
@@ -220,7 +220,7 @@ impl Order {
         (self.running, self.broken, self.launched) = (0, false, StepId(0));
         self.flying.clear();
         self.tentative.clear();
-        self.streaks = Streaks::default();
+        self.successions = Successions::default();
         std::mem::take(&mut self.slots)
     }
 

@@ -236,7 +236,7 @@ impl Workspace {
         let (versions, shard_versions) = self.order.take_versions(state, &route, key.version());
         let is_written = |variable: &_| route.writes.contains(variable);
         let predecessors =
-            self.order.streaks.extend(key, route.plan, &route.variables, &versions, is_written);
+            self.order.successions.extend(key, route.plan, &route.variables, &versions, is_written);
         self.plans.entry(step.planned.fingerprint).tuning.note_launch(!predecessors.is_empty());
         let trace = self.mark_for_trace(key, &step.compiled.step, &route);
         let launch = Launch {

@@ -1,7 +1,7 @@
-//! Streaks: steps of one plan that follow one another, with nothing else writing the plan's variables in between.
+//! Successions: steps of one plan that follow one another, with nothing else writing the plan's variables in between.
 //!
-//! Within a streak, what workers computed for one step is still true in the next, so they may keep it. A launch names its
-//! step's predecessors in the streak, and workers use nothing that any other step has kept.
+//! Within a succession, what workers computed for one step is still true in the next, so they may keep it. A launch names its
+//! step's predecessors in the succession, and workers use nothing that any other step has kept.
 
 use std::collections::BTreeMap;
 
@@ -13,12 +13,12 @@ use crate::{Epoch, PlanId, StepId, StepKey, VariableId, Version};
 /// A step recalls what [`REACH`] predecessors kept, and may read its other rows as the one before those left them.
 const MOST_PREDECESSORS: usize = REACH + 1;
 
-/// The streaks of one workspace, each under the first variable that its plan writes.
+/// The successions of one workspace, each under the first variable that its plan writes.
 #[derive(Debug, Default)]
-pub struct Streaks(BTreeMap<VariableId, Streak>);
+pub struct Successions(BTreeMap<VariableId, Succession>);
 
 #[derive(Debug)]
-struct Streak {
+struct Succession {
     plan: PlanId,
     epoch: Epoch,
     /// Its last steps, the latest first.
@@ -27,11 +27,11 @@ struct Streak {
     versions: Vec<Version>,
 }
 
-impl Streaks {
+impl Successions {
     /// Notes a launch that names these `versions` of the plan's `variables`, and gives its predecessors, the latest first.
     ///
-    /// Rule: a step continues a streak only if it reads the very versions that the streak's last step left, in the same
-    /// epoch. Every other write, rollback or restore gives a variable another version, and so ends the streak.
+    /// Rule: a step continues a succession only if it reads the very versions that the succession's last step left, in the same
+    /// epoch. Every other write, rollback or restore gives a variable another version, and so ends the succession.
     pub fn extend(
         &mut self,
         key: StepKey,
@@ -43,17 +43,20 @@ impl Streaks {
         let Some(&first_written) = variables.iter().find(|variable| is_written(variable)) else {
             return Vec::new();
         };
-        let continues = |streak: &Streak| {
-            (streak.plan, streak.epoch) == (plan, key.epoch)
-                && !Probe::StreakEndedByAnotherWriter.hit_if(streak.versions != versions)
+        let continues = |succession: &Succession| {
+            (succession.plan, succession.epoch) == (plan, key.epoch)
+                && !Probe::SuccessionEndedByAnotherWriter.hit_if(succession.versions != versions)
         };
-        let predecessors =
-            self.0.remove(&first_written).filter(continues).map_or_else(Vec::new, |streak| streak.tickets);
+        let predecessors = self
+            .0
+            .remove(&first_written)
+            .filter(continues)
+            .map_or_else(Vec::new, |succession| succession.tickets);
         let tickets =
             [key.ticket].into_iter().chain(predecessors.iter().copied()).take(MOST_PREDECESSORS).collect();
         let after = |(variable, &before)| if is_written(variable) { key.version() } else { before };
         let versions = variables.iter().zip(versions).map(after).collect();
-        self.0.insert(first_written, Streak { plan, epoch: key.epoch, tickets, versions });
+        self.0.insert(first_written, Succession { plan, epoch: key.epoch, tickets, versions });
         predecessors
     }
 }
@@ -70,29 +73,29 @@ mod tests {
     }
 
     /// Launches a step of a plan that writes the first variable and reads the second, as these steps left them.
-    fn launch(streaks: &mut Streaks, step: StepKey, plan: u64, writers: [StepKey; 2]) -> Vec<u64> {
+    fn launch(successions: &mut Successions, step: StepKey, plan: u64, writers: [StepKey; 2]) -> Vec<u64> {
         let versions = writers.map(|writer| writer.version());
         let predecessors =
-            streaks.extend(step, PlanId(plan), &VARIABLES, &versions, |&it| it == VARIABLES[0]);
+            successions.extend(step, PlanId(plan), &VARIABLES, &versions, |&it| it == VARIABLES[0]);
         predecessors.into_iter().map(|ticket| ticket.0).collect()
     }
 
     #[test]
-    fn a_streak_grows_until_anything_else_changes_its_variables() {
-        let (mut streaks, start) = (Streaks::default(), key(1, 0));
+    fn a_succession_grows_until_anything_else_changes_its_variables() {
+        let (mut successions, start) = (Successions::default(), key(1, 0));
         let named: Vec<_> =
-            (1..=5).map(|n| launch(&mut streaks, key(1, n), 7, [key(1, n - 1), start])).collect();
+            (1..=5).map(|n| launch(&mut successions, key(1, n), 7, [key(1, n - 1), start])).collect();
         assert_eq!(named, [&[][..], &[1], &[2, 1], &[3, 2, 1], &[4, 3, 2]]);
 
         // Step 6 writes only the variable that the plan reads.
-        assert!(launch(&mut streaks, key(1, 7), 7, [key(1, 5), key(1, 6)]).is_empty());
-        assert_eq!(launch(&mut streaks, key(1, 9), 7, [key(1, 7), key(1, 6)]), [7]);
+        assert!(launch(&mut successions, key(1, 7), 7, [key(1, 5), key(1, 6)]).is_empty());
+        assert_eq!(launch(&mut successions, key(1, 9), 7, [key(1, 7), key(1, 6)]), [7]);
         assert!(
-            launch(&mut streaks, key(1, 10), 8, [key(1, 9), key(1, 6)]).is_empty(),
+            launch(&mut successions, key(1, 10), 8, [key(1, 9), key(1, 6)]).is_empty(),
             "the plan is another"
         );
         assert!(
-            launch(&mut streaks, key(2, 11), 8, [key(1, 10), key(1, 6)]).is_empty(),
+            launch(&mut successions, key(2, 11), 8, [key(1, 10), key(1, 6)]).is_empty(),
             "the epoch is another"
         );
     }
