@@ -48,7 +48,7 @@ PyTorch does. Exporting each sample by itself took half a second, nearly all of 
 operator's samples go into one module.
 
 The [table of models](../docs/pytorch.md#models-from-public-libraries) was timed on a quiet machine of 32 cores, eight models at
-a time, each on four cores of its own, at `0a87cde`'s rules. FT-Transformer failed in that run, for its use of `len`, and has no row.
+a time, each on four cores of its own, with the rules as of `cc30bfa` or a little before. FT-Transformer failed in that run, for its use of `len`, and has no row.
 
 Seventeen more models were then tried that the rules had not been written for. Nine agreed at once. Four were refused for five
 operations between them, which were added: a Swin transformer, Mixtral, and two uses of TorchRec's jagged tensors. Torch-RecHub's

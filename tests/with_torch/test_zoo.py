@@ -2,8 +2,9 @@
 
 import numpy as np
 import pytest
+import torch
 from comparison import STEPS, OnStepwise, batches, fresh, in_pytorch
-from zoo import ZOO
+from zoo import ZOO, torchfm_model
 
 import stepwise as sw
 
@@ -28,3 +29,21 @@ def test_losses_predictions_and_weights_are_pytorchs(cluster, name):
     module.load_state_dict(actual.state, strict=True)
     for key, value in expected.state.items():
         np.testing.assert_allclose(actual.state[key], value, rtol=1e-4, atol=1e-4, err_msg=key)
+
+
+def test_with_dropout_the_curve_is_pytorchs(cluster):
+    def curve(losses):
+        return losses.reshape(4, -1).mean(1)
+
+    entry, curves = ZOO["DeepFM"], {}
+    data = [
+        batch | {"labels": (batch["inputs"]["x"][:, 0] % 2).astype("float32")} for batch in batches(entry, 81)
+    ]
+    for rate in (0, 0.7):
+        torch.manual_seed(0)
+        module = torchfm_model("fnn", "FactorizationSupportedNeuralNetworkModel", (64, 32), rate)
+        curves[rate] = curve(in_pytorch(entry, module, data, REPLICAS).losses)
+    with cluster.session("dropout") as session:
+        actual = curve(OnStepwise(entry, module, data[0], session, REPLICAS).outcome(data).losses)
+    # The second bound shows that the first would notice if dropout were missing.
+    assert np.abs(actual - curves[0.7]).max() < 0.004 < 0.012 < np.abs(actual - curves[0]).min()
