@@ -4,7 +4,7 @@
     python scripts/measure_checkpoints.py --saves 7 --period 15 --store /dev/shm/parts
 
 A box's speed drifts by more than checkpoints cost, so each save is compared with the calm stretches just
-before and after it. The first save is a full one. It prints one JSON object for each.
+before and after it. It prints one JSON object for each.
 """
 
 from __future__ import annotations

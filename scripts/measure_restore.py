@@ -86,7 +86,10 @@ def main() -> None:
                 step, saves = changing_step(session, options.tasks, rows), []
                 for _ in range(options.increments + 1):
                     step.run()
-                    saves.append(session.save())
+                    saves.append(session.save(full=not saves))
+                # Shards go back to the newest checkpoint from memory, so another must come after this one.
+                step.run()
+                session.save()
                 narrow(server.ports["s3.port"], options.mbit, options.queue_ms)
                 if options.kill_leader:
                     threading.Timer(
@@ -97,6 +100,7 @@ def main() -> None:
                 sys.stderr.writelines(line for line in log.open() if "WARN" in line)
         finally:
             server.stop()
+    # At most: compaction has replaced a few of the earliest parts.
     needed = sum(save.bytes for save in saves)
     figures |= {"least_seconds": round(needed / options.mbit / 125e3, 1), "needed_gb": round(needed / 1e9, 2)}
     print(json.dumps(figures | {"sent_gb": round(link["bytes"] / 1e9, 2), "packets_dropped": link["drops"]}))

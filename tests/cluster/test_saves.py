@@ -83,6 +83,19 @@ def test_nothing_is_saved_to_an_empty_mount_point_and_the_save_ends_once_the_sto
     table.assert_survives_the_loss_of_every_shard()
 
 
+def test_the_parts_of_a_save_that_was_given_up_are_removed(cluster, store):
+    table = Counting(cluster, rows=1_000_000)
+    table.add()
+    saving = table.session.start_save()
+    while not parts(store):
+        table.step.run({"ids": [0]})
+    send(cluster, "parameter-0", signal.SIGKILL)
+    table.session.acknowledge(saving.exception())
+    table.step.run({"ids": [0]})
+    written = table.session.save().bytes
+    eventually(lambda: sum(file.stat().st_size for file in parts(store) if file.exists()) == written)
+
+
 def test_a_store_that_is_put_back_from_a_backup_is_not_built_on(cluster, store):
     table = Counting(cluster)
     table.add()
