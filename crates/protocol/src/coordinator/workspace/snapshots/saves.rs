@@ -32,6 +32,8 @@ const LONGEST_OUTAGE: Duration = Duration::from_secs(15 * 60);
 const MOST_REPAIRS: u32 = 2;
 /// How long each stage of a full save should take. Other saves wait for one stage at most.
 const STAGE: Duration = Duration::from_secs(25);
+/// How many times larger than the last a stage may be.
+const MOST_GROWTH: f64 = 4.0;
 
 impl Workspace {
     pub fn save(
@@ -296,14 +298,20 @@ impl Workspace {
         Stage::Waiting
     }
 
-    /// A full save goes to the back of the queue between its stages, so that other saves have their turns.
+    /// A full save goes to the back of the queue between its stages, so that other saves have their turns. But a stage
+    /// that was far shorter than it should be has not used its turn, and the next follows at once.
     fn queue_next_stage(&mut self, cx: &Context, save: Save) {
         Probe::FullSaveStaged.hit();
-        let speedup = (STAGE.as_secs_f64() / (cx.now - save.began_at).as_secs_f64()).clamp(0.5, 4.0);
+        let speedup = STAGE.as_secs_f64() / (cx.now - save.began_at).as_secs_f64();
         let bytes = self.saves.stage_bytes.unwrap_or(cx.settings.first_stage_bytes);
-        self.saves.stage_bytes = Some(((bytes as f64 * speedup) as u64).max(1));
-        let next = Save::new(save.caller, save.purpose, Cut::of(cx.state(self.id), &self.order), cx.now);
-        self.saves.queue.push_back(Save { earlier_bytes: save.earlier_bytes, ..next });
+        self.saves.stage_bytes = Some(((bytes as f64 * speedup.clamp(0.5, MOST_GROWTH)) as u64).max(1));
+        // Cuts must not go back in time along the queue.
+        let (position, cut) = match self.saves.queue.front() {
+            Some(waiting) if speedup > MOST_GROWTH => (0, waiting.cut.clone()),
+            _ => (self.saves.queue.len(), Cut::of(cx.state(self.id), &self.order)),
+        };
+        let next = Save::new(save.caller, save.purpose, cut, cx.now);
+        self.saves.queue.insert(position, Save { earlier_bytes: save.earlier_bytes, ..next });
     }
 
     /// Has the shards drop their work. Whatever they wrote goes with the next sweep.
