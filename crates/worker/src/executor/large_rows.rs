@@ -6,8 +6,8 @@
 use stepwise_graph::UpdateKind;
 use stepwise_graph::ops::{Outputs, Progress};
 use stepwise_planner::Action;
-use stepwise_protocol::Version;
 use stepwise_protocol::shard::Shard;
+use stepwise_protocol::{StepId, Version};
 use stepwise_tensor::{Result, Tensor};
 
 use super::loops::Work;
@@ -55,7 +55,7 @@ pub(super) fn new_value(
     updates: &[UpdateKind],
     inputs: &mut [Tensor],
 ) -> Result<Tensor> {
-    stand_in.stage(Version::default(), updates, inputs)?;
+    stand_in.stage(Version { ticket: StepId(1), ..Version::default() }, updates, inputs)?;
     Ok(stand_in.into_value())
 }
 
