@@ -3,12 +3,14 @@
 mod convert;
 mod data;
 mod graph;
+mod recycler;
 mod session;
 
 use pyo3::prelude::*;
 
 #[pymodule]
 fn _core(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    stepwise_tensor::use_pool(Box::new(recycler::Recycler));
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
     module.add_class::<graph::PyGraph>()?;
     module.add_class::<graph::PyStep>()?;

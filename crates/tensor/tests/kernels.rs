@@ -79,11 +79,87 @@ fn functions_of_one_element_are_accurate_everywhere() {
             assert_close(y, reference(x), units, format_args!("{op:?} of {x:e}"));
         }
     };
+    check(UnaryOp::Expm1, 4, libm::expm1);
+    check(UnaryOp::Tanh, 4, libm::tanh);
+    check(UnaryOp::Sin, 2, libm::sin);
+    check(UnaryOp::Cos, 2, libm::cos);
+    check(UnaryOp::Tan, 4, libm::tan);
+    check(UnaryOp::Atan, 3, libm::atan);
     check(UnaryOp::Exp, 1, libm::exp);
     check(UnaryOp::Log, 1, libm::log);
     check(UnaryOp::Log1p, 2, libm::log1p);
     check(UnaryOp::Sigmoid, 4, |x| if x < -40.0 { libm::exp(x) } else { 1.0 / (1.0 + libm::exp(-x)) });
     check(UnaryOp::Softplus, 4, |x| if x > 40.0 { x } else { libm::log1p(libm::exp(x)) });
+}
+
+#[test]
+fn they_are_in_single_precision_too_and_the_same_on_every_instruction_set() {
+    let mut xs: Vec<f32> = special().into_iter().map(|x| x as f32).collect();
+    xs.extend((0..200_000).map(|bits| f32::from_bits(hash(bits) as u32)));
+    for bound in [1e-3, 2.0, 110.0, 1e5] {
+        xs.extend(uniform(4, DType::F32, &[100_000], -bound, bound).values::<f32>());
+    }
+    let check = |op, units, reference: fn(f64) -> f64| {
+        let results = Isa::ALL.map(|isa| {
+            isa.limit_this_thread();
+            kernels::unary(op, &mut Tensor::from_slice(&[xs.len()], &xs).unwrap()).unwrap()
+        });
+        assert!(results.iter().all(|ys| ys.bytes() == results[0].bytes()), "{op:?}");
+        for (&x, &y) in xs.iter().zip(results[0].values::<f32>()) {
+            let expected = (reference(x.into()) as f32).canonical();
+            assert!(
+                y.to_bits().abs_diff(expected.to_bits()) <= units,
+                "{op:?} of {x:e} gave {y:e}, not {expected:e}"
+            );
+        }
+    };
+    check(UnaryOp::Exp, 1, libm::exp);
+    check(UnaryOp::Log, 1, libm::log);
+    check(UnaryOp::Log1p, 2, libm::log1p);
+    check(UnaryOp::Expm1, 3, libm::expm1);
+    check(UnaryOp::Tanh, 3, libm::tanh);
+    check(UnaryOp::Erf, 2, libm::erf);
+    check(UnaryOp::Sin, 2, libm::sin);
+    check(UnaryOp::Cos, 2, libm::cos);
+    check(UnaryOp::Tan, 4, libm::tan);
+    check(UnaryOp::Atan, 3, libm::atan);
+    check(UnaryOp::Sigmoid, 3, |x| 1.0 / (1.0 + libm::exp(-x)));
+    check(UnaryOp::Softplus, 3, |x| if x > 40.0 { x } else { libm::log1p(libm::exp(x)) });
+}
+
+/// One divisor for a whole tensor takes another path than a divisor for each element.
+#[test]
+fn dividing_by_one_integer_is_exact() {
+    let edges = || (0..63).flat_map(|bit| [-1, 0, 1].map(|offset| (1i64 << bit) + offset)).chain([i64::MAX]);
+    let drawn = || (0..300).map(|seed| hash(seed) as i64 >> (seed % 64));
+    let dividends: Vec<i64> = edges().flat_map(|x| [x, !x]).chain(drawn()).collect();
+    for dtype in [DType::I32, DType::I64] {
+        let typed = |values: &[i64]| {
+            kernels::cast(&Tensor::from_slice(&[values.len()], values).unwrap(), dtype).unwrap()
+        };
+        for divisor in edges().chain(drawn()).filter(|&divisor| divisor as i32 != 0) {
+            for op in [BinaryOp::Floordiv, BinaryOp::Mod] {
+                let [once, each] = [1, dividends.len()].map(|count| {
+                    kernels::binary(op, &mut typed(&dividends), &mut typed(&vec![divisor; count]))
+                });
+                assert_eq!(once.unwrap(), each.unwrap(), "{op:?} {dtype} {divisor}");
+            }
+        }
+    }
+}
+
+#[test]
+fn floats_become_integers_by_truncating_and_saturating() {
+    let powers =
+        [31, 63].map(|bits| 2f64.powi(bits)).into_iter().flat_map(|x| [x, x - 0.5, x.next_down(), x + 1.0]);
+    let xs: Vec<f64> = powers.flat_map(|x| [x, -x]).chain(special()).collect();
+    let wide = Tensor::from_slice(&[xs.len()], &xs).unwrap();
+    for x in [kernels::cast(&wide, DType::F32).unwrap(), wide] {
+        let [floats, short, long] =
+            [DType::F64, DType::I32, DType::I64].map(|dtype| kernels::cast(&x, dtype).unwrap());
+        assert!(floats.values::<f64>().iter().map(|&x| x as i32).eq(short.values::<i32>().iter().copied()));
+        assert!(floats.values::<f64>().iter().map(|&x| x as i64).eq(long.values::<i64>().iter().copied()));
+    }
 }
 
 fn pairs(op: BinaryOp, a: &[f64], b: &[f64]) -> Vec<(f64, f64, f64)> {

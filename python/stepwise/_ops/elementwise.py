@@ -71,6 +71,7 @@ rsqrt = _unary("rsqrt", "`1 / sqrt(x)`.", floating=True)
 reciprocal = _unary("reciprocal", "`1 / x`.", floating=True)
 sin = _unary("sin", "The sine.", floating=True)
 cos = _unary("cos", "The cosine.", floating=True)
+tan = _unary("tan", "The tangent.", floating=True)
 arctan = _unary("arctan", "The inverse tangent.", "atan", floating=True)
 tanh = _unary("tanh", "The hyperbolic tangent.", floating=True)
 erf = _unary("erf", "The error function.", floating=True)
@@ -88,7 +89,7 @@ multiply = _binary("multiply", "mul", "`a * b`. Integers wrap around.", on_bool=
 divide = true_divide = _binary("divide", "div", "`a / b`.", floating=True)
 floor_divide = _binary("floor_divide", "floordiv", "`a // b`. An integer 0 fails the step.", numeric=True)
 remainder = mod = _binary("remainder", "mod", "`a % b`, with the sign of `b`.", numeric=True)
-power = pow = _binary("power", "pow", "`a ** b`.", numeric=True)
+_general_power = _binary("power", "pow", "`a ** b`.", numeric=True)
 minimum = _binary("minimum", "min", "The lesser, or NaN if either is.")
 maximum = _binary("maximum", "max", "The greater, or NaN if either is.")
 equal = _binary("equal", "eq", "`a == b`.")
@@ -107,6 +108,16 @@ logical_not = _logical("logical_not", invert)
 logical_and = _logical("logical_and", bitwise_and)
 logical_or = _logical("logical_or", bitwise_or)
 logical_xor = _logical("logical_xor", bitwise_xor)
+
+
+def power(a: Like, b: Like) -> Tensor:
+    """`a ** b`."""
+    if dtypes.is_weak(b) and b == 2:
+        return square(promoted("power", a, b, numeric=True)[0])
+    return _general_power(a, b)
+
+
+pow = power
 
 
 def astype(x: Like, dtype: Any) -> Tensor:
@@ -138,11 +149,6 @@ def log2(x: Like) -> Tensor:
 def log10(x: Like) -> Tensor:
     """The logarithm to base 10."""
     return log(x) / math.log(10)
-
-
-def tan(x: Like) -> Tensor:
-    """The tangent."""
-    return sin(x) / cos(x)
 
 
 def identity(x: Like) -> Tensor:

@@ -30,7 +30,7 @@ impl Operation for Softmax {
     }
 
     fn cost_ns(&self, sizes: Sizes<'_>) -> f64 {
-        500.0 + 3.0 * sizes.output()
+        500.0 + 1.5 * sizes.output()
     }
 
     fn is_rowwise(&self, _: &[&TensorType]) -> bool {
@@ -94,7 +94,7 @@ impl Operation for SigmoidCrossEntropy {
     }
 
     fn cost_ns(&self, sizes: Sizes<'_>) -> f64 {
-        20.0 * sizes.output()
+        2.0 * sizes.output()
     }
 
     fn is_rowwise(&self, _: &[&TensorType]) -> bool {

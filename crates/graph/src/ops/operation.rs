@@ -121,7 +121,7 @@ impl Sizes<'_> {
 
     /// The time to sort the first input.
     pub fn sort_ns(self) -> f64 {
-        2.0 * self.input(0) * self.input(0).max(2.0).log2()
+        self.input(0) * self.input(0).max(2.0).log2()
     }
 }
 

@@ -39,10 +39,9 @@ impl Operation for Unary {
     fn cost_ns(&self, sizes: Sizes<'_>) -> f64 {
         use UnaryOp::*;
         let element_ns = match self.op {
-            Sqrt | Rsqrt | Reciprocal | Hash => 0.4,
-            Exp | Log | Sigmoid => 1.5,
-            Log1p | Expm1 | Sin | Cos | Tanh | Erf | Softplus => 10.0,
-            Atan => 10.0,
+            Sqrt | Rsqrt | Reciprocal | Hash | Exp | Expm1 => 0.4,
+            Log | Log1p | Sigmoid | Sin | Cos | Tan | Atan | Tanh | Erf => 0.7,
+            Softplus => 1.4,
             _ => 0.0,
         };
         sizes.traffic_ns() + element_ns * sizes.output()
@@ -74,6 +73,7 @@ impl Operation for Unary {
             Reciprocal => of(Neg, of(Square, y)?)?,
             Sin => of(Cos, x)?,
             Cos => of(Neg, of(Sin, x)?)?,
+            Tan => back.add(one()?, of(Square, y)?)?,
             Tanh => back.sub(one()?, of(Square, y)?)?,
             Sigmoid => back.mul(y, back.sub(one()?, y)?)?,
             Softplus => of(Sigmoid, x)?,

@@ -3,7 +3,7 @@
 use super::checks::check_same_type;
 use super::elementwise::zip;
 use super::isa::vectorized;
-use super::loops::PairLoop;
+use super::loops::{PairLoop, Run, each, pairs};
 use super::number::{Float, Integer};
 use super::{Number, math};
 use crate::{DType, Result, Tensor, TensorError, ensure};
@@ -90,12 +90,12 @@ pub(super) fn loop_of_binary(op: BinaryOp, dtype: DType) -> Result<PairLoop> {
         Sub => each!(numbers, |a, b: T| a.minus(b)),
         Mul => each!(numbers, |a, b: T| a.times(b)),
         Div => each!(floats, |a, b: T| a / b),
-        Floordiv if dtype.is_integer() => each!(integers, |a, b: T| a.floor_div_mod(b).0),
-        Mod if dtype.is_integer() => each!(integers, |a, b: T| a.floor_div_mod(b).1),
+        Floordiv if dtype.is_integer() => for_type!(integers, dtype, |T| Ok(divide::<T, false> as PairLoop)),
+        Mod if dtype.is_integer() => for_type!(integers, dtype, |T| Ok(divide::<T, true> as PairLoop)),
         Pow if dtype.is_integer() => each!(integers, |a, b: T| integer_power(a, b)),
         Floordiv => each!(floats, |a, b: T| floor_div_mod(a, b).0),
         Mod => each!(floats, |a, b: T| floor_div_mod(a, b).1),
-        Pow => each!(floats, |a, b: T| T::narrow(math::pow(a.widen(), b.widen()))),
+        Pow => each!(floats, |a, b: T| math::pow(a, b)),
         Min => each!(any, |a, b: T| a.lesser(b)),
         Max => each!(any, |a, b: T| a.greater(b)),
         WherePositive => each!(floats, |a, b: T| if b > 0.0 { a } else { 0.0 }),
@@ -133,6 +133,45 @@ pub(super) fn check_second_operand(op: BinaryOp, dtype: DType, used: &[u8]) -> R
         (BinaryOp::Floordiv | BinaryOp::Mod, used) if used.contains(&0) => refuse("integer division by zero"),
         _ => Ok(()),
     })
+}
+
+/// The [`PairLoop`] of integer quotients or remainders. Dividing many numbers by one positive divisor is done by
+/// multiplying with its reciprocal, as Granlund and Montgomery describe.
+fn divide<T: Integer, const WANTS_REMAINDER: bool>(output: &mut [u8], a: Run, b: Run) {
+    const LEAST_BYTES: usize = 256;
+    let (dividends, divisor): (_, i64) = match (a, b) {
+        (Run::Each(a), Run::Same(b)) => (Some(a), bytemuck::cast_slice::<_, T>(b)[0].into()),
+        (Run::Output, Run::Same(b)) => (None, bytemuck::cast_slice::<_, T>(b)[0].into()),
+        _ => (None, 0),
+    };
+    if divisor < 2 || output.len() < LEAST_BYTES {
+        return pairs(output, a, b, |a: T, b| {
+            if WANTS_REMAINDER { a.floor_div_mod(b).1 } else { a.floor_div_mod(b).0 }
+        });
+    }
+    // The product is exact enough for dividends of one bit less than the type's.
+    let (width, shift) = (8 * size_of::<T>() as u32, (divisor - 1).ilog2());
+    let reciprocal = ((1u128 << (width + shift)) / divisor as u128 + 1) as u64;
+    each(
+        output,
+        dividends,
+        #[inline(always)]
+        move |a: T| {
+            // Rounding down commutes with the complement, which makes a negative dividend positive.
+            let a: i64 = a.into();
+            let (sign, positive) = (a >> 63, (a ^ (a >> 63)) as u64);
+            let high = match width {
+                32 => (u64::from(positive as u32) * u64::from(reciprocal as u32)) >> 32,
+                _ => ((u128::from(positive) * u128::from(reciprocal)) >> 64) as u64,
+            };
+            let quotient = (high >> shift) as i64 ^ sign;
+            T::wrapping_from(if WANTS_REMAINDER {
+                a.wrapping_sub(quotient.wrapping_mul(divisor))
+            } else {
+                quotient
+            })
+        },
+    );
 }
 
 fn integer_power<T: Integer>(mut base: T, exponent: T) -> T {

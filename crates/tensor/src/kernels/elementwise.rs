@@ -55,6 +55,24 @@ pub(super) fn loop_of_cast(from: DType, to: DType) -> Result<EachLoop> {
     match (from, to) {
         (_, DType::Bool) => for_type!(numbers, from, |T| Ok(each_loop!(|x: T| u8::from(x != T::ZERO)))),
         (DType::Bool, _) => for_type!(numbers, to, |U| Ok(each_loop!(|x: u8| U::from(x.canonical())))),
+        (DType::F32 | DType::F64, DType::I32 | DType::I64) => {
+            for_type!(floats, from, |T| for_type!(integers, to, |U| {
+                Ok(each_loop!(|x: T| {
+                    // This is `x as U`, which the compiler does not vectorize.
+                    let fits = x.abs() < -(U::MIN as T);
+                    #[allow(unsafe_code)]
+                    // SAFETY: the number is finite, and its whole part is in the type's range.
+                    let whole = unsafe { (if fits { x } else { 0.0 }).to_int_unchecked::<U>() };
+                    if fits | x.is_nan() {
+                        whole
+                    } else if x > 0.0 {
+                        U::MAX
+                    } else {
+                        U::MIN
+                    }
+                }))
+            }))
+        }
         _ => for_type!(numbers, from, |T| for_type!(numbers, to, |U| Ok(each_loop!(|x: T| x as U)))),
     }
 }

@@ -1,6 +1,7 @@
 //! Kernels that read or write at positions that another tensor gives.
 
 use super::checks::check_same_type;
+use super::isa::vectorized;
 use super::walk::{Around, splice};
 use super::{Number, accumulate, cast, check_ids};
 use crate::{DType, Result, Tensor, TensorError, ensure};
@@ -19,13 +20,19 @@ impl Positions {
 
     /// Accepts negative ids too, counting them from the end.
     fn wrapping(ids: &Tensor, size: usize) -> Result<Self> {
-        Self::within(ids, -(size as i128), size)
+        Self::within(ids, -i64::try_from(size).unwrap_or(i64::MAX), size)
     }
 
-    fn within(ids: &Tensor, least: i128, size: usize) -> Result<Self> {
+    fn within(ids: &Tensor, least: i64, size: usize) -> Result<Self> {
         check_ids(ids.dtype())?;
         let ids = cast(ids, DType::I64)?;
-        match ids.values::<i64>().iter().find(|&&id| !(least..size as i128).contains(&id.into())) {
+        let (values, end) = (ids.values::<i64>(), i64::try_from(size).unwrap_or(i64::MAX));
+        let is_outside = |id: i64| (id < least) | (id >= end);
+        let has_any = vectorized(
+            #[inline(always)]
+            || values.iter().fold(false, |any, &id| any | is_outside(id)),
+        );
+        match has_any.then(|| values.iter().find(|&&id| is_outside(id))).flatten() {
             Some(&index) => Err(TensorError::OutOfRange { index, size }),
             None => Ok(Self { ids, size }),
         }
@@ -55,10 +62,14 @@ pub fn gather(x: &Tensor, ids: &Tensor, axis: usize) -> Result<Tensor> {
         return Ok(output);
     }
     for_type!(any, x.dtype(), |T| {
-        let mut rows = output.values_mut::<T>().chunks_exact_mut(around.inner);
-        for block in x.values::<T>().chunks_exact(around.block()) {
-            for (position, row) in positions.iter().zip(&mut rows) {
-                copy_row(row, &block[position * around.inner..][..around.inner]);
+        let taken = output.values_mut::<T>().chunks_exact_mut(ids.len() * around.inner);
+        for (taken, block) in taken.zip(x.values::<T>().chunks_exact(around.block())) {
+            if around.inner == 1 {
+                taken.iter_mut().zip(positions.iter()).for_each(|(out, position)| *out = block[position]);
+                continue;
+            }
+            for (position, row) in positions.iter().zip(taken.chunks_exact_mut(around.inner)) {
+                row.copy_from_slice(&block[position * around.inner..][..around.inner]);
             }
         }
         Ok(output)
@@ -99,7 +110,11 @@ fn write_rows(
         for block in x.values_mut::<T>().chunks_exact_mut(around.block()) {
             for (position, row) in positions.iter().zip(&mut rows) {
                 let target = &mut block[position * around.inner..][..around.inner];
-                if add { accumulate(target, row) } else { copy_row(target, row) }
+                match target {
+                    [sum] if add => *sum = sum.plus(row[0]).canonical(),
+                    _ if add => accumulate(target, row),
+                    _ => copy_row(target, row),
+                }
             }
         }
         Ok(())
@@ -125,9 +140,14 @@ pub fn take_along_axis(x: &Tensor, ids: &Tensor, axis: usize) -> Result<Tensor> 
     let positions = Positions::wrapping(ids, from.length)?;
     let mut output = Tensor::scratch(x.dtype(), ids.shape())?;
     for_type!(any, x.dtype(), |T| {
-        let values = x.values::<T>();
-        for (flat, (out, position)) in output.values_mut().iter_mut().zip(positions.iter()).enumerate() {
-            *out = values[flat / to.block() * from.block() + position * from.inner + flat % to.inner];
+        let mut positions = positions.iter();
+        let taken = output.values_mut::<T>().chunks_exact_mut(to.block().max(1));
+        for (taken, block) in taken.zip(x.values::<T>().chunks_exact(from.block().max(1))) {
+            let mut column = 0;
+            for (out, position) in taken.iter_mut().zip(&mut positions) {
+                *out = block[position * from.inner + column];
+                column = if column + 1 == from.inner { 0 } else { column + 1 };
+            }
         }
         Ok(output)
     })
@@ -158,10 +178,26 @@ pub fn repeat(x: &Tensor, counts: &Tensor) -> Result<Tensor> {
     let total = counts.iter().fold(0usize, |total, &count| total.saturating_add(count as usize));
     let mut output = Tensor::scratch(x.dtype(), &splice(x.shape(), 0, &[total]))?;
     for_type!(any, x.dtype(), |T| {
+        if around.inner == 1 {
+            repeat_elements::<T>(output.values_mut(), x.values(), counts);
+            return Ok(output);
+        }
         let mut rows = output.values_mut::<T>().chunks_exact_mut(around.inner.max(1));
         for (row, &count) in x.values::<T>().chunks_exact(around.inner.max(1)).zip(counts) {
             rows.by_ref().take(count as usize).for_each(|copy| copy_row(copy, row));
         }
         Ok(output)
     })
+}
+
+/// Short counts cannot be predicted, so each element is written a fixed number of times, and the next overwrites the excess.
+fn repeat_elements<T: Copy>(mut output: &mut [T], x: &[T], counts: &[i64]) {
+    const SHORT: usize = 8;
+    for (&x, &count) in x.iter().zip(counts) {
+        match output.first_chunk_mut::<SHORT>() {
+            Some(copies) if count as usize <= SHORT => *copies = [x; SHORT],
+            _ => output[..count as usize].fill(x),
+        }
+        output = &mut output[count as usize..];
+    }
 }

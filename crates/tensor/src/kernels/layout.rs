@@ -128,6 +128,16 @@ pub fn slice(x: &Tensor, axis: usize, stride: Stride) -> Result<Tensor> {
     }
     let mut output = Tensor::scratch(x.dtype(), &splice(x.shape(), axis, &[stride.count]))?;
     let (layout, whole) = (Runs::of(&output, axis)?, x.bytes());
+    if stride.step != 1 && layout.row_bytes == x.dtype().size() && layout.blocks > 0 {
+        return for_type!(any, x.dtype(), |T| {
+            let lines = output.values_mut::<T>().chunks_exact_mut(stride.count);
+            for (taken, line) in lines.zip(x.values::<T>().chunks_exact(stride.length)) {
+                let at = |index: usize| (stride.first as i64 + index as i64 * stride.step) as usize;
+                taken.iter_mut().enumerate().for_each(|(index, out)| *out = line[at(index)]);
+            }
+            Ok(output)
+        });
+    }
     let part = output.bytes_mut();
     stride
         .for_each_run(layout, |to, from, bytes| part[to..][..bytes].copy_from_slice(&whole[from..][..bytes]));

@@ -146,7 +146,13 @@ pub(super) struct Pairing {
     stays: [bool; 2],
     /// `None` if there is just one run.
     walk: Option<Walk<2>>,
+    /// If one operand is a short row that repeats all along the other: which it is, and its bytes.
+    short_row: Option<(usize, usize)>,
 }
+
+/// A row up to this size is repeated into a tile of the next, so that the loop runs over many rows at a time.
+const SHORT_ROW_BYTES: usize = 128;
+const TILE_BYTES: usize = 2048;
 
 impl Pairing {
     #[inline]
@@ -154,15 +160,26 @@ impl Pairing {
         let length: usize = shape.iter().product();
         let lengths = operands.map(|operand| operand.iter().product::<usize>());
         if length > 0 && lengths.iter().all(|&own| own == 1 || own == length) {
-            return Self { sizes, stays: lengths.map(|own| own < length), walk: None };
+            return Self { sizes, stays: lengths.map(|own| own < length), walk: None, short_row: None };
         }
         let walk = Walk::broadcasting(shape, operands);
-        Self { sizes, stays: walk.steps().map(|step| step == 0), walk: Some(walk) }
+        let is_short_row = |&side: &usize| {
+            let row = &operands[side][operands[side].iter().take_while(|&&length| length == 1).count()..];
+            shape.ends_with(row)
+                && lengths[1 - side] == length
+                && lengths[side] * sizes[0] <= SHORT_ROW_BYTES
+                && length * sizes[0] > 2 * TILE_BYTES
+        };
+        let short_row = (0..2).find(is_short_row).map(|side| (side, lengths[side] * sizes[0]));
+        Self { sizes, stays: walk.steps().map(|step| step == 0), walk: Some(walk), short_row }
     }
 
     /// An operand that is `None` is the output itself.
     pub fn drive<'a>(&self, kernel: PairLoop, output: &mut [u8], [a, b]: [Option<&'a [u8]>; 2]) {
         let [size, output_size] = self.sizes;
+        if let Some((side, row_bytes)) = self.short_row {
+            return self.drive_tiled(kernel, output, [a, b], side, row_bytes);
+        }
         // A loop stops at the end of its output, so an operand need not be cut there.
         let run = |operand: Option<&'a [u8]>, start: usize, stays: bool| match operand {
             None => Run::Output,
@@ -175,6 +192,30 @@ impl Pairing {
         match &self.walk {
             None => visit(output, [0, 0]),
             Some(walk) => walk.for_each(output, output_size, visit),
+        }
+    }
+
+    #[inline(never)]
+    fn drive_tiled(
+        &self,
+        kernel: PairLoop,
+        output: &mut [u8],
+        operands: [Option<&[u8]>; 2],
+        side: usize,
+        row_bytes: usize,
+    ) {
+        let (mut words, [size, output_size]) = ([0u64; TILE_BYTES / 8], self.sizes);
+        let tile = &mut cast_slice_mut::<_, u8>(&mut words)[..TILE_BYTES / row_bytes * row_bytes];
+        let row = &operands[side].expect("the output is larger than the row")[..row_bytes];
+        tile.chunks_exact_mut(row_bytes).for_each(|copy| copy.copy_from_slice(row));
+        for (index, output) in output.chunks_mut(tile.len() / size * output_size).enumerate() {
+            let other =
+                operands[1 - side].map_or(Run::Output, |bytes| Run::Each(&bytes[index * tile.len()..]));
+            if side == 0 {
+                kernel(output, Run::Each(tile), other)
+            } else {
+                kernel(output, other, Run::Each(tile))
+            }
         }
     }
 }

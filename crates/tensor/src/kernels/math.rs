@@ -1,7 +1,13 @@
-//! `exp`, `ln` and `pow` without branches or tables, so that loops over them vectorize. Each is within one
-//! unit in the last place. Single precision is computed in double and then rounded.
+//! `ln` and `pow` in double precision, by way of twice that. They have no branches or tables, so loops over them vectorize.
+//!
+//! Normal random numbers are made with `ln` and `sin_near_zero`. Checkpoints leave out rows that still have their first
+//! values, so the bits of those two may never change.
 
 use std::f64::consts::{FRAC_1_SQRT_2, LN_2, LOG2_E};
+
+use super::functions;
+use super::number::Float;
+use crate::DType;
 
 /// What `LN_2` leaves out.
 const LN_2_TAIL: f64 = 2.319_046_813_846_299_6e-17;
@@ -124,11 +130,6 @@ fn ln_wide(x: f64) -> Wide {
 }
 
 #[inline(always)]
-pub(super) fn exp(x: f64) -> f64 {
-    exp_wide(Wide { head: x, tail: 0.0 })
-}
-
-#[inline(always)]
 pub(super) fn ln(x: f64) -> f64 {
     let ln = ln_wide(x).head;
     if x < 0.0 { f64::NAN } else { ln }
@@ -136,36 +137,21 @@ pub(super) fn ln(x: f64) -> f64 {
 
 /// With the special cases of C's `pow`.
 #[inline(always)]
-pub(super) fn pow(base: f64, exponent: f64) -> f64 {
-    let size = exp_wide(ln_wide(base.abs()).scaled(exponent));
+pub(super) fn pow<T: Float>(base: T, exponent: T) -> T {
+    let (base, exponent) = (base.widen(), exponent.widen());
+    let size = match T::DTYPE {
+        DType::F32 => functions::power_of_magnitude(base, exponent),
+        _ => exp_wide(ln_wide(base.abs()).scaled(exponent)),
+    };
     let size =
         if (exponent == 0.0) | (base == 1.0) | (base == -1.0) & !exponent.is_nan() { 1.0 } else { size };
     let (is_whole, half) = (exponent.floor() == exponent, 0.5 * exponent);
     let signed = if is_whole & (half.floor() != half) { size.copysign(base) } else { size };
-    if (base < 0.0) & base.is_finite() & !is_whole { f64::NAN } else { signed }
+    T::narrow(if (base < 0.0) & base.is_finite() & !is_whole { f64::NAN } else { signed })
 }
 
 /// For `x` within a quarter turn of zero.
 #[inline(always)]
 pub(super) fn sin_near_zero(x: f64) -> f64 {
     x * polynomial(-x * x, const { inverse_factorials::<11>(1, 2) })
-}
-
-#[inline(always)]
-pub(super) fn sigmoid(x: f64) -> f64 {
-    let small = exp(-x.abs());
-    (if x < 0.0 { small } else { 1.0 }) / (1.0 + small)
-}
-
-/// `ln(1 + x)`, correcting for what the sum rounds away.
-#[inline(always)]
-pub(super) fn ln_1p(x: f64) -> f64 {
-    let sum = 1.0 + x;
-    let lost = if (sum > 0.0) & (sum < f64::INFINITY) { (x - (sum - 1.0)) / sum } else { 0.0 };
-    (ln(sum) + lost).copysign(x)
-}
-
-#[inline(always)]
-pub(super) fn softplus(x: f64) -> f64 {
-    (if x > 0.0 { x } else { 0.0 }) + ln_1p(exp(-x.abs()))
 }

@@ -3,8 +3,8 @@
 use super::checks::check_same_type;
 use super::elementwise::zip;
 use super::loops::PairLoop;
-use super::number::Float;
-use super::{BinaryOp, ReduceOp, UnaryOp, binary, check_axis, check_float, math, reduce, unary};
+use super::real::Real;
+use super::{BinaryOp, ReduceOp, UnaryOp, binary, check_axis, check_float, functions, reduce, unary};
 use crate::{DType, Result, Tensor, ensure};
 
 /// `x` less its greatest along the axis, so that `exp` cannot overflow.
@@ -51,8 +51,7 @@ pub(super) fn loop_of_cross_entropy(dtype: DType) -> Result<PairLoop> {
 }
 
 #[inline(always)]
-fn logistic_loss<T: Float>(logit: T, label: T) -> T {
-    let (logit, label) = (logit.widen(), label.widen());
-    let hinge = logit * (if logit > 0.0 { 1.0 - label } else { -label });
-    T::narrow(hinge + math::softplus(-logit.abs()))
+fn logistic_loss<T: Real>(logit: T, label: T) -> T {
+    let hinge = logit * (if logit > T::ZERO { T::ONE - label } else { -label });
+    hinge + functions::softplus(-logit.magnitude())
 }

@@ -70,6 +70,9 @@ pub trait Number: Element {
         self.times(factor).plus(addend)
     }
 
+    /// An unsigned number of the type's width that sorts as this does. NaN is the greatest, and the zeroes are equal.
+    fn sort_key(self) -> u64;
+
     /// The one representation of this value: a single NaN, and 1 for true.
     #[inline(always)]
     fn canonical(self) -> Self {
@@ -103,6 +106,8 @@ pub(super) trait Float: Number + Div<Output = Self> + Rem<Output = Self> + Neg<O
 pub(super) trait Integer: Number + Into<i64> {
     /// The quotient rounded down, and the remainder with the divisor's sign. The divisor is not zero.
     fn floor_div_mod(self, divisor: Self) -> (Self, Self);
+    /// Keeps the low bits.
+    fn wrapping_from(wide: i64) -> Self;
 }
 
 macro_rules! floats {
@@ -123,6 +128,12 @@ macro_rules! floats {
             fn times_plus(self, factor: Self, addend: Self) -> Self { self.mul_add(factor, addend) }
             #[inline(always)]
             fn is_nan(self) -> bool { <$type>::is_nan(self) }
+
+            #[inline(always)]
+            fn sort_key(self) -> u64 {
+                let (bits, sign) = ((self + 0.0).canonical().to_bits(), (-0.0 as Self).to_bits());
+                (if bits & sign == 0 { bits | sign } else { !bits }).into()
+            }
 
             /// Tests the bits, because an optimizer may treat one NaN as being as good as another.
             #[inline(always)]
@@ -160,9 +171,14 @@ macro_rules! integers {
             fn minus(self, other: Self) -> Self { self.wrapping_sub(other) }
             #[inline(always)]
             fn times(self, other: Self) -> Self { self.wrapping_mul(other) }
+            #[inline(always)]
+            fn sort_key(self) -> u64 { (self ^ Self::MIN).cast_unsigned().into() }
         }
 
         impl Integer for $type {
+            #[inline(always)]
+            fn wrapping_from(wide: i64) -> Self { wide as Self }
+
             #[inline(always)]
             fn floor_div_mod(self, divisor: Self) -> (Self, Self) {
                 let (quotient, rest) = (self.wrapping_div(divisor), self.wrapping_rem(divisor));
@@ -194,6 +210,11 @@ impl Number for u8 {
     #[inline(always)]
     fn times(self, other: Self) -> Self {
         self.min(other)
+    }
+
+    #[inline(always)]
+    fn sort_key(self) -> u64 {
+        self.canonical().into()
     }
 
     #[inline(always)]

@@ -1,44 +1,89 @@
 //! Kernels that compare elements with each other.
 
-use std::cmp::Ordering;
-
 use super::Number;
+use super::isa::vectorized;
 use super::walk::{Around, splice};
-use crate::{DType, Result, Tensor, TensorError, ensure};
+use crate::{DType, Element, Result, Tensor, TensorError, ensure};
 
-/// Ascending, with NaN last.
-fn compare<T: Number>(a: T, b: T) -> Ordering {
-    a.canonical().partial_cmp(&b.canonical()).unwrap_or_else(|| a.is_nan().cmp(&b.is_nan()))
-}
+/// A line is searched this many elements at a time, so that a second look finds them in the nearest cache.
+const SEARCH_BLOCK: usize = 512;
+/// A longer sort checks as it goes whether it has been cancelled.
+const LONGEST_UNINTERRUPTED: usize = 1 << 18;
 
 /// The position of the first NaN or else the first greatest element along an axis.
 pub fn argmax(x: &Tensor, axis: usize) -> Result<Tensor> {
-    for_type!(any, x.dtype(), |T| find_extreme::<T>(x, axis, Ordering::Greater))
+    for_type!(any, x.dtype(), |T| find_best::<T>(x, axis, T::sort_key))
 }
 
 /// The position of the first NaN or else the first least element along an axis.
 pub fn argmin(x: &Tensor, axis: usize) -> Result<Tensor> {
-    for_type!(any, x.dtype(), |T| find_extreme::<T>(x, axis, Ordering::Less))
+    for_type!(any, x.dtype(), |T| find_best::<T>(x, axis, |x| match T::DTYPE.is_float() {
+        true => T::ZERO.minus(x).sort_key(),
+        false => best_key::<T>() ^ x.sort_key(),
+    }))
 }
 
-fn find_extreme<T: Number>(x: &Tensor, axis: usize, better: Ordering) -> Result<Tensor> {
+/// No key of the type is greater.
+#[inline(always)]
+fn best_key<T: Number>() -> u64 {
+    if T::DTYPE == DType::Bool { 1 } else { u64::MAX >> (64 - 8 * size_of::<T>()) }
+}
+
+/// The position of the first element with the greatest key, along an axis.
+fn find_best<T: Number>(x: &Tensor, axis: usize, key: impl Fn(T) -> u64 + Copy) -> Result<Tensor> {
     let around = Around::new(x.shape(), axis)?;
     if around.length == 0 {
         return Err(TensorError::Invalid("an empty axis has no least or greatest element".into()));
     }
-    let mut output = Tensor::scratch(DType::I64, &splice(x.shape(), axis, &[]))?;
-    let values = x.values::<T>();
-    for (found, start) in output.values_mut().iter_mut().zip(around.lines()) {
-        let (mut best, mut best_position) = (values[start], 0);
-        for position in 1..around.length {
-            let value = values[start + position * around.inner];
-            if !best.is_nan() && (value.is_nan() || compare(value, best) == better) {
-                (best, best_position) = (value, position);
-            }
-        }
-        *found = best_position as i64;
+    let mut output = Tensor::zeros(DType::I64, &splice(x.shape(), axis, &[]))?;
+    if output.is_empty() {
+        return Ok(output);
     }
+    let mut keys = Tensor::scratch(DType::I64, &[around.inner])?;
+    let keys: &mut [u64] = bytemuck::cast_slice_mut(keys.bytes_mut());
+    let results = output.values_mut::<i64>().chunks_exact_mut(around.inner);
+    vectorized(
+        #[inline(always)]
+        || {
+            for (found, block) in results.zip(x.values::<T>().chunks_exact(around.block())) {
+                if let [found] = found {
+                    *found = best_in_line(block, key) as i64;
+                    continue;
+                }
+                keys.fill(0);
+                for (row, position) in block.chunks_exact(around.inner).zip(0..) {
+                    for ((found, best), &x) in found.iter_mut().zip(&mut *keys).zip(row) {
+                        *found = if key(x) > *best { position } else { *found };
+                        *best = key(x).max(*best);
+                    }
+                }
+            }
+        },
+    );
     Ok(output)
+}
+
+#[inline(always)]
+fn best_in_line<T: Number>(line: &[T], key: impl Fn(T) -> u64) -> usize {
+    let (mut best, mut start) = (0, 0);
+    for (index, block) in line.chunks(SEARCH_BLOCK).enumerate() {
+        let greatest = match size_of::<T>() {
+            8 => block.iter().fold(0, |most, &x| most.max(key(x))),
+            _ => block.iter().fold(0, |most: u32, &x| most.max(key(x) as u32)).into(),
+        };
+        if greatest > best {
+            (best, start) = (greatest, index * SEARCH_BLOCK);
+        }
+        if best == best_key::<T>() {
+            break;
+        }
+    }
+    let block = &line[start..line.len().min(start + SEARCH_BLOCK)];
+    let mut first = u32::MAX;
+    for (position, &x) in block.iter().enumerate() {
+        first = first.min(if key(x) == best { position as u32 } else { u32::MAX });
+    }
+    start + first as usize
 }
 
 /// The positions that sort an axis, ascending and stably, with NaN last.
@@ -49,26 +94,59 @@ pub fn argsort(x: &Tensor, axis: usize) -> Result<Tensor> {
         return Ok(output);
     }
     // A tensor, so that the limit on memory covers it.
-    let mut order = Tensor::scratch(DType::I64, &[around.length])?;
-    let (positions, order) = (output.values_mut::<i64>(), order.values_mut::<i64>());
+    let words = if x.dtype().size() <= 4 && u32::try_from(around.length).is_ok() { 1 } else { 2 };
+    let mut records = Tensor::scratch(DType::I64, &[around.length, words])?;
+    let records: &mut [u64] = bytemuck::cast_slice_mut(records.bytes_mut());
+    let positions = output.values_mut::<i64>();
     for_type!(any, x.dtype(), |T| {
         for start in around.lines() {
-            let values = &x.values::<T>()[start..];
-            let at = |position: i64| values[position as usize * around.inner];
-            order.iter_mut().zip(0..).for_each(|(slot, position)| *slot = position);
-            order.sort_unstable_by(|&a, &b| {
-                crate::cancel::check_now_and_then(a);
-                compare(at(a), at(b)).then(a.cmp(&b))
-            });
-            positions[start..]
-                .iter_mut()
-                .step_by(around.inner)
-                .zip(&*order)
-                .for_each(|(out, &from)| *out = from);
+            let keys = x.values::<T>()[start..].iter().step_by(around.inner).map(|x| x.sort_key());
+            let sorted = positions[start..].iter_mut().step_by(around.inner);
+            if words == 1 { sort_narrow(keys, records, sorted) } else { sort_wide(keys, records, sorted) }
         }
         Ok(())
     })?;
     Ok(output)
+}
+
+/// Each key and its position are sorted as one integer, which is quick to compare and breaks ties stably.
+fn sort_narrow<'a>(
+    keys: impl Iterator<Item = u64>,
+    records: &mut [u64],
+    sorted: impl Iterator<Item = &'a mut i64>,
+) {
+    records
+        .iter_mut()
+        .zip(keys.zip(0..))
+        .for_each(|(record, (key, position))| *record = key << 32 | position);
+    if records.len() <= LONGEST_UNINTERRUPTED {
+        records.sort_unstable();
+    } else {
+        records.sort_unstable_by(|a, b| {
+            crate::cancel::check_now_and_then(*a as i64);
+            a.cmp(b)
+        });
+    }
+    sorted.zip(records).for_each(|(out, record)| *out = i64::from(*record as u32));
+}
+
+fn sort_wide<'a>(
+    keys: impl Iterator<Item = u64>,
+    records: &mut [u64],
+    sorted: impl Iterator<Item = &'a mut i64>,
+) {
+    let records = records.as_chunks_mut::<2>().0;
+    records.iter_mut().zip(keys.zip(0..)).for_each(|(record, (key, position))| *record = [position, key]);
+    let rank = |&[position, key]: &[u64; 2]| u128::from(key) << 64 | u128::from(position);
+    if records.len() <= LONGEST_UNINTERRUPTED {
+        records.sort_unstable_by_key(rank);
+    } else {
+        records.sort_unstable_by(|a, b| {
+            crate::cancel::check_now_and_then(a[0] as i64);
+            rank(a).cmp(&rank(b))
+        });
+    }
+    sorted.zip(records).for_each(|(out, [position, _])| *out = *position as i64);
 }
 
 /// The positions of the `k` greatest or least elements along an axis, the most extreme first.
@@ -81,35 +159,35 @@ pub fn top_k(x: &Tensor, axis: usize, k: usize, largest: bool) -> Result<Tensor>
     if output.is_empty() {
         return Ok(output);
     }
-    let (results, mut kept) = (Around::new(output.shape(), axis)?, Tensor::scratch(DType::I64, &[2 * k])?);
-    let (positions, kept) = (output.values_mut::<i64>(), kept.values_mut::<i64>());
+    let (results, mut kept) = (Around::new(output.shape(), axis)?, Tensor::scratch(DType::I64, &[2 * k, 2])?);
+    let (positions, kept) = (output.values_mut::<i64>(), bytemuck::cast_slice_mut(kept.bytes_mut()));
+    let flip = if largest { u64::MAX } else { 0 };
     for_type!(any, x.dtype(), |T| {
         for (start, first) in around.lines().zip(results.lines()) {
-            let values = &x.values::<T>()[start..];
-            let best = select(around.length, kept, |a, b| {
-                let order = compare(values[a as usize * around.inner], values[b as usize * around.inner]);
-                if largest { order.reverse() } else { order }.then(a.cmp(&b))
-            });
-            positions[first..].iter_mut().step_by(around.inner).zip(best).for_each(|(out, &at)| *out = at);
+            let line = x.values::<T>()[start..].iter().step_by(around.inner).take(around.length);
+            let best = least_keys(line.map(|x| x.sort_key() ^ flip), kept);
+            let found = positions[first..].iter_mut().step_by(around.inner);
+            found.zip(best).for_each(|(out, &[position, _])| *out = position as i64);
         }
         Ok(())
     })?;
     Ok(output)
 }
 
-/// The first of `0..length` in some order, as many as fill half of `kept`. Most take one comparison to dismiss.
-fn select(length: usize, kept: &mut [i64], order: impl Fn(i64, i64) -> Ordering) -> &[i64] {
+/// The least keys in order, each after its position, as many as fill half of `kept`. Most take one comparison to dismiss.
+fn least_keys(keys: impl Iterator<Item = u64>, kept: &mut [[u64; 2]]) -> &[[u64; 2]] {
+    let rank = |&[position, key]: &[u64; 2]| u128::from(key) << 64 | u128::from(position);
     let (k, mut count, mut to_beat) = (kept.len() / 2, 0, None);
-    for position in 0..length as i64 {
-        if to_beat.is_none_or(|last| order(position, last).is_lt()) {
-            kept[count] = position;
+    for (key, position) in keys.zip(0..) {
+        if to_beat.is_none_or(|last| key < last) {
+            kept[count] = [position, key];
             count += 1;
             if count == kept.len() {
-                (count, to_beat) = (k, Some(*kept.select_nth_unstable_by(k - 1, |&a, &b| order(a, b)).1));
+                (count, to_beat) = (k, Some(kept.select_nth_unstable_by_key(k - 1, rank).1[1]));
             }
         }
     }
-    kept[..count].sort_unstable_by(|&a, &b| order(a, b));
+    kept[..count].sort_unstable_by_key(rank);
     &kept[..k]
 }
 
@@ -123,7 +201,7 @@ pub fn unique(x: &Tensor) -> Result<(Tensor, Tensor)> {
         let mut count = 0;
         for &position in order.values::<i64>() {
             let value = values[position as usize].canonical();
-            if count == 0 || compare(distinct[count - 1], value).is_ne() {
+            if count == 0 || distinct[count - 1].sort_key() != value.sort_key() {
                 distinct[count] = value;
                 count += 1;
             }

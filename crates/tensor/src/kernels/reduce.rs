@@ -122,7 +122,7 @@ fn fold<T: Number>(
         || {
             for (results, block) in results.chunks_exact_mut(around.inner).zip(blocks) {
                 match results {
-                    [result] if !is_long => *result = fold_short(block, identity, f),
+                    [result] if !is_long || !T::DTYPE.is_float() => *result = fold_short(block, identity, f),
                     [result] => *result = fold_long(block, identity, f),
                     _ if !is_long => fold_rows(results, block, f),
                     _ => fold_many_rows(results, block, partials, f),
@@ -166,7 +166,11 @@ fn fold_rows<T: Copy>(results: &mut [T], block: &[T], f: impl Fn(T, T) -> T) {
 }
 
 #[inline(always)]
-fn fold_short<T: Copy>(line: &[T], identity: T, f: impl Fn(T, T) -> T) -> T {
+fn fold_short<T: Number>(line: &[T], identity: T, f: impl Fn(T, T) -> T) -> T {
+    if !T::DTYPE.is_float() {
+        // Every order gives the same answer, so the compiler may choose.
+        return line.iter().fold(identity, |result, &x| f(result, x));
+    }
     let mut lanes = [identity; LANES];
     let (whole, rest) = line.as_chunks::<LANES>();
     for chunk in whole {
@@ -185,7 +189,7 @@ fn fold_short<T: Copy>(line: &[T], identity: T, f: impl Fn(T, T) -> T) -> T {
     lanes[0]
 }
 
-fn fold_long<T: Copy>(line: &[T], identity: T, f: impl Fn(T, T) -> T + Copy) -> T {
+fn fold_long<T: Number>(line: &[T], identity: T, f: impl Fn(T, T) -> T + Copy) -> T {
     let Some(first_length) = Pairwise::ELEMENTS.split(line.len()) else {
         return vectorized(
             #[inline(always)]
@@ -210,11 +214,23 @@ pub fn cumsum(x: &mut Tensor, axis: usize, reverse: bool) -> Result<Tensor> {
     x.make_exclusive()?;
     for_type!(numbers, x.dtype(), |T| {
         for block in x.values_mut::<T>().chunks_exact_mut(around.block().max(1)) {
-            let rows = block.chunks_exact_mut(around.inner);
-            if reverse { run_sums(rows.rev()) } else { run_sums(rows) }
+            match (around.inner, reverse) {
+                (1, false) => run_along(block.iter_mut()),
+                (1, true) => run_along(block.iter_mut().rev()),
+                (inner, false) => run_sums(block.chunks_exact_mut(inner)),
+                (inner, true) => run_sums(block.chunks_exact_mut(inner).rev()),
+            }
         }
         Ok(x.clone())
     })
+}
+
+fn run_along<'a, T: Number>(mut line: impl Iterator<Item = &'a mut T>) {
+    let Some(&mut mut sum) = line.next() else { return };
+    for x in line {
+        sum = x.plus(sum);
+        *x = sum.canonical();
+    }
 }
 
 fn run_sums<'a, T: Number>(rows: impl Iterator<Item = &'a mut [T]>) {

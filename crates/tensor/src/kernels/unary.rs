@@ -1,9 +1,10 @@
 //! Functions of one element.
 
 use super::elementwise::map;
-use super::loops::EachLoop;
-use super::number::Float;
-use super::{Number, math, random};
+use super::isa::vectorized;
+use super::loops::{EachLoop, each};
+use super::real::Real;
+use super::{Number, functions, random};
 use crate::{DType, Result, Tensor, ensure};
 
 named_enum! {
@@ -39,6 +40,7 @@ named_enum! {
         /// Mixes an integer into an int64 of either sign. No two inputs give the same output.
         Hash = "hash",
         Atan = "atan",
+        Tan = "tan",
     }
 }
 
@@ -75,9 +77,20 @@ pub(super) fn loop_of_unary(op: UnaryOp, dtype: DType) -> Result<EachLoop> {
             for_type!($kind, dtype, |$T| Ok(each_loop!(|$x: $T| $value)))
         };
     }
-    macro_rules! in_double {
-        ($function:path) => {
-            each!(floats, |x: T| T::narrow($function(x.widen())))
+    macro_rules! of_angle {
+        (|$sin:pat_param, $cos:pat_param| $value:expr, $fallback:path) => {
+            for_type!(floats, dtype, |T| Ok((|output, x| {
+                angles(
+                    output,
+                    x,
+                    #[inline(always)]
+                    |x: T| {
+                        let ($sin, $cos) = functions::sin_cos(x);
+                        $value
+                    },
+                    $fallback,
+                )
+            }) as EachLoop))
         };
     }
     match op {
@@ -95,22 +108,49 @@ pub(super) fn loop_of_unary(op: UnaryOp, dtype: DType) -> Result<EachLoop> {
         Sqrt => each!(floats, |x: T| x.sqrt()),
         Rsqrt => each!(floats, |x: T| 1.0 / x.sqrt()),
         Reciprocal => each!(floats, |x: T| 1.0 / x),
-        Exp => in_double!(math::exp),
-        Log => in_double!(math::ln),
-        Log1p => in_double!(math::ln_1p),
-        Sigmoid => in_double!(math::sigmoid),
-        Softplus => in_double!(math::softplus),
-        Expm1 => in_double!(libm::expm1),
-        Sin => in_double!(libm::sin),
-        Cos => in_double!(libm::cos),
-        Tanh => in_double!(libm::tanh),
-        Erf => in_double!(libm::erf),
-        Atan => in_double!(libm::atan),
+        Exp => each!(floats, |x: T| functions::exp(x)),
+        Log => each!(floats, |x: T| functions::ln(x)),
+        Log1p => each!(floats, |x: T| functions::ln_1p(x)),
+        Sigmoid => each!(floats, |x: T| functions::sigmoid(x)),
+        Softplus => each!(floats, |x: T| functions::softplus(x)),
+        Expm1 => each!(floats, |x: T| functions::exp_m1(x)),
+        Tanh => each!(floats, |x: T| functions::tanh(x)),
+        Sin => of_angle!(|sin, _| sin, libm::sin),
+        Cos => of_angle!(|_, cos| cos, libm::cos),
+        Tan => of_angle!(|sin, cos| sin / cos, libm::tan),
+        Erf if dtype == DType::F32 => Ok(each_loop!(|x: f32| functions::erf(x))),
+        Erf => Ok(each_loop!(|x: f64| libm::erf(x))),
+        Atan => each!(floats, |x: T| functions::atan(x)),
         Isnan | Isinf if !dtype.is_float() => each!(bits, |_x: T| 0u8),
         Isnan => each!(floats, |x: T| u8::from(x.is_nan())),
         Isinf => each!(floats, |x: T| u8::from(x.is_infinite())),
         Not if dtype == DType::Bool => Ok(each_loop!(|x: u8| u8::from(x == 0))),
         Not => each!(integers, |x: T| !x),
         Hash => each!(integers, |x: T| random::hash(i64::from(x) as u64) as i64),
+    }
+}
+
+/// The [`EachLoop`] of a function of angles: `quick` for ordinary ones, and `fallback` for those too large for it.
+#[inline(always)]
+fn angles<T: Real>(
+    output: &mut [u8],
+    x: Option<&[u8]>,
+    quick: impl Fn(T) -> T + Copy,
+    fallback: fn(f64) -> f64,
+) {
+    const CHUNK_BYTES: usize = 4096;
+    let is_large = |x: T| x.magnitude() > T::narrow(functions::LARGEST_ANGLE);
+    for (index, output) in output.chunks_mut(CHUNK_BYTES).enumerate() {
+        let x = x.map(|x| &x[index * CHUNK_BYTES..][..output.len()]);
+        let values: &[T] = bytemuck::cast_slice(x.unwrap_or(output));
+        let has_large = vectorized(
+            #[inline(always)]
+            || values.iter().fold(false, |any, &x| any | is_large(x)),
+        );
+        if has_large {
+            each(output, x, |x: T| if is_large(x) { T::narrow(fallback(x.widen())) } else { quick(x) });
+        } else {
+            each(output, x, quick);
+        }
     }
 }
