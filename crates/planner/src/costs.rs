@@ -6,7 +6,7 @@ use std::sync::Arc;
 use stepwise_graph::NodeId;
 use stepwise_tensor::Shape;
 
-use crate::MachineId;
+use crate::{MachineId, TaskId};
 
 /// What moving and running things costs. Operations estimate their own time.
 #[derive(Clone, Debug, PartialEq)]
@@ -47,6 +47,10 @@ pub struct Costs {
     pub machine_cores: Option<u32>,
     /// The machines that are slow, and how long each holds a step up. Plans avoid them where they can.
     pub lags: BTreeMap<MachineId, f64>,
+    /// The share of each task's time that other plans want. Work there takes that much longer.
+    pub contention: BTreeMap<TaskId, f64>,
+    /// Whether time spent on planning counts for more than the last few percent of the step's own.
+    pub is_hasty: bool,
     /// How the instructions of the step in question have compared with their estimates.
     pub timings: Arc<Timings>,
     /// The shapes that the step in question has been fed. If there are none, the lengths that it leaves open are guessed.
@@ -102,6 +106,8 @@ impl Default for Costs {
             shared_cores: None,
             machine_cores: None,
             lags: BTreeMap::new(),
+            contention: BTreeMap::new(),
+            is_hasty: false,
             timings: Arc::default(),
             feed_shapes: Vec::new(),
         }
@@ -132,6 +138,11 @@ impl Costs {
     /// The time that bytes keep a link busy, if it is the slower.
     pub(crate) fn on_wire(&self, bytes: u64) -> f64 {
         if self.has_slower_wire() { bytes as f64 / self.network_bytes_per_second } else { 0.0 }
+    }
+
+    /// How much longer work takes on a task than it would with no other plan there.
+    pub(crate) fn stretch(&self, task: TaskId) -> f64 {
+        1.0 + self.contention.get(&task).copied().unwrap_or(0.0)
     }
 
     pub(crate) fn lag(&self, machine: MachineId) -> f64 {

@@ -54,6 +54,6 @@ impl Precedent {
     pub(crate) fn forecast(&self) -> Forecast {
         let time = crate::explain::time(self.seconds);
         let text = format!("Predicted cost: {time} a step, as for the plan that this one was repaired from.");
-        Forecast { seconds: self.seconds, overlap: self.overlap, text }
+        Forecast { seconds: self.seconds, overlap: self.overlap, utilization: Vec::new(), text }
     }
 }

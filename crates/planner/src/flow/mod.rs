@@ -2,6 +2,7 @@
 //! shards are still symbolic.
 
 mod chain;
+mod in_transit;
 mod layout;
 mod narrow;
 mod sharded;
@@ -37,6 +38,7 @@ pub(crate) struct Flow<'a> {
     seconds: Vec<f64>,
     layouts: Vec<Layout>,
     distributions: FxHashMap<NodeId, Distribution>,
+    in_transit: Vec<bool>,
     /// For each variable, whether its next version takes long enough to hold the next step up.
     pub late_variables: Vec<bool>,
 }
@@ -56,6 +58,7 @@ impl<'a> Flow<'a> {
             seconds: Vec::new(),
             layouts: Vec::new(),
             distributions: FxHashMap::default(),
+            in_transit: vec![false; step.graph.nodes().len()],
             late_variables: Vec::new(),
         };
         flow.simplify();
@@ -63,6 +66,7 @@ impl<'a> Flow<'a> {
         flow.seconds = flow.nodes.iter().zip(0..).map(|(_, id)| flow.estimate_seconds(NodeId(id))).collect();
         flow.sink_into_replicas();
         flow.choose_layouts();
+        flow.in_transit = flow.find_operations_in_transit();
         flow.late_variables = flow.find_late_variables();
         flow
     }
@@ -148,13 +152,14 @@ impl<'a> Flow<'a> {
         }
     }
 
-    /// Whether the placer has to find a task for a node. A length is read wherever its tensor is, and shards' parts are
-    /// merged on the way to their reader.
+    /// Whether the placer has to find a task for a node. A length is read wherever its tensor is, and agents merge
+    /// shards' parts and run operations in transit.
     pub fn needs_task(&self, id: NodeId) -> bool {
         let follows = matches!(self.node(id).op, Op::Pure(Pure::Dim { .. })) && self.is_free(id);
         self.layout(id) == Layout::Single
             && matches!(self.node(id).op, Op::Pure(_))
             && !follows
+            && !self.in_transit[id.index()]
             && self.distribution(id).is_none()
     }
 

@@ -13,7 +13,10 @@ use model::{Job, Kind};
 
 use crate::explain::time;
 use crate::net::{Net, Work};
-use crate::{Cluster, Costs, Place, REACH};
+use crate::{Cluster, Costs, Place, REACH, TaskId};
+
+/// A smaller share of a task's time delays no other plan.
+const LEAST_UTILIZATION: f64 = 0.01;
 
 /// What is expected of a plan.
 #[derive(Clone, Debug, PartialEq)]
@@ -22,6 +25,8 @@ pub struct Forecast {
     pub seconds: f64,
     /// How many steps must be in flight for that pace.
     pub overlap: f64,
+    /// The share of its time that each task gives the step at that pace, if it is worth counting.
+    pub utilization: Vec<(TaskId, f64)>,
     /// The pace for people, with each of its limits.
     pub text: String,
 }
@@ -66,7 +71,16 @@ impl Model {
         let mut text =
             format!("Predicted cost: {} a step, from {basis} costs. What limits it:", time(seconds));
         limits.iter().for_each(|(_, line)| text += &format!("\n  {line}"));
-        Forecast { seconds, overlap: latency / seconds + f64::from(self.steps_to_look_ahead()), text }
+        let utilization = self.places.iter().zip(&priced.busy).filter_map(|(&place, busy)| match place {
+            Place::Task(task) if busy / seconds >= LEAST_UTILIZATION => Some((task, busy / seconds)),
+            _ => None,
+        });
+        Forecast {
+            seconds,
+            overlap: latency / seconds + f64::from(self.steps_to_look_ahead()),
+            utilization: utilization.collect(),
+            text,
+        }
     }
 
     /// How many steps can overlap. Owners help only in a succession of steps, and need some of them just to look ahead.
@@ -87,7 +101,7 @@ impl<'a> Priced<'a> {
         let speeds: Vec<f64> = model
             .places
             .iter()
-            .map(|&place| cluster.task(place).map_or(1.0, |task| task.spec.speed))
+            .map(|&place| cluster.task(place).map_or(1.0, |task| task.spec.speed / costs.stretch(task.id)))
             .collect();
         let price = |job: &Job| match job.kind {
             Kind::Work { node, name, seconds, cold_bytes } => {

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stepwise_graph::ops::{BinaryOp, BroadcastTo, Matmul, ReduceOp, UnaryOp};
-use stepwise_graph::{Constraint, GraphError, Step, TaskKind, UpdateKind, Value};
+use stepwise_graph::{Constraint, GraphError, Op, Step, TaskKind, UpdateKind, Value};
 use stepwise_planner::{
     Action, Cluster, Costs, MachineId, Place, Placer, Plan, Request, TaskId, place_shards,
 };
-use stepwise_tensor::DType;
+use stepwise_tensor::{DType, Tensor};
 
 use crate::models::{Ranker, irregular};
 use crate::sketch::Sketch;
@@ -130,6 +130,48 @@ fn clients_land_on_different_tasks_and_leave_spares_alone() {
         cluster.tasks.iter_mut().filter(|task| used.contains(&task.id)).for_each(|task| task.load = 0.3);
     }
     assert_eq!(used, cluster.tasks[16..].iter().map(|task| task.id).collect());
+}
+
+#[test]
+fn independent_jobs_spread_over_the_tasks_and_a_crowded_plan_is_forecast_to_be_slow() {
+    let mut s = Sketch::default();
+    let variable = s.variable("w", &[256, 256], 1);
+    let (w, mut x) = (s.read(variable), s.input("x", DType::F32, &[Some(256), Some(256)]));
+    (0..12).for_each(|_| x = s.op(Matmul::default(), &[x, w]));
+    s.update(variable, UpdateKind::Add, &[x]);
+    let (step, cluster, mut costs) = (s.step(&[]), cluster(4, 24, 4), Costs::default());
+    let (first, mut used) = (plan(&step, &cluster).0, BTreeSet::new());
+    for _ in 0..24 {
+        let plan = plan_with(&step, &cluster, Placer::Cost, &costs).unwrap().0;
+        used.extend(running(&plan, "matmul").into_keys());
+        plan.forecast
+            .utilization
+            .iter()
+            .for_each(|&(task, share)| *costs.contention.entry(task).or_default() += share);
+    }
+    assert!(
+        used.len() >= 22 && costs.contention.values().all(|&demand| demand < 2.1),
+        "{:?}",
+        costs.contention
+    );
+    assert!(first.model.forecast(&cluster, &costs).seconds > 1.5 * first.forecast.seconds);
+}
+
+#[test]
+fn the_transpose_of_a_join_goes_back_to_the_replicas_by_way_of_no_other_task() {
+    let mut s = Sketch::default();
+    let batch = s.input("x", DType::F32, &[Some(256), Some(32)]);
+    let own = s.add(Op::Split { replicas: 8 }, &[batch]);
+    let all = s.add(Op::Join, &[own]);
+    let all = s.op(stepwise_graph::ops::Transpose { axes: vec![1, 0] }, &[all]);
+    let all = s.scale(all, 0.5);
+    let scores = s.op(Matmul::default(), &[own, all]);
+    let scores = s.add(Op::Join, &[scores]);
+    let step = s.step(&[scores]);
+    let (plan, homes) = plan(&step, &cluster(2, 8, 4));
+    assert!(running(&plan, "transpose").is_empty() && running(&plan, "mul").is_empty());
+    let feed = Tensor::from_slice(&[256, 32], &Vec::from_iter((0..8192).map(|at| at as f32))).unwrap();
+    crate::runner::Runner::new(&step, &plan, &homes, Default::default()).run(&[vec![feed]]);
 }
 
 #[test]

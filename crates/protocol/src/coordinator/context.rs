@@ -7,6 +7,7 @@ use std::time::Duration;
 use stepwise_planner::{MachineId, TaskId};
 
 use super::delays::Delays;
+use super::demand::Demand;
 use super::durability::{Fence, Gate, Leases};
 use super::gauges::Gauges;
 use super::health::Health;
@@ -51,6 +52,7 @@ pub(super) struct Context {
     pub store_calls: BTreeMap<StoreCallId, Option<WorkspaceId>>,
     /// How many installed plans use each task.
     pub plans_on: BTreeMap<TaskId, u32>,
+    pub demand: Demand,
     /// The memory that each copy in the making takes, and where.
     pub incoming: BTreeMap<StreamId, (TaskId, u64)>,
     /// How many plans have been installed in this term.
@@ -86,6 +88,7 @@ impl Context {
             installs: BTreeMap::new(),
             store_calls: BTreeMap::new(),
             plans_on: BTreeMap::new(),
+            demand: Demand::default(),
             incoming: BTreeMap::new(),
             plans_installed: 0,
             trial: None,

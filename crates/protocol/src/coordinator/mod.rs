@@ -17,6 +17,7 @@ mod allowances;
 mod clients;
 mod context;
 mod delays;
+mod demand;
 mod durability;
 mod gauges;
 mod health;

@@ -30,7 +30,12 @@ impl<'a> Problem<'a> {
             machines: machines.len(),
             agent_busy: exchanged_seconds(flow) / machines.len() as f64,
             machine_of: room.cluster.tasks.iter().map(|task| machine(task.id.machine)).collect(),
-            slowness: (0..room.busy.len()).map(|task| room.slowness(task)).collect(),
+            slowness: room
+                .cluster
+                .tasks
+                .iter()
+                .map(|task| flow.costs.stretch(task.id) / task.spec.speed)
+                .collect(),
             free_bytes: room.free_bytes.clone(),
             busy: room.busy.clone(),
         };

@@ -27,6 +27,7 @@ type Assignment = Vec<usize>;
 /// The jobs to partition, over all attempts. Effort is counted and not timed, so that a plan can be repeated.
 const PARTITIONING_EFFORT: usize = 80_000;
 const MOST_PARTITIONS: usize = 24;
+const HASTY_PARTITIONS: usize = 2;
 /// The periods to aim at first, over the least possible. Later attempts are made around the best of these.
 const SCALES: [f64; 8] = [1.0, 1.7, 3.0, 0.6, 5.0, 9.0, 16.0, 32.0];
 /// The periods that limit the clusters which are dealt out.
@@ -111,6 +112,10 @@ fn best_in_steady_state(problem: &Problem) -> Vec<Assignment> {
     let plain_score = evaluator.score(&plain);
     let mut partitioner = Partitioner::new(problem);
     let (mut tried, levels) = partitions(problem, &mut partitioner, &mut evaluator);
+    if problem.costs.is_hasty {
+        let best = tried.into_iter().next().filter(|(score, _)| score.clearly_beats(&plain_score));
+        return vec![best.map_or(plain, |(_, assignment)| assignment)];
+    }
     tried.truncate(4);
     for assignment in
         [plain.clone(), list::schedule(problem, Aim::EarliestFinish), in_turn(problem, |unit, _| unit)]
@@ -172,6 +177,7 @@ fn partitions(
     let mut found: Vec<(Score, f64, Partition)> = Vec::new();
     let movable = problem.units.iter().filter(|unit| unit.tasks.len() > 1).count();
     let attempts = (PARTITIONING_EFFORT / problem.jobs.len().max(1)).clamp(4, MOST_PARTITIONS);
+    let attempts = if problem.costs.is_hasty { HASTY_PARTITIONS } else { attempts };
     for attempt in 0..attempts.min(movable) {
         let period = match SCALES.get(attempt) {
             Some(scale) => scale * partitioner.least_seconds,

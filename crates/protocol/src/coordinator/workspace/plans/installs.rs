@@ -127,6 +127,7 @@ impl Route {
 
     fn uninstall(&self, cx: &mut Context) {
         cx.installs.remove(&self.plan);
+        cx.demand.remove(self.plan);
         self.machines.iter().for_each(|&machine| cx.command(machine, Command::Uninstall(self.plan)));
         for task in &self.tasks {
             cx.plans_on.entry(*task).and_modify(|plans| *plans -= 1);
@@ -241,6 +242,7 @@ impl PlanEntry {
             cx.command(machine, Command::Install(Box::new(install)));
         }
         route.tasks.iter().for_each(|&task| *cx.plans_on.entry(task).or_default() += 1);
+        cx.demand.add(route.plan, layout.plan.forecast.utilization.clone(), cx.now);
         cx.plans_installed += 1;
         let unanswered = route.machines.iter().copied().collect();
         self.installation.insert(Installation { route: Arc::new(route), unanswered, ready: false })

@@ -11,6 +11,7 @@ use super::compiled::{Compiled, Fingerprint};
 use super::installs::{Layout, PlanEntry};
 use crate::client::{Error, SessionId};
 use crate::coordinator::context::Context;
+use crate::coordinator::demand::break_ties;
 use crate::coordinator::io::Effect;
 use crate::coordinator::job::{CancelOnDrop, PlanJob, Search, Unplanned};
 use crate::coordinator::members::shard_bytes;
@@ -236,6 +237,13 @@ impl Workspace {
         let (id, is_awaited) = (self.id, self.pending_steps() > 0);
         let entry = self.plans.entry(fingerprint);
         entry.tuning.begin_search(cx);
+        let mut costs = entry.tuning.costs(cx, own.as_ref().map(|route| route.plan));
+        if cx.ledger.workspaces.len() > 1 {
+            let seed = cx.fresh_id();
+            break_ties(&mut costs.contention, cx.cluster().tasks.iter().map(|task| task.id), seed);
+        }
+        // Most steps that are compiled run only a few times, and the others are soon planned again. But variables stay.
+        costs.is_hasty = entry.tuning.pace.plan.is_none() && !bindings.contains(&None);
         let (job, is_needed) = (cx.fresh_id(), purpose == Purpose::Needed);
         let inherited = || Some((cx.state(self.id).precedents.get(fingerprint.0)?, cx.members.growth));
         let precedent = entry.precedent.clone().or_else(|| inherited().filter(|_| cx.now < INHERITED_FOR));
@@ -247,7 +255,7 @@ impl Workspace {
         let search = Search {
             precedent: precedent.map(|(precedent, _)| precedent),
             job,
-            costs: entry.tuning.costs(cx),
+            costs,
             incumbent: entry
                 .layout
                 .as_ref()

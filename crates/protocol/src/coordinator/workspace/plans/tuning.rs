@@ -89,13 +89,15 @@ pub struct Tuning {
 }
 
 impl Tuning {
-    pub fn costs(&self, cx: &Context) -> Costs {
+    /// `own` is the step's installed plan, which is no rival to itself.
+    pub fn costs(&self, cx: &Context, own: Option<PlanId>) -> Costs {
         let steps_in_flight = self.in_flight.unwrap_or(cx.settings.in_flight as u32);
         let runs_in_succession = self.succession_starts < MOST_SUCCESSION_STARTS;
         let feed_shapes = self.feeds.shapes().to_vec();
         Costs {
             timings: self.timings.clone(),
             feed_shapes,
+            contention: cx.demand.of_others(own, cx.now),
             steps_in_flight,
             runs_in_succession,
             ..cx.costs()
@@ -164,6 +166,7 @@ impl Workspace {
         launched: Duration,
     ) {
         cx.gauges.steps += 1;
+        cx.demand.note_step(plan, launched, cx.now);
         let (is_free, is_rested) =
             (self.tracing.is_none() && !self.plans.is_reviewing, self.plans.effort.is_rested(cx.now));
         let entry = self.plans.entry(fingerprint);
@@ -209,7 +212,7 @@ impl Workspace {
         let Some(entry) = self.plans.running(fingerprint, plan) else { return };
         let Some(layout) = &entry.layout else { return };
         let spent = entry.tuning.pace.spent(cx, layout.plan.machines.keys().copied());
-        let (model, costs) = (layout.plan.model.clone(), entry.tuning.costs(cx));
+        let (model, costs) = (layout.plan.model.clone(), entry.tuning.costs(cx, Some(plan)));
         let review = Review { plan, model, trace, spent, cluster: cx.whole_cluster(), costs };
         let job = PlanJob::review(cx, self.id, review);
         cx.out.at_once(Effect::Plan(Box::new(job)));
@@ -260,6 +263,7 @@ impl Workspace {
         {
             *log_correction = log_correction.midpoint(error);
         }
+        cx.demand.revise(plan, &forecast.utilization);
         (*timings, layout.plan.forecast) = (costs.timings, forecast);
         pace.reviews += 1;
         pace.sent_bytes.extend(sent_bytes);
