@@ -1,5 +1,6 @@
 """A sparse step runs on, and needs, only the shards that its fed ids lie in."""
 
+import json
 import signal
 
 import numpy as np
@@ -78,4 +79,5 @@ def test_a_step_of_one_row_involves_one_shard(cluster):
         coming = session.trace(1)
         step.run({"ids": [250]})
         homes = step.placement()["variables"]["table"]
-        assert [home in coming.result().perfetto for home in homes] == [False, False, True, False]
+        events = json.loads(coming.result().perfetto)["traceEvents"]
+        assert {it["args"]["on"] for it in events if it["name"] in ("read rows", "write")} == {homes[2]}

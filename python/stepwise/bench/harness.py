@@ -19,6 +19,7 @@ from stepwise.bench.larkspur import gangs, heavy, larkspur, solo, solo_size
 from stepwise.bench.null import null
 from stepwise.bench.options import Options
 from stepwise.bench.site import Site, open_site
+from stepwise.bench.small_steps import jobs, sparse, subsets
 from stepwise.bench.swarm import swarm
 from stepwise.bench.training import STEPS_BEFORE_TRACE, train
 from stepwise.bench.watch import watching
@@ -38,6 +39,9 @@ STUDIES: dict[str, Callable[[Options], dict[str, Any]]] = {
     "executor": executor,
     "planning": planning,
     "kernels": kernels,
+    "jobs": jobs,
+    "sparse": sparse,
+    "subsets": subsets,
 }
 """Benchmarks that are not one training run, and have figures of their own."""
 DIFFERENCES_SHOWN = 5

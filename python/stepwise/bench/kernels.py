@@ -54,7 +54,9 @@ def _cases() -> Iterator[tuple[str, tuple[str, ...], Case]]:
         return lambda m, x: (ours if m is sw else theirs)(x)
 
     yield from named("negative abs sign square", NUMBERS, lambda f, x: f(x.a))
-    yield from named("floor ceil rint exp expm1 sin cos tan arctan tanh isnan isinf", FLOATS, lambda f, x: f(x.a))
+    yield from named(
+        "floor ceil rint exp expm1 sin cos tan arctan tanh isnan isinf", FLOATS, lambda f, x: f(x.a)
+    )
     yield from named("log log1p log2 sqrt reciprocal", FLOATS, lambda f, x: f(x.b))
     yield from named("invert", BITS, lambda f, x: f(x.a))
     yield "relu", NUMBERS, either(lambda x: sw.relu(x.a), lambda x: np.maximum(x.a, 0))
