@@ -7,6 +7,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 
 - [Building graphs](graph-building.md), and what a control edge means
 - [The same bits from every kernel](deterministic-kernels.md), and [matrix products](matrix-products.md)
+- [Every kernel against NumPy](kernels-against-numpy.md)
 - [Sums that do not depend on the sharding](whole-sharded-variables.md)
 - [Control flow and cancelling](control-flow.md)
 - [A batch as a function of its position](data-order.md)
@@ -58,6 +59,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Bundling transfers](bundling-transfers.md)
 - [Placing single operations](placing-single-operations.md)
 - [Rehearsing the chain](rehearsing-the-chain.md)
+- [Placing a step beside others, and one model that lost](placing-beside-others.md)
 - [Measuring costs, and planning again](measuring-costs.md)
 - [A thousand machines](a-thousand-machines.md)
 - [Suspecting early, and making that cheap](suspecting-early.md)

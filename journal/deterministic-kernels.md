@@ -1,5 +1,7 @@
 # The same bits from every kernel
 
+*Partly overtaken: [most elementary functions have been rewritten](kernels-against-numpy.md).*
+
 ## The problem
 
 A step must equal the serial run bit for bit, wherever its operations land. Machines differ in vector width, the planner

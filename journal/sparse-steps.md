@@ -28,6 +28,14 @@ We built only the second. The planner is shown a variable with just the touched 
 shards are renumbered afterwards. A variant is made when the full plan would wait for a shard that the step does not need, or
 for speed when a small step touches one shard or repeats a recent set.
 
+**Figures.** `stepwise bench sparse` reads and updates random rows, one step at a time, in turns on a quiet box of 32 cores. The
+means of three turns of 500 steps, in ms, include making the variants:
+
+| Rows | 1 shard | 80 shards |
+|---|---|---|
+| 1 | 2.71, 2.71, 2.72 | 3.16, 2.85, 2.65 |
+| 4 | 2.57, 2.70, 2.62 | 5.32, 5.26, 5.23 |
+
 **What went wrong.** With a plan for each set, the simulator's hot shards were cut 65 times where it requires 150: each plan's
 traces saw only its own shards, and few plans ran long enough to be traced twice. So a step whose rows are large enough to make a
 shard hot takes a variant only when it needs one.

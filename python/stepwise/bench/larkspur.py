@@ -44,7 +44,7 @@ def gangs(options: Options, tasks: Tasks) -> list[Client]:
 
 
 def solo(options: Options, tasks: Tasks) -> list[Client]:
-    """larkspur's model, whole table and batch of 6,400 on one machine, with as many tasks as suit it."""
+    """larkspur's model, whole table and batch of 6,400 on one box, with as many tasks as suit it."""
     towers = max(count for count in range(1, len(tasks.compute) + 1) if FULL_BATCH % count == 0)
     shards = len(tasks.parameter)
     options = dataclasses.replace(options, shard_mb=options.shard_mb * FULL_SHARDS / shards)
@@ -52,9 +52,12 @@ def solo(options: Options, tasks: Tasks) -> list[Client]:
 
 
 def solo_size() -> tuple[int, int, int]:
-    """The parameter tasks, compute tasks and machines that `solo` starts unless it is told."""
+    """The parameter tasks, compute tasks and machines that `solo` starts unless it is told.
+
+    The box poses as several machines, because each has one agent, and one agent alone cannot route the batch.
+    """
     cores = os.cpu_count() or 1
-    return max(1, cores // 4), max(1, cores // 2), 1
+    return max(1, cores // 4), max(1, cores // 2), max(1, cores * 3 // 8)
 
 
 class Ranker:

@@ -1,0 +1,22 @@
+# Every kernel against NumPy
+
+**Problem.** Only the main job's operations had ever been timed. `stepwise bench kernels` now times 390 pairs of an operation and a
+type against NumPy on one core. At first `tanh` took 32 times as long, `sin` 14, `sort` 35 and `argmax` 6.
+
+**The first table was mostly wrong.** Even negation took 6 times as long for floats, and 1.1 times for int32. The system's
+allocator was giving each result's pages back to the kernel, until a larger block had raised its threshold. Tasks have a pool and
+never paid that, but `sw.serial()` did, so it now recycles large buffers too.
+
+**What changed.**
+
+- The elementary functions are one generic source, in each type's own precision. Before, float32 went through float64 or scalar
+  `libm`. Angles over 100,000 still go to `libm`, element by element, so a value's bits do not depend on its neighbours. The
+  logarithm and sine behind normal random numbers are untouched, since checkpoints rely on their bits.
+- Searches and sorts compare integer keys, and a sort packs each key with its position.
+- Integer reductions let the compiler choose their order, and division by one integer multiplies by its reciprocal.
+- A short broadcast row is repeated into a tile, and gathers, steps, repeats and running sums of single elements have own loops.
+
+**Result.** On a quiet AMD EPYC with NumPy 2.4.6, the median ratio is 0.97, and 379 of 390 are within 2. On a busy Intel Xeon more
+were over. [The table](../docs/kernels.md) lists both, with the reasons.
+
+**Not done.** Only the ratios from before and after on a busy box show each change's own gain; none was timed alone.
