@@ -42,14 +42,15 @@ pub(crate) struct Placement {
     pub free_bytes: Vec<u64>,
 }
 
-/// If `is_cautious`, it allows memory for every tensor at once.
+/// Gives one placement, or a few that only a full prediction can tell apart. If `is_cautious`, it allows memory
+/// for every tensor at once.
 pub(crate) fn place(
     flow: &Flow,
     cluster: &Cluster,
     homes: &[Option<Homes>],
     placer: Placer,
     is_cautious: bool,
-) -> Result<Placement, GraphError> {
+) -> Result<Vec<Placement>, GraphError> {
     if cluster.tasks.is_empty() {
         let message = "the cluster has no tasks".into();
         return Err(GraphError { operation: "step".into(), origin: Origin::default(), message });
@@ -78,12 +79,13 @@ pub(crate) fn place(
         drifters: &drifters,
         is_cautious,
     };
-    if let Some(placement) = singles::place(setting, &mut room, placer)? {
-        return Ok(placement);
+    let finalists = singles::place(setting, &mut room, placer)?;
+    if !finalists.is_empty() {
+        return Ok(finalists);
     }
     // The variables fit nowhere that the search took them, so they keep the homes that they were first given.
     setting.drifters = &[];
-    Ok(singles::place(setting, &mut room, placer)?.expect("only variables that move can fail to fit"))
+    singles::place(setting, &mut room, placer)
 }
 
 /// Feeds should enter beside replicas. Otherwise the root is best with the dense variables: the step starts

@@ -43,8 +43,8 @@ pub(super) struct Partitioner<'a> {
 /// An assignment, and the clusters that it was made of.
 pub(super) struct Partition {
     pub assignment: Assignment,
-    /// For each unit.
-    pub clusters: Vec<u32>,
+    /// For each level, the cluster of each unit.
+    pub levels: Vec<Vec<u32>>,
 }
 
 impl<'a> Partitioner<'a> {
@@ -75,21 +75,21 @@ impl<'a> Partitioner<'a> {
             (0..FINE_SWEEPS).for_each(|_| seating.sweep(graph_at(level), 0.0, &mut self.dice));
         }
         let units = self.problem.units.len();
-        Partition { assignment: seating.tasks[..units].to_vec(), clusters: clusters(units, &coarser) }
+        Partition { assignment: seating.tasks[..units].to_vec(), levels: clusters(units, &coarser) }
     }
 
     /// Merges only what is not worth running side by side, and deals those clusters out to several numbers of tasks.
     pub fn deal(&mut self, period: f64) -> Vec<Partition> {
         let (problem, finest) = (self.problem, Hypergraph::new(self.problem, &self.timing, 0.0));
         let coarser = levels(problem, &finest, period, &[1.0], &mut self.dice);
-        let clusters = clusters(problem.units.len(), &coarser);
-        let graph = coarser.last().map_or(&finest, |(_, graph)| graph);
-        let dealer = Dealer::new(problem, graph, &self.timing, &clusters);
+        let levels = clusters(problem.units.len(), &coarser);
+        let Some(((_, graph), clusters)) = coarser.last().zip(levels.last()) else { return Vec::new() };
+        let dealer = Dealer::new(problem, graph, &self.timing, clusters);
         let work: f32 = graph.vertices.iter().map(|vertex| vertex.load.total()).sum();
         let deal = |width: f64| {
             let tasks = dealer.deal((width * f64::from(work) / self.least_seconds).ceil() as usize);
             let assignment = clusters.iter().map(|&cluster| tasks[cluster as usize]).collect();
-            Partition { assignment, clusters: clusters.clone() }
+            Partition { assignment, levels: vec![clusters.clone()] }
         };
         WIDTHS.map(deal).into()
     }
@@ -107,8 +107,12 @@ fn levels(problem: &Problem, finest: &Hypergraph, period: f64, grains: &[f32], d
     levels
 }
 
-/// The cluster of each unit at the coarsest level.
-fn clusters(units: usize, levels: &Levels) -> Vec<u32> {
-    let climb = |unit| levels.iter().fold(unit, |cluster: u32, (parents, _)| parents[cluster as usize]);
-    (0..units as u32).map(climb).collect()
+/// For each level, the cluster of each unit.
+fn clusters(units: usize, levels: &Levels) -> Vec<Vec<u32>> {
+    let mut clusters: Vec<u32> = (0..units as u32).collect();
+    let climb = |(parents, _): &(Vec<u32>, Hypergraph)| {
+        clusters.iter_mut().for_each(|cluster| *cluster = parents[*cluster as usize]);
+        clusters.clone()
+    };
+    levels.iter().map(climb).collect()
 }
