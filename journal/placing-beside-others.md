@@ -29,7 +29,7 @@ Reusing the placement of an earlier subset was not tried.
 
 We replaced the quick score, the rehearsal, the finalists and the factor against many processes by one estimator: a simulated
 path and a tally of each process's work. Partitions and deals became mere starting points for one annealing search.
-The commit "Judge placements by one model, and keep one search" has it, and the next one takes it out.
+Commit f9d0993 has it, and the next one takes it out.
 
 By the full forecast it was level with the old placer or a little better, except on `random`. Measured, it was not. These are
 the times of `cost` over `hand`, one run of 2.5 s each on seeds 21 to 23, with the two placers taking turns:
