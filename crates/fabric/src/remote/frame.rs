@@ -95,18 +95,6 @@ impl Outbox {
             .collect()
     }
 
-    /// Fills as much of `to` as it can with the next bytes, and gives their number.
-    pub(super) fn move_into(&mut self, to: &mut [u8]) -> usize {
-        let mut moved = 0;
-        while let Some(chunk) = self.chunks.front().filter(|_| moved < to.len()) {
-            let from = take(&mut &chunk.bytes()[self.sent..], to.len() - moved);
-            to[moved..][..from.len()].copy_from_slice(from);
-            moved += from.len();
-            self.consume(from.len());
-        }
-        moved
-    }
-
     pub(super) fn consume(&mut self, bytes: usize) {
         self.sent += bytes;
         while let Some(chunk) = self.chunks.pop_front_if(|chunk| chunk.bytes().len() <= self.sent) {

@@ -18,7 +18,6 @@ use super::crew;
 use super::frame::Outbox;
 use super::link::{Hello, Link, Packet};
 use super::stream::{Stream, Traffic};
-use super::tls::Credentials;
 use crate::{Cargo, malformed};
 
 /// A machine's number in its cluster.
@@ -74,7 +73,7 @@ pub struct Mesh<M> {
     /// The listener's token. Those of links are all greater.
     first_token: Token,
     last_token: Token,
-    credentials: Option<Credentials>,
+    security: Security,
     /// The cluster, and this machine's id in it.
     identity: Option<(u64, PeerId)>,
     peers: BTreeMap<PeerId, Peer>,
@@ -106,7 +105,7 @@ impl<M: Cargo> Mesh<M> {
             listener,
             first_token,
             last_token: first_token,
-            credentials: security.tls().map(Credentials::new),
+            security,
             identity: None,
             peers: BTreeMap::new(),
             links: FxHashMap::default(),
@@ -296,7 +295,7 @@ impl<M: Cargo> Mesh<M> {
 
     /// TLS already detects damage.
     fn checksums(&self) -> bool {
-        self.credentials.is_none()
+        self.security.tls().is_none()
     }
 
     fn hello(&self, to: PeerId) -> Option<Hello> {
@@ -333,7 +332,7 @@ impl<M: Cargo> Mesh<M> {
 
     /// `peer` is the one that was dialled.
     fn add(&mut self, socket: TcpStream, peer: Option<PeerId>) -> io::Result<Token> {
-        let mut stream = Stream::new(socket, self.credentials.as_ref(), peer.is_some())?;
+        let mut stream = Stream::new(socket, self.security.tls(), peer.is_some())?;
         self.last_token.0 += 1;
         self.registry.register(
             &mut stream.socket,
