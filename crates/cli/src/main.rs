@@ -16,11 +16,10 @@ use commands::{
     workspaces,
 };
 use mimalloc::MiMalloc;
-use stepwise_worker::WorkerHeap;
 
 /// A step makes some 100,000 small allocations across a cluster, most of them with cold caches.
 #[global_allocator]
-static ALLOCATOR: WorkerHeap<MiMalloc> = WorkerHeap(MiMalloc);
+static ALLOCATOR: MiMalloc = MiMalloc;
 
 const EXAMPLES: &str = "\
 Examples:

@@ -13,5 +13,5 @@ mod task;
 pub use agent::{Agent, AgentOutput, Hold};
 pub use executor::{Clock, Event, Executor, Job, Shards, Spawner};
 pub use message::{FromTask, PeerMessage, StreamMessage, ToTask};
-pub use process::{AgentConfig, WorkerError, WorkerHeap, run_agent, run_task};
+pub use process::{AgentConfig, WorkerError, run_agent, run_task};
 pub use task::{PartId, Task, TaskOutput};

@@ -17,10 +17,8 @@ use super::mapping::{HUGE_PAGE_BYTES, Mapping};
 /// Address space only: a page exists once it is written.
 const MOST_SEGMENT_BYTES: usize = 16 << 40;
 const MOST_REGION_BYTES: usize = 64 << 30;
-/// The start of each region holds its owner's [`Pulse`].
+/// The start of each region holds its owner's [`Pulse`]. Its tensors follow.
 const PULSE_BYTES: usize = 4 << 10;
-/// Then comes its nook, and then its tensors.
-const NOOK_BYTES: usize = (512 << 10) - PULSE_BYTES;
 /// Tasks that run one program put each tensor at the same place in their regions. An agent reads them side by side, and
 /// there they would compete for the same sets of its caches. So each region's tensors start this much later than the last's.
 const STAGGER_BYTES: usize = 69 * 128;
@@ -91,17 +89,6 @@ impl Segment {
         unsafe { &*self.map.as_ptr().add(self.region(region).start).cast() }
     }
 
-    /// Some of the caller's region for its own use, on the same huge page as its first tensors. This keeps the
-    /// segment mapped for good.
-    ///
-    /// # Safety
-    /// It may be called only once for a region.
-    pub unsafe fn take_nook(self: &Arc<Self>) -> &'static mut [u8] {
-        let (segment, end): (&'static Self, _) = (Box::leak(Box::new(self.clone())), self.arena().start);
-        // SAFETY: the nook is writable and no part of the arena, and the caller takes it only once.
-        unsafe { segment.bytes_mut(&(end - NOOK_BYTES..end)) }
-    }
-
     /// Gives a dead process's region back to the system. Nothing in it may still be on loan.
     pub fn clear(&self, region: usize) {
         self.discard(self.region(region));
@@ -115,7 +102,7 @@ impl Segment {
     /// The part of the caller's region that tensors may use.
     pub(super) fn arena(&self) -> Range<usize> {
         let own = self.region(self.own);
-        own.start + PULSE_BYTES + NOOK_BYTES + self.own % STAGGERED_REGIONS * STAGGER_BYTES..own.end
+        own.start + PULSE_BYTES + self.own % STAGGERED_REGIONS * STAGGER_BYTES..own.end
     }
 
     /// Asks for the huge page that starts at `offset`. If the system has none, the small ones stay.

@@ -8,7 +8,6 @@ mod children;
 mod code_pages;
 mod data;
 mod delays;
-mod heap;
 mod host;
 mod intake;
 mod leader;
@@ -22,7 +21,6 @@ mod upload_server;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-pub use self::heap::WorkerHeap;
 pub use agent::run_agent;
 use stepwise_planner::TaskSpec;
 use stepwise_protocol::Incarnation;

@@ -41,7 +41,6 @@ pub fn run_task() -> Result<(), WorkerError> {
     let output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
     let setup = read_setup(&mut input)?;
     let segment = Segment::open(setup.layout, setup.region)?;
-    keep_heap_in(&segment);
     let pool = RegionPool::new(segment.clone());
     stepwise_tensor::use_pool(Box::new(pool.clone()));
     stepwise_tensor::limit_tensor_bytes(usize::try_from(setup.memory_bytes).unwrap_or(usize::MAX));
@@ -70,13 +69,6 @@ fn never_preempt() {
     };
     // SAFETY: the call only reads its parameter. If the system refuses, steps are merely a little slower.
     unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
-}
-
-/// A huge page of its own for the heap would double the size of a task.
-#[allow(unsafe_code)]
-fn keep_heap_in(segment: &Arc<Segment>) {
-    // SAFETY: a region belongs to one life of one task, which comes here once.
-    super::heap::settle_in(unsafe { segment.take_nook() });
 }
 
 /// A byte at a time, so as to take nothing that belongs to the channel.
