@@ -144,9 +144,6 @@ pub struct Agent {
     /// Name them compute-N and up [default: NAME-compute-0 and up]
     #[arg(long, value_name = "N")]
     first_compute: Option<usize>,
-    /// Keep the agent, but not its tasks, to the Nth core, counting round, while that is enough for it
-    #[arg(long, value_name = "N", hide = true)]
-    core: Option<usize>,
     /// The port to which clients send large arrays, for `session.write` and large initial values [default: any]
     #[arg(long, value_name = "PORT", default_value_t = 0, hide_default_value = true)]
     upload_port: u16,
@@ -195,7 +192,6 @@ impl Agent {
             security,
             insecure,
             read_roots,
-            core: self.core,
             upload_port: self.upload_port,
         })?)
     }

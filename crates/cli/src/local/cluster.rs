@@ -158,10 +158,6 @@ impl Cluster {
             let agents = self.nodes.iter().filter(|node| node.role == Role::Agent).count();
             flags.push(format!("--zone=zone-{}", agents % self.zones));
         }
-        // With a core to spare for each, agents do not get in each other's way.
-        if std::thread::available_parallelism().is_ok_and(|cores| self.record.machines.len() > cores.get()) {
-            flags.push(format!("--core={}", self.nodes.len()));
-        }
         flags.extend(self.read_roots.iter().map(|root| format!("--read-root={root}")));
         flags.extend(machine.spare.then(|| "--spare".into()).into_iter().chain(self.offers.flags()));
         let (name, address, log) = (machine.name.clone(), self.ports.any()?, self.folder.log(&machine.name));

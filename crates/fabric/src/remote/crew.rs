@@ -6,30 +6,17 @@
 use std::sync::{Mutex, OnceLock, PoisonError};
 
 use rayon_core::{ThreadPool, ThreadPoolBuilder};
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 /// Less than this is sent by the time that the other threads would have woken.
 pub(super) const WORTHWHILE_BYTES: usize = 600 << 10;
 const MOST_THREADS: usize = 3;
 
-/// How many cores the crew may count on, and which it may use.
-static CORES: OnceLock<(usize, CpuSet)> = OnceLock::new();
-
-/// Gives the crew the caller's present cores. By the time that it is wanted, the caller may be keeping to one.
-pub(super) fn note_cores() {
-    if let (Ok(cores), Ok(allowed)) = (std::thread::available_parallelism(), sched_getaffinity(None)) {
-        CORES.get_or_init(|| (cores.get(), allowed));
-    }
-}
-
 /// Started on first use, so most agents never have one.
 fn pool() -> Option<&'static ThreadPool> {
     static POOL: OnceLock<Option<ThreadPool>> = OnceLock::new();
     let start = || {
-        let &(cores, allowed) = CORES.get()?;
-        let threads = (cores / 2).min(MOST_THREADS);
+        let threads = (std::thread::available_parallelism().ok()?.get() / 2).min(MOST_THREADS);
         let builder = ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "links".into());
-        let builder = builder.start_handler(move |_| sched_setaffinity(None, &allowed).unwrap_or_default());
         (threads > 0).then(|| builder.build().ok()).flatten()
     };
     POOL.get_or_init(start).as_ref()

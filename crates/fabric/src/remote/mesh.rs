@@ -96,7 +96,6 @@ impl<M: Cargo> Mesh<M> {
         registry: &Registry,
         first_token: Token,
     ) -> io::Result<Self> {
-        crew::note_cores();
         let mut listener = TcpListener::bind(address)?;
         stepwise_transport::tune_for_bursts(&listener)?;
         registry.register(&mut listener, first_token, Interest::READABLE)?;

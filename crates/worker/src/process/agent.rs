@@ -16,7 +16,6 @@ use stepwise_protocol::coverage::take_hits;
 use stepwise_trace::lateness;
 use tokio::sync::{mpsc, watch};
 
-use super::berth::Berth;
 use super::children::Children;
 use super::delays::DelayLog;
 use super::host;
@@ -60,25 +59,14 @@ struct AgentProcess {
     ticks: u64,
     slack: Slack,
     delays: DelayLog,
-    berth: Option<Berth>,
 }
 
 impl AgentProcess {
     fn start(config: AgentConfig) -> Result<Self, WorkerError> {
         let listen = config.check()?;
         let upload_listen = SocketAddr::new(listen.ip(), config.upload_port);
-        let AgentConfig {
-            name,
-            join: masters,
-            advertise,
-            tasks,
-            spare,
-            zone,
-            security,
-            read_roots,
-            core,
-            ..
-        } = config;
+        let AgentConfig { name, join: masters, advertise, tasks, spare, zone, security, read_roots, .. } =
+            config;
         let poll = Poll::new()?;
         let task_count = tasks.len();
         let memory_bytes = own_memory(&tasks);
@@ -131,7 +119,6 @@ impl AgentProcess {
             ticks: 0,
             slack: Slack::NONE,
             delays: DelayLog::new(task_count, next_tick),
-            berth: core.and_then(Berth::new),
         })
     }
 
@@ -294,7 +281,7 @@ impl AgentProcess {
             }
         }
         self.mesh.flush();
-        self.children.flush(self.berth.as_ref());
+        self.children.flush();
         if !doomed.is_empty() {
             self.restart(&doomed);
         }
@@ -317,7 +304,6 @@ impl AgentProcess {
         tasks.iter().for_each(|&task| self.children.kill(task));
         self.speak();
         for task in self.children.vacancies().into_iter().filter(|task| tasks.contains(task)) {
-            self.berth.iter_mut().for_each(Berth::leave);
             match self.children.start(task) {
                 Ok(incarnation) => self.agent.task_started(task, incarnation),
                 Err(error) => tracing::warn!(task, %error, "cannot start a task yet"),
@@ -330,12 +316,6 @@ impl AgentProcess {
         self.next_tick = Instant::now() + TICK;
         self.ticks += 1;
         self.mesh.tick();
-        if let Some(berth) = &mut self.berth
-            && self.ticks.is_multiple_of(u64::from(self.slack.factor()))
-            && let Some(demand) = host::demand_nanos()
-        {
-            berth.review(super::clock(), demand);
-        }
         let froze = self.children.tick(self.slack);
         let known =
             self.mesh.unreachable().map(MachineId).eq(self.join.borrow().health.unreachable.iter().copied());

@@ -7,15 +7,12 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use mio::unix::pipe;
 use mio::{Interest, Registry, Token};
-use rustix::process::Pid;
 use stepwise_fabric::local::{Channel, RegionPool, Segment};
-use stepwise_graph::TaskKind;
 use stepwise_planner::TaskSpec;
 use stepwise_protocol::control::TaskHealth;
 use stepwise_protocol::{Incarnation, Slack};
 use stepwise_transport::frame;
 
-use super::berth::Berth;
 use super::new_incarnation;
 use super::task::Setup;
 use crate::{FromTask, ToTask};
@@ -156,19 +153,11 @@ impl Children {
         }
     }
 
-    /// Wakes the tasks that have messages. `berth` is the agent's, if it shares its host's cores with many others.
-    pub(super) fn flush(&mut self, berth: Option<&Berth>) {
-        let berth = berth.filter(|_| self.unflushed.len() > 1);
-        for index in self.unflushed.drain(..).map(usize::from) {
-            let Some(child) = &mut self.living[index] else { continue };
-            // Compute tasks wake when every core is busy, and do better near what their agent has just written.
-            match berth.filter(|_| self.specs[index].kind == TaskKind::Parameter) {
-                Some(berth) => {
-                    berth.wake_apart(Pid::from_child(&child.process), (index, self.specs.len()), || {
-                        child.flush()
-                    })
-                }
-                None => child.flush(),
+    /// Wakes the tasks that have messages.
+    pub(super) fn flush(&mut self) {
+        for index in self.unflushed.drain(..) {
+            if let Some(child) = &mut self.living[usize::from(index)] {
+                child.flush();
             }
         }
     }

@@ -18,9 +18,3 @@ pub(super) fn processor_nanos(pid: u32) -> u64 {
     let figures = read_to_string(format!("/proc/{pid}/schedstat")).unwrap_or_default();
     figures.split(' ').next().and_then(|nanos| nanos.parse().ok()).unwrap_or(0)
 }
-
-/// The time that the calling thread has run for, or has waited for a core.
-pub(super) fn demand_nanos() -> Option<u64> {
-    let figures = read_to_string("/proc/thread-self/schedstat").ok()?;
-    figures.split(' ').take(2).map(|nanos| nanos.parse::<u64>().ok()).sum()
-}

@@ -3,7 +3,6 @@
 mod agent;
 mod backoff;
 mod bell;
-mod berth;
 mod children;
 mod code_pages;
 mod data;
@@ -55,8 +54,6 @@ pub struct AgentConfig {
     pub insecure: bool,
     /// The folders and `s3://` URLs under which graphs may read data.
     pub read_roots: Vec<String>,
-    /// A core for the agent, not its tasks, to keep to while that is enough: its position among those allowed.
-    pub core: Option<usize>,
 }
 
 impl AgentConfig {
