@@ -134,6 +134,10 @@ fn a_link_that_no_plan_needs_is_closed_with_no_alarm() {
 fn both_ends_notice_a_receiver_that_stops_reading() {
     const PAUSE: Duration = Duration::from_millis(300);
     let mut nodes = exchange(Security::from_folder(None).unwrap());
+    assert!(
+        nodes[0].mesh.delays().any(|it| matches!(it, LinkDelay::SendQueue(2, _))),
+        "they waited to connect"
+    );
     // A small frame on an idle link shows the link's best latency.
     nodes[0].mesh.queue(2, parcel(1));
     while nodes[1].heard.is_empty() {

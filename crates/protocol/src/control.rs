@@ -221,7 +221,7 @@ pub enum DelaySource {
     Task(u16),
     /// A frame from this peer was later than the link's best.
     LinkFrom(MachineId),
-    /// Frames for this peer waited for room in the socket.
+    /// Frames for this peer waited for a connection, or for room in its socket.
     SendQueueTo(MachineId),
 }
 

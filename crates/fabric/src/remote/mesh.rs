@@ -49,7 +49,7 @@ pub enum MeshEvent<M> {
 pub enum LinkDelay {
     /// A frame from this peer took so much longer than the link's best.
     Arrival(PeerId, Duration),
-    /// Frames for this peer waited so long for room in the socket.
+    /// Frames for this peer waited so long for a connection, or for room in its socket.
     SendQueue(PeerId, Duration),
 }
 
@@ -61,6 +61,7 @@ struct Peer {
     link: Option<Token>,
     /// Messages that wait for a greeted link.
     waiting: Outbox,
+    waiting_since: Option<Instant>,
     silent_ticks: u32,
     /// For how long it has been linked and not wanted.
     idle_ticks: u32,
@@ -206,7 +207,12 @@ impl<M: Cargo> Mesh<M> {
                 }
                 link.outbox.push(packet, checksum);
             }
-            None => peer.waiting.push(packet, checksum),
+            None => {
+                if peer.waiting.is_empty() {
+                    peer.waiting_since = Some(Instant::now());
+                }
+                peer.waiting.push(packet, checksum)
+            }
         }
     }
 
@@ -408,6 +414,8 @@ impl<M: Cargo> Mesh<M> {
         if link.peer.replace(id).is_none() {
             link.outbox.push(Packet::<M>::Hello(expected), checksum);
         }
+        let waited = peer.waiting_since.take().filter(|_| !peer.waiting.is_empty());
+        self.delays.extend(waited.map(|since| LinkDelay::SendQueue(id, since.elapsed())));
         link.outbox.extend(std::mem::take(&mut peer.waiting));
         (link.greeted, link.decoder.trusting, link.ticks_since_read) = (true, true, 0);
         (peer.link, peer.silent_ticks) = (Some(token), 0);
