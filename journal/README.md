@@ -53,7 +53,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [The idle cores between two steps](between-two-steps.md)
 - [Waiting beside idle cores](waiting-beside-idle-cores.md)
 - [A pause at step 46, and work that can wait for a lull](pauses-and-lulls.md)
-- [Sealing TLS records ourselves](own-tls-records.md)
+- [Sealing TLS records ourselves](own-tls-records.md), and [removing that and other optimizations](pruning.md)
 - [Agents run programs too](agents-run-programs.md)
 - [Lending tensors inside a machine](shared-memory.md)
 - [Bundling transfers](bundling-transfers.md)

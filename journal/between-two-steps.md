@@ -1,5 +1,7 @@
 # The idle cores between two steps
 
+*The pinning has been [removed](pruning.md).*
+
 **Problem.** With the main job on one box, a quarter of the cores' time is idle. In traces of a 16 ms step, towers run
 for about 9 ms. For the rest, sums gather at the shards and new values spread from them, along two chains of about the
 same length: the rows, through ten agents, and the dense weights, up one tree and down another.

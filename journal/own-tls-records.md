@@ -1,5 +1,7 @@
 # Sealing TLS records ourselves
 
+*This layer has been [removed](pruning.md): on real machines it was worth too little to audit.*
+
 **Problem.** The main job moves 45 MB a step between agents. In a profile, `memmove` took 39 of the agents' 300
 core-milliseconds, more than twice what the cipher took, and the allocator and rustls's own code about 20 more. On the way
 in, rustls copies each byte into a buffer of that connection's, then into a vector for each record, and we copied it into

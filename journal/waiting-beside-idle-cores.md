@@ -1,5 +1,7 @@
 # Waiting beside idle cores
 
+*Waking parameter tasks apart has been [removed](pruning.md), with the rest of the pinning.*
+
 **Problem.** The main job on one box still left a quarter of 32 cores idle, and [earlier attempts](between-two-steps.md) had
 guessed at why. So we recorded the kernel's scheduler for 0.4 s. For 20 of the 28 idle points in a hundred, some process was
 runnable and waiting (an upper bound: the count kept a few stale entries). The worst of it was on the chain. The 80 parameter
