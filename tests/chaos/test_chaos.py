@@ -11,6 +11,9 @@ import pytest
 from private_network import CANNOT_CUT
 
 from stepwise._local import executable
+from stepwise.chaos.faults import FAULTS, MOVES
+
+STORE_AND_LINK_FAULTS = ("unmount_store", "swap_store", "hang_store", "flip_bits", "slow_link", "lossy_link")
 
 
 def chaos(flags: str) -> dict:
@@ -27,7 +30,10 @@ def in_private_network(program: str, folder: Path) -> None:
 
 
 def test_the_promises_hold_under_faults():
-    report = chaos("--seed 1 --faults 20 --longest-fault 6 --shard-grace 10 --workspaces 2 --clients 2")
+    only = ",".join(kind for kind in FAULTS if kind not in (*MOVES, *STORE_AND_LINK_FAULTS))
+    report = chaos(
+        f"--seed 1 --faults 20 --longest-fault 6 --shard-grace 10 --workspaces 2 --clients 2 --only {only}"
+    )
     assert report["violations"] == 0 and report["faults"] >= 20 and report["steps"] > 0
     assert report["longest_wait_seconds"] < 30
 

@@ -3,9 +3,11 @@
 from __future__ import annotations
 
 import os
+from signal import SIGKILL
 from typing import Any
 
 import numpy as np
+from waiting import eventually
 
 import stepwise as sw
 
@@ -29,3 +31,19 @@ def bits(array: np.ndarray) -> tuple[str, tuple[int, ...], bytes]:
 def state(session: sw.Session) -> dict[str, Any]:
     """Every variable, for comparing bit for bit."""
     return {variable.name: bits(session.read(variable.name)) for variable in session.variables()}
+
+
+def reload_from_store(cluster: sw.LocalCluster) -> None:
+    """Kills the parameter tasks, so that every shard has to be loaded from its checkpoint.
+
+    A restore alone does not test what a save wrote, because shards go back to the newest one from memory.
+    """
+
+    def have_restarted() -> bool:
+        now = pids(cluster)
+        return all(now[it.name] not in (None, it.pid) and task_status(cluster, it.name)["up"] for it in tasks)
+
+    tasks = cluster.nodes("parameter")
+    for task in tasks:
+        os.kill(task.pid, SIGKILL)
+    eventually(have_restarted)

@@ -3,7 +3,7 @@
 import signal
 
 import pytest
-from probes import send, state
+from probes import reload_from_store, send, state
 from trainer import Trainer, state_after
 
 import stepwise as sw
@@ -48,6 +48,8 @@ def test_a_checkpoint_taken_among_steps_in_flight_holds_exactly_those_before_it(
             assert checkpoint.step == before[-1].result().step < after[-1].result().step
             if start % 120 == 0:
                 assert session.restore(checkpoint).keys == keys(start + 40, start + 70)
+                assert state(session) == state_after(start + 40)
+                reload_from_store(cluster)
                 assert state(session) == state_after(start + 40)
             else:
                 session.restore(session.save())

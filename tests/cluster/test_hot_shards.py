@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
+from probes import reload_from_store
 
 import stepwise as sw
 
@@ -96,6 +97,7 @@ def test_a_hot_range_is_spread_and_no_bit_changes(cluster):
         assert len({(info.first_rows, info.homes) for info in session.variables()}) == 1
 
         session.restore(late)
+        reload_from_store(cluster)
         assert state(session).items() >= late_state.items()
         session.restore(early)
         assert state(session).items() >= early_state.items()
@@ -116,6 +118,8 @@ def test_the_shards_that_were_not_cut_are_still_saved_by_increments(cluster):
         assert late.bytes < 0.5 * early.bytes
         job.train(1)
         session.restore(late)
+        assert state(session) == late_state
+        reload_from_store(cluster)
         assert state(session) == late_state
 
 
@@ -156,6 +160,7 @@ def test_reads_and_saves_that_go_on_while_a_shard_is_cut_are_each_of_one_step(cl
         assert reads and set(reads) <= versions
         for step in sorted(kept, reverse=True):
             session.restore(kept[step])
+            reload_from_store(cluster)
             assert state(session) == states[step]
 
 

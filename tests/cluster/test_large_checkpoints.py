@@ -8,7 +8,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from probes import bits, send, state
+from probes import bits, reload_from_store, send, state
 from safetensors.numpy import load_file
 from trainer import Trainer, state_after
 from waiting import eventually
@@ -59,11 +59,11 @@ def test_saves_are_even_and_the_store_stays_bounded(tmp_path):
         assert max(written) < min(size / 10, 1.5 * np.median(written))
         # What no kept checkpoint needs is swept away in the background.
         eventually(lambda: stored_bytes(tmp_path) <= size + sum(written[-50:]))
-        send(cluster, "parameter-0", signal.SIGKILL)
+        reload_from_store(cluster)
         assert state(session) == state_after(200)
 
 
-def test_training_goes_on_through_any_numbers_of_shards(session):
+def test_training_goes_on_through_any_numbers_of_shards(session, cluster):
     Trainer(session).run(0, 10)
     first = session.save()
     batch = 10
@@ -76,6 +76,8 @@ def test_training_goes_on_through_any_numbers_of_shards(session):
             if count == 7:
                 assert first in session.checkpoints()
             session.restore(session.save())
+            assert state(session) == state_after(batch)
+            reload_from_store(cluster)
             assert state(session) == state_after(batch)
         Trainer(session, shards=count).run(batch, batch := batch + 1)
     assert [key for _, key in session.history()] == [str(key) for key in range(batch)]
@@ -120,6 +122,7 @@ def test_resharding_needs_no_older_part(tmp_path, unsaved):
         assert state(session) == state_after(10 + unsaved)
         Trainer(session, shards=2).run(10 + unsaved, 20)
         session.restore(session.save())
+        reload_from_store(cluster)
         assert state(session) == state_after(20)
 
 
@@ -256,6 +259,7 @@ def test_a_long_save_holds_one_step_while_rows_change_behind_it_and_ahead(is_int
         train_until(saving.done)
         assert is_interrupted or saving.result().step == first
         session.restore(saving.result())
+        reload_from_store(cluster)
         expected = np.zeros(table.shape, "int64")
         expected[rows] = saving.result().step
         assert session.read("count") == saving.result().step

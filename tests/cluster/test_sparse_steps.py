@@ -5,7 +5,7 @@ import signal
 
 import numpy as np
 import pytest
-from probes import send, state
+from probes import reload_from_store, send, state
 
 import stepwise as sw
 
@@ -49,6 +49,9 @@ def test_shards_that_were_written_at_different_steps_are_read_saved_and_restored
             checkpoints = session.save(), serial.save()
         train()
         session.restore(checkpoints[0]), serial.restore(checkpoints[1])
+        train()
+        session.save()
+        reload_from_store(cluster)
         train()
         session.reshard("table", SHARDS)
         train()

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from flaky_store import FAULTS, FlakyStore
-from probes import pids, send, state
+from probes import pids, reload_from_store, send, state
 from seaweed import Seaweed
 from trainer import Trainer, state_after
 from waiting import eventually
@@ -149,6 +149,8 @@ def saving_fails_and_training_goes_on(store, outage, reason: str) -> None:
         session.restore(checkpoint)
         assert state(session) == state_after(70)
         assert pids(cluster) == processes
+        reload_from_store(cluster)
+        assert state(session) == state_after(70)
 
 
 def test_a_full_disk_fails_only_the_save(small_disk):

@@ -381,6 +381,7 @@ def flip_bits(strike: Strike) -> Course:
                 file = flipped.enter_context(part.open("r+b", buffering=0))
                 _flip_last_bit(file)
                 flipped.callback(_flip_last_bit, file)
+                strike.targets.append(part.name)
         yield strike.seconds()
 
 

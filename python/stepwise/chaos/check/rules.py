@@ -47,6 +47,7 @@ def _met_flipped_bits(call: Call, evidence: Evidence) -> bool:
     if call.error != "CheckpointError" or "checksum is wrong" not in call.message:
         return False
     flips = (event for event in evidence.events or () if event.get("kind") == "flip_bits")
+    flips = (flip for flip in flips if any(part in call.message for part in flip["targets"]))
     return any(
         it["at"] < call.end and call.start < it["at"] + it["seconds"] + CATCH_UP_SECONDS for it in flips
     )
@@ -143,7 +144,8 @@ def work_resumes(evidence: Evidence, _: Timeline) -> Violations:
 
 
 def _was_asked_for(loss: sw.Loss, evidence: Evidence) -> bool:
-    restores = (call for call in evidence.calls if call.what == "restore")
+    """Whether it came of a restore. One that was refused has changed nothing, and so excuses nothing."""
+    restores = (it for it in evidence.calls if it.what == "restore" and it.error in (None, "OutcomeUnknown"))
     return any(call.step == loss.restored_step and call.generation < loss.generation for call in restores)
 
 
