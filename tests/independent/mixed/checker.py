@@ -1,0 +1,271 @@
+"""Holds a record to the promises. It needs no cluster. journal/mixed-check.md lists the rules."""
+
+import bisect
+import itertools
+import math
+from collections import Counter, defaultdict
+
+import stepwise as sw
+
+from ..checker import BOUND, timeline
+from ..workload import digest
+from . import workload
+from .workload import Work, digests
+
+TRANSIENT = {"ok", "Unavailable", "Overloaded", "OutcomeUnknown", "StepsLost"}
+ALSO = {
+    "step": {"ResultExpired"},
+    "save": {"SaveUnfinished"},
+    "heir_save": {"SaveUnfinished"},
+    # The checkpoint may have been retired or undone since it was listed.
+    "warm_start": {"GraphError", "CheckpointError"},
+    "heir_drop": {"InvalidRequest"},
+}
+MAY_HAVE_APPLIED = {"ok", "ResultExpired", "OutcomeUnknown", "StepsLost", None}
+NOT_CALLS = {"life", "fault", "damage"}
+STORE_AWAY = {"empty_store", "swap_store", "hang_store"}
+LOG_LOST = {"rewind_all_masters", "wipe_all_masters", "spoil_quorum", "full_stop_and_wipe"}
+LOG_LOST |= {"put_back_store_and_wipe", "flip_bits_and_wipe"}
+# How long a leader may take to notice that the store has lost a revocation, and to write it again.
+REWRITE_SECONDS = 10
+HIDDEN = {"fetched", "variables", "history", "all", "losses", "redo"}
+
+
+def check(calls: list[dict], replay: bool = True) -> tuple[dict[str, list[str]], dict]:
+    """The violations by rule, and a summary of what the record holds."""
+    checker = Checker(calls)
+    return checker.run(replay), checker.summary()
+
+
+def overlaps(start: float, end: float, calls: list[dict]) -> bool:
+    return any(call["start"] < end and start < call.get("end", math.inf) for call in calls)
+
+
+class Checker:
+    def __init__(self, calls: list[dict]) -> None:
+        self.calls = calls
+        self.violations: dict[str, list[str]] = defaultdict(list)
+        self.notes: Counter = Counter()
+        self.answered = [c for c in self.of("step") + self.of("write") if "step" in c]
+        self.away = [call for call in self.of("fault") if call["kind"] in STORE_AWAY]
+        self.tampering = self.away + self.of("damage")
+        self.losses: list[dict] = []
+        self.keys: dict[int, str] = {}
+        self.parents: dict[int, int] = {}
+        self.standing: set[int] = {0}
+        # Steps that a loss which is not exact took. Others that nobody heard of may have come between them.
+        self.uncertain: set[int] = set()
+
+    def flag(self, rule: str, what: str, *calls: dict) -> None:
+        shown = [{name: value for name, value in call.items() if name not in HIDDEN} for call in calls]
+        self.violations[rule].append(" ".join([what, *map(str, shown)]))
+
+    def of(self, op: str, *outcomes: str) -> list[dict]:
+        return [c for c in self.calls if c["op"] == op and (not outcomes or c.get("outcome") in outcomes)]
+
+    def run(self, replay: bool) -> dict[str, list[str]]:
+        self.answers()
+        self.access()
+        if self.of("give_up") or not self.of("losses", "ok"):
+            self.flag("progress", "the workspace did not recover", *self.of("give_up"))
+        if self.of("losses", "ok"):
+            self.build_tree()
+            self.once()
+            self.order()
+            self.saved()
+            self.lossless()
+            if replay:
+                self.replay()
+        return dict(self.violations)
+
+    def answers(self) -> None:
+        for call in self.calls:
+            op, outcome = call["op"], call.get("outcome")
+            if outcome is None or (op not in NOT_CALLS and call["end"] - call["start"] > BOUND):
+                self.flag("bounded", "no answer within 30 s", call)
+            if outcome is None or op == "abuse":
+                continue
+            allowed = TRANSIENT | ALSO.get(op, set())
+            if op == "step" and Work.from_key(call["key"]).poison:
+                allowed = TRANSIENT - {"ok"} | {"StepFailed"}
+            if call.get("cancel"):
+                allowed |= {"Cancelled"}
+            if overlaps(call.get("born", call.get("saved_at", call["start"])), call["end"], self.tampering):
+                allowed |= {"CheckpointError"} if op != "step" else set()
+            if "born" in call and self.lost_store_and_log(call["born"], call["end"]):
+                allowed |= {"InvalidRequest"}
+            if op != "export" and outcome not in allowed:
+                self.flag("errors", "an error that nothing called for", call)
+
+    def access(self) -> None:
+        revoked = {call["user"]: call["end"] for call in self.of("revoke", "ok")}
+        for call in self.of("abuse", "ok"):
+            since = revoked.get(call.get("user"), math.inf)
+            if call["start"] > since and self.lost_store_and_log(since, call["end"], REWRITE_SECONDS):
+                self.notes["let in after both the store and the log were lost"] += 1
+            elif call.get("intrudes") or call["start"] > since:
+                self.flag("access", "a stranger or a revoked user got in", call)
+
+    def lost_store_and_log(self, start: float, end: float, within: float = math.inf) -> bool:
+        """Whether the store was put back from a backup, and the log was lost `within` seconds of that."""
+        put_back = [call for call in self.of("damage") if call["kind"] == "put_back"]
+        spoiled = [call for call in self.of("fault") if call["kind"] in LOG_LOST]
+        return any(
+            overlaps(start, end, [call]) and overlaps(call["start"], min(end, call["end"] + within), spoiled)
+            for call in put_back
+        )
+
+    def build_tree(self) -> None:
+        """Gives each step its predecessor, from the history and the losses. Rollbacks make the branches."""
+        history, self.losses = self.of("history", "ok")[-1]["history"], self.of("losses", "ok")[-1]["all"]
+        lines = [(0, dict(history), True)]
+        lines += [
+            (loss["restored_step"], dict(zip(loss["steps"], loss["keys"], strict=True)), loss["exact"])
+            for loss in self.losses
+        ]
+        listed = {number for _, line, _ in lines for number in line}
+        for call in self.answered:
+            if call["step"] in listed:
+                continue
+            for loss, (restored, line, exact) in zip(self.losses, lines[1:], strict=True):
+                if not exact and loss["generation"] > call["generation"] and call["step"] > restored:
+                    line[call["step"]] = call["key"]
+                    break
+            else:
+                self.flag("losses", "it is gone, and no loss accounts for it", call)
+        for root, line, exact in lines:
+            for parent, number in itertools.pairwise([root, *sorted(line)]):
+                if number in self.keys or number <= parent:
+                    self.flag("losses", f"step {number} is listed twice, or before its rollback's step")
+                    continue
+                self.keys[number], self.parents[number] = line[number], parent
+            self.uncertain |= set() if exact else set(line)
+        self.standing |= set(dict(history))
+        self.name_writes()
+
+    def name_writes(self) -> None:
+        """A write with no answer is the same as the next that had one, since the writer repeats it."""
+        writes = sorted((call["step"], call["key"]) for call in self.of("write", "ok"))
+        doubts = Counter(c["key"] for c in self.of("write") if c.get("outcome") in MAY_HAVE_APPLIED)
+        for number, key in sorted(self.keys.items()):
+            place = bisect.bisect_left(writes, (number, ""))
+            if not Work.from_key(key) and place < len(writes):
+                self.keys[number] = key = writes[place][1]
+                doubts[key] -= 1
+                if doubts[key] < 0:
+                    self.flag("once", f"step {number} is a write that was refused or never made")
+
+    def once(self) -> None:
+        attempts = defaultdict(list)
+        for call in self.of("step"):
+            attempts[call["key"]].append(call)
+        for call in self.answered:
+            if self.keys.get(call["step"], call["key"]) != call["key"]:
+                self.flag("once", f"its number belongs to {self.keys[call['step']]}", call)
+        standing = Counter(self.keys[number] for number in self.standing - {0})
+        for key in set(self.keys.values()) & attempts.keys():
+            # A step may commit and be lost before its answer is sent.
+            allowed = MAY_HAVE_APPLIED - ({"StepsLost"} if standing[key] else set())
+            if standing[key] > 1 or not any(call.get("outcome") in allowed for call in attempts[key]):
+                self.flag("once", "it was applied twice, or though it was refused", *attempts[key])
+        for call in self.of("acknowledge"):
+            if any(attempts[key] and attempts[key][0]["client"] != call["client"] for key in call["redo"]):
+                self.flag("losses", "it was told to redo another run's key", call)
+
+    def order(self) -> None:
+        """A first attempt comes after all that was answered before it, and after its session's others."""
+        firsts = {}
+        for call in self.of("step") + self.of("write"):
+            firsts.setdefault(call["key"], call)
+        newest, previous = {"step": 0}, {}
+        for ended, call in timeline(self.answered):
+            if ended:
+                newest = max(newest, call, key=lambda it: it["step"])
+            elif firsts[call["key"]] is call:
+                for before in (newest, previous.get(call["client"], newest)):
+                    if call["step"] <= before["step"]:
+                        self.flag("order", "the second is numbered before the first", before, call)
+                previous[call["client"]] = call
+
+    def saved(self) -> None:
+        restores = self.of("restore", "ok", "OutcomeUnknown")
+        for call in self.of("save", "ok"):
+            undone = (r["target"] < call["step"] and call["start"] < r["end"] + 1 for r in restores)
+            if call["step"] not in self.standing and not any(undone):
+                self.flag("saved", "an acknowledged checkpoint was lost", call)
+            if any(f["start"] + 1 < call["start"] and call["end"] < f["end"] - 1 for f in self.away):
+                self.flag("saved", "a save was acknowledged while the store was away", call)
+        for save, export in itertools.pairwise(self.calls):
+            if export["op"] == "export" and export.get("outcome") != "ok":
+                excuses = self.tampering + [r for r in restores if r["target"] < save["step"]]
+                if not overlaps(save["start"], export.get("end", math.inf), excuses):
+                    self.flag("saved", "an acknowledged checkpoint cannot be read", save, export)
+        for call in self.of("restore", "ok"):
+            if call["losses"][0]["restored_step"] != call["target"]:
+                self.flag("saved", "it went back to another step than the checkpoint's", call)
+
+    def lossless(self) -> None:
+        if self.of("begin")[0]["copies"] == 2:
+            asked = {call["losses"][0]["generation"] for call in self.of("restore", "ok")}
+            doubts = [call["target"] for call in self.of("restore", "OutcomeUnknown")]
+            for loss in self.losses:
+                if loss["generation"] not in asked and loss["restored_step"] not in doubts:
+                    self.flag("lossless", f"generation {loss['generation']}: {loss['reason']}")
+
+    def replay(self) -> None:
+        """Runs every branch in the serial interpreter, and compares all that anyone saw."""
+        children, witnesses = defaultdict(list), defaultdict(list)
+        for number, parent in self.parents.items():
+            children[parent].append(number)
+        for call in self.calls:
+            if {"fetched", "variables", "heir"} & call.keys():
+                witnesses[call.get("step", max(self.standing))].append(call)
+        session = sw.serial()
+        steps = {kind: session.compile(*step) for kind, step in workload.build(copies=1).items()}
+        stack = [(0, None)]
+        while stack:
+            number, state = stack.pop()
+            for name, values in (state or {}).items():
+                session.write(name, values)
+            fetched, work = {}, number and Work.from_key(self.keys[number])
+            if work is None or (work and work.poison):
+                self.flag("once", f"step {number}, {self.keys[number]}, should never have committed")
+                continue
+            if work and work.kind == "write":
+                work.write(session)
+            elif work:
+                fetched = digests(steps[work.kind].run(work.feeds()))
+            if not all(self.agrees(call, number, fetched, session) for call in witnesses[number]):
+                continue
+            witnesses.pop(number)
+            state = workload.read_all(session) if len(children[number]) > 1 else None
+            stack += [(child, state) for child in children[number]]
+        self.notes["unchecked"] = sum(map(len, witnesses.values()))
+
+    def agrees(self, call: dict, number: int, fetched: dict, session: sw.Session) -> bool:
+        if "fetched" in call:
+            rule, is_equal = "serial", call["fetched"] == fetched
+        elif "heir" in call:
+            rule, is_equal = "warm", call["heir"] == digest(workload.inherited(session.read("table")))
+        else:
+            rule = "saved" if call["op"] == "export" else "serial"
+            is_equal = call["variables"] == digests(workload.read_all(session))
+        self.notes[f"equal {call['op']}"] += is_equal
+        if not is_equal and number not in self.uncertain:
+            self.flag(rule, f"it differs from the serial replay at step {number}", call)
+        return is_equal
+
+    def summary(self) -> dict:
+        waits = [c["end"] - c["start"] for c in self.calls if "end" in c and c["op"] not in NOT_CALLS]
+        return {
+            "steps": len(self.keys),
+            "kinds": dict(Counter(key.split(":")[1] for key in self.keys.values() if Work.from_key(key))),
+            "faults": len(self.of("fault")),
+            "rollbacks": len(self.losses),
+            "restores": len(self.of("restore", "ok")),
+            "revoked": len(self.of("revoke", "ok")),
+            "plans_with_owners": dict(Counter(call["owners"] for call in self.of("explain", "ok"))),
+            "longest_wait": round(max(waits, default=0), 2),
+            "outcomes": dict(Counter(call.get("outcome", "none") for call in self.calls)),
+            "notes": dict(self.notes),
+        }

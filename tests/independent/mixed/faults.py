@@ -1,0 +1,237 @@
+"""Faults of nodes, zones and the store. With two copies, only those that are promised to lose no step."""
+
+import contextlib
+import ctypes
+import functools
+import os
+import shutil
+import subprocess
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from ..faults import Faults
+from .clients import WORKSPACE, Client, Site
+from .workload import SHARDS
+
+ZONES = 3
+OF_THE_STORE = ["empty_store", "swap_store", "put_back_store", "hang_store", "flip_bits"]
+OF_THE_STORE += ["put_back_store_and_kill_leader", "flip_bits_and_kill_leader"]
+HARMLESS = ["blink", "blink_leader", "flap", "kill_compute", "kill_leader", "wipe_master", "kill_parameter"]
+HARMLESS += ["kill_machine", "freeze_machine", "kill_zone", "freeze_zone", "blink_and_kill_leader"]
+HARMLESS += ["move_shards", "drain"]
+HARMFUL = ["rewind_master", "rewind_all_masters", "wipe_all_masters", "full_stop_and_wipe", "spoil_quorum"]
+HARMFUL += [
+    "kill_parameter",
+    "kill_parameter_twice",
+    "storm",
+    "put_back_store_and_wipe",
+    "flip_bits_and_wipe",
+]
+
+
+def exchange(first: Path, second: Path) -> None:
+    """Swaps two paths in one step, as a mount does."""
+    working_folder, rename_exchange = -100, 2
+    libc = ctypes.CDLL(None, use_errno=True)
+    if libc.renameat2(working_folder, bytes(first), working_folder, bytes(second), rename_exchange):
+        raise OSError(ctypes.get_errno(), "renameat2")
+
+
+class MixedFaults(Faults):
+    def __init__(self, site: Site, kinds: list[str] | None) -> None:
+        kinds = kinds or [*OF_THE_STORE, *HARMLESS, *(HARMFUL if site.copies == 1 else [])]
+        super().__init__(site.cluster, site.folder, site.seed, kinds)
+        self.site, self.operator = site, Client(site, "operator", 0)
+        self.store, self.other = Path(site.cluster.store), site.folder / "other-store"
+        self.backup = site.folder / "backup"
+        self.back_up()
+
+    def run(self, seconds: float) -> None:
+        """Goes through the kinds in a shuffled order, and at least once through the first three."""
+        deadline, turn = time.monotonic() + seconds, 0
+        kinds = self.rng.sample(self.kinds, len(self.kinds))
+        while time.monotonic() < deadline or turn < 3:
+            kind, turn = kinds[turn % len(kinds)], turn + 1
+            time.sleep(self.rng.choice([1, 2, 4]))
+            if self.site.copies == 2 and not self.operator.insist(self.is_whole):
+                return
+            self.nodes = self.cluster.nodes()
+            if self.rng.random() < 0.3:
+                self.copy_disks()
+            if self.rng.random() < 0.2:
+                self.back_up()
+            self.operator.call("fault", getattr(self, kind), kind=kind)
+            if self.frozen or self.dead:
+                time.sleep(self.rng.choice([0.5, 2, 5]))
+            self.heal()
+
+    def is_whole(self) -> bool:
+        time.sleep(0.2)
+        if not self.operator.look() or not (status := self.operator.call("status", self.cluster.status)):
+            return False
+        (workspace,) = (it for it in status["workspaces"] if it["name"] == WORKSPACE)
+        machines = status["machines"]
+        is_up = all(machine["up"] and all(task["up"] for task in machine["tasks"]) for machine in machines)
+        return is_up and not workspace["missing_copies"]
+
+    def zone(self) -> list:
+        zone = f"zone-{self.rng.randrange(ZONES)}"
+        names = {machine["name"] for machine in self.cluster.status()["machines"] if machine["zone"] == zone}
+        return [node for node in self.having("agent", "parameter", "compute") if node.machine in names]
+
+    def kill_zone(self) -> None:
+        self.kill(self.zone())
+
+    def freeze_zone(self) -> None:
+        self.freeze(self.zone())
+
+    def pause(self, nodes: list) -> None:
+        """For about as long as it takes to be suspected, and not long enough to be given up."""
+        self.freeze(nodes)
+        time.sleep(self.rng.uniform(0.4, 1.8))
+        self.heal()
+
+    def blink(self) -> None:
+        self.pause(self.machine())
+
+    def blink_leader(self) -> None:
+        self.pause(self.leader())
+
+    def blink_and_kill_leader(self) -> None:
+        leader = self.leader()
+        self.blink()
+        self.kill(leader)
+
+    def flap(self) -> None:
+        nodes = self.machine()
+        for _ in range(5):
+            self.pause(nodes)
+            time.sleep(self.rng.random() * 0.6)
+
+    def move_shards(self) -> None:
+        operator = self.operator
+        for name in self.rng.choices(["table", "tally", "dense"], k=4):
+            shard = 0 if name == "dense" else self.rng.randrange(SHARDS)
+            if operator.ready():
+                operator.call("move", functools.partial(operator.session.move, name, shard))
+
+    def drain(self) -> None:
+        machine = self.machine()[0].machine
+        self.operator.call("drain", lambda: self.cluster.drain(machine, wait=10))
+        self.operator.insist(
+            lambda: self.operator.call("drain", lambda: self.cluster.drain(machine, undo=True))
+        )
+
+    def kill_parameter_twice(self) -> None:
+        self.kill_parameter()
+        time.sleep(self.rng.random())
+        self.kill_parameter()
+
+    def storm(self) -> None:
+        """Each fault lands on the recovery from the last."""
+        kinds = ["kill_parameter", "kill_leader", "blink", "kill_compute", "rewind_master", "kill_machine"]
+        for kind in self.rng.choices(kinds, k=5):
+            getattr(self, kind)()
+            time.sleep(self.rng.random() * 0.7)
+            self.heal()
+            self.nodes = self.cluster.nodes()
+
+    def back_up(self) -> None:
+        """Files come and go during the copy, as in any backup of a live folder."""
+        shutil.rmtree(self.backup, ignore_errors=True)
+        subprocess.run(["cp", "-a", self.store, self.backup], capture_output=True)
+
+    @contextlib.contextmanager
+    def replaced_store(self) -> Iterator[None]:
+        exchange(self.store, self.other)
+        try:
+            yield
+        finally:
+            exchange(self.store, self.other)
+            shutil.rmtree(self.other, ignore_errors=True)
+
+    def outlast(self) -> None:
+        """The store is away, and a node may fail too."""
+        time.sleep(2)
+        self.rng.choice([lambda: None, self.kill_leader, self.kill_parameter])()
+        time.sleep(self.rng.choice([2, 4, 14]))
+
+    def empty_store(self) -> None:
+        self.other.mkdir()
+        with self.replaced_store():
+            self.outlast()
+
+    def swap_store(self) -> None:
+        """Another cluster's store, with files of the same names."""
+        subprocess.run(["cp", "-a", self.backup, self.other], check=True)
+        (self.other / "identity").write_text("0123456789abcdef\n")
+        with self.replaced_store():
+            self.outlast()
+
+    def hang_store(self) -> None:
+        """Opening a pipe that nobody writes blocks, as opening a file on a hung mount does."""
+        self.other.mkdir()
+        os.mkfifo(self.other / "identity")
+        os.link(self.other / "identity", pipe := self.site.folder / "pipe")
+        with self.replaced_store():
+            self.outlast()
+        os.close(os.open(pipe, os.O_RDWR))
+        pipe.unlink()
+
+    @contextlib.contextmanager
+    def damaging(self) -> Iterator[None]:
+        """The live shards are the only good copy until the next save, so no shard is lost before that."""
+        with self.site.intact_store:
+            self.operator.insist(self.operator.look)
+            self.site.restorable = []
+            yield
+            self.operator.insist(self.operator.save)
+
+    def put_back_store(self) -> None:
+        with self.damaging():
+            self.operator.call("damage", lambda: exchange(self.store, self.backup), kind="put_back")
+        self.back_up()
+
+    def put_back_store_and_kill_leader(self) -> None:
+        """The new leader finds a store that lacks the newest fences and manifests."""
+        with self.damaging():
+            self.kill_leader()
+            self.operator.call("damage", lambda: exchange(self.store, self.backup), kind="put_back")
+        self.back_up()
+
+    def put_back_store_and_wipe(self) -> None:
+        """The save that followed the damage is all that is left."""
+        self.put_back_store()
+        self.full_stop_and_wipe()
+
+    def flip_bits_and_wipe(self) -> None:
+        self.flip_bits()
+        self.full_stop_and_wipe()
+
+    def flip_bits_and_kill_leader(self) -> None:
+        """The leader that found the damage is not the one that saves."""
+        with self.damaging():
+            self.operator.call("damage", self.flip_and_scrub, kind="flip")
+            self.kill_leader()
+        self.back_up()
+
+    def flip_bits(self) -> None:
+        with self.damaging():
+            self.operator.call("damage", self.flip_and_scrub, kind="flip")
+        # A backup must not bring back the damage, which nobody would then know of.
+        self.back_up()
+
+    def flip_and_scrub(self) -> None:
+        parts = sorted(self.store.glob(f"workspaces/{WORKSPACE}-*/parts/*/*.safetensors"))
+        for part in self.rng.sample(parts, len(parts) // 4):
+            with contextlib.suppress(FileNotFoundError), part.open("r+b") as file:
+                data = bytearray(file.read())
+                data[self.rng.randrange(len(data))] ^= 1
+                file.seek(0)
+                file.write(data)
+        with self.site.saving:
+            operator = self.operator
+        operator.insist(
+            lambda: operator.call("scrub", lambda: {"count": len(operator.session.scrub())}, dict)
+        )
