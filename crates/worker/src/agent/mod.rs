@@ -1,6 +1,7 @@
 //! An agent's logic: whom it obeys, and where each command and message goes. What it does for a step is in `steps`.
 
 mod layby;
+mod piggyback;
 mod probe;
 mod steps;
 
@@ -12,6 +13,7 @@ use stepwise_protocol::{ClusterId, Incarnation, PlanId, StepKey, Tally, Term, Tr
 
 pub use self::layby::Hold;
 use self::layby::Layby;
+use self::piggyback::Piggyback;
 use self::probe::Prober;
 pub(crate) use self::probe::Stamp;
 use self::steps::{Part, Staging};
@@ -51,6 +53,7 @@ pub struct Agent {
     executor: Executor,
     prober: Prober,
     laybys: [Layby; Hold::ALL.len()],
+    piggyback: Piggyback,
     outputs: Vec<AgentOutput>,
 }
 
@@ -58,7 +61,7 @@ impl Agent {
     /// An agent whose tasks have just started.
     pub fn new(tasks: impl IntoIterator<Item = Incarnation>) -> Self {
         let tasks = tasks.into_iter().map(|incarnation| TaskState { incarnation, resets: 0 }).collect();
-        let (parts, staging, executor, prober, laybys) = Default::default();
+        let (parts, staging, executor, prober, laybys, piggyback) = Default::default();
         Self {
             welcome: None,
             tallies: BTreeMap::new(),
@@ -68,6 +71,7 @@ impl Agent {
             executor,
             prober,
             laybys,
+            piggyback,
             outputs: Vec::new(),
         }
     }
@@ -116,7 +120,10 @@ impl Agent {
 
     /// Whether it holds nothing of any plan or step.
     pub fn is_idle(&self) -> bool {
-        self.parts.is_empty() && self.staging.is_empty() && self.executor.is_empty()
+        self.parts.is_empty()
+            && self.staging.is_empty()
+            && self.piggyback.is_empty()
+            && self.executor.is_empty()
     }
 
     /// The machines that its plans talk to.
@@ -159,6 +166,7 @@ impl Agent {
         self.parts.clear();
         self.staging.clear();
         self.laybys = Default::default();
+        self.piggyback = Piggyback::default();
         self.tasks.iter_mut().for_each(|task| task.resets += 1);
         self.tell_tasks(AgentOutput::Task, &ToTask::Reset);
     }
@@ -276,6 +284,7 @@ impl Agent {
             return;
         }
         self.staging.retain(|key, _| key.workspace != workspace || key.epoch == epoch);
+        self.piggyback.keep_only(|key| key.workspace != workspace || key.epoch == epoch);
         let mut held = vec![Vec::new(); self.tasks.len()];
         for (task, charge) in shards {
             if let Some(held) = held.get_mut(usize::from(task)) {

@@ -8,6 +8,7 @@ use stepwise_protocol::step::{Launch, Transfer};
 use stepwise_protocol::{PlanId, StepKey};
 use stepwise_tensor::{Tensor, TensorError};
 
+use super::piggyback::FAR_AHEAD;
 use super::{Agent, AgentOutput, Hold};
 use crate::executor::{BatchRequest, Event, Shards, starts_by_itself};
 use crate::{PeerMessage, ToTask};
@@ -29,13 +30,6 @@ pub(super) struct Staging {
     /// The agent itself, its tasks and its children, until each has staged.
     awaited: Vec<Place>,
     fetches: Vec<Tensor>,
-}
-
-fn addressed((to, transfer): (Place, Transfer)) -> AgentOutput {
-    match to {
-        Place::Agent(peer) => AgentOutput::Peer(peer, PeerMessage::Transfer(transfer)),
-        Place::Task(task) => AgentOutput::Task(task.index, ToTask::Transfer(transfer)),
-    }
 }
 
 impl Agent {
@@ -108,6 +102,7 @@ impl Agent {
                 Event::Done(key, fetches) => {
                     self.staging.entry(key).and_modify(|staging| staging.fetches = fetches);
                     self.staged(key, Place::Agent(self.id()));
+                    self.send_what_is_no_longer_ahead();
                 }
             }
         }
@@ -125,7 +120,7 @@ impl Agent {
 
     /// Sends them now. This is due once they have waited for [`Hold::longest`].
     pub fn send_held(&mut self, hold: Hold) {
-        self.outputs.extend(self.laybys[hold as usize].take().into_iter().map(addressed));
+        self.laybys[hold as usize].take().into_iter().for_each(|(to, transfer)| self.send_now(to, transfer));
     }
 
     pub(super) fn receive(&mut self, transfer: Transfer) {
@@ -151,10 +146,40 @@ impl Agent {
                 return self.laybys[hold as usize].pull_in(to, transfer);
             }
         }
-        if hold == Hold::Link {
+        if let Place::Agent(peer) = to {
+            if self.executor.running_before(transfer.key) >= FAR_AHEAD {
+                return self.piggyback.hold(peer, transfer);
+            }
             self.laybys[hold as usize].passed_by(&transfer);
         }
-        self.outputs.push(addressed((to, transfer)));
+        self.send_now(to, transfer);
+    }
+
+    fn send_now(&mut self, to: Place, transfer: Transfer) {
+        match to {
+            Place::Agent(peer) => {
+                self.outputs.push(AgentOutput::Peer(peer, PeerMessage::Transfer(transfer)));
+                self.send_riders(peer);
+            }
+            Place::Task(task) => self.outputs.push(AgentOutput::Task(task.index, ToTask::Transfer(transfer))),
+        }
+    }
+
+    fn send_riders(&mut self, peer: MachineId) {
+        let riders = self.piggyback.take(peer).into_iter();
+        self.outputs.extend(riders.map(|transfer| AgentOutput::Peer(peer, PeerMessage::Transfer(transfer))));
+    }
+
+    fn send_what_is_no_longer_ahead(&mut self) {
+        if self.piggyback.is_empty() {
+            return;
+        }
+        let steps = self.staging.keys().copied();
+        let ahead: Vec<_> = steps.filter(|&key| self.executor.running_before(key) >= FAR_AHEAD).collect();
+        self.piggyback
+            .peers_with(|key| !ahead.contains(&key))
+            .into_iter()
+            .for_each(|peer| self.send_riders(peer));
     }
 
     /// Rule: a step commits only when every shard has staged it. The leader hears only from the root, so this

@@ -258,6 +258,12 @@ impl Executor {
         }
     }
 
+    /// How many earlier steps of the same plan are running here, if this step is running and its plan has owners.
+    pub fn running_before(&self, key: StepKey) -> usize {
+        let run = self.run_ids.get(&key).map(|run_id| &self.runs[run_id].1);
+        run.map_or(0, |run| self.registers.running_before(run.claim.plan, key))
+    }
+
     /// Whether [`Self::advance`] has anything to do.
     pub fn is_ready(&self) -> bool {
         !self.ready.is_empty() || !self.loops.is_empty() || self.background.has_finished()
