@@ -50,7 +50,8 @@ pub(crate) enum Dispatch {
     /// In the last round that delays nothing, and straight to each reader. The values of all variables then leave their
     /// owners in the same frames.
     JustInTime,
-    /// As [`Dispatch::JustInTime`], and behind the next step's frames, because that step does not wait for it.
+    /// As [`Dispatch::JustInTime`], but made as early as it can be. All that a machine has for the shards of another then
+    /// leaves in one frame, after the gradients that are on the chain.
     Trailing,
 }
 

@@ -92,7 +92,7 @@ pub struct MachinePlan {
     pub peers: Vec<MachineId>,
     /// The predicted bytes that it sends each of them in a step.
     pub sent_bytes: BTreeMap<MachineId, u64>,
-    /// The agent's sends that only the commit waits for, and so can let others go first.
+    /// The agent's sends that are for standbys, and so can let others go first.
     pub mirrored: Vec<(Place, EdgeId)>,
     /// The agent's program.
     pub agent: Program,

@@ -21,7 +21,7 @@ pub(crate) struct Message {
     pub bytes: u64,
     /// Whether it is on the critical chain. What is not may run many steps ahead, so the two never mix.
     pub chained: bool,
-    /// Whether only the commit waits for it: it is for a standby, or all that it carries is trailing.
+    /// Whether it is for a standby.
     pub is_mirrored: bool,
     /// All that it carries comes from messages of earlier rounds.
     pub round: u32,
@@ -55,15 +55,13 @@ pub(crate) fn bundle(net: &Net, urgency: &[f64]) -> Vec<Message> {
                 node: work.node,
                 bytes: 0,
                 chained,
-                is_mirrored: true,
+                is_mirrored,
                 round,
                 urgency,
                 after: Wires::new(),
             });
         }
         let message = &mut messages[index];
-        let is_frame = from.machine() != to.machine();
-        message.is_mirrored &= is_mirrored || (is_frame && wire.dispatch == Dispatch::Trailing);
         message.urgency = message.urgency.max(urgency);
         message.sent.push(work.inputs[0]);
         message.received.extend(work.outputs());

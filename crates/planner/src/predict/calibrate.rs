@@ -124,12 +124,12 @@ impl Model {
                     *unexplained -= seconds * priced.core_shares[job.process as usize];
                     continue;
                 }
-                Kind::Message { .. } => (1, 0, 0),
-                Kind::Frame { bytes, .. } => (0, 1, bytes),
-                Kind::Launch { messages, frames } => (messages, frames, 0),
+                Kind::Message { .. } => (1, 0.0, 0),
+                Kind::Frame { bytes, share, .. } => (0, share, bytes),
+                Kind::Launch { messages, frames } => (messages, f64::from(frames), 0),
             };
             parts[0] += f64::from(messages) * usual.message_seconds;
-            parts[1] += f64::from(frames) * usual.frame_seconds;
+            parts[1] += frames * usual.frame_seconds;
             parts[2] += bytes as f64 / usual.socket_bytes_per_second;
         }
         let [message, frame, byte] = fit_scales(&Vec::from_iter(rows.into_values()));

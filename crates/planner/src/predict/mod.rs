@@ -110,7 +110,9 @@ impl<'a> Priced<'a> {
                     / speeds[job.process as usize]
             }
             Kind::Message { .. } => costs.message_seconds,
-            Kind::Frame { bytes, .. } => costs.frame_seconds + bytes as f64 / costs.socket_bytes_per_second,
+            Kind::Frame { bytes, share, .. } => {
+                share * costs.frame_seconds + bytes as f64 / costs.socket_bytes_per_second
+            }
             Kind::Launch { messages, frames } => {
                 f64::from(messages) * costs.message_seconds + f64::from(frames) * costs.frame_seconds
             }
@@ -143,7 +145,7 @@ impl<'a> Priced<'a> {
     fn busiest_wire(&self) -> Option<(f64, String)> {
         let mut directions = vec![[0.0; 2]; self.busy.len()];
         for job in &self.model.jobs {
-            if let Kind::Frame { bytes, is_send } = job.kind {
+            if let Kind::Frame { bytes, is_send, .. } = job.kind {
                 directions[job.process as usize][usize::from(is_send)] += self.costs.on_wire(bytes);
             }
         }

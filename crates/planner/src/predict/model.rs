@@ -10,6 +10,9 @@ use crate::net::{Net, WireId};
 use crate::partition::Message;
 use crate::{Action, Place, REACH, Register, ShardRef};
 
+/// What a transfer costs, as a share of a frame, when it is only encoded and decoded and takes no system call of its own.
+const RIDER_SHARE: f64 = 0.15;
+
 /// All that is needed to predict a plan's cost, or to compare a trace with it.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Model {
@@ -40,8 +43,8 @@ pub(super) enum Kind {
     Work { node: NodeId, name: &'static str, seconds: f64, cold_bytes: u64 },
     /// Between a task and its agent.
     Message { is_send: bool },
-    /// Between agents.
-    Frame { bytes: u64, is_send: bool },
+    /// Between agents. Its fixed cost is this share of a frame's, which is less than all if it rides with another.
+    Frame { bytes: u64, is_send: bool, share: f64 },
     /// A process's share of starting a step and reporting it staged.
     Launch { messages: u32, frames: u32 },
 }
@@ -52,7 +55,10 @@ impl Model {
         let (processes, needs, stores, owned) = Default::default();
         let mut builder =
             Builder { model, processes, makers: vec![0; net.wires.len()], needs, stores, owned };
-        messages.iter().for_each(|message| builder.add_message(message));
+        let is_ahead = runs_ahead_of_owners(net);
+        for message in messages {
+            builder.add_message(message, message.sent.iter().all(|wire| is_ahead[wire.index()]));
+        }
         builder.add_work(net, urgency);
         builder.add_launches();
         builder.connect()
@@ -71,6 +77,18 @@ impl Model {
     pub(crate) fn places(&self) -> &[Place] {
         &self.places
     }
+}
+
+/// For each wire, whether the plan has owners and can make it many steps ahead. Agents let those ride with other frames.
+fn runs_ahead_of_owners(net: &Net) -> Vec<bool> {
+    let has_owners = net.work.iter().any(|work| matches!(work.action, Some(Action::Keep(_))));
+    let mut is_ahead = vec![false; net.wires.len()];
+    for work in net.work.iter().filter(|work| has_owners && !work.chained) {
+        let waits = matches!(work.action, Some(Action::ReadRowsEarly(_)))
+            || work.needs().any(|wire| !is_ahead[wire.index()]);
+        work.outputs().for_each(|wire| is_ahead[wire.index()] = !waits);
+    }
+    is_ahead
 }
 
 struct Builder {
@@ -109,13 +127,13 @@ impl Builder {
         jobs.len() as u32 - 1
     }
 
-    fn add_message(&mut self, message: &Message) {
+    fn add_message(&mut self, message: &Message, rides: bool) {
         let [send, receive] = [(message.from, true), (message.to, false)].map(|(place, is_send)| {
             let is_local = message.from.machine() == message.to.machine();
             let kind = if is_local {
                 Kind::Message { is_send }
             } else {
-                Kind::Frame { bytes: message.bytes, is_send }
+                Kind::Frame { bytes: message.bytes, is_send, share: if rides { RIDER_SHARE } else { 1.0 } }
             };
             self.add(place, kind, message.chained)
         });

@@ -224,7 +224,7 @@ impl<'a> Simulation<'a> {
                 Kind::Message { is_send: true } if self.counts(job) => {
                     self.expect(self.now + self.priced.costs.message_latency_seconds, Event::Delivered(next));
                 }
-                Kind::Frame { is_send: true, bytes } if self.counts(job) => {
+                Kind::Frame { is_send: true, bytes, .. } if self.counts(job) => {
                     self.send_out(job.process as usize, bytes, next);
                 }
                 _ => self.release(next),

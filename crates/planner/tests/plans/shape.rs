@@ -232,3 +232,73 @@ fn rows_wait_for_light_weights_to_leave_but_not_for_heavy_ones() {
     assert_eq!(waiting, [waiting[0]; 50]);
     assert_eq!(sends_that_give_way(Ranker { hidden: 320, ..Ranker::FULL }), []);
 }
+
+/// What the leader assumes of real machines before it has measured them.
+fn between_hosts() -> Costs {
+    Costs {
+        network_bytes_per_second: 250e6,
+        frame_latency_seconds: 1e-3,
+        machine_cores: Some(4),
+        ..Costs::default()
+    }
+}
+
+fn owners_of(model: Ranker, cluster: &Cluster, costs: &Costs) -> Option<String> {
+    let (plan, _) = plan_with(&model.step(), cluster, Placer::Cost, costs).unwrap();
+    println!("{}", plan.forecast.text);
+    plan.description.lines().find(|line| line.starts_with("Owners")).map(String::from)
+}
+
+#[test]
+fn rows_get_owners_between_hosts_whether_their_ids_are_made_or_fed() {
+    let shapes = [&[6400, Ranker::FEATURES][..], &[6400, 13], &[6400]];
+    for (is_fed, feed_shapes) in [(false, Vec::new()), (true, shapes.map(Into::into).to_vec())] {
+        let costs = Costs { feed_shapes, ..between_hosts() };
+        let owners = owners_of(Ranker { is_fed, ..Ranker::FULL }, &cluster(80, 400, 8), &costs).unwrap();
+        assert!(owners.contains("'table', 'w0', 'b0'"), "{owners}");
+    }
+}
+
+#[test]
+fn feeds_enter_at_a_machine_that_is_off_the_chain() {
+    let step = Ranker { towers: 80, shards: 16, rows: 100_000, is_fed: true, ..Ranker::FULL }.step();
+    let root = |form| {
+        plan_with(&step, &cluster(16, 80, 8), Placer::CostWith(form), &between_hosts()).unwrap().0.root
+    };
+    assert_eq!([ExchangeForm::Direct, ExchangeForm::Flat].map(root), [MachineId(2), MachineId(1)]);
+}
+
+#[test]
+fn there_are_no_owners_where_they_cannot_help() {
+    let (model, cluster) =
+        (Ranker { towers: 80, shards: 16, rows: 100_000, ..Ranker::FULL }, cluster(16, 80, 8));
+    assert!(owners_of(model, &cluster, &between_hosts()).is_some());
+    for costs in [
+        Costs { shared_cores: Some(32), ..Costs::default() },
+        Costs { steps_in_flight: 1, ..between_hosts() },
+        Costs { runs_in_succession: false, ..between_hosts() },
+    ] {
+        assert_eq!(owners_of(model, &cluster, &costs), None, "{costs:?}");
+    }
+}
+
+#[test]
+fn the_values_of_all_variables_share_one_frame_each_way_between_two_owners() {
+    let placer = Placer::CostWith(ExchangeForm::Flat);
+    let model = Ranker { towers: 80, shards: 16, rows: 100_000, ..Ranker::FULL };
+    let (plan, _) = plan_with(&model.step(), &cluster(16, 80, 8), placer, &between_hosts()).unwrap();
+    let frames = |from: u32, to: u32| {
+        let program = &plan.machines[&MachineId(from)].agent;
+        let goes_there = |x: &&Instruction| matches!(x.action, Action::Send { to: it, .. } if it == Place::Agent(MachineId(to)));
+        program.instructions.iter().filter(goes_there).count()
+    };
+    // A few pairs also carry the loss or the counter.
+    let usual = |pair: &dyn Fn(u32) -> usize| (3..11).map(pair).min().unwrap();
+    assert_eq!(usual(&|machine| frames(machine, 11)), 3, "ids, values and gradients");
+    assert_eq!(
+        usual(&|machine| frames(machine, 1)),
+        4,
+        "all ids, far ids, owned ids, and gradients with sums"
+    );
+    assert_eq!(usual(&|machine| frames(1, machine)), 2, "marks, and rows with loans");
+}

@@ -9,7 +9,7 @@ use super::nest::Nest;
 use crate::flow::{Flow, Layout};
 use crate::lower::exchange::MOST_PEERS;
 use crate::place::Placement;
-use crate::{ExchangeForm, TaskId};
+use crate::{ExchangeForm, MachineId, TaskId};
 
 /// The most variables that a plan's description names.
 const MOST_NAMED: usize = 6;
@@ -73,6 +73,20 @@ impl Ownable {
             |form: &ExchangeForm| self.families.iter().any(|family| Nest::is_possible(&family.spread, *form));
         let with_owners = [ExchangeForm::Flat, ExchangeForm::Nested].into_iter().filter(suits);
         [ExchangeForm::Direct].into_iter().chain(with_owners).collect()
+    }
+
+    /// Where feeds should enter. With owners the replicas' machines are on the chain and those of the shards are not, so
+    /// it is the last of those that has no replicas. The first is likely to hold the dense variables.
+    pub fn root(&self, flow: &Flow, placement: &Placement, form: ExchangeForm) -> MachineId {
+        if form == ExchangeForm::Direct || flow.feeds.is_empty() {
+            return placement.root;
+        }
+        let tasks = self.families.iter().flat_map(|family| family.spread.iter());
+        let busy: BTreeSet<_> = tasks.map(|task| task.machine).collect();
+        let variables = self.families.iter().flat_map(|family| family.variables.keys());
+        let holders =
+            variables.flat_map(|variable| &placement.homes[variable.index()]).map(|home| home.machine);
+        holders.filter(|machine| !busy.contains(machine)).max().unwrap_or(placement.root)
     }
 
     /// A line for a plan's description, or nothing if the plan has no owners.
