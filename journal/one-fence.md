@@ -73,7 +73,9 @@ None breaks a promise. Each of ten rules, left out, does:
 | Keeping tombstones | 11 | A late manifest brings back a dropped workspace |
 
 The model has one workspace, and no witnesses or history. It describes the code and does not run it. The simulator does, and its
-`late-writes` family holds creates back for up to a minute while the log is lost and rewound.
+`late-writes` family holds creates back for up to a minute while the log is lost and rewound. Three rules were also switched off in
+the code itself: the check after writing, the comparison, and publishing before serving. A scripted test failed for each. The simulator never
+has two live clusters, so the first rests on the model, its scripted test, and `test_stores`, which runs two on a folder and on S3.
 
 ## Wrong guesses
 
@@ -91,4 +93,5 @@ The model has one workspace, and no witnesses or history. It describes the code 
 A read-only step that is overtaken keeps its number, and may commit after a checkpoint has passed it. Its own answer already waited for the
 next manifest, but `history()` listed it at once, and a lost log then took it out with no loss to cover it. Holding every reply for that manifest
 would have been one rule fewer, but would let one slow reader stop all training while the store is away. So only the list waits. The
-simulator now compares every list with the last, and its `listings` family has a client that keeps asking.
+simulator now compares every list with the last, and its `listings` family has a client that keeps asking. With the fix switched off, that
+judge fails 5 of the family's first 3,000 seeds.

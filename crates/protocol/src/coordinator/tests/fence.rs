@@ -74,6 +74,8 @@ fn disks_from_an_abandoned_history_are_not_believed() {
     let mut client = world.client("run");
     world.run(&mut client, "saved").unwrap();
     world.call(&mut client, Request::Save).unwrap();
+    // No machine remembers anything, so only the store can show these disks up.
+    (0..3).for_each(|machine| world.reboot(machine));
     world.resume(abandoned);
     let mut client = world.client("run");
     assert_eq!(world.history(&mut client), ["a", "saved"]);
