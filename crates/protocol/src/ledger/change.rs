@@ -71,6 +71,8 @@ pub(crate) enum Change {
     /// A dropped workspace's files are deleted. Only its tombstone remains.
     FilesDeleted(String),
     Allow(Subject, Allowance),
+    /// The store has held the allowances under this serial number.
+    AllowancesStored(Serial),
     In(WorkspaceId, Edit),
 }
 

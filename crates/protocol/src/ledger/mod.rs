@@ -59,6 +59,8 @@ pub struct Ledger {
     pub(crate) workspaces: BTreeMap<WorkspaceId, WorkspaceState>,
     pub(crate) next_workspace: WorkspaceId,
     pub(crate) allowances: BTreeMap<Subject, Allowance>,
+    /// A store whose newest allowances are older than these has been put back from a backup.
+    pub(crate) allowances_stored: Option<Serial>,
     /// The folders of dropped workspaces that the store may still hold, each with its tombstone once it has one.
     pub(crate) dropped: BTreeMap<String, Option<Serial>>,
     /// The stems of the workspaces that could not be recovered, and why.
@@ -208,6 +210,7 @@ impl Ledger {
                 }
             }
             Change::Claiming => {}
+            Change::AllowancesStored(serial) => self.allowances_stored = Some(*serial),
             Change::Fenced(token) => {
                 assert!(*token > self.serial.token, "tokens only grow");
                 self.serial = Serial { token: *token, count: 0 };

@@ -1,7 +1,8 @@
 //! Keeps the allowances in the store, so that neither an old disk nor a lost log undoes one that was confirmed.
 //!
 //! Each file has them all. A leader starts from the newest, whatever its log says, since any change that only the log
-//! has was never confirmed.
+//! has was never confirmed. The exception is a store that has been put back from a backup, and lacks a file that the log
+//! knows it had. The leader keeps looking for that, and then writes the log's again.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,14 +13,16 @@ use super::sweep::{Garbage, Sweep, advance_sweeps};
 use super::{Progress, STORE_RETRY, StoreResult};
 use crate::client::{Allowance, Error, Reply, Subject};
 use crate::coordinator::context::Context;
-use crate::coordinator::io::{ConnectionId, StoreCallId};
+use crate::coordinator::io::{ConnectionId, StoreCall, StoreCallId, StoreOutput};
 use crate::coordinator::outbox::Caller;
 use crate::ledger::change::Change;
 use crate::ledger::format::{decode_allowances, encode_allowances};
-use crate::ledger::manifest::{ALLOWANCES, ManifestName};
+use crate::ledger::manifest::{ALLOWANCES, ManifestName, Serial, manifests_of};
 
 /// The most requests that wait at once.
 const WAITING: usize = 1024;
+/// How often the leader checks that the store still has the allowances.
+const CHECK_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
 pub(super) struct AllowanceWriter {
@@ -30,6 +33,9 @@ pub(super) struct AllowanceWriter {
     writing: Option<FencedWrite>,
     sweeps: Vec<Sweep>,
     retry_at: Duration,
+    /// The listing that is under way, and the serial number that it should reach.
+    check: Option<(StoreCallId, Serial)>,
+    check_at: Duration,
 }
 
 #[derive(Debug)]
@@ -72,6 +78,15 @@ impl AllowanceWriter {
                 Err(error) => cx.out.refuse(caller, error),
             }
         }
+        if let Some(stored) = cx.ledger.allowances_stored
+            && self.check.is_none()
+            && self.writing.is_none()
+            && cx.store_error.is_none()
+            && now >= self.check_at
+        {
+            self.check = Some((cx.store(None, StoreCall::List(manifests_of(ALLOWANCES))), stored));
+            self.check_at = now + CHECK_EVERY;
+        }
         if self.is_stale && self.writing.is_none() && now >= self.retry_at {
             self.is_stale = false;
             cx.record(Change::Serial);
@@ -84,10 +99,17 @@ impl AllowanceWriter {
 
     pub fn on_answer(&mut self, cx: &mut Context, call: StoreCallId, answer: &StoreResult) {
         advance_sweeps(cx, &mut self.sweeps, call, answer);
+        if let Some((_, stored)) = self.check.take_if(|(awaited, _)| *awaited == call)
+            && let Ok(StoreOutput::Listed(paths)) = answer
+        {
+            self.is_stale |=
+                !paths.iter().filter_map(|path| ManifestName::parse(path)).any(|it| it.serial >= stored);
+        }
         let Some(write) = self.writing.as_mut().filter(|write| write.awaits(call)) else { return };
         match write.on_answer(cx, answer) {
             Progress::Pending => return,
             Progress::Done => {
+                cx.record(Change::AllowancesStored(write.name().serial));
                 cx.gate.release_stored(&Awaited::Allowances, write.name().serial, &mut cx.out);
                 self.sweeps.push(Sweep::start(cx, None, Garbage::manifests_before(write.name())));
             }
@@ -102,11 +124,19 @@ impl AllowanceWriter {
 }
 
 /// Makes the ledger's allowances those of a file. A damaged one must not keep every workspace closed.
-pub(super) fn adopt_allowances(cx: &mut Context, path: &str, bytes: &[u8]) {
+pub(super) fn adopt_allowances(cx: &mut Context, name: &ManifestName, bytes: &[u8]) {
+    let path = name.path();
+    if cx.ledger.allowances_stored > Some(name.serial) {
+        return tracing::warn!(
+            path,
+            "the store's allowances are older than some that it had, so the log's will do"
+        );
+    }
     let stored = match decode_allowances(bytes) {
         Ok(stored) => stored,
         Err(flaw) => return tracing::error!(path, flaw, "the allowances are damaged, so the log's will do"),
     };
+    cx.record(Change::AllowancesStored(name.serial));
     let cleared = cx.ledger.allowances.keys().map(|subject| (subject.clone(), Allowance::default()));
     let wanted: BTreeMap<_, _> = cleared.chain(stored).collect();
     for (subject, allowance) in wanted {

@@ -220,7 +220,7 @@ fn compare(cx: &mut Context, token: Token, paths: &[String]) -> Stage {
 fn take_in(cx: &mut Context, name: &ManifestName, bytes: &[u8]) -> Result<Option<Book>, Flaw> {
     const MISPLACED: &str = "it belongs under another name";
     if name.stem == ALLOWANCES {
-        adopt_allowances(cx, &name.path(), bytes);
+        adopt_allowances(cx, name, bytes);
         return Ok(None);
     }
     if name.is_tombstone {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::old_disks::{busy, expect_loss, resting, still_on_their_way};
 use super::world::{World, seconds};
-use crate::client::{Error, Reply, Request};
+use crate::client::{Allowance, Error, Reply, Request, Subject};
 use crate::{Ledger, StepId};
 
 /// Another set of masters, with no log, starts on a copy of the store.
@@ -176,4 +176,24 @@ fn a_session_is_told_of_a_loss_though_the_store_too_has_forgotten_the_last_that_
     world.reconnect(&mut client);
     let Err(Error::StepsLost(losses)) = world.run(&mut client, "d") else { panic!("no loss was told") };
     assert_eq!(losses[0].restored_step, StepId(1));
+}
+
+#[test]
+fn a_store_that_is_put_back_from_a_backup_undoes_no_allowance() {
+    let quota = |bytes| Allowance { memory_bytes: Some(bytes), ..Allowance::default() };
+    for (has_older, is_leader_new) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (mut world, mut client) = resting();
+        if has_older {
+            world.call(&mut client, Request::Allow(Subject::EachUser, quota(1 << 30))).unwrap();
+        }
+        let backup = world.store.clone();
+        world.call(&mut client, Request::Allow(Subject::EachUser, quota(1 << 20))).unwrap();
+        world.store = backup;
+        if is_leader_new {
+            world.elect();
+        }
+        world.pass(seconds(6));
+        lose_log(&mut world);
+        assert_eq!(world.ledger.allowances.get(&Subject::EachUser), Some(&quota(1 << 20)));
+    }
 }
