@@ -16,7 +16,7 @@ use crate::ledger::workspace::Book;
 
 /// The longest name of a workspace, a run or a user.
 pub(super) const NAME_BYTES: usize = 255;
-/// How long a new leader keeps sessions waiting while it compares its log with the store.
+/// How long a new leader keeps new sessions waiting while it compares its log with the store.
 const FENCE_WAIT: Duration = Duration::from_secs(1);
 /// How long a new session waits to learn whether its workspace is about to roll back.
 const ROLL_CALL_WAIT: Duration = Duration::from_secs(5);
@@ -206,7 +206,9 @@ impl Coordinator {
         let named = cx.ledger.workspace_named(&open.workspace);
         let mut dropped = cx.ledger.dropped.iter();
         let awaits_tombstone = dropped.any(|(folder, it)| stem_of_folder(folder) == stem && it.is_none());
-        let awaits_fence = !cx.fence.is_checked() && (cx.now < FENCE_WAIT || named.is_none());
+        // After an ordinary election the log is whole, so a session that was already open carries on at once.
+        let carries_on = open.generation.is_some() && named.is_some_and(|id| !cx.state(id).is_doubted);
+        let awaits_fence = !cx.fence.is_checked() && !carries_on && (cx.now < FENCE_WAIT || named.is_none());
         if !cx.ledger.recovered || awaits_tombstone || awaits_fence {
             return self.await_store(waited);
         }

@@ -184,7 +184,8 @@ impl Coordinator {
         findings.extend(outliers(Symptom::LateAnswers, health.pings.lags()));
         findings.append(&mut health.traced);
         if health.stragglers.review(findings, connected.len(), now) {
-            self.note_growth();
+            // Unlike a machine that joins, this one is no sign that more are about to.
+            self.cx.members.growth += 1;
         }
     }
 }

@@ -62,7 +62,7 @@ impl Planning {
 /// Why a step is planned.
 #[derive(Clone, Copy, PartialEq)]
 enum Purpose {
-    /// It has no plan that works.
+    /// It has no plan that works, or only one that a straggler holds up badly.
     Needed,
     /// There are tasks that its plan did not know of.
     Grown,
@@ -90,6 +90,13 @@ impl Workspace {
 
     /// Plans a step again once the cluster or its feeds have grown, or more is known of it. Its old plan runs meanwhile.
     pub(super) fn improve(&mut self, cx: &mut Context, fingerprint: Fingerprint) {
+        let entry = self.plans.entry(fingerprint);
+        if entry.precedent.is_some()
+            && entry.layout.as_ref().is_some_and(|it| entry.tuning.must_leave_straggler(cx, it))
+        {
+            let _ = self.plan(cx, fingerprint, Purpose::Needed);
+            return;
+        }
         let (is_free, is_rested) = (self.plans.planning.is_none(), self.plans.effort.is_rested(cx.now));
         let entry = self.plans.entry(fingerprint);
         let Some(layout) = entry.layout.as_ref().filter(|_| is_free && cx.quiet() >= SETTLING) else {

@@ -17,6 +17,7 @@ use super::installs::Layout;
 use super::pace::{DRIFT, Pace, Slowdown};
 use crate::PlanId;
 use crate::coordinator::context::Context;
+use crate::coordinator::health::Symptom;
 use crate::coordinator::io::Effect;
 use crate::coordinator::job::{PlanJob, Review};
 use crate::coordinator::workspace::Workspace;
@@ -126,6 +127,17 @@ impl Tuning {
 
     pub fn end_search(&mut self, forecast: &Forecast) {
         self.searched_seconds = (self.pace.reviews >= REVIEWS_BEFORE_SEARCH).then_some(forecast.seconds);
+    }
+
+    /// Whether a new straggler so clearly holds a plan up that no forecast is needed. Traces are too noisy to show that.
+    pub fn must_leave_straggler(&self, cx: &Context, layout: &Layout) -> bool {
+        let usual_seconds = self.pace.best_seconds.unwrap_or(layout.plan.forecast.seconds);
+        self.verdicts != cx.health.verdicts()
+            && cx.health.stragglers().any(|it| {
+                it.symptom != Symptom::LateTasks
+                    && layout.plan.machines.contains_key(&it.machine)
+                    && 2.0 * it.lag.as_secs_f64() >= usual_seconds
+            })
     }
 
     /// Whether a plan uses a straggler that has been found since it was made, or is due a search for another reason.
