@@ -63,6 +63,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Measuring costs, and planning again](measuring-costs.md)
 - [A thousand machines](a-thousand-machines.md)
 - [Suspecting early, and making that cheap](suspecting-early.md)
+- [Repairing a plan without a search](repairing-plans.md)
 - [One policy for stragglers](one-straggler-policy.md)
 
 ## Running it

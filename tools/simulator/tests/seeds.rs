@@ -187,6 +187,7 @@ fn no_step_is_lost_with_a_whole_zone() {
         Probe::CopyMovedToAnotherZone,
         Probe::CopyCaughtUpOnChangedRows,
         Probe::CopyReinstated,
+        Probe::PlanWasRepaired,
         Probe::SuspectWasLeft,
         Probe::SuspicionWasWrong,
     ] {

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use stepwise_planner::Placer;
+use stepwise_planner::{MachineId, Placer};
 use stepwise_tensor::Tensor;
 
-use super::world::{Client, PARAMETER, World, adding_with_copies, seconds};
+use super::world::{COMPUTE, Client, PARAMETER, World, adding_with_copies, seconds};
 use crate::client::{CompiledId, Reply, Request};
-use crate::control::Chore;
+use crate::control::{Chore, Report};
 
 const OTHER_PARAMETER: usize = 1;
 
@@ -132,6 +132,17 @@ fn a_machine_that_keeps_failing_is_avoided_and_loses_its_shards_homes_for_a_whil
     world.pass(seconds(300));
     assert!(avoided(&mut world, &mut client).is_empty());
     assert!(holders(&world).iter().any(|holders| holders[0] == "machine-0"));
+}
+
+#[test]
+fn of_a_link_that_keeps_breaking_the_end_with_no_shards_is_avoided() {
+    let (mut world, mut client) = training(2);
+    for _ in 0..3 {
+        world.report(PARAMETER, Report::LinkBroke(MachineId(COMPUTE as u32)));
+        world.report(COMPUTE, Report::LinkBroke(MachineId(PARAMETER as u32)));
+        world.pass(seconds(5));
+    }
+    assert_eq!(avoided(&mut world, &mut client), ["machine-2"]);
 }
 
 #[test]
