@@ -26,7 +26,7 @@ is lost too. So we have not shown that it explains the pause of 316 ms, which ma
 ## The steady gap is small
 
 On those 24 machines, with no save, the engine made 3,053 steps a minute in 14 s, of which its first step took 0.7 s. The replay of its
-frames made 3,312 and `eaaa410`, in a shorter run, 2,118. Of eight critical paths of 13 to 28 ms, each spent 1 to 4 ms inside machines. The rest was four or
+frames made 3,312 and `eaaa410`, in a shorter run, 2,118. Of eight critical paths of 13 to 28 ms, each spent 1.5 to 7.5 ms inside machines. The rest was two to
 six hops, each waiting for its slowest frame. That is for [a different exchange](owners.md) to fix, and no tuning did:
 
 | Drawn afresh each half second, on 6 machines | Change in the rate |
