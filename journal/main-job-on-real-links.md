@@ -1,6 +1,6 @@
 # Where the main job's time goes between real machines
 
-*[The later pauses](gap-to-the-frames.md) have been traced, and keeping idle cores spinning did not gain again.*
+*Rows no longer [wait for the weights](pruning.md). [The later pauses](gap-to-the-frames.md) have been traced, and keeping idle cores spinning did not gain again.*
 
 **Problem.** On one box processors are the limit, and links cost nothing. Between real machines a step is a chain of hops,
 and a parameter machine moves 1.6 MB each way. We could seldom get machines, and 60 only at the end, so there were two instruments:

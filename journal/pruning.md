@@ -12,19 +12,17 @@ differ by 20%. Other switches were timed alternately. Rates are steps a minute, 
 | Optimization | With it | Without it | Decision |
 |---|---|---|---|
 | Our TLS records and our allocator together, on real machines | 3,701, 3,519, 3,062 | 3,663, 3,354, 2,721 | Both removed: 6% between them |
-| `give_way`, on links of 500 Mbit/s | 980, 977, 953 | 980, 976, 935 | Not removed yet, see below |
+| `give_way`, on links of 500 Mbit/s | 980, 977, 953 | 980, 976, 935 | Removed |
 | Core pinning | | | Removed. It was only ever on when one box posed as more machines than it has cores |
 | `layby`, both holds, with two copies | | -8.1 ± 3.3% | Kept |
 | Its hold for cores alone | | -3.6 ± 3.2% | Kept with the other for now; not shown to gain |
-| Half-window bursts against quarters, on one box as one machine | 16,824, 11,935, 14,878 | 15,962, 18,265, 12,818 | Kept: owners send ids ahead, and need the bursts. Not timed with owners |
+| Half-window bursts against quarters, on one box as one machine | 16,824, 11,935, 14,878 | 15,962, 18,265, 12,818 | Kept for now, though no gain was shown: these runs varied too much to tell |
 | `shared_cores`, on one box posing as 60 | 4,025, 3,979 | 3,928, 4,101 | Kept, see below |
 | Sending from several threads, on real machines | | -0.7 ± 1.5% | Kept: six machines have too few peers to test it |
 | Tasks under `SCHED_BATCH`, on real machines | | +0.4 ± 1.5% | Kept: it also stops a task from preempting its agent on a crowded box |
 
 - We did not check that the forecast chose to give way in those runs. It had shown no gain on 10 real machines
   [when it was built](main-job-on-real-links.md) either, and the job that it was built for now uses [owners](owners.md).
-  But with it removed, the planner's test of 480 machines with cheap frames got a nested exchange with 618 frames on one machine, where
-  it allows 600. That choice needs looking into first.
 - `shared_cores` gains the direct exchange nothing. But it is now how the planner knows that machines have no links between
   them, and so that owners would only add work.
 

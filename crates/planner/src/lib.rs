@@ -102,9 +102,6 @@ fn finish(
     (plan, placement.homes)
 }
 
-/// Frames give way only if that cuts a step to this share, since a wait has risks that no forecast shows.
-const WORTH_WAITING: f64 = 0.95;
-
 /// Owners are chosen only if they cut a step to this share, since they take more processor time than shards alone.
 const WORTH_OWNERS: f64 = 0.95;
 
@@ -187,48 +184,19 @@ impl Draft {
         let urgency = predict::urgency(&net, costs);
         let most_in_flight = memory::steps_that_fit(flow, cluster, &placement, &net, &urgency)?;
         let exchange = ownable.describe(flow, form);
-        if let Some(precedent) = precedent {
-            let choices = Choices { form, ..precedent.choices };
-            let eager = partition::bundle(&net, &urgency);
-            let messages = choices
-                .gives_way
-                .then(|| partition::give_way(&net, &eager, costs))
-                .flatten()
-                .unwrap_or(eager);
-            let (model, forecast) =
-                (Model::new(&net, &messages, &urgency, most_in_flight), precedent.forecast());
-            return Ok(Self {
-                exchange,
-                forecast,
-                placement,
-                standbys,
-                net,
-                messages,
-                urgency,
-                model,
-                choices,
-            });
-        }
-        let priced = |messages: Vec<partition::Message>| {
-            let model = Model::new(&net, &messages, &urgency, most_in_flight);
-            (model.forecast(cluster, costs), model, messages)
-        };
-        let eager = priced(partition::bundle(&net, &urgency));
-        let patient = eager.1.shows_steady_state().then(|| partition::give_way(&net, &eager.2, costs));
-        let ((forecast, model, messages), gives_way) = match patient.flatten().map(priced) {
-            Some(patient) if patient.0.seconds < WORTH_WAITING * eager.0.seconds => (patient, true),
-            _ => (eager, false),
-        };
+        let messages = partition::bundle(&net);
+        let model = Model::new(&net, &messages, &urgency, most_in_flight);
+        let forecast = precedent.map_or_else(|| model.forecast(cluster, costs), Precedent::forecast);
         Ok(Self {
             forecast,
             placement,
+            exchange,
             standbys,
             net,
             messages,
             urgency,
             model,
-            exchange,
-            choices: Choices { form, gives_way },
+            choices: Choices { form },
         })
     }
 }

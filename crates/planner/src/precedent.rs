@@ -23,8 +23,6 @@ pub struct Precedent {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Choices {
     pub form: ExchangeForm,
-    /// Whether frames that are off the chain wait for those on it.
-    pub gives_way: bool,
 }
 
 impl Precedent {

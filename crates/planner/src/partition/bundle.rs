@@ -23,20 +23,14 @@ pub(crate) struct Message {
     pub chained: bool,
     /// Whether it is for a standby.
     pub is_mirrored: bool,
-    /// All that it carries comes from messages of earlier rounds.
-    pub round: u32,
-    /// That of the most urgent thing in it.
-    pub urgency: f64,
-    /// What else must be there before it leaves.
-    pub after: Wires,
 }
 
-pub(crate) fn bundle(net: &Net, urgency: &[f64]) -> Vec<Message> {
+pub(crate) fn bundle(net: &Net) -> Vec<Message> {
     let rounds = delay_arrivals(net, &earliest_rounds(net));
     let mut messages: Vec<Message> = Vec::new();
     let mut open: FxHashMap<_, usize> = FxHashMap::default();
-    let moves = net.work.iter().zip(rounds).zip(urgency).filter(|((work, _), _)| work.action.is_none());
-    for ((work, round), &urgency) in moves {
+    let moves = net.work.iter().zip(rounds).filter(|(work, _)| work.action.is_none());
+    for (work, round) in moves {
         let wire = net.wire(work.inputs[0]);
         let (from, to, chained) = (wire.place, work.place, wire.chained && work.mirror_hop.is_none());
         let (mut index, is_mirrored) = (messages.len(), work.mirror_hop.is_some());
@@ -56,13 +50,9 @@ pub(crate) fn bundle(net: &Net, urgency: &[f64]) -> Vec<Message> {
                 bytes: 0,
                 chained,
                 is_mirrored,
-                round,
-                urgency,
-                after: Wires::new(),
             });
         }
         let message = &mut messages[index];
-        message.urgency = message.urgency.max(urgency);
         message.sent.push(work.inputs[0]);
         message.received.extend(work.outputs());
         message.bytes = message.bytes.saturating_add(wire.size.bytes);

@@ -1,7 +1,6 @@
 //! From placed instructions to programs: transfers, their bundling into messages, and the launch tree.
 
 mod bundle;
-mod give_way;
 mod late_reads;
 mod launch;
 mod mirror;
@@ -11,7 +10,6 @@ mod transfers;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) use bundle::{Message, bundle};
-pub(crate) use give_way::give_way;
 pub(crate) use mirror::mirror_writes;
 pub(crate) use transfers::insert_transfers;
 

@@ -35,7 +35,7 @@ pub(super) fn cut(
     for (message, &edge) in messages.iter().zip(&edges) {
         let action = Action::Send { to: message.to, edge };
         let work = Work::new(action, message.from, message.sent.iter().copied(), message.node);
-        cutter.add(Work { after: message.after.clone(), ..work }, []);
+        cutter.add(work, []);
     }
     (cutter.drafts.into_iter().map(|(place, draft)| (place, draft.finish())).collect(), edges)
 }

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
-use super::{Job, Kind, Model, Priced};
+use super::{Job, Kind, Priced};
 use crate::Place;
 use crate::place::Dice;
 
@@ -66,13 +66,6 @@ struct Simulation<'a> {
     /// The time for which tasks that had been woken waited for a core, and how often they were woken.
     core_waits: (f64, u32),
     dice: Dice,
-}
-
-impl Model {
-    /// Whether it is small enough for a forecast to show how one step holds up the next.
-    pub(crate) fn shows_steady_state(&self) -> bool {
-        self.jobs.len() * 3 * 2 <= EFFORT
-    }
 }
 
 /// The time for one step, or for the part of it that leads from late variables to their next versions.

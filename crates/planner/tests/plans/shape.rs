@@ -215,24 +215,6 @@ fn a_read_that_is_only_an_anchor_moves_no_data() {
     assert!(computing.all(|(place, _)| homes[0].iter().any(|&home| Place::Task(home) == place)));
 }
 
-/// The sends that wait for something besides what they carry, on links of 1.5 Gbit/s and 1 ms.
-fn sends_that_give_way(model: Ranker) -> Vec<Place> {
-    let costs = Costs { network_bytes_per_second: 190e6, frame_latency_seconds: 1e-3, ..Costs::default() };
-    let (plan, _) =
-        plan_with(&model.step(), &cluster(80, 400, 8), Placer::CostWith(ExchangeForm::Direct), &costs)
-            .unwrap();
-    println!("{}", plan.forecast.text);
-    let waits = |x: &Instruction| matches!(x.action, Action::Send { .. }) && !x.after.is_empty();
-    instructions(&plan).filter(|(_, x)| waits(x)).map(|(place, _)| place).collect()
-}
-
-#[test]
-fn rows_wait_for_light_weights_to_leave_but_not_for_heavy_ones() {
-    let waiting = sends_that_give_way(Ranker::FULL);
-    assert_eq!(waiting, [waiting[0]; 50]);
-    assert_eq!(sends_that_give_way(Ranker { hidden: 320, ..Ranker::FULL }), []);
-}
-
 /// What the leader assumes of real machines before it has measured them.
 fn between_hosts() -> Costs {
     Costs {
