@@ -9,6 +9,10 @@ use crate::limits::MAX_NAME_BYTES;
 use crate::{Initializer, TensorType};
 
 const MAX_PATH_BYTES: usize = 4096;
+/// The most values in an uploaded part of several rows. Every shard that it concerns reads all of it.
+const MAX_PART_BYTES: usize = 16 << 20;
+/// More than the header of any part.
+const PART_HEADER_BYTES: usize = 64 << 10;
 
 /// A first value that is copied from a source when the variable is created, and does not need the source afterwards.
 ///
@@ -18,6 +22,7 @@ pub struct Import {
     /// Where the values are.
     pub source: ImportSource,
     /// Gives every element that the source lacks, just as it would give it with no source.
+    #[serde(deserialize_with = "crate::nesting::decode_nested")]
     pub rest: Initializer,
 }
 
@@ -122,13 +127,19 @@ impl Import {
                 let follow = |end, Part { span, .. }: &Part| {
                     (end <= span.start && !span.is_empty()).then_some(span.end)
                 };
-                parts.iter().try_fold(0, follow).is_some_and(|end| end <= shape.first().copied().unwrap_or(1))
+                let row_bytes = Tensor::bytes_for(dtype, shape.get(1..).unwrap_or_default())?;
+                let most = row_bytes.max(MAX_PART_BYTES).saturating_add(PART_HEADER_BYTES) as u64;
+                parts.iter().all(|part| part.bytes <= most && part.path.len() <= MAX_PATH_BYTES)
+                    && parts
+                        .iter()
+                        .try_fold(0, follow)
+                        .is_some_and(|end| end <= shape.first().copied().unwrap_or(1))
             }
         };
         if is_well_formed {
             Ok(())
         } else {
-            refuse("its source has too long a name, or parts that are out of place")
+            refuse("its source has too long a name, or parts that are too large or out of place")
         }
     }
 }

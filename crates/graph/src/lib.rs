@@ -9,6 +9,7 @@ mod import;
 mod infer;
 mod initializer;
 pub mod limits;
+mod nesting;
 mod op;
 pub mod ops;
 mod outline;

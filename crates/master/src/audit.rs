@@ -4,12 +4,13 @@
 //! leader that dies in between leaves only the first, and the change may then have been made.
 
 use std::collections::HashMap;
+use std::fmt::{self, Display, Write};
 use std::net::SocketAddr;
 
 use stepwise_protocol::client::{CallId, Error, Reply, Request};
 use stepwise_protocol::coordinator::ConnectionId;
 
-/// The most characters of a request that are logged.
+/// The most bytes of a request that are logged.
 const LONGEST_DETAILS: usize = 2000;
 
 #[derive(Default)]
@@ -47,7 +48,7 @@ impl Audit {
                 }
                 format!("workspace {:?}, run {:?}", shortened(&open.workspace), shortened(&open.run))
             }
-            other => shortened(&format!("{other:?}")),
+            other => shortened(format_args!("{other:?}")),
         };
         caller.log(action, &details, "asked");
         caller.unanswered.insert(call, (action, details));
@@ -59,7 +60,7 @@ impl Audit {
         match outcome {
             Ok(_) => caller.log(action, &details, "done"),
             Err(error @ Error::Unconfirmed(_)) => caller.log(action, &details, &format!("unknown: {error}")),
-            Err(error) => caller.log(action, &details, &shortened(&format!("refused: {error}"))),
+            Err(error) => caller.log(action, &details, &shortened(format_args!("refused: {error}"))),
         }
         if action == "open" && outcome.is_err() && !matches!(outcome, Err(Error::Invalid(_))) {
             caller.workspace.clear();
@@ -91,6 +92,18 @@ fn action_of(request: &Request) -> Option<&'static str> {
     })
 }
 
-fn shortened(text: &str) -> String {
-    text.chars().take(LONGEST_DETAILS).collect()
+/// It stops formatting at the limit, since a request may have many megabytes and this is the leader's thread.
+fn shortened(text: impl Display) -> String {
+    struct Bounded(String);
+    impl Write for Bounded {
+        fn write_str(&mut self, more: &str) -> fmt::Result {
+            let fits = more.floor_char_boundary(LONGEST_DETAILS - self.0.len());
+            self.0.push_str(&more[..fits]);
+            if fits == more.len() { Ok(()) } else { Err(fmt::Error) }
+        }
+    }
+    let mut bounded = Bounded(String::new());
+    // An error means only that the text was cut short.
+    let _ = write!(bounded, "{text}");
+    bounded.0
 }

@@ -14,7 +14,7 @@ use serde::Serialize;
 use stepwise_protocol::client::{self, CallId, Reply, Request};
 use stepwise_protocol::control::{Command, Report};
 use stepwise_protocol::coordinator::{ConnectionId, Input};
-use stepwise_protocol::limits::Limit;
+use stepwise_protocol::limits::{Exceeded, Limit};
 use stepwise_transport::{Connection, Error, Receiver, Sender, frame};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 use tokio::time::{Instant, timeout};
@@ -23,6 +23,8 @@ use crate::shares::{Backlog, Share};
 
 /// A larger request waits for room among its user's, and is decoded on another thread.
 const LARGE_MESSAGE_BYTES: usize = 256 << 10;
+/// Against the limit on a message, a byte outside its arrays and text counts as this many, since decoding swells it.
+const STRUCTURE_WEIGHT: usize = 8;
 /// A client's next request is not read while this much waits to be written to it.
 const BACKLOG_BYTES: usize = 16 << 20;
 /// A client that is behind is dropped if this much waits for all of its user's connections. An agent never is: what waits for
@@ -182,9 +184,15 @@ async fn read_requests(
             Err(exceeded) if bytes > most + most / 64 + 1024 => {
                 Input::Refused(id, receiver.skip().await?, exceeded.into())
             }
+            _ if is_large => match receiver.recv_large(most / STRUCTURE_WEIGHT).await? {
+                Ok((call, request)) => Input::Request(id, call, request),
+                Err(call) => {
+                    let (wanted, most) = ((bytes * STRUCTURE_WEIGHT) as u64, most as u64);
+                    Input::Refused(id, call, Exceeded { limit: Limit::MessageBytes, wanted, most }.into())
+                }
+            },
             _ => {
-                let (call, request) =
-                    if is_large { receiver.recv_large().await? } else { receiver.recv().await? };
+                let (call, request) = receiver.recv().await?;
                 Input::Request(id, call, request)
             }
         };
@@ -333,6 +341,19 @@ mod tests {
                 let input = inbox.recv().await.unwrap().input;
                 assert!(matches!(input, Input::Request(_, it, asked) if (it, &asked) == (*call, request)));
             }
+        };
+        tokio::join!(requests.flush(), heard).0.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_request_that_would_swell_when_decoded_is_refused() {
+        let Ends { outbox: _outbox, mut inbox, mut requests, answers: _answers } = link().await;
+        requests.queue(&(CallId(1), Request::Share(vec![String::new(); 600 << 10]))).unwrap();
+        requests.queue(&(CallId(2), Request::Ping)).unwrap();
+        let heard = async {
+            let first = inbox.recv().await.unwrap().input;
+            assert!(matches!(first, Input::Refused(_, CallId(1), client::Error::Limit(_))));
+            assert!(matches!(inbox.recv().await.unwrap().input, Input::Request(_, CallId(2), Request::Ping)));
         };
         tokio::join!(requests.flush(), heard).0.unwrap();
     }

@@ -254,6 +254,13 @@ pub struct Open {
     pub seen: StepId,
 }
 
+impl Open {
+    /// Whether `user` is coming into another user's workspace without having named its owner.
+    pub(crate) fn is_by_stranger(&self, user: &Option<String>, owner: &Option<String>) -> bool {
+        self.owner.is_none() && user.is_some() && owner.is_some() && user != owner
+    }
+}
+
 /// One step to run.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Submit {

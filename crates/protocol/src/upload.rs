@@ -5,10 +5,12 @@
 //! value or as rows to assign, and each shard reads its own. Last, it ends the upload, and any part that no variable has
 //! taken is deleted. Only a client that can reach none of the agents sends its pieces to the leader instead.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use stepwise_tensor::{Tensor, id};
 
-use crate::{Part, Rows, StoreId};
+use crate::{Part, Piece, Rows, StoreId};
 
 id! {
     /// An upload. The client draws it at random and keeps it secret, since it is all that an agent asks for.
@@ -35,8 +37,39 @@ pub struct UploadGrant {
     pub identity: Option<StoreId>,
     /// Where the parts go in it, with a `/` at the end.
     pub folder: String,
-    /// The most bytes of values.
+    /// The bytes of values and row ids that the upload has.
     pub bytes: u64,
+    /// For how long from now. A client that needs longer asks the leader again, so a grant ends even if no leader
+    /// knows of it any more.
+    pub lease: Duration,
+}
+
+/// What one agent, or the leader, may still write for an upload.
+#[derive(Debug)]
+pub struct UploadBudget(u64);
+
+impl UploadBudget {
+    /// Each piece becomes a file, so a smaller one counts as this much.
+    const LEAST_PIECE_BYTES: u64 = 16 << 10;
+    const SLACK_BYTES: u64 = 16 << 20;
+
+    /// It is generous, since a piece whose answer was lost is written again.
+    pub fn for_upload_of(bytes: u64) -> Self {
+        Self(bytes.saturating_mul(2).saturating_add(Self::SLACK_BYTES))
+    }
+
+    /// Takes what a piece costs, and gives that for [`Self::refund`].
+    pub fn spend(&mut self, Piece { rows, values }: &Piece) -> Result<u64, String> {
+        let ids = if let Rows::Listed(ids) = rows { ids.bytes().len() } else { 0 };
+        let cost = ((values.bytes().len() + ids) as u64).max(Self::LEAST_PIECE_BYTES);
+        self.0 = self.0.checked_sub(cost).ok_or("it is more than the upload was said to have")?;
+        Ok(cost)
+    }
+
+    /// Gives back the cost of a piece that was not written.
+    pub fn refund(&mut self, cost: u64) {
+        self.0 = self.0.saturating_add(cost);
+    }
 }
 
 /// From a client to an agent.

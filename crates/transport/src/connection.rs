@@ -283,7 +283,12 @@ impl<T: DeserializeOwned> Receiver<T> {
     }
 
     /// Like [`recv`](Self::recv), but checks and decodes the message on another thread. It must not be cancelled.
-    pub async fn recv_large(&mut self) -> Result<T>
+    ///
+    /// If over `most_structure` of its bytes are outside arrays and text, it gives only the `P` that it starts with.
+    pub async fn recv_large<P: DeserializeOwned + Send + 'static>(
+        &mut self,
+        most_structure: usize,
+    ) -> Result<std::result::Result<T, P>>
     where
         T: Send + 'static,
     {
@@ -295,9 +300,8 @@ impl<T: DeserializeOwned> Receiver<T> {
         }
         let later = self.buffer.split_off(bytes);
         let whole = std::mem::replace(&mut self.buffer, later);
-        let decoded = tokio::task::spawn_blocking(move || frame::decode(&whole)).await;
-        let decoded = decoded.map_err(|error| Error::Malformed(error.to_string()))??;
-        Ok(decoded.expect("the whole frame had arrived").0)
+        let decoded = tokio::task::spawn_blocking(move || frame::decode_within(&whole, most_structure)).await;
+        decoded.map_err(|error| Error::Malformed(error.to_string()))?
     }
 
     /// The next message if an earlier read already brought it in. Makes no system call.

@@ -4,6 +4,9 @@
 //! the CRC-32 of those two words. The header has a checksum of its own because a damaged length would
 //! otherwise leave the reader waiting for bytes that never come.
 
+use std::cell::Cell;
+
+use postcard::de_flavors::{Flavor, Slice};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -58,14 +61,67 @@ pub fn message_bytes(bytes: &[u8]) -> Result<Option<usize>> {
 
 /// The first message in `bytes` and the size of its frame, or `None` if it has not all arrived.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<Option<(T, usize)>> {
+    let Some(body) = checked_body(bytes)? else { return Ok(None) };
+    Ok(Some((whole(postcard::take_from_bytes(body))?, HEADER_BYTES + body.len())))
+}
+
+/// Decodes a whole frame, unless over `most_structure` of its bytes are outside arrays and text. In that case it gives
+/// only the `P` that the message starts with. Each such byte can stand for dozens in memory.
+pub(crate) fn decode_within<T: DeserializeOwned, P: DeserializeOwned>(
+    frame: &[u8],
+    most_structure: usize,
+) -> Result<std::result::Result<T, P>> {
+    let body = checked_body(frame)?.expect("the whole frame has arrived");
+    let left = Cell::new(most_structure.saturating_add(1));
+    let mut decoder = postcard::Deserializer::from_flavor(Metered { bytes: Slice::new(body), left: &left });
+    let decoded = T::deserialize(&mut decoder);
+    if left.get() == 0 {
+        return postcard::from_bytes(body).map(Err).map_err(|error| Error::Malformed(error.to_string()));
+    }
+    whole(decoded.and_then(|message| Ok((message, decoder.finalize()?)))).map(Ok)
+}
+
+fn checked_body(bytes: &[u8]) -> Result<Option<&[u8]>> {
     let Some(length) = message_bytes(bytes)? else { return Ok(None) };
     let Some(body) = bytes[HEADER_BYTES..].get(..length) else { return Ok(None) };
     if crc32fast::hash(body) != word(bytes, 4) {
         return Err(Error::Malformed("a frame fails its checksum".into()));
     }
-    match postcard::take_from_bytes(body) {
-        Ok((message, [])) => Ok(Some((message, HEADER_BYTES + length))),
+    Ok(Some(body))
+}
+
+fn whole<T>(decoded: postcard::Result<(T, &[u8])>) -> Result<T> {
+    match decoded {
+        Ok((message, [])) => Ok(message),
         Ok(_) => Err(Error::Malformed("a frame is longer than its message".into())),
         Err(error) => Err(Error::Malformed(error.to_string())),
+    }
+}
+
+/// Counts the bytes that postcard takes singly, which are those of tags, lengths and integers.
+struct Metered<'de> {
+    bytes: Slice<'de>,
+    left: &'de Cell<usize>,
+}
+
+impl<'de> Flavor<'de> for Metered<'de> {
+    type Remainder = &'de [u8];
+    type Source = &'de [u8];
+
+    fn pop(&mut self) -> postcard::Result<u8> {
+        self.left.set(self.left.get().saturating_sub(1));
+        if self.left.get() == 0 { Err(postcard::Error::DeserializeUnexpectedEnd) } else { self.bytes.pop() }
+    }
+
+    fn size_hint(&self) -> Option<usize> {
+        self.bytes.size_hint()
+    }
+
+    fn try_take_n(&mut self, count: usize) -> postcard::Result<&'de [u8]> {
+        self.bytes.try_take_n(count)
+    }
+
+    fn finalize(self) -> postcard::Result<&'de [u8]> {
+        self.bytes.finalize()
     }
 }

@@ -88,11 +88,12 @@ class Upload:
         """Gives each one's parts, in order, once they are all durable."""
         pieces = [(at, which) for at, it in enumerate(assignments) for which in it.slices()]
         total = sum(assignment.nbytes for assignment in assignments)
+        id_bytes = sum(8 * len(it.rows) for it in assignments if not isinstance(it.rows, range))
         parts: dict[int, Part] = {}
         folder, progress_at = None, time.monotonic()
         with bytes_bar("Sending", total, progress) as bar:
             while len(parts) < len(pieces):
-                targets = self._connection.call({"Upload": [self._id, total]})
+                targets = self._connection.call({"Upload": [self._id, total + id_bytes]})
                 if targets["folder"] != folder:
                     # The masters have lost their record of the upload, and so may delete what it has sent.
                     folder, parts = targets["folder"], {}

@@ -3,8 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use stepwise_graph::Step;
-
 use super::Coordinator;
 use super::clients::{Binding, Client};
 use super::context::Context;
@@ -33,22 +31,6 @@ impl Access {
 
     pub fn stranger(&self) -> Option<String> {
         self.stranger.clone()
-    }
-
-    /// Rule: a user makes no variable in another's workspace without having named its owner. Anyone can make a workspace
-    /// with a tempting name, and share it.
-    pub fn check_compile(&self, cx: &Context, id: WorkspaceId, step: &Step) -> Result<(), Error> {
-        let (Some(owner), book) = (&self.stranger, cx.book(id)) else { return Ok(()) };
-        let existing: std::collections::BTreeSet<_> =
-            book.catalog.values().map(|entry| entry.name()).collect();
-        match step.graph.variables().iter().find(|variable| !existing.contains(variable.name.as_str())) {
-            Some(variable) => Err(Error::Denied(format!(
-                "the workspace '{}' belongs to the user '{owner}', who could read and change '{}' if it were made there. \
-                 Connect with owner='{owner}' if you mean that, or choose another name",
-                book.name, variable.name
-            ))),
-            None => Ok(()),
-        }
     }
 }
 
@@ -96,8 +78,7 @@ impl Coordinator {
             )));
         }
         let client = self.clients.get_mut(&connection).expect("it is opening a session");
-        let is_unaware = open.owner.is_none() && client.user.is_some() && client.user != *owner;
-        client.access.stranger = owner.clone().filter(|_| is_unaware);
+        client.access.stranger = owner.clone().filter(|_| open.is_by_stranger(&client.user, owner));
         Ok(())
     }
 

@@ -61,12 +61,6 @@ impl Coordinator {
         if let Err(error) = client.access.check(&self.cx, client.user.as_deref()) {
             return self.cx.out.refuse(caller, error);
         }
-        if let (Request::Compile(_, step, _), &Binding::Session(id, _)) = (&request, &client.binding)
-            && self.workspaces.contains_key(&id)
-            && let Err(error) = client.access.check_compile(&self.cx, id, step)
-        {
-            return self.cx.out.refuse(caller, error);
-        }
         match (request, &client.binding) {
             (Request::Stranger, _) => {
                 self.cx.out.reply(caller, Ok(Reply::Stranger(client.access.stranger())))

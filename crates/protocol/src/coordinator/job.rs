@@ -13,15 +13,12 @@ use stepwise_tensor::cancel::CancelToken;
 use stepwise_trace::Trace;
 
 use super::context::Context;
+use super::plan_limits::PlanLimits;
 use super::subsets::Reduction;
 use crate::client::Priority;
 use crate::coverage::Probe;
 use crate::ledger::shard_versions::ShardSubset;
 use crate::{PlanId, WorkspaceId};
-
-/// A machine's part of a plan goes as one message. One that is too large for that would cost the machine its
-/// connection, and so interrupt every workspace.
-const MOST_PLAN_BYTES: usize = 512 << 20;
 
 /// A call to the planner, with everything that it needs.
 #[derive(Debug)]
@@ -71,6 +68,7 @@ pub(super) struct Search {
     /// Comes back with the outcome.
     pub job: u64,
     pub step: Arc<Step>,
+    pub limits: PlanLimits,
     /// Those that each of its variables really has.
     pub cuts: Vec<Cuts>,
     /// For each variable, the only shards that the plan may use, unless it may use all.
@@ -253,13 +251,7 @@ impl Search {
         if cluster.cuts.iter().any(crosses) {
             return Err(refusal("it needs two machines that cannot reach each other"));
         }
-        let bytes = |part| postcard::experimental::serialized_size(part).unwrap_or(usize::MAX);
-        if plan.machines.values().any(|part| bytes(part) > MOST_PLAN_BYTES) {
-            return Err(refusal(&format!(
-                "one machine's programs would take over {MOST_PLAN_BYTES} bytes; each task gets its own copy of the \
-                 constants that it uses, so make the large ones variables"
-            )));
-        }
+        plan.machines.values().try_for_each(|part| self.limits.check(part)).map_err(|why| refusal(&why))?;
         Ok((plan, homes))
     }
 
@@ -322,6 +314,7 @@ mod tests {
         let (whole, (cuts, homes, standbys, costs, incumbent)) = (cluster.clone(), Default::default());
         Search {
             job: 0,
+            limits: PlanLimits::new(|limit| limit.for_operators()),
             precedent: None,
             step,
             cuts,

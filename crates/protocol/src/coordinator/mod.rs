@@ -25,6 +25,7 @@ mod io;
 mod job;
 mod members;
 mod outbox;
+mod plan_limits;
 mod precedence;
 mod roster;
 mod settings;

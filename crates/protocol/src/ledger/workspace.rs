@@ -64,6 +64,8 @@ pub(crate) struct Upload {
     /// Names its folder.
     pub serial: Serial,
     pub session: SessionId,
+    /// Its size, as the client first gave it.
+    pub bytes: u64,
 }
 
 /// One life of an agent, whose memory no old disk can undo.

@@ -3,47 +3,58 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
 use stepwise_checkpoint::Store;
-use stepwise_protocol::upload::{UploadAnswer, UploadGrant, UploadId, UploadMessage};
-use stepwise_protocol::{Piece, Rows};
-use stepwise_tensor::Tensor;
-use stepwise_transport::{Connection, Listener, Peer, Receiver, Security};
+use stepwise_protocol::Piece;
+use stepwise_protocol::upload::{UploadAnswer, UploadBudget, UploadGrant, UploadId, UploadMessage};
+use stepwise_transport::{Connection, Listener, Security};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 
 use super::{WorkerError, new_incarnation};
 
-/// Each holds one piece at a time.
-const MOST_CONNECTIONS: usize = 16;
-const MOST_CONNECTIONS_A_USER: usize = 8;
+/// Users share no limit here, so none can keep another out. Without TLS everyone is one user.
+const CONNECTIONS_A_USER: usize = 256;
+/// What one user's pieces may take of the agent's memory. A larger piece goes alone.
+const BYTES_A_USER: usize = 128 << 20;
 /// A larger first message or piece is not read. A piece is larger than a few MiB only if one row is.
 const MOST_BEGIN_BYTES: usize = 1 << 10;
 const MOST_PIECE_BYTES: usize = 256 << 20;
+/// What a piece may have beside its ids and values.
+const MOST_STRUCTURE_BYTES: usize = 1 << 10;
 /// A client may get here before the leader's grant does.
 const GRANT_WAIT: Duration = Duration::from_secs(5);
 /// A connection that brings no piece for this long is closed.
 const IDLE: Duration = Duration::from_secs(60);
-/// Grants outlast leaders, so a lost log could leave some behind. Beyond this many, the oldest goes.
-const MOST_GRANTS: usize = 1024;
+/// An upload's budget is remembered for this long after its lease, unless a leader says that it has ended.
+const REMEMBERED: Duration = Duration::from_secs(3600);
+const TIDY_INTERVAL: Duration = Duration::from_secs(60);
 
-type Grants = BTreeMap<UploadId, Arc<Upload>>;
+type Grants = BTreeMap<UploadId, Lease>;
+
+struct Lease {
+    upload: Arc<Upload>,
+    until: Instant,
+}
+
+/// What is left of one user's limits.
+struct Share {
+    connections: Semaphore,
+    bytes: Semaphore,
+}
 
 pub(super) struct UploadServer {
     port: u16,
     grants: watch::Sender<Grants>,
-    granted: u64,
+    tidied_at: Instant,
 }
 
 struct Upload {
     store: Result<Store, String>,
     folder: String,
-    bytes_left: AtomicU64,
-    /// How many grants came before it.
-    number: u64,
+    budget: Mutex<UploadBudget>,
 }
 
 impl UploadServer {
@@ -53,35 +64,40 @@ impl UploadServer {
         let mut listener = runtime.block_on(Listener::bind(&address.to_string(), security, true))?;
         let (port, (grants, watched)) = (listener.local_addr().port(), watch::channel(Grants::new()));
         let accept = async move {
-            let room = Arc::new(Semaphore::new(MOST_CONNECTIONS));
             let mut shares = BTreeMap::new();
             loop {
                 let connection = listener.accept().await;
-                let most =
-                    if connection.peer == Peer::Node { MOST_CONNECTIONS } else { MOST_CONNECTIONS_A_USER };
-                let share = shares
-                    .entry(connection.peer.to_string())
-                    .or_insert_with(|| Arc::new(Semaphore::new(most)));
-                tokio::spawn(serve(connection, watched.clone(), [share.clone(), room.clone()]));
+                let share = shares.entry(connection.peer.to_string()).or_insert_with(|| {
+                    Arc::new(Share {
+                        connections: Semaphore::new(CONNECTIONS_A_USER),
+                        bytes: Semaphore::new(BYTES_A_USER),
+                    })
+                });
+                tokio::spawn(serve(connection, watched.clone(), share.clone()));
             }
         };
         std::thread::Builder::new().name("uploads".into()).spawn(move || runtime.block_on(accept))?;
-        Ok(Self { port, grants, granted: 0 })
+        Ok(Self { port, grants, tidied_at: Instant::now() })
     }
 
     pub(super) fn port(&self) -> u16 {
         self.port
     }
 
-    pub(super) fn grant(&mut self, UploadGrant { id, store, identity, folder, bytes }: UploadGrant) {
-        let store = Store::open(&store).map(|it| it.expecting(identity)).map_err(|error| error.to_string());
-        let upload = Upload { store, folder, bytes_left: bytes.into(), number: self.granted };
-        self.granted += 1;
+    /// Begins, renews or ends a lease. Renewing one does not renew its budget.
+    pub(super) fn grant(&mut self, UploadGrant { id, store, identity, folder, bytes, lease }: UploadGrant) {
+        let now = Instant::now();
         self.grants.send_modify(|grants| {
-            grants.insert(id, Arc::new(upload));
-            if grants.len() > MOST_GRANTS {
-                let oldest = grants.values().map(|upload| upload.number).min();
-                grants.retain(|_, upload| Some(upload.number) != oldest);
+            let known = grants.remove(&id).map(|lease| lease.upload);
+            let upload = known.filter(|it| it.folder == folder && it.store.is_ok()).unwrap_or_else(|| {
+                let store =
+                    Store::open(&store).map(|it| it.expecting(identity)).map_err(|error| error.to_string());
+                Arc::new(Upload { store, folder, budget: UploadBudget::for_upload_of(bytes).into() })
+            });
+            grants.insert(id, Lease { upload, until: now + lease });
+            if now - self.tidied_at >= TIDY_INTERVAL {
+                self.tidied_at = now;
+                grants.retain(|_, lease| now < lease.until + REMEMBERED);
             }
         });
     }
@@ -92,49 +108,48 @@ impl UploadServer {
 }
 
 /// Any failure closes the connection, and the client then tries another machine.
-async fn serve(
-    connection: Connection,
-    mut grants: watch::Receiver<Grants>,
-    [share, room]: [Arc<Semaphore>; 2],
-) -> Option<()> {
+async fn serve(connection: Connection, mut grants: watch::Receiver<Grants>, share: Arc<Share>) -> Option<()> {
+    let _connection = share.connections.try_acquire().ok()?;
     let (mut answers, mut messages) = connection.split::<UploadAnswer, UploadMessage>();
-    let UploadMessage::Begin(id) =
-        timeout(GRANT_WAIT, receive(&mut messages, MOST_BEGIN_BYTES)).await.ok()??
-    else {
+    timeout(GRANT_WAIT, messages.next_size()).await.ok()?.ok().filter(|&bytes| bytes <= MOST_BEGIN_BYTES)?;
+    let UploadMessage::Begin(id) = timeout(GRANT_WAIT, messages.recv()).await.ok()?.ok()? else {
         return None;
     };
-    timeout(GRANT_WAIT, grants.wait_for(|grants| grants.contains_key(&id))).await.ok()?.ok()?;
-    let _share = timeout(IDLE, share.acquire()).await.ok()?;
-    let _turn = timeout(IDLE, room.acquire()).await.ok()?;
+    let leased = |grants: &Grants| {
+        grants.get(&id).filter(|lease| Instant::now() < lease.until).map(|lease| lease.upload.clone())
+    };
+    timeout(GRANT_WAIT, grants.wait_for(|grants| leased(grants).is_some())).await.ok()?.ok()?;
     loop {
-        let UploadMessage::Piece(rows, values) =
-            timeout(IDLE, receive(&mut messages, MOST_PIECE_BYTES)).await.ok()??
-        else {
+        let bytes =
+            timeout(IDLE, messages.next_size()).await.ok()?.ok().filter(|&it| it <= MOST_PIECE_BYTES)?;
+        // A piece that began within the lease is finished, so that a slow link loses no work when the lease ends.
+        let upload = leased(&grants.borrow())?;
+        let _room =
+            timeout(IDLE, share.bytes.acquire_many(bytes.min(BYTES_A_USER) as u32)).await.ok()?.ok()?;
+        let message =
+            timeout(IDLE, messages.recv_large::<()>(MOST_STRUCTURE_BYTES)).await.ok()?.ok()?.ok()?;
+        let UploadMessage::Piece(rows, values) = message else { return None };
+        if !grants.borrow().contains_key(&id) {
             return None;
-        };
-        let upload = grants.borrow().get(&id).cloned()?;
-        timeout(IDLE, answers.send(&upload.write(rows, values).await)).await.ok()?.ok()?;
+        }
+        timeout(IDLE, answers.send(&upload.write(Piece { rows, values }).await)).await.ok()?.ok()?;
     }
 }
 
-async fn receive(messages: &mut Receiver<UploadMessage>, most_bytes: usize) -> Option<UploadMessage> {
-    if messages.next_size().await.ok()? > most_bytes { None } else { messages.recv().await.ok() }
-}
-
 impl Upload {
-    async fn write(&self, rows: Rows, values: Tensor) -> UploadAnswer {
-        let bytes = values.bytes().len() as u64;
-        let spend = |left: u64| left.checked_sub(bytes);
-        if bytes == 0 || self.bytes_left.fetch_update(Ordering::Relaxed, Ordering::Relaxed, spend).is_err() {
-            return Err("the piece is empty, or more than the upload was said to have".into());
-        }
+    async fn write(&self, piece: Piece) -> UploadAnswer {
+        let store = self.store.as_ref()?;
         // A try that the client has given up may still land, so each has a name of its own.
         let unique = new_incarnation().map_err(|error| error.to_string())?.0;
         let name = format!("{}{unique:016x}.safetensors", self.folder);
-        let written = self.store.as_ref()?.write_part(&name, &Piece { rows, values }).await;
-        written.map_err(|error| {
-            self.bytes_left.fetch_add(bytes, Ordering::Relaxed);
+        let cost = self.budget().spend(&piece)?;
+        store.write_part(&name, &piece).await.map_err(|error| {
+            self.budget().refund(cost);
             error.to_string()
         })
+    }
+
+    fn budget(&self) -> MutexGuard<'_, UploadBudget> {
+        self.budget.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

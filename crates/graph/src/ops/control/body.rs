@@ -1,6 +1,5 @@
 //! The function inside a branch or a loop.
 
-use std::cell::Cell;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
@@ -8,6 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use stepwise_tensor::{Result, ensure};
 
 use crate::limits::MAX_NESTING;
+use crate::nesting::decode_nested;
 use crate::{Context, Graph, GraphError, NodeId, Op, Origin, Pure, Step, TensorType, Value};
 
 /// The planner's guess for a length that varies inside a body.
@@ -43,6 +43,7 @@ pub(super) struct Checked {
     /// How many times each slot is read.
     pub reads: Vec<u32>,
     depth: usize,
+    operations: u64,
     loops: bool,
     cost_ns: f64,
 }
@@ -83,7 +84,13 @@ impl Body {
             reads[first_slots[value.node.index()] + usize::from(value.output)] += 1;
         }
         let (loops, cost_ns) = (source.lines.iter().any(|line| line.op.loops()), estimate_ns(&graph));
-        Ok(Self(Arc::new(Checked { source, first_slots, reads, depth, loops, cost_ns })))
+        let operations = source.lines.iter().map(|line| 1 + line.op.inner_operations()).sum();
+        Ok(Self(Arc::new(Checked { source, first_slots, reads, depth, operations, loops, cost_ns })))
+    }
+
+    /// How many operations it has, with those of the bodies inside it.
+    pub fn operations(&self) -> u64 {
+        self.0.operations
     }
 
     /// The types that it takes.
@@ -186,28 +193,8 @@ impl Serialize for Body {
     }
 }
 
-thread_local! {
-    /// How many bodies this thread is in the middle of decoding.
-    static DECODING: Cell<usize> = const { Cell::new(0) };
-}
-
-/// Counts in [`DECODING`] for as long as it lives.
-struct Level;
-
-impl Drop for Level {
-    fn drop(&mut self) {
-        DECODING.set(DECODING.get() - 1);
-    }
-}
-
 impl<'de> Deserialize<'de> for Body {
-    /// Depth is bounded on the way in: by the way out, a hostile message would have overflowed the stack.
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> std::result::Result<Self, D::Error> {
-        DECODING.set(DECODING.get() + 1);
-        let _level = Level;
-        if DECODING.get() > MAX_NESTING {
-            return Err(de::Error::custom(too_deep()));
-        }
-        Self::new(Source::deserialize(deserializer)?).map_err(de::Error::custom)
+        Self::new(decode_nested(deserializer)?).map_err(de::Error::custom)
     }
 }

@@ -147,6 +147,11 @@ impl Operation for Scan {
 }
 
 impl Pure {
+    /// How many operations its bodies have, at any depth.
+    pub fn inner_operations(&self) -> u64 {
+        self.bodies().map(Body::operations).sum()
+    }
+
     /// The bodies that it holds, if it is a branch or a loop.
     pub fn bodies(&self) -> impl Iterator<Item = &Body> {
         let bodies = match self {

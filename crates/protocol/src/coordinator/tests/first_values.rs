@@ -136,7 +136,11 @@ fn a_range_whose_task_restarts_is_copied_again_under_other_names() {
 
 /// Plays the client and the agent of an upload, and gives its one part.
 fn upload(world: &mut World, client: &mut Client) -> Part {
-    let Ok(Reply::Upload(targets)) = world.call(client, Request::Upload(UploadId(7), 32)) else { panic!() };
+    upload_as(world, client, UploadId(7))
+}
+
+fn upload_as(world: &mut World, client: &mut Client, id: UploadId) -> Part {
+    let Ok(Reply::Upload(targets)) = world.call(client, Request::Upload(id, 32)) else { panic!() };
     let path = targets.folder + "part";
     world.store.insert(path.clone(), Vec::new());
     Part { path, span: 0..4, bytes: 32, checksum: 0 }
@@ -197,7 +201,8 @@ fn a_step_cannot_name_another_workspaces_parts() {
     let mut owner = world.client("run");
     let part = upload(&mut world, &mut owner);
     let mut thief = client_of(&mut world, "thief", None, adding("other", Tensor::scalar(0i64), 4));
-    let own = upload(&mut world, &mut thief).path;
+    assert!(matches!(world.call(&mut thief, Request::Upload(UploadId(7), 32)), Err(Error::Invalid(_))));
+    let own = upload_as(&mut world, &mut thief, UploadId(8)).path;
     for path in [part.path.clone(), format!("{own}/../../../../../{}", part.path)] {
         let forged = ImportSource::Upload(vec![Part { path, ..part.clone() }]);
         assert!(matches!(world.call(&mut thief, starting_from(forged)), Err(Error::Denied(_))));

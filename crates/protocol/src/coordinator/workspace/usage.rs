@@ -1,10 +1,12 @@
 //! What a workspace takes of its owner's limits.
 
-use stepwise_graph::{Initializer, Variable};
+use stepwise_graph::{Initializer, Part, Variable};
+use stepwise_tensor::Tensor;
 
 use super::Workspace;
 use crate::coordinator::context::Context;
 use crate::coordinator::tenants::Usage;
+use crate::ledger::catalog::Declaration;
 use crate::ledger::change::Edit;
 use crate::limits::{Exceeded, Limit};
 
@@ -15,14 +17,23 @@ const ENTRY_BYTES: u64 = 300;
 /// What all of a user's workspaces together keep of fetches, for retries. Each then keeps only [`LEAST_KEPT_BYTES`].
 const KEPT_FETCH_BYTES: u64 = 64 << 20;
 const LEAST_KEPT_BYTES: u64 = 512 << 10;
+/// The list of a first value's parts is free up to this fraction of the variable, which covers parts of the usual size.
+const FREE_PARTS_DIVISOR: usize = 8192;
 
 /// What a variable will take in the ledger. A large initial value goes to the store instead.
 pub fn record_bytes_of(variable: &Variable) -> u64 {
+    record_bytes_with(variable, variable.upload().unwrap_or_default())
+}
+
+fn record_bytes_with(variable: &Variable, parts: &[Part]) -> u64 {
+    let free = Tensor::bytes_for(variable.dtype, &variable.shape).unwrap_or(0) / FREE_PARTS_DIVISOR;
+    let parts =
+        parts.iter().map(|part| size_of::<Part>() + part.path.len()).sum::<usize>().saturating_sub(free);
     let value = match &variable.init {
         Initializer::Value(value) if value.bytes().len() <= 64 << 10 => value.bytes().len(),
         _ => 0,
     };
-    RECORD_COPIES * (ENTRY_BYTES + (value + variable.name.len() + variable.origin.0.len()) as u64)
+    RECORD_COPIES * (ENTRY_BYTES + (value + parts + variable.name.len() + variable.origin.0.len()) as u64)
 }
 
 impl Workspace {
@@ -53,7 +64,10 @@ impl Workspace {
     /// Counts what is too slow to count for each request, and takes back kept fetches if the owner has too many.
     pub fn review_usage(&mut self, cx: &mut Context) {
         let state = cx.state(self.id);
-        let variables = state.book.catalog.values().map(|entry| record_bytes_of(&entry.declaration.variable));
+        let variables = state.book.catalog.values().map(|entry| {
+            let Declaration { variable, first_value } = &*entry.declaration;
+            record_bytes_with(variable, first_value.as_deref().unwrap_or_default())
+        });
         let entries = (state.book.runs.len() + state.book.losses.len()) as u64;
         self.book_bytes = variables.sum::<u64>() + entries * RECORD_COPIES * ENTRY_BYTES;
         let (own, elsewhere) =

@@ -65,7 +65,7 @@ impl Workspace {
         self.order.wrecks.since.get_or_insert(cx.now);
         let item = &mut self.order.slots[at].item;
         let (session, caller, patience) = (item.session, item.caller, Patience::new(cx.now));
-        std::mem::replace(item, Item { session, caller, patience, job: Job::Wreck })
+        std::mem::replace(item, Item { session, caller, patience, job: Job::Wreck, _permit: None })
     }
 
     /// Ends the epoch if it has wrecks, unless they must wait for a sheltered step.

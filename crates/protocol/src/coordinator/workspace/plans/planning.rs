@@ -15,6 +15,7 @@ use crate::coordinator::demand::break_ties;
 use crate::coordinator::io::Effect;
 use crate::coordinator::job::{CancelOnDrop, PlanJob, Search, Unplanned};
 use crate::coordinator::members::shard_bytes;
+use crate::coordinator::plan_limits::PlanLimits;
 use crate::coordinator::wait::Wait;
 use crate::coordinator::workspace::Workspace;
 use crate::coordinator::workspace::steps::Session;
@@ -22,6 +23,7 @@ use crate::coordinator::workspace::usage::record_bytes_of;
 use crate::coverage::Probe;
 use crate::ledger::catalog::Declaration;
 use crate::ledger::change::Edit;
+use crate::ledger::workspace::Book;
 use crate::{ShardId, VariableId, WorkspaceId};
 
 /// How long the planner's refusal stands as the answer, unless the cluster grows.
@@ -226,6 +228,10 @@ impl Workspace {
         )?;
         let unbound =
             compiled.step.graph.variables().iter().zip(&bindings).filter(|(_, bound)| bound.is_none());
+        if let Some((variable, _)) = unbound.clone().next() {
+            check_not_for_stranger(&self.sessions, cx.book(self.id), &compiled, variable)
+                .map_err(Wait::Hopeless)?;
+        }
         self.check_new_variables(cx, unbound.map(|(variable, _)| variable)).map_err(Wait::Hopeless)?;
         let new = (0..).zip(&bindings).filter(|(_, bound)| bound.is_none());
         let cuts = cuts(compiled.step.graph.variables(), &bindings);
@@ -260,6 +266,7 @@ impl Workspace {
         let offered =
             |cluster| if new_bytes == 0 { cluster } else { cx.leaving_room(cluster, id, new_bytes) };
         let search = Search {
+            limits: PlanLimits::new(|limit| cx.limit_in(id, limit)),
             precedent: precedent.map(|(precedent, _)| precedent),
             job,
             costs,
@@ -417,10 +424,38 @@ impl Refusal {
     }
 }
 
-/// The users of the sessions that have compiled a step.
+/// Rule: a user makes no variable in another's workspace without having named its owner, since anyone can make a workspace
+/// with a tempting name and share it. That is checked here, and not as the step arrives, because the owner can drop a
+/// variable afterwards and so have the step make it again.
+fn check_not_for_stranger(
+    sessions: &BTreeMap<SessionId, Session>,
+    book: &Book,
+    compiled: &Compiled,
+    variable: &Variable,
+) -> Result<(), Error> {
+    // A step may still be queued after its session has released it, and then it could be any session's.
+    let is_vouched_for = !users_of(sessions, compiled.original().unwrap_or(compiled.fingerprint)).is_empty();
+    match &book.owner {
+        Some(owner) if !is_vouched_for && sessions.values().any(|session| session.is_stranger) => {
+            Err(Error::Denied(format!(
+                "the workspace '{}' belongs to the user '{owner}', who could read and change '{}' if it were made there. \
+                 Connect with owner='{owner}' if you mean that, or choose another name",
+                book.name, variable.name
+            )))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// The users of the sessions that have compiled a step, and with whose rights it may create variables.
 fn users_of(sessions: &BTreeMap<SessionId, Session>, step: Fingerprint) -> Vec<Option<String>> {
     let has_step = |session: &&Session| session.compiled.values().any(|it| it.fingerprint == step);
-    sessions.values().filter(has_step).map(|session| session.user.clone()).collect()
+    sessions
+        .values()
+        .filter(|session| !session.is_stranger)
+        .filter(has_step)
+        .map(|session| session.user.clone())
+        .collect()
 }
 
 /// The cuts of each of a step's variables. A new one takes those of one like it, so that an optimizer's state can lie

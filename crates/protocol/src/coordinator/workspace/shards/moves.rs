@@ -12,6 +12,7 @@ use crate::coordinator::outbox::Caller;
 use crate::coordinator::wait::{Patience, Wait};
 use crate::coordinator::workspace::Workspace;
 use crate::ledger::catalog::Entry;
+use crate::limits::Limit;
 use crate::{ShardId, WorkspaceId};
 
 const MOVES_WAITING: usize = 1024;
@@ -47,6 +48,7 @@ impl Workspace {
         if self.moves.waiting.len() >= MOVES_WAITING {
             return Err(Error::Overloaded("too many moves are under way".into()));
         }
+        Limit::Shards.check(request.shards.len() as u64, cx.limit_in(self.id, Limit::Shards))?;
         let book = cx.book(self.id);
         let find = |(name, index): &(String, u32)| match book.variable(name) {
             Some((variable, entry)) if (*index as usize) < entry.homes.len() => {

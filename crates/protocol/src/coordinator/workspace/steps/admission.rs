@@ -47,7 +47,7 @@ impl Workspace {
                     self.order.pending_steps += 1;
                     self.order.pending_bytes += weight(&step.feeds);
                     let (patience, job) = (Patience::new(cx.now), Job::Step(step));
-                    return self.enqueue(Item { session, caller, patience, job });
+                    return self.enqueue(Item { session, caller, patience, job, _permit: None });
                 }
                 Err(error) => {
                     if matches!(error, Error::Overloaded(_) | Error::Limit(_)) {

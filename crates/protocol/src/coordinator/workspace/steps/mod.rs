@@ -10,6 +10,7 @@ mod cancel;
 mod commits;
 mod invariants;
 mod keys;
+mod mark_room;
 mod marks;
 mod order;
 mod sequencer;

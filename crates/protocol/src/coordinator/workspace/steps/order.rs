@@ -51,6 +51,7 @@ pub struct Order {
     /// The steps that are queued or running, and their feeds.
     pub pending_steps: usize,
     pub pending_bytes: usize,
+    pub mark_room: super::mark_room::MarkRoom,
     /// When a step last committed.
     pub committed_at: Duration,
     /// The last ticket given in this epoch.

@@ -7,6 +7,7 @@ use std::time::Duration;
 use stepwise_tensor::Tensor;
 
 use super::keys::KeyHash;
+use super::mark_room::MarkPermit;
 use crate::client::{CompiledId, Error, Loss, Open, Reply, Request, SessionId};
 use crate::coordinator::context::Context;
 use crate::coordinator::io::ConnectionId;
@@ -19,14 +20,13 @@ use crate::ledger::change::{Edit, SessionEdit};
 use crate::ledger::history;
 use crate::{Generation, Piece};
 
-/// The most requests other than steps that may wait in one session.
-const QUEUED_MARKS: usize = 1024;
-
 /// A session on its newest connection.
 #[derive(Debug)]
 pub struct Session {
     pub connection: ConnectionId,
     pub user: Option<String>,
+    /// Whether the workspace is another user's, whom it did not name.
+    pub is_stranger: bool,
     pub run: String,
     pub acknowledged: Generation,
     pub compiled: BTreeMap<CompiledId, Arc<Compiled>>,
@@ -46,6 +46,8 @@ pub struct Item {
     pub caller: Caller,
     pub patience: Patience,
     pub job: Job,
+    /// A mark's room in the workspace, which it holds for as long as it waits.
+    pub _permit: Option<MarkPermit>,
 }
 
 #[derive(Debug)]
@@ -105,6 +107,7 @@ impl Workspace {
         }
         let runs = book.runs.get(&open.run).map_or(book.last_loss(), |run| run.acknowledged);
         let acknowledged = open.generation.unwrap_or(runs).min(book.last_loss());
+        let is_stranger = open.is_by_stranger(&user, &book.owner);
         let silenced = self.sessions.get(&open.session).map(|session| session.connection);
         if let Some(connection) = silenced {
             self.close(cx, open.session, connection);
@@ -121,6 +124,7 @@ impl Workspace {
             Session {
                 connection,
                 user,
+                is_stranger,
                 run,
                 acknowledged,
                 compiled,
@@ -200,13 +204,10 @@ impl Workspace {
             Request::Save | Request::SaveFull | Request::Reshard(_) if self.resume_save(cx, id, caller) => {
                 return;
             }
-            _ if self.sessions[&id].queue.len() >= cx.settings.queued_steps + QUEUED_MARKS => {
-                Err(Error::Overloaded("too many of the session's requests are waiting".into()))
-            }
-            mark => {
-                let job = Job::Mark(mark);
-                return self.enqueue(Item { session: id, caller, patience: Patience::new(cx.now), job });
-            }
+            mark => self.order.mark_room.admit(&mark).map(|permit| {
+                let (patience, job) = (Patience::new(cx.now), Job::Mark(mark));
+                self.enqueue(Item { session: id, caller, patience, job, _permit: Some(permit) });
+            }),
         };
         if let Err(error) = outcome {
             cx.out.refuse(caller, error);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use stepwise_graph::{Part, Step, TaskKind, Variable};
+use stepwise_graph::{GraphError, Origin, Part, Step, TaskKind, Variable};
 use stepwise_planner::MachineId;
 
 use crate::client::{Error, Reply, SessionId};
@@ -14,12 +14,15 @@ use crate::coordinator::outbox::Caller;
 use crate::ledger::change::Edit;
 use crate::ledger::manifest::{Serial, initializers_of};
 use crate::ledger::workspace::{Book, Upload, WorkspaceState};
-use crate::upload::{UploadGrant, UploadId, UploadTargets};
+use crate::upload::{UploadBudget, UploadGrant, UploadId, UploadTargets};
 use crate::{Piece, WorkspaceId};
 
 /// How many agents share one upload. The client's own link is then the limit.
 const AGENTS: usize = 4;
-const UPLOADS_A_WORKSPACE: usize = 256;
+const UPLOADS_A_USER: usize = 256;
+/// A user's uploads together may be this many times what their variables may be. Row ids can be eight times the values.
+const ROOM_FACTOR: u64 = 10;
+const LEASE: Duration = Duration::from_secs(30);
 const RELAYED_AT_ONCE: usize = 16;
 /// An upload ends by itself once its session has been away for this long.
 const ABANDONED_AFTER: Duration = Duration::from_secs(60);
@@ -33,8 +36,9 @@ pub struct Uploads {
     orphaned: BTreeMap<UploadId, Duration>,
     /// Turns the choice of agents, so that a client which asks again is given others.
     requests: usize,
-    /// Who waits for each piece that the leader itself is writing.
-    relayed: BTreeMap<StoreCallId, Caller>,
+    /// Who waits for each piece that the leader itself is writing, and what that cost its upload.
+    relayed: BTreeMap<StoreCallId, (Caller, UploadId, u64)>,
+    relay_budgets: BTreeMap<UploadId, UploadBudget>,
 }
 
 impl Uploads {
@@ -50,25 +54,26 @@ impl Uploads {
         if machines.is_empty() {
             return Err(Error::Unavailable("no machine is up that could take the values".into()));
         }
-        let uploads = &cx.state(workspace).uploads;
-        if !uploads.contains_key(&id) {
-            if uploads.len() >= UPLOADS_A_WORKSPACE {
-                return Err(Error::Overloaded("too many arrays are being sent to the workspace".into()));
-            }
+        if !cx.state(workspace).uploads.contains_key(&id) {
+            check_new_upload(cx, workspace, id, bytes)?;
             cx.edit(workspace, Edit::Serial);
-            cx.edit(workspace, Edit::BeginUpload(id, Upload { serial: cx.book(workspace).serial, session }));
+            cx.edit(
+                workspace,
+                Edit::BeginUpload(id, Upload { serial: cx.book(workspace).serial, session, bytes }),
+            );
         }
-        let folder = folder_of(cx.state(workspace), id).expect("it has begun");
+        if cx.state(workspace).uploads[&id].session != session {
+            return Err(Error::Invalid("the upload is another session's".into()));
+        }
+        let grant = grant_of(cx, workspace, id, LEASE);
         let turn = self.requests * AGENTS % machines.len();
         self.requests += 1;
         machines.rotate_left(turn);
         machines.truncate(AGENTS);
-        let (store, identity) = (cx.leadership.store.clone(), cx.ledger.store);
-        let grant = UploadGrant { id, store, identity, folder: folder.clone(), bytes };
         machines.iter().for_each(|&machine| cx.command(machine, Command::GrantUpload(grant.clone())));
         self.granted.entry(id).or_default().extend(&machines);
         let address = |machine: &MachineId| cx.members.machines[machine.index()].upload_address.clone();
-        Ok(UploadTargets { folder, addresses: machines.iter().map(address).collect() })
+        Ok(UploadTargets { folder: grant.folder, addresses: machines.iter().map(address).collect() })
     }
 
     /// Writes a piece for a client that can reach no agent.
@@ -84,10 +89,13 @@ impl Uploads {
         if self.relayed.len() >= RELAYED_AT_ONCE {
             return Err(Error::Unavailable("the leader is writing too many pieces already".into()));
         }
+        let bytes = cx.state(workspace).uploads[&id].bytes;
+        let budget = self.relay_budgets.entry(id).or_insert_with(|| UploadBudget::for_upload_of(bytes));
+        let cost = budget.spend(&piece).map_err(Error::Invalid)?;
         // Its own serial number makes the name unique, whatever becomes of this leader.
         cx.edit(workspace, Edit::Serial);
         let name = format!("{folder}{}.safetensors", cx.book(workspace).serial);
-        self.relayed.insert(cx.store(Some(workspace), StoreCall::WritePart(name, piece)), caller);
+        self.relayed.insert(cx.store(Some(workspace), StoreCall::WritePart(name, piece)), (caller, id, cost));
         Ok(())
     }
 
@@ -101,10 +109,13 @@ impl Uploads {
         call: StoreCallId,
         outcome: Result<StoreOutput, String>,
     ) {
-        let caller = self.relayed.remove(&call).expect("it is awaited");
+        let (caller, id, cost) = self.relayed.remove(&call).expect("it is awaited");
         match outcome {
             Ok(StoreOutput::Written(part)) => cx.out.reply(caller, Ok(Reply::Part(part))),
-            _ => cx.out.refuse(caller, Error::Unavailable(cx.store_trouble())),
+            _ => {
+                self.relay_budgets.entry(id).and_modify(|budget| budget.refund(cost));
+                cx.out.refuse(caller, Error::Unavailable(cx.store_trouble()));
+            }
         }
     }
 
@@ -113,24 +124,35 @@ impl Uploads {
             cx.edit(workspace, Edit::EndUpload(id));
         }
         self.orphaned.remove(&id);
+        self.relay_budgets.remove(&id);
         for machine in self.granted.remove(&id).into_iter().flatten() {
             cx.command(machine, Command::RevokeUpload(id));
         }
     }
 
-    /// Ends those whose sessions are gone. Says whether there were any.
+    /// Ends those whose sessions have long been gone, and says whether there were any. Their leases end as soon as the
+    /// session goes, since its user may have been revoked.
     pub fn end_abandoned(
         &mut self,
         cx: &mut Context,
         workspace: WorkspaceId,
         is_open: impl Fn(SessionId) -> bool,
     ) -> bool {
-        let mut abandoned = Vec::new();
+        let (mut abandoned, mut newly_orphaned) = (Vec::new(), Vec::new());
         for (&id, upload) in &cx.state(workspace).uploads {
             if is_open(upload.session) {
                 self.orphaned.remove(&id);
-            } else if cx.now - *self.orphaned.entry(id).or_insert(cx.now) >= ABANDONED_AFTER {
-                abandoned.push(id);
+            } else if let Some(&since) = self.orphaned.get(&id) {
+                abandoned.extend((cx.now - since >= ABANDONED_AFTER).then_some(id));
+            } else {
+                newly_orphaned.push(id);
+            }
+        }
+        for id in newly_orphaned {
+            self.orphaned.insert(id, cx.now);
+            let expired = grant_of(cx, workspace, id, Duration::ZERO);
+            for &machine in self.granted.get(&id).into_iter().flatten() {
+                cx.command(machine, Command::GrantUpload(expired.clone()));
             }
         }
         abandoned.iter().for_each(|&id| self.end(cx, workspace, id));
@@ -141,8 +163,45 @@ impl Uploads {
     pub fn end_all(&mut self, cx: &mut Context, workspace: WorkspaceId) -> Vec<Caller> {
         let ids: Vec<_> = cx.state(workspace).uploads.keys().copied().collect();
         ids.into_iter().for_each(|id| self.end(cx, workspace, id));
-        std::mem::take(&mut self.relayed).into_values().collect()
+        std::mem::take(&mut self.relayed).into_values().map(|(caller, ..)| caller).collect()
     }
+}
+
+/// Rule: uploads take room in the store, so a user's are bounded as their variables are.
+fn check_new_upload(cx: &Context, workspace: WorkspaceId, id: UploadId, bytes: u64) -> Result<(), Error> {
+    let (states, owner) = (&cx.ledger.workspaces, &cx.book(workspace).owner);
+    // Agents know an upload by its id alone.
+    if states.values().any(|state| state.uploads.contains_key(&id)) {
+        return Err(Error::Invalid("another upload has the same id".into()));
+    }
+    let own = states
+        .iter()
+        .filter(|(id, state)| **id == workspace || owner.is_some() && state.book.owner == *owner);
+    let open: Vec<_> = own.flat_map(|(_, state)| state.uploads.values()).map(|upload| upload.bytes).collect();
+    let memory =
+        cx.whole_cluster().tasks.iter().map(|task| task.spec.memory_bytes).fold(0, u64::saturating_add);
+    let quota = cx.allowances_of(owner.as_deref()).find_map(|allowance| allowance.memory_bytes);
+    let room = quota.unwrap_or(memory).min(memory);
+    let most = room.saturating_mul(ROOM_FACTOR);
+    if bytes > most {
+        return Err(Error::Placement(GraphError {
+            operation: "the array".into(),
+            origin: Origin::default(),
+            message: format!(
+                "it has {bytes} bytes, and the memory quota or the cluster has room for only {room}"
+            ),
+        }));
+    }
+    if open.len() >= UPLOADS_A_USER || open.into_iter().fold(bytes, u64::saturating_add) > most {
+        return Err(Error::Overloaded("too many of the user's arrays are being sent already".into()));
+    }
+    Ok(())
+}
+
+fn grant_of(cx: &Context, workspace: WorkspaceId, id: UploadId, lease: Duration) -> UploadGrant {
+    let state = cx.state(workspace);
+    let (folder, bytes) = (folder_of(state, id).expect("it has begun"), state.uploads[&id].bytes);
+    UploadGrant { id, store: cx.leadership.store.clone(), identity: cx.ledger.store, folder, bytes, lease }
 }
 
 fn folder_of(state: &WorkspaceState, id: UploadId) -> Option<String> {
