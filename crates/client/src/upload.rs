@@ -32,7 +32,8 @@ impl UploadLink {
         if self.ends.is_none() {
             let connect = transport::connect(&self.address, Service::Client, &self.security);
             let (mut sender, receiver) = self.wait(CONNECT_TIMEOUT, connect)?.split();
-            sender.queue(&UploadMessage::Begin(self.id)).map_err(|error| self.describe(error))?;
+            // It goes now, since the agent waits only seconds for it and the first piece may be slow to read.
+            self.wait(CONNECT_TIMEOUT, sender.send(&UploadMessage::Begin(self.id)))?;
             self.ends = Some((sender, receiver));
         }
         Ok(())
