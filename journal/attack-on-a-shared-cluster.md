@@ -19,10 +19,13 @@ one step every 20 ms. The box was very busy, so the pauses are rough. `tests/clu
 | Queue restores with names of 50 MB behind an endless step | The master took 1.6 GB for 30, and 17,000 were allowed | Waiting requests have 8 MiB a workspace |
 | Share with 60 million empty names | The master took 3.2 GB and paused for 3.2 s | The decoder counts the bytes that are outside arrays and text |
 
+On the fixed build each of these was refused or harmless, no node died, and the neighbour got no error and never waited over 1 s. The master's peak was
+698 MiB, under eight messages of empty tensors at once. The largest plans that were tried under the limits paused the neighbour for 0.6 s.
+
 ## What held
 
 Reading another's checkpoint directly, naming another's parts (also by `..`, `%2E%2E` and `//`), `from_file` outside the read roots, watching
-another's workspace, operators' requests from a user, 18 other requests with extreme arguments, snapshots held over dense writes, graphs of
+another's workspace, operators' requests from a user, other requests with extreme arguments, snapshots held over dense writes, graphs of
 240,000 operations and 880 workspaces made and dropped in 20 s.
 
 ## Choices
