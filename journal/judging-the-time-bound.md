@@ -13,6 +13,9 @@ fail a step that went on to commit. So the judge asked for what was never promis
 session succeeds at a moment when everything that the call needs is within reach. The simulator knows that for a fact: each copy of each
 variable that the call uses is on a running task, whose machine is cut off from nobody, and the store is there if the call is not a step.
 
+A review found a hole in the first version, which the comparison below was made with: a commit could restart a clock that had already run out. It no longer can,
+and a store that hangs now counts as out of reach.
+
 A simpler judge would start the clock again at every commit ahead of the call. We rejected it, because it would let a step wait without
 end for an unreachable shard, as long as the steps ahead of it used other variables.
 

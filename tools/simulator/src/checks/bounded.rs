@@ -26,11 +26,13 @@ enum Need<'a> {
 pub fn check(history: &[Call], now: Duration) -> Verdict {
     for call in history {
         let ended = call.ended.unwrap_or(now);
-        let waited = ended - call.began;
-        let is_excused = call.backlog_moved.is_some_and(|moved| ended - moved <= BOUND_AFTER_BACKLOG);
-        require!(waited <= BOUND || is_excused, "bounded", "{call} waited {waited:.1?}");
+        require!(is_in_time(call, ended), "bounded", "{call} waited {:.1?}", ended - call.began);
     }
     Ok(())
+}
+
+fn is_in_time(call: &Call, now: Duration) -> bool {
+    now - call.began <= BOUND || call.backlog_moved.is_some_and(|moved| now - moved <= BOUND_AFTER_BACKLOG)
 }
 
 /// Takes note that the call at this position in the history has just ended.
@@ -57,7 +59,11 @@ fn restart_clocks<'a>(
         let needs = needs(&call.ask);
         // Steps do not queue behind saves.
         let was_behind = !is_save || needs.contains(&Need::Store);
-        if was_behind && needs.is_disjoint(&out_of_reach) {
+        // A clock that has already run out stays so.
+        if was_behind
+            && needs.is_disjoint(&out_of_reach)
+            && ended.ended.is_some_and(|now| is_in_time(call, now))
+        {
             call.backlog_moved = ended.ended;
         }
     }
@@ -74,13 +80,20 @@ fn needs<'a>(workspace: &'a Workspace, ask: &Ask) -> BTreeSet<Need<'a>> {
     variables.iter().map(|variable| Need::Variable(&variable.name)).chain(store).collect()
 }
 
-/// The store if it is absent, and each variable of which any copy is on a task that is not responsive.
+/// The store if it is absent or hung, and each variable of which any copy is on a task that is not responsive.
 fn out_of_reach<'a>(world: &'a World, workspace: &Workspace) -> BTreeSet<Need<'a>> {
     let shards = world.env.log.ledger().copies().filter(|copies| copies.workspace == workspace.name);
     let unreachable = shards
         .filter(|copies| !copies.holders.iter().all(|&(machine, task)| world.is_responsive(machine, task)))
         .map(|copies| Need::Variable(copies.variable));
-    unreachable.chain(world.env.store.troubles.contains(&Trouble::Absent).then_some(Need::Store)).collect()
+    unreachable
+        .chain(
+            [Trouble::Absent, Trouble::Hung]
+                .iter()
+                .any(|it| world.env.store.troubles.contains(it))
+                .then_some(Need::Store),
+        )
+        .collect()
 }
 
 #[cfg(test)]
@@ -93,8 +106,9 @@ mod tests {
     const X: Need = Need::Variable("x");
     const Y: Need = Need::Variable("y");
 
-    /// At second 20, a call that needs `x` ends. Another needs `x` and `y`, and has waited since second 0.
+    /// At second `at`, a call that needs `x` ends. Another needs `x` and `y`, and has waited since second 0.
     struct Case {
+        at: u64,
         outcome: Result<Reply, Error>,
         session: u64,
         out_of_reach: Vec<Need<'static>>,
@@ -103,6 +117,7 @@ mod tests {
     impl Case {
         fn new() -> Self {
             Self {
+                at: 20,
                 outcome: Ok(Reply::Committed(StepId(1), Vec::new())),
                 session: 0,
                 out_of_reach: Vec::new(),
@@ -122,7 +137,7 @@ mod tests {
                 outcome,
             };
             let first =
-                call(self.session, Ask::Open, Some(Duration::from_secs(20)), Some(self.outcome.clone()));
+                call(self.session, Ask::Open, Some(Duration::from_secs(self.at)), Some(self.outcome.clone()));
             let mut history = [first, call(0, Ask::Pin, None, None)];
             let needs = |ask: &Ask| if matches!(ask, Ask::Open) { [X].into() } else { [X, Y].into() };
             restart_clocks(&mut history, needs, self.out_of_reach.iter().copied().collect());
@@ -143,6 +158,7 @@ mod tests {
 
     #[test]
     fn nothing_else_does() {
+        assert!(!Case { at: 31, ..Case::new() }.may_wait_until(31), "its time was already up");
         assert!(Case { out_of_reach: vec![Y], ..Case::new() }.ends_by(30), "it needs an unreachable shard");
         assert!(Case { session: 1, ..Case::new() }.ends_by(30), "another session's commit is no excuse");
         assert!(Case { outcome: Err(Error::Unavailable(String::new())), ..Case::new() }.ends_by(30));
