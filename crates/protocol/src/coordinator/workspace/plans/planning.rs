@@ -123,7 +123,8 @@ impl Workspace {
         if self.bind(cx, &planning.compiled).ok().as_ref() != Some(&planning.bindings) {
             return;
         }
-        let (compiled, growth) = (planning.compiled.clone(), planning.searched_growth);
+        let (compiled, growth, is_needed) =
+            (planning.compiled.clone(), planning.searched_growth, planning.is_needed);
         let entry = self.plans.entry(compiled.fingerprint);
         let (mut plan, homes) = match outcome {
             Ok(planned) => planned,
@@ -150,7 +151,14 @@ impl Workspace {
             }
         }
         let layout = Layout { plan, variables, shardings, homes, growth };
+        let held_up =
+            self.plans.entry(compiled.fingerprint).route().map(|route| route.plan).filter(|_| is_needed);
         self.adopt(compiled.fingerprint, layout, incumbent.is_some());
+        if let Some(old) = held_up.filter(|_| self.plans.entry(compiled.fingerprint).route().is_none()) {
+            // Its steps are short and wait for a straggler, so they end sooner if they start again on the new plan.
+            self.order.broken |=
+                self.order.running > 0 && self.order.flights().all(|flight| flight.route.plan == old);
+        }
     }
 
     /// Creates a step's new variables where its plan has them. False if there is no longer room for them, or if their
