@@ -46,7 +46,8 @@ class Column:
     """The fill, whether a long list keeps its last values, and whether the fill goes in front."""
 
     def _encode(self, name: str) -> dict[str, Any]:
-        cell = {None: "scalar", "any": "bag"}.get(self.length, {"vector": self.length})
+        named: dict[int | str | None, str] = {None: "scalar", "any": "bag"}
+        cell: str | dict[str, Any] = named.get(self.length, {"vector": self.length})
         if self.padding is not None:
             fill, keeps_last, fills_front = self.padding
             sides = {"keeps_last": keeps_last, "fills_front": fills_front}

@@ -5,6 +5,7 @@ from __future__ import annotations
 import argparse
 import os
 import sys
+from typing import Any
 
 import stepwise as sw
 from stepwise.bench import Options, run
@@ -31,7 +32,7 @@ def main() -> int:
         parser.error("--seconds must be above 0")
 
     shards = shards_for_this_machine()
-    size = {
+    size: dict[str, Any] = {
         "parameter_tasks": shards,
         "compute_tasks": shards * TOWERS_PER_SHARD,
         "machines": max(2, shards * 3 // 4),

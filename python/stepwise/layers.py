@@ -77,8 +77,8 @@ def attention(
     `mask` broadcasts to (..., queries, keys), and is true where a query may look. With `causal`, none looks
     past its own position. A query that may look nowhere gives zeroes.
     """
-    scale = sw.rsqrt(sw.asarray(sw.size(query, -1), query.dtype)) if scale is None else scale
-    scores = (query * scale) @ key.mT
+    factor = sw.rsqrt(sw.asarray(sw.size(query, -1), query.dtype)) if scale is None else scale
+    scores = (query * factor) @ key.mT
     if causal:
         earlier = sw.arange(sw.size(key, -2)) <= sw.arange(sw.size(query, -2))[:, None]
         mask = earlier if mask is None else sw.logical_and(earlier, mask)
@@ -217,6 +217,6 @@ class MultiHeadAttention(Layer):
             return y.reshape(*sw.shape(y)[:-1], self.heads, self.width // self.heads).swapaxes(-2, -3)
 
         memory = x if memory is None else memory
-        parts = map(by_head, (self.query(x), self.key(memory), self.value(memory)))
-        attended = attention(*parts, mask, causal=causal).swapaxes(-2, -3)
+        query, key, value = map(by_head, (self.query(x), self.key(memory), self.value(memory)))
+        attended = attention(query, key, value, mask, causal=causal).swapaxes(-2, -3)
         return self.output(attended.reshape(*sw.shape(attended)[:-2], self.width))

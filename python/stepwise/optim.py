@@ -69,6 +69,7 @@ def _checked_loss(loss: sw.Tensor, variables: Sequence[sw.Variable]) -> sw.Tenso
     """No update waits for this check. They need not, since a step that fails is undone as a whole."""
     names = ", ".join(repr(variable.name) for variable in variables[:_MOST_NAMED])
     more = f" and {len(variables) - _MOST_NAMED} more" if len(variables) > _MOST_NAMED else ""
+    assert loss.graph is not None, "a loss that has gradients is in a graph"
     with loss.graph.place(near=loss):
         return sw.check_finite(loss, f"the loss that trains {names}{more} is not finite")
 
@@ -168,7 +169,7 @@ class Optimizer:
             raise graph_error(
                 "optimizer", "it cannot update inside sw.replicate: return the loss, and minimize that"
             )
-        updates = []
+        updates: list[sw.Update | sw.Tensor | None] = []
         for gradient, variable in pairs:
             if not isinstance(variable, sw.Variable):
                 raise graph_error("apply_gradients", f"{variable!r} is not a variable")

@@ -125,6 +125,7 @@ class Loop:
                 self.batches.forget(self.done)
 
     def _submit_next(self) -> bool:
+        assert self.reached is not None, "the run finds where it stands before it submits"
         index = self.done + len(self.window)
         if time.monotonic() >= self.deadline:
             self.end = min(self.end, self.reached)

@@ -31,7 +31,7 @@ def as_seed(value: Any, operation: str) -> int:
 
 def as_tuple(values: Any) -> tuple[Any, ...]:
     """Several values, where one may also be given bare."""
-    return tuple(values) if isinstance(values, Iterable) and getattr(values, "ndim", 1) else (values,)
+    return tuple(values) if isinstance(values, Iterable) and getattr(values, "ndim", 1) != 0 else (values,)
 
 
 def as_lengths(shape: Any, operation: str, free: bool = False) -> tuple[Any, ...]:

@@ -126,7 +126,8 @@ class _Region:
         values = [self.nodes.value(x) for x in results]
         used, lookups = self.nodes.native.needs(self._native(arguments), values, user_line())
         return {arguments[at].parameter for at in used}, {
-            node: _Lookup(node, op, self._tensor(ids), *rest) for node, op, ids, *rest in lookups
+            node: _Lookup(node, op, self._tensor(ids), origin, keeps_shape)
+            for node, op, ids, origin, keeps_shape in lookups
         }
 
     def fetch(self, lookup: _Lookup, ids: Tensor, positions: Tensor) -> None:

@@ -12,7 +12,7 @@ from typing import Any
 from stepwise._graph import conditions, dtypes, trees
 from stepwise._graph.bodies import Carried, Parameter, Scanned, emit_cond, emit_scan, emit_while
 from stepwise._graph.conditions import as_condition, when
-from stepwise._graph.nodes import setting, watchers
+from stepwise._graph.nodes import Nodes, setting, watchers
 from stepwise._graph.origin import graph_error
 from stepwise._graph.tensor import Tensor
 from stepwise._graph.update import Update, group
@@ -26,7 +26,8 @@ def cond(pred: Like, true_fn: Callable[..., Any], false_fn: Callable[..., Any], 
     Both must give the same structure of tensors, of the same types. Or they may give updates, which are made
     as under `sw.when`. What an update or `sw.all_sum` needs is computed whichever branch is taken.
     """
-    pred, starts = as_condition(pred, "cond"), {}
+    pred = as_condition(pred, "cond")
+    starts: dict[Nodes, int] = {}
     with setting(watchers, (*watchers.get(), starts)):
         with when(pred):
             first = true_fn(*operands)

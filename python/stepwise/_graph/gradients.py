@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, cast
 
 from stepwise._graph.nodes import host
 from stepwise._graph.origin import graph_error, user_line
@@ -67,8 +67,12 @@ def grad_or_none(y: Tensor, xs: Sequence[Tensor]) -> list[Gradient | None]:
     if nodes.graph is None:
         raise graph_error("grad", "it needs a tensor of some graph, such as an input or g.constant(...)")
     found = nodes.native.gradients(nodes.value(y), [nodes.value(x) for x in xs], nodes.scope, user_line())
-    gradients = []
+    gradients: list[Gradient | None] = []
     for x, values in zip(xs, found, strict=True):
         parts = [Tensor(nodes, nodes.native.describe(node), output) for node, output in values]
-        gradients.append(SparseRows(*parts, x.shape) if len(parts) == 2 else parts[0] if parts else None)
+        if len(parts) == 2:
+            # Only a variable has a sparse gradient, and all its lengths are known.
+            gradients.append(SparseRows(parts[0], parts[1], cast("tuple[int, ...]", x.shape)))
+        else:
+            gradients.append(parts[0] if parts else None)
     return gradients

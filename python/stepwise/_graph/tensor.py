@@ -141,7 +141,8 @@ class Tensor:
     __rshift__, __rrshift__ = _both_ways("right_shift")
     __neg__, __pos__, __abs__, __invert__ = map(_operator, ("negative", "asarray", "abs", "invert"))
     __lt__, __le__, __gt__, __ge__ = map(_operator, ("less", "less_equal", "greater", "greater_equal"))
-    __eq__, __ne__ = map(_operator, ("equal", "not_equal"))
+    # As in NumPy, these compare each element, where `object`'s give one bool.
+    __eq__, __ne__ = map(_operator, ("equal", "not_equal"))  # type: ignore[assignment]
     # By identity, so that a tensor can be a key among feeds.
     __hash__ = object.__hash__
     # Makes `array + tensor` come to `__radd__`.

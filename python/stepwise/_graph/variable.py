@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
@@ -13,6 +13,9 @@ from stepwise._graph.origin import graph_error
 from stepwise._graph.tensor import Tensor, emit, emit_all
 from stepwise._graph.update import Update
 from stepwise._ops.base import constant
+
+if TYPE_CHECKING:
+    from stepwise._graph.graph import Graph
 
 
 class Variable(Tensor):
@@ -27,6 +30,15 @@ class Variable(Tensor):
     """
 
     __slots__ = ("_index", "_refusal", "copies", "name", "origin", "shards", "trainable")
+
+    shape: tuple[int, ...]
+    """The length of each axis. A variable's never vary."""
+
+    if TYPE_CHECKING:
+
+        @property
+        def graph(self) -> Graph:
+            """Its graph. Unlike other tensors, a variable always has one."""
 
     def __new__(cls, *args: Any, **kwargs: Any) -> Variable:
         if not args or not isinstance(args[0], Nodes):
@@ -121,24 +133,25 @@ class Variable(Tensor):
 
     def _whole(self, value: Any, verb: str) -> Tensor:
         value = self._value(value, verb)
-        return self._broadcast(value, self.shape) if value.ndim else value
+        return self._broadcast(value) if value.ndim else value
 
     def _scattered(self, rows: Any, values: Any, verb: str) -> tuple[Tensor, Tensor]:
         if not self.ndim:
             raise graph_error(f"{verb} {self.name!r}", "a scalar has no rows")
         ids, values = self._ids(rows, verb), self._value(values, verb)
-        values = self._broadcast(values, (*ids.shape, *self.shape[1:]), ids)
+        values = self._broadcast(values, ids)
         if (condition := conditions.current.get()) is not None:
             ids, values = conditions.once_if(condition, ids), conditions.once_if(condition, values)
         count = ids.replicas or values.replicas or replicas.current.get()
         return replicas.lift(ids, count), replicas.lift(values, count)
 
-    def _broadcast(self, value: Tensor, shape: tuple[int | None, ...], ids: Tensor | None = None) -> Tensor:
+    def _broadcast(self, value: Tensor, ids: Tensor | None = None) -> Tensor:
         """Leaves a value that fits already, or that cannot fit, for the update itself to judge."""
+        shape = self.shape if ids is None else (*ids.shape, *self.shape[1:])
         pairs = list(zip(reversed(value.shape), reversed(shape), strict=False))
         fits = value.ndim <= len(shape) and all(
             have in (1, None, want) or want is None for have, want in pairs
         )
         if not fits or (value.ndim == len(shape) and not any(have == 1 != want for have, want in pairs)):
             return value
-        return sw.broadcast_to(value, shape if ids is None else (*sw.shape(ids), *self.shape[1:]))
+        return sw.broadcast_to(value, self.shape if ids is None else (*sw.shape(ids), *self.shape[1:]))

@@ -146,8 +146,16 @@ class LocalCluster:
         owner: str | None = None,
     ) -> None:
         """Sets a quota, a priority and limits, as the cluster's operator. See `sw.allow`."""
-        allowance = {"memory": memory, "priority": priority, "limits": limits, "owner": owner}
-        allow(self.address, user=user, workspace=workspace, **allowance, credentials=self._node_credentials)
+        allow(
+            self.address,
+            user=user,
+            workspace=workspace,
+            memory=memory,
+            priority=priority,
+            limits=limits,
+            owner=owner,
+            credentials=self._node_credentials,
+        )
 
     def revoke(self, user: str) -> None:
         """Ends a user's access at once, and for good. See `sw.revoke`."""

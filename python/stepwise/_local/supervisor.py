@@ -21,12 +21,18 @@ class Supervisor:
 
     def __init__(self, flags: list[str], data: Folder | None) -> None:
         temporary = tempfile.mkdtemp(prefix="stepwise-") if data is None else None
-        command = [executable(), "up", "--controlled", "--json", f"--data={temporary or data}", *flags]
+        command = [str(executable()), "up", "--controlled", "--json", f"--data={temporary or data}", *flags]
         command += ["--temporary"] if temporary else []
         # In a session of its own, Ctrl-C interrupts the program without taking its cluster away.
-        pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+        pipes: dict[str, Any] = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
         self._process = subprocess.Popen(command, text=True, start_new_session=True, **pipes)
         self.stop = weakref.finalize(self, _stop, self._process, temporary, os.getpid())
+        assert self._process.stdin and self._process.stdout and self._process.stderr
+        self._orders, self._answers, self._errors = (
+            self._process.stdin,
+            self._process.stdout,
+            self._process.stderr,
+        )
         self._lock, self._unanswered = threading.Lock(), 0
         try:
             self.description = self._hear()
@@ -39,7 +45,7 @@ class Supervisor:
         with self._lock:
             if self._process.poll() is not None:
                 raise LaunchError("the cluster has stopped")
-            print(json.dumps(order), file=self._process.stdin, flush=True)
+            print(json.dumps(order), file=self._orders, flush=True)
             # Ctrl-C may have left an earlier order's answer unread.
             self._unanswered += 1
             while self._unanswered:
@@ -50,9 +56,9 @@ class Supervisor:
         return answer["ok"]
 
     def _hear(self) -> dict[str, Any]:
-        if line := self._process.stdout.readline():
+        if line := self._answers.readline():
             return json.loads(line)
-        raise LaunchError(self._process.stderr.read().strip() or "the cluster has stopped")
+        raise LaunchError(self._errors.read().strip() or "the cluster has stopped")
 
 
 def _stop(supervisor: subprocess.Popen, temporary: str | None, owner: int) -> None:

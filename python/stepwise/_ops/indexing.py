@@ -145,9 +145,10 @@ def index(x: Tensor, key: Any) -> Tensor:
     for axis, item in enumerate(items):
         x = _sliced(x, axis, item) if isinstance(item, slice) else x
     chosen = {axis: item for axis, item in enumerate(items) if isinstance(item, int | Tensor)}
-    if any(isinstance(item, Tensor) for item in chosen.values()):
+    integers = {axis: item for axis, item in chosen.items() if isinstance(item, int)}
+    if len(integers) < len(chosen):
         return _pick_together(x, chosen, 0 if apart else min(chosen))
-    for axis, item in reversed(chosen.items()):
+    for axis, item in reversed(integers.items()):
         x = gather(x, _position(x, axis, item), axis)
     return x
 
@@ -224,7 +225,8 @@ def _pick_together(x: Tensor, chosen: dict[int, int | Tensor], destination: int)
     if len(chosen) == 1:
         ((axis, ids),) = chosen.items()
         return gather(x, ids, axis)
-    flat, lengths = 0, [size(x, axis) for axis in chosen]
+    flat: int | Tensor = 0
+    lengths = [size(x, axis) for axis in chosen]
     for (axis, ids), length in zip(chosen.items(), lengths, strict=True):
         ids = tensor(_position(x, axis, ids) if isinstance(ids, int) else ids, "index")
         if ids.dtype.kind != "i":

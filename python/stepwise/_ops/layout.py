@@ -126,7 +126,8 @@ def slice_axis(x: Tensor, axis: int, part: slice) -> Tensor:
 
 def split(x: Like, indices_or_sections: int | Sequence[int], axis: int = 0) -> list[Tensor]:
     """Cuts an axis at some positions, or into a number of equal parts."""
-    x, cuts = tensor(x, "split"), indices_or_sections
+    x = tensor(x, "split")
+    cuts: Any = indices_or_sections  # Either form may also come as a NumPy array.
     axis = as_axis(axis, x.ndim, "split")
     if np.ndim(cuts) == 0:
         count, length = as_int(cuts, "split", "the number of parts", range(1, 2**31)), x.shape[axis]

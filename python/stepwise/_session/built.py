@@ -115,8 +115,9 @@ def build_step(fetch: Any = None, updates: Any = (), feed: Iterable[Tensor | str
     for name, origin in native.inputs():
         if name.startswith(PARAMETER):
             raise graph_error("compile", f"a tensor from inside the loop at {origin} is used outside it")
+    inputs = {} if nodes.graph is None else nodes.graph.inputs
     feeds = tuple(
-        Feed(fed[position] if position < len(fed) else nodes.graph.inputs[name], name, origin)
+        Feed(fed[position] if position < len(fed) else inputs[name], name, origin)
         for position, (name, origin) in enumerate(native.inputs())
     )
     return BuiltStep(native, nodes.graph, feeds, tuple(fetches))

@@ -44,7 +44,8 @@ class Cancellable(Future):
     def _settle_in_fork(self) -> None:
         """Ends the copy that a forked process has, since the thread that would have is not there."""
         # A thread of the parent's may hold the lock, and the waiters and callbacks are the parent's too.
-        self._condition, self._waiters, self._done_callbacks = threading.Condition(), [], []
+        self._condition, self._waiters = threading.Condition(), []
+        self._done_callbacks: list[Callable[[Future], object]] = []
         self._ask_to_stop = None
         if not self.done():
             message = (

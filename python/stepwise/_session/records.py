@@ -103,7 +103,8 @@ class DamagedPart:
     @classmethod
     def from_wire(cls, fields: dict[str, Any]) -> DamagedPart:
         """Makes one from the leader's reply."""
-        return cls(**fields | {"rows": range(fields["rows"]["start"], fields["rows"]["end"])})
+        fields = {**fields, "rows": range(fields["rows"]["start"], fields["rows"]["end"])}
+        return cls(**fields)
 
 
 @dataclass(frozen=True)

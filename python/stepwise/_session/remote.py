@@ -72,6 +72,8 @@ class RemoteSession(Session):
         super().__init__(workspace, run)
         self._connection = Connection(addresses, (workspace, self.run, owner), credentials)
         self._native = self._connection.native
+        self._cluster: object = None
+        """The local cluster that opened it, if one did, which it keeps alive."""
         try:
             if stranger := self._connection.call("Stranger"):
                 message = (

@@ -21,7 +21,7 @@ from stepwise import _core
 from stepwise._session.base import NoSuchVariable, Session, T
 from stepwise._session.built import BuiltStep
 from stepwise._session.cancellable import Background, abandon, wait_or_cancel
-from stepwise._session.records import Checkpoint, Commit, DamagedPart, Explanation, Result, VariableInfo
+from stepwise._session.records import Checkpoint, Commit, DamagedPart, Explanation, VariableInfo
 from stepwise._session.snapshot import Rows, Snapshot
 from stepwise._session.step import Committed, failed
 from stepwise.errors import (
@@ -232,8 +232,8 @@ class SerialSession(Session):
         return step, [array.copy() for array in self._fetches[step]]
 
     def _submit(
-        self, handle: _Compiled, key: str, feeds: _core.Feeds, finish: Callable[[Committed], Result]
-    ) -> Future[Result]:
+        self, handle: _Compiled, key: str, feeds: _core.Feeds, finish: Callable[[Committed], T]
+    ) -> Future[T]:
         if not self._background and not handle.step.loops():
             try:
                 return _resolved(finish(self._run(handle, key, feeds)))
@@ -244,7 +244,7 @@ class SerialSession(Session):
             lambda stop: finish(self._commit(handle, key, feeds, stop)), list(self._background)
         )
         self._background.append(future)
-        future.add_done_callback(self._background.remove)
+        future.add_done_callback(lambda _: self._background.remove(future))
         return future
 
     def _with_snapshot(self, use: Callable[[Snapshot], T]) -> T:
@@ -287,7 +287,7 @@ class SerialSession(Session):
 def _saved_value(name: str, origin: str, workspace: str, variable: str, checkpoint: str | None) -> np.ndarray:
     """A variable in a checkpoint of the newest serial session on that workspace, which must still be open."""
     session = _sessions.get(workspace)
-    saved = session and session._saved.get(checkpoint or session._base or "")
+    saved = None if session is None else session._saved.get(checkpoint or session._base or "")
     if session is None or session._interpreter is None:
         why = f"there is no workspace '{workspace}' to start from"
     elif saved is None:

@@ -35,7 +35,8 @@ class SlowStep:
     @classmethod
     def from_wire(cls, fields: dict[str, Any]) -> SlowStep:
         """Makes one from the leader's reply."""
-        return cls(**fields | {"causes": tuple(Cause(**cause) for cause in fields["causes"])})
+        fields = {**fields, "causes": tuple(Cause(**cause) for cause in fields["causes"])}
+        return cls(**fields)
 
     def __str__(self) -> str:
         reasons = "; ".join(f"{cause.description} ({1000 * cause.seconds:,.0f} ms)" for cause in self.causes)

@@ -42,9 +42,8 @@ class Variant:
         self.built = built
         self.handle, self.explanation = session._compile(built, placer)
         weakref.finalize(self, session._release, self.handle).atexit = False
-        if unused := [
-            it for it in self.explanation.unused_initializers if it not in built.graph._side_effects
-        ]:
+        side_effects = () if built.graph is None else built.graph._side_effects
+        if unused := [it for it in self.explanation.unused_initializers if it not in side_effects]:
             advice = "To start afresh, use session.drop(name) or another workspace"
             warn_of_unused_initializers(unused, f"the workspace has it already. {advice}")
 

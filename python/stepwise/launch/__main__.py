@@ -14,6 +14,7 @@ from stepwise.launch._plan import Plan
 
 def main(plan: Plan, command: list[str]) -> int:
     """Returns the command's exit status."""
+    assert plan.manager is not None, "`stepwise launch` names the manager"
     with LaunchedCluster(plan, MANAGERS[plan.manager](plan)) as cluster:
         # Only now, since Ray sets a handler of its own when it connects.
         signal.signal(signal.SIGTERM, signal.default_int_handler)

@@ -97,13 +97,13 @@ class LaunchedCluster:
         self._cleanup.callback(self._end_nodes)
         # One at a time, so that each can keep off the others' hosts.
         for index in range(self._plan.masters):
-            taken = tuple(master.place.host for master in self._masters)
+            taken = tuple(master.place.host for master in self._masters if master.place is not None)
             request = Request(f"master-{index}", 1, self._log(f"master-{index}"), avoid=taken)
             master = Node(self._manager, request, functools.partial(self._master_command, index))
             self._masters.append(master)
             self._wait_until(master.locate)
-            master.pin()
-            self._addresses.append(f"{master.place.address}:{master.place.port}")
+            place = master.pin()
+            self._addresses.append(f"{place.address}:{place.port}")
         self.address = ",".join(self._addresses)
         self._connection = Connection(self.address, None, self.credentials)
         self._cleanup.callback(self._connection.close, wait=False)
@@ -140,7 +140,7 @@ class LaunchedCluster:
         config = [f"--config={self._plan.config}"] if self._plan.config else []
         return [str(executable()), role, *config, f"--credentials={self.data}/credentials/node", *flags]
 
-    def _master_command(self, index: int, _: Place) -> list[str]:
+    def _master_command(self, index: int, _place: Place) -> list[str]:
         host, _, port = self._addresses[index].rpartition(":")
         where = (
             f"--listen={listen_host(host)}:{port}",
@@ -208,7 +208,7 @@ class LaunchedCluster:
         self._missed_since = {name: self._missed_since.get(name, now) for name in missed}
         for name, since in self._missed_since.items():
             # Its memory may hold the only copy of committed steps, so it gets as long as the masters give it.
-            has_shards = any(task["shard_bytes"] for task in machines.get(name, {}).get("tasks", ()))
+            has_shards = any(task["shard_bytes"] for task in (machines or {}).get(name, {}).get("tasks", ()))
             if now - since > max(ABSENCE_SECONDS, self._plan.shard_grace if has_shards else 0):
                 self._replace(self._agents[name], "does not answer")
         for node in self._nodes():
@@ -218,6 +218,7 @@ class LaunchedCluster:
             slot.wait()
 
     def _replace(self, node: Node, why: str) -> None:
+        assert node.slot is not None, "only a node that has a slot can be replaced"
         self._ending.append(node.slot)
         node.replace(why)
 

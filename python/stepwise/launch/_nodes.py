@@ -44,14 +44,17 @@ class Node:
             self.place = self.slot.place()
         return self.place
 
-    def pin(self) -> None:
-        """Has it come back on the same host, since a master is known by its address."""
+    def pin(self) -> Place:
+        """Has it come back on the same host, since a master is known by its address. Gives its place."""
+        assert self.place is not None, "only a node that has a place can be pinned"
         self.request = replace(self.request, on=self.place.host, avoid=())
+        return self.place
 
     def advance(self) -> None:
         """Starts it, as soon as it has a place."""
-        if self.locate() is not None and self.started is None:
-            self.slot.run(self.command(self.place), self.request.log)
+        if (place := self.locate()) is not None and self.started is None:
+            assert self.slot is not None, "a place comes from a slot"
+            self.slot.run(self.command(place), self.request.log)
             self.started = time.monotonic()
 
     def has_ended(self) -> bool:
@@ -59,6 +62,7 @@ class Node:
 
     def replace(self, why: str) -> None:
         """Gives up its slot. One that keeps failing is asked for more and more rarely."""
+        assert self.slot is not None, "only a node that has a slot can be replaced"
         now = time.monotonic()
         lasted = self.started is not None and now - self.started > LONGEST_PAUSE_SECONDS
         self.pause = 0.5 if lasted else min(2 * self.pause or 0.5, LONGEST_PAUSE_SECONDS)

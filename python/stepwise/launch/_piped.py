@@ -21,15 +21,23 @@ class PipedSlot(Slot):
 
     def __init__(self, prefix: list[str], log: Path, address_of: Callable[[str], str]) -> None:
         command = [*prefix, sys.executable, "-I", "-S", _keeper.__file__]
-        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
         with log.open("a") as errors:
             # In a session of its own, Ctrl-C interrupts the program without taking its cluster away.
-            self._process = subprocess.Popen(command, stderr=errors, start_new_session=True, **pipes)
-        os.set_blocking(self._process.stdout.fileno(), False)
+            self._process = subprocess.Popen(
+                command,
+                bufsize=0,
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                stderr=errors,
+                start_new_session=True,
+            )
+        assert self._process.stdin and self._process.stdout
+        self._input, self._output = self._process.stdin, self._process.stdout
+        os.set_blocking(self._output.fileno(), False)
         self._address_of, self._heard = address_of, b""
 
     def place(self) -> Place | None:
-        self._heard += self._process.stdout.read() or b""
+        self._heard += self._output.read() or b""
         # A site's prologue may have printed something first.
         for line in self._heard.split(b"\n")[:-1]:
             if line.startswith(b'{"host":'):
@@ -39,13 +47,13 @@ class PipedSlot(Slot):
 
     def run(self, command: list[str], log: Path) -> None:
         with contextlib.suppress(BrokenPipeError):
-            self._process.stdin.write(json.dumps({"command": command, "log": str(log)}).encode() + b"\n")
+            self._input.write(json.dumps({"command": command, "log": str(log)}).encode() + b"\n")
 
     def has_ended(self) -> bool:
         return self._process.poll() is not None
 
     def cancel(self) -> None:
-        self._process.stdin.close()
+        self._input.close()
         self._process.terminate()
 
     def wait(self) -> None:
@@ -54,4 +62,4 @@ class PipedSlot(Slot):
         except subprocess.TimeoutExpired:
             self._process.kill()
             self._process.wait()
-        self._process.stdout.close()
+        self._output.close()
