@@ -14,8 +14,10 @@ from typing import Any
 from stepwise._local.command import run_command
 from stepwise._local.nodes import Node, Role, described, with_tasks
 from stepwise._local.supervisor import Supervisor
-from stepwise._session.allowances import Priority, allow, revoke
+from stepwise._session import control
+from stepwise._session.allowances import allow, revoke
 from stepwise._session.connection import Connection, Folder
+from stepwise._session.control import Priority
 from stepwise._session.maintenance import drain
 from stepwise._session.remote import RemoteSession, connect
 from stepwise.errors import LaunchError, Unavailable
@@ -165,7 +167,7 @@ class LocalCluster:
 
     def status(self) -> dict[str, Any]:
         """The cluster as its leader sees it, as `stepwise status --json` gives it."""
-        self._last_status = self._connection.call("Status")
+        self._last_status = control.status(self._connection)
         return self._last_status
 
     def nodes(self, role: Role | None = None) -> list[Node]:
@@ -173,7 +175,7 @@ class LocalCluster:
         nodes = self._masters_and_agents()
         if role != "master":
             with contextlib.suppress(TimeoutError, Unavailable):
-                self._last_status = self._connection.start("Status").result(timeout=3)
+                self._last_status = control.start_status(self._connection).result(timeout=3)
             nodes = with_tasks(nodes, self._last_status)
         return [node for node in nodes if role in (None, node.role)]
 

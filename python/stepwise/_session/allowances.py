@@ -2,12 +2,12 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping
-from typing import Any, Literal
+import contextlib
+from collections.abc import Iterator, Mapping
 
+from stepwise._session import control
 from stepwise._session.connection import Addresses, Connection, Folder
-
-Priority = Literal["low", "normal", "high"]
+from stepwise._session.control import Priority
 
 
 def allow(
@@ -37,9 +37,9 @@ def allow(
     """
     if user is not None and workspace is not None:
         raise ValueError("give a user or a workspace, not both")
-    named = {kind: name for kind, name in [("user", user), ("workspace", workspace)] if name is not None}
-    allowance = {"memory_bytes": memory, "priority": priority, "limits": dict(limits or {}), "owner": owner}
-    _ask(addresses, {"Allow": [named or "each_user", allowance]}, credentials)
+    allowance = control.Allowance(memory, priority, dict(limits or {}), owner)
+    with _connected(addresses, credentials) as connection:
+        control.allow(connection, allowance, user=user, workspace=workspace)
 
 
 def revoke(addresses: Addresses, user: str, *, credentials: Folder | None = None) -> None:
@@ -48,12 +48,14 @@ def revoke(addresses: Addresses, user: str, *, credentials: Folder | None = None
     The user's sessions end, with their running steps. The user's workspaces stay, for whoever they are shared
     with, until an operator drops them.
     """
-    _ask(addresses, {"Revoke": user}, credentials)
+    with _connected(addresses, credentials) as connection:
+        control.revoke(connection, user)
 
 
-def _ask(addresses: Addresses, request: Any, credentials: Folder | None) -> None:
+@contextlib.contextmanager
+def _connected(addresses: Addresses, credentials: Folder | None) -> Iterator[Connection]:
     connection = Connection(addresses, None, credentials)
     try:
-        connection.call(request)
+        yield connection
     finally:
         connection.close(wait=False)

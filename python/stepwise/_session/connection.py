@@ -83,7 +83,10 @@ class Connection:
         self._close = weakref.finalize(self, self.native.close)
 
     def call(self, request: Any) -> Any:
-        """Makes a request, written as the protocol's `Request` is in JSON, and waits for its reply."""
+        """Makes a request, written as the protocol's `Request` is in JSON, and waits for its reply.
+
+        The module `control` has a typed function for each request. Use those.
+        """
         return self.native.call(json.dumps(request))
 
     def start(self, request: Any, finish: Callable[[Any], Any] = lambda value: value) -> Call:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import time
 
+from stepwise._session import control
 from stepwise._session.connection import Addresses, Connection, Folder, following_up
 
 POLL_SECONDS = 0.1
@@ -25,10 +26,12 @@ def drain(
     """
     connection = Connection(addresses, None, credentials)
     try:
-        connection.call({"Drain": [machine, not undo]})
+        control.set_draining(connection, machine, not undo)
         deadline = time.monotonic() + (0 if undo else wait)
         with following_up("the drain"):
-            while any(it["name"] == machine and it["in_use"] for it in connection.call("Status")["machines"]):
+            while any(
+                it["name"] == machine and it["in_use"] for it in control.status(connection)["machines"]
+            ):
                 if time.monotonic() >= deadline:
                     return False
                 time.sleep(POLL_SECONDS)

@@ -18,7 +18,7 @@ import numpy as np
 
 from stepwise import _core
 from stepwise._graph.variable import Variable
-from stepwise._session import write
+from stepwise._session import control, write
 from stepwise._session.base import EXCHANGES, Session, T, name_of
 from stepwise._session.built import BuiltStep
 from stepwise._session.connection import Addresses, Call, Connection, Folder, StepCall, following_up
@@ -75,7 +75,7 @@ class RemoteSession(Session):
         self._cluster: object = None
         """The local cluster that opened it, if one did, which it keeps alive."""
         try:
-            if stranger := self._connection.call("Stranger"):
+            if stranger := control.unexpected_owner(self._connection):
                 message = (
                     f"the workspace {workspace!r} belongs to the user {stranger!r}, who can read and change "
                     f"all of it. Connect with owner={stranger!r} if you mean that, or choose another name"
@@ -87,11 +87,11 @@ class RemoteSession(Session):
 
     def status(self) -> dict[str, Any]:
         """The cluster's masters, machines, tasks and workspaces, as `stepwise status --json` gives them."""
-        return self._connection.call("Status")
+        return control.status(self._connection)
 
     def trace(self, steps: int = 3) -> Future[Trace]:
         """Traces the workspace's next steps on every process, whoever submits them, waiting up to 10 s."""
-        return self._connection.start({"Trace": steps}, lambda texts: Trace(*texts))
+        return control.start_trace(self._connection, steps)
 
     def slow_steps(self, count: int = 10, seconds: float = 3600) -> list[SlowStep]:
         """The workspace's slowest steps of the last `seconds`, each with the machine, link or queue at fault.
@@ -100,9 +100,12 @@ class RemoteSession(Session):
         """
         if count < 0 or not seconds >= 0:
             raise ValueError(f"count and seconds cannot be negative, and are {count} and {seconds}")
-        bounds = {"count": int(min(count, 2**31)), "seconds": math.ceil(min(seconds, 2**31))}
-        question = {"SlowSteps": {"workspace": self.workspace, **bounds}}
-        return [SlowStep.from_wire(fields) for fields in self._connection.call({"Watch": [question, None]})]
+        return control.slow_steps(
+            self._connection,
+            self.workspace,
+            count=int(min(count, 2**31)),
+            seconds=math.ceil(min(seconds, 2**31)),
+        )
 
     def move(self, variable: Variable | str, shard: int = 0, to: str | None = None) -> str:
         """Gives a shard a new home while steps go on, and returns that task's name once it is there.
@@ -119,44 +122,44 @@ class RemoteSession(Session):
         if name not in (before := homes()):
             raise InvalidRequest(f"the workspace has no shard {shard} of {name!r}")
         state = [it for it, home in before.items() if it.startswith(f"{name}/") and home == before[name]]
-        self._connection.call({"Move": {"shards": [(it, int(shard)) for it in (name, *state)], "to": to}})
+        control.move(self._connection, [(it, int(shard)) for it in (name, *state)], to)
         with following_up("the move"):
             return homes()[name]
 
     def start_save(self, *, full: bool = False) -> Future[Checkpoint]:
-        return self._connection.start("SaveFull" if full else "Save", lambda fields: Checkpoint(**fields))
+        return control.start_save(self._connection, full=full)
 
     def scrub(self) -> list[DamagedPart]:
-        return [DamagedPart.from_wire(fields) for fields in self._connection.call("Scrub")]
+        return control.scrub(self._connection)
 
     def acknowledge(self, error: StepsLost | Loss) -> None:
-        self._connection.call({"Acknowledge": error.generation})
+        control.acknowledge(self._connection, error.generation)
 
     def history(self) -> list[Commit]:
         commits: list[Commit] = []
-        while page := self._connection.call({"History": commits[-1].step if commits else 0}):
-            commits.extend(map(Commit._make, page))
+        while page := control.history(self._connection, after=commits[-1].step if commits else 0):
+            commits.extend(page)
         return commits
 
     def losses(self) -> list[Loss]:
-        return [Loss.from_wire(fields) for fields in self._connection.call("Losses")]
+        return control.losses(self._connection)
 
     def checkpoints(self) -> list[Checkpoint]:
-        return [Checkpoint(**fields) for fields in self._connection.call("Checkpoints")]
+        return control.checkpoints(self._connection)
 
     def variables(self) -> list[VariableInfo]:
-        return [VariableInfo.from_wire(fields) for fields in self._connection.call("Variables")]
+        return control.variables(self._connection)
 
     def drop_workspace(self) -> None:
-        self._connection.call("DropWorkspace")
+        control.drop_workspace(self._connection)
         self.close()
 
     def end_run(self) -> None:
-        self._connection.call("EndRun")
+        control.end_run(self._connection)
         self.close()
 
     def share(self, users: Iterable[str] | str) -> None:
-        self._connection.call({"Share": [users] if isinstance(users, str) else list(users)})
+        control.share(self._connection, [users] if isinstance(users, str) else users)
 
     def close(self, wait: bool = True) -> None:
         self._connection.close(wait)
@@ -185,11 +188,11 @@ class RemoteSession(Session):
 
     def _explain(self, handle: int) -> Explanation | None:
         with contextlib.suppress(Error):
-            return Explanation(**self._connection.call({"Explain": handle}))
+            return control.explain(self._connection, handle)
         return None
 
     def _placement(self, handle: int) -> dict[str, Any]:
-        return self._connection.call({"Placement": handle})
+        return control.placement(self._connection, handle)
 
     def _release(self, handle: int) -> None:
         self._native.release(handle)
@@ -209,14 +212,13 @@ class RemoteSession(Session):
         return self._native.streak()
 
     def _restore(self, checkpoint_id: str, counts: dict[str, int] | None = None) -> Loss:
-        onto = {"RestoreOnto": [checkpoint_id, list(counts.items())]} if counts else None
-        return Loss.from_wire(self._connection.call(onto or {"Restore": checkpoint_id})[-1])
+        return control.restore(self._connection, checkpoint_id, counts)
 
     def _drop(self, name: str) -> None:
-        self._connection.call({"DropVariable": name})
+        control.drop_variable(self._connection, name)
 
     def _reshard(self, counts: dict[str, int], progress: bool | None) -> None:
-        call = self._connection.start({"Reshard": list(counts.items())})
+        call = control.start_reshard(self._connection, counts)
         while concurrent.futures.wait([call], LOADING_POLL_SECONDS).not_done:
             self._await_loads(progress, until=call.done)
         call.result()
@@ -255,24 +257,24 @@ class RemoteSession(Session):
 
     def _with_snapshot(self, use: Callable[[Snapshot], T]) -> T:
         while True:
-            pinned = self._connection.start("Pin")
+            pinned = control.start_pin(self._connection)
             try:
-                snapshot = _Pinned(self._connection, *pinned.result())
+                snapshot = _Pinned(self._connection, pinned.result())
                 # A snapshot goes with its leader. Chunks of two must not mix, so the read starts again.
                 with contextlib.suppress(ConnectionResetError):
                     return use(snapshot)
             finally:
                 pinned.add_done_callback(self._unpin)
 
-    def _unpin(self, pinned: Future) -> None:
+    def _unpin(self, pinned: Future[control.Pin]) -> None:
         if pinned.exception() is None:
-            self._native.unpin(pinned.result()[0])
+            self._native.unpin(pinned.result().snapshot)
 
 
 class _Pinned(Snapshot):
-    def __init__(self, connection: Connection, number: int, variables: list[dict[str, Any]]) -> None:
-        self._connection, self._number = connection, number
-        self.variables = [VariableInfo.from_wire(fields) for fields in variables]
+    def __init__(self, connection: Connection, pin: control.Pin) -> None:
+        self._connection, self._number = connection, pin.snapshot
+        self.variables = pin.variables
 
     def _fetch(self, info: VariableInfo, chunks: Iterable[Rows]) -> Iterator[np.ndarray]:
         arriving: deque[Call] = deque()

@@ -18,6 +18,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from stepwise._graph import dtypes
+from stepwise._session import control
 from stepwise._session.progress import bytes_bar
 from stepwise.errors import Error, InvalidRequest, Unavailable
 
@@ -82,7 +83,7 @@ class Upload:
     def __exit__(self, *_: object) -> None:
         # If no leader hears of this, the upload ends with its session.
         with contextlib.suppress(Error):
-            self._connection.start({"EndUpload": self._id})
+            control.start_end_upload(self._connection, self._id)
 
     def send(self, assignments: Sequence[Assignment], progress: bool | None = None) -> list[list[Part]]:
         """Gives each one's parts, in order, once they are all durable."""
@@ -93,14 +94,14 @@ class Upload:
         folder, progress_at = None, time.monotonic()
         with bytes_bar("Sending", total, progress) as bar:
             while len(parts) < len(pieces):
-                targets = self._connection.call({"Upload": [self._id, total + id_bytes]})
-                if targets["folder"] != folder:
+                targets = control.begin_upload(self._connection, self._id, total + id_bytes)
+                if targets.folder != folder:
                     # The masters have lost their record of the upload, and so may delete what it has sent.
-                    folder, parts = targets["folder"], {}
+                    folder, parts = targets.folder, {}
                     bar.reset()
                 before = len(parts)
                 sender = _Sender(assignments, pieces, parts, bar)
-                failure = sender.run(self._routes(targets["addresses"]))
+                failure = sender.run(self._routes(targets.addresses))
                 if len(parts) > before:
                     progress_at = sender.progress_at
                 if failure and len(parts) < len(pieces):

@@ -25,6 +25,7 @@ from pathlib import Path
 import numpy as np
 
 import stepwise as sw
+from stepwise._session import control
 
 MIB = 1 << 20
 TASK_BYTES = 512 * MIB
@@ -166,7 +167,7 @@ def idle_connections(attacker: Attacker) -> None:
 def request_flood(attacker: Attacker) -> None:
     """Asks the leader for its costliest answer, hundreds at a time."""
     with attacker.connect() as session:
-        for call in [session._connection.start("Status") for _ in range(300)]:
+        for call in [control.start_status(session._connection) for _ in range(300)]:
             call.result()
 
 

@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import Any
 
 from stepwise._local import executable, run_command
+from stepwise._session import control
 from stepwise._session.allowances import revoke
 from stepwise._session.connection import Connection
 from stepwise._session.remote import RemoteSession, connect
@@ -72,7 +73,7 @@ class LaunchedCluster:
 
     def status(self) -> dict[str, Any]:
         """The cluster as its leader sees it, as `stepwise status --json` gives it."""
-        return self._connection.call("Status")
+        return control.status(self._connection)
 
     def close(self) -> None:
         """Ends its sessions and its nodes, and gives their room back. What was not saved is lost."""
@@ -184,7 +185,9 @@ class LaunchedCluster:
     def _machines(self) -> dict[str, Any] | None:
         """None if no leader says."""
         with contextlib.suppress(Error, TimeoutError):
-            return {it["name"]: it for it in self._connection.start("Status").result(timeout=2)["machines"]}
+            return {
+                it["name"]: it for it in control.start_status(self._connection).result(timeout=2)["machines"]
+            }
         return None
 
     def _watch(self, stop: threading.Event) -> None:

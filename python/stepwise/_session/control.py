@@ -1,0 +1,164 @@
+"""The control calls: a typed function for each request to the leader that is not a step or a read.
+
+Only this module knows how the protocol's `Request` and its replies are written in JSON. A function whose name
+begins with `start_` returns at once, and the others wait for the reply.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Iterable, Mapping
+from concurrent.futures import Future
+from dataclasses import dataclass
+from typing import Any, Literal, NamedTuple
+
+from stepwise._session.connection import Connection
+from stepwise._session.records import Checkpoint, Commit, DamagedPart, Explanation, VariableInfo
+from stepwise._session.slow_steps import SlowStep
+from stepwise._session.trace import Trace
+from stepwise.errors import Loss
+
+Priority = Literal["low", "normal", "high"]
+Status = dict[str, Any]
+"""What `stepwise status --json` prints."""
+
+
+@dataclass(frozen=True)
+class Allowance:
+    """What a user or a workspace may have. `sw.allow` describes the fields."""
+
+    memory_bytes: int | None
+    priority: Priority | None
+    limits: dict[str, int]
+    owner: str | None
+
+
+class UploadTargets(NamedTuple):
+    """The store's folder for an upload, and the addresses of the agents that take its pieces."""
+
+    folder: str
+    addresses: list[str]
+
+
+class Pin(NamedTuple):
+    """A snapshot that the leader keeps until it is unpinned, and the variables in it."""
+
+    snapshot: int
+    variables: list[VariableInfo]
+
+
+def status(connection: Connection) -> Status:
+    return connection.call("Status")
+
+
+def start_status(connection: Connection) -> Future[Status]:
+    return connection.start("Status")
+
+
+def set_draining(connection: Connection, machine: str, is_draining: bool) -> None:
+    connection.call({"Drain": [machine, is_draining]})
+
+
+def allow(connection: Connection, allowance: Allowance, *, user: str | None, workspace: str | None) -> None:
+    """Sets it for the user or for the workspace, or with neither for each user."""
+    named = {kind: name for kind, name in [("user", user), ("workspace", workspace)] if name is not None}
+    connection.call({"Allow": [named or "each_user", vars(allowance)]})
+
+
+def revoke(connection: Connection, user: str) -> None:
+    connection.call({"Revoke": user})
+
+
+def unexpected_owner(connection: Connection) -> str | None:
+    """The workspace's owner, if that is another user whom the session did not name."""
+    return connection.call("Stranger")
+
+
+def share(connection: Connection, users: Iterable[str]) -> None:
+    connection.call({"Share": list(users)})
+
+
+def end_run(connection: Connection) -> None:
+    connection.call("EndRun")
+
+
+def drop_workspace(connection: Connection) -> None:
+    connection.call("DropWorkspace")
+
+
+def variables(connection: Connection) -> list[VariableInfo]:
+    return [VariableInfo.from_wire(fields) for fields in connection.call("Variables")]
+
+
+def drop_variable(connection: Connection, name: str) -> None:
+    connection.call({"DropVariable": name})
+
+
+def move(connection: Connection, shards: list[tuple[str, int]], to: str | None) -> None:
+    """Each shard is given as its variable's name and its index."""
+    connection.call({"Move": {"shards": shards, "to": to}})
+
+
+def start_reshard(connection: Connection, counts: Mapping[str, int]) -> Future[object]:
+    return connection.start({"Reshard": list(counts.items())})
+
+
+def start_pin(connection: Connection) -> Future[Pin]:
+    return connection.start("Pin", lambda reply: Pin(reply[0], list(map(VariableInfo.from_wire, reply[1]))))
+
+
+def begin_upload(connection: Connection, upload: int, nbytes: int) -> UploadTargets:
+    """It may be repeated, to learn the targets again."""
+    fields = connection.call({"Upload": [upload, nbytes]})
+    return UploadTargets(fields["folder"], fields["addresses"])
+
+
+def start_end_upload(connection: Connection, upload: int) -> Future[object]:
+    return connection.start({"EndUpload": upload})
+
+
+def start_save(connection: Connection, *, full: bool) -> Future[Checkpoint]:
+    return connection.start("SaveFull" if full else "Save", lambda fields: Checkpoint(**fields))
+
+
+def checkpoints(connection: Connection) -> list[Checkpoint]:
+    return [Checkpoint(**fields) for fields in connection.call("Checkpoints")]
+
+
+def scrub(connection: Connection) -> list[DamagedPart]:
+    return [DamagedPart.from_wire(fields) for fields in connection.call("Scrub")]
+
+
+def restore(connection: Connection, checkpoint_id: str, counts: Mapping[str, int] | None) -> Loss:
+    """`counts` gives some variables a new number of shards."""
+    onto = {"RestoreOnto": [checkpoint_id, list(counts.items())]} if counts else None
+    return Loss.from_wire(connection.call(onto or {"Restore": checkpoint_id})[-1])
+
+
+def history(connection: Connection, *, after: int) -> list[Commit]:
+    """One page of the commits that follow a step. It is empty if there are no more."""
+    return list(map(Commit._make, connection.call({"History": after})))
+
+
+def losses(connection: Connection) -> list[Loss]:
+    return [Loss.from_wire(fields) for fields in connection.call("Losses")]
+
+
+def acknowledge(connection: Connection, generation: int) -> None:
+    connection.call({"Acknowledge": generation})
+
+
+def explain(connection: Connection, compiled: int) -> Explanation:
+    return Explanation(**connection.call({"Explain": compiled}))
+
+
+def placement(connection: Connection, compiled: int) -> dict[str, Any]:
+    return connection.call({"Placement": compiled})
+
+
+def start_trace(connection: Connection, steps: int) -> Future[Trace]:
+    return connection.start({"Trace": steps}, lambda texts: Trace(*texts))
+
+
+def slow_steps(connection: Connection, workspace: str, *, count: int, seconds: int) -> list[SlowStep]:
+    question = {"SlowSteps": {"workspace": workspace, "count": count, "seconds": seconds}}
+    return [SlowStep.from_wire(fields) for fields in connection.call({"Watch": [question, None]})]
