@@ -1,4 +1,4 @@
-"""MkDocs hooks: the API reference, a place in the nav for every page, and links that leave docs/."""
+"""MkDocs hooks: the API reference, the settings, a nav entry for every page, and links out of docs/."""
 
 import inspect
 import logging
@@ -8,6 +8,7 @@ from collections import defaultdict
 from pathlib import Path
 
 import numpy as np
+import settings_page
 from mkdocs.structure.files import File
 
 import stepwise as sw
@@ -16,6 +17,7 @@ LOG = logging.getLogger("mkdocs.hooks")
 
 # A top-level name goes on the page for the part of the package that defines it, or else with the sessions.
 TOPICS = {"_graph": "Graphs", "_ops": "Operations", "errors": "Errors", "_local": "Local clusters"}
+SETTINGS = "reference/settings.md"
 
 
 def reference() -> dict[str, list[str]]:
@@ -54,6 +56,7 @@ def on_config(config):
     if more := sorted(set(pages) - listed):
         config.nav.append({"More": more})
     config.nav.append({"API reference": [{title: address(title)} for title in reference()]})
+    config.nav.append({"Built-in settings": SETTINGS})
 
 
 def on_files(files, config):
@@ -63,6 +66,7 @@ def on_files(files, config):
         )
         text = "\n\n".join([f"# {title}", summary, *map(entry, names)])
         files.append(File.generated(config, address(title), content=text))
+    files.append(File.generated(config, SETTINGS, content=settings_page.page()))
 
 
 def on_page_markdown(markdown, page, config, files):
