@@ -28,6 +28,7 @@ EXCHANGES = ("direct", "flat", "nested")
 PLACERS = ("cost", "greedy", "round_robin", *EXCHANGES)
 
 T = TypeVar("T")
+S = TypeVar("S", bound="Session")
 
 
 class NoSuchVariable(InvalidRequest):
@@ -244,7 +245,7 @@ class Session(ABC):
         A step that is still running when its session ends, or its program dies, is stopped.
         """
 
-    def __enter__(self) -> Session:
+    def __enter__(self: S) -> S:
         return self
 
     def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:

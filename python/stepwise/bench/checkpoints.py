@@ -61,7 +61,7 @@ def checkpoints(options: Options) -> dict[str, Any]:
         raise sw.InvalidRequest("this benchmark watches its own processes, and needs a folder for a store")
     shards, towers = options.parameter_tasks or 2, options.compute_tasks or 8
     memory = int(options.shard_mb * 1e6) + (2 << 30)
-    settings = {"tls": options.tls, "store": options.store, "parameter_memory": memory}
+    settings: dict[str, Any] = {"tls": options.tls, "store": options.store, "parameter_memory": memory}
     with sw.local(
         shards, towers, options.machines or 2, options.masters, options.data, **settings
     ) as cluster:
@@ -70,7 +70,9 @@ def checkpoints(options: Options) -> dict[str, Any]:
         small = Trainer(cluster.session("small"), small_options, shards, towers)
         size = large.rows * ROW_BYTES
         figures = _steps(small, large, (options.seconds or 2.0 * ROUNDS) / (2 * ROUNDS))
-        figures |= _save_while_training(large, [node.pid for node in cluster.nodes("parameter")])
+        figures |= _save_while_training(
+            large, [node.pid for node in cluster.nodes("parameter") if node.pid is not None]
+        )
         # The disk may have room for just one full save.
         large.session.drop_workspace()
         while any(Path(cluster.store).glob("workspaces/large-*")):

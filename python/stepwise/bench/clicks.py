@@ -43,10 +43,11 @@ class GraphDraws:
 class NumpyDraws:
     """The same distributions from NumPy, as a function of `keys`."""
 
-    where = staticmethod(np.where)
-
     def __init__(self, *keys: int) -> None:
         self._generator = np.random.default_rng(keys)
+
+    def where(self, condition: Any, a: Any, b: Any) -> np.ndarray:
+        return np.where(condition, a, b)
 
     def uniform(self, shape: tuple[int, ...], low: float, high: float) -> np.ndarray:
         return self._generator.uniform(low, high, shape)

@@ -123,8 +123,11 @@ def _under_attack(site: Site, arrival: float, span: float) -> Iterator[dict[str,
 
 
 def _user(site: Site, number: int) -> User:
-    is_named = site.cluster is not None and site.credentials
-    credentials = site.cluster.credentials_of(f"user-{number}") if is_named else site.credentials
+    credentials = (
+        site.cluster.credentials_of(f"user-{number}")
+        if site.cluster is not None and site.credentials
+        else site.credentials
+    )
     return User(number, site.address, f"{site.workspace}-user-{number}", credentials)
 
 
@@ -156,6 +159,7 @@ def _group(users: list[User], arrival: float, span: float, options: Options) -> 
 def _visit(user: User, seconds: float, is_verified: bool) -> Visit:
     """Runs one step after another, as fast as they are answered."""
     job, began, first, results = small_job(user.number), time.monotonic(), float("nan"), []
+    assert job.feeds is not None, "a small job is fed"
     try:
         with sw.connect(user.address, user.workspace, credentials=user.credentials) as session:
             step = session.compile(job.fetch, job.updates)
@@ -171,6 +175,7 @@ def _visit(user: User, seconds: float, is_verified: bool) -> Visit:
 
 
 def _is_serial(job: Client, results: list[sw.Result]) -> bool:
+    assert job.feeds is not None, "a small job is fed"
     with sw.serial() as serial:
         step = serial.compile(job.fetch, job.updates)
         pairs = ((step.run(job.feeds(index)), result) for index, result in enumerate(results))
@@ -190,7 +195,7 @@ def _main_job(record: Record, arrival: float, span: float) -> dict[str, Any]:
     return {
         "steps_per_minute": round(crowded, 1),
         "steps_per_minute_before_and_after": [round(float(rate), 1) for rate in alone],
-        "share_of_rate_kept": round(crowded / max(np.mean(alone), 1e-9), 3),
+        "share_of_rate_kept": round(crowded / max(float(np.mean(alone)), 1e-9), 3),
         "longest_pause_s": round(float(np.diff(times[times >= arrival - 1]).max(initial=0)), 3),
         "main_job_retries": sum(report.retries for report in record.reports),
         "main_job_lost_steps": sum(report.lost_steps for report in record.reports),

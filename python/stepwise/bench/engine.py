@@ -4,12 +4,14 @@ from __future__ import annotations
 
 import functools
 import time
+from collections.abc import Callable
 from typing import Any
 
 import stepwise as sw
 from stepwise.bench.irregular import FAMILIES
 from stepwise.bench.irregular.kit import Kit
 from stepwise.bench.irregular.layered import layered
+from stepwise.bench.job import Client
 from stepwise.bench.options import Options
 from stepwise.bench.site import open_site
 
@@ -18,7 +20,10 @@ CHAINS, CHAIN_LENGTH = 20, 500
 
 def planning(options: Options) -> dict[str, Any]:
     """The time to compile each irregular family, and 100,000 operations, on a running cluster."""
-    graphs = {**FAMILIES, "large": functools.partial(layered, layers=40, columns=128, widths=(16, 128))}
+    graphs: dict[str, Callable[[Kit], Client]] = {
+        **FAMILIES,
+        "large": functools.partial(layered, layers=40, columns=128, widths=(16, 128)),
+    }
     found: dict[str, Any] = {"benchmark": "planning"}
     with open_site(options) as site:
         site.settle()
@@ -44,7 +49,7 @@ def executor(options: Options) -> dict[str, Any]:
     """Trivial operations a second on one task, in whole committed steps."""
     graph = sw.Graph()
     counter = graph.variable("counter", (), "int64")
-    total = counter
+    total: sw.Tensor = counter
     for chain in range(CHAINS):
         x = counter + chain
         for _ in range(CHAIN_LENGTH // 2):
@@ -66,5 +71,6 @@ def executor(options: Options) -> dict[str, Any]:
             "benchmark": "executor",
             "operations": step.operations,
             "operations_per_second": round(rate),
-            "verified": bool(report.last["total"] == (report.steps - 1) * (CHAINS + 1) + sum(range(CHAINS))),
+            "verified": report.last is not None
+            and bool(report.last["total"] == (report.steps - 1) * (CHAINS + 1) + sum(range(CHAINS))),
         }

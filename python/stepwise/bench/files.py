@@ -9,6 +9,7 @@ import tempfile
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import cast
 
 import numpy as np
 
@@ -40,6 +41,7 @@ class ClickFiles:
     def __init__(
         self, graph: sw.Graph, clicks: Clicks, batch_size: int, options: Options, client: int
     ) -> None:
+        assert options.input_folder is not None, "Parquet input needs a folder"
         folder = Path(options.input_folder, str(client))
         folder.mkdir()
 
@@ -68,7 +70,9 @@ class ClickFiles:
 
     def examples(self) -> dict[str, sw.Tensor]:
         """A tower's share of the batch."""
-        return {name: x.reshape(len(x), *self._shapes[name]) for name, x in self._dataset.batch().items()}
+        # No column is a bag, so none is ragged.
+        batch = cast("dict[str, sw.Tensor]", self._dataset.batch())
+        return {name: x.reshape(len(x), *self._shapes[name]) for name, x in batch.items()}
 
 
 def _write(path: Path, examples: dict[str, np.ndarray]) -> None:

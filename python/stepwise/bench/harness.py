@@ -83,8 +83,9 @@ def measure(site: Site, options: Options) -> dict[str, Any]:
         # Its graphs keep one copy of each variable, whatever the options say.
         found |= {"family": options.family, "copies": 1}
     if options.faults:
+        assert options.time_limit is not None, "a night with faults has a time limit"
         found |= figures.night(record, options.time_limit)
-    if options.watch:
+    if watched is not None:
         found |= {"watch_answers": len(watched), "watch_bytes": sum(watched)}
     if options.explain:
         print(record.steps[0].explain(), file=sys.stderr)

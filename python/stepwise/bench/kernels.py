@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import math
 import os
 import re
@@ -80,7 +81,7 @@ def _cases() -> Iterator[tuple[str, tuple[str, ...], Case]]:
     yield "add a narrow row", NUMBERS, lambda m, x: x.a.reshape(-1, 4) + x.b[0, :4]
     yield "where", TYPES, lambda m, x: m.where(x.mask, x.a, x.b)
     for to in TYPES:
-        yield f"astype {to}", tuple(set(TYPES) - {to}), lambda m, x, to=to: x.a.astype(to)
+        yield f"astype {to}", tuple(set(TYPES) - {to}), functools.partial(_converted, to)
 
     for axis, suffix in ((None, ""), (0, " of columns"), (1, " of rows")):
         along = lambda f, x, axis=axis: f(x.a, axis=axis)  # noqa: E731
@@ -134,18 +135,15 @@ def _cases() -> Iterator[tuple[str, tuple[str, ...], Case]]:
     )
 
     rng = np.random.default_rng(0)
-    for name, ours, theirs in (
-        ("uniform", sw.random.uniform, rng.random),
-        ("normal", sw.random.normal, rng.standard_normal),
-    ):
-        yield (
-            f"random.{name}",
-            FLOATS,
-            either(
-                lambda x, f=ours: f(SHAPE, dtype=x.a.dtype, seed=1, counter=x.ids[0, 0]),
-                lambda x, f=theirs: f(SHAPE, x.a.dtype),
-            ),
+
+    def drawn(ours: Callable[..., Any], theirs: Callable[..., Any]) -> Case:
+        return either(
+            lambda x: ours(SHAPE, dtype=x.a.dtype, seed=1, counter=x.ids[0, 0]),
+            lambda x: theirs(SHAPE, x.a.dtype),
         )
+
+    yield "random.uniform", FLOATS, drawn(sw.random.uniform, rng.random)
+    yield "random.normal", FLOATS, drawn(sw.random.normal, rng.standard_normal)
     yield (
         "random.integers",
         ("int64",),
@@ -175,8 +173,12 @@ def _one_hot(ids: np.ndarray) -> np.ndarray:
     return (ids[:, :1] == np.arange(SHAPE[0])).astype("float32")
 
 
+def _converted(dtype: str, m: ModuleType, x: Operands) -> Any:
+    return x.a.astype(dtype)
+
+
 def _draw(rng: np.random.Generator, dtype: str) -> Operands:
-    a = rng.standard_normal(SHAPE) * (2 if dtype in FLOATS else 1000)
+    a: np.ndarray = rng.standard_normal(SHAPE) * (2 if dtype in FLOATS else 1000)
     a, b = (a > 0 if dtype == "bool" else a), rng.uniform(1, 20, SHAPE)
     return Operands(
         a.astype(dtype), b.astype(dtype), rng.random(SHAPE) < 0.5, rng.integers(0, SHAPE[0] - 1, SHAPE)
@@ -215,7 +217,7 @@ def measure(dtype: str, wanted: str) -> Iterator[tuple[str, float, float]]:
     idle = compiled(lambda m, x: x.a)
     for name, types, case in _cases():
         if dtype in types and re.search(wanted, name):
-            ours, overhead, theirs = _least_seconds(compiled(case), idle, lambda case=case: numpy(case))
+            ours, overhead, theirs = _least_seconds(compiled(case), idle, functools.partial(numpy, case))
             yield name, max(ours - overhead, 0) / COPIES, theirs / COPIES
 
 

@@ -6,7 +6,7 @@ import dataclasses
 import functools
 import itertools
 import os
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
@@ -75,7 +75,7 @@ class Ranker:
     ) -> None:
         self.examples = examples
         """In each tower."""
-        self.options, self.graph = options, sw.Graph(copies=options.copies)
+        self.options, self.graph = options, sw.Graph(copies=options.copy_count)
         shard_rows = max(FEATURES, round(options.shard_mb * 1e6 / (WIDTH * 4)))
         self.clicks = Clicks(shards, shard_rows, bag, options.hot, options.hot_share)
         seeds = itertools.count((options.seed << 8) + 128)
@@ -91,6 +91,8 @@ class Ranker:
 
     def client(self, towers: int, on: Sequence[str] | None = None, number: int = 0) -> Client:
         """A training step, with its towers `on` those tasks or else wherever the placer likes."""
+        tower: Callable[..., sw.Tensor]
+        counting: list[sw.Update]
         if self.options.input == "feed":
             feeds = functools.partial(self.clicks.feeds, towers * self.examples, self.options.seed, number)
             inputs = {name: self.graph.input(name, like.shape, like.dtype) for name, like in feeds(0).items()}

@@ -44,6 +44,7 @@ def bad_night(site: Site, began: float, steps_seen: Callable[[], int]) -> Iterat
     if not site.options.faults or site.cluster is None:
         yield
         return
+    assert site.options.time_limit is not None, "a night with faults has a time limit"
     night = _Night(site.cluster, began, site.options.time_limit, steps_seen)
     with ThreadPoolExecutor(1) as thread:
         striking = thread.submit(night.run)
@@ -54,7 +55,7 @@ def bad_night(site: Site, began: float, steps_seen: Callable[[], int]) -> Iterat
         striking.result()
 
 
-def pauses(times: Sequence[float], began: float, seconds: float) -> dict[str, float]:
+def pauses(times: Sequence[float] | np.ndarray, began: float, seconds: float) -> dict[str, float]:
     """The longest gap between two commits that began after each fault and before the next."""
     times = np.sort(times) - began
     gaps, bounds = np.diff(times), [(fault.share - EARLY) * seconds for fault in FAULTS]
@@ -73,7 +74,7 @@ class _Night:
         strikes = (
             lambda: _signal(self._busy_machine("compute"), signal.SIGKILL),
             lambda: _signal(self._busy_machine("parameter"), signal.SIGKILL),
-            lambda: _signal([self._cluster.leader().pid], signal.SIGKILL),
+            lambda: _signal([self._leader_pid()], signal.SIGKILL),
             lambda: self._slow(self._busy_machine("compute")),
         )
         for fault, strike in zip(FAULTS, strikes, strict=True):
@@ -83,6 +84,11 @@ class _Night:
 
     def _until(self, share: float) -> float:
         return self._began + share * self._seconds - time.monotonic()
+
+    def _leader_pid(self) -> int:
+        pid = self._cluster.leader().pid
+        assert pid is not None, "a leader is running"
+        return pid
 
     def _busy_machine(self, kind: str) -> list[int]:
         """The processes of the middle one of the machines whose tasks, all of this kind, are in use."""

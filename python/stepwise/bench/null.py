@@ -9,7 +9,7 @@ from stepwise.bench.options import Options
 
 def null(options: Options, tasks: Tasks) -> list[Client]:
     """One scalar from each shard to every tower, and back."""
-    graph, shards = sw.Graph(copies=options.copies), len(tasks.parameter)
+    graph, shards = sw.Graph(copies=options.copy_count), len(tasks.parameter)
     init = sw.init.uniform(seed=options.seed)
     scalars = graph.variable("scalars", (shards,), "float64", init=init, shards=shards)
 

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import math
 from dataclasses import dataclass, replace
+from pathlib import Path
 
 TASKS_PER_MACHINE = 8
 
@@ -23,7 +24,7 @@ class Options:
     data: str | None = None
     store: str | None = None
     connect: str | None = None
-    credentials: str | None = None
+    credentials: str | Path | None = None
     wait: float = 0.0
 
     shard_mb: float = 50.0
@@ -67,6 +68,12 @@ class Options:
         return replace(
             self, parameter_tasks=parameter, compute_tasks=compute, machines=self.machines or machines
         )
+
+    @property
+    def copy_count(self) -> int:
+        """How many copies each shard has, now that the default has been filled in."""
+        assert self.copies is not None
+        return self.copies
 
     @property
     def local_size(self) -> tuple[int, int, int]:

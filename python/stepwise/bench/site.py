@@ -30,15 +30,17 @@ class Site:
         self.began = began or time.monotonic()
         """When the cluster was started, or first called."""
         self.workspace = f"{options.name}-{secrets.token_hex(4)}" if cluster is None else options.name
-        self.address = options.connect if cluster is None else cluster.address
+        address = options.connect if cluster is None else cluster.address
+        assert address is not None, "a site has a cluster of its own, or else one to connect to"
+        self.address = address
         self.credentials = options.credentials if cluster is None else cluster.credentials
         self.session = self._patiently(self.open_session)
         """For everything but training."""
 
-    def open_session(self) -> sw.Session:
+    def open_session(self) -> sw.RemoteSession:
         if self.cluster is not None:
             return self.cluster.session(self.workspace)
-        return sw.connect(self.options.connect, self.workspace, credentials=self.options.credentials)
+        return sw.connect(self.address, self.workspace, credentials=self.options.credentials)
 
     def machines(self) -> list[dict[str, Any]]:
         """The status of those that can take work."""
@@ -97,7 +99,7 @@ class Site:
         The masters count only if the benchmark started them: a cluster does not tell their processes.
         """
         if self.cluster is not None:
-            pids = [node.pid for node in self.cluster.nodes()]
+            pids = [node.pid for node in self.cluster.nodes() if node.pid is not None]
         else:
             machines = self.machines()
             if not all(machine["address"].startswith(("127.", "[::1]")) for machine in machines):
@@ -110,7 +112,7 @@ class Site:
 def open_site(options: Options) -> Iterator[Site]:
     """Connects to a cluster and tidies up after the benchmark, or else starts one for it."""
     if options.connect is None:
-        settings = {"tls": options.tls, "spares": options.spares, "store": options.store}
+        settings: dict[str, Any] = {"tls": options.tls, "spares": options.spares, "store": options.store}
         settings |= unequal_tasks(options) if options.name == "irregular" else {}
         if options.hostile:
             settings["parameter_memory"] = max(TASK_BYTES, int(8e6 * options.shard_mb))

@@ -26,7 +26,8 @@ def _recurrent_step(session: sw.Session, task: str | None, seed: int) -> sw.Comp
     counter = graph.variable("batches", (), "int64")
     weights = graph.variable("weights", (width, width), init=sw.init.glorot_uniform(seed))
     with graph.place(task=task):
-        inputs, state = sw.random.uniform((length, 32, width), seed=seed, counter=counter), 0
+        inputs = sw.random.uniform((length, 32, width), seed=seed, counter=counter)
+        state: sw.Tensor | int = 0
         for position in range(length):
             state = sw.tanh((inputs[position] + state) @ weights)
         loss = sw.square(state).mean()
@@ -48,7 +49,8 @@ def _steps_per_second(steps: list[sw.CompiledStep], seconds: float) -> float:
 
 def jobs(options: Options) -> dict[str, Any]:
     """60 small independent jobs with no hints, in turns with the same jobs pinned by hand."""
-    options, rates, most = options.with_size(8, 48, 7), {"placed": [], "pinned": []}, []
+    options, most = options.with_size(8, 48, 7), []
+    rates: dict[str, list[float]] = {"placed": [], "pinned": []}
     with open_site(options) as site:
         compute = site.tasks().compute
         for turn, how in enumerate(["placed", "pinned"] * ROUNDS):

@@ -23,7 +23,8 @@ def watching(site: Site) -> Iterator[list[int]]:
     credentials = site.cluster.credentials if site.cluster else site.options.credentials
     page = ["/api/overview", "/api/history?" + urlencode({"workspace": site.workspace})]
     duties = [(masters[0], page, PAGE_SECONDS), *((it, ["/metrics"], SCRAPE_SECONDS) for it in masters)]
-    stopped, answers, context = threading.Event(), [], credentials and _context(Path(credentials))
+    stopped, context = threading.Event(), _context(Path(credentials)) if credentials else None
+    answers: list[int] = []
 
     def poll(master: str, paths: list[str], seconds: float) -> None:
         while not stopped.wait(seconds):
@@ -48,6 +49,7 @@ def _context(folder: Path) -> ssl.SSLContext:
 
 
 def _fetch(master: str, context: ssl.SSLContext | None, paths: list[str]) -> Iterator[int]:
+    connection: http.client.HTTPConnection
     if context:
         connection = http.client.HTTPSConnection(master, timeout=10, context=context)
     else:

@@ -7,6 +7,7 @@ node that pools all the bags at once. A loop with no such note, or of an unknown
 from __future__ import annotations
 
 import re
+from typing import Any
 
 from onnx import ModelProto, NodeProto, helper
 
@@ -43,7 +44,9 @@ def _pool(loop: NodeProto, concat: NodeProto, outer: dict[str, NodeProto]) -> No
     if call is None or len(arguments := call[1].split(", ")) != 9:
         return None
     _, _, _, scales_by_frequency, mode, _, _, _, padding = arguments
-    attributes = {"mode": _MODES[mode]} | ({} if padding == "None" else {"padding": int(padding)})
+    attributes: dict[str, Any] = {"mode": _MODES[mode]}
+    if padding != "None":
+        attributes["padding"] = int(padding)
     # It picks first from the bags' bounds, then from the ids if some are padding, and last from the rows.
     picks = [node for node in walk(loop.attribute[0].g.node) if node.op_type in ("Slice", "Gather")]
     operands = list(dict.fromkeys(node.input[0] for node in picks))

@@ -5,7 +5,8 @@ from __future__ import annotations
 import contextlib
 import contextvars
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from typing import Any, cast
 
 import numpy as np
 
@@ -14,6 +15,8 @@ from stepwise.onnx._values import Partial, Value, assemble, elements
 
 Apply = Callable[[list[Value | None]], list[Value]]
 """A node's rule, with its attributes."""
+Known = np.ndarray | Partial
+"""A value that is held element by element."""
 
 # A larger result is left as operations, which are smaller to send than it is.
 _LARGEST_FOLDED = 4096
@@ -39,9 +42,10 @@ class Folder:
         if all(isinstance(x, np.ndarray) for x in given):
             # A new context is outside any replica, branch or placement that the model is being called in.
             return contextvars.Context().run(lambda: [self._evaluate(x) for x in rule(inputs)])
-        if all(not isinstance(x, sw.Tensor) and math.prod(x.shape) <= _LARGEST_PARTIAL for x in given):
-            if op_type in _ELEMENTWISE and all(math.prod(x.shape) for x in given):
-                return self._each(op_type, rule, given)
+        known = [x for x in given if not isinstance(x, sw.Tensor)]
+        if len(known) == len(given) and all(math.prod(x.shape) <= _LARGEST_PARTIAL for x in known):
+            if op_type in _ELEMENTWISE and all(math.prod(x.shape) for x in known):
+                return self._each(op_type, rule, known)
             if op_type in _MOVES and not any(
                 isinstance(x, Partial) for x in inputs[_MOVES[op_type] or len(inputs) :]
             ):
@@ -55,32 +59,33 @@ class Folder:
                 return self._session.compile(x).run().value
         return x
 
-    def _each(self, op_type: str, rule: Apply, inputs: list[Value]) -> list[Value]:
+    def _each(self, op_type: str, rule: Apply, inputs: list[Known]) -> list[Value]:
         shape = np.broadcast_shapes(*(x.shape for x in inputs))
         columns = [[elements(x)[at] for at in np.broadcast_to(_numbered(x), shape).flat] for x in inputs]
-        return [
-            assemble([self._element(op_type, rule, list(row)) for row in zip(*columns, strict=True)], shape)
-        ]
+        return [assemble([self._element(op_type, rule, row) for row in zip(*columns, strict=True)], shape)]
 
-    def _element(self, op_type: str, rule: Apply, row: list[Value]) -> Value:
+    def _element(self, op_type: str, rule: Apply, row: Sequence[Value]) -> Value:
         if op_type == "Where" and isinstance(row[0], np.ndarray):
             return row[1] if row[0] else row[2]
-        return self.apply(op_type, rule, row)[0]
+        return self.apply(op_type, rule, list(row))[0]
 
     def _move(self, op_type: str, rule: Apply, inputs: list[Value | None]) -> list[Value] | None:
         """Moves numbers that stand for the elements, and then looks them up."""
-        moved, pool, numbers = inputs[: _MOVES[op_type]], [], []
+        # The inputs that are moved are never optional, and `apply` has seen that none is a tensor.
+        moved, numbers = cast("list[Known]", inputs[: _MOVES[op_type]]), []
+        pool: list[Any] = []
         for x in moved:
             numbers.append(len(pool) + _numbered(x))
             pool += elements(x)
         outputs = self.apply(op_type, rule, [*map(np.asarray, numbers), *inputs[len(moved) :]])
-        if not all(isinstance(x, np.ndarray) for x in outputs):
+        arrays = [x for x in outputs if isinstance(x, np.ndarray)]
+        if len(arrays) < len(outputs):
             return None
         return [
             assemble([pool[at] for at in x.flat], x.shape) if x.size else x.astype(moved[0].dtype)
-            for x in outputs
+            for x in arrays
         ]
 
 
-def _numbered(x: Value) -> np.ndarray:
+def _numbered(x: Known) -> np.ndarray:
     return np.arange(math.prod(x.shape)).reshape(x.shape)

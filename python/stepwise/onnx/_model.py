@@ -5,7 +5,7 @@ from __future__ import annotations
 import itertools
 import os
 from collections.abc import Collection, Mapping
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 import numpy as np
 import onnx
@@ -108,7 +108,9 @@ class Model:
         self.graph: sw.Graph | None = None
         trainable, self._padding = training.trainable, training.padding
         self._trainable = (
-            parameters(proto, self._arrays) if trainable in (None, True) else set(trainable or ())
+            parameters(proto, self._arrays)
+            if trainable in (None, True)
+            else set(cast("Collection[str]", trainable or ()))
         )
         found = dangers(proto, self._arrays, training.frozen_batch_norm)
         self._refusal = "; ".join(found) + _USE_TORCH if found else NEEDS_WORD if trainable is None else None
@@ -147,7 +149,8 @@ class Model:
         tracer.padding = self._padding
         # Each call drops other elements.
         tracer.draws = itertools.count(next(self._calls) << 32)
-        outputs = tracer.trace(self._arrays | self.variables | tensors)
+        # A tracer that does not collect problems raises the first, so no output is None.
+        outputs = cast("list[Value]", tracer.trace({**self._arrays, **self.variables, **tensors}))
         return as_tensor(outputs[0]) if len(outputs) == 1 else tuple(map(as_tensor, outputs))
 
     def weights(self, session: sw.Session) -> dict[str, np.ndarray]:
@@ -168,7 +171,9 @@ class Model:
 
     def _rehearse(self) -> set[str]:
         """What a trace in a scratch graph finds lacking. Inputs stand for the weights, to spare a copy."""
-        scratch, values, problems = sw.Graph(), {}, []
+        scratch = sw.Graph()
+        values: dict[str, Value] = {}
+        problems: list[Exception] = []
         for name, x in self._arrays.items():
             if x.dtype in DTYPES.values():
                 values[name] = scratch.input(name, x.shape, x.dtype) if name in self._weights else x
@@ -179,7 +184,7 @@ class Model:
         Tracer(self._proto, None if self._counter is None else 0, problems).trace(values)
         return set(map(str, problems))
 
-    def _variables_in(self, graph: sw.Graph | None) -> dict[str, sw.Variable]:
+    def _variables_in(self, graph: sw.Graph) -> dict[str, sw.Variable]:
         variables = {}
         for name in self._weights:
             x, shards = self._arrays[name], self._shards.get(name, 1)
@@ -190,10 +195,10 @@ class Model:
         return variables
 
     def _declare(self, graph: sw.Graph | None) -> None:
-        self.graph, self.variables = graph, self._variables_in(graph)
+        self.graph, self.variables = graph, {} if graph is None else self._variables_in(graph)
 
 
-def initializers(proto: ModelProto) -> dict[str, Value]:
+def initializers(proto: ModelProto) -> dict[str, np.ndarray]:
     """A model's initializers, as arrays."""
     return {tensor.name: numpy_helper.to_array(tensor) for tensor in proto.graph.initializer}
 
@@ -207,8 +212,8 @@ def _conformed(value: onnx.ValueInfoProto, given: Any) -> sw.Tensor:
     x, dtype, shape = sw.asarray(given), DTYPES.get(value.type.tensor_type.elem_type), _shape(value)
     pairs = list(zip(shape, x.shape, strict=False))[1:]
     fits = len(shape) == x.ndim and all(None in pair or pair[0] == pair[1] for pair in pairs)
-    if (value.type.tensor_type.HasField("shape") and not fits) or not np.can_cast(
-        x.dtype, dtype, "same_kind"
+    if (value.type.tensor_type.HasField("shape") and not fits) or (
+        dtype is not None and not np.can_cast(x.dtype, dtype, "same_kind")
     ):
         raise graph_error("ONNX model", f"the input {value.name!r} is {dtype}{shape}, not {x!r}")
     return x if dtype is None else x.astype(dtype)

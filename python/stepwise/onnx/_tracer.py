@@ -6,7 +6,7 @@ import itertools
 from collections import ChainMap
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
-from typing import Any
+from typing import Any, cast
 
 import onnx
 from onnx import AttributeProto, FunctionProto, GraphProto, ModelProto, NodeProto, helper, numpy_helper
@@ -68,7 +68,7 @@ class Scope:
 
     def call(self, graph: GraphProto, inputs: Sequence[Value]) -> list[Value]:
         """Traces a subgraph."""
-        own = {tensor.name: numpy_helper.to_array(tensor) for tensor in graph.initializer}
+        own: dict[str, Value] = {tensor.name: numpy_helper.to_array(tensor) for tensor in graph.initializer}
         own.update(zip((value.name for value in graph.input), inputs, strict=False))
         inner = replace(self, values=self.values.new_child(own))
         return inner._run(graph.node, [output.name for output in graph.output])
@@ -76,7 +76,8 @@ class Scope:
     def _run(self, nodes: Iterable[NodeProto], outputs: Iterable[str]) -> list[Value]:
         for node in nodes:
             self.visit(node)
-        return [self.values.get(name) for name in outputs]
+        # An output that no node gave is None, and `visit` refuses that unless it goes unused.
+        return cast("list[Value]", [self.values.get(name) for name in outputs])
 
     def visit(self, node: NodeProto) -> None:
         if undefined := [name for name in node.input if name and name not in self.values]:
@@ -149,7 +150,8 @@ class Scope:
         self, node: NodeProto, inputs: list[Any], attributes: dict[str, AttributeProto]
     ) -> list[Value]:
         try:
-            schema = onnx.defs.get_schema(node.op_type, self.opset)
+            # ONNX's stubs leave out a schema's functions.
+            schema: Any = onnx.defs.get_schema(node.op_type, self.opset)
         except onnx.defs.SchemaError:
             raise Lacking(f"opset {self.opset}") from None
         versions = schema.function_opset_versions or schema.context_dependent_function_opset_versions

@@ -14,7 +14,7 @@ from onnx import TensorProto
 
 import stepwise as sw
 
-DTYPES = {
+DTYPES: dict[int, np.dtype] = {
     TensorProto.BOOL: sw.bool_,
     TensorProto.INT32: sw.int32,
     TensorProto.INT64: sw.int64,
@@ -68,7 +68,7 @@ def as_tensor(value: Value) -> sw.Tensor:
 def as_lengths(value: Value | list[int]) -> list[int | sw.Tensor]:
     if isinstance(value, Partial):
         return [item if isinstance(item, sw.Tensor) else int(item) for item in value.items]
-    return as_ints(value)
+    return list(as_ints(value))
 
 
 def as_bounds(value: Value | list[int]) -> list[int | sw.Tensor]:

@@ -39,7 +39,8 @@ class Prepared(onnx.backend.base.BackendRep):
         return tuple((self._session or sw.serial()).compile(fetches).run(feeds).value)
 
     def _trace(self, feeds: dict[str, np.ndarray], settings: dict[str, np.ndarray]) -> tuple[list, list]:
-        graph, problems = sw.Graph(), []
+        graph = sw.Graph()
+        problems: list[Exception] = []
         tensors = {name: graph.input(name, x.shape, x.dtype) for name, x in feeds.items()}
         return Tracer(self._model, 0, problems).trace(self._arrays | tensors | settings), problems
 

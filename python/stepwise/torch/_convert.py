@@ -144,7 +144,7 @@ class _Folder:
 
     def constant(self, node: fx.Node) -> torch.Tensor | None:
         """The node's value, if it is better stored than computed."""
-        value = self._values.get(node)
+        value: Any = self._values.get(node)
         if not torch.is_tensor(value) or node.op == "placeholder":
             return value if torch.is_tensor(value) else None
         return (

@@ -64,7 +64,8 @@ def export(
 
     def forward(tensors: Sequence[torch.Tensor]) -> list[Any]:
         nonlocal results
-        bound, outputs = inspect.BoundArguments(signature, rebuild(arguments, tensors)), []
+        bound = inspect.BoundArguments(signature, rebuild(arguments, tensors))
+        outputs: list[Any] = []
         with symbolic_len(module), Idioms():
             returned = module(*bound.args, **bound.kwargs)
         attributes.note_changes()

@@ -99,7 +99,7 @@ def custom_gradients(module: torch.nn.Module) -> Iterator[list[str]]:
     ]
     original = torch.autograd.Function.__dict__["apply"]
 
-    def apply(function: type, *args: Any, **kwargs: Any) -> Any:
+    def apply(function: type[torch.autograd.Function], *args: Any, **kwargs: Any) -> Any:
         has_gradient = any(isinstance(x, torch.Tensor) and x.is_floating_point() for x in args)
         # PyTorch's own, such as that of checkpointing, have the gradient of their forward pass.
         if has_gradient and torch.is_grad_enabled() and not function.__module__.startswith("torch."):

@@ -42,8 +42,10 @@ def _validations(file: str) -> dict[int, bool]:
         tree = ast.parse("".join(linecache.getlines(file)))
     except SyntaxError:
         return {}
-    found = {}
+    found: dict[int, bool] = {}
     for node in ast.walk(tree):
+        if not isinstance(node, ast.If | ast.Assert):
+            continue
         only_raises = isinstance(node, ast.If) and not node.orelse and isinstance(node.body[-1], ast.Raise)
         if only_raises or isinstance(node, ast.Assert):
             test, required = node.test, not only_raises
@@ -52,7 +54,9 @@ def _validations(file: str) -> dict[int, bool]:
             # In `assert a or b`, neither is required by itself.
             unclear = (ast.Or if required else ast.And, ast.Not, ast.IfExp, ast.comprehension)
             if not any(isinstance(part, unclear) for part in ast.walk(test)):
-                found |= dict.fromkeys(range(node.lineno, node.test.end_lineno + 1), required)
+                found |= dict.fromkeys(
+                    range(node.lineno, (node.test.end_lineno or node.lineno) + 1), required
+                )
     return found
 
 

@@ -207,7 +207,7 @@ class Model:
                 problems.append(
                     f"{name!r} is on the meta device, and nothing says what it starts as: pass init="
                 )
-            elif first is default and own.has_unzeroed_padding:
+            elif first is default and own is not None and own.has_unzeroed_padding:
                 self._unzeroed[name] = self._module.get_submodule(name.rpartition(".")[0]).padding_idx
             count = next((counts[it] for it in names if it in counts), 1)
             declarations.append((names, tensor, first, min(count, max(1, len(tensor) if tensor.ndim else 1))))

@@ -31,7 +31,7 @@ def translate(
 def accepts(program: Program, shapes: Sequence[Sequence[int | None]]) -> bool:
     """Whether the program is right for inputs of these shapes, as far as that is known before a step runs."""
     lengths: dict[str, int] = {}
-    pairs = []
+    pairs: list[tuple[Any, int | None]] = []
     for ty, shape in zip(program.inputs.values(), shapes, strict=True):
         if len(ty.shape) != len(shape):
             return False

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import copy
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -173,7 +173,7 @@ def _distribution(writes: list[_Write], padding: int | None) -> FirstValue | Non
     if padding is not None and earlier and last.offset is not None and last.op in (aten.fill_, aten.zero_):
         whole = _distribution(earlier, None)
         return whole and FirstValue(whole.init, has_unzeroed_padding=True)
-    makers = {
+    makers: dict[Any, Callable[..., Any]] = {
         aten.normal_: lambda mean, std, *_: sw.init.normal(mean, std),
         aten.uniform_: lambda low, high, *_: sw.init.uniform(low, high),
         aten.fill_: float,

@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Sequence
 
 import stepwise as sw
-from stepwise.bench.irregular.kit import BATCH, Kit
+from stepwise.bench.irregular.kit import BATCH, Kit, width_of
 from stepwise.bench.job import Client
 
 LAYERS, SOURCE, TARGET, VOCABULARY = 3, 9, 8, 1024
@@ -46,7 +46,7 @@ def _stack(
     """The top layer's outputs. It starts from `states`, and leaves its own last ones there."""
     for layer, width in enumerate(widths):
         with kit.on(layer, SEATS):
-            both = inputs[0].shape[1] + width
+            both = width_of(inputs[0]) + width
             gates, bias, proposal = (
                 kit.weight(both, 2 * width),
                 kit.weight(2 * width),

@@ -16,6 +16,13 @@ BATCH = 64
 RATE = 0.01
 
 
+def width_of(x: sw.Tensor) -> int:
+    """The length of the last axis, which in these graphs never varies."""
+    width = x.shape[-1]
+    assert width is not None
+    return width
+
+
 class Kit:
     """A graph, and the dice that shape it.
 
@@ -58,7 +65,7 @@ class Kit:
         return self.graph.variable(f"w{number}", shape, init=init)
 
     def linear(self, x: sw.Tensor, width: int) -> sw.Tensor:
-        return x @ self.weight(x.shape[-1], width) + self.weight(width)
+        return x @ self.weight(width_of(x), width) + self.weight(width)
 
     def dense(self, x: sw.Tensor, width: int) -> sw.Tensor:
         return sw.nn.relu(self.linear(x, width))

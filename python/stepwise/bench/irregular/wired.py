@@ -6,7 +6,7 @@ import itertools
 from typing import NamedTuple
 
 import stepwise as sw
-from stepwise.bench.irregular.kit import BATCH, Kit
+from stepwise.bench.irregular.kit import BATCH, Kit, width_of
 from stepwise.bench.job import Client
 
 FEATURES, SOURCES, STAGES = 570, 24, 24
@@ -43,18 +43,19 @@ def wired(kit: Kit) -> Client:
 
 
 def _draw(kit: Kit) -> list[Feature]:
-    dice, features = kit.dice, []
+    dice = kit.dice
+    features: list[Feature] = []
     for number in range(FEATURES):
         kind = dice.choice(
             ["source", "dense", "shared", "cross", "scale", "rank"], p=[0.03, 0.4, 0.12, 0.15, 0.25, 0.05]
         )
         kind = "source" if number < SOURCES else kind
-        count = {"source": 0, "dense": dice.integers(1, 4), "cross": 2}.get(kind, 1)
+        count = {"source": 0, "dense": int(dice.integers(1, 4)), "cross": 2}.get(kind, 1)
         back = [
             dice.integers(1, number + 1) if dice.random() < FAR_SHARE else dice.geometric(1 / NEAR)
             for _ in range(count)
         ]
-        parents = [max(0, number - distance) for distance in back]
+        parents = [max(0, number - int(distance)) for distance in back]
         width = {"source": kit.width(32, 512), "dense": kit.width(32, 512), "shared": SHARED_WIDTH}.get(kind)
         width = width or min(features[parent].width for parent in parents)
         features.append(Feature(str(kind), parents, width, int(dice.integers(SHARED_MODELS))))
@@ -74,7 +75,7 @@ def _compute(
         case "shared", [x]:
             if feature.model not in models:
                 models[feature.model] = kit.weight(SHARED_WIDTH, SHARED_WIDTH)
-            missing = SHARED_WIDTH - x.shape[1]
+            missing = SHARED_WIDTH - width_of(x)
             x = sw.pad(x, [(0, 0), (0, missing)]) if missing > 0 else x[:, :SHARED_WIDTH]
             return sw.tanh(x @ models[feature.model])
         case "cross", [a, b]:

@@ -4,13 +4,19 @@ from __future__ import annotations
 
 import itertools
 import math
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 
 import stepwise as sw
 from stepwise.onnx._rules.table import Bounds, Ints, Lengths, Scalar, Tensor, along, fixed_length, rule
 from stepwise.onnx._values import Lacking, Value, assemble, dtype_of
+
+_PAD_MODES: dict[str, Literal["edge", "reflect", "wrap"]] = {
+    "edge": "edge",
+    "reflect": "reflect",
+    "wrap": "wrap",
+}
 
 
 @rule("Constant")
@@ -131,9 +137,9 @@ def slice_(
             length = x.shape[axis]
             x = along(x, axis, slice(start if length is None else max(start, -length), end, step))
         else:
-            length, back = sw.size(x, axis), int(step < 0)
-            start = sw.clip(sw.where(start < 0, length + start, start), 0, length - back)
-            end = sw.clip(sw.where(end < 0, length + end, end), -back, length - back)
+            size, back = sw.size(x, axis), int(step < 0)
+            start = sw.clip(sw.where(start < 0, size + start, start), 0, size - back)
+            end = sw.clip(sw.where(end < 0, size + end, end), -back, size - back)
             x = sw.gather(x, sw.arange(start, end, step), axis)
     return x
 
@@ -156,9 +162,11 @@ def pad(
             x = _pad_with(x, axis % x.ndim, max(before, 0), max(after, 0), value)
         x = along(x, axis, slice(-before if before < 0 else None, after if after < 0 else None))
         if mode != "constant" and max(before, after) > 0:
-            if mode not in ("edge", "reflect", "wrap"):
+            if mode not in _PAD_MODES:
                 raise Lacking(f"the mode {mode!r}")
-            positions = np.pad(np.arange(fixed_length(x, axis)), (max(before, 0), max(after, 0)), mode)
+            positions = np.pad(
+                np.arange(fixed_length(x, axis)), (max(before, 0), max(after, 0)), _PAD_MODES[mode]
+            )
             x = sw.gather(x, positions, axis)
     return x
 

@@ -39,7 +39,7 @@ def _register(op_type: str, reduce: Callable[[Tensor, list[int]], Tensor]) -> No
     def reduction(
         x: Tensor, axes: Ints | None = None, *, keepdims: int = 1, noop_with_empty_axes: int = 0
     ) -> Tensor:
-        axes = axes or ([] if noop_with_empty_axes else list(range(x.ndim)))
+        axes = list(axes or ([] if noop_with_empty_axes else range(x.ndim)))
         reduced = reduce(x, axes).astype(x.dtype)
         return reduced if keepdims else sw.squeeze(reduced, axes)
 

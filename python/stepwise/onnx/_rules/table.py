@@ -8,14 +8,14 @@ operand. It may also ask for `opset`, for the number of `outputs`, and for the `
 from __future__ import annotations
 
 import inspect
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import stepwise as sw
 from stepwise.onnx import _values
 
 Tensor = sw.Tensor
-Ints = list[int]
+Ints = Sequence[int]
 """Constant integers."""
 Lengths = list[int | sw.Tensor]
 """Integers, of which any may be computed from a length that varies."""
@@ -78,9 +78,9 @@ def rule(*op_types: str) -> Callable[[Callable[..., Any]], Callable[..., Any]]:
 
 def fixed_length(x: Tensor, axis: int) -> int:
     """The length of an axis that must not vary."""
-    if x.shape[axis] is None:
+    if (length := x.shape[axis]) is None:
         raise _values.Varies(f"a length that varies on axis {axis}")
-    return x.shape[axis]
+    return length
 
 
 def along(x: Tensor, axis: int, part: slice) -> Tensor:

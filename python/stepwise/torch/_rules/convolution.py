@@ -74,7 +74,8 @@ def _from_rows(rows: Tensor, lengths: list[Length]) -> Tensor:
 def _patches(x: Tensor, windows: Any, fill: float = 0) -> Tensor:
     """The windows' values, as (batch, windows, taps, channels)."""
     rows = _to_rows(x)
-    if isinstance(windows, np.ndarray) and np.array_equal(windows.ravel(), np.arange(rows.shape[1])):
+    positions: Length = rows.shape[1]
+    if isinstance(windows, np.ndarray) and np.array_equal(windows.ravel(), np.arange(positions)):
         return rows.reshape([sw.size(rows, 0), *windows.shape, sw.size(rows, 2)])
     if not isinstance(windows, np.ndarray) or (windows < 0).any():
         rows = pad(rows, [0, 0, 0, 1], fill)
@@ -95,8 +96,13 @@ def convolution(
     return _from_rows(rows if bias is None else rows + bias, lengths)
 
 
+def _channels(weight: Tensor) -> tuple[Length, ...]:
+    """The lengths of a filter's two axes of channels."""
+    return weight.shape[:2]
+
+
 def _filtered(patches: Tensor, weight: Tensor, groups: int) -> Tensor:
-    (batch, count, taps, _), (outputs, inputs) = sw.shape(patches), weight.shape[:2]
+    (batch, count, taps, _), (outputs, inputs) = sw.shape(patches), _channels(weight)
     if inputs == 1 and outputs == groups:
         return (patches * weight.reshape(outputs, taps).T).sum(2)
     filters = weight.reshape(outputs, inputs, taps).swapaxes(1, 2)
@@ -121,7 +127,7 @@ def _transposed_convolution(
     windows = _windows([axis._replace(length=n) for axis, n in zip(axes, lengths, strict=True)], counts)
     (batch, count, _), (inputs, outputs), taps = (
         sw.shape(rows := _to_rows(x)),
-        weight.shape[:2],
+        _channels(weight),
         windows.shape[1],
     )
     by_group = rows.reshape(batch * count, groups, inputs // groups).swapaxes(0, 1)
@@ -186,7 +192,8 @@ def _register_pools(rank: int) -> None:
 
     @rule(f"adaptive_max_pool{rank}d")
     def adaptive_max_pool(x: Tensor, counts: list[int]) -> list[Tensor]:
-        lengths, is_inside = sw.shape(x)[-rank:], True
+        lengths = sw.shape(x)[-rank:]
+        is_inside: Any = True  # It is a tensor after the first axis.
         for number, (length, count) in enumerate(zip(lengths, counts, strict=True)):
             others = [at for at in range(2 * rank) if at % rank != number]
             is_inside = sw.expand_dims(_adaptive_windows(length, count), others) & is_inside

@@ -168,7 +168,11 @@ def divide(a: Any, b: Any, rounding: str | None, *, call: Call) -> Tensor:
 @rule("pow.Tensor_Scalar")
 def power(x: Tensor, exponent: Any, *, call: Call) -> Tensor:
     (x,) = call.cast(x)
-    quicker = {1: lambda x: x, 2: sw.square, 3: lambda x: sw.square(x) * x}
+    quicker: dict[float, Callable[[Tensor], Tensor]] = {
+        1: lambda x: x,
+        2: sw.square,
+        3: lambda x: sw.square(x) * x,
+    }
     if x.dtype.kind == "f":
         quicker |= {0.5: sw.sqrt, -0.5: sw.rsqrt, -1: sw.reciprocal}
     if not isinstance(exponent, Tensor) and exponent in quicker:

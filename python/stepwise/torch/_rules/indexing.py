@@ -54,6 +54,7 @@ def index_put(x: Tensor, indices: list[Tensor | None], values: Tensor, accumulat
     given = [axis for axis, index in enumerate(indices) if index is not None]
     if len(given) == 1:
         axis, ids = given[0], indices[given[0]]
+        assert ids is not None
         if ids.dtype.kind == "b" and all(length == 1 for length in values.shape):
             mask = sw.expand_dims(ids, range(ids.ndim, x.ndim - axis))
             return sw.where(mask, x + values.reshape(()) if accumulate else values.reshape(()), x)
@@ -152,7 +153,8 @@ def index_fill(x: Tensor, dim: int, ids: Tensor, value: Any) -> Tensor:
 
 @rule("nonzero")
 def nonzero(x: Tensor) -> Tensor:
-    flat, columns = sw.flatnonzero(x), []
+    flat = sw.flatnonzero(x)
+    columns: list[Tensor] = []
     if not x.ndim:
         return sw.zeros([sw.size(flat, 0), 0], "int64")
     for length in reversed(sw.shape(x)[1:]):
@@ -204,7 +206,7 @@ def bincount(ids: Tensor, weights: Tensor | None, least: Any) -> Tensor:
 
 
 @rule("histc")
-def histogram(x: Tensor, bins: int, low: float, high: float) -> Tensor:
+def histogram(x: Tensor, bins: int, low: float | Tensor, high: float | Tensor) -> Tensor:
     x = sw.stop_gradient(x.ravel())
     if low == high:
         low, high = x.min(), x.max()

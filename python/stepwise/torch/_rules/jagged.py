@@ -43,7 +43,10 @@ def permuted(order: Tensor, lengths: Tensor, values: Tensor, weights: Tensor | N
 @rule("transformers::grouped_mm_fallback")
 def grouped_product(rows: Tensor, matrices: Tensor, ends: Tensor) -> Tensor:
     """Multiplies each run of rows by a matrix of its own, as a mixture of experts does."""
-    bounds = [0, *(ends[at] for at in range(fixed(matrices.shape[0], "the number of matrices")))]
+    bounds: list[int | Tensor] = [
+        0,
+        *(ends[at] for at in range(fixed(matrices.shape[0], "the number of matrices"))),
+    ]
     products = [
         rows[bounds[at] : bounds[at + 1]] @ matrices[at : at + 1].squeeze(0) for at in range(len(matrices))
     ]

@@ -180,8 +180,9 @@ def slice_scatter(
     x: Tensor, part: Tensor, dim: int, start: Length | None, end: Length | None, step: int
 ) -> Tensor:
     axis, part, where = axis_of(x, dim), part.astype(x.dtype), _slice(start, end, step)
-    if step == 1 and x.shape[axis] is not None and not any(isinstance(n, Tensor) for n in (start, end)):
-        first, last, _ = where.indices(x.shape[axis])
+    length = x.shape[axis]
+    if step == 1 and length is not None and not any(isinstance(n, Tensor) for n in (start, end)):
+        first, last, _ = where.indices(length)
         pieces = [along(x, axis, slice(first)), part, along(x, axis, slice(max(first, last), None))]
         return sw.concatenate([piece for piece in pieces if piece is part or piece.shape[axis]], axis)
     return sw.scatter(x, sw.arange(sw.size(x, axis))[where], part, axis)

@@ -81,8 +81,8 @@ def attention(
 ) -> Tensor:  # fmt: skip
     if is_grouped:
         key, value = (sw.repeat(x, sw.size(query, -3) // sw.size(x, -3), -3) for x in (key, value))
-    scale = sw.size(query, -1) ** -0.5 if scale is None else scale
-    scores = multiply(scaled(query, scale), key, transpose_b=True)
+    factor = sw.size(query, -1) ** -0.5 if scale is None else scale
+    scores = multiply(scaled(query, factor), key, transpose_b=True)
     if is_causal:
         mask = sw.arange(sw.size(key, -2)) <= sw.arange(sw.size(query, -2))[:, None]
     is_blind = None

@@ -23,7 +23,7 @@ def _lstm_cell(from_input: Tensor, from_hidden: Tensor, state: State) -> State:
 
 
 def _gru_cell(from_input: Tensor, from_hidden: Tensor, state: State) -> State:
-    gates = 2 * from_input.shape[-1] // 3
+    gates = 2 * sw.size(from_input, -1) // 3
     reset, keep = sw.split(sw.sigmoid(from_input[:, :gates] + from_hidden[:, :gates]), 2, -1)
     candidate = sw.tanh(from_input[:, gates:] + reset * from_hidden[:, gates:])
     return [candidate + keep * (state[0] - candidate)]

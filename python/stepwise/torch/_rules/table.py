@@ -54,8 +54,14 @@ class Call(NamedTuple):
 
     context: Context
     position: int
-    dtype: np.dtype | None
-    """The type of the operation's first result."""
+    first_dtype: np.dtype | None
+    """The type of the operation's first result, or None if it has no results."""
+
+    @property
+    def dtype(self) -> np.dtype:
+        """The type of the operation's first result."""
+        assert self.first_dtype is not None, "only a rule that has results asks for their type"
+        return self.first_dtype
 
     def cast(self, *operands: Any) -> list[Tensor]:
         """The operands in the result's type, in which PyTorch computes most operations."""
@@ -126,7 +132,7 @@ def fixed(value: Any, what: str) -> Any:
     return value
 
 
-def is_number(value: Any, number: float) -> bool:
+def is_number(value: Any, number: float | None) -> bool:
     """Whether a value is known to be that number when the graph is built."""
     return not isinstance(value, Tensor) and value == number
 
