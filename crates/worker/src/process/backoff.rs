@@ -12,6 +12,8 @@ const WINDOW_STEPS: u32 = 8;
 const TOLERATED_SLOWDOWN: f64 = 1.25;
 /// However much steps suffer, a large save goes this fast, so that it ends.
 const LEAST_BYTES_A_SECOND: f64 = 24e6;
+/// Nor does it take more than this many times as long as planned, since the next checkpoint waits for it.
+const MOST_STRETCH: f64 = 6.0;
 /// A longer gap between two steps is a pause in training, and says nothing of their speed.
 const PAUSE: Duration = Duration::from_secs(5);
 
@@ -35,7 +37,7 @@ struct Window {
 impl Backoff {
     /// The rate for a save that would otherwise go at `wanted`.
     pub fn limit(&self, wanted: f64) -> f64 {
-        wanted.min(self.limit.unwrap_or(wanted))
+        self.limit.map_or(wanted, |limit| limit.clamp(wanted / MOST_STRETCH, wanted))
     }
 
     /// `save_rate` is the bytes a second that saves were allowed, if there are any.
@@ -69,21 +71,23 @@ impl Backoff {
 mod tests {
     use super::*;
 
-    /// The rate of a save after a minute, if it wants 1 GB/s and the seconds of a step depend so on its rate.
-    fn settled_rate(step_seconds: impl Fn(f64) -> f64) -> f64 {
+    /// The rate of a save after a minute, if the seconds of a step depend so on its rate.
+    fn settled_rate(wanted: f64, step_seconds: impl Fn(f64) -> f64) -> f64 {
         let (mut backoff, began, mut age) = (Backoff::default(), Instant::now(), 0.0);
         while age < 70.0 {
-            let rate = (age > 10.0).then(|| backoff.limit(1e9));
+            let rate = (age > 10.0).then(|| backoff.limit(wanted));
             age += step_seconds(rate.unwrap_or(0.0));
             backoff.note_step_ended(began + Duration::from_secs_f64(age), rate);
         }
-        backoff.limit(1e9)
+        backoff.limit(wanted)
     }
 
     #[test]
     fn a_save_takes_what_steps_can_spare_and_never_stops() {
-        assert_eq!(settled_rate(|_| 0.05), 1e9);
-        assert!((70e6..125e6).contains(&settled_rate(|rate| 0.05 * (1.0 + rate / 400e6))));
-        assert_eq!(settled_rate(|rate| if rate > 0.0 { 0.1 } else { 0.05 }), LEAST_BYTES_A_SECOND);
+        assert_eq!(settled_rate(1e9, |_| 0.05), 1e9);
+        assert!((70e6..125e6).contains(&settled_rate(300e6, |rate| 0.05 * (1.0 + rate / 400e6))));
+        let always_suffers = |rate| if rate > 0.0 { 0.1 } else { 0.05 };
+        assert_eq!(settled_rate(100e6, always_suffers), LEAST_BYTES_A_SECOND);
+        assert_eq!(settled_rate(600e6, always_suffers), 600e6 / MOST_STRETCH);
     }
 }
