@@ -70,3 +70,53 @@ pushes no acknowledged checkpoint out.
 With thousands of requests in a save, 1% that hang for 40 s would hold up every save. A request that takes three times the
 usual is sent again, and the first answer counts. Each task also keeps only as many large writes in flight as end within 2 s.
 With six of 32 MB from each of 80 tasks, 15 GB had been in flight at once.
+
+## On real machines
+
+We asked for 68 machines, for half the true size, and could have 24. Each row is one run of `scripts/measure_large_saves.py`,
+with shards of 15 GB, a save every 30 s, the store on the same machines, and 1% of its requests failing or hanging for 40 s.
+
+| | 5 shards, 24 towers, 11 machines | 16 shards, 80 towers, 24 machines |
+|---|---|---|
+| Saves slow down when steps suffer | No | Yes |
+| Steps a minute with saves; without | 4,280; 3,800 | 4,485 and 5,500; 5,200 and 3,990 |
+| First checkpoint; longest gap | 10.5 s; 34 s | 12.3 s; 38 s |
+| The full save | 80 GB in 196 s | 336 GB in 898 s |
+| Steps a minute during it; longest gap | 2,454; 38 s | 4,379; 71 s |
+| Failed saves | 0 | 0 |
+| Pause after a parameter task is killed | 53 s, through the proxy | 32 s, with no proxy |
+| A bare read of 15 GB, from a sample of 4 GB | 33 s | 15.5 s |
+| Most that another task read | 0.2 GB | 0.08 GB |
+| Steps lost, all reported | 1,882 | 1,894 |
+| Serial replay | All 12,979 steps, and 0.7% of the rows | Too long to finish; see below |
+
+The replay of the larger run would take hours, and only the fetches of its first steps were compared.
+
+**Recovery misses its target,** at 1.6 and 2.1 times the bare read. We did not profile it. A restore also reads the changes
+since each range was last rewritten, and the larger run changed rows five times as fast as the real night does. Its store held
+25 GB for each shard, older checkpoints included.
+
+**Giving way costs the full save a lot.** Without it, steps lost 40% for three minutes. With it they lost about 10% for fifteen,
+which is no fewer steps in all. The two runs differ in more than that, so this is no fair comparison. We keep it because a
+night has a rate to hold. The run showed two faults in it, which were mended afterwards and have not been run on real machines
+again. A stage that was sized at one speed and then slowed took 65 s, so a save is now stretched at most sixfold. And the changed
+rows alone took most of each stage's 25 s, so stages shrank toward nothing. They now have a least size.
+
+**Two copies.** With two shards of 15 GB in two copies, destroying a home machine paused training for 3.2 s and lost no step,
+and the copy was rebuilt in 87 s. That machine also held part of the store, which went on sending writes to it for 76 s. The
+save under way waited for 92 s and then finished. It seems that all three tries of a request had gone to the dead machine, so hedging now
+goes on for as long as the first try does. A part that a working store cannot give now counts as damaged, too.
+
+**Many saves.** Two shards of 15 GB were saved after every four steps, 500 times on one box. The first 400 on ten machines gave
+the same sizes.
+
+| After saves | 100 | 200 | 300 | 400 | 500 |
+|---|---|---|---|---|---|
+| The last hundred, MB each | 2.7-3.5 | 3.5-4.2 | 4.2-4.8 | 4.8-5.4 | 5.4-5.9 |
+| Written in all, MB | 312 | 697 | 1,146 | 1,654 | 2,218 |
+| Parts in the store, and their MB | 465, 268 | 595, 436 | 593, 520 | 595, 601 | 593, 673 |
+| Files of history | 4 | 8 | 12 | 16 | 4 |
+| The manifest, kB | 99 | 123 | 123 | 125 | 124 |
+
+Sizes still grow there because steps keep reaching rows that had never been written. The log grew by about 4.5 kB a save, and is
+compacted at 8 MB.

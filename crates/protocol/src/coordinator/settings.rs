@@ -49,7 +49,7 @@ pub struct Settings {
     pub chores_at_once: usize,
     /// A save of a shard that has changed rewrites at least this much of it, so a small shard is always saved whole.
     pub least_compaction_bytes: u64,
-    /// What a task writes in the first stage of a full save. Later stages follow the store's speed.
+    /// What a task writes in the first stage of a full save. Later stages grow with the store's speed.
     pub first_stage_bytes: u64,
     /// A plan's pace is measured over at least this long.
     pub spell: Duration,

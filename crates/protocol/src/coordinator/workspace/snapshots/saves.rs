@@ -304,7 +304,9 @@ impl Workspace {
         Probe::FullSaveStaged.hit();
         let speedup = STAGE.as_secs_f64() / (cx.now - save.began_at).as_secs_f64();
         let bytes = self.saves.stage_bytes.unwrap_or(cx.settings.first_stage_bytes);
-        self.saves.stage_bytes = Some(((bytes as f64 * speedup.clamp(0.5, MOST_GROWTH)) as u64).max(1));
+        // A stage also writes the rows that changed. If those alone take its whole time, it must still get further.
+        let bytes = (bytes as f64 * speedup.clamp(0.5, MOST_GROWTH)) as u64;
+        self.saves.stage_bytes = Some(bytes.max(cx.settings.first_stage_bytes));
         // Cuts must not go back in time along the queue.
         let (position, cut) = match self.saves.queue.front() {
             Some(waiting) if speedup > MOST_GROWTH => (0, waiting.cut.clone()),
