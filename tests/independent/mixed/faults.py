@@ -119,9 +119,9 @@ class MixedFaults(Faults):
     def drain(self) -> None:
         machine = self.machine()[0].machine
         self.operator.call("drain", lambda: self.cluster.drain(machine, wait=10))
-        self.operator.insist(
-            lambda: self.operator.call("drain", lambda: self.cluster.drain(machine, undo=True))
-        )
+        # It returns whether the machine is empty, and only an error calls for another attempt.
+        undo = functools.partial(self.cluster.drain, machine, undo=True)
+        self.operator.insist(lambda: self.operator.call("drain", undo) is not None)
 
     def kill_parameter_twice(self) -> None:
         self.kill_parameter()
