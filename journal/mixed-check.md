@@ -58,10 +58,17 @@ It did find that **a store put back from a backup undid revocations**. A new lea
 one in its log. A leader that stayed never wrote the list again, so a log that was lost much later had the same effect. A workspace whose drop
 had been confirmed came back in the same way. The first three checks cannot see this, because their stores never go backwards.
 
-## A mistake in the check
+`5067299` mends the revocations, and the two seeds that had shown the fault no longer do. A revocation is still lost if the log goes too before the
+leader has noticed, so the judge excuses that for 10 s and counts it. Dropped workspaces still come back.
+
+One finding is open. If the store is put back between a large `session.write`'s upload and its step, the write raises `StepFailed`, which blames
+the caller, where `Unavailable` would be right. It is not applied. The `errors` rule reports it, and did so once in all these runs.
+
+## Mistakes in the check
 
 It once reported a save that built on a damaged part after a scrub. The bit had been flipped in a part of a save that was still under way, and a
 scrub promises to read only the checkpoints that are kept. The background scrub found it two seconds later. The check now lets that save end before it scrubs.
+It also once reported no recovery, because it took the `False` that undoing a drain returns for a failure.
 
 ## What it does not check
 
