@@ -19,3 +19,21 @@ A search without a spare gave all eight lost replicas to the first machine, whic
 A needed plan now takes the place of a running search, whose result is known by its job's number and ignored.
 
 **What is not done.** Lowering and installing still take time in proportion to the plan, and not to the loss.
+
+## Figures
+
+On a leader of two cores, for 144 tasks, a repair took 20 to 35 ms, and a search 0.12 to 1.3 s.
+
+With 4,800 tasks on one quiet box posing as 150 machines, 5% of the compute machines were frozen and then the leader was killed (`scripts/rehearse 800 4000 150
+--freeze --seconds 24`, changed to kill the leader). Of three alternate runs of each, only one of each reached its faults, so these are single runs:
+
+| | `eaaa410` | With suspicion and repairs |
+|---|---|---|
+| Pause for the machines | 5.0 s | 2.2 s |
+| Pause for the leader | 3.6 s | 1.9 s |
+| Steps a minute, faults included | 207 | 257 |
+| MB between machines a step | 310 | 447 |
+| The other two runs | Both found tasks down at the start | One found tasks down at the start. One took 41 s to its first step, and we do not know why |
+
+We think that the extra bytes are the price of dealing 192 replicas out singly, since each then sends a partial sum of its own. Dealing them out in aligned
+blocks has not been tried.

@@ -39,3 +39,21 @@ masters after about 0.6 s, and keep the old connection until one answers, so a w
 
 Copies go to different zones before any other preference. The simulator's new family, in which whole zones fail, found that this was not enough: both of a
 workspace's witnesses could be in the lost zone, and a restart of the masters then rolled it back. Witnesses are now chosen apart too.
+
+## The first run on real machines
+
+On 18 machines of 4 cores and two spares (24 + 120 tasks, two copies, at `37a302c`), the pauses were 0.71 s for a compute machine, 0.87 s for a parameter
+machine and 1.35 s for the leader. The logs showed two things that we had not guessed:
+
+- The new leader was elected after 0.6 s and had every agent 0.14 s later, and then kept the session waiting for 0.45 s while it checked the store. That wait
+  is for old disks, and was already cut off after a second. A session that was open before an ordinary election no longer has it.
+- The slow machine was found after 0.7 s, but the rate stayed low for 3 s. It had taken a milder straggler's place, which counted as growth, and after growth no
+  search starts for a second. Then the 16 steps in flight finished at the slow pace. A clear straggler is now left by a repair, and those steps start again.
+
+Traces named a machine slow four times in those 110 s with no fault on it, for lags of 11 to 19 ms. We do not know whether those machines were really slow.
+
+## Start-up
+
+A machine that is loading shards may be silent for 8 s, and the thread that holds an agent's connection speaks for a busy loop for 4 s. That is by reasoning:
+the run that gave up such machines, 4,800 tasks on 150, could not be repeated. With 4,800 tasks starting on one box, some were still reported down just after they had
+come up, before any load, in one start of three (and two of three at `eaaa410`). We have not found out why.
