@@ -144,7 +144,7 @@ def test_a_failed_save_does_not_let_new_batches_overtake_failed_ones(monkeypatch
         contextlib.ExitStack() as outage,
     ):
         saves, start_save = [], session.start_save
-        monkeypatch.setattr(session, "start_save", lambda: saves.append(start_save()) or saves[-1])
+        monkeypatch.setattr(session, "start_save", lambda **how: saves.append(start_save(**how)) or saves[-1])
 
         def freeze():
             session.read("state")

@@ -1,5 +1,6 @@
 """Every process is killed at once, and the masters come back on the disks that they had."""
 
+import contextlib
 import os
 import signal
 
@@ -15,7 +16,8 @@ def counter(session: sw.Session) -> sw.CompiledStep:
 
 def kill_everything(cluster: sw.LocalCluster) -> None:
     for node in cluster.nodes():
-        os.kill(node.pid, signal.SIGKILL)
+        with contextlib.suppress(ProcessLookupError):  # A task dies with its agent.
+            os.kill(node.pid, signal.SIGKILL)
 
 
 @pytest.mark.parametrize("masters", [1, 3])
