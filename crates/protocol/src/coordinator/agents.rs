@@ -6,7 +6,6 @@ use stepwise_planner::{MachineId, TaskId};
 
 use super::Coordinator;
 use super::context::Context;
-use super::delays;
 use super::io::{ConnectionId, Effect};
 use super::members::{Machine, shard_bytes};
 use super::workspace::Fault;
@@ -350,8 +349,7 @@ impl Coordinator {
     }
 
     fn tell_all(&mut self, fault: Fault) {
-        let (name, description) = delays::describe(fault, &self.cx.ledger);
-        self.cx.delays.note_fault(name, description, self.cx.now);
+        self.cx.delays.note_fault(fault, self.cx.now);
         let is_shared = self.workspaces.values().filter(|workspace| workspace.is_hit_by(fault)).count() > 1;
         self.workspaces.values_mut().for_each(|workspace| workspace.suffer(&mut self.cx, fault, is_shared));
         self.stirred.extend(self.workspaces.keys());

@@ -30,8 +30,8 @@ pub(super) struct Delays {
     /// How late each agent's connection to the leader is, and the times for which reports were held up on it.
     connections: BTreeMap<MachineId, Lateness>,
     late_reports: VecDeque<(MachineId, Range<Duration>)>,
-    /// When each fault was noticed, the name of what failed, and a description.
-    faults: VecDeque<(Duration, String, String)>,
+    /// The faults, and when each was noticed.
+    faults: VecDeque<(Duration, Fault)>,
     /// When each of the leader's own pauses ended, its length, and how much of it the coordinator's clock left out.
     leader_pauses: VecDeque<(Duration, Duration, Duration)>,
 }
@@ -78,8 +78,8 @@ impl Delays {
         Cause::new(CauseKind::Link, format!("{name} -> leader"), description, length)
     }
 
-    pub fn note_fault(&mut self, name: String, description: String, now: Duration) {
-        push_bounded(&mut self.faults, (now, name, description), MOST_EVENTS);
+    pub fn note_fault(&mut self, fault: Fault, now: Duration) {
+        push_bounded(&mut self.faults, (now, fault), MOST_EVENTS);
     }
 
     pub fn note_leader_pause(&mut self, length: Duration, uncounted: Duration, now: Duration) {
@@ -93,11 +93,14 @@ impl Delays {
         within.fold(Default::default(), |sums, &(_, length, uncounted)| (sums.0 + length, sums.1 + uncounted))
     }
 
-    /// The name and description of the first fault within `window`.
-    pub fn first_fault(&self, window: &Range<Duration>) -> Option<(String, String)> {
+    /// The name and description of the first fault within `window`. A link is named only if nothing else failed, since a
+    /// dead machine's peers often report their broken links before the leader notices the machine itself.
+    pub fn first_fault(&self, window: &Range<Duration>, ledger: &Ledger) -> Option<(String, String)> {
         let first = self.faults.partition_point(|(at, ..)| *at < window.start);
-        let (_, name, description) = self.faults.get(first).filter(|(at, ..)| *at <= window.end)?;
-        Some((name.clone(), description.clone()))
+        let within = self.faults.range(first..).take_while(|(at, _)| *at <= window.end);
+        let (_, fault) =
+            within.min_by_key(|(_, fault)| matches!(fault, Fault::LinkBroke(..) | Fault::Cut(..)))?;
+        Some(describe(*fault, ledger))
     }
 
     /// What the workers were waiting for within `window`, longest first.
@@ -133,7 +136,7 @@ fn task_name(task: TaskId, ledger: &Ledger) -> String {
 }
 
 /// The name of what failed, and a sentence about it.
-pub(super) fn describe(fault: Fault, ledger: &Ledger) -> (String, String) {
+fn describe(fault: Fault, ledger: &Ledger) -> (String, String) {
     let link = |one, other| format!("{} -> {}", machine_name(one, ledger), machine_name(other, ledger));
     let (noun, name, event) = match fault {
         Fault::MachineLost(machine) => ("machine", machine_name(machine, ledger), "was lost"),

@@ -105,7 +105,7 @@ impl SlowSteps {
             let was_busy = times.arrived.saturating_sub(self.busy.end) <= IDLE;
             let busy_since = if was_busy { self.busy.start.min(times.arrived) } else { times.arrived };
             let before_launch = busy_since.saturating_sub(IDLE).max(self.last_durable)..times.launched;
-            let fault = cx.delays.first_fault(&before_launch);
+            let fault = cx.delays.first_fault(&before_launch, &cx.ledger);
             let start = if fault.is_some() { busy_since } else { times.arrived };
             let window = start.max(self.last_durable)..cx.now;
             let own_time = window.end - window.start + cx.delays.leader_pause(&window).1;
