@@ -66,7 +66,10 @@ impl UploadReads {
                 gather.arrived.insert(position, piece);
                 return self.advance(number, gather, outputs);
             }
-            Err(ChoreError::Store(reason)) => DataError::Unreachable { place, reason },
+            // An upload that the store has lost or damaged is not the step's fault, and sending it again mends it.
+            Err(ChoreError::Store(reason) | ChoreError::Damaged(reason)) => {
+                DataError::Unreachable { place, reason }
+            }
             Err(error) => DataError::File { place, reason: error.to_string() },
         };
         Some((gather.id, Err(error)))
