@@ -32,3 +32,13 @@ end for an unreachable shard, as long as the steps ahead of it used other variab
 
 The new judge catches every one of the six. The twelve runs that only the old one fails are calls that took 30.1 to 33.9 s, and ended within 25 s
 of a moment when their session's backlog had moved and all that they needed was within reach. So they kept the promise.
+
+## A save behind other sessions' saves
+
+One seed in the next 24,000 failed (`--family listings --trace 50016620`). A save took 30.2 s. For its first 8 s it waited behind other sessions' saves
+of the same workspace, which were succeeding on a slow store. Then the store filled and the masters died, and the save ended 17.6 s after that. So no promise was
+broken: the judge knew of a session's own backlog, but not that a workspace writes one save at a time.
+
+An earlier save of the workspace that succeeds now restarts a later save's clock, on the same conditions as before. That is a little more lenient than the old
+judge, and a second reader accepted it as such. It excuses no step and no other kind of call. Letting one save answer all that wait behind it would shorten
+such queues, and was not tried.

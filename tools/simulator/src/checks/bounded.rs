@@ -3,6 +3,7 @@
 //! The promise does not bound honest work, and the only honest work that takes long here is a session's own backlog. So a
 //! call's clock starts when it is made, and starts again when an earlier call of its session succeeds at a moment when all
 //! that the call needs is within reach. A fault that put none of that out of reach neither stops nor starts the clock.
+//! A save also queues behind other sessions' saves of its workspace, so their success starts its clock again too.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -55,7 +56,12 @@ fn restart_clocks<'a>(
     // A success proves that what it needed was within reach, if only by a detour.
     let reached = if is_save { [Need::Store].into() } else { needs(&ended.ask) };
     out_of_reach.retain(|need| !reached.contains(need));
-    for call in later.iter_mut().filter(|call| call.session == ended.session && call.ended.is_none()) {
+    // A workspace writes one save at a time, whichever sessions asked for them.
+    let shares_a_queue = |call: &Call| {
+        call.session == ended.session
+            || is_save && call.workspace == ended.workspace && matches!(call.ask, Ask::Save)
+    };
+    for call in later.iter_mut().filter(|call| shares_a_queue(call) && call.ended.is_none()) {
         let needs = needs(&call.ask);
         // Steps do not queue behind saves.
         let was_behind = !is_save || needs.contains(&Need::Store);
@@ -154,6 +160,29 @@ mod tests {
         assert!(Case::new().ends_by(45));
         assert!(Case { out_of_reach: vec![Need::Store], ..Case::new() }.ends_by(45), "it needs no store");
         assert!(Case { out_of_reach: vec![X], ..Case::new() }.ends_by(45), "the commit reached x");
+    }
+
+    #[test]
+    fn another_sessions_save_restarts_only_the_clock_of_a_save_in_its_workspace() {
+        let is_restarted = |workspace: &str, ask| {
+            let call = |workspace: &str, session, ask, ended, outcome| Call {
+                workspace: workspace.into(),
+                run: "run".into(),
+                session,
+                generation: None,
+                ask,
+                began: Duration::ZERO,
+                backlog_moved: None,
+                ended,
+                outcome,
+            };
+            let saved = call("space", 0, Ask::Save, Some(Duration::from_secs(20)), Some(Ok(Reply::Done)));
+            let mut history = [saved, call(workspace, 1, ask, None, None)];
+            restart_clocks(&mut history, |_| [Need::Store].into(), BTreeSet::new());
+            history[1].backlog_moved.is_some()
+        };
+        assert!(is_restarted("space", Ask::Save));
+        assert!(!is_restarted("space", Ask::Pin) && !is_restarted("other", Ask::Save));
     }
 
     #[test]
