@@ -74,10 +74,67 @@ tables whose ids are sorted by frequency would put all the near rows on one mach
 Every partial sum is still that of an aligned subtree of replicas, and owners run the same kernels as shards, so no bit
 changes.
 
-## Order of building
+## What it gained
 
-1. Slow and lossy links in the fault harness; streams of random training steps; the simulator's `training` family.
-2. Successions, the three instructions, and dense owners.
-3. Tables.
-4. The forecast's edges between steps, and the choice among direct, flat and nested.
-5. Real machines, then tuning and pruning.
+On 60 machines of 4 cores, in one sitting, one run each:
+
+| | Steps a minute |
+|---|---|
+| `eaaa410`, 35 s with a checkpoint | 930 |
+| The cost model's choice (flat), the same | 1,352 |
+| Flat, and nested, 8 s without saves | 1,618 and 1,670 |
+| Bare frames, flat and nested | 2,217 and 2,004 |
+| Hand-wired and fused | 2,573 |
+
+That is 1.45 times `eaaa410` and 61% of its own bare frames, so **this sitting missed the targets** of 1.6 times and 85%, and the hand-wired code is still
+ahead. The forecast gave the busiest agent 7 ms and the busiest link 15 ms of a 44 ms step, so we believe that most of the rest is the wait for
+the slowest of 49 frames, twice a step. We did not trace it at that size.
+
+On 5 compute machines and 1 parameter machine of 4 cores, in turns, without saves, in runs of 5 to 9 s. Each figure is one run.
+
+| Steps a minute | Flat owners | Direct | `eaaa410` | Bare frames of flat owners |
+|---|---|---|---|---|
+| Plain | 6,603 | 2,956 | 3,190 | 6,088 |
+| Links of 500 Mbit/s | 2,173 | | 908 | 1,589 |
+| 0.5% loss | 5,713 and 5,647 | 2,739 | | 5,100 |
+
+The engine can beat the replay because the replay does not overlap one step's traffic to the shards with the next one's.
+With 10 and 2 machines in network namespaces, on links capped at 50 Mbit/s, the steady pace was about 250 steps a minute flat,
+230 nested and 115 direct (one run each, on a busy box).
+
+When one box poses as 60 machines, flat owners make about 2,000 steps a minute against 3,500 for the direct exchange, since there
+the cores are the limit. So the planner does not offer owners to machines that share a host. With that, one box made 2,814, 3,588 and
+3,875 against `eaaa410`'s 3,120, 3,338 and 3,717, timed alternately on a quiet machine.
+
+## Tuning, timed alternately on a quiet machine
+
+| Idea | Where | Without | With | Outcome |
+|---|---|---|---|---|
+| Hold the sums for the shards until the next step's values have left | 12 namespaces at 500 Mbit/s | 2,397, 2,411, 2,430 | 2,404, 2,360, 2,428 | Removed; it was in `308c9fa` |
+| Hold them until the towers start | The same | The same | 2,359, 2,376, 2,382 | Never landed |
+| Bring feeds in at a parameter machine, which is off the chain | 30 namespaces at 200 Mbit/s | 704, 754, 731, 736 | 771, 612, 764, 724 | Removed; it was in `cbaa03a` |
+| Let ids that are far ahead ride with the chain's frames | 60 machines on one box | 2,036, 1,756, 2,013; and 1,301, 1,631, 1,861, 2,042 | 2,032, 2,091, 2,186; and 1,737, 1,864, 2,049, 2,158 | See below |
+| The same | 12 namespaces at 500 Mbit/s | 2,391, 2,392, 2,440 | 2,404, 2,360, 2,428 | |
+
+We guessed that the sums would delay the chain's frames, and that it would matter when they left. It made no difference.
+
+Riding (`c94bc8b`) was ahead in six of seven pairs on one box, but the box drifted, and **its gain is inside the spread of the runs.**
+It is meant for fifty real machines, where it saves each about 70 of its 180 writes a step (by count from the plan), and there it has not been
+timed against its absence. It stays for now only because the figures for 60 machines were taken with it. If such a comparison shows nothing,
+remove `agent/piggyback.rs` and the forecast's `RIDER_SHARE`.
+
+## What the tests found
+
+The streams of random trainers passed at once. The simulator did not: 4 of the first 400 seeds of `training` failed, because in a
+nested exchange over uneven machines one agent can be two owners, and they shared their registers. Now every `Keep` has its own, and
+the planner's tests check that. With each of the three rules removed in turn (`succession`, `early-read` and `last-write` in
+`scripts/remove-rules`), 17, 74 and 27 of 200 seeds fail.
+
+## Left undone
+
+- `clip_norm` needs every gradient's norm, which still comes from the shards. Owners could sum it among themselves.
+- A dense weight whose gradient is transposed after its sum is not row-wise, so that part of its update waits for its shard.
+- The forecast guesses that half of a machine's rows are near, and never measures it. It has no term for the tail of a wide fan-in.
+- A table has no owners if its shards are on more than 48 machines and its replicas on more than 128, since owners talk to every directory.
+- Ids travel as 64 bits, three times. At 32 bits they would save about 3% of a compute machine's bytes.
+- A new search drafts three exchanges, so for the main job it takes about 1.3 s where it took 0.4 s.

@@ -135,11 +135,8 @@ impl Draft {
         precedent: Option<&Precedent>,
     ) -> Result<Self, GraphError> {
         let ownable = lower::Ownable::find(flow, &placement);
-        let draft = |form| {
-            let placement =
-                place::Placement { root: ownable.root(flow, &placement, form), ..placement.clone() };
-            Self::new(request, flow, cluster, links, placement, (&ownable, form), precedent)
-        };
+        let draft =
+            |form| Self::new(request, flow, cluster, links, placement.clone(), (&ownable, form), precedent);
         let possible = ownable.forms();
         if let Some(precedent) = precedent {
             let form = precedent.choices.form;

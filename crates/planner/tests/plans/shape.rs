@@ -242,15 +242,6 @@ fn rows_get_owners_between_hosts_whether_their_ids_are_made_or_fed() {
 }
 
 #[test]
-fn feeds_enter_at_a_machine_that_is_off_the_chain() {
-    let step = Ranker { towers: 80, shards: 16, rows: 100_000, is_fed: true, ..Ranker::FULL }.step();
-    let root = |form| {
-        plan_with(&step, &cluster(16, 80, 8), Placer::CostWith(form), &between_hosts()).unwrap().0.root
-    };
-    assert_eq!([ExchangeForm::Direct, ExchangeForm::Flat].map(root), [MachineId(2), MachineId(1)]);
-}
-
-#[test]
 fn there_are_no_owners_where_they_cannot_help() {
     let (model, cluster) =
         (Ranker { towers: 80, shards: 16, rows: 100_000, ..Ranker::FULL }, cluster(16, 80, 8));

@@ -14,7 +14,7 @@ use crate::{ExchangeForm, MachineId, OwnerRouting, TaskId};
 /// Beyond this many machines, a nested network has three levels instead of two.
 const MOST_MACHINES_FOR_TWO_LEVELS: usize = 256;
 /// Every owner talks to every machine that holds shards, so a large cluster has no more owners than this.
-const OWNERS_OF_MANY_MACHINES: usize = 64;
+const OWNERS_OF_MANY_MACHINES: usize = 48;
 
 pub(super) struct Nest {
     /// The replicas' own nodes first and the owners last, each after its sources.
@@ -45,6 +45,11 @@ impl Nest {
             ExchangeForm::Flat => (2..=MOST_PEERS).contains(&count_machines(spread)),
             ExchangeForm::Nested => count_machines(spread) >= 4,
         }
+    }
+
+    /// The most machines that a table's shards may be on, since each owner has four frames a step with every one.
+    pub fn most_holders(spread: &[TaskId]) -> usize {
+        if count_machines(spread) <= MOST_PEERS { MOST_PEERS } else { OWNERS_OF_MANY_MACHINES }
     }
 
     /// Where the form is not possible, it takes the other.
@@ -168,7 +173,7 @@ mod tests {
     #[test]
     fn levels_suit_the_number_of_machines() {
         let fan_outs = [4, 6, 50, 125, 500].map(|machines| nested_levels(machines).1);
-        assert_eq!(fan_outs, [&[2, 2][..], &[2, 3], &[8, 6], &[16, 7], &[8, 8, 1]]);
+        assert_eq!(fan_outs, [&[2, 2][..], &[2, 3], &[8, 6], &[16, 7], &[8, 6, 1]]);
     }
 
     #[test]

@@ -7,9 +7,8 @@ use stepwise_graph::{NodeId, Op, Pure, TensorType, UpdateKind, Value, VariableRe
 
 use super::nest::Nest;
 use crate::flow::{Flow, Layout};
-use crate::lower::exchange::MOST_PEERS;
 use crate::place::Placement;
-use crate::{ExchangeForm, MachineId, TaskId};
+use crate::{ExchangeForm, TaskId};
 
 /// The most variables that a plan's description names.
 const MOST_NAMED: usize = 6;
@@ -73,20 +72,6 @@ impl Ownable {
             |form: &ExchangeForm| self.families.iter().any(|family| Nest::is_possible(&family.spread, *form));
         let with_owners = [ExchangeForm::Flat, ExchangeForm::Nested].into_iter().filter(suits);
         [ExchangeForm::Direct].into_iter().chain(with_owners).collect()
-    }
-
-    /// Where feeds should enter. With owners the replicas' machines are on the chain and those of the shards are not, so
-    /// it is the last of those that has no replicas. The first is likely to hold the dense variables.
-    pub fn root(&self, flow: &Flow, placement: &Placement, form: ExchangeForm) -> MachineId {
-        if form == ExchangeForm::Direct || flow.feeds.is_empty() {
-            return placement.root;
-        }
-        let tasks = self.families.iter().flat_map(|family| family.spread.iter());
-        let busy: BTreeSet<_> = tasks.map(|task| task.machine).collect();
-        let variables = self.families.iter().flat_map(|family| family.variables.keys());
-        let holders =
-            variables.flat_map(|variable| &placement.homes[variable.index()]).map(|home| home.machine);
-        holders.filter(|machine| !busy.contains(machine)).max().unwrap_or(placement.root)
     }
 
     /// A line for a plan's description, or nothing if the plan has no owners.
@@ -209,7 +194,8 @@ impl<'a> Finder<'a> {
             |&id: &NodeId| matches!(flow.node(id).op, Op::Update(..)) || flow.node(id).after.is_empty();
         let is_sound = variables.keys().copied().all(is_keyed) && nodes.iter().all(is_repeatable);
         let family = Family { spread, rows: Rows::Listed(key), variables, nodes, served };
-        (is_sound && !family.served.is_empty() && holders.len() <= MOST_PEERS).then_some(family)
+        (is_sound && !family.served.is_empty() && holders.len() <= Nest::most_holders(&family.spread))
+            .then_some(family)
     }
 
     /// The family of the variable that `read` reads, if it is a dense one that replicas use.
