@@ -76,18 +76,19 @@ changes.
 
 ## What it gained
 
-On 60 machines of 4 cores, in one sitting, one run each:
+On 60 machines of 4 cores, in one sitting, in turns:
 
 | | Steps a minute |
 |---|---|
-| `eaaa410`, 35 s with a checkpoint | 930 |
-| The cost model's choice (flat), the same | 1,352 |
-| Flat, and nested, 8 s without saves | 1,618 and 1,670 |
-| Bare frames, flat and nested | 2,217 and 2,004 |
-| Hand-wired and fused | 2,573 |
+| `eaaa410`, 35 s with checkpoints | 930, 1,169, 864 |
+| The cost model's choice, the same | 1,352, 1,650, 1,602 |
+| Flat, and nested, once each for 8 s without saves | 1,618, and 1,670 |
+| Bare frames, flat | 2,217, 1,901, 2,143 |
+| Bare frames, nested | 2,004 |
+| Hand-wired and fused | 2,573, 2,543, 1,762 |
 
-That is 1.45 times `eaaa410` and 61% of its own bare frames, so **this sitting missed the targets** of 1.6 times and 85%, and the hand-wired code is still
-ahead. The forecast gave the busiest agent 7 ms and the busiest link 15 ms of a 44 ms step, so we believe that most of the rest is the wait for
+The means give 1.55 times `eaaa410` (the medians 1.72) and 74% of the bare frames. So the target of 1.6 times is **not clearly met**, that of 85%
+is missed, and the hand-wired code is still ahead. The forecast gave the busiest agent 7 ms and the busiest link 15 ms of the first run's 44 ms step, so we believe that most of the rest is the wait for
 the slowest of 49 frames, twice a step. We did not trace it at that size.
 
 On 5 compute machines and 1 parameter machine of 4 cores, in turns, without saves, in runs of 5 to 9 s. Each figure is one run.
