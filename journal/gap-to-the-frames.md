@@ -50,3 +50,16 @@ Such a wait is now reported, but not shortened.
 On 6 machines, in two rounds of 6 s: `eaaa410` made 2,312 and 1,622, owners 4,101 and 3,123, and their replay 4,732 and 4,213. The direct
 exchange under BBR made 2,604 and 1,937. That may be because CUBIC shrinks its window on a link that was idle for longer than the
 timeout, which at 8 ms is every step. Two runs of different builds do not show it, so nothing was changed.
+
+## On 60 machines, with owners
+
+[The table](../docs/real-machines.md) is of the build that removed `give_way`. The pauses have gone: the longest in three runs was 141 ms, where
+`eaaa410` had one of 421 to 547 ms in each. We cannot say which change did that. The connections' options, owners, and a first save that
+skips unwritten rows all differ, and `eaaa410` cannot report its slow steps.
+
+**The gap is open again,** at 61 to 87% of the replay. The flat exchange has 10,453 transfers between machines in a step, and the cluster spent
+about 2.1 s of processor time on each, tunnels and start-up included, against 1.3 s for the replay and 0.7 s for the hand-written code. The
+hosts took 26 to 34% of the time that our machines wanted, and the slow steps name the machines that lost the most: in the first run, the
+machine with the most stolen time is a cause of five of the six slowest steps after the first. So we think that fewer frames and wake-ups would gain
+the most. The nested form used 14% less processor time in its one run and was no slower, and the forecast (22 ms against 40 to 52) does not
+see that. We had no time to try anything at this size.
