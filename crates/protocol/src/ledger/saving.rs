@@ -11,7 +11,7 @@ use super::manifest::Serial;
 use super::shard_versions::ShardVersions;
 use super::workspace::Book;
 use crate::client::DamagedPart;
-use crate::{StepId, VariableId, Version};
+use crate::{ShardId, StepId, VariableId, Version};
 
 /// The workspace between two commits.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -34,6 +34,10 @@ pub(crate) struct Saving {
     restore_point: StepId,
     /// The version that the last rollback gave every variable, and the older versions that had the same values.
     restored: (Version, BTreeMap<VariableId, Version>),
+    /// The base checkpoint's cut, which has each shard's own version, unless shards have been numbered anew since.
+    base_cut: Option<Arc<Cut>>,
+    /// What that was at the last rollback.
+    restored_cut: Option<Arc<Cut>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -73,10 +77,18 @@ impl Saving {
         self.restore_point
     }
 
-    /// An older version of a variable that has the same value as `version`, if a rollback made the one from the other.
-    pub fn restored_from(&self, variable: VariableId, version: Version) -> Option<Version> {
+    /// An older version of a shard that has the same value as `version`, if a rollback made the one from the other.
+    pub fn restored_from(&self, shard: ShardId, version: Version) -> Option<Version> {
         let (new, old) = &self.restored;
-        old.get(&variable).copied().filter(|_| version == *new)
+        let saved = old.get(&shard.variable).filter(|_| version == *new)?;
+        let cut = self.restored_cut.as_ref().filter(|cut| cut.versions.get(&shard.variable) == Some(saved));
+        Some(cut.map_or(*saved, |cut| cut.version_of(shard)))
+    }
+
+    /// Some shards have other numbers now.
+    pub(super) fn note_renumbering(&mut self) {
+        self.base_cut = None;
+        self.restored_cut = None;
     }
 
     pub(super) fn edit(&mut self, edit: &SavingEdit, book: &Book) {
@@ -110,7 +122,8 @@ impl Saving {
 
     /// Follows a checkpoint that has just been added to `book`.
     pub(super) fn note_checkpoint(&mut self, state: &SavedState, book: &Book) {
-        self.under_way = None;
+        self.base_cut =
+            self.under_way.take().filter(|(serial, _)| *serial == state.serial).map(|(_, cut)| cut);
         let tickets = state.variables.values().map(|saved| saved.version.ticket);
         self.restore_point = tickets.max().unwrap_or(self.restore_point);
         let needed = self.find_needed_damage(book);
@@ -121,6 +134,7 @@ impl Saving {
     pub(super) fn note_rollback(&mut self, rollback: &RollBack, book: &Book, version: Version) {
         self.forget_progress();
         self.restore_point = version.ticket;
+        self.restored_cut = self.base_cut.take();
         // After a rollback that is not exact, the log may not know what its versions have come to name.
         let is_known = rollback.exact && rollback.checkpoint == book.base;
         let entries = book.catalog.iter().filter(|_| is_known);

@@ -342,6 +342,7 @@ impl WorkspaceState {
                 (entry.version, entry.loaded, entry.saved) = (*version, *version, *version);
             }
             Edit::Recut(id, cuts) => {
+                self.saving.note_renumbering();
                 book.catalog.entry(*id).and_modify(|entry| entry.recut(cuts));
             }
             Edit::BeginUpload(id, upload) => _ = self.uploads.insert(*id, *upload),

@@ -28,7 +28,7 @@ pub(super) fn take_up(workspace: WorkspaceId, charges: &[Charge], shards: &mut S
         let overlapping = || by_end.range((id.variable, start + 1, 0)..).next().map(|(_, version)| version);
         if let Some(&version) = by_end.get(&(id.variable, end, start)).or_else(overlapping)
             && let Some((charges, held)) = variables.get_mut(&(id.variable, version))
-            && bring_to_version(&mut shard, charges[0])
+            && bring_to_version(&mut shard, version, charges)
         {
             held.push(shard);
         }
@@ -55,8 +55,13 @@ pub(super) fn take_up(workspace: WorkspaceId, charges: &[Charge], shards: &mut S
 }
 
 /// False if the shard's past does not have that value.
-fn bring_to_version(shard: &mut Shard, charge: &Charge) -> bool {
-    shard.rewind(charge.version) || charge.restored_from.is_some_and(|old| shard.restore(old, charge.version))
+fn bring_to_version(shard: &mut Shard, version: Version, charges: &[&Charge]) -> bool {
+    if shard.rewind(version) {
+        return true;
+    }
+    // Shards may have been saved at different versions, so only its own charge says which to go back to.
+    let own = charges.iter().find(|charge| charge.rows == shard.rows());
+    own.and_then(|charge| charge.restored_from).is_some_and(|old| shard.restore(old, version))
 }
 
 fn by_first_row(shards: Vec<Shard>) -> BTreeMap<usize, Shard> {

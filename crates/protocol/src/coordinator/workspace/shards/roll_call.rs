@@ -24,7 +24,7 @@ impl Workspace {
             let entry = &state.book.catalog[&shard.variable];
             let (rows, version) =
                 (entry.sharding().range(shard.index), lagging_at.unwrap_or(entry.version_of(shard.index)));
-            let restored_from = state.saving.restored_from(shard.variable, version);
+            let restored_from = state.saving.restored_from(shard, version);
             let saving = state.saving.under_way().and_then(|(_, cut)| {
                 cut.versions.contains_key(&shard.variable).then(|| cut.version_of(shard))
             });
