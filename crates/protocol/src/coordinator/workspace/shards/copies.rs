@@ -188,8 +188,11 @@ impl Workspace {
             cx.can_host(*task) && cx.is_for_shards(*task) && cx.health.straggler(task.machine).is_none()
         };
         let former = self.copies.displaced.get(&shard).copied().filter(|task| holders.contains(task));
-        let is_slow =
-            cx.health.straggler(holders[0].machine).is_some_and(|it| self.plans.would_notice(it.lag));
+        // Traces often name healthy machines on a noisy host, and no forecast or trial checks a hand-over.
+        let is_slow = cx
+            .health
+            .straggler(holders[0].machine)
+            .is_some_and(|it| it.symptom != Symptom::LateTasks && self.plans.would_notice(it.lag));
         let standby = holders[1..]
             .iter()
             .copied()
