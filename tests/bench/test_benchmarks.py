@@ -15,6 +15,7 @@ import stepwise as sw
 from stepwise.bench import BENCHMARKS, Options, harness
 from stepwise.bench.__main__ import main
 from stepwise.bench.clicks import FEATURES, Clicks, GraphDraws, NumpyDraws, zipf_ranks
+from stepwise.bench.figures import Meter
 from stepwise.bench.site import open_site
 
 SMALL = ["--shard-mb=0.5", "--steps=200", "--save-every=0.1", "--verify", "--json"]
@@ -188,14 +189,26 @@ def test_the_swarm_is_serial(capsys, cluster):
     assert (status, found["verified"]) == (0, True) and found["slowest_client_steps"] >= 16
 
 
-def test_the_bad_night_loses_no_step_and_ends_with_the_bits_of_a_calm_run(capsys):
+def test_the_bad_night_loses_no_step_and_ends_with_the_bits_of_a_calm_run(capsys, monkeypatch):
     def run(*arguments: str) -> dict:
         size = ["--parameter-tasks=3", "--compute-tasks=3", "--machines=6", "--shard-mb=0.5"]
         assert main(["larkspur", *size, "--save-every=2", "--json", *arguments]) == 0
         return json.loads(capsys.readouterr().out.splitlines()[-1])
 
-    night = run("--faults", "--seconds=20")
+    def read_and_note_machines(meter, record):
+        machines.extend(meter._site.session.status()["machines"])
+        return read(meter, record)
+
+    machines, signals, read, kill = [], [], Meter.read, os.kill
+    with monkeypatch.context() as patch:
+        patch.setattr(Meter, "read", read_and_note_machines)
+        patch.setattr(os, "kill", lambda pid, number: (kill(pid, number), signals.append((pid, number))))
+        night = run("--faults", "--seconds=20")
     assert night["lost_steps"] == 0 and sum(night["commits_per_second"]) == night["steps"]
-    assert len(night["pauses_s"]) == 4 and night["longest_pause_s"] > 0.4
+    assert len(night["pauses_s"]) == 4 and all(pause > 0 for pause in night["pauses_s"].values())
+    # Each fault really struck: two machines are gone, another master leads, and a survivor was held up.
+    assert sorted(it["tasks"][0]["kind"] for it in machines if not it["up"]) == ["compute", "parameter"]
+    assert night["leader_changed"]
+    assert any(it["up"] and (it["pid"], signal.SIGSTOP) in signals for it in machines)
     assert run(f"--steps={night['steps']}", "--hash")["final_hash"] == night["final_hash"]
     assert run("--steps=1", "--hash")["final_hash"] != night["final_hash"]
