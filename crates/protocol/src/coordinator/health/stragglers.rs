@@ -99,10 +99,12 @@ impl Stragglers {
                 continue;
             }
             if self.current.len() >= allowed(machines) {
-                // It takes the place of a far milder one, so that noise which moves about does not keep changing plans.
-                let mildest =
-                    self.iter().min_by_key(|it| it.lag).filter(|it| finding.lag > STANDS_OUT * it.lag);
-                let Some(&Finding { machine, .. }) = mildest else { break };
+                // It takes the place of a far milder one, so that noise which moves about does not keep changing plans. Traces
+                // are the noisiest measurement, and must never keep out a machine that is late in another way.
+                let rank = |it: &Finding| (it.symptom != Symptom::LateTasks, it.lag);
+                let mildest = self.iter().min_by_key(|it| rank(it));
+                let mildest = mildest.filter(|it| rank(&finding) > (rank(it).0, STANDS_OUT * it.lag));
+                let Some(&Finding { machine, .. }) = mildest else { continue };
                 self.current.remove(&machine);
                 taken_back += 1;
             }
@@ -152,6 +154,19 @@ mod tests {
             out.extend(stragglers.get(MachineId(3)).map(|_| second));
         }
         assert_eq!(out, Vec::from_iter((10..40).chain(100..130)));
+    }
+
+    #[test]
+    fn machines_that_only_traces_have_named_make_room_for_one_that_answers_late() {
+        let mut stragglers = Stragglers::default();
+        let traced = |id| Finding {
+            machine: MachineId(id),
+            symptom: Symptom::LateTasks,
+            lag: Duration::from_millis(34),
+        };
+        stragglers.review(vec![traced(0), traced(1)], 10, Duration::ZERO);
+        stragglers.review(among(10, |machine| if machine == 5 { 44 } else { 0 }), 10, Duration::ZERO);
+        assert_eq!(ids(stragglers.iter()), [1, 5]);
     }
 
     #[test]
