@@ -17,3 +17,8 @@ cluster that flaps together avoided, since at most one machine in 20 can be.
 
 **Idle tasks.** A machine that came back from a ban was used again only if a search promised 12%, and 16 tasks in 400 never do. We think that this is how
 two plans came to use 384 tasks with no fault. Taking a straggler back now counts as growth, for which a step is planned again without that test.
+
+**On 58 noisy machines, traces were the weak measurement.** In calm running they named two or three machines every 20 s or so, for lags of 14 to 34 ms, and each
+parameter machine among them handed over, at the cost of an epoch. Worse, they filled the places, so a machine that really was 50 ms late waited 9 s for
+one. Pings named no other machine in those runs. So traces alone no longer cause a hand-over, and any other finding takes their place. Neither change has run on real
+machines. Traces can still have a healthy compute machine left out for 15 s or more, if the forecast agrees. The next thing to try is to drop them, and ping the tasks too.
