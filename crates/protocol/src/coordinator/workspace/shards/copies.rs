@@ -86,6 +86,7 @@ impl Workspace {
             changes.into_iter().for_each(|(shard, holders)| self.set_holders(cx, shard, holders));
             self.follow_holders(cx);
             self.end_epoch(cx);
+            self.appoint_witnesses(cx);
         }
     }
 

@@ -236,5 +236,7 @@ impl Workspace {
         }
         self.follow_holders(cx);
         self.end_epoch(cx);
+        // In the same record, or a new copy's zone could count as safe while both witnesses are in the other.
+        self.appoint_witnesses(cx);
     }
 }
