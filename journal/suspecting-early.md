@@ -57,3 +57,9 @@ Traces named a machine slow four times in those 110 s with no fault on it, for l
 A machine that is loading shards may be silent for 8 s, and the thread that holds an agent's connection speaks for a busy loop for 4 s. That is by reasoning:
 the run that gave up such machines, 4,800 tasks on 150, could not be repeated. With 4,800 tasks starting on one box, some were still reported down just after they had
 come up, before any load, in one start of three (and two of three at `eaaa410`). We have not found out why.
+
+## A late finding about zones
+
+One seed of the zones family in thousands (8063) still rolled back. While a zone is away, both witnesses move to the other. The only master crashed after new copies had been
+made in the zone that had returned, but before the witnesses were chosen again, and then the other zone crashed. They are now chosen in the same record as the copies. That seed
+passes, though a change of timing alone could explain that, and the case has no scripted test.
