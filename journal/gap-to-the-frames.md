@@ -58,7 +58,7 @@ timeout, which at 8 ms is every step. Two runs of different builds do not show i
 skips unwritten rows all differ, and `eaaa410` cannot report its slow steps.
 
 **The gap is open again,** at 61 to 87% of the replay. The flat exchange has 10,453 transfers between machines in a step, and the cluster spent
-about 2.1 s of processor time on each, tunnels and start-up included, against 1.3 s for the replay and 0.7 s for the hand-written code. The
+2.2 to 2.4 s of processor time on each, tunnels and start-up included, against 1.3 s for the replay and 0.7 s for the hand-written code. The
 hosts took 26 to 34% of the time that our machines wanted, and the slow steps name the machines that lost the most: in the first run, the
 machine with the most stolen time is a cause of five of the six slowest steps after the first. So we think that fewer frames and wake-ups would gain
 the most. The nested form used 14% less processor time in its one run and was no slower, and the forecast (22 ms against 40 to 52) does not

@@ -39,4 +39,5 @@ One box posing as 60 machines is slower. These are two quiet rounds of 6 s each.
 | Without all three, and without `shared_cores` | 3,351, 3,460 |
 
 That is 15% of a rehearsal, for about 1,000 lines, most of the workers' `unsafe` code and all of our own cryptographic framing.
-Commit `8cab959` has them all.
+Commit `8cab959` has them all. Timed alternately afterwards, the release made 3,217, 3,211 and 3,245 there, against 3,368, 3,871 and 3,883
+for `eaaa410`. We did not time the allocator and the TLS records under owners, or on 60 machines, where agents do more of the work.
