@@ -1,7 +1,9 @@
 //! A checkpoint as one plain safetensors file, made from the store alone and a few parts at a time.
 
 use std::cmp::Reverse;
-use std::fs::{self, File};
+use std::fs::{
+    File, {self},
+};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -9,9 +11,11 @@ use std::path::{Path, PathBuf};
 use futures_util::{StreamExt, stream};
 use serde_json::json;
 use stepwise_graph::Variable;
+use stepwise_ledger::saved::{
+    Contents, {self},
+};
 use stepwise_protocol::client::Checkpoint;
 use stepwise_protocol::control::{Recipe, Source};
-use stepwise_protocol::ledger::saved::{self, Contents};
 use stepwise_protocol::{Piece, Rows};
 
 use crate::direct::BLOCK_BYTES;

@@ -13,7 +13,9 @@ use url::Url;
 
 use crate::bucket::Bucket;
 use crate::folder::Folder;
-use crate::format::{self, Encoded};
+use crate::format::{
+    Encoded, {self},
+};
 use crate::{Result, StoreError, identity};
 
 const MAX_RECORD_BYTES: u64 = 1 << 30;

@@ -98,7 +98,7 @@ fn main() -> ExitCode {
     let _ = rustix::thread::disable_transparent_huge_pages(false);
     // Agents start tasks by the hundred, so a task does not even parse arguments or set up logging.
     let outcome = match std::env::args_os().nth(1) {
-        Some(command) if command == "task" => stepwise_worker::run_task().map_err(Into::into),
+        Some(command) if command == "task" => stepwise_node::run_task().map_err(Into::into),
         _ => parse().and_then(run),
     };
     outcome.map_or_else(

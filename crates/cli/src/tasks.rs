@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytesize::ByteSize;
 use clap::Args;
 use stepwise_graph::TaskKind;
-use stepwise_planner::TaskSpec;
+use stepwise_program::TaskSpec;
 
 /// A limit is not a reservation, so many tasks on a small machine may each have this much.
 const LEAST_DEFAULT_MEMORY: ByteSize = ByteSize::mib(512);

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use stepwise_protocol::upload::{UploadAnswer, UploadId, UploadMessage};
 use stepwise_protocol::{Part, Piece};
-use stepwise_transport::{self as transport, Receiver, Security, Sender, Service};
+use stepwise_transport::{
+    Receiver, Security, Sender, Service, {self as transport},
+};
 use tokio::runtime::Runtime;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use stepwise_client::session::{Identity, Limits, LinkId, Outcome, Output, Session, TICK};
 use stepwise_graph::{Graph, Step};
-use stepwise_planner::Placer;
+use stepwise_program::Placer;
 use stepwise_protocol::client::{
     Allowance, CallId, CompiledId, Error, Move, Reply, Request, SessionId, SnapshotId, Subject,
 };

@@ -1,7 +1,7 @@
 //! A trace, cut down to what the page draws: the last step's critical path, and all the work beside it.
 
 use serde::Serialize;
-use stepwise_planner::Place;
+use stepwise_program::Place;
 use stepwise_trace::{Stop, Timeline, Trace};
 
 /// Neighbouring spans are merged until there are at most about this many in all.

@@ -4,11 +4,13 @@
 //! leader that dies in between leaves only the first, and the change may then have been made.
 
 use std::collections::HashMap;
-use std::fmt::{self, Display, Write};
+use std::fmt::{
+    Display, Write, {self},
+};
 use std::net::SocketAddr;
 
+use stepwise_coordinator::ConnectionId;
 use stepwise_protocol::client::{CallId, Error, Reply, Request};
-use stepwise_protocol::coordinator::ConnectionId;
 
 /// The most bytes of a request that are logged.
 const LONGEST_DETAILS: usize = 2000;

@@ -1,7 +1,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use stepwise_protocol::coordinator::Settings;
+use stepwise_coordinator::Settings;
 use stepwise_transport::Security;
 
 use crate::Error;

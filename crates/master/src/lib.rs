@@ -24,18 +24,16 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use stepwise_checkpoint::{Store, StoreError};
-use stepwise_consensus::{Machine, Node};
-use stepwise_protocol::Ledger;
-use stepwise_protocol::coordinator::Settings;
-use stepwise_protocol::ledger::{Applied, Record};
-use stepwise_transport::{Listener, Service};
-
 pub use config::MasterConfig;
 use door::Door;
 use planners::Planners;
+use serde::{Deserialize, Serialize};
+use stepwise_checkpoint::{Store, StoreError};
 pub use stepwise_consensus::admin;
+use stepwise_consensus::{Machine, Node};
+use stepwise_coordinator::Settings;
+use stepwise_ledger::{Applied, Ledger, Record};
+use stepwise_transport::{Listener, Service};
 
 /// The log is compacted at this size, or at the ledger's if that is larger.
 const COMPACT_BYTES: usize = 8 << 20;

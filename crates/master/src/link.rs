@@ -11,9 +11,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
-use stepwise_protocol::client::{self, CallId, Reply, Request};
+use stepwise_coordinator::{ConnectionId, Input};
+use stepwise_protocol::client::{
+    CallId, Reply, Request, {self},
+};
 use stepwise_protocol::control::{Command, Report};
-use stepwise_protocol::coordinator::{ConnectionId, Input};
 use stepwise_protocol::limits::{Exceeded, Limit};
 use stepwise_transport::{Connection, Error, Receiver, Sender, frame};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};

@@ -6,8 +6,8 @@
 use std::cmp::Reverse;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use stepwise_coordinator::{PlanClaim, PlanJob, Planned};
 use stepwise_protocol::client::Priority;
-use stepwise_protocol::coordinator::{PlanClaim, PlanJob, Planned};
 use stepwise_tensor::cancel::CancelToken;
 use tokio::sync::oneshot;
 

@@ -2,24 +2,28 @@
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
-use std::ops::ControlFlow::{self, Break, Continue};
+use std::ops::ControlFlow::{
+    Break, Continue, {self},
+};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 use stepwise_checkpoint::Store;
 use stepwise_consensus::{Event, Leadership};
+use stepwise_coordinator::{ConnectionId, Coordinator, Effect, Input, TICK};
+use stepwise_ledger::Applied;
 use stepwise_protocol::Term;
 use stepwise_protocol::client::Reply;
-use stepwise_protocol::coordinator::{self, ConnectionId, Coordinator, Effect, Input, TICK};
-use stepwise_protocol::ledger::Applied;
 use stepwise_transport::{Connection, Peer, Service};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 
 use crate::audit::Audit;
-use crate::link::{self, Arrival, Outbox};
+use crate::link::{
+    Arrival, Outbox, {self},
+};
 use crate::planners::Planners;
 use crate::shares::{Share, Shares};
 use crate::{Master, Replicated, store};
@@ -59,7 +63,7 @@ impl Reign {
         mut leadership: Leadership<Replicated>,
         inputs: mpsc::Sender<Arrival>,
     ) -> Self {
-        let terms = coordinator::Leadership {
+        let terms = stepwise_coordinator::Leadership {
             term: Term(leadership.term),
             founding: leadership.founding,
             seed: RandomState::new().hash_one(leadership.term),

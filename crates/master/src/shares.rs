@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use stepwise_protocol::Coordinator;
+use stepwise_coordinator::Coordinator;
 use stepwise_protocol::client::Priority;
 use stepwise_protocol::limits::Limit;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};

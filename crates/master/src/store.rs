@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use stepwise_checkpoint::{Created, Store, StoreError};
-use stepwise_protocol::coordinator::{StoreCall, StoreOutput};
+use stepwise_coordinator::{StoreCall, StoreOutput};
 
 /// A last resort, for a store that keeps a call barely alive. It gives up on a silent one sooner by itself.
 const TIMEOUT: Duration = Duration::from_secs(120);

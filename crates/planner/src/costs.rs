@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use stepwise_graph::NodeId;
+use stepwise_program::{MachineId, TaskId};
 use stepwise_tensor::Shape;
-
-use crate::{MachineId, TaskId};
 
 /// What moving and running things costs. Operations estimate their own time.
 #[derive(Clone, Debug, PartialEq)]

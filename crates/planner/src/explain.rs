@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stepwise_graph::NodeId;
+use stepwise_program::{Place, Placer, TaskId};
 
+use crate::Cluster;
 use crate::flow::{Flow, Layout};
 use crate::place::Placement;
-use crate::{Cluster, Place, Placer, TaskId};
 
 /// The most lines in one list.
 const LISTED: usize = 24;

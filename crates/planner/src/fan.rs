@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use crate::{Costs, MachineId};
+use stepwise_program::MachineId;
+
+use crate::Costs;
 
 /// How a tensor spreads to many machines, or is summed from them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -19,27 +19,25 @@ mod links;
 mod lower;
 mod memory;
 mod net;
+mod observe;
 mod partition;
 mod place;
 mod plan;
 mod precedent;
 mod predict;
-mod program;
 mod request;
 mod traffic;
 
-pub use cluster::{Cluster, MachineId, Place, Task, TaskId, TaskSpec};
+pub use cluster::{Cluster, Task};
 pub use costs::{Costs, Timings};
 pub use place::{Vacancy, place_copies, place_shards, standby_beside};
-pub use plan::{ExchangeForm, Homes, MachinePlan, Placer, Plan, Standbys};
+pub use plan::Plan;
 use precedent::Choices;
 pub use precedent::Precedent;
 pub use predict::{Calibration, Forecast, Model, Observation, Spent, Timing, is_late, quantile};
-pub use program::{
-    Action, EdgeId, Instruction, OwnerRouting, Program, REACH, Register, Routing, ShardRef, Slot, UploadRead,
-};
 pub use request::Request;
 use stepwise_graph::GraphError;
+use stepwise_program::{ExchangeForm, Homes, Placer, Standbys};
 pub use traffic::{Channel, SentBytes, Traffic};
 
 /// Plans a step. Also gives the homes of all its variables, having placed those that had none.

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rustc_hash::FxHashSet;
 use stepwise_graph::TaskKind;
+use stepwise_program::{Homes, MachineId};
 
-use crate::{Cluster, Homes, MachineId};
+use crate::Cluster;
 
 /// The links between machines: all pairs but the cut ones.
 pub(crate) struct Links {

@@ -2,12 +2,13 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use stepwise_graph::{GraphError, NodeId, Op, UpdateKind};
+use stepwise_program::{Action, Place, TaskId};
 
+use crate::Cluster;
 use crate::explain::size;
 use crate::flow::Flow;
 use crate::net::{Net, WireId};
 use crate::place::Placement;
-use crate::{Action, Cluster, Place, TaskId};
 
 #[derive(Default)]
 struct Usage {

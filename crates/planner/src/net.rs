@@ -4,8 +4,7 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 use stepwise_graph::NodeId;
-
-use crate::{Action, MachineId, Place};
+use stepwise_program::{Action, MachineId, Place};
 
 stepwise_tensor::id! {
     /// One tensor in one place.

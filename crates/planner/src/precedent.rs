@@ -2,9 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 use stepwise_graph::NodeId;
+use stepwise_program::{ExchangeForm, Homes, TaskId};
 
+use crate::Forecast;
 use crate::place::Placement;
-use crate::{ExchangeForm, Forecast, Homes, TaskId};
 
 /// The decisions behind a plan. It is far smaller than the plan, and only advice: any precedent gives a correct plan.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,8 +1,9 @@
 //! What the planner is asked.
 
 use stepwise_graph::Step;
+use stepwise_program::{Homes, Placer, Standbys};
 
-use crate::{Cluster, Costs, Homes, Placer, Standbys};
+use crate::{Cluster, Costs};
 
 /// A step to plan, and everything that its plan depends on.
 #[derive(Clone, Copy, Debug)]

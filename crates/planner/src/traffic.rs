@@ -5,8 +5,8 @@
 use std::collections::BTreeMap;
 
 use stepwise_graph::{NodeId, Op, UpdateKind};
+use stepwise_program::Place;
 
-use crate::Place;
 use crate::explain::{describe_node, section, size};
 use crate::flow::Flow;
 use crate::net::Net;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stepwise_graph::{GraphError, Step, TaskKind};
-use stepwise_planner::Placer;
+use stepwise_program::Placer;
 use stepwise_tensor::{Tensor, id};
 
 use crate::limits::{Exceeded, Limit};
@@ -256,7 +256,7 @@ pub struct Open {
 
 impl Open {
     /// Whether `user` is coming into another user's workspace without having named its owner.
-    pub(crate) fn is_by_stranger(&self, user: &Option<String>, owner: &Option<String>) -> bool {
+    pub fn is_by_stranger(&self, user: &Option<String>, owner: &Option<String>) -> bool {
         self.owner.is_none() && user.is_some() && owner.is_some() && user != owner
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stepwise_graph::Initializer;
-use stepwise_planner::{MachineId, MachinePlan, TaskId, TaskSpec};
+use stepwise_program::{MachineId, MachinePlan, TaskId, TaskSpec};
 use stepwise_tensor::{DType, Tensor};
 
 use crate::client::SaveProgress;

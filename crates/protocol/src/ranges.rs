@@ -5,17 +5,20 @@ use std::ops::Range;
 
 /// Ranges that are not empty and do not overlap, as a map from each one's start to its end.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct RangeSet(BTreeMap<usize, usize>);
+pub struct RangeSet(BTreeMap<usize, usize>);
 
-pub(crate) fn overlap(one: &Range<usize>, other: &Range<usize>) -> bool {
+/// Whether two ranges have a row in common.
+pub fn overlap(one: &Range<usize>, other: &Range<usize>) -> bool {
     one.start.max(other.start) < one.end.min(other.end)
 }
 
 impl RangeSet {
+    /// The set of these rows.
     pub fn of(rows: Range<usize>) -> Self {
         Self((!rows.is_empty()).then_some((rows.start, rows.end)).into_iter().collect())
     }
 
+    /// Whether it has no rows.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -25,6 +28,7 @@ impl RangeSet {
         self.0.iter().map(|(&start, &end)| start..end)
     }
 
+    /// Whether any of these rows is in the set.
     pub fn overlaps(&self, rows: &Range<usize>) -> bool {
         self.last_overlapping(rows).is_some()
     }

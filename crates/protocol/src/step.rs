@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use stepwise_graph::NodeId;
-use stepwise_planner::{EdgeId, ShardRef};
+use stepwise_program::{EdgeId, ShardRef};
 use stepwise_tensor::Tensor;
 
 use crate::client::Priority;

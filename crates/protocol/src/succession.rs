@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use stepwise_planner::REACH;
+use stepwise_program::REACH;
 
 use crate::coverage::Probe;
 use crate::{Epoch, PlanId, StepId, StepKey, VariableId, Version};

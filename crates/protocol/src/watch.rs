@@ -56,7 +56,8 @@ pub struct Cause {
 }
 
 impl Cause {
-    pub(crate) fn new(kind: CauseKind, name: String, description: String, length: Duration) -> Self {
+    /// A cause that held a step up for `length`.
+    pub fn new(kind: CauseKind, name: String, description: String, length: Duration) -> Self {
         Self { kind, name, description, seconds: length.as_secs_f64() }
     }
 }

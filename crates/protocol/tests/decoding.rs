@@ -9,10 +9,9 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use stepwise_protocol::Ledger;
+use stepwise_ledger::{Ledger, Record};
 use stepwise_protocol::client::{Error, Reply, Request};
 use stepwise_protocol::control::{Chore, Command, Report};
-use stepwise_protocol::ledger::Record;
 
 /// Serde reserves up to 1 MiB for a sequence on the word of its length.
 const LARGEST_ALLOCATION: usize = 4 << 20;
@@ -132,7 +131,7 @@ fn reports() {
 #[test]
 fn the_parts_of_graphs_and_plans() {
     fuzz_enum::<stepwise_graph::Op>(drop);
-    fuzz_enum::<stepwise_planner::Action>(drop);
+    fuzz_enum::<stepwise_program::Action>(drop);
     assert!(!fuzz::<stepwise_tensor::Tensor>(drop).is_empty());
 }
 

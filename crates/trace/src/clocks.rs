@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use stepwise_planner::MachineId;
+use stepwise_program::MachineId;
 
 use crate::Trace;
 

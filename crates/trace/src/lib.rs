@@ -2,7 +2,6 @@
 
 mod clocks;
 pub mod lateness;
-mod observe;
 mod path;
 mod perfetto;
 mod stops;
@@ -13,7 +12,7 @@ use std::collections::{BTreeMap, HashMap};
 pub use path::Leg;
 use serde::{Deserialize, Serialize};
 use stepwise_graph::{NodeId, Origin};
-use stepwise_planner::{EdgeId, Place};
+use stepwise_program::{EdgeId, Place};
 pub use stops::Stop;
 
 /// A few consecutive steps of one workspace.

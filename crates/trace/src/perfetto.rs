@@ -1,7 +1,7 @@
 //! The trace in the JSON format that Perfetto and Chrome open.
 
 use serde_json::json;
-use stepwise_planner::Place;
+use stepwise_program::Place;
 
 use crate::{SpanId, Trace};
 

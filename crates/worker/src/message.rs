@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use stepwise_fabric::Cargo;
-use stepwise_planner::{Place, Program, TaskId};
+use stepwise_program::{Place, Program, TaskId};
 use stepwise_protocol::client::SaveProgress;
 use stepwise_protocol::control::{Charge, ChoreError, ChoreOrder, ChoreOutput};
 use stepwise_protocol::step::{Failure, Launch, Transfer, Watermark};
@@ -100,7 +100,7 @@ pub enum StreamMessage {
         /// The committed version that the receiver had before the stream, if it had any.
         base: Option<Version>,
     },
-    /// The parts of a [`stepwise_protocol::shard::Consignment`].
+    /// The parts of a [`stepwise_shard::Consignment`].
     Piece {
         /// The stream.
         stream: StreamId,

@@ -3,9 +3,13 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use stepwise_protocol::coverage::{self, Hits};
+use stepwise_protocol::coverage::{
+    Hits, {self},
+};
 
-use crate::checks::{self, Violation};
+use crate::checks::{
+    Violation, {self},
+};
 use crate::faults::{CORRUPT, Nemesis};
 use crate::random::Random;
 use crate::scenario::{Copies, Family, Scenario};

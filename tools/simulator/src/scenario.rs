@@ -4,9 +4,9 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use stepwise_coordinator::Settings;
 use stepwise_graph::TaskKind;
-use stepwise_planner::TaskSpec;
-use stepwise_protocol::coordinator::Settings;
+use stepwise_program::TaskSpec;
 
 use crate::faults::{
     AMNESIA, CRASH_AND_SPOIL, DELAY_REPORTS, DEPOSE, FAULTS, Fault, Harm, LATE_WRITES, LATER_FAULTS, SPOILT,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use clap::{Args, ValueEnum};
 use serde::Serialize;
 use serde_json::json;
-use stepwise_protocol::coordinator::Settings;
+use stepwise_coordinator::Settings;
 
 use super::python::Forwarded;
 use crate::local::{DEFAULT_DATA, Size};

@@ -6,7 +6,9 @@ use anyhow::{Context, bail, ensure};
 use clap::Args;
 use serde_json::json;
 use stepwise_client::{Client, Config};
-use stepwise_protocol::client::{self, Reply, Request, VariableInfo};
+use stepwise_protocol::client::{
+    Reply, Request, VariableInfo, {self},
+};
 
 use super::inspect::{Target, open, show, status};
 use crate::local::Folder;

@@ -4,14 +4,16 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::Args;
+use stepwise_coordinator::Settings;
 use stepwise_graph::TaskKind;
 use stepwise_master::MasterConfig;
-use stepwise_protocol::coordinator::Settings;
+use stepwise_node::AgentConfig;
 use stepwise_transport::Security;
-use stepwise_worker::AgentConfig;
 use tracing_subscriber::filter::Targets;
 
-use crate::logs::{self, LogFormat};
+use crate::logs::{
+    LogFormat, {self},
+};
 use crate::process;
 use crate::tasks::Offers;
 
@@ -181,7 +183,7 @@ impl Agent {
         let Self { join, listen, spare, zone, read_roots, node: Node { advertise, insecure, .. }, .. } = self;
         // As a master does, so that one file can serve every machine.
         let advertise = advertise.or_else(|| listen.starts_with("0.0.0.0:").then(process::host_name));
-        Ok(stepwise_worker::run_agent(AgentConfig {
+        Ok(stepwise_node::run_agent(AgentConfig {
             name,
             join,
             listen,

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use stepwise_protocol::client::{CallId, Error, Request};
-use stepwise_transport::{self as transport, Receiver, Sender, Service};
+use stepwise_transport::{
+    Receiver, Sender, Service, {self as transport},
+};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::Shared;

@@ -7,7 +7,7 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, Weak, mpsc};
 use std::time::{Duration, Instant};
 
 use stepwise_graph::Step;
-use stepwise_planner::Placer;
+use stepwise_program::Placer;
 use stepwise_protocol::client::{CallId, CompiledId, Error, Request, SnapshotId};
 use stepwise_tensor::Tensor;
 use stepwise_transport::Security;

@@ -15,7 +15,7 @@ use calls::Calls;
 pub use io::{Identity, Limits, LinkId, Outcome, Output};
 use search::Search;
 use stepwise_graph::Step;
-use stepwise_planner::Placer;
+use stepwise_program::Placer;
 use stepwise_protocol::client::{CallId, CompiledId, Error, Open, Reply, Request, STEADY, SnapshotId};
 use stepwise_protocol::{Generation, StepId};
 use stepwise_tensor::Tensor;

@@ -7,11 +7,12 @@ use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
 use stepwise_graph::{Sharding, Value, VariableRef};
+use stepwise_program::{Action, Homes, MachineId, Place, Routing};
 
 use super::Lowering;
+use crate::Costs;
 use crate::fan::{aligned_groups, even_parts, local_subtrees};
 use crate::net::{Dispatch, Size, WireId, Wires};
-use crate::{Action, Costs, Homes, MachineId, Place, Routing};
 
 pub(super) const ID_BYTES: u64 = 8;
 /// The guess for the share of ids that are left once a route has merged several sources' duplicates.

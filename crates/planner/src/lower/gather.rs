@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
 use stepwise_graph::{NodeId, Op, Pure};
+use stepwise_program::{Action, Place};
 
 use super::Lowering;
 use crate::fan::{Fan, aligned_groups, local_subtrees};
 use crate::flow::Flow;
 use crate::net::{Size, WireId, Wires, Work, stripes_of};
-use crate::{Action, Place};
 
 /// The result for one aligned subtree of replicas.
 #[derive(Clone, Copy)]

@@ -14,13 +14,13 @@ pub(crate) use owners::Ownable;
 use owners::Owners;
 use rustc_hash::FxHashMap;
 use stepwise_graph::{NodeId, Op, Pure, Value};
+use stepwise_program::{Action, ExchangeForm, MachineId, Place, TaskId};
 use stepwise_tensor::Tensor;
 use variables::Writes;
 
 use crate::flow::{Flow, Layout};
 use crate::net::{Net, Size, WireId, Wires, Work};
 use crate::place::Placement;
-use crate::{Action, ExchangeForm, MachineId, Place, TaskId};
 
 /// A tensor up to this size may wait for others to share a message, whatever made it.
 const SMALL_BYTES: u64 = 16 << 10;

@@ -4,11 +4,11 @@ use std::ops::Range;
 
 use stepwise_graph::ops::{Concat, ShardedAxis, ShardedOp, Slice};
 use stepwise_graph::{Pure, Value, VariableRef};
+use stepwise_program::{Action, Place};
 
 use super::Lowering;
 use crate::flow::{Distribution, Layout};
 use crate::net::{Size, WireId, Wires, Work};
-use crate::{Action, Place};
 
 impl Lowering<'_> {
     /// Gives each shard's piece of the output, or the merged output as the only piece.

@@ -3,11 +3,11 @@
 use std::ops::Range;
 
 use stepwise_graph::Sharding;
+use stepwise_program::{Action, Place, TaskId};
 
 use super::Lowering;
 use crate::fan::{even_parts, ranges};
 use crate::net::{Size, WireId, Wires};
-use crate::{Action, Place, TaskId};
 
 /// The most machines that one agent deals to. Beyond it they are dealt to in groups.
 const MOST_DEALT: usize = 64;
@@ -27,7 +27,13 @@ impl Lowering<'_> {
     }
 
     /// Divides by machine first. A run of the parts of an `array_split` is itself divided as by `array_split`.
-    fn divide(&mut self, whole: WireId, at: crate::MachineId, replicas: &[TaskId], parts: &mut Vec<Wires>) {
+    fn divide(
+        &mut self,
+        whole: WireId,
+        at: stepwise_program::MachineId,
+        replicas: &[TaskId],
+        parts: &mut Vec<Wires>,
+    ) {
         let machines: Vec<usize> = replicas.chunk_by(|a, b| a.machine == b.machine).map(<[_]>::len).collect();
         let is_last_level = machines.len() == 1 && replicas[0].machine == at;
         let runs: Vec<Range<usize>> = match machines.len() {

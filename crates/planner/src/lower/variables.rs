@@ -2,11 +2,11 @@
 
 use rustc_hash::FxHashMap;
 use stepwise_graph::{NodeId, Op, UpdateKind, VariableRef};
+use stepwise_program::{Action, Place, Routing, ShardRef, UploadRead};
 
 use super::{Lowering, SMALL_BYTES};
 use crate::flow::{Flow, Layout};
 use crate::net::{Size, WireId, Wires, Work, stripes_of};
-use crate::{Action, Place, Routing, ShardRef, UploadRead};
 
 /// Updates that wait for their variable's last, since a shard stages all of them at once.
 pub(super) struct Writes {

@@ -6,8 +6,8 @@
 
 use rustc_hash::FxHashMap;
 use stepwise_graph::NodeId;
+use stepwise_program::Place;
 
-use crate::Place;
 use crate::net::{Dispatch, Net, Wires};
 
 /// One send and its receive.

@@ -3,7 +3,7 @@
 //! An optimizer's own rows could be read as soon as their ids are known, a whole step before their gradient comes. But
 //! by then they have left the caches, and the write would fetch every one from memory again.
 
-use crate::{Action, Instruction, Program, Slot};
+use stepwise_program::{Action, Instruction, Program, Slot};
 
 /// Makes each such read wait for a transfer that all its readers wait for anyway, which therefore cannot depend on it.
 pub(super) fn put_off_reads(program: &mut Program) {

@@ -1,6 +1,7 @@
 //! The tree down which launches go, and up which "staged" comes back.
 
-use crate::MachineId;
+use stepwise_program::MachineId;
+
 use crate::links::Links;
 
 const FAN_OUT: usize = 8;

@@ -7,10 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 use stepwise_graph::Pure;
+use stepwise_program::{Action, Place, ShardRef, Standbys, TaskId};
 
+use crate::Costs;
 use crate::links::Links;
 use crate::net::{Net, Size, WireId, Wires, Work};
-use crate::{Action, Costs, Place, ShardRef, Standbys, TaskId};
 
 /// A standby may compute for this many times as long as it would take to send what that saves. Links are the
 /// scarcer: a machine has one, and many tasks.

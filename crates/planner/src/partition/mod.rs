@@ -11,11 +11,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) use bundle::{Message, bundle};
 pub(crate) use mirror::mirror_writes;
+use stepwise_program::{MachineId, MachinePlan, Place};
 pub(crate) use transfers::insert_transfers;
 
 use crate::links::Links;
 use crate::net::Net;
-use crate::{MachineId, MachinePlan, Place};
 
 /// Each machine's programs, and its place in the launch tree.
 pub(crate) fn machine_plans(

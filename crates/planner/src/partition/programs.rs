@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
+use stepwise_program::{Action, EdgeId, Instruction, Place, Program, Slot};
 
 use super::Message;
 use super::late_reads::put_off_reads;
 use crate::net::{Net, WireId, Work};
-use crate::{Action, EdgeId, Instruction, Place, Program, Slot};
 
 /// Receives come first, since they only wait. Other work is in order of `urgency`, except that a send or a write
 /// follows at once on the last thing that it needs: another process, or the next step, is waiting for it.

@@ -3,11 +3,12 @@
 use std::hash::BuildHasher;
 
 use rustc_hash::{FxBuildHasher, FxHashMap};
+use stepwise_program::{Action, MachineId, Place};
 
+use crate::Costs;
 use crate::fan::{Fan, even_parts};
 use crate::links::Links;
 use crate::net::{Dispatch, Net, Wire, WireId, Wires, Work, stripes_of};
-use crate::{Action, Costs, MachineId, Place};
 
 /// Tensors that go from one machine to the same others, and so can share one tree's frames.
 type Convoy = (MachineId, Vec<MachineId>, bool);

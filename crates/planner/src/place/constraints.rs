@@ -7,10 +7,11 @@ use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
 use stepwise_graph::{Constraint, GraphError, NodeId, Op, TaskKind, VariableRef};
+use stepwise_program::Homes;
 
 use super::Room;
+use crate::Cluster;
 use crate::flow::{Flow, Layout};
-use crate::{Cluster, Homes};
 
 /// A set of tasks that is never empty.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

@@ -4,11 +4,12 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use stepwise_graph::{GraphError, TaskKind, Variable};
+use stepwise_program::{Homes, Standbys, TaskId};
 
 use super::Room;
 use super::constraints::Allowed;
 use super::shards::shard_bytes;
-use crate::{Cluster, Homes, Standbys, TaskId};
+use crate::Cluster;
 
 /// Tasks whose memory differs by less than this are equally full.
 const GRAIN_BYTES: u64 = 8 << 20;

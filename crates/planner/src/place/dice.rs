@@ -1,6 +1,6 @@
 //! Seeded pseudo-random numbers, so that even a random placement can be repeated.
 
-use crate::Placer;
+use stepwise_program::Placer;
 
 /// A SplitMix64 generator.
 pub(crate) struct Dice(pub u64);

@@ -23,9 +23,10 @@ pub use shards::place_shards;
 pub(crate) use shards::row_bytes;
 use singles::Setting;
 use stepwise_graph::{GraphError, Origin};
+use stepwise_program::{Homes, MachineId, Placer, TaskId};
 
+use crate::Cluster;
 use crate::flow::Flow;
-use crate::{Cluster, Homes, MachineId, Placer, TaskId};
 
 /// Where everything runs.
 #[derive(Clone)]

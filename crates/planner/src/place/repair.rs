@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use stepwise_program::{Homes, TaskId};
+
 use super::constraints::Constraints;
 use super::{Placement, Room, choose_root, replicas};
 use crate::flow::Flow;
-use crate::{Cluster, Homes, Precedent, TaskId};
+use crate::{Cluster, Precedent};
 
 /// Gives `None` if the precedent does not suit the step or the cluster, and then a search has to find out why.
 pub(crate) fn repair(

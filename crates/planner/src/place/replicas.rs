@@ -7,12 +7,13 @@ use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
 use stepwise_graph::{GraphError, NodeId, Op, TaskKind};
+use stepwise_program::{MachineId, TaskId};
 
 use super::Room;
 use super::affinity::Sets;
 use super::constraints::{Allowed, Anchor, Constraints, NOT_NEAR};
+use crate::Precedent;
 use crate::flow::{Flow, Layout};
-use crate::{MachineId, Precedent, TaskId};
 
 /// Nodes that have as many replicas and may use the same tasks. Replica `i` of each is on one task.
 struct Gang {

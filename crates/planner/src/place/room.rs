@@ -2,10 +2,11 @@
 
 use rustc_hash::FxHashMap;
 use stepwise_graph::TaskKind;
+use stepwise_program::TaskId;
 
 use super::Dice;
 use super::constraints::Allowed;
-use crate::{Cluster, Costs, TaskId};
+use crate::{Cluster, Costs};
 
 /// Tasks are known by their positions in the cluster's list.
 pub(super) struct Room<'a> {

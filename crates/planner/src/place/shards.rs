@@ -4,11 +4,12 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use stepwise_graph::{GraphError, Variable};
+use stepwise_program::{Homes, TaskId};
 
 use super::Room;
 use super::constraints::Allowed;
+use crate::Cluster;
 use crate::explain::size;
-use crate::{Cluster, Homes, TaskId};
 
 /// Gives a home to each shard of `variable` that has `None` in `homes`, and keeps the others.
 ///

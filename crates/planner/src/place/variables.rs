@@ -3,13 +3,13 @@
 use std::cmp::Reverse;
 
 use stepwise_graph::{GraphError, Op, UpdateKind, Variable, VariableRef};
+use stepwise_program::{Homes, TaskId};
 
 use super::Room;
 use super::affinity::Affinity;
 use super::constraints::{Allowed, Anchor, Constraints, NOT_NEAR};
 use super::shards::{fill, shard_bytes};
 use crate::flow::{Flow, Layout};
-use crate::{Homes, TaskId};
 
 /// Whole variables that are used together share a task up to this size, and so share their messages. Updating
 /// much more than this on one task would take longer than those messages do.

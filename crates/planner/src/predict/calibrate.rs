@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
 use stepwise_graph::NodeId;
+use stepwise_program::{MachineId, Place, TaskId};
 
 use super::lateness::late_machines;
 use super::{Kind, Model, Priced, steady};
 use crate::costs::Timings;
-use crate::{Cluster, Costs, MachineId, Place, SentBytes, TaskId};
+use crate::{Cluster, Costs, SentBytes};
 
 /// Few rounds, so that what the measurements cannot tell apart keeps its usual proportions.
 const FITTING_ROUNDS: usize = 12;
@@ -41,7 +42,7 @@ pub struct Timing {
     pub place: Place,
     /// The node.
     pub node: NodeId,
-    /// As [`Action::name`](crate::Action::name) gives it.
+    /// As [`Action::name`](stepwise_program::Action::name) gives it.
     pub name: String,
     /// In the median step, which leaves out most interruptions.
     pub usual_seconds: f64,

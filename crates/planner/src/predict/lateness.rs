@@ -5,9 +5,11 @@
 
 use std::collections::BTreeMap;
 
+use stepwise_program::{MachineId, Place};
+
 use super::calibrate::{Observation, Sample, quantile};
+use crate::Cluster;
 use crate::costs::Timings;
-use crate::{Cluster, MachineId, Place};
 
 const LEAST_LAG_SECONDS: f64 = 0.01;
 const LAG_FACTOR: f64 = 4.0;
@@ -91,8 +93,9 @@ fn usual_loss_per_turn(machines: &BTreeMap<MachineId, Vec<Loss>>) -> f64 {
 
 #[cfg(test)]
 mod tests {
+    use stepwise_program::TaskId;
+
     use super::*;
-    use crate::TaskId;
 
     /// Each machine has one task, which gets so many messages in a step and stalls for so many ms at each.
     fn late(machines: &[(usize, f64)]) -> Vec<u32> {

@@ -10,10 +10,11 @@ pub use calibrate::{Calibration, Observation, Spent, Timing, quantile};
 pub use lateness::is_late;
 pub use model::Model;
 use model::{Job, Kind};
+use stepwise_program::{Place, REACH, TaskId};
 
 use crate::explain::time;
 use crate::net::{Net, Work};
-use crate::{Cluster, Costs, Place, REACH, TaskId};
+use crate::{Cluster, Costs};
 
 /// A smaller share of a task's time delays no other plan.
 const LEAST_UTILIZATION: f64 = 0.01;

@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use stepwise_graph::{NodeId, VariableRef};
+use stepwise_program::{Action, Place, REACH, Register, ShardRef};
 
 use crate::net::{Net, WireId};
 use crate::partition::Message;
-use crate::{Action, Place, REACH, Register, ShardRef};
 
 /// What a transfer costs, as a share of a frame, when it is only encoded and decoded and takes no system call of its own.
 const RIDER_SHARE: f64 = 0.15;

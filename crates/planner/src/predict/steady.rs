@@ -3,8 +3,9 @@
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
+use stepwise_program::Place;
+
 use super::{Job, Kind, Priced};
-use crate::Place;
 use crate::place::Dice;
 
 /// The most jobs to simulate, over all steps. A larger plan makes do with one step.

@@ -3,7 +3,8 @@
 use stepwise_graph::ops::{BinaryOp, Check, Matmul, Slice};
 use stepwise_graph::serial::Interpreter;
 use stepwise_graph::{Op, Pure};
-use stepwise_planner::{Action, Cluster, Costs, MachineId, Placer};
+use stepwise_planner::{Cluster, Costs};
+use stepwise_program::{Action, MachineId, Placer};
 use stepwise_tensor::{DType, Tensor};
 
 use crate::models::Ranker;

@@ -14,7 +14,8 @@ mod streams;
 mod validate;
 
 use stepwise_graph::{GraphError, Step, TaskKind};
-use stepwise_planner::{Cluster, Costs, Homes, MachineId, Placer, Plan, Request, Task, TaskId, TaskSpec};
+use stepwise_planner::{Cluster, Costs, Plan, Request, Task};
+use stepwise_program::{Homes, MachineId, Placer, TaskId, TaskSpec};
 
 /// Parameter machines and then compute machines, of `per_machine` tasks each.
 fn cluster(parameter_tasks: usize, compute_tasks: usize, per_machine: usize) -> Cluster {

@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use stepwise_graph::serial::Interpreter;
 use stepwise_graph::{Op, Step};
-use stepwise_planner::{Homes, Place, Plan};
+use stepwise_planner::Plan;
+use stepwise_program::{Homes, Place};
 use stepwise_protocol::step::{Launch, Transfer, Watermark};
 use stepwise_protocol::succession::Successions;
 use stepwise_protocol::{Epoch, PlanId, StepId, StepKey, VariableId, Version};

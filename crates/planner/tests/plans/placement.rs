@@ -4,9 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stepwise_graph::ops::{BinaryOp, BroadcastTo, Matmul, ReduceOp, UnaryOp};
 use stepwise_graph::{Constraint, GraphError, Op, Step, TaskKind, UpdateKind, Value};
-use stepwise_planner::{
-    Action, Cluster, Costs, MachineId, Place, Placer, Plan, Request, TaskId, place_shards,
-};
+use stepwise_planner::{Cluster, Costs, Plan, Request, place_shards};
+use stepwise_program::{Action, MachineId, Place, Placer, TaskId};
 use stepwise_tensor::{DType, Tensor};
 
 use crate::models::{Ranker, irregular};

@@ -5,7 +5,8 @@ use std::time::Instant;
 
 use stepwise_graph::Step;
 use stepwise_graph::serial::Interpreter;
-use stepwise_planner::{Cluster, Costs, Homes, MachineId, Placer, Plan, Request, repair};
+use stepwise_planner::{Cluster, Costs, Plan, Request, repair};
+use stepwise_program::{Homes, MachineId, Placer};
 
 use crate::equivalence::{random_cluster, seeds};
 use crate::models::{Ranker, irregular};

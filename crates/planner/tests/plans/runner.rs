@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stepwise_graph::serial::Interpreter;
 use stepwise_graph::{Op, Step, Variable, VariableRef};
-use stepwise_planner::{Homes, MachineId, Place, Plan, ShardRef};
-use stepwise_protocol::shard::Shard;
+use stepwise_planner::Plan;
+use stepwise_program::{Homes, MachineId, Place, ShardRef};
 use stepwise_protocol::step::{Launch, Watermark};
 use stepwise_protocol::{Epoch, PlanId, ShardId, StepId, StepKey, VariableId, Version, WorkspaceId};
+use stepwise_shard::Shard;
 use stepwise_tensor::Tensor;
 use stepwise_worker::{Event, Executor, Shards};
 

@@ -5,9 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use stepwise_graph::ops::{BinaryOp, Cast, Cell, Column, DataFile, Dataset, ReadBatch, ReduceOp};
 use stepwise_graph::serial::Interpreter;
 use stepwise_graph::{Op, Pure, Step, TaskKind, UpdateKind};
-use stepwise_planner::{
-    Action, Cluster, Costs, ExchangeForm, Instruction, MachineId, Place, Placer, Plan, Program, Request,
-};
+use stepwise_planner::{Cluster, Costs, Plan, Request};
+use stepwise_program::{Action, ExchangeForm, Instruction, MachineId, Place, Placer, Program};
 use stepwise_tensor::{DType, Tensor};
 
 use crate::models::Ranker;

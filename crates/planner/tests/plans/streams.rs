@@ -1,7 +1,8 @@
 //! Long streams of steps equal the serial run, whatever the order of their messages.
 
 use stepwise_graph::Step;
-use stepwise_planner::{Cluster, ExchangeForm, Homes, MachineId, Placer, Plan, Request};
+use stepwise_planner::{Cluster, Plan, Request};
+use stepwise_program::{ExchangeForm, Homes, MachineId, Placer};
 use stepwise_protocol::coverage::{Probe, take_hits};
 
 use crate::equivalence::{odd_costs, random_cluster, seeds};

@@ -3,9 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stepwise_graph::{Op, Step};
-use stepwise_planner::{
-    Action, Cluster, Homes, Instruction, MachineId, Place, Plan, Program, ShardRef, TaskId,
-};
+use stepwise_planner::{Cluster, Plan};
+use stepwise_program::{Action, Homes, Instruction, MachineId, Place, Program, ShardRef, TaskId};
 
 pub fn programs(plan: &Plan) -> BTreeMap<Place, &Program> {
     let mut programs = BTreeMap::new();

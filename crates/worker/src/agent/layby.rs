@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use stepwise_planner::Place;
+use stepwise_program::Place;
 use stepwise_protocol::StepKey;
 use stepwise_protocol::step::Transfer;
 

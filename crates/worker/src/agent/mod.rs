@@ -7,7 +7,7 @@ mod steps;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stepwise_planner::{MachineId, Place, TaskId};
+use stepwise_program::{MachineId, Place, TaskId};
 use stepwise_protocol::control::{Command, Host, NewEpoch, Report, RoundTrip, Welcome};
 use stepwise_protocol::{ClusterId, Incarnation, PlanId, StepKey, Tally, Term, TraceId, WorkspaceId};
 

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use stepwise_planner::{MachineId, REACH};
+use stepwise_program::{MachineId, REACH};
 use stepwise_protocol::StepKey;
 use stepwise_protocol::step::Transfer;
 

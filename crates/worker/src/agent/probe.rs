@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use stepwise_planner::MachineId;
+use stepwise_program::MachineId;
 use stepwise_protocol::control::{Host, RoundTrip};
 use stepwise_tensor::{DType, Tensor};
 

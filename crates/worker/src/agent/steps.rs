@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use stepwise_planner::{EdgeId, MachineId, Place, TaskId};
+use stepwise_program::{EdgeId, MachineId, Place, TaskId};
 use stepwise_protocol::control::{Install, Report};
 use stepwise_protocol::step::{Launch, Transfer};
 use stepwise_protocol::{PlanId, StepKey};

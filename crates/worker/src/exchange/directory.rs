@@ -1,7 +1,7 @@
 //! Decides which rows of a table go through their owners, from the ids of the steps before and after.
 
 use rustc_hash::FxHashMap;
-use stepwise_planner::REACH;
+use stepwise_program::REACH;
 use stepwise_protocol::coverage::Probe;
 use stepwise_tensor::{DType, Result, Tensor};
 
@@ -26,7 +26,7 @@ enum LastWrite {
     Direct { steps_since: u8 },
 }
 
-/// Runs [`Action::Classify`](stepwise_planner::Action::Classify).
+/// Runs [`Action::Classify`](stepwise_program::Action::Classify).
 ///
 /// Rule: a row is served by its owner only if the last write to it went through that owner. Otherwise it is read from
 /// its shard, at a version that has that write.

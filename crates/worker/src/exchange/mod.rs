@@ -10,7 +10,7 @@ pub(crate) use directory::classify;
 pub(crate) use products::sum_of_products;
 pub(crate) use route::{combine, find, reroute, route, route_to_owners, stitch};
 pub(crate) use rows::{collect, concat, deal, divide, divide_by};
-use stepwise_planner::Routing;
+use stepwise_program::Routing;
 use stepwise_tensor::{Result, Tensor, TensorError};
 pub(crate) use tree::tree_sum;
 

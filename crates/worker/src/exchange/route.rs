@@ -6,7 +6,7 @@
 use std::hint::select_unpredictable;
 
 use rustc_hash::FxHashMap;
-use stepwise_planner::{OwnerRouting, Routing};
+use stepwise_program::{OwnerRouting, Routing};
 use stepwise_tensor::sum::Addend;
 use stepwise_tensor::{DType, Result, Shape, Tensor, copy_row, prefetch, vectorized, with_addend};
 

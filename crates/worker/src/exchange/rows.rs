@@ -1,7 +1,7 @@
 //! Dividing tensors by rows, and putting them together again.
 
 use stepwise_graph::Sharding;
-use stepwise_planner::Routing;
+use stepwise_program::Routing;
 use stepwise_tensor::{DType, Result, Tensor};
 
 use super::{alike_rows, cut, mismatch, target_of};

@@ -5,9 +5,9 @@
 
 use stepwise_graph::UpdateKind;
 use stepwise_graph::ops::{Outputs, Progress};
-use stepwise_planner::Action;
-use stepwise_protocol::shard::Shard;
+use stepwise_program::Action;
 use stepwise_protocol::{StepId, Version};
+use stepwise_shard::Shard;
 use stepwise_tensor::{Result, Tensor};
 
 use super::loops::Work;

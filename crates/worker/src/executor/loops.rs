@@ -5,10 +5,10 @@
 
 use stepwise_graph::UpdateKind;
 use stepwise_graph::ops::{Execution, Outputs, Progress};
-use stepwise_planner::{Action, Instruction};
+use stepwise_program::{Action, Instruction};
 use stepwise_protocol::TraceId;
-use stepwise_protocol::shard::Shard;
 use stepwise_protocol::step::Failure;
+use stepwise_shard::Shard;
 use stepwise_tensor::Tensor;
 
 use super::large_rows::{SlicedRead, new_value};

@@ -19,10 +19,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use stepwise_graph::NodeId;
-use stepwise_planner::{Place, Program};
-use stepwise_protocol::shard::Shard;
+use stepwise_program::{Place, Program};
 use stepwise_protocol::step::{Failure, Launch, Transfer, Watermark};
 use stepwise_protocol::{Epoch, PlanId, ShardId, StepId, StepKey, TraceId, VariableId, Version, WorkspaceId};
+use stepwise_shard::Shard;
 use stepwise_tensor::Tensor;
 use stepwise_tensor::account::Charging;
 use stepwise_trace::Timeline;
@@ -57,7 +57,7 @@ pub enum Event {
     /// A batch to read, and then give to [`Executor::batch_read`].
     ReadBatch(BatchRequest),
     /// Fetch these rows from the store, and then call [`Executor::batch_read`].
-    ReadUpload(BatchId, Box<stepwise_planner::UploadRead>),
+    ReadUpload(BatchId, Box<stepwise_program::UploadRead>),
 }
 
 /// Numbers the launches in the order that they arrived here.

@@ -5,12 +5,12 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use stepwise_graph::Pure;
 use stepwise_graph::ops::Outputs;
-use stepwise_planner::{Action, Instruction, ShardRef};
+use stepwise_program::{Action, Instruction, ShardRef};
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::limits::Limit;
-use stepwise_protocol::shard::Shard;
 use stepwise_protocol::step::{Failure, Transfer};
 use stepwise_protocol::{ShardId, StepKey, Version, WorkspaceId};
+use stepwise_shard::Shard;
 use stepwise_tensor::{DType, Result, Tensor, TensorError};
 
 use super::registers::Registers;

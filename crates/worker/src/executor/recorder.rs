@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use stepwise_graph::UpdateKind;
-use stepwise_planner::{Action, EdgeId, Instruction, Place, Register, Slot};
+use stepwise_program::{Action, EdgeId, Instruction, Place, Register, Slot};
 use stepwise_protocol::{ShardId, StepKey, TraceId};
 use stepwise_tensor::Tensor;
 use stepwise_trace::{Cause, Span, Timeline, Touch};

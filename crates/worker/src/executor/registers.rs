@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use stepwise_planner::{Action, REACH, Register};
+use stepwise_program::{Action, REACH, Register};
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{PlanId, StepId, StepKey};
 use stepwise_tensor::{DType, Result, Tensor};

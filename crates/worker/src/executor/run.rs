@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use stepwise_planner::{Action, Instruction, Slot};
+use stepwise_program::{Action, Instruction, Slot};
 use stepwise_protocol::client::Priority;
 use stepwise_protocol::step::{Launch, Tenancy, Transfer};
 use stepwise_protocol::{StepId, StepKey, TraceId, Version};
@@ -26,7 +26,7 @@ pub(super) struct Run {
     pub(super) trace: Option<TraceId>,
     /// The version of each variable that this step reads and builds on.
     pub(super) versions: Vec<Version>,
-    pub(super) shard_versions: Vec<(stepwise_planner::ShardRef, Version)>,
+    pub(super) shard_versions: Vec<(stepwise_program::ShardRef, Version)>,
     pub(super) predecessors: Vec<StepId>,
     pub(super) feeds: Vec<Tensor>,
     pub(super) fetches: Vec<(u32, Tensor)>,

@@ -1,6 +1,6 @@
 //! A program, prepared so that running it is only counting down.
 
-use stepwise_planner::{Action, Instruction, Program, Slot};
+use stepwise_program::{Action, Instruction, Program, Slot};
 use stepwise_protocol::VariableId;
 
 use super::fusion::Block;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use stepwise_graph::Pure;
 use stepwise_graph::ops::{Execution, Progress};
-use stepwise_planner::Action;
+use stepwise_program::Action;
 use stepwise_protocol::step::Failure;
 use stepwise_tensor::Tensor;
 

@@ -6,8 +6,8 @@ use std::task::Poll;
 use stepwise_data::TensorRows;
 use stepwise_protocol::control::{Charge, Chore, ChoreError, ChoreOrder, ChoreOutput, SaveOrder};
 use stepwise_protocol::coverage::Probe;
-use stepwise_protocol::shard::Shard;
 use stepwise_protocol::{ChoreId, Epoch, Part, Piece, Rows, ShardId, Version, WorkspaceId};
+use stepwise_shard::Shard;
 use stepwise_tensor::{Tensor, TensorError};
 
 use super::TaskOutput;

@@ -1,8 +1,8 @@
 //! The copies that a task keeps although their shards have gone on without them.
 
 use stepwise_protocol::control::Charge;
-use stepwise_protocol::shard::Shard;
 use stepwise_protocol::{ShardId, WorkspaceId};
+use stepwise_shard::Shard;
 
 use crate::executor::Shards;
 

@@ -6,8 +6,8 @@ use std::sync::Mutex;
 use std::task::Poll;
 
 use stepwise_protocol::control::{ChoreError, Recipe};
-use stepwise_protocol::shard::{Bitmap, Shard};
 use stepwise_protocol::{Part, Piece, Rows, Version};
+use stepwise_shard::{Bitmap, Shard};
 use stepwise_tensor::Tensor;
 
 use super::TaskOutput;

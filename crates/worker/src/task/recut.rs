@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use stepwise_protocol::control::Charge;
-use stepwise_protocol::shard::{Marks, Shard};
 use stepwise_protocol::{VariableId, Version, WorkspaceId};
+use stepwise_shard::{Marks, Shard};
 use stepwise_tensor::{Result, Tensor};
 
 use crate::executor::Shards;

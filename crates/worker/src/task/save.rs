@@ -9,8 +9,8 @@ use std::task::Poll;
 
 use stepwise_protocol::client::SaveProgress;
 use stepwise_protocol::control::{ChoreError, ChoreOutput, SaveOrder};
-use stepwise_protocol::shard::{Run, Selection, Shard};
 use stepwise_protocol::{Part, Piece, Rows, Version};
+use stepwise_shard::{Run, Selection, Shard};
 use stepwise_tensor::Tensor;
 
 use super::TaskOutput;

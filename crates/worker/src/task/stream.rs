@@ -4,10 +4,10 @@
 
 use std::collections::BTreeMap;
 
-use stepwise_planner::TaskId;
+use stepwise_program::TaskId;
 use stepwise_protocol::control::{ChoreError, ChoreOutput, Pass};
-use stepwise_protocol::shard::{Consignment, Marks, Shard};
 use stepwise_protocol::{ChoreId, ShardId, StreamId, Version, WorkspaceId};
+use stepwise_shard::{Consignment, Marks, Shard};
 use stepwise_tensor::{Tensor, TensorError};
 
 use super::TaskOutput;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use stepwise_data::DataError;
 use stepwise_graph::ops::Outputs;
-use stepwise_planner::UploadRead;
+use stepwise_program::UploadRead;
 use stepwise_protocol::control::ChoreError;
 use stepwise_protocol::{Piece, Rows};
 use stepwise_tensor::{DType, Tensor};

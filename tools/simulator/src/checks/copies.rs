@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use stepwise_protocol::ledger::ShardCopies;
-use stepwise_protocol::shard::Shard;
+use stepwise_ledger::ShardCopies;
+use stepwise_shard::Shard;
 
 use super::{Verdict, require};
 use crate::world::{Machine, World};

@@ -4,9 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stepwise_graph::serial::Interpreter;
+use stepwise_ledger::Branch;
 use stepwise_protocol::StepId;
 use stepwise_protocol::client::{Loss, Reply};
-use stepwise_protocol::ledger::Branch;
 use stepwise_tensor::Tensor;
 
 use super::Violation;

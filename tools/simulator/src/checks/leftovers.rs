@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use stepwise_protocol::ledger::ShardCopies;
+use stepwise_ledger::ShardCopies;
 
 use super::{Verdict, require};
 use crate::world::World;

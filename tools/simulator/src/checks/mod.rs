@@ -19,8 +19,8 @@ mod tree;
 
 use std::collections::BTreeSet;
 
+use stepwise_ledger::Branch;
 use stepwise_protocol::client::{Error, Reply};
-use stepwise_protocol::ledger::Branch;
 
 use self::evidence::Evidence;
 use crate::faults::Fault;

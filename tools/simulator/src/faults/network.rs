@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use stepwise_protocol::shard::Shard;
+use stepwise_shard::Shard;
 use stepwise_worker::Task;
 
 use super::{Blow, Fault, Harm, names, running_machines};

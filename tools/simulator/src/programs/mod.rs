@@ -14,7 +14,7 @@ mod towers;
 use std::cell::Cell;
 
 use stepwise_graph::{Initializer, Origin, Step, Variable};
-use stepwise_planner::{ExchangeForm, Placer};
+use stepwise_program::{ExchangeForm, Placer};
 use stepwise_protocol::client::VariableInfo;
 use stepwise_tensor::{DType, Tensor};
 

@@ -6,9 +6,9 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use stepwise_protocol::coordinator::Input;
-use stepwise_protocol::ledger::{Applied, Branch};
-use stepwise_protocol::{Ledger, Record, Term};
+use stepwise_coordinator::Input;
+use stepwise_ledger::{Applied, Branch, Ledger, Record};
+use stepwise_protocol::Term;
 
 use super::env::Life;
 use super::signal::Signal;

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use stepwise_coordinator::{ConnectionId, Coordinator, Effect, Input, Leadership, Settings, TICK};
+use stepwise_ledger::Ledger;
 use stepwise_protocol::client::Error;
 use stepwise_protocol::control::Command;
-use stepwise_protocol::coordinator::{ConnectionId, Effect, Input, Leadership, Settings, TICK};
-use stepwise_protocol::{Coordinator, Ledger};
 
 use super::Env;
 use super::env::Life;

@@ -13,7 +13,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use stepwise_protocol::coordinator::Settings;
+use stepwise_coordinator::Settings;
 
 use self::client::Client;
 use self::env::Event;

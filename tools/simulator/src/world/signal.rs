@@ -1,11 +1,12 @@
 //! What can happen to a process.
 
 use stepwise_client::session::Outcome;
-use stepwise_planner::MachineId;
+use stepwise_coordinator::Input;
+use stepwise_ledger::Ledger;
+use stepwise_program::MachineId;
 use stepwise_protocol::client::{CallId, Request};
 use stepwise_protocol::control::{Chore, ChoreError, Command, Pass, Report};
-use stepwise_protocol::coordinator::Input;
-use stepwise_protocol::{ClusterId, Incarnation, Ledger, Part, Piece};
+use stepwise_protocol::{ClusterId, Incarnation, Part, Piece};
 use stepwise_worker::{PartId, PeerMessage};
 
 use super::Cue;

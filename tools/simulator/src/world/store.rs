@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use stepwise_coordinator::{StoreCall, StoreOutput};
 use stepwise_protocol::control::ChoreError;
-use stepwise_protocol::coordinator::{StoreCall, StoreOutput};
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{Part, Piece, Rows, StoreId};
 

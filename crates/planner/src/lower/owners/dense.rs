@@ -6,13 +6,13 @@ use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
 use stepwise_graph::{NodeId, VariableRef};
+use stepwise_program::{Action, MachineId, Place, Register, ShardRef};
 
 use super::nest::{Nest, NestNode};
 use super::ownable::{Family, Rows};
 use super::{Division, Member, Owned, Team};
 use crate::lower::Lowering;
 use crate::net::{Dispatch, Size, WireId, Wires};
-use crate::{Action, MachineId, Place, Register, ShardRef};
 
 /// Each stripe costs every machine a tensor in and a tensor out, so a small variable has few.
 const LEAST_STRIPE_BYTES: u64 = 1 << 10;

@@ -14,6 +14,7 @@ use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
 use stepwise_graph::{NodeId, Op, Pure, UpdateKind, Value, VariableRef};
+use stepwise_program::{Action, ExchangeForm, MachineId, Place, Register, TaskId};
 use stepwise_tensor::Tensor;
 
 use self::dense::Stripes;
@@ -23,7 +24,6 @@ use self::ownable::{Rows, has_rows_of};
 use self::tables::Table;
 use super::Lowering;
 use crate::net::{Size, WireId, Wires, Work};
-use crate::{Action, ExchangeForm, MachineId, Place, Register, TaskId};
 
 /// The owners of the plan that is being lowered.
 #[derive(Default)]

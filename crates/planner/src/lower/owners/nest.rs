@@ -7,9 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use stepwise_program::{ExchangeForm, MachineId, OwnerRouting, TaskId};
+
 use crate::fan::{aligned_groups, local_subtrees};
 use crate::lower::exchange::MOST_PEERS;
-use crate::{ExchangeForm, MachineId, OwnerRouting, TaskId};
 
 /// Beyond this many machines, a nested network has three levels instead of two.
 const MOST_MACHINES_FOR_TWO_LEVELS: usize = 256;

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use stepwise_graph::{NodeId, Op, Pure, TensorType, UpdateKind, Value, VariableRef};
+use stepwise_program::{ExchangeForm, TaskId};
 
 use super::nest::Nest;
 use crate::flow::{Flow, Layout};
 use crate::place::Placement;
-use crate::{ExchangeForm, TaskId};
 
 /// The most variables that a plan's description names.
 const MOST_NAMED: usize = 6;

@@ -10,6 +10,7 @@ use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
 use stepwise_graph::{NodeId, Value, VariableRef};
+use stepwise_program::{Action, MachineId, OwnerRouting, Place, REACH, Register, ShardRef};
 use stepwise_tensor::{DType, Tensor};
 
 use super::nest::Nest;
@@ -18,7 +19,6 @@ use super::{Division, Member, Owned, Team};
 use crate::lower::Lowering;
 use crate::lower::exchange::{Builder, DISTINCT_SHARE, Exchange, ID_BYTES, Lane, count, shards_of};
 use crate::net::{Dispatch, Size, WireId, Wires};
-use crate::{Action, MachineId, OwnerRouting, Place, REACH, Register, ShardRef};
 
 /// The guess for the share of a machine's distinct rows that go through owners.
 const NEAR_SHARE: f64 = 0.5;

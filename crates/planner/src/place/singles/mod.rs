@@ -14,11 +14,11 @@ use list::Aim;
 use multilevel::{Partition, Partitioner};
 use problem::{Problem, Site};
 use stepwise_graph::{GraphError, VariableRef};
+use stepwise_program::Placer;
 
 use super::affinity::Affinity;
 use super::shards::shard_bytes;
 use super::{Constraints, Dice, Placement, Room};
-use crate::Placer;
 use crate::flow::Flow;
 
 /// A task, by its position in the cluster, for each of a problem's units.

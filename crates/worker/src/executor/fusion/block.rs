@@ -4,7 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use rustc_hash::FxHashMap;
 use stepwise_graph::ops::Outputs;
-use stepwise_planner::{Action, Instruction, Slot};
+use stepwise_program::{Action, Instruction, Slot};
 use stepwise_protocol::step::Failure;
 use stepwise_tensor::Tensor;
 use stepwise_tensor::routine::Routine;

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use stepwise_graph::Pure;
 use stepwise_graph::ops::{Known, Prepared};
-use stepwise_planner::{Action, Instruction, Program, Slot};
+use stepwise_program::{Action, Instruction, Program, Slot};
 use stepwise_tensor::Tensor;
 use stepwise_tensor::routine::{Builder, Register};
 

@@ -1,7 +1,7 @@
 use proptest::prelude::*;
 use stepwise_graph::ops::{BinaryOp, Concat, Identity, Slice, UnaryOp};
 use stepwise_graph::{NodeId, Pure};
-use stepwise_planner::{Action, EdgeId, Instruction, Program, Slot};
+use stepwise_program::{Action, EdgeId, Instruction, Program, Slot};
 use stepwise_protocol::client::Priority;
 use stepwise_protocol::step::{Launch, Transfer, Watermark};
 use stepwise_protocol::{Epoch, PlanId, StepId, StepKey, WorkspaceId};
@@ -140,7 +140,7 @@ fn a_change_of_shape_costs_only_the_guess() {
 /// The second transfer might be an answer to the send, so waiting for both would hang.
 #[test]
 fn no_operation_comes_to_wait_for_more() {
-    let send = Action::Send { to: stepwise_planner::Place::Agent(Default::default()), edge: EdgeId(0) };
+    let send = Action::Send { to: stepwise_program::Place::Agent(Default::default()), edge: EdgeId(0) };
     let mut bench = Bench::new(vec![
         op(UnaryOp::Neg, &[0]),
         op(BinaryOp::Add, &[2, 1]),

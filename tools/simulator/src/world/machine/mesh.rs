@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stepwise_planner::MachineId;
+use stepwise_program::MachineId;
 use stepwise_protocol::ClusterId;
 use stepwise_worker::PeerMessage;
 

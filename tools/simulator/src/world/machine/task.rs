@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
+use stepwise_coordinator::{StoreCall, StoreOutput};
 use stepwise_graph::TaskKind;
-use stepwise_planner::TaskSpec;
+use stepwise_program::TaskSpec;
 use stepwise_protocol::Incarnation;
 use stepwise_protocol::control::{ChoreError, TaskHealth};
-use stepwise_protocol::coordinator::{StoreCall, StoreOutput};
 use stepwise_tensor::Tensor;
 use stepwise_worker::{FromTask, Task, TaskOutput, ToTask};
 

@@ -1,0 +1,170 @@
+//! What every part of the coordinator works with.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use stepwise_ledger::Ledger;
+use stepwise_ledger::change::{Change, Edit};
+use stepwise_ledger::workspace::{Book, WorkspaceState};
+use stepwise_program::{MachineId, TaskId};
+use stepwise_protocol::control::Command;
+use stepwise_protocol::{ChoreId, PlanId, StreamId, Tally, WorkspaceId};
+
+use super::delays::Delays;
+use super::demand::Demand;
+use super::durability::{Fence, Gate, Leases};
+use super::gauges::Gauges;
+use super::health::Health;
+use super::io::{Effect, StoreCall, StoreCallId};
+use super::members::Members;
+use super::outbox::Outbox;
+use super::precedence::Precedence;
+use super::roster::Roster;
+use super::settings::{Leadership, Settings};
+use super::tenants::Tenants;
+
+#[derive(Debug)]
+pub(super) struct Context {
+    /// The ledger with every change made so far, durable or not.
+    pub ledger: Ledger,
+    pub rosters: BTreeMap<WorkspaceId, Arc<Roster>>,
+    pub out: Outbox,
+    pub members: Members,
+    pub gauges: Gauges,
+    pub delays: Delays,
+    pub health: Health,
+    pub precedence: Precedence,
+    pub tenants: Tenants,
+    pub leadership: Leadership,
+    pub settings: Settings,
+    /// How long this leader has been awake. Its own stalls do not count, so they are blamed on no one else.
+    pub now: Duration,
+    pub fence: Fence,
+    pub gate: Gate,
+    pub leases: Leases,
+    /// Whether the leader only waits for the log to record that it cannot be trusted.
+    pub is_resigning: bool,
+    /// What the store last said when it failed, unless it has worked since.
+    pub store_error: Option<String>,
+    /// Who waits for each chore, plan and store call.
+    pub chores: BTreeMap<ChoreId, WorkspaceId>,
+    pub installs: BTreeMap<PlanId, WorkspaceId>,
+    pub store_calls: BTreeMap<StoreCallId, Option<WorkspaceId>>,
+    /// How many installed plans use each task.
+    pub plans_on: BTreeMap<TaskId, u32>,
+    pub demand: Demand,
+    /// The memory that each copy in the making takes, and where.
+    pub incoming: BTreeMap<StreamId, (TaskId, u64)>,
+    /// How many plans have been installed in this term.
+    pub plans_installed: u64,
+    /// The workspace that is running a step alone, to see whether it kills its task.
+    pub trial: Option<WorkspaceId>,
+    /// The tallies that are not yet durable, each with its record's position.
+    raised: VecDeque<(u64, WorkspaceId, Tally)>,
+    last_id: u64,
+}
+
+impl Context {
+    pub fn new(ledger: Ledger, leadership: Leadership, settings: Settings) -> Self {
+        Self {
+            out: Outbox::new(ledger.tip, leadership.seed),
+            rosters: BTreeMap::new(),
+            members: Members::default(),
+            gauges: Gauges::default(),
+            delays: Delays::default(),
+            health: Health::default(),
+            precedence: Precedence::default(),
+            tenants: Tenants::default(),
+            ledger,
+            leadership,
+            settings,
+            now: Duration::ZERO,
+            fence: Fence::default(),
+            gate: Gate::default(),
+            leases: Leases::default(),
+            is_resigning: false,
+            store_error: None,
+            chores: BTreeMap::new(),
+            installs: BTreeMap::new(),
+            store_calls: BTreeMap::new(),
+            plans_on: BTreeMap::new(),
+            demand: Demand::default(),
+            incoming: BTreeMap::new(),
+            plans_installed: 0,
+            trial: None,
+            raised: VecDeque::new(),
+            last_id: 0,
+        }
+    }
+
+    pub fn state(&self, id: WorkspaceId) -> &WorkspaceState {
+        &self.ledger.workspaces[&id]
+    }
+
+    pub fn book(&self, id: WorkspaceId) -> &Book {
+        &self.state(id).book
+    }
+
+    pub fn record(&mut self, change: Change) {
+        self.drop_stale_rosters(&change);
+        self.ledger.change(&change);
+        self.out.add(change);
+    }
+
+    pub fn edit(&mut self, id: WorkspaceId, edit: Edit) {
+        if matches!(edit, Edit::Serial | Edit::Vouched | Edit::RollBack(_)) && self.state(id).is_doubted {
+            // An old disk's next serial numbers may name objects already, so it needs a token of its own first.
+            assert!(
+                self.fence.is_checked(),
+                "a log in doubt goes on only after it is compared with the store"
+            );
+        }
+        let is_tallied = edit.is_tallied();
+        self.record(Change::In(id, edit));
+        if is_tallied {
+            self.raised.push_back((self.out.position(), id, self.state(id).tally));
+        }
+    }
+
+    /// Takes the next tally that has become durable.
+    pub fn next_durable_tally(&mut self) -> Option<(WorkspaceId, Tally)> {
+        self.raised.pop_front_if(|(at, ..)| self.out.is_durable(*at)).map(|(_, id, tally)| (id, tally))
+    }
+
+    /// A number that this coordinator has not given before.
+    pub fn fresh_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    /// Commands a machine, if it is connected, once the changes so far are durable.
+    pub fn command(&mut self, machine: MachineId, command: Command) {
+        if let Some(connection) = self.members.connection(machine) {
+            self.out.after_log(Effect::Command(connection, command));
+        }
+    }
+
+    /// Commands it at once, overtaking any commands that wait for the log.
+    pub fn command_at_once(&mut self, machine: MachineId, command: Command) {
+        if let Some(connection) = self.members.connection(machine) {
+            self.out.at_once(Effect::Command(connection, command));
+        }
+    }
+
+    /// Calls the store, once the changes so far are durable, for a workspace or for the cluster.
+    pub fn store(&mut self, workspace: Option<WorkspaceId>, call: StoreCall) -> StoreCallId {
+        let id = StoreCallId(self.fresh_id());
+        self.store_calls.insert(id, workspace);
+        self.out.after_log(Effect::Store(id, call));
+        id
+    }
+
+    /// Why something that waits for the store has not happened.
+    pub fn store_trouble(&self) -> String {
+        format!(
+            "the checkpoint store failed: {}",
+            self.store_error.as_deref().unwrap_or("it does not answer")
+        )
+    }
+}

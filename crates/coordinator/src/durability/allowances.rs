@@ -1,0 +1,150 @@
+//! Keeps the allowances in the store, so that neither an old disk nor a lost log undoes one that was confirmed.
+//!
+//! Each file has them all. A leader starts from the newest, whatever its log says, since any change that only the log
+//! has was never confirmed. The exception is a store that has been put back from a backup, and lacks a file that the log
+//! knows it had. The leader keeps looking for that, and then writes the log's again.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use stepwise_ledger::change::Change;
+use stepwise_ledger::format::{decode_allowances, encode_allowances};
+use stepwise_ledger::manifest::{ALLOWANCES, ManifestName, Serial, manifests_of};
+use stepwise_protocol::client::{Allowance, Error, Reply, Subject};
+
+use super::fence::FencedWrite;
+use super::gate::{
+    Awaited, {self},
+};
+use super::sweep::{Garbage, Sweep, advance_sweeps};
+use super::{Progress, STORE_RETRY, StoreResult};
+use crate::context::Context;
+use crate::io::{ConnectionId, StoreCall, StoreCallId, StoreOutput};
+use crate::outbox::Caller;
+
+/// The most requests that wait at once.
+const WAITING: usize = 1024;
+/// How often the leader checks that the store still has the allowances.
+const CHECK_EVERY: Duration = Duration::from_secs(5);
+
+#[derive(Debug, Default)]
+pub(super) struct AllowanceWriter {
+    /// The requests that wait for the fence. Recovery would undo them if they were recorded before it.
+    requests: Vec<Request>,
+    /// Whether the ledger has changes that no write under way has.
+    is_stale: bool,
+    writing: Option<FencedWrite>,
+    sweeps: Vec<Sweep>,
+    retry_at: Duration,
+    /// The listing that is under way, and the serial number that it should reach.
+    check: Option<(StoreCallId, Serial)>,
+    check_at: Duration,
+}
+
+#[derive(Debug)]
+struct Request {
+    caller: Caller,
+    since: Duration,
+    subject: Subject,
+    allowance: Allowance,
+}
+
+impl AllowanceWriter {
+    pub fn request(&mut self, cx: &mut Context, caller: Caller, subject: Subject, allowance: Allowance) {
+        if self.requests.len() + cx.gate.callers(&Awaited::Allowances).count() >= WAITING {
+            return cx.out.refuse(caller, Error::Overloaded("too many allowances are waiting".into()));
+        }
+        self.requests.push(Request { caller, since: cx.now, subject, allowance });
+        self.advance(cx);
+    }
+
+    /// Whether a request on this connection waits for the fence.
+    pub fn holds(&self, connection: ConnectionId) -> bool {
+        self.requests.iter().any(|request| request.caller.connection == connection)
+    }
+
+    pub fn advance(&mut self, cx: &mut Context) {
+        let (now, patience) = (cx.now, cx.settings.patience);
+        for request in self.requests.extract_if(.., |request| now - request.since >= patience) {
+            cx.out.refuse(request.caller, Error::Unavailable(cx.store_trouble()));
+        }
+        gate::give_up_on_store(cx, &Awaited::Allowances, patience);
+        if cx.fence.token().is_none() {
+            return;
+        }
+        for Request { caller, since, subject, allowance } in std::mem::take(&mut self.requests) {
+            match cx.allow(subject, allowance) {
+                Ok(()) => {
+                    self.is_stale = true;
+                    gate::hold_for_store(cx, Awaited::Allowances, caller, Reply::Done, since);
+                }
+                Err(error) => cx.out.refuse(caller, error),
+            }
+        }
+        if let Some(stored) = cx.ledger.allowances_stored
+            && self.check.is_none()
+            && self.writing.is_none()
+            && cx.store_error.is_none()
+            && now >= self.check_at
+        {
+            self.check = Some((cx.store(None, StoreCall::List(manifests_of(ALLOWANCES))), stored));
+            self.check_at = now + CHECK_EVERY;
+        }
+        if self.is_stale && self.writing.is_none() && now >= self.retry_at {
+            self.is_stale = false;
+            cx.record(Change::Serial);
+            let name =
+                ManifestName { stem: ALLOWANCES.into(), serial: cx.ledger.serial, is_tombstone: false };
+            let bytes = encode_allowances(&cx.ledger.allowances);
+            self.writing = Some(FencedWrite::start(cx, None, name, bytes));
+        }
+    }
+
+    pub fn on_answer(&mut self, cx: &mut Context, call: StoreCallId, answer: &StoreResult) {
+        advance_sweeps(cx, &mut self.sweeps, call, answer);
+        if let Some((_, stored)) = self.check.take_if(|(awaited, _)| *awaited == call)
+            && let Ok(StoreOutput::Listed(paths)) = answer
+        {
+            self.is_stale |=
+                !paths.iter().filter_map(|path| ManifestName::parse(path)).any(|it| it.serial >= stored);
+        }
+        let Some(write) = self.writing.as_mut().filter(|write| write.awaits(call)) else { return };
+        match write.on_answer(cx, answer) {
+            Progress::Pending => return,
+            Progress::Done => {
+                cx.record(Change::AllowancesStored(write.name().serial));
+                cx.gate.release_stored(&Awaited::Allowances, write.name().serial, &mut cx.out);
+                self.sweeps.push(Sweep::start(cx, None, Garbage::manifests_before(write.name())));
+            }
+            Progress::Failed => {
+                self.is_stale = true;
+                self.retry_at = cx.now + STORE_RETRY;
+            }
+        }
+        self.writing = None;
+        self.advance(cx);
+    }
+}
+
+/// Makes the ledger's allowances those of a file. A damaged one must not keep every workspace closed.
+pub(super) fn adopt_allowances(cx: &mut Context, name: &ManifestName, bytes: &[u8]) {
+    let path = name.path();
+    if cx.ledger.allowances_stored > Some(name.serial) {
+        return tracing::warn!(
+            path,
+            "the store's allowances are older than some that it had, so the log's will do"
+        );
+    }
+    let stored = match decode_allowances(bytes) {
+        Ok(stored) => stored,
+        Err(flaw) => return tracing::error!(path, flaw, "the allowances are damaged, so the log's will do"),
+    };
+    cx.record(Change::AllowancesStored(name.serial));
+    let cleared = cx.ledger.allowances.keys().map(|subject| (subject.clone(), Allowance::default()));
+    let wanted: BTreeMap<_, _> = cleared.chain(stored).collect();
+    for (subject, allowance) in wanted {
+        if cx.ledger.allowances.get(&subject) != Some(&allowance) {
+            cx.record(Change::Allow(subject, allowance));
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! The durability of all that belongs to no single workspace.
+
+use std::collections::BTreeMap;
+
+use stepwise_ledger::Ledger;
+use stepwise_program::MachineId;
+use stepwise_protocol::client::{Allowance, Reply, Subject};
+use stepwise_protocol::{Epoch, StepKey, Tally, WorkspaceId};
+
+use super::StoreResult;
+use super::allowances::AllowanceWriter;
+use super::gate::{
+    Awaited, {self},
+};
+use super::identity::Identification;
+use super::recovery::{Recovery, distrust_log};
+use super::tombstones::Tombstones;
+use crate::context::Context;
+use crate::io::{ConnectionId, StoreCallId};
+use crate::outbox::Caller;
+
+/// Recovery, dropped workspaces and allowances, for one term.
+#[derive(Debug)]
+pub struct ClusterDurability {
+    identification: Identification,
+    recovery: Recovery,
+    tombstones: Tombstones,
+    allowances: AllowanceWriter,
+    /// Each workspace's epoch at the end of the last term.
+    inherited_epochs: BTreeMap<WorkspaceId, Epoch>,
+}
+
+impl ClusterDurability {
+    /// Takes the ledger as the last term left it.
+    pub fn new(ledger: &Ledger) -> Self {
+        Self {
+            identification: Identification::default(),
+            recovery: Recovery::default(),
+            tombstones: Tombstones::default(),
+            allowances: AllowanceWriter::default(),
+            inherited_epochs: ledger.workspaces.iter().map(|(&id, state)| (id, state.epoch)).collect(),
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        if !self.identification.advance(cx) {
+            return;
+        }
+        self.recovery.advance(cx);
+        self.tombstones.advance(cx);
+        self.allowances.advance(cx);
+    }
+
+    /// Takes the answer to a store call that was made for no workspace. It may add workspaces to the ledger.
+    pub fn on_store_answer(&mut self, cx: &mut Context, call: StoreCallId, answer: &StoreResult) {
+        if self.identification.heard(cx, call, answer) {
+            return self.tick(cx);
+        }
+        self.recovery.on_answer(cx, call, answer);
+        self.tombstones.on_answer(cx, call, answer);
+        self.allowances.on_answer(cx, call, answer);
+    }
+
+    /// Sets an allowance, and answers once the store has it.
+    pub fn allow(&mut self, cx: &mut Context, caller: Caller, subject: Subject, allowance: Allowance) {
+        self.allowances.request(cx, caller, subject, allowance);
+    }
+
+    /// Follows a workspace's removal from the ledger, and answers once it has a tombstone.
+    pub fn finish_drop(&mut self, cx: &mut Context, id: WorkspaceId, folder: String, caller: Caller) {
+        gate::hold_for_store(cx, Awaited::Tombstone(folder), caller, Reply::Done, cx.now);
+        for &machine in cx.members.by_connection.values() {
+            self.tombstones.release_witness(machine, id);
+        }
+        self.tombstones.advance(cx);
+    }
+
+    /// Whether a drop or an allowance that was asked for on this connection waits for the store.
+    pub fn holds_request(&self, cx: &Context, connection: ConnectionId) -> bool {
+        self.allowances.holds(connection) || cx.gate.holds_cluster_request(connection)
+    }
+
+    /// A machine has followed a later term than this one, which it can only if the log has been rewound.
+    pub fn note_later_term(&mut self, cx: &mut Context) {
+        distrust_log(cx, "a machine's term");
+    }
+
+    /// An agent hears only of what is durable. So it knows more than the ledger only if that was rewound.
+    pub fn compare_progress(
+        &mut self,
+        cx: &mut Context,
+        machine: MachineId,
+        progress: &[StepKey],
+        tallies: &[(WorkspaceId, Tally)],
+    ) {
+        let ledger = &cx.ledger;
+        // The epochs that this leader has begun may be the very ones that the log had lost.
+        let is_new = cx.members.machines[machine.index()].is_new;
+        let is_reused =
+            |key: &StepKey| is_new && Some(&key.epoch) > self.inherited_epochs.get(&key.workspace);
+        let is_news = |key: &StepKey| match ledger.workspaces.get(&key.workspace) {
+            Some(state) => key.epoch > state.epoch || is_reused(key) || key.ticket > state.ticket,
+            None => key.workspace >= ledger.next_workspace,
+        };
+        let is_higher = |(id, tally): &(WorkspaceId, Tally)| {
+            ledger.workspaces.get(id).is_some_and(|state| state.tally < *tally)
+        };
+        if progress.iter().any(is_news) || tallies.iter().any(is_higher) {
+            return distrust_log(cx, "a machine");
+        }
+        let is_dropped =
+            |id: &WorkspaceId| *id < ledger.next_workspace && !ledger.workspaces.contains_key(id);
+        for id in tallies.iter().map(|&(id, _)| id).filter(is_dropped) {
+            self.tombstones.release_witness(machine, id);
+        }
+    }
+}

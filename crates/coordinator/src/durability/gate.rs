@@ -1,0 +1,169 @@
+//! Holds each reply until nothing that can happen to the masters' disks would make it untrue.
+//!
+//! A reply that confirms a save, a restore, a drop or a setting first waits here for a manifest. Every reply then waits
+//! in the outbox for the log. Last, every reply to a session waits here for the workspace's witnesses, since a retry, a
+//! read or a list of losses tells of a step as surely as that step's own answer does.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use stepwise_ledger::manifest::Serial;
+use stepwise_protocol::client::{Error, Reply};
+use stepwise_protocol::{Tally, WorkspaceId};
+
+use crate::context::Context;
+use crate::io::{ConnectionId, Effect};
+use crate::outbox::{Caller, Outbox};
+
+/// The replies that are held back.
+#[derive(Debug, Default)]
+pub struct Gate {
+    /// No list is empty, and each is in order of arrival.
+    for_store: BTreeMap<Awaited, Vec<Unstored>>,
+    for_witnesses: BTreeMap<WorkspaceId, VecDeque<Unwitnessed>>,
+}
+
+/// Whose manifest a reply waits for.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Awaited {
+    Workspace(WorkspaceId),
+    /// That of the dropped workspace with this folder.
+    Tombstone(String),
+    Allowances,
+}
+
+/// A reply that is due once there is a manifest newer than `after`.
+#[derive(Debug)]
+struct Unstored {
+    caller: Caller,
+    reply: Reply,
+    after: Serial,
+    since: Duration,
+}
+
+/// A reply that may tell of anything up to `tally`.
+#[derive(Debug)]
+struct Unwitnessed {
+    connection: ConnectionId,
+    reply: Effect,
+    tally: Tally,
+    since: Duration,
+}
+
+impl Gate {
+    /// Those who wait for a manifest.
+    pub(super) fn callers(&self, awaited: &Awaited) -> impl Iterator<Item = Caller> + use<'_> {
+        self.for_store.get(awaited).into_iter().flatten().map(|held| held.caller)
+    }
+
+    /// Since when a reply has waited for this manifest.
+    pub(super) fn awaits_store_since(&self, awaited: &Awaited) -> Option<Duration> {
+        self.for_store.get(awaited).map(|held| held[0].since)
+    }
+
+    /// Whether a request on this connection waits for a tombstone or for the allowances.
+    pub(super) fn holds_cluster_request(&self, connection: ConnectionId) -> bool {
+        let held = self.for_store.range(Awaited::Tombstone(String::new())..).flat_map(|(_, held)| held);
+        held.map(|held| held.caller.connection).any(|other| other == connection)
+    }
+
+    /// Sends the replies that waited for this manifest, which now counts.
+    pub(super) fn release_stored(&mut self, awaited: &Awaited, serial: Serial, out: &mut Outbox) {
+        for held in self.take(awaited, |held| held.after < serial) {
+            // It follows any refusal of an earlier step, which the client would otherwise send again.
+            out.reply(held.caller, Ok(held.reply));
+        }
+    }
+
+    /// Gives up a dropped workspace's replies, and says who waited for its manifest.
+    pub(super) fn forget(&mut self, id: WorkspaceId) -> Vec<Caller> {
+        self.for_witnesses.remove(&id);
+        self.take(&Awaited::Workspace(id), |_| true).into_iter().map(|held| held.caller).collect()
+    }
+
+    pub(super) fn hold_for_witnesses(&mut self, id: WorkspaceId, reply: Effect, tally: Tally, now: Duration) {
+        let Effect::Reply(connection, ..) = reply else { unreachable!("only replies are held") };
+        let queue = self.for_witnesses.entry(id).or_default();
+        assert!(queue.back().is_none_or(|last| last.tally <= tally), "the durable tally only grows");
+        queue.push_back(Unwitnessed { connection, reply, tally, since: now });
+    }
+
+    /// Since when a reply has waited for this workspace's witnesses.
+    pub(super) fn awaits_witnesses_since(&self, id: WorkspaceId) -> Option<Duration> {
+        self.for_witnesses.get(&id)?.front().map(|first| first.since)
+    }
+
+    /// Moves to `replies` all that tell of no more than their workspace's `proven` tally. Gives up any connection with
+    /// a reply that `is_overdue`, judging by its arrival, and says which.
+    pub fn release_witnessed(
+        &mut self,
+        proven: impl Fn(WorkspaceId) -> Tally,
+        is_overdue: impl Fn(Duration) -> bool,
+        replies: &mut Vec<Effect>,
+    ) -> BTreeSet<ConnectionId> {
+        let mut overdue = BTreeSet::new();
+        self.for_witnesses.retain(|&id, queue| {
+            let proven = proven(id);
+            while let Some(first) = queue.pop_front_if(|first| first.tally <= proven) {
+                replies.push(first.reply);
+            }
+            while let Some(connection) =
+                queue.front().filter(|it| is_overdue(it.since)).map(|it| it.connection)
+            {
+                queue.retain(|other| other.connection != connection);
+                overdue.insert(connection);
+            }
+            !queue.is_empty()
+        });
+        overdue
+    }
+
+    fn take(&mut self, awaited: &Awaited, mut is_chosen: impl FnMut(&Unstored) -> bool) -> Vec<Unstored> {
+        let Some(held) = self.for_store.get_mut(awaited) else { return Vec::new() };
+        let chosen = held.extract_if(.., |held| is_chosen(held)).collect();
+        if held.is_empty() {
+            self.for_store.remove(awaited);
+        }
+        chosen
+    }
+}
+
+/// Holds a reply until a manifest that is begun from now on counts. Its request has waited `since` then.
+pub(super) fn hold_for_store(
+    cx: &mut Context,
+    awaited: Awaited,
+    caller: Caller,
+    reply: Reply,
+    since: Duration,
+) {
+    let held = Unstored { caller, reply, after: cx.ledger.serial, since };
+    cx.gate.for_store.entry(awaited).or_default().push(held);
+}
+
+/// Refuses those who have waited for this manifest for at least `patience`. What they asked for is in the log.
+pub(super) fn give_up_on_store(cx: &mut Context, awaited: &Awaited, patience: Duration) {
+    let now = cx.now;
+    for Unstored { caller, reply, .. } in cx.gate.take(awaited, |held| now - held.since >= patience) {
+        let error = refusal(cx, awaited, &reply);
+        cx.out.refuse(caller, error);
+    }
+}
+
+fn refusal(cx: &Context, awaited: &Awaited, reply: &Reply) -> Error {
+    let trouble = cx.store_trouble();
+    match (awaited, reply) {
+        (&Awaited::Workspace(id), &Reply::Committed(step, _)) => {
+            let request = cx.state(id).history.get(step).expect("a committed step is in the history");
+            Error::OutcomeUnknown(request.key.into())
+        }
+        (Awaited::Workspace(_), Reply::History(_) | Reply::Compiled(_)) => Error::Unavailable(trouble),
+        (Awaited::Workspace(_), Reply::Saved(_)) => Error::SaveUnfinished(trouble),
+        (Awaited::Workspace(_), _) => Error::Unconfirmed(trouble),
+        (Awaited::Tombstone(_), _) => {
+            Error::Unconfirmed(format!("the workspace is dropped, but not yet from the store: {trouble}"))
+        }
+        (Awaited::Allowances, _) => {
+            Error::Unconfirmed(format!("the allowance is set, but may not outlast this leader: {trouble}"))
+        }
+    }
+}

@@ -1,0 +1,214 @@
+//! Keeps the store able to stand in for one workspace's log: writes its history and its manifests.
+
+use std::time::Duration;
+
+use stepwise_ledger::change::Edit;
+use stepwise_ledger::format::{encode_history, encode_manifest};
+use stepwise_ledger::manifest::{
+    ManifestName, RESERVED_STEPS, Serial, {self},
+};
+use stepwise_ledger::workspace::{Activity, Archive, WorkspaceState};
+use stepwise_protocol::{StepId, WorkspaceId};
+
+use super::fence::FencedWrite;
+use super::gate::{
+    Awaited, {self},
+};
+use super::sweep::{Garbage, Sweep, advance_sweeps};
+use super::{Progress, STORE_RETRY, StoreResult};
+use crate::context::Context;
+use crate::io::{StoreCall, StoreCallId};
+
+/// Changes that no one waits for are gathered for this long.
+const GATHER: Duration = Duration::from_secs(1);
+/// While steps commit there is a manifest this often, by which a log that has been rewound can be told.
+const HEARTBEAT: Duration = Duration::from_secs(10);
+/// The stretches of history in one file.
+const STRETCHES_A_FILE: usize = 16;
+/// Each save adds a file of history. The newest are merged once there are this many that span no more than this many
+/// steps, so that the number of files follows the steps and not the saves.
+const FILES_A_MERGE: usize = 16;
+const MERGED_STEPS: u64 = 32_768;
+
+#[derive(Debug)]
+pub(super) struct Publisher {
+    id: WorkspaceId,
+    /// Whether the book has changed since the last manifest was begun.
+    has_changed: bool,
+    /// Whether there may be parts that nothing needs.
+    has_garbage: bool,
+    /// Whether there may be files of history that nothing needs.
+    has_old_history: bool,
+    writing: Option<Writing>,
+    sweeps: Vec<Sweep>,
+    begun_at: Duration,
+    retry_at: Duration,
+}
+
+/// What is being written to the store and is not in the book yet, so that a sweep must spare it.
+#[derive(Debug)]
+pub struct Unrecorded {
+    /// The serial number of the oldest save that is under way.
+    pub save: Option<Serial>,
+    /// The paths of the first values that the leader itself is writing.
+    pub inline: Vec<String>,
+    /// The serial numbers of the imports that are under way.
+    pub imports: Vec<Serial>,
+}
+
+#[derive(Debug)]
+enum Writing {
+    /// With the number of earlier files that it leaves in place.
+    History(StoreCallId, usize, Archive),
+    Manifest {
+        write: FencedWrite,
+        /// What to record once it counts.
+        published: Box<Edit>,
+        garbage: Vec<Garbage>,
+    },
+}
+
+impl Publisher {
+    /// The last leader may have left changes unpublished.
+    pub fn new(id: WorkspaceId) -> Self {
+        let (writing, sweeps, begun_at, retry_at) = Default::default();
+        Self {
+            id,
+            has_changed: true,
+            has_garbage: true,
+            has_old_history: true,
+            writing,
+            sweeps,
+            begun_at,
+            retry_at,
+        }
+    }
+
+    pub fn note_change(&mut self) {
+        self.has_changed = true;
+    }
+
+    pub fn note_garbage(&mut self) {
+        self.has_garbage = true;
+    }
+
+    /// Writes the history again from this file on, before any further manifest. False if the file is no longer needed.
+    pub fn rewrite_history(&mut self, cx: &mut Context, path: &str) -> bool {
+        let Some(intact) = manifest::history_paths(cx.book(self.id)).iter().position(|it| it == path) else {
+            return false;
+        };
+        tracing::warn!(path, "a file of history is missing or damaged, and will be written again");
+        self.writing.take_if(|writing| matches!(writing, Writing::History(..)));
+        self.has_changed = true;
+        self.has_old_history = true;
+        cx.edit(self.id, Edit::Unarchived(intact));
+        true
+    }
+
+    /// Begins the next write, if a manifest is due or `is_wanted` at once.
+    pub fn advance(&mut self, cx: &mut Context, is_wanted: bool, unrecorded: impl FnOnce() -> Unrecorded) {
+        if cx.fence.token().is_some()
+            && self.writing.is_none()
+            && cx.now >= self.retry_at
+            && (is_wanted || self.is_due(cx))
+        {
+            let history = self.write_history(cx);
+            self.writing = Some(history.unwrap_or_else(|| self.write_manifest(cx, unrecorded)));
+        }
+    }
+
+    pub fn on_answer(&mut self, cx: &mut Context, call: StoreCallId, answer: &StoreResult) {
+        advance_sweeps(cx, &mut self.sweeps, call, answer);
+        let progress = match &mut self.writing {
+            // Nobody else can have this name, so if it was taken, it was by the store client's own retry.
+            Some(Writing::History(awaited, ..)) if *awaited == call => {
+                if answer.is_ok() {
+                    Progress::Done
+                } else {
+                    Progress::Failed
+                }
+            }
+            Some(Writing::Manifest { write, .. }) if write.awaits(call) => write.on_answer(cx, answer),
+            _ => return,
+        };
+        match (progress, self.writing.take_if(|_| progress != Progress::Pending)) {
+            (_, None) => {}
+            (Progress::Done, Some(Writing::History(_, kept, archive))) => {
+                self.has_old_history |= kept < cx.book(self.id).archives.len();
+                cx.edit(self.id, Edit::Archived(kept, archive));
+            }
+            (Progress::Done, Some(Writing::Manifest { write, published, garbage })) => {
+                cx.edit(self.id, *published);
+                cx.gate.release_stored(&Awaited::Workspace(self.id), write.name().serial, &mut cx.out);
+                // Rule: a leader deletes only once a manifest of its own counts.
+                self.sweeps
+                    .extend(garbage.into_iter().map(|garbage| Sweep::start(cx, Some(self.id), garbage)));
+            }
+            _ => {
+                self.has_changed = true;
+                self.has_garbage = true;
+                self.has_old_history = true;
+                self.retry_at = cx.now + STORE_RETRY;
+                gate::give_up_on_store(cx, &Awaited::Workspace(self.id), Duration::ZERO);
+            }
+        }
+    }
+
+    fn is_due(&self, cx: &Context) -> bool {
+        let (state, age) = (cx.state(self.id), cx.now - self.begun_at);
+        let unused_numbers = state.reserved.0.saturating_sub(state.book.committed.0);
+        let has_run = unused_numbers < RESERVED_STEPS;
+        !is_generation_published(state)
+            || matches!(state.activity, Activity::Waking(_))
+            || unused_numbers < RESERVED_STEPS / 2
+            || (self.has_changed && age >= GATHER)
+            || (has_run && age >= HEARTBEAT)
+    }
+
+    /// Writes the next file of history that a manifest would refer to, if the store lacks one.
+    fn write_history(&self, cx: &mut Context) -> Option<Writing> {
+        let WorkspaceState { book, history, .. } = cx.state(self.id);
+        let named =
+            book.checkpoints.iter().map(|state| state.step).chain(book.losses.iter().map(|loss| loss.from));
+        let needed = named.max().filter(|&needed| needed > book.archived())?;
+        let end_of = |files: usize| book.archives[..files].last().map_or(StepId(0), |archive| archive.last);
+        let files = book.archives.len();
+        let recent = (0..files).rev().take_while(|&kept| needed.0 - end_of(kept).0 <= MERGED_STEPS).count();
+        let (kept, most_stretches) =
+            if recent >= FILES_A_MERGE { (files - recent, usize::MAX) } else { (files, STRETCHES_A_FILE) };
+        let after = end_of(kept);
+        let stretches: Vec<_> = history.extract(after, needed).take(most_stretches).collect();
+        let last = stretches.last().map(|stretch| stretch.last()).filter(|&last| last > book.archived());
+        cx.edit(self.id, Edit::Serial);
+        let book = cx.book(self.id);
+        let archive = Archive { serial: book.serial, last: last.unwrap_or(needed) };
+        let path = manifest::history_path(&book.folder, after, archive);
+        let call = cx.store(Some(self.id), StoreCall::Create(path, encode_history(stretches)));
+        Some(Writing::History(call, kept, archive))
+    }
+
+    fn write_manifest(&mut self, cx: &mut Context, unrecorded: impl FnOnce() -> Unrecorded) -> Writing {
+        cx.edit(self.id, Edit::Serial);
+        let WorkspaceState { book, tally, uploads, .. } = cx.state(self.id);
+        let (serial, reserved) = (book.serial, StepId(book.committed.0 + RESERVED_STEPS));
+        let name = ManifestName { stem: manifest::stem_of_name(&book.name), serial, is_tombstone: false };
+        let mut garbage = vec![Garbage::manifests_before(&name)];
+        if std::mem::take(&mut self.has_garbage) {
+            let Unrecorded { save, inline, imports } = unrecorded();
+            let being_written = uploads.values().map(|upload| upload.serial).chain(imports).collect();
+            let unneeded = [Garbage::parts(book, save), Garbage::first_values(book, inline, being_written)];
+            garbage.extend(unneeded.map(|garbage| garbage.sparing(cx.leases.paths_in(&book.folder))));
+        }
+        garbage.extend(std::mem::take(&mut self.has_old_history).then(|| Garbage::history(book)));
+        self.has_changed = false;
+        self.begun_at = cx.now;
+        let published = Edit::Published { serial, generation: book.generation(), reserved, tally: *tally };
+        let bytes = encode_manifest(book, reserved);
+        let write = FencedWrite::start(cx, Some(self.id), name, bytes);
+        Writing::Manifest { write, published: Box::new(published), garbage }
+    }
+}
+
+pub(super) fn is_generation_published(state: &WorkspaceState) -> bool {
+    state.published.is_some() && state.published_generation == state.book.generation()
+}

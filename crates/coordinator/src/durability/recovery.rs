@@ -1,0 +1,280 @@
+//! Starts each term: claims a fencing token, compares the ledger with the store, and takes in what only the store has.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use stepwise_ledger::change::{Change, Edit, RollBack};
+use stepwise_ledger::format::{
+    Flaw, {self},
+};
+use stepwise_ledger::manifest::{
+    ALLOWANCES, FENCES, MANIFESTS, ManifestName, Token, {self},
+};
+use stepwise_ledger::packed::Packed;
+use stepwise_ledger::workspace::Book;
+use stepwise_program::{Homes, MachineId};
+use stepwise_protocol::Generation;
+use stepwise_protocol::coverage::Probe;
+
+use super::allowances::adopt_allowances;
+use super::{STORE_RETRY, StoreResult};
+use crate::context::Context;
+use crate::io::{Effect, StoreCall, StoreCallId, StoreOutput};
+
+/// Files of history that are read at once.
+const READS_IN_FLIGHT: usize = 16;
+/// A recovered workspace's history goes into the log in records of about this many steps.
+const STEPS_A_RECORD: usize = 16_384;
+/// Set in the id of a machine of an earlier cluster, which makes it none of this one's.
+const FORMER_MACHINE: u32 = 1 << 31;
+
+#[derive(Debug, Default)]
+pub(super) struct Recovery {
+    stage: Stage,
+    /// When the stage's calls may be made, or made again.
+    due_at: Duration,
+    /// The path of each call that is outstanding.
+    calls: BTreeMap<StoreCallId, String>,
+}
+
+#[derive(Debug, Default)]
+enum Stage {
+    #[default]
+    ListFences,
+    CreateFence(Token),
+    ListManifests(Token),
+    /// Reads these, the last first.
+    ReadManifests(Vec<ManifestName>),
+    /// Reads the history of a workspace, and then goes on with the `rest` of the manifests.
+    ReadHistory {
+        book: Box<Book>,
+        unread: Vec<String>,
+        stretches: Vec<Packed>,
+        rest: Vec<ManifestName>,
+    },
+    Done,
+}
+
+impl Recovery {
+    /// Makes the calls that the stage needs, or ends it if it needs no more.
+    pub fn advance(&mut self, cx: &mut Context) {
+        if cx.now < self.due_at || cx.is_resigning {
+            return;
+        }
+        let (path, call): (String, fn(String) -> StoreCall) = match &mut self.stage {
+            Stage::ReadHistory { unread, .. } if self.calls.len() < READS_IN_FLIGHT && !unread.is_empty() => {
+                (unread.pop().expect("it is not empty"), StoreCall::Get)
+            }
+            _ if !self.calls.is_empty() => return,
+            Stage::ListFences => (FENCES.into(), StoreCall::List),
+            Stage::CreateFence(token) => {
+                let path = manifest::fence_path(*token);
+                let fence = format::encode_fence(&cx.leadership.address, cx.leadership.term);
+                self.calls.insert(cx.store(None, StoreCall::Create(path.clone(), fence)), path);
+                return;
+            }
+            Stage::ListManifests(_) => (MANIFESTS.into(), StoreCall::List),
+            Stage::ReadManifests(names) => match names.last() {
+                Some(name) => (name.path(), StoreCall::Get),
+                None => return self.finish(cx),
+            },
+            Stage::ReadHistory { book, stretches, rest, .. } => {
+                adopt_workspace(cx, std::mem::take(book), std::mem::take(stretches));
+                self.stage = Stage::ReadManifests(std::mem::take(rest));
+                return self.advance(cx);
+            }
+            Stage::Done => return,
+        };
+        self.calls.insert(cx.store(None, call(path.clone())), path);
+        self.advance(cx);
+    }
+
+    pub fn on_answer(&mut self, cx: &mut Context, call: StoreCallId, answer: &StoreResult) {
+        let Some(path) = self.calls.remove(&call) else { return };
+        self.stage = match (std::mem::take(&mut self.stage), answer) {
+            (Stage::ListFences, Ok(StoreOutput::Listed(paths))) => {
+                claim_after(cx, paths.iter().filter_map(|path| manifest::fence_token(path)).max())
+            }
+            // Rule: a leader holds a token only if it created the fence, and lists the manifests only then.
+            (Stage::CreateFence(token), Ok(StoreOutput::Created(true))) => Stage::ListManifests(token),
+            (Stage::CreateFence(_), Ok(_)) => {
+                Probe::TokenTaken.hit();
+                Stage::ListFences
+            }
+            (Stage::ListManifests(token), Ok(StoreOutput::Listed(paths))) => compare(cx, token, paths),
+            (Stage::ReadManifests(mut rest), Ok(StoreOutput::Got(Some(bytes)))) => {
+                let name = rest.pop().expect("one is being read");
+                match take_in(cx, &name, bytes) {
+                    Ok(Some(book)) => {
+                        let (unread, stretches) = (manifest::history_paths(&book), Vec::new());
+                        Stage::ReadHistory { book: Box::new(book), unread, stretches, rest }
+                    }
+                    Ok(None) => Stage::ReadManifests(rest),
+                    Err(flaw) => self.skip_damaged(cx, name.stem, &path, &flaw, rest),
+                }
+            }
+            // Only a later leader deletes the newest manifest.
+            (Stage::ReadManifests(_), Ok(_)) => {
+                self.due_at = cx.now + STORE_RETRY;
+                Stage::ListFences
+            }
+            (Stage::ReadHistory { book, unread, mut stretches, rest }, Ok(StoreOutput::Got(bytes))) => {
+                match bytes.as_deref().map_or(Err("it is missing".into()), format::decode_history) {
+                    Ok(read) => {
+                        stretches.extend(read.iter().map(Packed::new));
+                        Stage::ReadHistory { book, unread, stretches, rest }
+                    }
+                    Err(flaw) => {
+                        self.skip_damaged(cx, manifest::stem_of_name(&book.name), &path, &flaw, rest)
+                    }
+                }
+            }
+            (mut stage, _) => {
+                if let Stage::ReadHistory { unread, .. } = &mut stage {
+                    unread.push(path);
+                }
+                self.due_at = cx.now + STORE_RETRY;
+                stage
+            }
+        };
+        self.advance(cx);
+    }
+
+    /// An older manifest would bring back less than was saved, and so is never tried.
+    fn skip_damaged(
+        &mut self,
+        cx: &mut Context,
+        stem: String,
+        path: &str,
+        flaw: &str,
+        rest: Vec<ManifestName>,
+    ) -> Stage {
+        let reason = format!("'{path}' is damaged: {flaw}");
+        tracing::error!(reason, "a workspace cannot be recovered");
+        cx.record(Change::Damaged { stem, reason });
+        self.calls.clear();
+        Stage::ReadManifests(rest)
+    }
+
+    fn finish(&mut self, cx: &mut Context) {
+        if !cx.ledger.recovered {
+            cx.record(Change::Recovered(true));
+        }
+        cx.fence.hold(cx.ledger.serial.token);
+        self.stage = Stage::Done;
+    }
+}
+
+/// The generation that a rollback begins when it cannot know what it undoes.
+///
+/// The next one would do, since no session hears of a loss before a manifest has it. But if the store too has been
+/// put back from a backup, sessions may have acknowledged later ones, and they must still be told.
+pub fn blind_generation(cx: &Context, book: &Book) -> Generation {
+    book.generation().next().max(Generation(u64::from(cx.ledger.serial.token.0) * 1000))
+}
+
+/// Leaves it to the next coordinator to recover from the store. This one decides nothing more.
+pub(super) fn distrust_log(cx: &mut Context, witness: &str) {
+    tracing::error!("{witness} is ahead of the masters' log, so the cluster will recover from the store");
+    cx.record(Change::Recovered(false));
+    cx.out.after_log(Effect::Resign);
+    cx.is_resigning = true;
+}
+
+/// The ledger's token is above the store's only if the store has been put back from a backup.
+fn claim_after(cx: &mut Context, highest: Option<Token>) -> Stage {
+    // Rule: a claim follows a record. A deposed leader that has seen its successor's fence cannot commit one.
+    cx.record(Change::Claiming);
+    Stage::CreateFence(highest.unwrap_or_default().max(cx.ledger.serial.token).next())
+}
+
+/// Decides from the names of the manifests whether the log is old, and which of them must be read.
+fn compare(cx: &mut Context, token: Token, paths: &[String]) -> Stage {
+    let mut by_stem = BTreeMap::<_, BTreeSet<_>>::new();
+    for name in paths.iter().filter_map(|path| ManifestName::parse(path)) {
+        by_stem.entry(name.stem.clone()).or_default().insert(name);
+    }
+    let newest = || by_stem.values().filter_map(|names| names.last());
+    let highest = newest().map(|name| name.serial.token).max();
+    if highest >= Some(token) {
+        // There is a later leader, or the manifests were copied here without their fences.
+        return claim_after(cx, highest);
+    }
+    // Rule: every serial number is in the log before it is in the store, so a higher one there shows the log to be
+    // old. The allowances are always taken from the store, so a log that lacks only those will do.
+    let ledger = &cx.ledger;
+    if ledger.recovered && newest().any(|name| name.stem != ALLOWANCES && name.serial > ledger.serial) {
+        Probe::StoreAheadOfLog.hit();
+        distrust_log(cx, "the store");
+        return Stage::Done;
+    }
+    let folders = ledger.workspaces.values().map(|state| &state.book.folder).chain(ledger.dropped.keys());
+    let known: BTreeSet<_> = folders.map(|folder| manifest::stem_of_folder(folder)).collect();
+    // A drop deletes the older manifests last, so a tombstone that is alone needs nothing more.
+    let is_wanted = |name: &&ManifestName| {
+        !known.contains(name.stem.as_str()) && (!name.is_tombstone || by_stem[&name.stem].len() > 1)
+    };
+    let wanted = newest().filter(is_wanted).cloned().collect();
+    cx.record(Change::Fenced(token));
+    Stage::ReadManifests(wanted)
+}
+
+/// Acts on the newest object of a stem. If it is a workspace's manifest, gives that, whose history is still to be read.
+fn take_in(cx: &mut Context, name: &ManifestName, bytes: &[u8]) -> Result<Option<Book>, Flaw> {
+    const MISPLACED: &str = "it belongs under another name";
+    if name.stem == ALLOWANCES {
+        adopt_allowances(cx, name, bytes);
+        return Ok(None);
+    }
+    if name.is_tombstone {
+        let folder = format::decode_tombstone(bytes)?;
+        if manifest::stem_of_folder(&folder) != name.stem {
+            return Err(MISPLACED.into());
+        }
+        // This tombstone may never have counted, so nothing is deleted until there is a new one.
+        cx.record(Change::ResumeDrop(folder));
+        return Ok(None);
+    }
+    let book = format::decode_manifest(bytes)?;
+    let stems = [&manifest::stem_of_name(&book.name), manifest::stem_of_folder(&book.folder)];
+    if book.serial != name.serial || stems != [&name.stem; 2] {
+        return Err(MISPLACED.into());
+    }
+    Ok(Some(book))
+}
+
+/// Takes a workspace into the ledger, rolled back to its checkpoint and with no shard at home.
+fn adopt_workspace(cx: &mut Context, mut book: Book, stretches: Vec<Packed>) {
+    tracing::warn!(workspace = book.name, step = %book.saved_step(), "recovering from the store");
+    let mut steps = 0;
+    for stretch in stretches {
+        steps += stretch.steps;
+        cx.record(Change::Incoming(Arc::new(stretch)));
+        if steps >= STEPS_A_RECORD {
+            cx.out.cut_record();
+            steps = 0;
+        }
+    }
+    if book.head > book.archived() {
+        book.head = book.saved_step();
+    }
+    book.catalog.values_mut().for_each(|entry| disown(&mut entry.homes));
+    for state in &mut book.checkpoints {
+        Arc::make_mut(state).variables.values_mut().for_each(|saved| disown(&mut saved.homes));
+    }
+    let rollback = RollBack {
+        checkpoint: book.base,
+        generation: blind_generation(cx, &book),
+        reason: Some("the masters' log was lost, and the workspace was recovered from the store".into()),
+        exact: false,
+    };
+    let id = cx.ledger.next_workspace;
+    cx.record(Change::AddWorkspace(Box::new(book)));
+    cx.edit(id, Edit::RollBack(rollback));
+}
+
+/// Keeps which shards shared a task, so that they can be put together again.
+fn disown(homes: &mut Homes) {
+    homes.iter_mut().for_each(|home| home.machine = MachineId(home.machine.0 | FORMER_MACHINE));
+}

@@ -1,0 +1,126 @@
+//! Removes dropped workspaces from the store.
+//!
+//! A tombstone is the workspace's last manifest. It is written first and stays, until a new workspace takes the name,
+//! so that neither a deletion cut short nor a late manifest can bring the old one back.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use stepwise_ledger::change::Change;
+use stepwise_ledger::format::encode_tombstone;
+use stepwise_ledger::manifest::{ManifestName, Serial, stem_of_folder};
+use stepwise_program::MachineId;
+use stepwise_protocol::WorkspaceId;
+use stepwise_protocol::control::Command;
+
+use super::fence::FencedWrite;
+use super::gate::{
+    Awaited, {self},
+};
+use super::sweep::{Garbage, Sweep};
+use super::{Progress, STORE_RETRY, StoreResult};
+use crate::context::Context;
+use crate::io::StoreCallId;
+
+#[derive(Debug, Default)]
+pub(super) struct Tombstones {
+    /// By folder. A dropped workspace that is not here is due for its next try.
+    drops: BTreeMap<String, Stage>,
+    /// The dropped workspaces whose tallies machines may still keep.
+    witnessed: BTreeSet<(MachineId, WorkspaceId)>,
+}
+
+#[derive(Debug)]
+enum Stage {
+    WriteTombstone(FencedWrite),
+    DeleteData(Sweep),
+    DeleteManifests(Sweep),
+    RetryAt(Duration),
+}
+
+impl Tombstones {
+    /// Has a machine forget a dropped workspace's tally, but not before the tombstone. Until then an old disk could
+    /// bring the workspace back, and the machine would vouch for it however many steps it lacked.
+    pub fn release_witness(&mut self, machine: MachineId, workspace: WorkspaceId) {
+        self.witnessed.insert((machine, workspace));
+    }
+
+    pub fn advance(&mut self, cx: &mut Context) {
+        if cx.ledger.dropped.values().all(Option::is_some) {
+            for (machine, workspace) in std::mem::take(&mut self.witnessed) {
+                cx.command(machine, Command::Buried(workspace));
+            }
+        }
+        self.drops.retain(|_, stage| !matches!(stage, Stage::RetryAt(time) if *time <= cx.now));
+        for (folder, tombstone) in cx.ledger.dropped.clone() {
+            gate::give_up_on_store(cx, &Awaited::Tombstone(folder.clone()), cx.settings.patience);
+            if cx.fence.token().is_none() || self.drops.contains_key(&folder) {
+                continue;
+            }
+            // Once one tombstone counts, the name may be in use again, and a second would drop the new workspace.
+            let stage = if tombstone.is_some() {
+                delete_data(cx, &folder)
+            } else {
+                cx.record(Change::Serial);
+                let name = tombstone_name(&folder, cx.ledger.serial);
+                Stage::WriteTombstone(FencedWrite::start(cx, None, name, encode_tombstone(&folder)))
+            };
+            self.drops.insert(folder, stage);
+        }
+    }
+
+    pub fn on_answer(&mut self, cx: &mut Context, call: StoreCallId, answer: &StoreResult) {
+        let Some((folder, stage)) = self.drops.iter_mut().find(|(_, stage)| stage.awaits(call)) else {
+            return;
+        };
+        let folder = folder.clone();
+        *stage = match (stage.on_answer(cx, answer), &*stage) {
+            (Progress::Pending, _) => return,
+            (Progress::Done, Stage::WriteTombstone(write)) => {
+                let serial = write.name().serial;
+                cx.record(Change::TombstoneWritten(folder.clone(), serial));
+                cx.gate.release_stored(&Awaited::Tombstone(folder.clone()), serial, &mut cx.out);
+                delete_data(cx, &folder)
+            }
+            (Progress::Done, Stage::DeleteData(_)) => {
+                let serial = cx.ledger.dropped[&folder].expect("nothing is deleted before the tombstone");
+                let garbage = Garbage::manifests_before(&tombstone_name(&folder, serial));
+                Stage::DeleteManifests(Sweep::start(cx, None, garbage))
+            }
+            (Progress::Done, _) => {
+                self.drops.remove(&folder);
+                return cx.record(Change::FilesDeleted(folder));
+            }
+            (Progress::Failed, _) => Stage::RetryAt(cx.now + STORE_RETRY),
+        };
+    }
+}
+
+impl Stage {
+    fn awaits(&self, call: StoreCallId) -> bool {
+        match self {
+            Self::WriteTombstone(write) => write.awaits(call),
+            Self::DeleteData(sweep) | Self::DeleteManifests(sweep) => sweep.awaits(call),
+            Self::RetryAt(_) => false,
+        }
+    }
+
+    fn on_answer(&mut self, cx: &mut Context, answer: &StoreResult) -> Progress {
+        match self {
+            Self::WriteTombstone(write) => write.on_answer(cx, answer),
+            Self::DeleteData(sweep) | Self::DeleteManifests(sweep) => sweep.on_answer(cx, answer),
+            Self::RetryAt(_) => unreachable!("it awaits no call"),
+        }
+    }
+}
+
+fn delete_data(cx: &mut Context, folder: &str) -> Stage {
+    if cx.leases.paths_in(folder).next().is_some() {
+        return Stage::RetryAt(cx.now + STORE_RETRY);
+    }
+    Stage::DeleteData(Sweep::start(cx, None, Garbage::dropped_workspace(folder)))
+}
+
+fn tombstone_name(folder: &str, serial: Serial) -> ManifestName {
+    ManifestName { stem: stem_of_folder(folder).into(), serial, is_tombstone: true }
+}

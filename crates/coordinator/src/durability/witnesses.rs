@@ -1,0 +1,136 @@
+//! Keeps a record of each step, and of all else that is [tallied](Edit::is_tallied), where old disks cannot undo it.
+//!
+//! The log names up to two agents as a workspace's witnesses. Each hears its tally whenever more of that is durable,
+//! and replies wait until *all* have answered, so *any* that outlives the masters can say whether their disks lack a
+//! step that a client knows of. A manifest begun after the step does as well, and stands in for a witness that is away.
+//!
+//! [`Edit::is_tallied`]: stepwise_ledger::change::Edit::is_tallied
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use stepwise_ledger::workspace::{Activity, Witness, WorkspaceState};
+use stepwise_program::MachineId;
+use stepwise_protocol::control::Command;
+use stepwise_protocol::{Tally, WorkspaceId};
+
+use crate::context::Context;
+use crate::io::ConnectionId;
+
+/// With two, a workspace that can lose a machine can lose it together with the masters.
+const WITNESSES: usize = 2;
+/// A reply that has waited this long for a witness turns to the store, and no more steps start.
+const LATE: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+pub(super) struct Witnesses {
+    id: WorkspaceId,
+    /// The highest tally known to be durable.
+    durable: Tally,
+    /// What each was last told, and on which connection.
+    told: BTreeMap<Witness, (ConnectionId, Tally)>,
+    answered: BTreeMap<Witness, Tally>,
+}
+
+impl Witnesses {
+    pub fn new(id: WorkspaceId, state: &WorkspaceState) -> Self {
+        Self { id, durable: state.tally, told: BTreeMap::new(), answered: BTreeMap::new() }
+    }
+
+    pub fn durable(&self) -> Tally {
+        self.durable
+    }
+
+    pub fn note_durable(&mut self, tally: Tally) {
+        self.durable = self.durable.max(tally);
+    }
+
+    /// The highest tally that any old disk would be found to lack.
+    pub fn proven(&self, state: &WorkspaceState) -> Tally {
+        let answers = possible(state).map(|witness| self.answered.get(&witness).copied().unwrap_or_default());
+        let by_machines = answers.min().filter(|_| machines_will_do(state));
+        by_machines.unwrap_or_default().max(state.published_tally)
+    }
+
+    /// Since when a reply has waited for them, if that is too long.
+    pub fn late_since(&self, cx: &Context) -> Option<Duration> {
+        cx.gate.awaits_witnesses_since(self.id).filter(|&since| cx.now - since >= LATE)
+    }
+
+    /// Whether a manifest should stand in for the machines.
+    pub fn need_store(&self, cx: &Context) -> bool {
+        let state = cx.state(self.id);
+        self.proven(state) < self.durable
+            && (!machines_will_do(state)
+                || state.witnesses.is_empty()
+                || possible(state).any(|witness| !cx.members.is_present(witness))
+                || self.late_since(cx).is_some())
+    }
+
+    /// Sends the durable tally to those that have not been sent it.
+    pub fn inform(&mut self, cx: &mut Context) {
+        let state = cx.state(self.id);
+        if self.proven(state) >= self.durable {
+            return;
+        }
+        let listeners: Vec<_> = possible(state).filter(|&witness| cx.members.is_present(witness)).collect();
+        for witness in listeners {
+            let machine = &cx.members.machines[witness.machine.index()];
+            let news = (machine.connection.expect("it is present"), self.durable);
+            if cx.out.is_durable(machine.welcomed) && self.told.insert(witness, news) != Some(news) {
+                cx.command_at_once(witness.machine, Command::Witness(self.id, self.durable));
+            }
+        }
+    }
+
+    pub fn note_answer(&mut self, cx: &Context, machine: MachineId, tally: Tally) {
+        self.answered.extend(cx.members.witness(machine).map(|witness| (witness, tally)));
+        let is_possible = |witness: &Witness| possible(cx.state(self.id)).any(|other| other == *witness);
+        self.answered.retain(|witness, _| is_possible(witness));
+        self.told.retain(|witness, _| is_possible(witness));
+    }
+
+    /// Who should be the witnesses, if that is not who they are. It prefers machines that hold the workspace's shards:
+    /// when those are gone, there is a rollback anyway.
+    pub fn choose(&self, cx: &Context) -> Option<BTreeSet<Witness>> {
+        let (state, members) = (cx.state(self.id), &cx.members);
+        if state.activity == Activity::Resting || state.is_doubted || !members.assembled {
+            return None;
+        }
+        let holders = state.book.machines();
+        let (present, away): (Vec<Witness>, Vec<_>) =
+            state.witnesses.iter().partition(|&&it| members.is_present(it));
+        let holds = |witness: &Witness| holders.contains(&witness.machine);
+        let candidates = (present.iter().copied().filter(holds))
+            .chain(holders.iter().filter_map(|&machine| members.witness(machine)))
+            .chain(away.iter().copied().filter(|it| holds(it) && members.witness(it.machine).is_none()));
+        let candidates: Vec<_> = candidates.collect();
+        let mut chosen = BTreeSet::<Witness>::new();
+        // Two in one zone could be lost together, so a second from the same zone is the last resort.
+        for must_be_apart in [true, false] {
+            for &candidate in &candidates {
+                let is_apart =
+                    chosen.iter().all(|other| cx.zone(other.machine) != cx.zone(candidate.machine));
+                if chosen.len() < WITNESSES && (is_apart || !must_be_apart) {
+                    chosen.insert(candidate);
+                }
+            }
+        }
+        if chosen.is_empty() {
+            let others = members.by_connection.values().filter_map(|&machine| members.witness(machine));
+            chosen.extend(present.into_iter().chain(others).next());
+        }
+        (!chosen.is_empty() && chosen != state.witnesses).then_some(chosen)
+    }
+}
+
+/// A log that is resting asks no machine. And one that machines show to be old is recovered from the store, which must
+/// then keep every loss on record, and bring back no step that a restore undid.
+fn machines_will_do(state: &WorkspaceState) -> bool {
+    state.activity == Activity::Busy && state.published.is_some() && state.published_tally >= state.loss_tally
+}
+
+/// Every agent that some disk may name as a witness, without the store's showing that disk to be old.
+fn possible(state: &WorkspaceState) -> impl Iterator<Item = Witness> {
+    state.witnesses.iter().chain(state.dismissed.keys()).copied()
+}

@@ -1,0 +1,243 @@
+//! The durability of one workspace.
+//!
+//! Raft cannot tell that every disk is old. So when the masters resume from their disks, the workspace is in doubt and
+//! opens no session until the store is known to have no newer manifest, and one of the log's witnesses has outlived the
+//! masters and knows nothing more. The store alone will do if the log says that the workspace was resting, because the
+//! step that ends a rest waits for a manifest. Failing both, the workspace rolls back, and its loss is not exact.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use stepwise_ledger::change::Edit;
+use stepwise_ledger::workspace::{Activity, Witness, WorkspaceState};
+use stepwise_program::MachineId;
+use stepwise_protocol::client::{Reply, UNNAMED_RUN};
+use stepwise_protocol::{StepId, Tally, WorkspaceId};
+
+use super::gate::{
+    Awaited, {self},
+};
+use super::publisher::{Publisher, Unrecorded, is_generation_published};
+use super::witnesses::Witnesses;
+use super::{STORE_RETRY, StoreResult};
+use crate::context::Context;
+use crate::io::{Effect, StoreCallId};
+use crate::outbox::Caller;
+use crate::wait::Wait;
+
+/// One workspace's publisher and witnesses, for one term.
+#[derive(Debug)]
+pub struct WorkspaceDurability {
+    id: WorkspaceId,
+    publisher: Publisher,
+    witnesses: Witnesses,
+    /// Whether a session has waited for a manifest since the last call of [`Self::advance`].
+    is_awaited: bool,
+    /// Since when steps have waited for the manifest of a new term or generation.
+    needed_since: Duration,
+    /// Since when steps have waited for the manifest that ends a rest.
+    waking_since: Option<Duration>,
+    /// Whether a shard's last copy was found missing while the workspace was in doubt.
+    misses_shard: bool,
+}
+
+/// How a doubt has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// The log lacks nothing that a client has heard of.
+    LogIsWhole { misses_shard: bool },
+    /// Nobody is left who could say so, and the workspace must roll back.
+    Unknowable,
+}
+
+impl WorkspaceDurability {
+    pub fn new(cx: &Context, id: WorkspaceId) -> Self {
+        Self {
+            id,
+            publisher: Publisher::new(id),
+            witnesses: Witnesses::new(id, cx.state(id)),
+            is_awaited: false,
+            needed_since: cx.now,
+            waking_since: None,
+            misses_shard: false,
+        }
+    }
+
+    /// Notes a change to the book, which a manifest will have within a second or so.
+    pub fn note_change(&mut self) {
+        self.publisher.note_change();
+    }
+
+    /// Notes that the store may hold parts that nothing needs any more.
+    pub fn note_garbage(&mut self) {
+        self.publisher.note_garbage();
+    }
+
+    /// Follows the loss of a file of history. Says whether that file was still needed.
+    pub fn rewrite_history(&mut self, cx: &mut Context, path: &str) -> bool {
+        self.publisher.rewrite_history(cx, path)
+    }
+
+    /// Notes a new generation, whose manifest steps will wait for.
+    pub fn note_rollback(&mut self, now: Duration) {
+        self.publisher.note_change();
+        self.publisher.note_garbage();
+        self.needed_since = now;
+    }
+
+    pub fn note_missing_shard(&mut self) {
+        self.misses_shard = true;
+    }
+
+    pub fn note_durable_tally(&mut self, tally: Tally) {
+        self.witnesses.note_durable(tally);
+    }
+
+    pub fn note_witnessed(&mut self, cx: &Context, machine: MachineId, tally: Tally) {
+        self.witnesses.note_answer(cx, machine, tally);
+    }
+
+    pub fn on_store_answer(&mut self, cx: &mut Context, call: StoreCallId, answer: &StoreResult) {
+        self.publisher.on_answer(cx, call, answer);
+    }
+
+    /// Answers once a manifest has all that is in the ledger now.
+    pub fn reply_when_published(&mut self, cx: &mut Context, caller: Caller, reply: Reply) {
+        self.publisher.note_change();
+        gate::hold_for_store(cx, Awaited::Workspace(self.id), caller, reply, cx.now);
+    }
+
+    /// Takes a reply that has left the outbox, and so tells only of what is durable.
+    pub fn reply_when_witnessed(&self, cx: &mut Context, reply: Effect) {
+        cx.gate.hold_for_witnesses(self.id, reply, self.witnesses.durable(), cx.now);
+    }
+
+    /// The highest tally that any old disk would be found to lack.
+    pub fn proven_tally(&self, state: &WorkspaceState) -> Tally {
+        self.witnesses.proven(state)
+    }
+
+    /// Whether replies wait for a manifest, because the witnesses will not do.
+    pub fn needs_store_as_witness(&self, cx: &Context) -> bool {
+        self.witnesses.need_store(cx)
+    }
+
+    /// Whether no reply waits for a witness, or will have to.
+    pub fn is_all_told(&self, cx: &Context) -> bool {
+        let state = cx.state(self.id);
+        self.witnesses.proven(state) == state.tally && cx.gate.awaits_witnesses_since(self.id).is_none()
+    }
+
+    /// Whether a reply has waited for longer than a healthy store or witness would take.
+    pub fn is_stalled(&self, cx: &Context) -> bool {
+        let since = cx.gate.awaits_store_since(&Awaited::Workspace(self.id));
+        since.is_some_and(|since| cx.now - since >= STORE_RETRY) || self.witnesses.late_since(cx).is_some()
+    }
+
+    /// Begins a named run if it is new, and says whether the store knows of it. Until then, a lost log or an old disk
+    /// would take the run's next session for a new one's, and not tell it what was lost.
+    pub fn enrol_run(&mut self, cx: &mut Context, run: &str) -> bool {
+        if run.starts_with(UNNAMED_RUN) {
+            return true;
+        }
+        if !cx.book(self.id).runs.contains_key(run) {
+            cx.edit(self.id, Edit::BeginRun(run.into()));
+        }
+        let state = cx.state(self.id);
+        let is_stored = state.published > Some(state.book.runs[run].began);
+        self.is_awaited |= !is_stored;
+        is_stored
+    }
+
+    /// Checks that recovery from the store would know of this generation, and skip the next step's number.
+    pub fn check_store(&self, cx: &Context, next_step: StepId) -> Result<(), Wait> {
+        let state = cx.state(self.id);
+        if is_generation_published(state) && next_step <= state.reserved {
+            Ok(())
+        } else {
+            Err(Wait::Trouble(self.needed_since, cx.store_trouble()))
+        }
+    }
+
+    /// Begins to end a rest, and says whether there was one.
+    pub fn end_rest(&mut self, cx: &mut Context) -> bool {
+        let state = cx.state(self.id);
+        let is_resting = state.activity == Activity::Resting;
+        if is_resting {
+            cx.edit(self.id, Edit::Activity(Activity::Waking(state.book.serial)));
+            self.waking_since = None;
+        }
+        is_resting
+    }
+
+    /// Checks that the store would show a step to have run since the last rest, and that the step's answer would not
+    /// just pile up behind others.
+    pub fn check_witnesses(&mut self, cx: &Context) -> Result<(), Wait> {
+        if cx.state(self.id).activity != Activity::Busy {
+            let since = *self.waking_since.get_or_insert(cx.now);
+            let is_late = cx.now - since >= STORE_RETRY;
+            return Err(if is_late { Wait::Trouble(since, cx.store_trouble()) } else { Wait::Busy });
+        }
+        let Some(since) = self.witnesses.late_since(cx) else { return Ok(()) };
+        Err(Wait::Trouble(since, format!("a machine cannot be reached, and {}", cx.store_trouble())))
+    }
+
+    /// Who should be the witnesses, if that is not who they are.
+    pub fn choose_witnesses(&self, cx: &Context) -> Option<BTreeSet<Witness>> {
+        self.witnesses.choose(cx)
+    }
+
+    /// Ends the doubt, once there is a witness or none is left to wait for.
+    pub fn resolve_doubt(&self, cx: &mut Context) -> Option<Verdict> {
+        let (state, members) = (cx.state(self.id), &cx.members);
+        // The store may know of steps that the witnesses missed, or of other witnesses.
+        if !state.is_doubted || !cx.fence.is_checked() {
+            return None;
+        }
+        let has_outlived =
+            |it: &Witness| members.is_present(*it) && members.machines[it.machine.index()].remembers;
+        if state.activity == Activity::Resting || state.witnesses.iter().any(has_outlived) {
+            cx.edit(self.id, Edit::Vouched);
+            return Some(Verdict::LogIsWhole { misses_shard: self.misses_shard });
+        }
+        let has_testified =
+            |id: &MachineId| members.machines.get(id.index()).is_some_and(|it| it.has_testified);
+        let mut joined = members.by_connection.values();
+        let all_heard = members.assembled && joined.len() > 0 && joined.all(has_testified);
+        let holders_heard = self.misses_shard || state.book.machines().iter().all(has_testified);
+        (all_heard && holders_heard).then_some(Verdict::Unknowable)
+    }
+
+    /// Informs the witnesses and writes to the store, as far as either is due.
+    pub fn advance(&mut self, cx: &mut Context, has_steps: bool, unrecorded: impl FnOnce() -> Unrecorded) {
+        let awaited = Awaited::Workspace(self.id);
+        self.witnesses.inform(cx);
+        if !has_steps && cx.gate.awaits_store_since(&awaited).is_none() {
+            self.rest_if_saved(cx);
+        }
+        gate::give_up_on_store(cx, &awaited, 2 * cx.settings.patience);
+        let is_wanted = std::mem::take(&mut self.is_awaited)
+            || self.witnesses.need_store(cx)
+            || cx.gate.awaits_store_since(&awaited).is_some();
+        self.publisher.advance(cx, is_wanted, unrecorded);
+    }
+
+    /// Forgets a dropped workspace's replies, and gives those who waited for its manifest.
+    pub fn dissolve(&self, cx: &mut Context) -> Vec<Caller> {
+        cx.gate.forget(self.id)
+    }
+
+    /// Only a workspace that is wholly in a working store rests, so that training which is under way never needs
+    /// one. A rest that follows a save is in the log before that save is acknowledged.
+    fn rest_if_saved(&self, cx: &mut Context) {
+        let state = cx.state(self.id);
+        if state.activity == Activity::Busy
+            && !state.is_doubted
+            && state.book.head == state.book.saved_step()
+            && state.published_tally == state.tally
+            && cx.store_error.is_none()
+        {
+            cx.edit(self.id, Edit::Activity(Activity::Resting));
+        }
+    }
+}

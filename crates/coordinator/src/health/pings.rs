@@ -1,0 +1,105 @@
+//! Pings the machines that have work, and keeps their round trips.
+//!
+//! An agent answers on the thread that holds its connection, so a round trip shows the machine and its network, and not how much
+//! work its plan gives it. The leader sends a bounded number a second, however large the cluster is.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use stepwise_program::MachineId;
+
+use crate::TICK;
+
+/// The time between two pings of one machine, unless there are too many machines for that.
+const INTERVAL: Duration = Duration::from_millis(100);
+const PINGS_A_SECOND: u32 = 800;
+/// A machine's lag is what `LATE_TRIPS` of its last `TRIPS_KEPT` round trips have reached. One stall delays only one of them.
+const TRIPS_KEPT: usize = 10;
+const LATE_TRIPS: usize = 6;
+/// Round trips say nothing of a machine that has not been pinged for this long.
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
+
+#[derive(Debug, Default)]
+pub struct Pings {
+    machines: BTreeMap<MachineId, Record>,
+}
+
+#[derive(Debug, Default)]
+struct Record {
+    pinged_at: Duration,
+    is_unanswered: bool,
+    /// Whether a long message shares the connection with the ping, so that its round trip shows nothing.
+    is_behind_bulk: bool,
+    round_trips: VecDeque<Duration>,
+    /// None until it has answered often enough.
+    lag: Option<Duration>,
+}
+
+impl Pings {
+    /// Chooses which of these machines to ping now. Each comes with the time at which a step on it became overdue, if one has.
+    pub fn choose(
+        &mut self,
+        watched: &BTreeMap<MachineId, Option<Duration>>,
+        least_lag: Duration,
+        now: Duration,
+    ) -> Vec<MachineId> {
+        self.machines.retain(|_, record| record.is_unanswered || now - record.pinged_at < FORGOTTEN_AFTER);
+        let usual_interval = INTERVAL.max(Duration::from_secs(1) * watched.len() as u32 / PINGS_A_SECOND);
+        // A machine that has just been late is asked again soon, but all of them being late must not swamp the leader.
+        let mut follow_ups = (PINGS_A_SECOND * TICK.as_millis() as u32 / 4000) as usize;
+        let mut chosen = Vec::new();
+        for (&machine, &overdue_since) in watched {
+            let record = self.machines.entry(machine).or_default();
+            let waited = now - record.pinged_at + TICK / 2;
+            let is_due =
+                waited >= usual_interval || overdue_since.is_some_and(|since| record.pinged_at < since);
+            let was_late = record.round_trips.back().is_some_and(|&trip| trip >= least_lag);
+            let follows_up = !is_due && was_late && waited >= INTERVAL && follow_ups > 0;
+            if !record.is_unanswered && (is_due || follows_up) {
+                follow_ups -= usize::from(follows_up);
+                record.pinged_at = now;
+                record.is_unanswered = true;
+                chosen.push(machine);
+            }
+        }
+        chosen
+    }
+
+    /// Takes in an answer, and returns its round trip if that shows anything.
+    pub fn answered(&mut self, machine: MachineId, now: Duration) -> Option<Duration> {
+        let record = self.machines.get_mut(&machine).filter(|record| record.is_unanswered)?;
+        record.is_unanswered = false;
+        if std::mem::take(&mut record.is_behind_bulk) {
+            return None;
+        }
+        if record.round_trips.len() == TRIPS_KEPT {
+            record.round_trips.pop_front();
+        }
+        record.round_trips.push_back(now - record.pinged_at);
+        let mut trips = Vec::from(record.round_trips.clone());
+        trips.sort_unstable();
+        record.lag = trips.into_iter().rev().nth(LATE_TRIPS - 1);
+        Some(now - record.pinged_at)
+    }
+
+    /// Notes that a long message is going to the machine or coming from it.
+    pub fn note_bulk(&mut self, machine: MachineId) {
+        self.machines.entry(machine).and_modify(|record| record.is_behind_bulk = true);
+    }
+
+    /// Forgets a machine whose connection has ended.
+    pub fn forget(&mut self, machine: MachineId) {
+        self.machines.remove(&machine);
+    }
+
+    /// The machines that owe an answer, and when each was pinged.
+    pub fn unanswered(&self) -> impl Iterator<Item = (MachineId, Duration)> {
+        let waiting = self.machines.iter().filter(|(_, record)| record.is_unanswered);
+        waiting.map(|(&machine, record)| (machine, record.pinged_at))
+    }
+
+    /// The lag of each machine that has answered often enough to have one.
+    pub fn lags(&self) -> Vec<(MachineId, Duration)> {
+        self.machines.iter().filter_map(|(&machine, record)| Some((machine, record.lag?))).collect()
+    }
+}

@@ -1,0 +1,184 @@
+//! The one policy for machines that hold steps up.
+//!
+//! A step waits for its slowest machine, so leaving a few out pays only if they are far worse than the worst that would stay.
+//! That is the whole rule, whichever way the trouble was measured. Plans then avoid such a straggler, and its shards hand over to
+//! their standbys. It is taken back once it no longer stands out and has served a penalty, which doubles with each relapse.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use stepwise_program::MachineId;
+
+/// No lag below this matters.
+pub const LEAST_LAG: Duration = Duration::from_millis(10);
+/// A straggler lags this many times as much as the worst machine that stays, and `LEAST_LAG` more.
+const STANDS_OUT: u32 = 2;
+/// At most one machine in this many is a straggler, though `LEAST_ALLOWED` always may be.
+const MACHINES_FOR_EACH: usize = 20;
+const LEAST_ALLOWED: usize = 2;
+const FIRST_PENALTY: Duration = Duration::from_secs(15);
+const MOST_DOUBLINGS: u32 = 6;
+/// A machine that has behaved for this long starts again from the first penalty.
+const FORGIVEN_AFTER: Duration = Duration::from_secs(1800);
+
+/// How a machine was seen to lag.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Symptom {
+    /// It answers the leader's pings late.
+    LateAnswers,
+    /// Traces show that its tasks take longer than their work explains.
+    LateTasks,
+    /// It, or one of its links, keeps failing.
+    Flapping,
+}
+
+/// One machine's lag in a step.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Finding {
+    pub machine: MachineId,
+    pub symptom: Symptom,
+    pub lag: Duration,
+}
+
+impl std::fmt::Display for Finding {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self.symptom {
+            Symptom::LateAnswers => write!(f, "it answered {} ms late", self.lag.as_millis()),
+            Symptom::LateTasks => write!(f, "its tasks held each step up by {} ms", self.lag.as_millis()),
+            Symptom::Flapping => write!(f, "it or one of its links kept failing"),
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Stragglers {
+    /// Each with the end of its penalty.
+    current: BTreeMap<MachineId, (Finding, Duration)>,
+    /// How many penalties each machine has had, and when the last one ends.
+    penalties: BTreeMap<MachineId, (u32, Duration)>,
+    verdicts: u64,
+}
+
+/// The machines that stand out among those for which one symptom has been measured.
+pub fn outliers(symptom: Symptom, mut lags: Vec<(MachineId, Duration)>) -> Vec<Finding> {
+    lags.sort_by_key(|&(_, lag)| std::cmp::Reverse(lag));
+    let Some(&(_, worst_that_stays)) = lags.get(allowed(lags.len()).min(lags.len() / 2)) else {
+        return Vec::new();
+    };
+    let late = lags.into_iter().take_while(|&(_, lag)| lag >= STANDS_OUT * worst_that_stays + LEAST_LAG);
+    late.map(|(machine, lag)| Finding { machine, symptom, lag: lag - worst_that_stays }).collect()
+}
+
+fn allowed(machines: usize) -> usize {
+    LEAST_ALLOWED.max(machines / MACHINES_FOR_EACH)
+}
+
+impl Stragglers {
+    pub fn get(&self, machine: MachineId) -> Option<&Finding> {
+        self.current.get(&machine).map(|(finding, _)| finding)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Finding> {
+        self.current.values().map(|(finding, _)| finding)
+    }
+
+    /// How many times a machine has become a straggler.
+    pub fn verdicts(&self) -> u64 {
+        self.verdicts
+    }
+
+    /// Takes in all that stands out now, in a cluster of so many machines. Returns whether any machine has been taken back.
+    pub fn review(&mut self, mut findings: Vec<Finding>, machines: usize, now: Duration) -> bool {
+        findings.sort_by_key(|finding| std::cmp::Reverse(finding.lag));
+        let has_recovered = |machine: &MachineId| findings.iter().all(|finding| finding.machine != *machine);
+        let mut taken_back =
+            self.current.extract_if(.., |it, (_, until)| *until <= now && has_recovered(it)).count();
+        self.penalties.retain(|_, (_, until)| now < *until + FORGIVEN_AFTER);
+        for &finding in &findings {
+            if self.current.contains_key(&finding.machine) {
+                continue;
+            }
+            if self.current.len() >= allowed(machines) {
+                // It takes the place of a far milder one, so that noise which moves about does not keep changing plans. Traces
+                // are the noisiest measurement, and must never keep out a machine that is late in another way.
+                let rank = |it: &Finding| (it.symptom != Symptom::LateTasks, it.lag);
+                let mildest = self.iter().min_by_key(|it| rank(it));
+                let mildest = mildest.filter(|it| rank(&finding) > (rank(it).0, STANDS_OUT * it.lag));
+                let Some(&Finding { machine, .. }) = mildest else { continue };
+                self.current.remove(&machine);
+                taken_back += 1;
+            }
+            tracing::warn!(machine = %finding.machine, why = %finding, "a machine is slow");
+            let (earlier, until) = self.penalties.entry(finding.machine).or_default();
+            *until = now + FIRST_PENALTY * (1 << MOST_DOUBLINGS.min(*earlier));
+            *earlier += 1;
+            self.current.insert(finding.machine, (finding, *until));
+            self.verdicts += 1;
+        }
+        taken_back > 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn among(machines: u32, lag_ms: impl Fn(u32) -> u64) -> Vec<Finding> {
+        let lags = (0..machines).map(|id| (MachineId(id), Duration::from_millis(1 + lag_ms(id))));
+        outliers(Symptom::LateAnswers, lags.collect())
+    }
+
+    fn ids<'a>(findings: impl IntoIterator<Item = &'a Finding>) -> Vec<u32> {
+        findings.into_iter().map(|finding| finding.machine.0).collect()
+    }
+
+    #[test]
+    fn only_a_machine_that_is_far_worse_than_those_that_stay_stands_out() {
+        let noise = |machine: u32| if machine % 29 < 4 { 40 + u64::from(machine % 20) } else { 0 };
+        assert_eq!(ids(&among(200, noise)), [0; 0]);
+        assert_eq!(ids(&among(200, |machine| if machine == 77 { 300 } else { noise(machine) })), [77]);
+        assert_eq!(ids(&among(200, |machine| if machine % 50 == 0 { 50 } else { 0 })), [0, 50, 100, 150]);
+        assert_eq!(ids(&among(5, |_| 50)), [0; 0], "a slow network is nobody's fault");
+        assert_eq!(ids(&among(2, |machine| 50 * u64::from(machine))), [1]);
+        assert_eq!(ids(&among(1, |_| 50)), [0; 0]);
+    }
+
+    #[test]
+    fn a_straggler_is_taken_back_once_it_has_recovered_and_each_relapse_costs_twice_as_long() {
+        let mut stragglers = Stragglers::default();
+        let mut out = Vec::new();
+        for second in 0..200 {
+            let is_slow = (10..40).contains(&second) || second == 100;
+            let findings = among(10, |machine| if machine == 3 && is_slow { 50 } else { 0 });
+            stragglers.review(findings, 10, Duration::from_secs(second));
+            out.extend(stragglers.get(MachineId(3)).map(|_| second));
+        }
+        assert_eq!(out, Vec::from_iter((10..40).chain(100..130)));
+    }
+
+    #[test]
+    fn machines_that_only_traces_have_named_make_room_for_one_that_answers_late() {
+        let mut stragglers = Stragglers::default();
+        let traced = |id| Finding {
+            machine: MachineId(id),
+            symptom: Symptom::LateTasks,
+            lag: Duration::from_millis(34),
+        };
+        stragglers.review(vec![traced(0), traced(1)], 10, Duration::ZERO);
+        stragglers.review(among(10, |machine| if machine == 5 { 44 } else { 0 }), 10, Duration::ZERO);
+        assert_eq!(ids(stragglers.iter()), [1, 5]);
+    }
+
+    #[test]
+    fn few_are_left_out_at_once_and_a_far_slower_one_takes_the_place_of_the_mildest() {
+        let mut stragglers = Stragglers::default();
+        for (slow, lag_ms) in (0..).zip([30, 20, 30, 35, 100]) {
+            stragglers.review(
+                among(60, |machine| if machine == slow { lag_ms } else { 0 }),
+                60,
+                Duration::ZERO,
+            );
+        }
+        assert_eq!(ids(stragglers.iter()), [0, 2, 4]);
+    }
+}

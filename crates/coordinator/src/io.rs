@@ -1,0 +1,110 @@
+//! What goes into a [`Coordinator`](super::Coordinator), and what comes out.
+
+use stepwise_ledger::{Applied, Record};
+use stepwise_protocol::client::{CallId, Error, Reply, Request};
+use stepwise_protocol::control::{Command, Report};
+use stepwise_protocol::{Part, Piece, StoreId};
+use stepwise_tensor::id;
+
+use super::job::{PlanJob, Planned};
+
+id! {
+    /// A client's or an agent's connection. The driver chooses it, and never uses one twice.
+    ConnectionId(u64)
+}
+id! {
+    /// Matches an [`Input::Stored`] to its [`Effect::Store`].
+    StoreCallId(u64)
+}
+
+/// Something that happened.
+#[derive(Debug)]
+pub enum Input {
+    /// A client connected, as this authenticated user. There is none when security is off.
+    ClientConnected(ConnectionId, Option<String>),
+    /// A client's next request.
+    Request(ConnectionId, CallId, Request),
+    /// A request that the driver did not read, such as for its size, and what to answer.
+    Refused(ConnectionId, CallId, Error),
+    /// Whether a client has fallen behind in taking its replies. Its steps wait while it has.
+    Backlogged(ConnectionId, bool),
+    /// An agent's next report. Its first is a [`Report::Join`].
+    Report(ConnectionId, Report),
+    /// More of a long message has arrived. An agent's heartbeats wait behind it, so this stands in for them.
+    Arriving(ConnectionId),
+    /// A client's or an agent's connection ended.
+    Disconnected(ConnectionId),
+    /// What [`Ledger::apply`](stepwise_ledger::Ledger::apply) returned, for every record applied since the coordinator
+    /// was given its copy of the ledger, in order.
+    Applied(Applied),
+    /// Answers the [`Effect::Confirm`] that is outstanding: a quorum still followed this leader, in this
+    /// term, at some time after it was asked.
+    Confirmed,
+    /// What [`PlanJob::run`] returned.
+    Planned(Planned),
+    /// The outcome of a store call. Each must get one, if only a timeout.
+    Stored(StoreCallId, Result<StoreOutput, String>),
+    /// The masters' addresses changed.
+    Masters(Vec<String>),
+    /// Time passed. Due every [`TICK`](super::TICK).
+    Tick,
+}
+
+/// Something for the driver to do. Messages to one connection must be sent in the order given.
+#[derive(Debug)]
+pub enum Effect {
+    /// Answer a client.
+    Reply(ConnectionId, CallId, Result<Reply, Error>),
+    /// Command an agent.
+    Command(ConnectionId, Command),
+    /// Close a connection, after sending what is queued on it.
+    Close(ConnectionId),
+    /// Append this to the log, after those proposed before it and without waiting for them. If that fails,
+    /// do as for [`Effect::Resign`].
+    Propose(Record),
+    /// Check that this master still leads, and answer with [`Input::Confirmed`]. One is outstanding at most.
+    /// If the check fails, repeat it or do as for [`Effect::Resign`].
+    Confirm,
+    /// Run the planner on another thread.
+    Plan(Box<PlanJob>),
+    /// Call the checkpoint store. Calls may run at the same time.
+    Store(StoreCallId, StoreCall),
+    /// The log has gone on without this coordinator. Drop it and close all its connections; then, if this
+    /// master still leads, make another from the ledger.
+    Resign,
+}
+
+/// A call to the checkpoint store. Paths are relative to its root, with `/` between their parts.
+#[derive(Clone, Debug, PartialEq)]
+pub enum StoreCall {
+    /// Asks for the store's identity, and gives it this one if it has none. Every other call must fail unless the store
+    /// shows [`Coordinator::store_identity`](super::Coordinator::store_identity).
+    Identify(StoreId),
+    /// Durably writes an object, only if there is none at the path.
+    Create(String, Vec<u8>),
+    /// Durably writes a part, replacing any at the path.
+    WritePart(String, Piece),
+    /// Reads an object.
+    Get(String),
+    /// Names every object under a folder, at any depth. The folder need not exist.
+    List(String),
+    /// Removes objects. One that is absent is no error.
+    Delete(Vec<String>),
+}
+
+/// What a [`StoreCall`] gave.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StoreOutput {
+    /// The identity that the store has.
+    Identified(StoreId),
+    /// Whether the object was written: false if there was one already.
+    Created(bool),
+    /// The part is durable.
+    Written(Part),
+    /// The object, if there is one.
+    Got(Option<Vec<u8>>),
+    /// Whole paths, in any order.
+    Listed(Vec<String>),
+    /// They are gone.
+    Deleted,
+}

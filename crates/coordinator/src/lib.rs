@@ -1,0 +1,238 @@
+//! The leader's decisions, for one term.
+//!
+//! Inputs only take note of what happened. [`Coordinator::effects`] then moves each workspace that they
+//! stirred as far as it can go, so a burst of reports costs one record and a burst of faults one epoch.
+//!
+//! `clients` and `agents` take in what arrives, and pass most of it to a `workspace`. Whatever is decided changes the
+//! ledger in the `context`, and whatever is said waits in the `outbox` until that change is durable. The rest
+//! concerns the cluster as a whole: its `members` and their `absences`, their `health` and `zones`, its speed (`gauges`), who may use how much (`allowances`,
+//! `precedence`), and what must outlast the log (`durability`).
+//!
+//! The code that keeps each of the protocol's rules is marked with a comment that starts `Rule:`.
+
+mod absences;
+mod access;
+mod agents;
+mod allowances;
+mod clients;
+mod context;
+mod delays;
+mod demand;
+mod durability;
+mod gauges;
+mod health;
+mod io;
+mod job;
+mod members;
+mod outbox;
+mod plan_limits;
+mod precedence;
+mod roster;
+mod settings;
+mod status;
+mod subsets;
+mod tenants;
+#[cfg(test)]
+mod tests;
+mod wait;
+mod watchers;
+mod workspace;
+mod zones;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+pub use io::{ConnectionId, Effect, Input, StoreCall, StoreCallId, StoreOutput};
+pub use job::{PlanClaim, PlanJob, Planned};
+pub use settings::{Leadership, Settings};
+use stepwise_ledger::Ledger;
+use stepwise_ledger::change::Change;
+use stepwise_protocol::{ClusterId, StoreId, WorkspaceId};
+
+use self::clients::Client;
+use self::context::Context;
+use self::durability::ClusterDurability;
+use self::job::Outcome;
+use self::members::Machine;
+use self::outbox::Caller;
+use self::workspace::Workspace;
+
+/// How often a coordinator wants an [`Input::Tick`].
+pub const TICK: Duration = Duration::from_millis(50);
+/// A longer gap between two inputs was a stall of the leader's own, and counts for only this much.
+const LONGEST_GAP: Duration = Duration::from_millis(250);
+
+/// Everything that the leader decides.
+///
+/// Its driver makes one on winning a term, and drops it, with every connection that it knew and every
+/// answer that it still awaited, on losing the term.
+#[derive(Debug)]
+pub struct Coordinator {
+    cx: Context,
+    workspaces: BTreeMap<WorkspaceId, Workspace>,
+    /// The workspaces that something has happened to since the last call of `effects`.
+    stirred: BTreeSet<WorkspaceId>,
+    clients: BTreeMap<ConnectionId, Client>,
+    /// The clients whose `Open` is not yet answered.
+    opening: BTreeSet<ConnectionId>,
+    durability: ClusterDurability,
+    /// The driver's time at the last input.
+    last_input: Duration,
+}
+
+impl Coordinator {
+    /// Starts from a copy of the ledger, taken once every record of earlier terms has been applied. `now` is
+    /// the time since any fixed moment, on a monotonic clock.
+    pub fn new(ledger: Ledger, leadership: Leadership, settings: Settings, now: Duration) -> Self {
+        let durability = ClusterDurability::new(&ledger);
+        let mut cx = Context::new(ledger, leadership, settings);
+        cx.record(if cx.ledger.recovered {
+            Change::Term
+        } else {
+            Change::Found(ClusterId(cx.leadership.seed))
+        });
+        if cx.ledger.founding != cx.leadership.founding {
+            cx.record(Change::Resumed { founding: cx.leadership.founding });
+        }
+        cx.inherit_absences();
+        cx.members.machines.resize_with(cx.ledger.machines.len(), Machine::default);
+        cx.members.by_name = cx.machines().map(|(id, entry)| (entry.name.clone(), id)).collect();
+        let mut coordinator = Self {
+            workspaces: cx.ledger.workspaces.keys().map(|&id| (id, Workspace::new(&cx, id))).collect(),
+            cx,
+            stirred: BTreeSet::new(),
+            clients: BTreeMap::new(),
+            opening: BTreeSet::new(),
+            durability,
+            last_input: now,
+        };
+        coordinator.tick();
+        coordinator
+    }
+
+    /// Takes in one event.
+    pub fn handle(&mut self, now: Duration, input: Input) {
+        let gap = now.saturating_sub(self.last_input);
+        self.cx.now += gap.min(LONGEST_GAP);
+        if gap >= 2 * TICK {
+            self.cx.delays.note_leader_pause(gap - TICK, gap.saturating_sub(LONGEST_GAP), self.cx.now);
+        }
+        self.last_input = self.last_input.max(now);
+        if self.cx.is_resigning && !matches!(input, Input::Applied(_)) {
+            return;
+        }
+        match input {
+            Input::ClientConnected(connection, user) => self.client_connected(connection, user),
+            Input::Refused(connection, call, error) => self.cx.out.refuse(Caller { connection, call }, error),
+            Input::Request(connection, call, request) => self.request(Caller { connection, call }, request),
+            Input::Backlogged(connection, is_behind) => self.backlogged(connection, is_behind),
+            Input::Report(connection, report) => self.report(connection, report),
+            Input::Arriving(connection) => self.report_arriving(connection),
+            Input::Disconnected(connection) => match self.cx.members.by_connection.get(&connection) {
+                Some(&machine) => self.lose(machine),
+                None => self.client_left(connection),
+            },
+            Input::Applied(applied) => {
+                self.cx.out.applied(applied);
+                while let Some((id, tally)) = self.cx.next_durable_tally() {
+                    self.visit(id, |workspace, _| workspace.durability.note_durable_tally(tally));
+                }
+                let waiting = self.workspaces.iter().filter(|(_, workspace)| workspace.awaits_log());
+                self.stirred.extend(waiting.map(|(id, _)| id));
+            }
+            Input::Confirmed => self.cx.out.confirmed(),
+            Input::Planned(planned) if planned.token.is_cancelled() => {}
+            Input::Planned(Planned { workspace, outcome, .. }) => {
+                self.visit(workspace, |workspace, cx| match *outcome {
+                    Outcome::Plan(job, plan, incumbent) => workspace.planned(cx, job, plan, incumbent),
+                    Outcome::Review(plan, findings) => workspace.reviewed(cx, plan, findings),
+                })
+            }
+            Input::Stored(call, outcome) => self.stored(call, outcome),
+            Input::Masters(masters) => self.cx.leadership.masters = masters,
+            Input::Tick => self.tick(),
+        }
+    }
+
+    /// What to do now. Call it after handling all the inputs that are at hand, since whatever they changed
+    /// goes into one record.
+    pub fn effects(&mut self) -> Vec<Effect> {
+        if !self.cx.is_resigning {
+            self.advance_workspaces();
+            self.open_sessions();
+            self.advance_workspaces();
+        }
+        let effects = self.cx.out.take(self.cx.now);
+        self.withhold_replies(effects)
+    }
+
+    /// The identity that the store must show at every call, once it is known.
+    pub fn store_identity(&self) -> Option<StoreId> {
+        self.cx.ledger.store
+    }
+
+    /// Panics if the leader's state contradicts itself. This reads all of it, so only tests call it, after `effects`.
+    pub fn assert_invariants(&self) {
+        if !self.cx.is_resigning {
+            let is_known = self.workspaces.keys().eq(self.cx.ledger.workspaces.keys());
+            assert!(is_known, "the leader and its ledger have different workspaces");
+            self.workspaces.values().for_each(|workspace| workspace.assert_steps_are_counted(&self.cx));
+        }
+    }
+
+    /// Whether any step is queued or running.
+    pub fn has_pending_steps(&self) -> bool {
+        self.workspaces.values().any(|workspace| workspace.pending_steps() > 0)
+    }
+
+    fn advance_workspaces(&mut self) {
+        while let Some(id) = self.stirred.pop_first().or_else(|| self.cx.precedence.call_next(self.cx.now)) {
+            let Some(workspace) = self.workspaces.get_mut(&id) else { continue };
+            if let Some(caller) = workspace.advance(&mut self.cx) {
+                let folder = self.cx.book(id).folder.clone();
+                self.workspaces.remove(&id).expect("it was just advanced").dissolve(&mut self.cx);
+                self.durability.finish_drop(&mut self.cx, id, folder, caller);
+            }
+        }
+    }
+
+    fn tick(&mut self) {
+        self.watch_agents();
+        self.cx.count_absences();
+        self.watch_health();
+        self.cx.gauges.tick(self.cx.now);
+        self.cx.precedence.tick(self.cx.now);
+        self.durability.tick(&mut self.cx);
+        self.workspaces.values_mut().for_each(|workspace| workspace.tick(&mut self.cx));
+        self.count_usage();
+        self.expel_clients();
+        self.stirred.extend(self.workspaces.keys());
+    }
+
+    fn stored(&mut self, call: StoreCallId, outcome: Result<StoreOutput, String>) {
+        if let (Err(error), None) = (&outcome, &self.cx.store_error) {
+            tracing::warn!(error, "the checkpoint store failed");
+        }
+        self.cx.store_error = self.cx.fence.error().or_else(|| outcome.as_ref().err().cloned());
+        match self.cx.store_calls.remove(&call).flatten() {
+            Some(id) => self.visit(id, |workspace, cx| workspace.stored(cx, call, outcome)),
+            None => {
+                let (first_new, was_checked) = (self.cx.ledger.next_workspace, self.cx.fence.is_checked());
+                self.durability.on_store_answer(&mut self.cx, call, &outcome);
+                let recovered = self.cx.ledger.workspaces.range(first_new..).map(|(&id, _)| id);
+                self.workspaces.extend(recovered.map(|id| (id, Workspace::new(&self.cx, id))));
+                if self.cx.fence.is_checked() && !was_checked {
+                    self.stirred.extend(self.workspaces.keys());
+                }
+            }
+        }
+    }
+
+    /// Tells a workspace something, unless it has been dropped.
+    fn visit(&mut self, id: WorkspaceId, tell: impl FnOnce(&mut Workspace, &mut Context)) {
+        if let Some(workspace) = self.workspaces.get_mut(&id) {
+            tell(workspace, &mut self.cx);
+            self.stirred.insert(id);
+        }
+    }
+}

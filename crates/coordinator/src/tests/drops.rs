@@ -1,0 +1,80 @@
+//! A drop waits for the work that is ahead of it, and for none that comes later.
+
+use stepwise_protocol::client::{CallId, Error, Reply, Request};
+
+use super::sharing::{adding_to, client_of};
+use super::world::{Client, World, seconds};
+
+/// A save of "v" is being written, and is held.
+fn saving() -> (World, Client, CallId) {
+    let mut world = World::new();
+    let mut saver = world.client("saver");
+    world.run(&mut saver, "a").unwrap();
+    world.saves = Some(Vec::new());
+    let save = world.send(&mut saver, Request::Save);
+    (world, saver, save)
+}
+
+#[test]
+fn a_drop_waits_for_earlier_saves_and_later_ones_wait_for_it() {
+    for later in [Request::Save, Request::Reshard(vec![("other".into(), 1)])] {
+        let (mut world, saver, first) = saving();
+        let mut rival = client_of(&mut world, "w", None, adding_to("other"));
+        let mut dropper = world.client("dropper");
+        world.run(&mut rival, "b").unwrap();
+        let drop = world.send(&mut dropper, Request::DropVariable("v".into()));
+        let second = world.send(&mut rival, later);
+        world.pass(seconds(1));
+        assert_eq!(world.reply(&dropper, drop), None);
+
+        // Only the first save is let through.
+        let held = world.saves.replace(Vec::new()).unwrap();
+        held.into_iter().for_each(|(machine, order)| world.chore(machine, order));
+        assert!(matches!(world.wait(&saver, first), Ok(Reply::Saved(_))));
+        assert_eq!(world.wait(&dropper, drop), Ok(Reply::Done));
+        world.release_saves();
+        world.wait(&rival, second).unwrap();
+    }
+}
+
+#[test]
+fn a_drop_that_waits_for_its_own_step_holds_up_no_save() {
+    let mut world = World::new();
+    let (mut dropper, mut saver) = (world.client("dropper"), world.client("saver"));
+    world.run(&mut saver, "a").unwrap();
+    world.take_launches();
+    world.submit(&mut dropper, "endless");
+    world.send(&mut dropper, Request::DropVariable("v".into()));
+    assert!(matches!(world.call(&mut saver, Request::Save), Ok(Reply::Saved(_))));
+}
+
+#[test]
+fn a_drop_waits_for_no_save_that_lacks_its_variable() {
+    let (mut world, saver, save) = saving();
+    let mut dropper = client_of(&mut world, "w", None, adding_to("new"));
+    assert_eq!(world.call(&mut dropper, Request::DropVariable("new".into())), Ok(Reply::Done));
+    assert!(matches!(world.call(&mut dropper, Request::DropVariable("new".into())), Err(Error::Invalid(_))));
+    world.release_saves();
+    assert!(matches!(world.wait(&saver, save), Ok(Reply::Saved(_))));
+}
+
+#[test]
+fn a_busy_session_does_not_keep_its_workspace_from_being_dropped() {
+    let mut world = World::new();
+    let (mut busy, mut owner) = (world.client("busy"), world.client("owner"));
+    world.run(&mut busy, "a").unwrap();
+    world.run(&mut owner, "b").unwrap();
+
+    // The log is always one commit behind.
+    world.stalled = Some(Vec::new());
+    world.submit(&mut busy, "first");
+    let drop = world.send(&mut owner, Request::DropWorkspace);
+    for key in 0..10 {
+        let earlier = world.stalled.replace(Vec::new()).unwrap();
+        world.submit(&mut busy, &key.to_string());
+        world.apply(earlier);
+    }
+    assert!(world.ledger.workspaces.is_empty());
+    world.release_log();
+    assert_eq!(world.wait(&owner, drop), Ok(Reply::Done));
+}

@@ -1,0 +1,201 @@
+//! The store's fence, in the cases that its model shows to matter.
+
+use std::collections::BTreeMap;
+
+use stepwise_ledger::Ledger;
+use stepwise_protocol::StepId;
+use stepwise_protocol::client::{Allowance, Error, Reply, Request, Subject};
+
+use super::old_disks::{busy, expect_loss, resting, still_on_their_way};
+use super::world::{World, seconds};
+
+/// Another set of masters, with no log, starts on a copy of the store.
+fn second_cluster(store: &BTreeMap<String, Vec<u8>>) -> World {
+    let mut world = World::new();
+    (world.store, world.ledger) = (store.clone(), Ledger::default());
+    world.elect();
+    world
+}
+
+fn lose_log(world: &mut World) {
+    world.ledger = Ledger::default();
+    world.elect();
+}
+
+#[test]
+fn a_cluster_whose_store_was_taken_over_acknowledges_and_deletes_nothing() {
+    let (mut first, mut client) = busy();
+    let mut second = second_cluster(&first.store);
+    let mut newcomer = second.client("newcomer");
+    second.run(&mut newcomer, "saved").unwrap();
+    second.call(&mut newcomer, Request::Save).unwrap();
+
+    first.store = second.store.clone();
+    for _ in 0..2 {
+        let refusal = first.call(&mut client, Request::Save).unwrap_err().to_string();
+        assert!(refusal.contains("another cluster has taken it over"), "{refusal}");
+    }
+    assert!(second.store.iter().all(|(path, bytes)| first.store.get(path) == Some(bytes)));
+    let mut third = second_cluster(&first.store);
+    let mut client = third.client("run");
+    assert_eq!(third.history(&mut client), ["a", "saved"]);
+}
+
+#[test]
+fn a_late_manifest_loses_however_often_the_masters_return_on_old_disks() {
+    let (mut world, mut client) = busy();
+    let (old, before) = (world.ledger.clone(), world.store.clone());
+    for _ in 0..3 {
+        world.resume(world.ledger.clone());
+        world.pass(seconds(2));
+    }
+    let late = still_on_their_way(&mut world, before);
+    assert!(late.keys().any(|path| path.starts_with("manifests/")));
+    world.resume(old);
+    world.reconnect(&mut client);
+    world.call(&mut client, Request::Save).unwrap();
+    world.store.extend(late);
+    lose_log(&mut world);
+    let mut client = world.client("run");
+    assert_eq!(world.history(&mut client), ["a", "b"]);
+}
+
+#[test]
+fn disks_from_an_abandoned_history_are_not_believed() {
+    let (mut world, _) = resting();
+    let older = world.ledger.clone();
+    // These disks go on for a long time, and none of their manifests reaches the store.
+    world.store_is_full = true;
+    let mut newcomer = world.stranger("newcomer", None);
+    world.open(&mut newcomer).unwrap_err();
+    world.pass(seconds(60));
+    let abandoned = world.ledger.clone();
+
+    world.store_is_full = false;
+    world.resume(older);
+    let mut client = world.client("run");
+    world.run(&mut client, "saved").unwrap();
+    world.call(&mut client, Request::Save).unwrap();
+    // No machine remembers anything, so only the store can show these disks up.
+    (0..3).for_each(|machine| world.reboot(machine));
+    world.resume(abandoned);
+    let mut client = world.client("run");
+    assert_eq!(world.history(&mut client), ["a", "saved"]);
+}
+
+#[test]
+fn an_old_disk_deletes_no_part_that_a_late_manifest_needs() {
+    let (mut world, mut client) = busy();
+    let (old, before) = (world.ledger.clone(), world.store.clone());
+    let tallies = world.agents[0].tallies.clone();
+    world.call(&mut client, Request::Save).unwrap();
+    let mut late = still_on_their_way(&mut world, before);
+    world.store.extend(late.extract_if(.., |path, _| !path.starts_with("manifests/")));
+    world.agents.iter_mut().for_each(|agent| agent.tallies.clone_from(&tallies));
+
+    world.store_is_full = true;
+    world.resume(old);
+    world.pass(seconds(5));
+    (world.store_is_full, world.ledger) = (false, Ledger::default());
+    world.store.extend(late);
+    world.elect();
+    expect_loss(&mut world, 2);
+    let mut client = world.client("run");
+    assert_eq!(world.history(&mut client), ["a", "b", "probe"]);
+}
+
+#[test]
+fn after_a_restart_no_session_opens_before_a_manifest_counts() {
+    let (mut world, mut client) = resting();
+    world.store_is_full = true;
+    world.resume(world.ledger.clone());
+    assert!(matches!(world.open(&mut client), Err(Error::Unavailable(why)) if why.contains("it is full")));
+    world.store_is_full = false;
+    world.reconnect(&mut client);
+    assert_eq!(world.call(&mut client, Request::Losses), Ok(Reply::Losses(Vec::new())));
+}
+
+#[test]
+fn a_late_tombstone_does_not_drop_a_workspace_that_was_saved_since() {
+    let (mut world, mut client) = busy();
+    let before = world.store.clone();
+    world.call(&mut client, Request::DropWorkspace).unwrap();
+    let late = still_on_their_way(&mut world, before);
+    assert!(late.keys().any(|path| path.ends_with(".dropped")));
+    lose_log(&mut world);
+    let mut client = world.client("newcomer");
+    world.run(&mut client, "saved").unwrap();
+    world.call(&mut client, Request::Save).unwrap();
+    world.store.extend(late);
+    lose_log(&mut world);
+    let mut client = world.client("run");
+    assert_eq!(world.history(&mut client), ["a", "saved"]);
+}
+
+#[test]
+fn the_next_cluster_finishes_a_drop_that_was_cut_short() {
+    let (mut world, mut client) = busy();
+    let before = world.store.clone();
+    world.call(&mut client, Request::DropWorkspace).unwrap();
+    world.store.extend(before);
+    lose_log(&mut world);
+    world.pass(seconds(1));
+    let left: Vec<_> = world.store.keys().filter(|path| !path.starts_with("fences/")).collect();
+    assert!(left.len() == 1 && left[0].ends_with(".dropped"), "{left:?}");
+}
+
+#[test]
+fn manifests_that_were_copied_without_their_fences_are_still_outranked() {
+    let (mut world, mut client) = busy();
+    for _ in 0..5 {
+        world.elect();
+        world.pass(seconds(2));
+    }
+    world.reconnect(&mut client);
+    world.store.retain(|path, _| !path.starts_with("fences/"));
+    let (mut copy, stale) = (second_cluster(&world.store), world.store.clone());
+    let mut client = copy.client("newcomer");
+    copy.run(&mut client, "saved").unwrap();
+    copy.call(&mut client, Request::Save).unwrap();
+    copy.store.extend(stale);
+    lose_log(&mut copy);
+    let mut client = copy.client("run");
+    assert_eq!(copy.history(&mut client), ["a", "saved"]);
+}
+
+#[test]
+fn a_session_is_told_of_a_loss_though_the_store_too_has_forgotten_the_last_that_it_acknowledged() {
+    let (mut world, mut client) = busy();
+    let backup = world.store.clone();
+    let Ok(Reply::Checkpoints(kept)) = world.call(&mut client, Request::Checkpoints) else { panic!() };
+    let Ok(Reply::Losses(losses)) = world.call(&mut client, Request::Restore(kept[0].id.clone())) else {
+        panic!()
+    };
+    world.acknowledge(&mut client, losses[0].generation);
+    world.run(&mut client, "c").unwrap();
+    world.store = backup;
+    lose_log(&mut world);
+    world.reconnect(&mut client);
+    let Err(Error::StepsLost(losses)) = world.run(&mut client, "d") else { panic!("no loss was told") };
+    assert_eq!(losses[0].restored_step, StepId(1));
+}
+
+#[test]
+fn a_store_that_is_put_back_from_a_backup_undoes_no_allowance() {
+    let quota = |bytes| Allowance { memory_bytes: Some(bytes), ..Allowance::default() };
+    for (has_older, is_leader_new) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (mut world, mut client) = resting();
+        if has_older {
+            world.call(&mut client, Request::Allow(Subject::EachUser, quota(1 << 30))).unwrap();
+        }
+        let backup = world.store.clone();
+        world.call(&mut client, Request::Allow(Subject::EachUser, quota(1 << 20))).unwrap();
+        world.store = backup;
+        if is_leader_new {
+            world.elect();
+        }
+        world.pass(seconds(6));
+        lose_log(&mut world);
+        assert_eq!(world.ledger.allowances.get(&Subject::EachUser), Some(&quota(1 << 20)));
+    }
+}

@@ -1,0 +1,210 @@
+//! What keeps the parts of imports and uploads in the store for as long as they are needed, and no longer.
+
+use stepwise_graph::{Graph, Import, ImportSource, Initializer, Op, Step, UpdateKind, VariableRef};
+use stepwise_program::Placer;
+use stepwise_protocol::Part;
+use stepwise_protocol::client::{CallId, CompiledId, Error, Reply, Request};
+use stepwise_protocol::control::{Chore, ChoreError, ImportFrom, Report};
+use stepwise_protocol::upload::UploadId;
+use stepwise_tensor::Tensor;
+
+use super::sharing::client_of;
+use super::world::{Client, PARAMETER, World, adding, seconds};
+
+fn starting_from(source: ImportSource) -> Request {
+    let mut step: Step = adding("new", Tensor::scalar(0i64), 4);
+    let import = Import { source, rest: Initializer::Value(Tensor::scalar(0i64)) };
+    step.graph.set_initializer(VariableRef(0), Initializer::Import(Box::new(import))).unwrap();
+    Request::Compile(CompiledId(1), Box::new(step), Placer::Cost)
+}
+
+fn count_paths(world: &World, within: &str) -> usize {
+    world.store.keys().filter(|path| path.contains(within)).count()
+}
+
+/// "w" is saved, and "tonight" waits for its tasks to copy from that. Gives their clients, and the waiting call.
+fn importing(world: &mut World) -> (Client, Client, CallId) {
+    let mut source = world.client("run");
+    world.run(&mut source, "a").unwrap();
+    world.call(&mut source, Request::Save).unwrap();
+    let mut client = client_of(world, "tonight", None, adding("other", Tensor::scalar(0i64), 4));
+    world.loads = Some(Vec::new());
+    let from = ImportSource::Checkpoint { workspace: "w".into(), variable: "v".into(), checkpoint: None };
+    let call = world.send(&mut client, starting_from(from));
+    world.pass(seconds(1));
+    (source, client, call)
+}
+
+/// The parts that the held imports are to read.
+fn source_paths(world: &World) -> Vec<String> {
+    let recipes = world.loads.iter().flatten().filter_map(|(_, order)| match &order.chore {
+        Chore::Import(order) if let ImportFrom::Checkpoint(recipe) = &order.from => Some(recipe),
+        _ => None,
+    });
+    recipes.flat_map(|recipe| &recipe.saved).map(|part| part.path.clone()).collect()
+}
+
+#[test]
+fn a_checkpoint_that_is_being_copied_outlasts_its_retention_and_its_workspace() {
+    for is_dropped in [false, true] {
+        let mut world = World::new();
+        world.settings.checkpoints_kept = 1;
+        world.elect();
+        let (mut source, client, call) = importing(&mut world);
+        let paths = source_paths(&world);
+        assert_eq!(paths.len(), 2);
+        let retire = |world: &mut World, source: &mut Client| {
+            world.call(source, Request::SaveFull).unwrap();
+        };
+        if is_dropped {
+            world.call(&mut source, Request::DropWorkspace).unwrap();
+        } else {
+            retire(&mut world, &mut source);
+        }
+        world.pass(seconds(60));
+        assert!(paths.iter().all(|path| world.store.contains_key(path)));
+
+        world.release_loads();
+        assert!(matches!(world.wait(&client, call), Ok(Reply::Compiled(_))));
+        if !is_dropped {
+            retire(&mut world, &mut source);
+        }
+        world.pass(seconds(5));
+        assert!(!paths.iter().any(|path| world.store.contains_key(path)));
+        assert_eq!(count_paths(&world, "/initializers/"), 2);
+    }
+}
+
+#[test]
+fn the_parts_of_a_slow_import_are_kept_and_those_of_a_failed_one_are_not() {
+    let mut world = World::new();
+    let (_, mut client, call) = importing(&mut world);
+    let [(machine, first), (other_machine, second)] = world.loads.take().unwrap().try_into().unwrap();
+    world.chore(machine, first);
+    let mut saver = client_of(&mut world, "tonight", None, adding("other", Tensor::scalar(0i64), 4));
+    world.call(&mut saver, Request::Save).unwrap();
+    world.pass(seconds(60));
+    assert_eq!(count_paths(&world, "/initializers/"), 1);
+
+    world.report(
+        other_machine,
+        Report::Chore(second.id, Err(ChoreError::Damaged("a part is missing".into()))),
+    );
+    assert!(matches!(world.wait(&client, call), Err(Error::Checkpoint(why)) if why.contains("is missing")));
+    world.pass(seconds(5));
+    assert_eq!(count_paths(&world, "/initializers/"), 0);
+    let Ok(Reply::Variables(variables)) = world.call(&mut client, Request::Variables) else { panic!() };
+    assert_eq!(variables.len(), 1);
+}
+
+#[test]
+fn an_import_outlasts_a_short_failure_of_the_store_and_gives_up_on_a_long_one() {
+    for (tries, is_done) in [(5, true), (25, false)] {
+        let mut world = World::new();
+        let (_, client, call) = importing(&mut world);
+        for _ in 0..tries {
+            for (machine, order) in world.loads.replace(Vec::new()).unwrap() {
+                world.report(machine, Report::Chore(order.id, Err(ChoreError::Store("it is down".into()))));
+            }
+            world.pass(seconds(1));
+        }
+        let early = world.reply(&client, call);
+        if is_done {
+            world.release_loads();
+            assert!(early.is_none() && world.wait(&client, call).is_ok());
+        } else {
+            assert!(matches!(early, Some(Err(Error::Unavailable(why))) if why.contains("it is down")));
+        }
+    }
+}
+
+#[test]
+fn a_range_whose_task_restarts_is_copied_again_under_other_names() {
+    let mut world = World::new();
+    let (_, client, call) = importing(&mut world);
+    world.restart_task(PARAMETER);
+    world.pass(seconds(1));
+    let prefixes = world.loads.iter().flatten().filter_map(|(machine, order)| match &order.chore {
+        Chore::Import(order) if *machine == PARAMETER => Some(order.prefix.clone()),
+        _ => None,
+    });
+    let prefixes: Vec<_> = prefixes.collect();
+    assert!(prefixes.len() == 2 && prefixes[0] != prefixes[1], "{prefixes:?}");
+    world.release_loads();
+    assert!(world.wait(&client, call).is_ok());
+}
+
+/// Plays the client and the agent of an upload, and gives its one part.
+fn upload(world: &mut World, client: &mut Client) -> Part {
+    upload_as(world, client, UploadId(7))
+}
+
+fn upload_as(world: &mut World, client: &mut Client, id: UploadId) -> Part {
+    let Ok(Reply::Upload(targets)) = world.call(client, Request::Upload(id, 32)) else { panic!() };
+    let path = targets.folder + "part";
+    world.store.insert(path.clone(), Vec::new());
+    Part { path, span: 0..4, bytes: 32, checksum: 0 }
+}
+
+#[test]
+fn an_upload_outlasts_its_leader_and_its_parts_stay_with_their_variable() {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    let part = upload(&mut world, &mut client);
+    world.elect();
+    world.reconnect(&mut client);
+    world.pass(seconds(120));
+    world.call(&mut client, starting_from(ImportSource::Upload(vec![part.clone()]))).unwrap();
+    world.call(&mut client, Request::EndUpload(UploadId(7))).unwrap();
+    world.pass(seconds(5));
+    assert!(world.store.contains_key(&part.path));
+}
+
+#[test]
+fn no_variable_starts_from_an_upload_that_is_over_or_incomplete() {
+    for flaw in ["ended", "abandoned", "incomplete"] {
+        let mut world = World::new();
+        let mut client = world.client("run");
+        let mut part = upload(&mut world, &mut client);
+        match flaw {
+            "ended" => drop(world.call(&mut client, Request::EndUpload(UploadId(7))).unwrap()),
+            "abandoned" => world.elect(),
+            _ => part.span.end = 3,
+        }
+        world.pass(seconds(65));
+        assert_eq!(world.store.contains_key(&part.path), flaw == "incomplete");
+        let mut client = world.client("run");
+        let outcome = world.call(&mut client, starting_from(ImportSource::Upload(vec![part])));
+        assert!(matches!(outcome, Err(Error::Graph(why)) if why.message.contains("compile the step again")));
+    }
+}
+
+#[test]
+fn a_write_of_an_upload_is_planned_on_every_shard() {
+    for kind in [UpdateKind::AssignUpload, UpdateKind::ScatterUpload] {
+        let mut world = World::new();
+        let mut client = world.client("run");
+        let source = ImportSource::Upload(vec![upload(&mut world, &mut client)]);
+        let Request::Compile(_, declaring, _) = starting_from(source) else { unreachable!() };
+        let mut graph = Graph::default();
+        let variable = graph.declare(declaring.graph.variables()[0].clone()).unwrap();
+        let write = graph.add(Op::Update(variable, kind), &[], Default::default()).unwrap();
+        let step = Box::new(Step::prune(&graph, &[], &[], &[write]).unwrap());
+        let compiled = world.call(&mut client, Request::Compile(CompiledId(1), step, Placer::Cost));
+        assert!(matches!(&compiled, Ok(Reply::Compiled(plan)) if plan.tasks == 2), "{compiled:?}");
+    }
+}
+
+#[test]
+fn a_step_cannot_name_another_workspaces_parts() {
+    let mut world = World::new();
+    let mut owner = world.client("run");
+    let part = upload(&mut world, &mut owner);
+    let mut thief = client_of(&mut world, "thief", None, adding("other", Tensor::scalar(0i64), 4));
+    assert!(matches!(world.call(&mut thief, Request::Upload(UploadId(7), 32)), Err(Error::Invalid(_))));
+    let own = upload_as(&mut world, &mut thief, UploadId(8)).path;
+    for path in [part.path.clone(), format!("{own}/../../../../../{}", part.path)] {
+        let forged = ImportSource::Upload(vec![Part { path, ..part.clone() }]);
+        assert!(matches!(world.call(&mut thief, starting_from(forged)), Err(Error::Denied(_))));
+    }
+}

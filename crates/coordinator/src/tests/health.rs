@@ -1,0 +1,159 @@
+//! Machines that stall, answer late or flap, while steps are waiting for them.
+
+use std::time::Duration;
+
+use stepwise_program::{MachineId, Placer};
+use stepwise_protocol::client::{CompiledId, Reply, Request};
+use stepwise_protocol::control::{Chore, Report};
+use stepwise_tensor::Tensor;
+
+use super::world::{COMPUTE, Client, PARAMETER, World, adding_with_copies, seconds};
+
+const OTHER_PARAMETER: usize = 1;
+
+fn millis(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+/// One step has committed. Later ones run until the test stages them.
+fn training(copies: u32) -> (World, Client) {
+    let mut world = World::new();
+    let mut client = world.stranger("run", None);
+    world.open(&mut client).unwrap();
+    let step = Box::new(adding_with_copies("v", Tensor::scalar(0i64), 4, copies));
+    world.call(&mut client, Request::Compile(CompiledId(0), step, Placer::Cost)).unwrap();
+    assert_eq!(world.run(&mut client, "a"), Ok(1));
+    world.pass(seconds(2));
+    world.take_launches();
+    (world, client)
+}
+
+fn holders(world: &World) -> Vec<Vec<&str>> {
+    world.ledger.copies().map(|copies| copies.holders.iter().map(|&(machine, _)| machine).collect()).collect()
+}
+
+fn stall(world: &mut World, machine: usize, time: Duration) {
+    world.agents[machine].stalled = Some(Vec::new());
+    world.pass(time);
+    world.wake(machine);
+}
+
+fn avoided(world: &mut World, client: &mut Client) -> Vec<String> {
+    let Ok(Reply::Status(status)) = world.call(client, Request::Status) else { panic!() };
+    status.machines.into_iter().filter(|it| it.avoided.is_some()).map(|it| it.name).collect()
+}
+
+#[test]
+fn a_stall_of_a_healthy_machine_costs_nothing() {
+    let (mut world, mut client) = training(2);
+    world.submit(&mut client, "b");
+    stall(&mut world, PARAMETER, millis(450));
+    world.pass(seconds(1));
+    assert_eq!(world.take_launches().len(), 1);
+}
+
+#[test]
+fn steps_go_on_without_a_silent_machine_long_before_it_is_given_up() {
+    let (mut world, mut client) = training(2);
+    let call = world.submit(&mut client, "b");
+    world.agents[PARAMETER].is_silent = true;
+    world.pass(millis(700));
+    let [_, again] = &world.take_launches()[..] else { panic!("it should have been launched again") };
+    world.stage(again);
+    assert!(world.reply(&client, call).is_some_and(|outcome| outcome.is_ok()));
+    assert!(world.closed.is_empty());
+}
+
+#[test]
+fn the_only_copy_is_waited_for() {
+    let (mut world, mut client) = training(1);
+    world.submit(&mut client, "b");
+    stall(&mut world, PARAMETER, seconds(2));
+    world.pass(seconds(1));
+    assert_eq!(world.take_launches().len(), 1);
+}
+
+#[test]
+fn a_long_step_is_not_started_again_for_a_short_stall() {
+    let (mut world, mut client) = training(2);
+    world.submit(&mut client, "b");
+    world.pass(seconds(60));
+    stall(&mut world, PARAMETER, seconds(2));
+    assert_eq!(world.take_launches().len(), 1);
+}
+
+#[test]
+fn a_wrong_suspicion_costs_no_copy_and_the_homes_go_back() {
+    let (mut world, mut client) = training(2);
+    let before: Vec<Vec<String>> =
+        holders(&world).iter().map(|it| it.iter().map(|&it| it.into()).collect()).collect();
+    world.submit(&mut client, "b");
+    stall(&mut world, PARAMETER, millis(800));
+    assert_eq!(holders(&world), [["machine-1"]; 2]);
+    world.pass(millis(500));
+    assert_eq!(holders(&world), before);
+    assert!(!world.chores.iter().any(|order| matches!(order.chore, Chore::Copy(_))));
+}
+
+#[test]
+fn a_suspects_copy_saves_the_steps_when_the_other_is_lost() {
+    for is_only_the_task in [false, true] {
+        let (mut world, mut client) = training(2);
+        let call = world.submit(&mut client, "b");
+        world.agents[PARAMETER].stalled = Some(Vec::new());
+        world.pass(millis(800));
+        assert_eq!(holders(&world), [["machine-1"]; 2]);
+        if is_only_the_task {
+            world.restart_task(OTHER_PARAMETER);
+        } else {
+            world.disconnect(OTHER_PARAMETER);
+        }
+        world.pass(millis(300));
+        world.launches = None;
+        world.wake(PARAMETER);
+        assert!(world.wait(&client, call).is_ok(), "with only the task lost: {is_only_the_task}");
+        assert_eq!(world.history(&mut client), ["a", "b"]);
+    }
+}
+
+#[test]
+fn a_machine_that_keeps_failing_is_avoided_and_loses_its_shards_homes_for_a_while() {
+    let (mut world, mut client) = training(2);
+    for outage in 1..=3 {
+        assert!(avoided(&mut world, &mut client).is_empty(), "before outage {outage}");
+        world.disconnect(PARAMETER);
+        world.join(PARAMETER);
+        world.pass(seconds(5));
+    }
+    assert_eq!(avoided(&mut world, &mut client), ["machine-0"]);
+    world.submit(&mut client, "b");
+    world.pass(seconds(1));
+    assert!(holders(&world).iter().all(|holders| holders[0] == "machine-1"));
+    world.pass(seconds(300));
+    assert!(avoided(&mut world, &mut client).is_empty());
+    assert!(holders(&world).iter().any(|holders| holders[0] == "machine-0"));
+}
+
+#[test]
+fn of_a_link_that_keeps_breaking_the_end_with_no_shards_is_avoided() {
+    let (mut world, mut client) = training(2);
+    for _ in 0..3 {
+        world.report(PARAMETER, Report::LinkBroke(MachineId(COMPUTE as u32)));
+        world.report(COMPUTE, Report::LinkBroke(MachineId(PARAMETER as u32)));
+        world.pass(seconds(5));
+    }
+    assert_eq!(avoided(&mut world, &mut client), ["machine-2"]);
+}
+
+#[test]
+fn a_machine_that_is_making_its_shards_may_be_silent_for_longer() {
+    let mut world = World::new();
+    world.loads = Some(Vec::new());
+    let mut client = world.client("run");
+    let call = world.submit(&mut client, "a");
+    world.pass(seconds(1));
+    stall(&mut world, PARAMETER, seconds(7));
+    assert!(world.closed.is_empty());
+    world.release_loads();
+    assert!(world.wait(&client, call).is_ok());
+}

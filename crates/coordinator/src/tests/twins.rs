@@ -1,0 +1,88 @@
+//! A session takes up a crashed one's run, whose steps must not commit behind its own.
+
+use stepwise_graph::NodeId;
+use stepwise_program::Placer;
+use stepwise_protocol::client::{CompiledId, Error, Request};
+use stepwise_protocol::control::Report;
+use stepwise_protocol::step::Failure;
+
+use super::sharing::adding_to;
+use super::world::{COMPUTE, Client, World, number, seconds, step};
+use crate::Input;
+
+/// Two sessions of one run, with launches held.
+fn pair() -> (World, Client, Client) {
+    let mut world = World::new();
+    let (crashed, heir) = (world.client("run"), world.client("run"));
+    world.take_launches();
+    (world, crashed, heir)
+}
+
+/// The heir runs "b", which could overtake anything, and then whatever else has been launched is staged.
+fn history_after_next_step(world: &mut World, heir: &mut Client) -> Vec<String> {
+    world.call(heir, Request::Compile(CompiledId(0), Box::new(adding_to("other")), Placer::Cost)).unwrap();
+    let held = world.launches.take().unwrap();
+    assert_eq!(world.run(heir, "b"), Ok(1));
+    held.iter().for_each(|launch| world.stage(launch));
+    world.pass(seconds(1));
+    world.history(heir)
+}
+
+#[test]
+fn a_closed_sessions_running_steps_never_commit() {
+    let (mut world, mut crashed, mut heir) = pair();
+    world.submit(&mut crashed, "a");
+    world.input(Input::Disconnected(crashed.connection));
+    assert_eq!(history_after_next_step(&mut world, &mut heir), ["b"]);
+}
+
+#[test]
+fn a_cancel_takes_back_every_attempt_at_its_request() {
+    for is_heirs_running in [false, true] {
+        let (mut world, mut crashed, mut heir) = pair();
+        let (first, retry) = if is_heirs_running {
+            let retry = world.submit(&mut heir, "a");
+            (world.submit(&mut crashed, "a"), retry)
+        } else {
+            (world.submit(&mut crashed, "a"), world.submit(&mut heir, "a"))
+        };
+        world.call(&mut heir, Request::Cancel(retry)).unwrap();
+        assert_eq!(history_after_next_step(&mut world, &mut heir), ["b"]);
+        assert_eq!(world.reply(&heir, retry), Some(Err(Error::Cancelled)));
+        assert_eq!(world.reply(&crashed, first), Some(Err(Error::Cancelled)));
+    }
+}
+
+#[test]
+fn an_attempt_fails_only_at_its_own_place_in_its_own_session() {
+    let (mut world, mut crashed, mut heir) = pair();
+    let failed = world.submit(&mut crashed, "b");
+    let launch = world.take_launches().remove(0);
+    let calls = ["a", "b"].map(|key| world.submit(&mut heir, key));
+    world.launches = None;
+    world.report(COMPUTE, Report::Failed(launch.key, Failure::new(NodeId(0), "it needs 'a'")));
+    assert!(matches!(world.wait(&crashed, failed), Err(Error::StepFailed(_))));
+    assert_eq!(calls.map(|call| number(world.wait(&heir, call))), [Ok(1), Ok(2)]);
+}
+
+#[test]
+fn an_attempt_that_arrives_after_the_cancel_is_refused_until_its_client_asks_again() {
+    let (mut world, mut old, mut heir) = pair();
+    let retry = world.submit(&mut heir, "a");
+    world.call(&mut heir, Request::Cancel(retry)).unwrap();
+    assert_eq!(history_after_next_step(&mut world, &mut heir), ["b"]);
+    for key in ["a", "c"] {
+        assert!(matches!(world.run(&mut old, key), Err(Error::Unavailable(_))));
+    }
+    old.streak += 1;
+    assert_eq!(world.run(&mut old, "a"), Ok(2));
+}
+
+#[test]
+fn a_cancel_spares_other_work_under_the_same_key() {
+    let (mut world, mut one, mut other) = pair();
+    let (kept, misuse) = (world.submit(&mut one, "a"), world.send(&mut other, step("a", 2, 0)));
+    world.call(&mut other, Request::Cancel(misuse)).unwrap();
+    world.take_launches().iter().for_each(|launch| world.stage(launch));
+    assert_eq!(number(world.wait(&one, kept)), Ok(1));
+}

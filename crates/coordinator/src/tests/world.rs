@@ -1,0 +1,621 @@
+//! A log, a store and some agents that answer a coordinator at once, unless a test holds them back.
+//!
+//! The agents compute nothing. They keep only which versions each shard has had.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use stepwise_graph::{Graph, Initializer, Op, Step, TaskKind, TensorType, UpdateKind, Variable};
+use stepwise_ledger::manifest::FENCES;
+use stepwise_ledger::{Ledger, Record};
+use stepwise_program::{MachineId, Placer, TaskSpec};
+use stepwise_protocol::client::{CallId, CompiledId, Error, Open, Reply, Request, SessionId, Submit};
+use stepwise_protocol::control::{
+    Chore, ChoreError, ChoreOrder, ChoreOutput, Command, Health, Join, NewEpoch, Recipe, Report, SaveOrder,
+    TaskHealth,
+};
+use stepwise_protocol::step::Launch;
+use stepwise_protocol::{
+    ClusterId, Generation, Incarnation, Part, Rows, ShardId, StepId, Tally, Term, Version, WorkspaceId,
+};
+use stepwise_tensor::{DType, Tensor};
+
+use crate::{ConnectionId, Coordinator, Effect, Input, Leadership, Settings, StoreCall, StoreOutput, TICK};
+
+/// The machines: one parameter task on each of the first two, and one compute task on the third.
+pub const PARAMETER: usize = 0;
+pub const COMPUTE: usize = 2;
+
+pub type Outcome = Result<Reply, Error>;
+
+#[derive(Default)]
+pub struct Agent {
+    pub connection: Option<ConnectionId>,
+    pub is_silent: bool,
+    pub is_deaf: bool,
+    /// While it is stalled, its reports wait here.
+    pub stalled: Option<Vec<Report>>,
+    pub unreachable: Vec<MachineId>,
+    /// Those of its newest plan.
+    pub peers: Vec<MachineId>,
+    life: u64,
+    /// The life of the agent itself, and the cluster that last welcomed it.
+    boots: u64,
+    cluster: Option<ClusterId>,
+    pub tallies: BTreeMap<WorkspaceId, Tally>,
+    versions: BTreeMap<ShardId, BTreeSet<Version>>,
+}
+
+pub struct World {
+    coordinator: Coordinator,
+    pub ledger: Ledger,
+    pub settings: Settings,
+    pub now: Duration,
+    last_id: u64,
+    founding: u64,
+    pub agents: Vec<Agent>,
+    pub store: BTreeMap<String, Vec<u8>>,
+    pub store_is_down: bool,
+    /// It can be read and fenced, and takes no manifest.
+    pub store_is_full: bool,
+    /// While the log is stalled, records wait here and leadership is not confirmed.
+    pub stalled: Option<Vec<Record>>,
+    /// Leadership is not confirmed, though records commit.
+    pub is_slow_to_confirm: bool,
+    /// While steps are held, their launches wait here.
+    pub launches: Option<VecDeque<Launch>>,
+    /// While saves are held, their chores wait here.
+    pub saves: Option<Vec<(usize, ChoreOrder)>>,
+    /// And the same for loads and imports.
+    pub loads: Option<Vec<(usize, ChoreOrder)>>,
+    pub chores: Vec<ChoreOrder>,
+    /// The connections that the leader has hung up on, which ends their calls.
+    pub closed: Vec<ConnectionId>,
+    replies: BTreeMap<(ConnectionId, CallId), Outcome>,
+    inputs: VecDeque<Input>,
+}
+
+/// A session, as its client remembers it.
+#[derive(Clone)]
+pub struct Client {
+    pub connection: ConnectionId,
+    pub open: Open,
+    pub user: Option<String>,
+    pub streak: u64,
+    last_call: CallId,
+}
+
+/// Adds a feed to a variable of two shards, and fetches the feed.
+pub fn adding(name: &str, init: Tensor, rows: usize) -> Step {
+    adding_with_copies(name, init, rows, 1)
+}
+
+pub fn adding_with_copies(name: &str, init: Tensor, rows: usize, copies: u32) -> Step {
+    let mut graph = Graph::default();
+    let (constraint, origin) = Default::default();
+    let (dtype, init) = (DType::I64, Initializer::Value(init));
+    let variable = Variable {
+        name: name.into(),
+        dtype,
+        shape: vec![rows],
+        shards: 2,
+        cuts: Default::default(),
+        copies,
+        init,
+        constraint,
+        origin,
+    };
+    let variable = graph.declare(variable).unwrap();
+    let input = Op::Input { name: "x".into(), ty: TensorType::fixed(dtype, &[]) };
+    let x = graph.add(input, &[], Default::default()).unwrap().into();
+    let update = graph.add(Op::Update(variable, UpdateKind::Add), &[x], Default::default()).unwrap();
+    Step::prune(&graph, &[], &[x], &[update]).unwrap()
+}
+
+pub fn seconds(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+impl World {
+    pub fn new() -> Self {
+        let mut world = Self {
+            coordinator: Coordinator::new(
+                Ledger::default(),
+                leadership(0),
+                Settings::default(),
+                Duration::ZERO,
+            ),
+            ledger: Ledger::default(),
+            settings: Settings::default(),
+            now: Duration::ZERO,
+            last_id: 0,
+            founding: 0,
+            agents: (0..3).map(|_| Agent::default()).collect(),
+            store: BTreeMap::new(),
+            store_is_down: false,
+            store_is_full: false,
+            stalled: None,
+            is_slow_to_confirm: false,
+            launches: None,
+            saves: None,
+            loads: None,
+            chores: Vec::new(),
+            closed: Vec::new(),
+            replies: BTreeMap::new(),
+            inputs: VecDeque::new(),
+        };
+        world.elect();
+        world
+    }
+
+    /// A new leader starts from a snapshot of the ledger, and the agents that were connected find it.
+    pub fn elect(&mut self) {
+        let is_first = self.last_id == 0;
+        let snapshot = postcard::to_stdvec(&self.ledger).unwrap();
+        let (ledger, term) = (postcard::from_bytes(&snapshot).unwrap(), self.fresh_id());
+        let leadership = Leadership { founding: self.founding, ..leadership(term) };
+        self.coordinator = Coordinator::new(ledger, leadership, self.settings.clone(), self.now);
+        self.inputs.clear();
+        self.stalled = None;
+        self.launches.iter_mut().for_each(VecDeque::clear);
+        let mut machines: Vec<_> = (0..self.agents.len()).collect();
+        machines.retain(|&machine| self.agents[machine].connection.take().is_some() || is_first);
+        machines.into_iter().for_each(|machine| self.send_join(machine));
+        self.settle();
+    }
+
+    /// All the masters start again, from disks that hold this.
+    pub fn resume(&mut self, disks: Ledger) {
+        (self.ledger, self.founding) = (disks, self.founding + 1);
+        self.elect();
+    }
+
+    /// The machine forgets everything. Only the next leader hears of it.
+    pub fn reboot(&mut self, machine: usize) {
+        let Agent { connection, boots, life, .. } = self.agents[machine];
+        self.agents[machine] = Agent { connection, boots: boots + 1, life: life + 1, ..Agent::default() };
+    }
+
+    pub fn join(&mut self, machine: usize) {
+        self.send_join(machine);
+        self.settle();
+    }
+
+    pub fn disconnect(&mut self, machine: usize) {
+        let connection = self.agents[machine].connection.take().unwrap();
+        self.input(Input::Disconnected(connection));
+    }
+
+    pub fn restart_task(&mut self, machine: usize) {
+        self.agents[machine].life += 1;
+        self.agents[machine].versions.clear();
+        self.launches.iter_mut().for_each(VecDeque::clear);
+        self.report(machine, Report::Heartbeat(self.health(machine)));
+    }
+
+    pub fn report(&mut self, machine: usize, report: Report) {
+        self.queue_report(machine, report);
+        self.settle();
+    }
+
+    /// Delivers what a stalled machine has had to say.
+    pub fn wake(&mut self, machine: usize) {
+        let reports = self.agents[machine].stalled.take().into_iter().flatten();
+        reports.for_each(|report| self.report(machine, report));
+    }
+
+    pub fn input(&mut self, input: Input) {
+        self.inputs.push_back(input);
+        self.settle();
+    }
+
+    pub fn pass(&mut self, time: Duration) {
+        for _ in 0..time.as_millis() / TICK.as_millis() {
+            self.now += TICK;
+            (0..self.agents.len()).for_each(|at| self.queue_report(at, Report::Heartbeat(self.health(at))));
+            self.input(Input::Tick);
+        }
+    }
+
+    pub fn release_log(&mut self) {
+        self.stalled.take().into_iter().flatten().for_each(|record| self.perform(Effect::Propose(record)));
+        self.input(Input::Confirmed);
+    }
+
+    /// Commits these records, though the log stays stalled.
+    pub fn apply(&mut self, records: Vec<Record>) {
+        self.inputs.extend(records.iter().map(|record| Input::Applied(self.ledger.apply(record))));
+        self.settle();
+    }
+
+    pub fn release_saves(&mut self) {
+        self.saves.take().into_iter().flatten().for_each(|(machine, order)| self.chore(machine, order));
+        self.settle();
+    }
+
+    pub fn release_loads(&mut self) {
+        self.loads.take().into_iter().flatten().for_each(|(machine, order)| self.chore(machine, order));
+        self.settle();
+    }
+
+    pub fn take_launches(&mut self) -> Vec<Launch> {
+        self.launches.replace(VecDeque::new()).unwrap_or_default().into()
+    }
+
+    pub fn stage(&mut self, launch: &Launch) {
+        self.queue_staged(launch);
+        self.settle();
+    }
+
+    /// Opens a session on the workspace "w" and compiles a step that adds to "v".
+    pub fn client(&mut self, run: &str) -> Client {
+        let mut client = self.stranger(run, None);
+        self.reconnect(&mut client);
+        client
+    }
+
+    pub fn stranger(&mut self, run: &str, user: Option<&str>) -> Client {
+        let (workspace, session) = ("w".into(), SessionId(self.fresh_id()));
+        let open = Open {
+            workspace,
+            owner: None,
+            run: run.into(),
+            session,
+            attempt: 0,
+            generation: None,
+            seen: StepId(0),
+        };
+        Client {
+            connection: ConnectionId(0),
+            open,
+            user: user.map(Into::into),
+            streak: 0,
+            last_call: CallId(2),
+        }
+    }
+
+    pub fn open(&mut self, client: &mut Client) -> Outcome {
+        client.connection = ConnectionId(self.fresh_id());
+        client.open.attempt += 1;
+        self.input(Input::ClientConnected(client.connection, client.user.clone()));
+        self.send_as(client, CallId(1), Request::Open(client.open.clone()));
+        self.wait(client, CallId(1)).inspect(|reply| {
+            let Reply::Opened { generation, .. } = reply else { panic!("{reply:?}") };
+            client.open.generation = Some(*generation);
+        })
+    }
+
+    pub fn reconnect(&mut self, client: &mut Client) {
+        self.open(client).unwrap();
+        let step = Box::new(adding("v", Tensor::scalar(0i64), 4));
+        self.send_as(client, CallId(2), Request::Compile(CompiledId(0), step, Placer::Cost));
+    }
+
+    pub fn send_as(&mut self, client: &Client, call: CallId, request: Request) {
+        self.input(Input::Request(client.connection, call, request));
+    }
+
+    pub fn send(&mut self, client: &mut Client, request: Request) -> CallId {
+        client.last_call = client.last_call.next();
+        self.send_as(client, client.last_call, request);
+        client.last_call
+    }
+
+    pub fn submit(&mut self, client: &mut Client, key: &str) -> CallId {
+        self.send(client, step(key, 1, client.streak))
+    }
+
+    pub fn reply(&mut self, client: &Client, call: CallId) -> Option<Outcome> {
+        self.replies.remove(&(client.connection, call))
+    }
+
+    /// Lets time pass until there is an answer, as there must be within 30 seconds.
+    pub fn wait(&mut self, client: &Client, call: CallId) -> Outcome {
+        let began = self.now;
+        loop {
+            match self.reply(client, call) {
+                Some(outcome) => return outcome,
+                None => assert!(self.now - began < seconds(30), "call {call} hangs"),
+            }
+            self.pass(TICK);
+        }
+    }
+
+    pub fn call(&mut self, client: &mut Client, request: Request) -> Outcome {
+        let call = self.send(client, request);
+        self.wait(client, call)
+    }
+
+    /// Runs a step, and gives its number.
+    pub fn run(&mut self, client: &mut Client, key: &str) -> Result<u64, Error> {
+        let step = number(self.call(client, step(key, 1, client.streak)))?;
+        client.open.seen = client.open.seen.max(StepId(step));
+        Ok(step)
+    }
+
+    pub fn acknowledge(&mut self, client: &mut Client, generation: Generation) {
+        self.call(client, Request::Acknowledge(generation)).unwrap();
+        client.open.generation = Some(generation);
+    }
+
+    pub fn history(&mut self, client: &mut Client) -> Vec<String> {
+        let Ok(Reply::History(steps)) = self.call(client, Request::History(StepId(0))) else { panic!() };
+        steps.into_iter().map(|(_, key)| key).collect()
+    }
+
+    /// All that the leader remembers.
+    pub fn dump(&self) -> String {
+        format!("{:?}", self.coordinator)
+    }
+
+    fn fresh_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    fn health(&self, machine: usize) -> Health {
+        let task =
+            TaskHealth { incarnation: Incarnation(self.agents[machine].life), ..TaskHealth::default() };
+        Health {
+            tasks: vec![task],
+            unreachable: self.agents[machine].unreachable.clone(),
+            ..Health::default()
+        }
+    }
+
+    fn send_join(&mut self, machine: usize) {
+        self.agents[machine].connection = Some(ConnectionId(self.fresh_id()));
+        let kind = if machine == COMPUTE { TaskKind::Compute } else { TaskKind::Parameter };
+        let join = Join {
+            host: Default::default(),
+            name: format!("machine-{machine}"),
+            incarnation: Incarnation(self.agents[machine].boots),
+            address: String::new(),
+            upload_address: format!("machine-{machine}:1"),
+            spare: false,
+            zone: String::new(),
+            tasks: vec![TaskSpec {
+                name: format!("task-{machine}"),
+                kind,
+                speed: 1.0,
+                memory_bytes: 1 << 30,
+            }],
+            health: self.health(machine),
+            workspaces: Vec::new(),
+        };
+        self.queue_report(machine, Report::Join(join));
+    }
+
+    fn queue_report(&mut self, machine: usize, report: Report) {
+        if let Some(reports) = &mut self.agents[machine].stalled {
+            reports.push(report);
+        } else if let Agent { connection: Some(connection), is_silent: false, .. } = self.agents[machine] {
+            self.inputs.push_back(Input::Report(connection, report));
+        }
+    }
+
+    fn queue_staged(&mut self, launch: &Launch) {
+        let shards = self.agents.iter_mut().flat_map(|agent| agent.versions.values_mut());
+        for versions in shards.filter(|versions| versions.contains(&launch.versions[0])) {
+            versions.insert(launch.key.version());
+        }
+        let root =
+            self.agents.iter().position(|agent| agent.connection.is_some() && !agent.is_silent).unwrap();
+        self.queue_report(root, Report::Staged(launch.key, vec![Tensor::scalar(launch.key.ticket.0 as i64)]));
+    }
+
+    fn settle(&mut self) {
+        loop {
+            while let Some(input) = self.inputs.pop_front() {
+                self.coordinator.handle(self.now, input);
+            }
+            let effects = self.coordinator.effects();
+            if effects.is_empty() {
+                return;
+            }
+            if effects.iter().any(|effect| matches!(effect, Effect::Resign)) {
+                return self.elect();
+            }
+            effects.into_iter().for_each(|effect| self.perform(effect));
+        }
+    }
+
+    fn perform(&mut self, effect: Effect) {
+        let machine_on =
+            |connection| self.agents.iter().position(|agent| agent.connection == Some(connection));
+        match effect {
+            Effect::Reply(connection, call, outcome) => {
+                assert!(self.replies.insert((connection, call), outcome).is_none(), "answered twice");
+            }
+            Effect::Command(connection, command) => {
+                machine_on(connection).into_iter().for_each(|machine| self.obey(machine, command.clone()));
+            }
+            Effect::Close(connection) => {
+                self.closed.push(connection);
+                machine_on(connection).into_iter().for_each(|machine| self.agents[machine].connection = None);
+            }
+            Effect::Propose(record) => match &mut self.stalled {
+                Some(records) => records.push(record),
+                None => self.inputs.push_back(Input::Applied(self.ledger.apply(&record))),
+            },
+            Effect::Confirm if self.is_slow_to_confirm => {}
+            Effect::Confirm => self.inputs.extend(self.stalled.is_none().then_some(Input::Confirmed)),
+            Effect::Plan(job) => self.inputs.push_back(Input::Planned(job.run())),
+            Effect::Store(id, call) => {
+                let outcome = match call {
+                    _ if self.store_is_down => Err("it is down".into()),
+                    StoreCall::Create(path, _) if self.store_is_full && !path.starts_with(FENCES) => {
+                        Err("it is full".into())
+                    }
+                    call => Ok(self.call_store(call)),
+                };
+                self.inputs.push_back(Input::Stored(id, outcome));
+            }
+            Effect::Resign => unreachable!("an election follows at once"),
+        }
+    }
+
+    fn call_store(&mut self, call: StoreCall) -> StoreOutput {
+        match call {
+            StoreCall::Identify(_) => StoreOutput::Identified(stepwise_protocol::StoreId(7)),
+            StoreCall::Create(path, _) if self.store.contains_key(&path) => StoreOutput::Created(false),
+            StoreCall::Create(path, bytes) => StoreOutput::Created(self.store.insert(path, bytes).is_none()),
+            StoreCall::WritePart(path, piece) => {
+                let Rows::Range(span) = piece.rows else { panic!("an initializer is whole") };
+                StoreOutput::Written(self.write_part(path, span, 1000))
+            }
+            StoreCall::Get(path) => StoreOutput::Got(self.store.get(&path).cloned()),
+            StoreCall::List(folder) => StoreOutput::Listed(
+                self.store.keys().filter(|path| path.starts_with(&folder)).cloned().collect(),
+            ),
+            StoreCall::Delete(paths) => {
+                self.store.retain(|path, _| !paths.contains(path));
+                StoreOutput::Deleted
+            }
+        }
+    }
+
+    fn write_part(&mut self, path: String, span: std::ops::Range<usize>, bytes: u64) -> Part {
+        self.store.insert(path.clone(), Vec::new());
+        Part { path, span, bytes, checksum: 0 }
+    }
+
+    fn obey(&mut self, machine: usize, command: Command) {
+        match command {
+            _ if self.agents[machine].is_deaf => {}
+            Command::Enter(NewEpoch { workspace, epoch, shards }) => {
+                let agent = &mut self.agents[machine];
+                let is_wanted = |id: &ShardId, versions: &mut BTreeSet<Version>| {
+                    shards.iter().any(|(_, charge)| charge.shard == *id && versions.contains(&charge.version))
+                };
+                agent.versions.retain(is_wanted);
+                let missing = shards
+                    .iter()
+                    .map(|(_, charge)| charge.shard)
+                    .filter(|id| !agent.versions.contains_key(id));
+                let (incarnation, missing) = (Incarnation(agent.life), missing.collect());
+                self.queue_report(machine, Report::Entered(workspace, epoch));
+                self.queue_report(
+                    machine,
+                    Report::Holding { task: 0, incarnation, workspace, epoch, missing },
+                );
+            }
+            Command::Welcome(welcome) => {
+                let agent = &mut self.agents[machine];
+                if agent.cluster.replace(welcome.cluster) == Some(welcome.cluster) {
+                    let tallies = agent.tallies.clone().into_iter().collect();
+                    self.queue_report(machine, Report::Progress(Vec::new(), tallies));
+                } else {
+                    agent.tallies.clear();
+                }
+            }
+            Command::Witness(workspace, tally) => {
+                self.agents[machine].tallies.insert(workspace, tally);
+                self.queue_report(machine, Report::Witnessed(workspace, tally));
+            }
+            Command::Ping => self.queue_report(machine, Report::Alive),
+            Command::Buried(workspace) => drop(self.agents[machine].tallies.remove(&workspace)),
+            Command::Install(install) => {
+                self.queue_report(machine, Report::Installed(install.id));
+                self.agents[machine].peers = install.plan.peers;
+            }
+            Command::Launch(launch, _) => match &mut self.launches {
+                Some(launches) => launches.push_back(launch),
+                None => self.queue_staged(&launch),
+            },
+            Command::Chore(order) => match (&mut self.saves, &mut self.loads, &order.chore) {
+                (Some(held), _, Chore::Save { .. })
+                | (_, Some(held), Chore::Load(_) | Chore::LoadSuccessor(_) | Chore::Import(_)) => {
+                    held.push((machine, order))
+                }
+                _ => self.chore(machine, order),
+            },
+            _ => {}
+        }
+    }
+
+    pub fn chore(&mut self, machine: usize, order: ChoreOrder) {
+        self.chores.push(order.clone());
+        let ChoreOrder { id, shard, version, chore, .. } = order;
+        let outcome = match chore {
+            Chore::Load(ref recipe) | Chore::LoadSuccessor(ref recipe)
+                if let Some(part) = parts_of(recipe).find(|part| !self.store.contains_key(&part.path)) =>
+            {
+                Err(ChoreError::Damaged(format!("{} is missing", part.path)))
+            }
+            Chore::LoadSuccessor(_) => {
+                self.agents[machine].versions.entry(shard).or_default().insert(version);
+                Ok(ChoreOutput::Loaded)
+            }
+            Chore::Load(_) => {
+                self.agents[machine].versions.insert(shard, [version].into());
+                Ok(ChoreOutput::Loaded)
+            }
+            Chore::Save { .. } if self.store_is_down => Err(ChoreError::Store("it is down".into())),
+            // Every row has changed, and one more than is required is compacted.
+            Chore::Save(SaveOrder { folder, prefix, required: mut rewritten, oldest_first, .. }) => {
+                let ranges = || rewritten.iter().chain(&oldest_first).map(|range| &range.rows);
+                let span =
+                    ranges().map(|it| it.start).min().unwrap()..ranges().map(|it| it.end).max().unwrap();
+                let oldest = oldest_first.into_iter().next();
+                rewritten.extend(
+                    oldest.map(|it| stepwise_protocol::Rewrite {
+                        rows: it.rows.start..it.rows.start + 1,
+                        ..it
+                    }),
+                );
+                rewritten.sort_by_key(|range| range.rows.start);
+                Ok(ChoreOutput::Saved {
+                    parts: vec![self.write_part(folder + &prefix, span, 1000)],
+                    rewritten,
+                })
+            }
+            Chore::Copy(pass) => {
+                self.agents[machine].versions.extend(pass.is_last.then(|| (shard, [version].into())));
+                Ok(ChoreOutput::Copied)
+            }
+            Chore::Verify(part) if self.store.contains_key(&part.path) => Ok(ChoreOutput::Verified),
+            Chore::Verify(part) => Err(ChoreError::Damaged(format!("{} is missing", part.path))),
+            Chore::Import(order) => {
+                let part = self.write_part(order.prefix + "0", order.rows, 1000);
+                Ok(ChoreOutput::Imported { parts: vec![part], stamp: None })
+            }
+            Chore::CancelImport(_) | Chore::CloseStream(_) | Chore::CancelSave => return,
+            // Each row holds a hundred times the step that wrote it, plus its id.
+            Chore::Read(rows) => {
+                let ids = match rows {
+                    Rows::Range(rows) => rows.map(|row| row as i64).collect(),
+                    Rows::Listed(ids) => ids.values::<i64>().to_vec(),
+                };
+                let values: Vec<_> = ids.iter().map(|id| 100 * version.ticket.0 as i64 + id).collect();
+                Ok(ChoreOutput::Rows(Tensor::from_slice(&[values.len()], &values).unwrap()))
+            }
+        };
+        self.queue_report(machine, Report::Chore(id, outcome));
+    }
+}
+
+fn parts_of(recipe: &Recipe) -> impl Iterator<Item = &Part> {
+    let first = &recipe.source.parts;
+    first.iter().chain(&recipe.saved)
+}
+
+pub fn step(key: &str, feed: i64, streak: u64) -> Request {
+    Request::Submit(Submit {
+        resent: false,
+        doomed: false,
+        compiled: CompiledId(0),
+        key: key.into(),
+        feeds: vec![Tensor::scalar(feed)],
+        streak,
+    })
+}
+
+pub fn number(outcome: Outcome) -> Result<u64, Error> {
+    outcome.map(|reply| if let Reply::Committed(step, _) = reply { step.0 } else { panic!("{reply:?}") })
+}
+
+fn leadership(term: u64) -> Leadership {
+    let (address, masters, store) = Default::default();
+    Leadership { term: Term(term), founding: 0, seed: term, address, masters, store }
+}

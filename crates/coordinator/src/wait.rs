@@ -1,0 +1,63 @@
+//! Why a request cannot go on yet, and how long it will put up with that.
+
+use std::time::Duration;
+
+use stepwise_protocol::client::Error;
+
+use super::context::Context;
+
+#[derive(Clone, Debug)]
+pub(super) enum Wait {
+    /// Honest work, such as planning or loading, which may take as long as it takes.
+    Busy,
+    /// Something has been out of reach since this time.
+    Trouble(Duration, String),
+    /// Waiting will not help.
+    Hopeless(Error),
+}
+
+impl Wait {
+    /// Goes through all of `checks`, since each may set work going, and gives the gravest wait among them.
+    pub fn gravest(checks: impl IntoIterator<Item = Result<(), Self>>) -> Result<(), Self> {
+        let waits = checks.into_iter().filter_map(Result::err);
+        let gravest = waits.min_by_key(|wait| match wait {
+            Self::Hopeless(_) => (0, Duration::ZERO),
+            Self::Trouble(since, _) => (1, *since),
+            Self::Busy => (2, Duration::ZERO),
+        });
+        gravest.map_or(Ok(()), Err)
+    }
+}
+
+/// One request's clock. It runs from the first trouble, so that trouble which comes and goes adds up.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Patience {
+    arrived: Duration,
+    troubled: Option<Duration>,
+}
+
+impl Patience {
+    pub fn new(now: Duration) -> Self {
+        Self { arrived: now, troubled: None }
+    }
+
+    pub fn waited(&self, now: Duration) -> Duration {
+        now - self.arrived
+    }
+
+    /// The error to give up with, if it is time to.
+    pub fn bear(&mut self, wait: Wait, cx: &Context) -> Option<Error> {
+        match wait {
+            Wait::Busy => None,
+            Wait::Hopeless(error) => Some(error),
+            Wait::Trouble(since, why) => {
+                (self.troubled_for(since, cx.now) >= cx.settings.patience).then_some(Error::Unavailable(why))
+            }
+        }
+    }
+
+    /// Notes trouble that began at `since`, and says how long there has been any.
+    pub fn troubled_for(&mut self, since: Duration, now: Duration) -> Duration {
+        now - *self.troubled.get_or_insert(since.max(self.arrived))
+    }
+}

@@ -1,0 +1,61 @@
+//! Answers those who watch.
+
+use std::time::Duration;
+
+use stepwise_protocol::WorkspaceId;
+use stepwise_protocol::client::{Error, Reply};
+use stepwise_protocol::watch::{Pulse, Watch};
+
+use super::Coordinator;
+use super::outbox::Caller;
+
+impl Coordinator {
+    pub(super) fn watch(&mut self, caller: Caller, watch: Watch, user: Option<&str>) -> Result<(), Error> {
+        self.cx.check_standing(user)?;
+        let reply = match watch {
+            Watch::Pulse => Reply::Pulse(self.pulse(user)),
+            Watch::Plans(name) => {
+                Reply::Plans(self.workspaces[&self.find(&name, user)?].plan_views(&self.cx))
+            }
+            Watch::SlowSteps { workspace, seconds, count } => {
+                let slow_steps = self.workspaces[&self.find(&workspace, user)?].slow_steps();
+                Reply::SlowSteps(slow_steps.slowest(
+                    &self.cx,
+                    Duration::from_secs(seconds.into()),
+                    count as usize,
+                ))
+            }
+            Watch::Trace(name, steps) => {
+                let id = self.find(&name, user)?;
+                let workspace =
+                    self.workspaces.get_mut(&id).expect("each workspace in the ledger is running");
+                return workspace.trace(&mut self.cx, caller, steps);
+            }
+        };
+        self.cx.out.reply(caller, Ok(reply));
+        Ok(())
+    }
+
+    fn pulse(&self, user: Option<&str>) -> Pulse {
+        let open = self.workspaces.iter().filter(|&(&id, _)| self.cx.book(id).admits(user));
+        let workspaces = open.zip(self.workspace_statuses(user));
+        let slow = self.cx.machines().filter(|&(id, _)| self.cx.health.straggler(id).is_some());
+        Pulse {
+            term: self.cx.leadership.term,
+            leader: self.cx.leadership.address.clone(),
+            masters: self.cx.leadership.masters.clone(),
+            slow_machines: slow.map(|(_, entry)| entry.name.clone()).collect(),
+            store_error: self.cx.store_error.clone(),
+            revoked: self.cx.revoked_users().filter(|_| user.is_none()).map(String::from).collect(),
+            workspaces: workspaces
+                .map(|((_, workspace), status)| workspace.vitals(&self.cx, status))
+                .collect(),
+        }
+    }
+
+    fn find(&self, name: &str, user: Option<&str>) -> Result<WorkspaceId, Error> {
+        let found = self.cx.ledger.workspace_named(name).filter(|&id| self.cx.book(id).admits(user));
+        let denied = || Error::Denied(format!("there is no workspace '{name}' that you may open"));
+        found.ok_or_else(denied)
+    }
+}

@@ -1,0 +1,63 @@
+//! Finds the checkpoint that a new variable is to start from.
+
+use stepwise_graph::{Import, ImportSource, Variable};
+use stepwise_ledger::Ledger;
+use stepwise_ledger::catalog::SavedVariable;
+use stepwise_ledger::workspace::Book;
+use stepwise_protocol::client::Error;
+
+/// How many names an error lists.
+const NAMES_SHOWN: usize = 12;
+
+/// Checks that one of `users` may read the checkpoint that a variable starts from, if it starts from one, and that it fits.
+pub(super) fn check_source(
+    ledger: &Ledger,
+    variable: &Variable,
+    users: &[Option<String>],
+) -> Result<(), Error> {
+    let Some(ImportSource::Checkpoint { workspace, .. }) = source_of(variable) else { return Ok(()) };
+    // Rule: access is checked first, since the other errors tell of what the workspace holds.
+    if let Some(id) = ledger.workspace_named(workspace)
+        && !users.iter().any(|user| ledger.workspaces[&id].book.admits(user.as_deref()))
+    {
+        let why = format!("it starts from the workspace '{workspace}', which is not shared with you");
+        return Err(Error::Denied(variable.blame(why).to_string()));
+    }
+    find_saved(ledger, variable).map(drop).map_err(|why| Error::Graph(variable.blame(why)))
+}
+
+/// The workspace and the saved variable that a variable starts from, which must be a checkpoint's.
+pub(super) fn find_saved<'a>(
+    ledger: &'a Ledger,
+    target: &Variable,
+) -> Result<(&'a Book, &'a SavedVariable), String> {
+    let Some(source @ ImportSource::Checkpoint { workspace, variable, checkpoint }) = source_of(target)
+    else {
+        unreachable!("it starts from a checkpoint")
+    };
+    let id = ledger.workspace_named(workspace);
+    let book = &ledger.workspaces
+        [&id.ok_or_else(|| format!("there is no workspace '{workspace}' to start from"))?]
+        .book;
+    let state = match checkpoint {
+        None => book.base().ok_or_else(|| format!("the workspace '{workspace}' has never been saved"))?,
+        Some(id) => book.checkpoints.iter().find(|state| state.summary().id == *id).ok_or_else(|| {
+            let kept: Vec<_> = book.checkpoints.iter().map(|state| state.summary().id).collect();
+            format!("the workspace '{workspace}' has no checkpoint '{id}', only {kept:?}")
+        })?,
+    };
+    let name_of = |saved: &'a SavedVariable| &saved.declaration.variable.name;
+    let saved = state.variables.values().find(|saved| name_of(saved) == variable).ok_or_else(|| {
+        let (id, count) = (state.summary().id, state.variables.len());
+        let shown: Vec<_> = state.variables.values().map(name_of).take(NAMES_SHOWN).collect();
+        format!("the checkpoint '{id}' of '{workspace}' has no variable '{variable}'. Among its {count} are {shown:?}")
+    })?;
+    let Variable { dtype, shape, .. } = &saved.declaration.variable;
+    Import::check_fit((*dtype, shape), (target.dtype, &target.shape))
+        .map_err(|why| format!("{source} {why}"))?;
+    Ok((book, saved))
+}
+
+fn source_of(variable: &Variable) -> Option<&ImportSource> {
+    variable.import().map(|import| &import.source)
+}

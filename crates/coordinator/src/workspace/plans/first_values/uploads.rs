@@ -1,0 +1,240 @@
+//! Grants clients' [uploads](stepwise_protocol::upload), and checks the parts that their graphs then name.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use stepwise_graph::{GraphError, Origin, Part, Step, TaskKind, Variable};
+use stepwise_ledger::change::Edit;
+use stepwise_ledger::manifest::{Serial, initializers_of};
+use stepwise_ledger::workspace::{Book, Upload, WorkspaceState};
+use stepwise_program::MachineId;
+use stepwise_protocol::client::{Error, Reply, SessionId};
+use stepwise_protocol::control::Command;
+use stepwise_protocol::upload::{UploadBudget, UploadGrant, UploadId, UploadTargets};
+use stepwise_protocol::{Piece, WorkspaceId};
+
+use crate::context::Context;
+use crate::io::{StoreCall, StoreCallId, StoreOutput};
+use crate::outbox::Caller;
+
+/// How many agents share one upload. The client's own link is then the limit.
+const AGENTS: usize = 4;
+const UPLOADS_A_USER: usize = 256;
+/// A user's uploads together may be this many times what their variables may be. Row ids can be eight times the values.
+const ROOM_FACTOR: u64 = 10;
+const LEASE: Duration = Duration::from_secs(30);
+const RELAYED_AT_ONCE: usize = 16;
+/// An upload ends by itself once its session has been away for this long.
+const ABANDONED_AFTER: Duration = Duration::from_secs(60);
+
+/// What this leader knows of a workspace's uploads. The ledger lists them, so that they outlast it.
+#[derive(Debug, Default)]
+pub struct Uploads {
+    /// The agents that it has granted each to.
+    granted: BTreeMap<UploadId, BTreeSet<MachineId>>,
+    /// Since when each has been without its session.
+    orphaned: BTreeMap<UploadId, Duration>,
+    /// Turns the choice of agents, so that a client which asks again is given others.
+    requests: usize,
+    /// Who waits for each piece that the leader itself is writing, and what that cost its upload.
+    relayed: BTreeMap<StoreCallId, (Caller, UploadId, u64)>,
+    relay_budgets: BTreeMap<UploadId, UploadBudget>,
+}
+
+impl Uploads {
+    /// Begins an upload, or goes on with it.
+    pub fn grant(
+        &mut self,
+        cx: &mut Context,
+        (workspace, session): (WorkspaceId, SessionId),
+        id: UploadId,
+        bytes: u64,
+    ) -> Result<UploadTargets, Error> {
+        let mut machines = machines_for_uploads(cx);
+        if machines.is_empty() {
+            return Err(Error::Unavailable("no machine is up that could take the values".into()));
+        }
+        if !cx.state(workspace).uploads.contains_key(&id) {
+            check_new_upload(cx, workspace, id, bytes)?;
+            cx.edit(workspace, Edit::Serial);
+            cx.edit(
+                workspace,
+                Edit::BeginUpload(id, Upload { serial: cx.book(workspace).serial, session, bytes }),
+            );
+        }
+        if cx.state(workspace).uploads[&id].session != session {
+            return Err(Error::Invalid("the upload is another session's".into()));
+        }
+        let grant = grant_of(cx, workspace, id, LEASE);
+        let turn = self.requests * AGENTS % machines.len();
+        self.requests += 1;
+        machines.rotate_left(turn);
+        machines.truncate(AGENTS);
+        machines.iter().for_each(|&machine| cx.command(machine, Command::GrantUpload(grant.clone())));
+        self.granted.entry(id).or_default().extend(&machines);
+        let address = |machine: &MachineId| cx.members.machines[machine.index()].upload_address.clone();
+        Ok(UploadTargets { folder: grant.folder, addresses: machines.iter().map(address).collect() })
+    }
+
+    /// Writes a piece for a client that can reach no agent.
+    pub fn relay(
+        &mut self,
+        cx: &mut Context,
+        (workspace, caller): (WorkspaceId, Caller),
+        id: UploadId,
+        piece: Piece,
+    ) -> Result<(), Error> {
+        let folder = folder_of(cx.state(workspace), id);
+        let folder = folder.ok_or_else(|| Error::Unavailable("the upload has ended".into()))?;
+        if self.relayed.len() >= RELAYED_AT_ONCE {
+            return Err(Error::Unavailable("the leader is writing too many pieces already".into()));
+        }
+        let bytes = cx.state(workspace).uploads[&id].bytes;
+        let budget = self.relay_budgets.entry(id).or_insert_with(|| UploadBudget::for_upload_of(bytes));
+        let cost = budget.spend(&piece).map_err(Error::Invalid)?;
+        // Its own serial number makes the name unique, whatever becomes of this leader.
+        cx.edit(workspace, Edit::Serial);
+        let name = format!("{folder}{}.safetensors", cx.book(workspace).serial);
+        self.relayed.insert(cx.store(Some(workspace), StoreCall::WritePart(name, piece)), (caller, id, cost));
+        Ok(())
+    }
+
+    pub fn awaits(&self, call: StoreCallId) -> bool {
+        self.relayed.contains_key(&call)
+    }
+
+    pub fn on_store_answer(
+        &mut self,
+        cx: &mut Context,
+        call: StoreCallId,
+        outcome: Result<StoreOutput, String>,
+    ) {
+        let (caller, id, cost) = self.relayed.remove(&call).expect("it is awaited");
+        match outcome {
+            Ok(StoreOutput::Written(part)) => cx.out.reply(caller, Ok(Reply::Part(part))),
+            _ => {
+                self.relay_budgets.entry(id).and_modify(|budget| budget.refund(cost));
+                cx.out.refuse(caller, Error::Unavailable(cx.store_trouble()));
+            }
+        }
+    }
+
+    pub fn end(&mut self, cx: &mut Context, workspace: WorkspaceId, id: UploadId) {
+        if cx.state(workspace).uploads.contains_key(&id) {
+            cx.edit(workspace, Edit::EndUpload(id));
+        }
+        self.orphaned.remove(&id);
+        self.relay_budgets.remove(&id);
+        for machine in self.granted.remove(&id).into_iter().flatten() {
+            cx.command(machine, Command::RevokeUpload(id));
+        }
+    }
+
+    /// Ends those whose sessions have long been gone, and says whether there were any. Their leases end as soon as the
+    /// session goes, since its user may have been revoked.
+    pub fn end_abandoned(
+        &mut self,
+        cx: &mut Context,
+        workspace: WorkspaceId,
+        is_open: impl Fn(SessionId) -> bool,
+    ) -> bool {
+        let (mut abandoned, mut newly_orphaned) = (Vec::new(), Vec::new());
+        for (&id, upload) in &cx.state(workspace).uploads {
+            if is_open(upload.session) {
+                self.orphaned.remove(&id);
+            } else if let Some(&since) = self.orphaned.get(&id) {
+                abandoned.extend((cx.now - since >= ABANDONED_AFTER).then_some(id));
+            } else {
+                newly_orphaned.push(id);
+            }
+        }
+        for id in newly_orphaned {
+            self.orphaned.insert(id, cx.now);
+            let expired = grant_of(cx, workspace, id, Duration::ZERO);
+            for &machine in self.granted.get(&id).into_iter().flatten() {
+                cx.command(machine, Command::GrantUpload(expired.clone()));
+            }
+        }
+        abandoned.iter().for_each(|&id| self.end(cx, workspace, id));
+        !abandoned.is_empty()
+    }
+
+    /// Gives those who were waiting for a piece.
+    pub fn end_all(&mut self, cx: &mut Context, workspace: WorkspaceId) -> Vec<Caller> {
+        let ids: Vec<_> = cx.state(workspace).uploads.keys().copied().collect();
+        ids.into_iter().for_each(|id| self.end(cx, workspace, id));
+        std::mem::take(&mut self.relayed).into_values().map(|(caller, ..)| caller).collect()
+    }
+}
+
+/// Rule: uploads take room in the store, so a user's are bounded as their variables are.
+fn check_new_upload(cx: &Context, workspace: WorkspaceId, id: UploadId, bytes: u64) -> Result<(), Error> {
+    let (states, owner) = (&cx.ledger.workspaces, &cx.book(workspace).owner);
+    // Agents know an upload by its id alone.
+    if states.values().any(|state| state.uploads.contains_key(&id)) {
+        return Err(Error::Invalid("another upload has the same id".into()));
+    }
+    let own = states
+        .iter()
+        .filter(|(id, state)| **id == workspace || owner.is_some() && state.book.owner == *owner);
+    let open: Vec<_> = own.flat_map(|(_, state)| state.uploads.values()).map(|upload| upload.bytes).collect();
+    let memory =
+        cx.whole_cluster().tasks.iter().map(|task| task.spec.memory_bytes).fold(0, u64::saturating_add);
+    let quota = cx.allowances_of(owner.as_deref()).find_map(|allowance| allowance.memory_bytes);
+    let room = quota.unwrap_or(memory).min(memory);
+    let most = room.saturating_mul(ROOM_FACTOR);
+    if bytes > most {
+        return Err(Error::Placement(GraphError {
+            operation: "the array".into(),
+            origin: Origin::default(),
+            message: format!(
+                "it has {bytes} bytes, and the memory quota or the cluster has room for only {room}"
+            ),
+        }));
+    }
+    if open.len() >= UPLOADS_A_USER || open.into_iter().fold(bytes, u64::saturating_add) > most {
+        return Err(Error::Overloaded("too many of the user's arrays are being sent already".into()));
+    }
+    Ok(())
+}
+
+fn grant_of(cx: &Context, workspace: WorkspaceId, id: UploadId, lease: Duration) -> UploadGrant {
+    let state = cx.state(workspace);
+    let (folder, bytes) = (folder_of(state, id).expect("it has begun"), state.uploads[&id].bytes);
+    UploadGrant { id, store: cx.leadership.store.clone(), identity: cx.ledger.store, folder, bytes, lease }
+}
+
+fn folder_of(state: &WorkspaceState, id: UploadId) -> Option<String> {
+    Some(format!("{}{}/", initializers_of(&state.book.folder), state.uploads.get(&id)?.serial))
+}
+
+/// Machines with parameter tasks are sure to have the store.
+fn machines_for_uploads(cx: &Context) -> Vec<MachineId> {
+    let tasks = cx.cluster().tasks;
+    let has_parameter_tasks = tasks.iter().any(|task| task.spec.kind == TaskKind::Parameter);
+    let chosen = tasks.iter().filter(|task| !has_parameter_tasks || task.spec.kind == TaskKind::Parameter);
+    chosen.map(|task| task.id.machine).collect::<BTreeSet<_>>().into_iter().collect()
+}
+
+/// The uploaded parts that a variable's declaration names.
+fn uploaded_parts(variable: &Variable) -> &[Part] {
+    variable.upload().unwrap_or_default()
+}
+
+/// Rule: tasks read whatever parts a step names, so it may name only those of its own workspace.
+pub(super) fn check_ownership(book: &Book, step: &Step) -> Result<(), Error> {
+    let folder = initializers_of(&book.folder);
+    let mut parts = step.graph.variables().iter().flat_map(uploaded_parts);
+    match parts.find(|part| !part.path.starts_with(&folder) || part.path.contains("..")) {
+        Some(part) => Err(Error::Denied(format!("'{}' was not uploaded to this workspace", part.path))),
+        None => Ok(()),
+    }
+}
+
+/// Whether these parts span all of a variable, and belong to an upload that has not ended, so that none has been deleted.
+pub(super) fn is_complete_and_kept(state: &WorkspaceState, variable: &Variable) -> bool {
+    let (parts, folder) = (uploaded_parts(variable), initializers_of(&state.book.folder));
+    let kept: BTreeSet<_> = state.uploads.values().map(|upload| upload.serial).collect();
+    parts.iter().map(|part| part.span.len()).sum::<usize>() == variable.sharding().rows
+        && parts.iter().all(|part| Serial::under(&folder, &part.path).is_some_and(|it| kept.contains(&it)))
+}

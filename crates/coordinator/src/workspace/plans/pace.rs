@@ -1,0 +1,139 @@
+//! Measures how fast one installation of a plan runs, in spells of steps.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use stepwise_planner::Spent;
+use stepwise_program::MachineId;
+use stepwise_protocol::PlanId;
+
+use crate::context::Context;
+
+/// The spells between two reviews double, up to this many.
+const MOST_SPELLS_BETWEEN_REVIEWS: u32 = 128;
+/// A pace or a forecast that is off by this factor calls for another look.
+pub(super) const DRIFT: f64 = 1.4;
+/// When the pace drops, each spell is reviewed until it recovers, up to this many. A trace is short, and easily misses
+/// a machine that only stalls now and then.
+const LOOKS_AT_A_SLOWDOWN: u32 = 10;
+/// A pace this many times slower than the plan's best never becomes the norm: if the looks find nothing, they begin
+/// again.
+const COLLAPSE: f64 = 4.0;
+
+/// How one installation of a plan is doing.
+#[derive(Debug, Default)]
+pub struct Pace {
+    pub(super) plan: Option<PlanId>,
+    pub(super) spell: Spell,
+    pub last_commit: Duration,
+    pub(super) spells: u32,
+    /// The time per step in the last spell, the best one, and the one before the last review.
+    pub seconds: Option<f64>,
+    pub(super) best_seconds: Option<f64>,
+    pub(super) reviewed_seconds: Option<f64>,
+    pub(super) reviews: u32,
+    /// The count of spells at the last review.
+    pub(super) reviewed_at: u32,
+    pub(super) slowdown: Option<Slowdown>,
+    since: Option<Reading>,
+    /// What its reviews have seen the processes send.
+    pub(super) sent_bytes: stepwise_planner::SentBytes,
+}
+
+#[derive(Debug)]
+pub(super) struct Slowdown {
+    /// The time per step before it.
+    pub(super) seconds: f64,
+    pub(super) looks: u32,
+    /// The machines that each of its reviews found late.
+    pub(super) late: Vec<MachineId>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Spell {
+    pub(super) steps: u32,
+    /// The time in which any step was running.
+    pub(super) busy: Duration,
+    /// The sum of the steps' own times.
+    pub(super) flown: Duration,
+}
+
+/// The machines' counts of processor time, and what this plan has done since they were read.
+#[derive(Debug)]
+struct Reading {
+    at: Duration,
+    all_steps: u64,
+    /// With the cluster's count of steps when each was reported.
+    machines: BTreeMap<MachineId, (u64, [u64; 2])>,
+    own: Spell,
+}
+
+impl Spell {
+    pub(super) fn seconds(&self) -> Option<f64> {
+        (self.steps > 0).then(|| self.busy.as_secs_f64() / f64::from(self.steps))
+    }
+}
+
+impl Pace {
+    pub(super) fn of(plan: PlanId) -> Self {
+        Self { plan: Some(plan), ..Self::default() }
+    }
+
+    /// Counts a step, and gives the spell that it ends, if any.
+    pub(super) fn count(&mut self, cx: &Context, launched: Duration) -> Option<Spell> {
+        let busy = cx.now - launched.max(std::mem::replace(&mut self.last_commit, cx.now));
+        for spell in std::iter::once(&mut self.spell).chain(self.since.as_mut().map(|since| &mut since.own)) {
+            *spell = Spell {
+                steps: spell.steps + 1,
+                busy: spell.busy + busy,
+                flown: spell.flown + (cx.now - launched),
+            };
+        }
+        if self.spell.steps < cx.settings.spell_steps || self.spell.busy < cx.settings.spell {
+            return None;
+        }
+        self.spells += 1;
+        self.seconds = self.spell.seconds();
+        self.best_seconds = self.seconds.into_iter().chain(self.best_seconds).reduce(f64::min);
+        let is_slower = |then: f64| self.seconds.is_some_and(|now| now > DRIFT * then);
+        self.slowdown
+            .take_if(|slowdown| slowdown.looks >= LOOKS_AT_A_SLOWDOWN || !is_slower(slowdown.seconds));
+        let dropped = self.reviewed_seconds.filter(|&then| is_slower(then));
+        let collapsed = self.best_seconds.filter(|&best| self.seconds > Some(COLLAPSE * best));
+        if let (None, Some(seconds)) = (&self.slowdown, dropped.or(collapsed)) {
+            self.slowdown = Some(Slowdown { seconds, looks: 0, late: Vec::new() });
+        }
+        Some(std::mem::take(&mut self.spell))
+    }
+
+    pub(super) fn is_review_due(&self) -> bool {
+        let wait = MOST_SPELLS_BETWEEN_REVIEWS.min(1 << self.reviews.min(16));
+        self.spells - self.reviewed_at >= wait || self.slowdown.is_some()
+    }
+
+    /// Each machine's processor time for a step since the last call, if this plan had the cluster to itself and kept
+    /// it busy.
+    pub(super) fn spent(
+        &mut self,
+        cx: &Context,
+        machines: impl Iterator<Item = MachineId>,
+    ) -> BTreeMap<MachineId, Spent> {
+        let read = |id: MachineId| {
+            let machine = &cx.members.machines[id.index()];
+            (id, (machine.heard_at_step, [machine.health.agent_nanos, machine.health.task_nanos]))
+        };
+        let (machines, own) = (machines.map(read).collect(), Spell::default());
+        let before = self.since.replace(Reading { at: cx.now, all_steps: cx.gauges.steps, machines, own });
+        let is_clean = |before: &Reading| {
+            10 * u64::from(before.own.steps) >= 9 * (cx.gauges.steps - before.all_steps)
+                && 2 * before.own.busy >= cx.now - before.at
+        };
+        let per_step = |(id, (steps_then, then)): (MachineId, (u64, [u64; 2]))| {
+            let (_, (steps, now)) = read(id);
+            let steps = steps.checked_sub(steps_then).filter(|&steps| steps > 0 && now[0] > then[0])?;
+            let seconds = |at: usize| Some(now[at].checked_sub(then[at])? as f64 / 1e9 / steps as f64);
+            Some((id, Spent { agent_seconds: seconds(0)?, task_seconds: seconds(1)? }))
+        };
+        before.filter(is_clean).into_iter().flat_map(|before| before.machines).filter_map(per_step).collect()
+    }
+}

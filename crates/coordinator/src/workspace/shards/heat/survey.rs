@@ -1,0 +1,119 @@
+//! How much work each shard of a table did in some traced steps. A *load* is bytes of rows read and written in a step.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use stepwise_graph::Sharding;
+use stepwise_ledger::workspace::Book;
+use stepwise_program::{Homes, Place, Standbys, TaskId};
+use stepwise_protocol::VariableId;
+use stepwise_trace::{Touch, Trace};
+
+/// A task is hot if its load is this many times the mean of the others'. One that has taken over from another has two.
+const HOT: f64 = 3.0;
+
+/// Of variables that are divided alike among the same homes, such as a table and its optimizer's state.
+#[derive(Debug)]
+pub struct Survey<'a> {
+    pub variables: Vec<VariableId>,
+    pub sharding: Sharding,
+    pub homes: &'a Homes,
+    /// Those of the first variable that has any.
+    pub standbys: &'a Standbys,
+    /// A row of each.
+    pub row_bytes: u64,
+    /// The tasks that the trace covers. That of a large plan leaves most out.
+    pub seen: BTreeSet<TaskId>,
+    /// For each shard, samples of the rows that its home touched, each with the load that one row of it stands for.
+    pub samples: Vec<Vec<(&'a [usize], f64)>>,
+}
+
+impl<'a> Survey<'a> {
+    /// One for each such group that was touched.
+    pub fn all(book: &'a Book, trace: &'a Trace) -> Vec<Self> {
+        let mut touches = BTreeMap::<VariableId, Vec<(TaskId, &Touch)>>::new();
+        let mut seen = BTreeSet::new();
+        for (_, timeline) in &trace.timelines {
+            let Place::Task(task) = timeline.place else { continue };
+            seen.insert(task);
+            timeline
+                .touches
+                .iter()
+                .for_each(|it| touches.entry(VariableId(it.variable)).or_default().push((task, it)));
+        }
+        let mut surveys = BTreeMap::new();
+        for (&id, entry) in book.catalog.iter().filter(|(_, entry)| entry.homes.len() > 1) {
+            let survey = surveys.entry((entry.sharding(), &entry.homes)).or_insert_with(|| Self {
+                variables: Vec::new(),
+                sharding: entry.sharding(),
+                homes: &entry.homes,
+                standbys: &entry.standbys,
+                row_bytes: 0,
+                seen: entry.homes.iter().copied().filter(|home| seen.contains(home)).collect(),
+                samples: vec![Vec::new(); entry.homes.len()],
+            });
+            let row_bytes = entry.declaration.row_bytes();
+            survey.variables.push(id);
+            survey.row_bytes += row_bytes;
+            if survey.standbys.iter().all(Vec::is_empty) {
+                survey.standbys = &entry.standbys;
+            }
+            for &(task, touch) in touches.get(&id).into_iter().flatten() {
+                survey.add(task, touch, row_bytes as f64 / trace.steps.len() as f64);
+            }
+        }
+        surveys.into_values().filter(|survey| survey.samples.iter().any(|it| !it.is_empty())).collect()
+    }
+
+    /// What a standby repeats is not counted, nor what was touched before the shards last changed.
+    fn add(&mut self, task: TaskId, Touch { rows, sample, .. }: &'a Touch, load_of_row: f64) {
+        let Some(&first) = sample.first().filter(|&&row| row < self.sharding.rows) else { return };
+        let shard = self.sharding.shard_of(first);
+        let range = self.sharding.range(shard);
+        if self.homes[shard as usize] == task && sample.iter().all(|row| range.contains(row)) {
+            self.samples[shard as usize].push((sample, load_of_row * *rows as f64 / sample.len() as f64));
+        }
+    }
+
+    /// Each shard's. One that the trace left out is taken to be like the median of the rest.
+    pub fn loads(&self) -> Vec<f64> {
+        let load = |samples: &Vec<(&[usize], f64)>| {
+            samples.iter().map(|(rows, each)| rows.len() as f64 * each).sum()
+        };
+        let known = |(home, samples)| self.seen.contains(home).then(|| load(samples));
+        let loads: Vec<Option<f64>> = self.homes.iter().zip(&self.samples).map(known).collect();
+        let mut sorted: Vec<f64> = loads.iter().flatten().copied().collect();
+        sorted.sort_by(f64::total_cmp);
+        let median = sorted.get(sorted.len().saturating_sub(1) / 2).copied().unwrap_or(0.0);
+        loads.into_iter().map(|load| load.unwrap_or(median)).collect()
+    }
+
+    pub fn bytes(&self, rows: Range<usize>) -> u64 {
+        self.row_bytes * rows.len() as u64
+    }
+
+    pub fn hot_homes(&self, least: f64) -> BTreeSet<TaskId> {
+        hot(&by_task(self.homes.iter().copied().zip(self.loads())), least)
+    }
+
+    /// The rows sampled from one shard, ascending, and the load that each stands for.
+    pub fn marks(&self, shard: u32) -> Vec<(usize, f64)> {
+        let samples = self.samples[shard as usize].iter();
+        let mut marks: Vec<_> =
+            samples.flat_map(|&(rows, each)| rows.iter().map(move |&row| (row, each))).collect();
+        marks.sort_by_key(|mark| mark.0);
+        marks
+    }
+}
+
+pub fn by_task(loads: impl Iterator<Item = (TaskId, f64)>) -> BTreeMap<TaskId, f64> {
+    let mut sums = BTreeMap::new();
+    loads.for_each(|(task, load)| *sums.entry(task).or_default() += load);
+    sums
+}
+
+pub fn hot(loads: &BTreeMap<TaskId, f64>, least: f64) -> BTreeSet<TaskId> {
+    let (total, others) = (loads.values().sum::<f64>(), loads.len() as f64 - 1.0);
+    let is_hot = |load: f64| load >= least && load * others > HOT * (total - load);
+    loads.iter().filter(|&(_, &load)| is_hot(load)).map(|(&task, _)| task).collect()
+}

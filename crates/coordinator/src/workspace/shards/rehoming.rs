@@ -1,0 +1,102 @@
+//! Finds new homes for the shards whose holders have all been away for too long.
+
+use std::time::Duration;
+
+use stepwise_ledger::catalog::Entry;
+use stepwise_ledger::change::Edit;
+use stepwise_planner::{Cluster, place_shards};
+use stepwise_program::{Homes, TaskId};
+use stepwise_protocol::{ShardId, VariableId};
+
+use crate::context::Context;
+use crate::members::Outage;
+use crate::workspace::Workspace;
+use crate::workspace::plans::await_parameter_tasks;
+
+const WATCH_EVERY: Duration = Duration::from_millis(250);
+/// Machines come in waves. No task is given up, and no shard is placed, until the last wave is over.
+const QUIET: Duration = Duration::from_secs(2);
+/// The grace for a machine that has missed the start of the term, when going on without it loses nothing, or it has
+/// had its grace from earlier leaders.
+const LEAST_GRACE: Duration = Duration::from_secs(6);
+
+impl Workspace {
+    /// Gives up on tasks that have been away too long, if there is room for their shards elsewhere.
+    pub fn watch_homes(&mut self, cx: &mut Context) {
+        if cx.now - self.shards.watched_at < WATCH_EVERY || cx.quiet() < QUIET || !cx.members.assembled {
+            return;
+        }
+        // A rollback would end the doubt before the log had been compared with the store.
+        if !cx.fence.is_checked() && cx.state(self.id).is_doubted {
+            return;
+        }
+        self.shards.watched_at = cx.now;
+        let book = cx.book(self.id);
+        let is_all_saved = book.head == book.saved_step();
+        let (mut moves, mut lost, mut cluster) = (Vec::new(), None, None);
+        for (&id, entry) in &book.catalog {
+            let is_painless = is_all_saved || entry.is_pristine();
+            let stays = |shard| entry.holders(shard).any(|task| !is_given_up(cx, task, is_painless));
+            let kept: Vec<_> = entry.shards().map(|(shard, home)| stays(shard).then_some(home)).collect();
+            let Some(shard) = kept.iter().position(Option::is_none) else { continue };
+            if await_parameter_tasks(cx, [&entry.declaration.variable]).is_err() {
+                continue;
+            }
+            let cluster = cluster.get_or_insert_with(|| cx.cluster());
+            let beside = moves.iter().find(|(other, _)| book.catalog[other].homes == entry.homes);
+            let Some(homes) = rehome(entry, &kept, beside.map(|(_, homes)| homes), cluster) else { continue };
+            moves.push((id, homes));
+            if !entry.is_pristine() {
+                let task = cx.task_name(entry.homes[shard]);
+                lost = Some(format!("{task} has gone, and with it shard {shard} of '{}'", entry.name()));
+            }
+        }
+        if let Some(reason) = lost {
+            self.lose_shard(cx, reason);
+        }
+        moves.into_iter().for_each(|(variable, homes)| self.move_variable(cx, variable, homes));
+    }
+
+    /// No step that uses the variable is running: one of its shards has been out of reach all this epoch.
+    fn move_variable(&mut self, cx: &mut Context, variable: VariableId, homes: Homes) {
+        let Some(entry) = cx.book(self.id).catalog.get(&variable) else { return };
+        for (index, _) in entry.shards().filter(|&(index, home)| homes[index as usize] != home) {
+            let shard = ShardId { variable, index };
+            entry.holders(index).for_each(|task| self.shards.forget(shard, task));
+            self.shards.want(shard, homes[index as usize]);
+        }
+        cx.edit(self.id, Edit::MoveVariable(variable, homes));
+        self.plans.check_variables(cx.book(self.id));
+        // The next epoch tells the old home to let go, should it only have been frozen.
+        self.order.broken = true;
+    }
+}
+
+fn is_given_up(cx: &Context, task: TaskId, is_painless: bool) -> bool {
+    let grace = cx.settings.shard_grace;
+    let is_overdue = cx.absence(task) >= Some(grace);
+    match cx.outage(task) {
+        None => false,
+        Some(Outage::Gone) => true,
+        Some(Outage::Unseen) => cx.now >= LEAST_GRACE.min(grace) && (is_painless || is_overdue),
+        Some(Outage::Since(_)) => is_overdue,
+    }
+}
+
+/// Places the shards that have no home in `kept`, and charges the cluster's tasks for them.
+fn rehome(
+    entry: &Entry,
+    kept: &[Option<TaskId>],
+    beside: Option<&Homes>,
+    cluster: &mut Cluster,
+) -> Option<Homes> {
+    if cluster.tasks.is_empty() {
+        return None;
+    }
+    let homes = place_shards(&entry.declaration.variable, kept, beside.map(Vec::as_slice), cluster).ok()?;
+    for (shard, home) in (0..).zip(&homes).filter(|(shard, _)| kept[*shard as usize].is_none()) {
+        let task = cluster.tasks.iter_mut().find(|task| task.id == *home)?;
+        task.used_bytes += entry.declaration.shard_bytes(shard);
+    }
+    Some(homes)
+}

@@ -1,0 +1,171 @@
+//! What each shard is told to write for a save, and the checkpoint that their answers make.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use stepwise_ledger::catalog::{Entry, SavedState, SavedVariable};
+use stepwise_ledger::layers::{Layer, Layers, Makeup};
+use stepwise_ledger::manifest::{Serial, parts_of};
+use stepwise_ledger::saving::Cut;
+use stepwise_ledger::workspace::Book;
+use stepwise_protocol::client::DamagedPart;
+use stepwise_protocol::control::{Chore, ChoreOutput, SaveOrder};
+use stepwise_protocol::ranges::RangeSet;
+use stepwise_protocol::{Rewrite, ShardId, VariableId};
+use stepwise_shard::COMPACTION_CYCLE;
+
+use super::errands::Leg;
+
+/// Which rows a save must rewrite, besides those of damaged parts.
+#[derive(Clone, Copy, Debug)]
+pub enum Demand {
+    Nothing,
+    Everything,
+    /// The next stage of a full save: at most about `task_bytes` from each task, of the rows that it still lacks.
+    Full {
+        since: Serial,
+        task_bytes: u64,
+    },
+}
+
+pub struct Orders<'a> {
+    pub book: &'a Book,
+    pub damaged: &'a BTreeMap<String, DamagedPart>,
+    pub serial: Serial,
+    pub demand: Demand,
+    pub least_compaction_bytes: u64,
+}
+
+impl Orders<'_> {
+    /// A shard with nothing to write has no chore, but must be loaded: its old parts were sound then.
+    pub fn legs(&self, cut: &Cut) -> Vec<Leg> {
+        let heaviest = heaviest_task_bytes(self.book);
+        let mut legs = Vec::new();
+        for (&variable, &version) in &cut.versions {
+            let entry = &self.book.catalog[&variable];
+            let has_changed = version != entry.saved;
+            let may_write =
+                has_changed || !self.damaged.is_empty() || !matches!(self.demand, Demand::Nothing);
+            for (index, _) in entry.shards() {
+                let shard = ShardId { variable, index };
+                let order = may_write.then(|| self.order(shard, entry, heaviest));
+                let chore = order.filter(|order| has_changed || !order.required.is_empty()).map(Chore::Save);
+                legs.push(Leg { shard, version: cut.version_of(shard), chore, output: None });
+            }
+        }
+        legs
+    }
+
+    fn order(&self, shard: ShardId, entry: &Entry, heaviest_task_bytes: u64) -> SaveOrder {
+        let (none, rows) = (Layers::default(), entry.sharding().range(shard.index));
+        let layers = saved(self.book, shard.variable).map_or(&none, |saved| &saved.layers);
+        let makeup = layers.makeup(rows.clone());
+        // Rows leave these sets as they are found to need rewriting, and to need it densely.
+        let (mut spared, mut may_be_sparse) = (RangeSet::of(rows.clone()), RangeSet::of(rows.clone()));
+        for part in makeup.parts.iter().filter(|part| self.damaged.contains_key(&part.path)) {
+            spared.remove(&part.span);
+        }
+        let first_parts = entry.declaration.first_parts_for(&makeup.implicit());
+        let damaged = first_parts.into_iter().filter(|part| self.damaged.contains_key(&part.path));
+        let mut dense: Vec<_> = damaged.map(|part| part.span.clone()).collect();
+        match self.demand {
+            Demand::Nothing => {}
+            Demand::Everything => spared = RangeSet::default(),
+            Demand::Full { since, task_bytes } => {
+                let share = task_bytes as f64 / heaviest_task_bytes.max(1) as f64;
+                let mut budget = (rows.len() as f64 * share).ceil() as usize;
+                for lacking in lacking(&makeup, since) {
+                    let count = budget.min(lacking.rows.len());
+                    dense.push(lacking.rows.start..lacking.rows.start + count);
+                    budget -= count;
+                }
+            }
+        }
+        for rows in &dense {
+            spared.remove(rows);
+            may_be_sparse.remove(rows);
+        }
+        let (mut required, mut oldest_first) = (Vec::new(), Vec::new());
+        // Rule: rows that were once written densely always are, since their first value may no longer be there.
+        for (_, Rewrite { rows, is_dense }) in makeup.ranges {
+            let mut rest = RangeSet::of(rows.clone());
+            for rows in spared.remove(&rows) {
+                rest.remove(&rows);
+                oldest_first.push(Rewrite { rows, is_dense });
+            }
+            for rows in rest.ranges().collect::<Vec<_>>().iter().flat_map(|rows| may_be_sparse.remove(rows)) {
+                rest.remove(&rows);
+                required.push(Rewrite { rows, is_dense });
+            }
+            required.extend(rest.ranges().map(|rows| Rewrite { rows, is_dense: true }));
+        }
+        SaveOrder {
+            folder: folder_of(self.book, self.serial),
+            prefix: format!("{}-{}-", shard.variable, shard.index),
+            since: entry.saved,
+            required,
+            oldest_first,
+            // A shard that never changes would otherwise keep old layers alive, and so all those above them.
+            compacts_if_unchanged: layers.len() >= COMPACTION_CYCLE,
+            least_compaction_bytes: self.least_compaction_bytes,
+        }
+    }
+}
+
+/// Where the parts of the save with this serial number go.
+pub fn folder_of(book: &Book, serial: Serial) -> String {
+    format!("{}{serial}/", parts_of(&book.folder))
+}
+
+/// The checkpoint that finished legs make, with only its own layers. It is interim until someone is to be told of it.
+pub fn checkpoint(book: &Book, serial: Serial, cut: &Cut, legs: Vec<Leg>) -> SavedState {
+    let mut layers = BTreeMap::new();
+    for Leg { shard, output, .. } in legs {
+        if let Some(ChoreOutput::Saved { parts, rewritten }) = output
+            && !(parts.is_empty() && rewritten.is_empty())
+        {
+            let empty = || Layer { serial, rewritten: Vec::new(), parts: Vec::new() };
+            let layer = layers.entry(shard.variable).or_insert_with(empty);
+            layer.rewritten.extend(rewritten);
+            layer.parts.extend(parts);
+        }
+    }
+    let bytes = layers.values().flat_map(|layer| &layer.parts).map(|part| part.bytes).sum();
+    let variables = cut.versions.iter().map(|(&id, &version)| {
+        let Entry { declaration, homes, .. } = &book.catalog[&id];
+        let layers = layers.remove(&id).map(Arc::new).into_iter().collect();
+        (id, SavedVariable { declaration: declaration.clone(), homes: homes.clone(), version, layers })
+    });
+    SavedState { serial, step: cut.head, bytes, is_interim: true, variables: variables.collect() }
+}
+
+/// How much of a checkpoint a full save that began at `since` has yet to rewrite. None once it is complete.
+pub fn lacking_bytes(state: &SavedState, since: Serial) -> Option<u64> {
+    let of_variable = |saved: &SavedVariable| {
+        let makeup = saved.layers.makeup(saved.rows());
+        let bytes =
+            lacking(&makeup, since).map(|range| range.rows.len() as u64 * saved.declaration.row_bytes());
+        bytes.reduce(u64::saturating_add)
+    };
+    state.variables.values().filter_map(of_variable).reduce(u64::saturating_add)
+}
+
+fn lacking<'a>(makeup: &'a Makeup, since: Serial) -> impl Iterator<Item = &'a Rewrite> {
+    let ranges =
+        makeup.ranges.iter().filter(move |(serial, range)| !range.is_dense || *serial <= Some(since));
+    ranges.map(|(_, range)| range)
+}
+
+fn saved(book: &Book, variable: VariableId) -> Option<&SavedVariable> {
+    book.base()?.variables.get(&variable)
+}
+
+fn heaviest_task_bytes(book: &Book) -> u64 {
+    let mut bytes = BTreeMap::new();
+    for entry in book.catalog.values() {
+        for (index, home) in entry.shards() {
+            *bytes.entry(home).or_insert(0) += entry.declaration.shard_bytes(index);
+        }
+    }
+    bytes.into_values().max().unwrap_or(0)
+}

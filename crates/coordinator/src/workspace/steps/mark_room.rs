@@ -1,0 +1,53 @@
+//! Bounds the memory of the requests, other than steps, that wait in a workspace. They can wait for ever, behind a step
+//! that never ends.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use stepwise_protocol::client::{Error, Request};
+
+const MOST_BYTES: usize = 8 << 20;
+/// What a waiting request takes, and what each name in it takes, beside the text.
+const REQUEST_BYTES: usize = 512;
+const NAME_BYTES: usize = 32;
+
+/// The bytes that a workspace's waiting requests take.
+#[derive(Debug, Default)]
+pub struct MarkRoom(Arc<AtomicUsize>);
+
+/// One request's part of that, which is given back when this is dropped.
+#[derive(Debug)]
+pub struct MarkPermit {
+    taken: Arc<AtomicUsize>,
+    bytes: usize,
+}
+
+impl MarkRoom {
+    pub fn admit(&self, request: &Request) -> Result<MarkPermit, Error> {
+        let size = |name: &String| NAME_BYTES + name.len();
+        let sizes = |shards: &[(String, u32)]| shards.iter().map(|(name, _)| size(name)).sum::<usize>();
+        let bytes = REQUEST_BYTES
+            + match request {
+                Request::Restore(name) | Request::DropVariable(name) => size(name),
+                Request::RestoreOnto(name, shards) => size(name) + sizes(shards),
+                Request::Reshard(shards) => sizes(shards),
+                Request::Share(users) => users.iter().map(size).sum(),
+                _ => 0,
+            };
+        if bytes > MOST_BYTES {
+            return Err(Error::Invalid("the request has too many names, or a name is too long".into()));
+        }
+        if self.0.load(Relaxed) + bytes > MOST_BYTES {
+            return Err(Error::Overloaded("too many of the workspace's requests are waiting".into()));
+        }
+        self.0.fetch_add(bytes, Relaxed);
+        Ok(MarkPermit { taken: self.0.clone(), bytes })
+    }
+}
+
+impl Drop for MarkPermit {
+    fn drop(&mut self) {
+        self.taken.fetch_sub(self.bytes, Relaxed);
+    }
+}

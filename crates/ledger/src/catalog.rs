@@ -1,0 +1,198 @@
+//! Variables, as they are now and as checkpoints hold them.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use stepwise_graph::{Cuts, Sharding, Variable};
+use stepwise_program::{Homes, Standbys, TaskId};
+use stepwise_protocol::client::Checkpoint;
+use stepwise_protocol::control::{Recipe, Source};
+use stepwise_protocol::ranges::overlap;
+use stepwise_protocol::{Part, StepId, VariableId, Version};
+
+use super::layers::Layers;
+use super::manifest::Serial;
+use super::shard_versions::ShardVersions;
+
+/// What a variable was created as.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Declaration {
+    pub variable: Variable,
+    /// Parts that are laid over the variable's initializer, if its first value was imported or too large for the log.
+    pub first_value: Option<Vec<Part>>,
+}
+
+/// A variable that exists.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    pub declaration: Arc<Declaration>,
+    pub homes: Homes,
+    /// The other live copies. Every committed write is in each of them.
+    pub standbys: Standbys,
+    /// How many copies each shard should have: the most that any step has declared.
+    pub copies: u32,
+    /// Its last committed value.
+    pub version: Version,
+    /// Those of its shards. Ask [`Self::version_of`].
+    pub shard_versions: ShardVersions,
+    /// The version that it was created or restored at.
+    pub loaded: Version,
+    /// The version whose value the base checkpoint holds, or the initializer if that lacks the variable.
+    pub saved: Version,
+}
+
+/// The holders that a variable is to have, with another number of shards.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Division {
+    pub variable: VariableId,
+    pub homes: Homes,
+    pub standbys: Standbys,
+}
+
+/// A checkpoint.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SavedState {
+    pub serial: Serial,
+    pub step: StepId,
+    /// Written for it, not counting its parents'.
+    pub bytes: u64,
+    /// Whether no client was told of it: it is a stage of a full save, or its caller had stopped waiting.
+    pub is_interim: bool,
+    pub variables: BTreeMap<VariableId, SavedVariable>,
+}
+
+/// A variable in a checkpoint.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SavedVariable {
+    pub declaration: Arc<Declaration>,
+    pub homes: Homes,
+    /// Its version when it was saved.
+    pub version: Version,
+    /// What saves have laid over its first value.
+    pub layers: Layers,
+}
+
+impl Declaration {
+    pub fn row_bytes(&self) -> u64 {
+        (self.variable.row_shape().iter().product::<usize>() * self.variable.dtype.size()) as u64
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.variable.sharding().rows as u64 * self.row_bytes()
+    }
+
+    pub fn shard_bytes(&self, shard: u32) -> u64 {
+        self.variable.sharding().range(shard).len() as u64 * self.row_bytes()
+    }
+
+    /// How to make a shard, given how the variable was last saved.
+    pub fn recipe(&self, saved: Option<&SavedVariable>, shard: u32) -> Recipe {
+        self.recipe_for_rows(saved, self.variable.sharding().range(shard))
+    }
+
+    pub fn recipe_for_rows(&self, saved: Option<&SavedVariable>, rows: Range<usize>) -> Recipe {
+        let none = Layers::default();
+        let makeup = saved.map_or(&none, |saved| &saved.layers).makeup(rows.clone());
+        let implicit = makeup.implicit();
+        let parts = self.first_parts_for(&implicit).into_iter().cloned().collect();
+        let source = Source { init: self.variable.init.clone(), parts };
+        let (dtype, shape) = (self.variable.dtype, self.variable.shape.clone());
+        Recipe { dtype, shape, rows, source, implicit, saved: makeup.parts.into_iter().cloned().collect() }
+    }
+
+    /// The parts of its first value that hold any of these rows.
+    pub fn first_parts_for(&self, ranges: &[Range<usize>]) -> Vec<&Part> {
+        let parts = self.first_value.iter().flatten();
+        parts.filter(|part| ranges.iter().any(|rows| overlap(rows, &part.span))).collect()
+    }
+}
+
+impl Entry {
+    pub fn new(declaration: Arc<Declaration>, homes: Homes, version: Version) -> Self {
+        let (standbys, copies) = (vec![Vec::new(); homes.len()], declaration.variable.copies);
+        let shard_versions = ShardVersions::default();
+        Self {
+            declaration,
+            homes,
+            standbys,
+            copies,
+            version,
+            shard_versions,
+            loaded: version,
+            saved: version,
+        }
+    }
+
+    pub fn name(&self) -> &str {
+        &self.declaration.variable.name
+    }
+
+    pub fn sharding(&self) -> Sharding {
+        self.declaration.variable.sharding()
+    }
+
+    /// The version by which a shard knows the last committed value.
+    pub fn version_of(&self, shard: u32) -> Version {
+        self.shard_versions.resolve(self.version, shard)
+    }
+
+    /// Whether no step has written it since it was loaded, so that loading it again loses nothing.
+    pub fn is_pristine(&self) -> bool {
+        self.version == self.loaded
+    }
+
+    /// Each shard's index and home.
+    pub fn shards(&self) -> impl Iterator<Item = (u32, TaskId)> {
+        (0..).zip(self.homes.iter().copied())
+    }
+
+    /// A shard's home, and then its standbys.
+    pub fn holders(&self, shard: u32) -> impl Iterator<Item = TaskId> {
+        std::iter::once(self.homes[shard as usize]).chain(self.standbys[shard as usize].iter().copied())
+    }
+
+    /// Every live copy: its shard's index, and its task.
+    pub fn holdings(&self) -> impl Iterator<Item = (u32, TaskId)> {
+        self.shards().flat_map(|(shard, _)| self.holders(shard).map(move |task| (shard, task)))
+    }
+
+    pub fn missing_copies(&self) -> u32 {
+        self.standbys.iter().map(|standbys| self.copies.saturating_sub(1 + standbys.len() as u32)).sum()
+    }
+
+    pub fn divide(&mut self, Division { homes, standbys, .. }: &Division) {
+        let variable = &mut Arc::make_mut(&mut self.declaration).variable;
+        (variable.shards, variable.cuts) = (homes.len() as u32, Cuts::default());
+        (self.homes, self.standbys) = (homes.clone(), standbys.clone());
+    }
+
+    /// Each new shard has the holders and the version of its first row.
+    pub fn recut(&mut self, cuts: &Cuts) {
+        let old = self.sharding();
+        Arc::make_mut(&mut self.declaration).variable.cuts = cuts.clone();
+        let new = self.sharding();
+        let sources = (0..new.shards).map(|shard| old.shard_of(new.range(shard).start) as usize);
+        self.shard_versions = self.shard_versions.after_recut(self.version, sources.clone());
+        (self.homes, self.standbys) =
+            sources.map(|old| (self.homes[old], self.standbys[old].clone())).unzip();
+    }
+
+    /// Gives shards new homes, when all their copies are gone.
+    pub fn rehome(&mut self, homes: &Homes) {
+        for ((home, standbys), new) in self.homes.iter_mut().zip(&mut self.standbys).zip(homes) {
+            if std::mem::replace(home, *new) != *new {
+                standbys.clear();
+            }
+        }
+    }
+}
+
+impl SavedState {
+    pub fn summary(&self) -> Checkpoint {
+        let Serial { token, count } = self.serial;
+        let id = format!("step-{}.{token}.{count}", self.step);
+        Checkpoint { id, step: self.step, bytes: self.bytes }
+    }
+}

@@ -1,0 +1,55 @@
+//! The newest small fetches, from which a retry is answered.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use stepwise_protocol::StepId;
+use stepwise_tensor::Tensor;
+
+use super::workspace::weight;
+
+/// What a workspace's kept fetches may weigh in all. The oldest make room.
+const KEPT_BYTES: usize = 16 << 20;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct KeptFetches {
+    /// In order of step.
+    kept: VecDeque<Kept>,
+    weight: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Kept {
+    step: StepId,
+    weight: usize,
+    /// Serialized, since a tensor takes many times the size of the one number that it usually holds.
+    tensors: Arc<[u8]>,
+}
+
+impl KeptFetches {
+    pub fn get(&self, step: StepId) -> Option<Vec<Tensor>> {
+        let found = self.kept.binary_search_by_key(&step, |kept| kept.step).ok()?;
+        Some(postcard::from_bytes(&self.kept[found].tensors).expect("they were serialized here"))
+    }
+
+    pub fn keep(&mut self, step: StepId, fetches: &[Tensor]) {
+        let tensors = postcard::to_stdvec(fetches).expect("tensors always serialize").into();
+        let at = self.kept.partition_point(|kept| kept.step < step);
+        self.kept.insert(at, Kept { step, weight: weight(fetches), tensors });
+        self.weight += weight(fetches);
+        self.trim(KEPT_BYTES);
+    }
+
+    pub fn weight(&self) -> usize {
+        self.weight
+    }
+
+    pub fn trim(&mut self, most: usize) {
+        while self.weight > most
+            && let Some(oldest) = self.kept.pop_front()
+        {
+            self.weight -= oldest.weight;
+        }
+    }
+}

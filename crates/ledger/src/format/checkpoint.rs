@@ -1,0 +1,148 @@
+//! The stored form of checkpoints, and of the parts that hold their rows.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use stepwise_protocol::{Part, Rewrite, StepId, VariableId, Version};
+
+use super::variable::{Declarations, StoredVariable};
+use super::{Flaw, decode_all};
+use crate::catalog::{Declaration, SavedState, SavedVariable};
+use crate::layers::Layer;
+use crate::manifest::Serial;
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct StoredCheckpoint {
+    serial: String,
+    step: u64,
+    /// Written for it, not counting its parents'.
+    bytes: u64,
+    /// Whether the next checkpoint replaces it, since no client was told of it.
+    interim: bool,
+    variables: Vec<StoredValue>,
+}
+
+/// A variable's value in a checkpoint.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StoredValue {
+    variable: StoredVariable,
+    /// Positions in the manifest's list of layers. They are laid in this order over the variable's first value.
+    layers: Vec<usize>,
+}
+
+/// What one save wrote of one variable. A part need not be read, and may be gone, if later layers rewrite all its span.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct StoredLayer {
+    serial: String,
+    /// The start and end of each range that needs no earlier layer, and whether the parts hold every row of it.
+    rewritten: Vec<(usize, usize, bool)>,
+    /// What the paths of its parts start with.
+    prefix: String,
+    /// The rest of each part's path, the start and end of its span, its bytes and its checksum.
+    parts: Vec<(String, usize, usize, u64, u64)>,
+}
+
+/// The layers of all a manifest's checkpoints. They share most of them, so each is stored once.
+#[derive(Default)]
+pub(super) struct LayerTable {
+    positions: BTreeMap<(VariableId, Serial), usize>,
+    layers: Vec<StoredLayer>,
+}
+
+/// A safetensors file of rows.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct StoredPart {
+    path: String,
+    /// The start and end of a range that covers its rows.
+    span: (usize, usize),
+    bytes: u64,
+    checksum: u64,
+}
+
+impl StoredCheckpoint {
+    pub fn new(state: &SavedState, declarations: &mut Declarations, layers: &mut LayerTable) -> Self {
+        let store = |(&id, saved): (&VariableId, &SavedVariable)| StoredValue {
+            variable: declarations.store(id, &saved.declaration, &saved.homes),
+            layers: saved.layers.iter().map(|layer| layers.store(id, layer)).collect(),
+        };
+        let variables = state.variables.iter().map(store).collect();
+        let (serial, interim) = (state.serial.to_string(), state.is_interim);
+        Self { serial, step: state.step.0, bytes: state.bytes, interim, variables }
+    }
+
+    pub fn load(
+        self,
+        declarations: &[Arc<Declaration>],
+        table: &[Arc<Layer>],
+    ) -> Result<Arc<SavedState>, Flaw> {
+        let variables = decode_all(self.variables, |StoredValue { variable, layers }| {
+            let (id, declaration, homes) = variable.load(declarations)?;
+            let layers = decode_all(layers, |at| table.get(at).cloned().ok_or("a layer is missing".into()))?;
+            Ok((id, SavedVariable { declaration, homes, version: Version::default(), layers }))
+        })?;
+        let (serial, step) = (self.serial.parse()?, StepId(self.step));
+        Ok(Arc::new(SavedState { serial, step, bytes: self.bytes, is_interim: self.interim, variables }))
+    }
+}
+
+impl LayerTable {
+    fn store(&mut self, variable: VariableId, layer: &Layer) -> usize {
+        *self.positions.entry((variable, layer.serial)).or_insert_with(|| {
+            self.layers.push(StoredLayer::new(layer));
+            self.layers.len() - 1
+        })
+    }
+
+    pub fn finish(self) -> Vec<StoredLayer> {
+        self.layers
+    }
+}
+
+impl StoredLayer {
+    fn new(Layer { serial, rewritten, parts }: &Layer) -> Self {
+        let folder = parts.first().and_then(|part| Some(&part.path[..=part.path.rfind('/')?]));
+        let prefix =
+            folder.filter(|folder| parts.iter().all(|part| part.path.starts_with(folder))).unwrap_or("");
+        let store = |Part { path, span, bytes, checksum }: &Part| {
+            (path[prefix.len()..].into(), span.start, span.end, *bytes, *checksum)
+        };
+        Self {
+            serial: serial.to_string(),
+            rewritten: rewritten.iter().map(|it| (it.rows.start, it.rows.end, it.is_dense)).collect(),
+            prefix: prefix.into(),
+            parts: parts.iter().map(store).collect(),
+        }
+    }
+
+    pub fn load(self) -> Result<Arc<Layer>, Flaw> {
+        let load_range = |(start, end, is_dense)| Rewrite { rows: start..end, is_dense };
+        let load_part = |(name, start, end, bytes, checksum): (String, _, _, _, _)| Part {
+            path: format!("{}{name}", self.prefix),
+            span: start..end,
+            bytes,
+            checksum,
+        };
+        let layer = Layer {
+            serial: self.serial.parse()?,
+            rewritten: self.rewritten.into_iter().map(load_range).collect(),
+            parts: self.parts.into_iter().map(load_part).collect(),
+        };
+        layer.is_well_formed().then(|| Arc::new(layer)).ok_or("the ranges of a layer overlap".into())
+    }
+}
+
+impl StoredPart {
+    pub fn new(Part { path, span, bytes, checksum }: &Part) -> Self {
+        Self { path: path.clone(), span: (span.start, span.end), bytes: *bytes, checksum: *checksum }
+    }
+
+    pub fn load(self) -> Part {
+        let Self { path, span: (start, end), bytes, checksum } = self;
+        Part { path, span: start..end, bytes, checksum }
+    }
+}

@@ -1,0 +1,108 @@
+//! The stored form of manifests, tombstones, history and allowances.
+//!
+//! An object is one line of header and then one JSON value:
+//!
+//! ```text
+//! stepwise KIND VERSION CHECKSUM
+//! {...}
+//! ```
+//!
+//! The checksum is the XXH3-64 of all that follows the first line, in hexadecimal. The structs in this folder are the
+//! format, and they contain no type from elsewhere, so a change to the engine cannot alter it by accident. Users' saved
+//! work depends on it: to change it, raise [`VERSION`], go on reading the earlier ones, and add to `golden`.
+
+mod allowances;
+mod checkpoint;
+mod history;
+#[cfg(test)]
+mod tests;
+mod variable;
+mod workspace;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+pub use self::allowances::{decode_allowances, encode_allowances};
+pub use self::history::{decode_history, encode_history};
+pub use self::workspace::{decode_manifest, encode_manifest};
+
+const VERSION: u32 = 3;
+/// How objects began in versions 1 and 2, which were never released and cannot be read.
+const EARLY_MAGIC: [&[u8]; 2] = [b"stepwise\x01", b"stepwise\x02"];
+
+/// Why an object cannot be used, worded to follow its name.
+pub type Flaw = String;
+
+/// Says who claimed a token. The fence works by being there, so this is only for people to read.
+#[derive(Serialize)]
+struct StoredFence<'a> {
+    leader: &'a str,
+    term: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StoredTombstone {
+    /// The folder under `workspaces/` that is to be deleted.
+    folder: String,
+}
+
+pub fn encode_fence(leader: &str, term: stepwise_protocol::Term) -> Vec<u8> {
+    encode("fence", &StoredFence { leader, term: term.0 })
+}
+
+pub fn encode_tombstone(folder: &str) -> Vec<u8> {
+    encode("tombstone", &StoredTombstone { folder: folder.into() })
+}
+
+/// Gives the dropped workspace's folder.
+pub fn decode_tombstone(bytes: &[u8]) -> Result<String, Flaw> {
+    decode("tombstone", bytes).map(|tombstone: StoredTombstone| tombstone.folder)
+}
+
+fn encode(kind: &str, value: &impl Serialize) -> Vec<u8> {
+    let mut body = serde_json::to_vec(value).expect("the stored structs always serialize");
+    body.push(b'\n');
+    let header = format!("stepwise {kind} {VERSION} {:016x}\n", XxHash3_64::oneshot(&body));
+    [header.as_bytes(), &body].concat()
+}
+
+fn decode<T: DeserializeOwned>(kind: &str, bytes: &[u8]) -> Result<T, Flaw> {
+    serde_json::from_slice(checked_body(kind, bytes)?)
+        .map_err(|error| format!("it cannot be decoded: {error}"))
+}
+
+/// Checks that a file of history is what was written, which is far quicker than decoding it.
+pub fn verify_history(bytes: &[u8]) -> Result<(), Flaw> {
+    checked_body("history", bytes).map(drop)
+}
+
+fn checked_body<'a>(kind: &str, bytes: &'a [u8]) -> Result<&'a [u8], Flaw> {
+    if EARLY_MAGIC.iter().any(|magic| bytes.starts_with(magic)) {
+        return Err(format!("it is in a format older than version {VERSION}, which cannot be read"));
+    }
+    let end = bytes.iter().position(|&byte| byte == b'\n').ok_or("it has no header")?;
+    let (header, body) = (String::from_utf8_lossy(&bytes[..end]), &bytes[end + 1..]);
+    let ["stepwise", found, version, checksum] = header.split(' ').collect::<Vec<_>>()[..] else {
+        return Err("it has no header".into());
+    };
+    if version != VERSION.to_string() {
+        return Err(format!("it is in version {version} of the format, and this release reads {VERSION}"));
+    }
+    if found != kind {
+        return Err(format!("its kind is '{found}', and not '{kind}'"));
+    }
+    if checksum != format!("{:016x}", XxHash3_64::oneshot(body)) {
+        return Err("its checksum is wrong".into());
+    }
+    Ok(body)
+}
+
+/// Decodes each item of a list.
+fn decode_all<S, T, C: FromIterator<T>>(
+    stored: impl IntoIterator<Item = S>,
+    decode: impl FnMut(S) -> Result<T, Flaw>,
+) -> Result<C, Flaw> {
+    stored.into_iter().map(decode).collect()
+}

@@ -1,0 +1,208 @@
+//! The files in `golden` are what a store holds. `UPDATE_GOLDEN=1` rewrites those of a version not yet released.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+
+use stepwise_graph::{Constraint, Initializer, Origin, TaskKind, Variable};
+use stepwise_program::{MachineId, TaskId};
+use stepwise_protocol::client::{Allowance, Priority, Subject};
+use stepwise_protocol::limits::Limit;
+use stepwise_protocol::{Generation, Part, StepId, Term, VariableId, Version};
+use stepwise_tensor::{DType, Tensor};
+
+use super::*;
+use crate::catalog::{Declaration, Entry, SavedState, SavedVariable};
+use crate::history::{Request, RunId, Stretch};
+use crate::layers::Layer;
+use crate::manifest::{
+    ManifestName, Serial, Token, {self},
+};
+use crate::workspace::{Archive, Book, LossEntry, Run};
+
+/// Checks that this is what the golden file holds, and gives the file's bytes.
+fn golden(kind: &str, encoded: &[u8]) -> Vec<u8> {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("src/format/golden/{kind}.{VERSION}"));
+    if std::env::var_os("UPDATE_GOLDEN").is_some() {
+        std::fs::write(&path, encoded).unwrap();
+    }
+    let stored = std::fs::read(&path).unwrap();
+    assert_eq!(String::from_utf8_lossy(encoded), String::from_utf8_lossy(&stored), "the format has changed");
+    stored
+}
+
+fn serial(token: u32, count: u64) -> Serial {
+    Serial { token: Token(token), count }
+}
+
+fn part(path: &str, span: std::ops::Range<usize>) -> Part {
+    Part { path: path.into(), span, bytes: 4096, checksum: u64::MAX - 1 }
+}
+
+fn variable(name: &str, dtype: DType, init: Initializer) -> Variable {
+    let (cuts, constraint) = Default::default();
+    let (name, origin) = (name.into(), Origin("train.py:7".into()));
+    Variable { name, dtype, shape: vec![6, 2], shards: 1, cuts, copies: 1, init, constraint, origin }
+}
+
+/// Every type, every kind of initializer, and every field away from its default.
+fn declarations() -> Vec<Declaration> {
+    let uniform = Initializer::Uniform { low: -0.1, high: 0.1 + 0.2, seed: u64::MAX };
+    let table = Variable {
+        shards: 2,
+        cuts: [1].into(),
+        copies: 2,
+        constraint: Constraint { tasks: vec!["a".into()], kind: Some(TaskKind::Parameter), near: None },
+        ..variable("table", DType::F32, uniform)
+    };
+    let whole = Tensor::from_slice(&[6, 2], &(0..12).collect::<Vec<i32>>()).unwrap();
+    let inline = [
+        table,
+        variable("w", DType::F64, Initializer::Normal { mean: 0.0, std: 1e-300, seed: 1 }),
+        variable("ids", DType::I32, Initializer::Value(whole)),
+        variable("mask", DType::Bool, Initializer::Value(Tensor::zeros(DType::Bool, &[]).unwrap())),
+    ];
+    let large = Declaration {
+        variable: variable("large", DType::I64, Initializer::Value(Tensor::scalar(0i64))),
+        first_value: Some(vec![part("first", 0..6)]),
+    };
+    inline.into_iter().map(|variable| Declaration { variable, first_value: None }).chain([large]).collect()
+}
+
+fn checkpoint(catalog: &BTreeMap<VariableId, Entry>) -> SavedState {
+    let Entry { declaration, homes, .. } = catalog[&VariableId(0)].clone();
+    let layer = |count, rows, is_dense, part| {
+        let rewritten = vec![stepwise_protocol::Rewrite { rows, is_dense }];
+        Arc::new(Layer { serial: serial(2, count), rewritten, parts: vec![part] })
+    };
+    let layers = [layer(3, 0..4, true, part("dense", 0..4)), layer(5, 4..6, false, part("listed", 2..5))];
+    let layers = layers.into_iter().collect();
+    let saved = SavedVariable { declaration, homes, version: Version::default(), layers };
+    SavedState {
+        serial: serial(2, 5),
+        step: StepId(8),
+        bytes: 4096,
+        is_interim: false,
+        variables: [(VariableId(0), saved)].into(),
+    }
+}
+
+fn book() -> Book {
+    let entry = |declaration: Declaration| {
+        let home = |shard| TaskId { machine: MachineId(shard), index: 3 };
+        let homes = (0..declaration.variable.sharding().shards).map(home).collect();
+        Entry::new(Arc::new(declaration), homes, Version::default())
+    };
+    let catalog = (0..).map(VariableId).zip(declarations().into_iter().map(entry)).collect();
+    let run = Run { id: RunId(0), acknowledged: Generation(1), ended: true, began: Serial::default() };
+    let reason = "a shard was lost".into();
+    Book {
+        name: "ranker é".into(),
+        folder: manifest::new_folder("ranker é", serial(1, 1)),
+        owner: Some("ada".into()),
+        shared: vec!["grace".into()],
+        serial: serial(2, 6),
+        generation: Generation(1),
+        committed: StepId(10_000_009),
+        head: StepId(9),
+        empty_seats: [StepId(7)].into(),
+        next_variable: VariableId(6),
+        runs: [("night".into(), run)].into(),
+        losses: vec![LossEntry {
+            generation: Generation(1),
+            from: StepId(4),
+            to: StepId(0),
+            exact: true,
+            reason,
+        }],
+        checkpoints: vec![Arc::new(checkpoint(&catalog))],
+        catalog,
+        base: Some(serial(2, 5)),
+        archives: vec![
+            Archive { serial: serial(1, 3), last: StepId(4) },
+            Archive { serial: serial(2, 6), last: StepId(8) },
+        ],
+    }
+}
+
+#[test]
+fn a_manifest_matches_its_golden_file() {
+    let book = book();
+    assert_eq!(decode_manifest(&golden("manifest", &encode_manifest(&book, book.committed))), Ok(book));
+}
+
+#[test]
+fn history_matches_its_golden_file() {
+    let request = |run, key: &str| Request { run, key: key.into(), work: std::array::from_fn(|at| at as u8) };
+    let requests = vec![request(RunId(0), "batch-1"), request(RunId::unlisted("unnamed"), "\"quoted\"\n")];
+    let stretches = vec![Stretch { first: StepId(5), previous: StepId(2), requests }];
+    assert_eq!(decode_history(&golden("history", &encode_history(stretches.clone()))), Ok(stretches));
+}
+
+#[test]
+fn allowances_match_their_golden_file() {
+    let allowance =
+        |memory_bytes, priority| Allowance { memory_bytes, priority: Some(priority), ..Allowance::default() };
+    let limits = Limit::ALL.into_iter().zip(1..).collect();
+    let allowances = BTreeMap::from([
+        (Subject::EachUser, allowance(Some(1 << 40), Priority::Low)),
+        (Subject::User("ada".into()), allowance(None, Priority::Normal)),
+        (Subject::User("eve".into()), Allowance { limits, is_revoked: true, ..Allowance::default() }),
+        (Subject::Workspace("night".into()), Allowance { owner: Some("ada".into()), ..Allowance::default() }),
+        (Subject::Workspace("ranker".into()), allowance(None, Priority::High)),
+    ]);
+    assert_eq!(decode_allowances(&golden("allowances", &encode_allowances(&allowances))), Ok(allowances));
+}
+
+#[test]
+fn tombstones_and_fences_match_their_golden_files() {
+    let folder = book().folder;
+    assert_eq!(decode_tombstone(&golden("tombstone", &encode_tombstone(&folder))), Ok(folder));
+    golden("fence", &encode_fence("master-1:7000", Term(4)));
+}
+
+#[test]
+fn names_match_their_golden_file() {
+    let book = book();
+    let stem = manifest::stem_of_name(&book.name);
+    assert_eq!(manifest::stem_of_folder(&book.folder), stem);
+    let name = |is_tombstone| ManifestName { stem: stem.clone(), serial: book.serial, is_tombstone };
+    let mut paths = vec![manifest::fence_path(Token(2)), name(false).path(), name(true).path()];
+    assert_eq!(ManifestName::parse(&paths[2]), Some(name(true)));
+    paths.extend([manifest::parts_of(&book.folder), manifest::initializers_of(&book.folder)]);
+    paths.extend(manifest::history_paths(&book));
+    golden("names", (paths.join("\n") + "\n").as_bytes());
+}
+
+#[test]
+fn any_flipped_bit_or_lost_end_is_noticed() {
+    let bytes = encode_manifest(&book(), StepId(10));
+    for at in 0..bytes.len() {
+        let mut flipped = bytes.clone();
+        flipped[at] ^= 1 << (at % 8);
+        assert!(decode_manifest(&flipped).is_err() && decode_manifest(&bytes[..at]).is_err(), "{at}");
+    }
+}
+
+#[test]
+fn another_version_or_kind_is_refused_by_name() {
+    let newer = String::from_utf8(encode_tombstone("w")).unwrap().replacen(" 3 ", " 4 ", 1);
+    assert!(decode_tombstone(newer.as_bytes()).unwrap_err().contains("version 4"));
+    assert!(decode_manifest(b"stepwise\x02...").unwrap_err().contains("older than version 3"));
+    assert!(decode_manifest(&encode_tombstone("w")).unwrap_err().contains("tombstone"));
+}
+
+#[test]
+fn a_manifest_that_contradicts_itself_is_refused() {
+    let spoilers: [fn(&mut Book); 4] = [
+        |book| book.base = Some(serial(9, 9)),
+        |book| book.archives.truncate(1),
+        |book| book.next_variable = VariableId(1),
+        |book| book.catalog.values_mut().for_each(|entry| entry.homes.clear()),
+    ];
+    for spoil in spoilers {
+        let mut book = book();
+        spoil(&mut book);
+        assert!(decode_manifest(&encode_manifest(&book, book.committed)).is_err());
+    }
+}

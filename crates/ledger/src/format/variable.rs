@@ -1,0 +1,213 @@
+//! The stored form of variables' declarations.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use serde::{Deserialize, Serialize};
+use stepwise_graph::{Constraint, Initializer, Origin, TaskKind, Variable};
+use stepwise_program::{Homes, MachineId, TaskId};
+use stepwise_protocol::VariableId;
+use stepwise_tensor::{DType, Tensor};
+
+use super::Flaw;
+use super::checkpoint::StoredPart;
+use crate::catalog::Declaration;
+
+/// Gathers the declarations of a manifest, so that each is stored once however many checkpoints have it.
+#[derive(Default)]
+pub(super) struct Declarations {
+    stored: Vec<StoredDeclaration>,
+    positions: BTreeMap<VariableId, Vec<(Arc<Declaration>, usize)>>,
+}
+
+/// A variable as the catalog or a checkpoint names it.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct StoredVariable {
+    id: u32,
+    /// A position in the manifest's declarations.
+    declaration: usize,
+    /// Each shard's machine and task. A recovery uses them only to keep together the shards that shared a task.
+    homes: Vec<(u32, u16)>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct StoredDeclaration {
+    name: String,
+    dtype: StoredType,
+    shape: Vec<usize>,
+    shards: u32,
+    /// The rows at which the engine has divided those shards further.
+    cuts: Vec<usize>,
+    copies: u32,
+    init: StoredInitializer,
+    /// Parts that are laid over the initializer's values to give its first value.
+    first_value: Option<Vec<StoredPart>>,
+    /// The names of the tasks that it is confined to, if any.
+    tasks: Vec<String>,
+    task_kind: Option<StoredTaskKind>,
+    /// The user's file and line.
+    origin: String,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum StoredType {
+    Bool,
+    Int32,
+    Int64,
+    Float32,
+    Float64,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum StoredTaskKind {
+    Parameter,
+    Compute,
+}
+
+/// Real numbers are the shortest decimal strings that read back exactly. JSON's own numbers need not.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "lowercase", deny_unknown_fields)]
+enum StoredInitializer {
+    /// A scalar or the whole value, as little-endian elements in base64.
+    Value {
+        shape: Vec<usize>,
+        base64: String,
+    },
+    Uniform {
+        low: String,
+        high: String,
+        seed: u64,
+    },
+    Normal {
+        mean: String,
+        std: String,
+        seed: u64,
+    },
+}
+
+impl Declarations {
+    pub fn store(&mut self, id: VariableId, declaration: &Arc<Declaration>, homes: &Homes) -> StoredVariable {
+        let known = self.positions.entry(id).or_default();
+        let found = known.iter().find(|(other, _)| Arc::ptr_eq(other, declaration) || other == declaration);
+        let position = found.map(|&(_, position)| position).unwrap_or_else(|| {
+            known.push((declaration.clone(), self.stored.len()));
+            self.stored.push(StoredDeclaration::new(declaration));
+            self.stored.len() - 1
+        });
+        let homes = homes.iter().map(|task| (task.machine.0, task.index)).collect();
+        StoredVariable { id: id.0, declaration: position, homes }
+    }
+
+    pub fn finish(self) -> Vec<StoredDeclaration> {
+        self.stored
+    }
+}
+
+impl StoredVariable {
+    pub fn load(self, all: &[Arc<Declaration>]) -> Result<(VariableId, Arc<Declaration>, Homes), Flaw> {
+        let declaration = all.get(self.declaration).ok_or("a variable has no declaration")?;
+        if self.homes.len() != declaration.variable.sharding().shards as usize {
+            return Err(format!("'{}' does not have one home for each shard", declaration.variable.name));
+        }
+        let task = |(machine, index)| TaskId { machine: MachineId(machine), index };
+        Ok((VariableId(self.id), declaration.clone(), self.homes.into_iter().map(task).collect()))
+    }
+}
+
+impl StoredDeclaration {
+    fn new(Declaration { variable, first_value }: &Declaration) -> Self {
+        let Variable { name, dtype, shape, shards, cuts, copies, init, constraint, origin } = variable;
+        Self {
+            name: name.clone(),
+            dtype: match dtype {
+                DType::Bool => StoredType::Bool,
+                DType::I32 => StoredType::Int32,
+                DType::I64 => StoredType::Int64,
+                DType::F32 => StoredType::Float32,
+                DType::F64 => StoredType::Float64,
+            },
+            shape: shape.clone(),
+            shards: *shards,
+            cuts: cuts.to_vec(),
+            copies: *copies,
+            init: StoredInitializer::new(init),
+            first_value: first_value.as_ref().map(|parts| parts.iter().map(StoredPart::new).collect()),
+            tasks: constraint.tasks.clone(),
+            task_kind: constraint.kind.map(|kind| match kind {
+                TaskKind::Parameter => StoredTaskKind::Parameter,
+                TaskKind::Compute => StoredTaskKind::Compute,
+            }),
+            origin: origin.to_string(),
+        }
+    }
+
+    pub fn load(self) -> Result<Arc<Declaration>, Flaw> {
+        let dtype = match self.dtype {
+            StoredType::Bool => DType::Bool,
+            StoredType::Int32 => DType::I32,
+            StoredType::Int64 => DType::I64,
+            StoredType::Float32 => DType::F32,
+            StoredType::Float64 => DType::F64,
+        };
+        let kind = self.task_kind.map(|kind| match kind {
+            StoredTaskKind::Parameter => TaskKind::Parameter,
+            StoredTaskKind::Compute => TaskKind::Compute,
+        });
+        let variable = Variable {
+            name: self.name,
+            dtype,
+            shape: self.shape,
+            shards: self.shards,
+            cuts: self.cuts.into(),
+            copies: self.copies,
+            init: self.init.load(dtype)?,
+            constraint: Constraint { tasks: self.tasks, kind, near: None },
+            origin: Origin(self.origin.into()),
+        };
+        variable.check().map_err(|error| error.to_string())?;
+        let first_value = self.first_value.map(|parts| parts.into_iter().map(StoredPart::load).collect());
+        Ok(Arc::new(Declaration { variable, first_value }))
+    }
+}
+
+impl StoredInitializer {
+    fn new(init: &Initializer) -> Self {
+        let real = |value: f64| format!("{value:?}");
+        match *init {
+            Initializer::Value(ref value) => {
+                Self::Value { shape: value.shape().to_vec(), base64: BASE64.encode(value.bytes()) }
+            }
+            Initializer::Import(_) => unreachable!("a variable is created only once its import is in parts"),
+            Initializer::Uniform { low, high, seed } => {
+                Self::Uniform { low: real(low), high: real(high), seed }
+            }
+            Initializer::Normal { mean, std, seed } => {
+                Self::Normal { mean: real(mean), std: real(std), seed }
+            }
+        }
+    }
+
+    fn load(self, dtype: DType) -> Result<Initializer, Flaw> {
+        let real = |text: String| text.parse::<f64>().map_err(|_| format!("'{text}' is no number"));
+        Ok(match self {
+            Self::Value { shape, base64 } => {
+                let bytes = BASE64.decode(base64).map_err(|error| error.to_string())?;
+                Initializer::Value(
+                    Tensor::from_bytes(dtype, &shape, &bytes).map_err(|error| error.to_string())?,
+                )
+            }
+            Self::Uniform { low, high, seed } => {
+                Initializer::Uniform { low: real(low)?, high: real(high)?, seed }
+            }
+            Self::Normal { mean, std, seed } => {
+                Initializer::Normal { mean: real(mean)?, std: real(std)?, seed }
+            }
+        })
+    }
+}

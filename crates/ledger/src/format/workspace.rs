@@ -1,0 +1,192 @@
+//! The stored form of a workspace: its manifest.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use stepwise_protocol::{Generation, StepId, VariableId, Version};
+
+use super::checkpoint::{LayerTable, StoredCheckpoint, StoredLayer};
+use super::variable::{Declarations, StoredDeclaration, StoredVariable};
+use super::{Flaw, decode, decode_all, encode};
+use crate::catalog::Entry;
+use crate::history::RunId;
+use crate::manifest::Serial;
+use crate::workspace::{Archive, Book, LossEntry, Run};
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StoredManifest {
+    name: String,
+    /// Where its history and parts are, under `workspaces/`.
+    folder: String,
+    /// The same as in the manifest's own name.
+    serial: String,
+    owner: Option<String>,
+    shared_with: Vec<String>,
+    generation: u64,
+    /// The last step that stands.
+    head: u64,
+    /// No client has seen a step number above this.
+    reserved: u64,
+    /// The numbers in the history that were set aside for read-only steps which have not committed.
+    unfilled_numbers: Vec<u64>,
+    /// The files of history, in order. Each starts after the last step of the one before.
+    history: Vec<StoredArchive>,
+    runs: Vec<StoredRun>,
+    losses: Vec<StoredLoss>,
+    next_variable: u32,
+    declarations: Vec<StoredDeclaration>,
+    catalog: Vec<StoredEntry>,
+    layers: Vec<StoredLayer>,
+    /// Oldest first.
+    checkpoints: Vec<StoredCheckpoint>,
+    /// The serial number of the checkpoint that was last saved or restored.
+    base: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StoredArchive {
+    serial: String,
+    last: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StoredRun {
+    name: String,
+    id: u64,
+    /// The generation of the last loss that it has acknowledged.
+    acknowledged: u64,
+    ended: bool,
+}
+
+/// A rollback that undid the steps which lead to `from` but not to `to`.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StoredLoss {
+    generation: u64,
+    from: u64,
+    to: u64,
+    exact: bool,
+    reason: String,
+}
+
+/// A variable that exists.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StoredEntry {
+    variable: StoredVariable,
+    /// The most copies that any step has declared.
+    copies: u32,
+}
+
+pub fn encode_manifest(book: &Book, reserved: StepId) -> Vec<u8> {
+    let mut declarations = Declarations::default();
+    let store_entry = |(&id, entry): (&VariableId, &Entry)| StoredEntry {
+        variable: declarations.store(id, &entry.declaration, &entry.homes),
+        copies: entry.copies,
+    };
+    let catalog = book.catalog.iter().map(store_entry).collect();
+    let mut layers = LayerTable::default();
+    let checkpoints =
+        book.checkpoints.iter().map(|it| StoredCheckpoint::new(it, &mut declarations, &mut layers)).collect();
+    let store_run = |(name, run): (&String, &Run)| StoredRun {
+        name: name.clone(),
+        id: run.id.0,
+        acknowledged: run.acknowledged.0,
+        ended: run.ended,
+    };
+    let store_loss = |loss: &LossEntry| StoredLoss {
+        generation: loss.generation.0,
+        from: loss.from.0,
+        to: loss.to.0,
+        exact: loss.exact,
+        reason: loss.reason.clone(),
+    };
+    let stored = StoredManifest {
+        name: book.name.clone(),
+        folder: book.folder.clone(),
+        serial: book.serial.to_string(),
+        owner: book.owner.clone(),
+        shared_with: book.shared.clone(),
+        generation: book.generation.0,
+        head: book.head.0,
+        reserved: reserved.0,
+        unfilled_numbers: book.empty_seats.iter().map(|step| step.0).collect(),
+        history: book
+            .archives
+            .iter()
+            .map(|it| StoredArchive { serial: it.serial.to_string(), last: it.last.0 })
+            .collect(),
+        runs: book.runs.iter().map(store_run).collect(),
+        losses: book.losses.iter().map(store_loss).collect(),
+        next_variable: book.next_variable.0,
+        declarations: declarations.finish(),
+        catalog,
+        layers: layers.finish(),
+        checkpoints,
+        base: book.base.map(|serial| serial.to_string()),
+    };
+    encode("manifest", &stored)
+}
+
+/// Every reserved step number counts as used, since a client may have seen it. Shards have no versions or standbys.
+pub fn decode_manifest(bytes: &[u8]) -> Result<Book, Flaw> {
+    let stored: StoredManifest = decode("manifest", bytes)?;
+    let declarations: Vec<_> = decode_all(stored.declarations, StoredDeclaration::load)?;
+    let layers: Vec<_> = decode_all(stored.layers, StoredLayer::load)?;
+    let load_entry = |StoredEntry { variable, copies }| {
+        let (id, declaration, homes) = variable.load(&declarations)?;
+        Ok((id, Entry { copies, ..Entry::new(declaration, homes, Version::default()) }))
+    };
+    let load_run = |StoredRun { name, id, acknowledged, ended }| {
+        (name, Run { id: RunId(id), acknowledged: Generation(acknowledged), ended, began: Serial::default() })
+    };
+    let load_loss = |StoredLoss { generation, from, to, exact, reason }| LossEntry {
+        generation: Generation(generation),
+        from: StepId(from),
+        to: StepId(to),
+        exact,
+        reason,
+    };
+    let load_archive =
+        |StoredArchive { serial, last }| Ok(Archive { serial: serial.parse()?, last: StepId(last) });
+    let book = Book {
+        name: stored.name,
+        folder: stored.folder,
+        owner: stored.owner,
+        shared: stored.shared_with,
+        serial: stored.serial.parse()?,
+        generation: Generation(stored.generation),
+        committed: StepId(stored.reserved),
+        head: StepId(stored.head),
+        empty_seats: stored.unfilled_numbers.into_iter().map(StepId).collect(),
+        catalog: decode_all(stored.catalog, load_entry)?,
+        next_variable: VariableId(stored.next_variable),
+        runs: stored.runs.into_iter().map(load_run).collect(),
+        losses: stored.losses.into_iter().map(load_loss).collect(),
+        checkpoints: decode_all(stored.checkpoints, |checkpoint| checkpoint.load(&declarations, &layers))?,
+        base: stored.base.map(|serial| serial.parse()).transpose()?,
+        archives: decode_all(stored.history, load_archive)?,
+    };
+    if !is_consistent(&book) {
+        return Err("it contradicts itself".into());
+    }
+    Ok(book)
+}
+
+/// Everything that the coordinator takes for granted in a ledger of its own making.
+fn is_consistent(book: &Book) -> bool {
+    let saved = book.checkpoints.iter().flat_map(|state| state.variables.keys());
+    let names: BTreeSet<_> = book.catalog.values().map(|entry| entry.name()).collect();
+    book.committed.0.max(book.generation.0) < u64::MAX / 4
+        && book.next_variable.0 < u32::MAX / 2
+        && book.head.max(book.archived()) <= book.committed
+        && book.archives.is_sorted_by_key(|archive| archive.last)
+        && book.base.is_some() == book.base().is_some()
+        && book.checkpoints.iter().all(|state| state.step <= book.archived())
+        && book.catalog.values().all(|entry| entry.copies > 0)
+        && names.len() == book.catalog.len()
+        && book.catalog.keys().chain(saved).all(|id| *id < book.next_variable)
+}

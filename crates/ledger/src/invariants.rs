@@ -1,0 +1,68 @@
+//! What must be true of the ledger after every record, and a view of its history for the simulator's checks.
+
+use std::collections::BTreeSet;
+
+use stepwise_protocol::StepId;
+
+use super::workspace::WorkspaceState;
+use super::{Ledger, Presence};
+
+/// The steps that led to one state of a workspace, in order, each with its key.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Branch {
+    /// The workspace's name.
+    pub workspace: String,
+    /// The steps.
+    pub steps: Vec<(StepId, String)>,
+}
+
+impl Ledger {
+    /// Panics if the ledger contradicts itself. This reads all of it, so only tests call it.
+    pub fn assert_invariants(&self) {
+        let present = self.machines.iter().filter(|machine| machine.presence == Presence::Present).count();
+        assert_eq!(self.present, present, "the count of present machines is wrong");
+        let mut folders = BTreeSet::new();
+        for (&id, state) in &self.workspaces {
+            assert!(id < self.next_workspace, "a workspace has an id that will be given out again");
+            assert!(folders.insert(&state.book.folder), "two workspaces share a folder");
+            assert_steps_are_ordered(state);
+            assert_catalog_is_sound(state);
+        }
+    }
+
+    /// For each workspace, the steps that stand, and those that stood just before each of its losses.
+    pub fn branches(&self) -> impl Iterator<Item = Branch> {
+        self.workspaces.values().flat_map(|state| {
+            let heads = state.book.losses.iter().map(|loss| loss.from).chain([state.book.head]);
+            heads.map(move |head| {
+                let steps = state.history.steps(StepId(0), head).filter(|(step, _)| state.is_step(*step));
+                let steps = steps.map(|(step, request)| (step, request.key.into())).collect();
+                Branch { workspace: state.book.name.clone(), steps }
+            })
+        })
+    }
+}
+
+fn assert_catalog_is_sound(state: &WorkspaceState) {
+    let mut names = BTreeSet::new();
+    for (&id, entry) in &state.book.catalog {
+        assert!(id < state.book.next_variable, "a variable has an id that will be given out again");
+        assert!(names.insert(entry.name()), "two variables share a name");
+        assert!(entry.version.ticket <= state.ticket, "a variable was written by an uncommitted step");
+        assert_eq!(entry.homes.len(), entry.standbys.len(), "not every shard has a list of standbys");
+        for (index, _) in entry.shards() {
+            let mut tasks = BTreeSet::new();
+            assert!(entry.holders(index).all(|task| tasks.insert(task)), "a task holds a shard twice");
+        }
+    }
+}
+
+fn assert_steps_are_ordered(state: &WorkspaceState) {
+    let book = &state.book;
+    assert!(book.saved_step() <= book.head, "the base checkpoint is ahead of the last step that stands");
+    assert!(book.head <= book.committed, "the last step that stands has a number that was never used");
+    assert!(book.base.is_none() || book.base().is_some(), "the base checkpoint has not been kept");
+    assert!(book.checkpoints.is_sorted_by(|a, b| a.serial < b.serial), "the checkpoints are out of order");
+    assert!(book.losses.is_sorted_by(|a, b| a.generation < b.generation), "the losses are out of order");
+    assert!(book.last_loss() <= book.generation(), "a loss began a generation that has not come");
+}

@@ -1,0 +1,124 @@
+//! How a checkpoint holds a variable: as layers of parts, laid in order over the variable's first value.
+//!
+//! Each save adds one layer, with the rows that changed since its parent. It also *rewrites* some ranges of rows, which
+//! means that it holds everything that is needed for them. An older part is dead once all of its span has been
+//! rewritten. Compaction, full saves and the repair of damaged parts are all done by choosing what to rewrite.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use stepwise_protocol::ranges::RangeSet;
+use stepwise_protocol::{Part, Rewrite};
+
+use super::manifest::Serial;
+
+/// What one save wrote of one variable.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Layer {
+    /// The serial number of the save.
+    pub serial: Serial,
+    /// The ranges for which no older layer is needed. They ascend and do not overlap.
+    pub rewritten: Vec<Rewrite>,
+    /// Their spans ascend and do not overlap.
+    pub parts: Vec<Part>,
+}
+
+/// A variable's layers, oldest first. Checkpoints share the layers that they have in common.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Layers(Vec<Arc<Layer>>);
+
+/// What some rows of a variable are made from.
+pub struct Makeup<'a> {
+    /// The parts that are still needed for them, in the order in which they are laid.
+    pub parts: Vec<&'a Part>,
+    /// All the rows, by the save that last rewrote them, oldest first. Rows that none has rewritten come first.
+    pub ranges: Vec<(Option<Serial>, Rewrite)>,
+    /// The position of the oldest layer that has one of the parts.
+    oldest_layer: usize,
+}
+
+impl Layer {
+    pub fn is_well_formed(&self) -> bool {
+        fn ascend<'a>(mut ranges: impl Iterator<Item = &'a Range<usize>>) -> bool {
+            let next =
+                |end: usize, it: &Range<usize>| (end <= it.start && it.start <= it.end).then_some(it.end);
+            ranges.try_fold(0, next).is_some()
+        }
+        ascend(self.rewritten.iter().map(|it| &it.rows)) && ascend(self.parts.iter().map(|it| &it.span))
+    }
+}
+
+impl FromIterator<Arc<Layer>> for Layers {
+    fn from_iter<I: IntoIterator<Item = Arc<Layer>>>(layers: I) -> Self {
+        Self(layers.into_iter().collect())
+    }
+}
+
+impl Layers {
+    pub fn iter(&self) -> impl Iterator<Item = &Arc<Layer>> {
+        self.0.iter()
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// These layers with `newer` on top, less the oldest ones if none of their parts is needed any more.
+    pub fn under(&self, newer: &Self, rows: usize) -> Self {
+        let mut stacked: Self = self.iter().chain(newer.iter()).cloned().collect();
+        if !newer.is_empty() {
+            let dead = stacked.makeup(0..rows).oldest_layer;
+            stacked.0.drain(..dead);
+        }
+        stacked
+    }
+
+    /// Parts are chosen by their rows, so it does not matter how many shards wrote them.
+    pub fn makeup(&self, rows: Range<usize>) -> Makeup<'_> {
+        let mut makeup = Makeup { parts: Vec::new(), ranges: Vec::new(), oldest_layer: self.len() };
+        let mut unresolved = RangeSet::of(rows.clone());
+        // Everything is gathered newest first and in descending order, and reversed at the end.
+        for (position, layer) in self.0.iter().enumerate().rev() {
+            if unresolved.is_empty() {
+                break;
+            }
+            for part in overlapping(&layer.parts, |part| &part.span, &rows).iter().rev() {
+                if unresolved.overlaps(&part.span) {
+                    makeup.parts.push(part);
+                    makeup.oldest_layer = position;
+                }
+            }
+            for rewrite in overlapping(&layer.rewritten, |rewrite| &rewrite.rows, &rows).iter().rev() {
+                for rows in unresolved.remove(&rewrite.rows).into_iter().rev() {
+                    makeup.ranges.push((Some(layer.serial), Rewrite { rows, is_dense: rewrite.is_dense }));
+                }
+            }
+        }
+        makeup.parts.reverse();
+        makeup.ranges.reverse();
+        makeup.ranges.splice(..0, unresolved.ranges().map(|rows| (None, Rewrite { rows, is_dense: false })));
+        makeup
+    }
+}
+
+impl Makeup<'_> {
+    /// The ranges in which a row that no part holds has the variable's first value. They ascend.
+    pub fn implicit(&self) -> Vec<Range<usize>> {
+        let sparse = self.ranges.iter().filter(|(_, range)| !range.is_dense);
+        let mut ranges: Vec<_> = sparse.map(|(_, range)| range.rows.clone()).collect();
+        ranges.sort_unstable_by_key(|rows| rows.start);
+        ranges.dedup_by(|next, last| (last.end == next.start).then(|| last.end = next.end).is_some());
+        ranges
+    }
+}
+
+/// Those of `items`, whose ranges ascend, that overlap `rows`.
+fn overlapping<'a, T>(items: &'a [T], range: impl Fn(&T) -> &Range<usize>, rows: &Range<usize>) -> &'a [T] {
+    let items = &items[items.partition_point(|item| range(item).end <= rows.start)..];
+    &items[..items.partition_point(|item| range(item).start < rows.end)]
+}

@@ -1,0 +1,272 @@
+//! What the masters replicate.
+//!
+//! The ledger decides nothing. The [`Coordinator`](stepwise_coordinator::Coordinator) describes each decision as a change,
+//! and every master makes the same changes in the same order.
+
+#![allow(
+    missing_docs,
+    reason = "this is the coordinator's data, and a field whose name says it all has no comment"
+)]
+
+pub mod catalog;
+pub mod change;
+mod checkpoints;
+pub mod fetches;
+pub mod format;
+pub mod history;
+mod invariants;
+pub mod lagging;
+pub mod layers;
+pub mod manifest;
+pub mod packed;
+mod precedents;
+pub mod saved;
+pub mod saving;
+pub mod sessions;
+pub mod shard_versions;
+pub mod workspace;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stepwise_program::{TaskId, TaskSpec};
+use stepwise_protocol::client::{Allowance, Subject};
+use stepwise_protocol::{ClusterId, ShardId, StoreId, WorkspaceId};
+
+use self::change::{Change, Edit};
+use self::history::History;
+pub use self::invariants::Branch;
+use self::manifest::Serial;
+use self::workspace::WorkspaceState;
+
+/// The state that the masters' log builds. A snapshot is its serde form; a clone is cheap.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Ledger {
+    /// The last record that was accepted.
+    pub tip: Tip,
+    pub cluster: ClusterId,
+    /// The identity of the checkpoint store, once it is known. No other store is ever used.
+    pub store: Option<StoreId>,
+    /// Whether every workspace in the store has been taken in. Until then, none is served.
+    pub recovered: bool,
+    /// The masters' founding, as of the last term.
+    pub founding: u64,
+    /// The last serial number taken. It is in the log before anything in the store is named by it.
+    pub serial: Serial,
+    /// By machine id.
+    pub machines: Vec<MachineEntry>,
+    /// How many of them are present, and the most that ever were at once.
+    present: usize,
+    pub most_present: usize,
+    /// The tasks that hold shards and are out of reach, and for at least how long they have been.
+    pub absences: BTreeMap<TaskId, Duration>,
+    pub workspaces: BTreeMap<WorkspaceId, WorkspaceState>,
+    pub next_workspace: WorkspaceId,
+    pub allowances: BTreeMap<Subject, Allowance>,
+    /// A store whose newest allowances are older than these has been put back from a backup.
+    pub allowances_stored: Option<Serial>,
+    /// The folders of dropped workspaces that the store may still hold, each with its tombstone once it has one.
+    pub dropped: BTreeMap<String, Option<Serial>>,
+    /// The stems of the workspaces that could not be recovered, and why.
+    pub damaged: BTreeMap<String, String>,
+    /// The history of a workspace that is being recovered, which is too large for one record.
+    incoming: History,
+}
+
+/// A machine that has joined at some time.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MachineEntry {
+    pub name: String,
+    pub tasks: Vec<TaskSpec>,
+    pub spare: bool,
+    pub zone: String,
+    pub draining: bool,
+    pub presence: Presence,
+}
+
+/// Whether a new leader should expect a machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Presence {
+    Present,
+    Away,
+    /// Its name now belongs to a machine with other tasks.
+    Retired,
+}
+
+/// Names a record: its place among those accepted, and the coordinator that wrote it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tip {
+    pub position: u64,
+    pub author: u64,
+}
+
+/// One entry in the masters' log.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    pub follows: Tip,
+    pub author: u64,
+    pub changes: Vec<Change>,
+}
+
+/// What became of a record, for [`Input::Applied`](stepwise_coordinator::Input::Applied).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Applied {
+    pub record: Tip,
+    pub accepted: bool,
+}
+
+impl Record {
+    pub fn tip(&self) -> Tip {
+        Tip { position: self.follows.position + 1, author: self.author }
+    }
+}
+
+/// Where a shard's live copies are.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ShardCopies<'a> {
+    /// The shard.
+    pub shard: (WorkspaceId, ShardId),
+    /// Its workspace's name.
+    pub workspace: &'a str,
+    /// Its variable's name.
+    pub variable: &'a str,
+    /// How many it should have.
+    pub wanted: u32,
+    /// The machine's name and the task's index, for its home and then for each standby.
+    pub holders: Vec<(&'a str, u16)>,
+    /// Whether any of those machines is being drained.
+    pub is_draining: bool,
+    /// Whether no step has written it since it was loaded.
+    pub is_pristine: bool,
+}
+
+impl Ledger {
+    pub fn workspace_named(&self, name: &str) -> Option<WorkspaceId> {
+        self.workspaces.iter().find(|(_, state)| state.book.name == name).map(|(&id, _)| id)
+    }
+
+    /// Every shard of every workspace.
+    pub fn copies(&self) -> impl Iterator<Item = ShardCopies<'_>> {
+        let catalogs = self.workspaces.iter().map(|(&id, state)| (id, &state.book.catalog));
+        let entries = catalogs.flat_map(|(id, catalog)| catalog.iter().map(move |entry| (id, entry)));
+        entries.flat_map(move |(workspace, (&variable, entry))| {
+            entry.shards().map(move |(index, _)| {
+                let machines = || {
+                    entry
+                        .holders(index)
+                        .filter_map(|task| Some((self.machines.get(task.machine.index())?, task.index)))
+                };
+                ShardCopies {
+                    shard: (workspace, ShardId { variable, index }),
+                    workspace: &self.workspaces[&workspace].book.name,
+                    variable: entry.name(),
+                    wanted: entry.copies,
+                    holders: machines().map(|(machine, task)| (machine.name.as_str(), task)).collect(),
+                    is_draining: machines().any(|(machine, _)| machine.draining),
+                    is_pristine: entry.is_pristine(),
+                }
+            })
+        })
+    }
+
+    /// How many cuts all the variables have.
+    pub fn cuts(&self) -> usize {
+        let entries = self.workspaces.values().flat_map(|state| state.book.catalog.values());
+        entries.map(|entry| entry.declaration.variable.cuts.len()).sum()
+    }
+
+    /// Applies the log's next record. One that was not written against this very state changes nothing.
+    pub fn apply(&mut self, record: &Record) -> Applied {
+        let accepted = record.follows == self.tip;
+        if accepted {
+            record.changes.iter().for_each(|change| self.change(change));
+            self.tip = record.tip();
+        }
+        Applied { record: record.tip(), accepted }
+    }
+
+    fn count_presence(&mut self, before: Presence, after: Presence) {
+        self.present += usize::from(after == Presence::Present);
+        self.present -= usize::from(before == Presence::Present);
+        self.most_present = self.most_present.max(self.present);
+    }
+
+    pub fn change(&mut self, change: &Change) {
+        match change {
+            Change::Found(cluster) => {
+                let Self { tip, serial, store, .. } = *self;
+                *self = Self { tip, serial, store, cluster: *cluster, ..Self::default() }
+            }
+            Change::Store(store) => self.store = Some(*store),
+            Change::Recovered(recovered) => self.recovered = *recovered,
+            Change::Term => {
+                self.incoming = History::default();
+                self.workspaces.values_mut().for_each(WorkspaceState::begin_term);
+            }
+            Change::Resumed { founding } => {
+                self.founding = *founding;
+                // The disks may be old, and the tasks may have come back since.
+                self.absences.clear();
+                for state in self.workspaces.values_mut() {
+                    state.is_doubted = true;
+                    state.published = None;
+                    state.saving.forget_progress();
+                }
+            }
+            Change::Claiming => {}
+            Change::AllowancesStored(serial) => self.allowances_stored = Some(*serial),
+            Change::Fenced(token) => {
+                assert!(*token > self.serial.token, "tokens only grow");
+                self.serial = Serial { token: *token, count: 0 };
+                // Each is about to be read again, and may have been repaired or removed.
+                self.damaged.clear();
+            }
+            Change::Serial => self.serial.count += 1,
+            Change::AddMachine(machine) => {
+                self.machines.push(machine.clone());
+                self.count_presence(Presence::Away, machine.presence);
+            }
+            Change::Machine { id, spare, presence } => {
+                let machine = &mut self.machines[id.index()];
+                machine.spare = *spare;
+                let before = std::mem::replace(&mut machine.presence, *presence);
+                self.count_presence(before, *presence);
+            }
+            Change::Drain(id, draining) => self.machines[id.index()].draining = *draining,
+            Change::Zone(id, zone) => self.machines[id.index()].zone.clone_from(zone),
+            Change::Absences(absences) => self.absences.clone_from(absences),
+            Change::Returned(tasks) => self.absences.retain(|task, _| !tasks.contains(task)),
+            Change::Incoming(stretch) => self.incoming.insert(stretch.clone()),
+            Change::AddWorkspace(book) => {
+                let state = WorkspaceState::new((**book).clone(), std::mem::take(&mut self.incoming));
+                self.workspaces.insert(self.next_workspace, state);
+                self.next_workspace = self.next_workspace.next();
+            }
+            Change::Damaged { stem, reason } => drop(self.damaged.insert(stem.clone(), reason.clone())),
+            Change::DropWorkspace(id) => {
+                self.dropped.extend(self.workspaces.remove(id).map(|state| (state.book.folder, None)));
+            }
+            Change::ResumeDrop(folder) => _ = self.dropped.insert(folder.clone(), None),
+            Change::TombstoneWritten(folder, serial) => {
+                self.dropped.insert(folder.clone(), Some(*serial));
+            }
+            Change::FilesDeleted(folder) => _ = self.dropped.remove(folder),
+            Change::Allow(subject, allowance) if *allowance == Allowance::default() => {
+                self.allowances.remove(subject);
+            }
+            Change::Allow(subject, allowance) => {
+                drop(self.allowances.insert(subject.clone(), allowance.clone()))
+            }
+            Change::In(id, edit) => {
+                let state = self.workspaces.get_mut(id).expect("only a workspace that exists is edited");
+                if let Edit::Serial = edit {
+                    self.serial.count += 1;
+                    state.book.serial = self.serial;
+                } else {
+                    state.edit(edit);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! The names of what the masters keep in the store, which is enough to recover when all their disks are gone.
+//!
+//! ```text
+//! fences/TOKEN                                   one for each leader, never deleted
+//! manifests/STEM/SERIAL                          the newest describes the workspace with that name,
+//! manifests/STEM/SERIAL.dropped                  or is a tombstone, which says that there is none
+//! manifests/allowances/SERIAL                    the newest has every quota and priority
+//! workspaces/FOLDER/history/SERIAL.FIRST-LAST    steps and their keys
+//! workspaces/FOLDER/initializers/SERIAL/...      first values too large for the log
+//! workspaces/FOLDER/parts/SERIAL/...             what one save wrote
+//! ```
+//!
+//! A `STEM` is made from a workspace's name, and a `FOLDER` from that and the serial number of its creation. Every
+//! name contains a fencing token, so none is ever used for two different things. [`super::format`] says what is in
+//! the objects.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+use stepwise_protocol::StepId;
+use twox_hash::XxHash3_64;
+
+use super::workspace::{Archive, Book};
+
+pub const FENCES: &str = "fences/";
+pub const MANIFESTS: &str = "manifests/";
+/// Takes the place of a stem. It cannot be one, since it has no hash.
+pub const ALLOWANCES: &str = "allowances";
+const TOMBSTONE_SUFFIX: &str = ".dropped";
+/// The step numbers that a manifest reserves. More are asked for when half are left, so even at 10,000 steps
+/// a second the store can be away for minutes before a step waits for it.
+pub const RESERVED_STEPS: u64 = 10_000_000;
+
+stepwise_tensor::id! {
+    /// A fencing token. The store gives each to one leader, and each is higher than all that it gave before.
+    Token(u32)
+}
+
+/// Orders everything that is written to the store, across leaders, old disks and lost logs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Serial {
+    pub token: Token,
+    pub count: u64,
+}
+
+/// The name of an object under [`MANIFESTS`]. Of those with one stem, the greatest is the newest.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ManifestName {
+    pub stem: String,
+    pub serial: Serial,
+    pub is_tombstone: bool,
+}
+
+impl fmt::Display for Serial {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:010}-{:010}", self.token.0, self.count)
+    }
+}
+
+impl FromStr for Serial {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let parse = |(token, count): (&str, &str)| {
+            Some(Self { token: Token(token.parse().ok()?), count: count.parse().ok()? })
+        };
+        text.split_once('-').and_then(parse).ok_or_else(|| format!("'{text}' is no serial number"))
+    }
+}
+
+impl Serial {
+    /// The serial number that names the file or folder directly under `folder` on the way to `path`.
+    pub fn under(folder: &str, path: &str) -> Option<Self> {
+        path.strip_prefix(folder)?.split(['/', '.']).next()?.parse().ok()
+    }
+}
+
+impl ManifestName {
+    pub fn parse(path: &str) -> Option<Self> {
+        let (stem, file) = path.strip_prefix(MANIFESTS)?.split_once('/')?;
+        let serial = file.trim_end_matches(TOMBSTONE_SUFFIX).parse().ok()?;
+        let name = Self { stem: stem.into(), serial, is_tombstone: file.ends_with(TOMBSTONE_SUFFIX) };
+        (name.path() == path).then_some(name)
+    }
+
+    pub fn path(&self) -> String {
+        let suffix = if self.is_tombstone { TOMBSTONE_SUFFIX } else { "" };
+        format!("{}{}{suffix}", manifests_of(&self.stem), self.serial)
+    }
+}
+
+pub fn fence_path(token: Token) -> String {
+    format!("{FENCES}{:010}", token.0)
+}
+
+pub fn fence_token(path: &str) -> Option<Token> {
+    path.strip_prefix(FENCES)?.parse().ok().map(Token)
+}
+
+/// A workspace's name, in a form that any store accepts.
+pub fn stem_of_name(name: &str) -> String {
+    let readable: String =
+        name.chars().take(32).map(|c| if c.is_ascii_alphanumeric() { c } else { '_' }).collect();
+    format!("{readable}-{:016x}", XxHash3_64::oneshot(name.as_bytes()))
+}
+
+pub fn new_folder(name: &str, created: Serial) -> String {
+    format!("{}-{created}", stem_of_name(name))
+}
+
+pub fn stem_of_folder(folder: &str) -> &str {
+    folder.rsplitn(3, '-').last().unwrap_or(folder)
+}
+
+pub fn manifests_of(stem: &str) -> String {
+    format!("{MANIFESTS}{stem}/")
+}
+
+pub fn data_of(folder: &str) -> String {
+    format!("workspaces/{folder}/")
+}
+
+pub fn parts_of(folder: &str) -> String {
+    format!("{}parts/", data_of(folder))
+}
+
+pub fn initializers_of(folder: &str) -> String {
+    format!("{}initializers/", data_of(folder))
+}
+
+pub fn history_of(folder: &str) -> String {
+    format!("{}history/", data_of(folder))
+}
+
+pub fn history_path(folder: &str, after: StepId, Archive { serial, last }: Archive) -> String {
+    format!("{}{serial}.{:012}-{:012}", history_of(folder), after.0.saturating_add(1), last.0)
+}
+
+/// The path of each file of a workspace's history, in order.
+pub fn history_paths(Book { folder, archives, .. }: &Book) -> Vec<String> {
+    let starts = std::iter::once(StepId(0)).chain(archives.iter().map(|archive| archive.last));
+    starts.zip(archives).map(|(after, &archive)| history_path(folder, after, archive)).collect()
+}

@@ -1,0 +1,139 @@
+//! A finished stretch of history, in a few bytes a step.
+//!
+//! Nearly all keys count: `batch-17`, `batch-18`. So each key is split into a number and a *stem*, which is the key
+//! with that number's digits zeroed. A step then says only which stem it has, and how it differs from that stem's last
+//! step. Any key comes back exactly as it was; one that does not count just has a stem to itself.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use stepwise_protocol::StepId;
+
+use super::history::{Request, RunId, Stretch};
+
+/// Any number of this many digits fits in a `u64`.
+const MOST_DIGITS: usize = 19;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Packed {
+    pub first: StepId,
+    /// The step that the first follows, or 0.
+    pub previous: StepId,
+    pub steps: usize,
+    /// A [`Line`] for each step.
+    lines: Box<[u8]>,
+}
+
+/// One step. Stems are numbered in the order that they first appear.
+#[derive(Serialize, Deserialize)]
+enum Line<'a> {
+    /// The stem's next number, for the same work.
+    Again(u32),
+    /// Its next number, for other work.
+    Next(u32, [u8; 16]),
+    /// Any other number.
+    Jump(u32, u64, [u8; 16]),
+    /// A new stem.
+    First(#[serde(borrow)] Parts<'a>),
+}
+
+/// A request, with its key split.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Parts<'a> {
+    run: RunId,
+    stem: &'a str,
+    number: u64,
+    work: [u8; 16],
+}
+
+/// A key's stem, and the last number in it, or 0 if it has none.
+pub fn split_key(key: &str) -> (String, u64) {
+    let (digits, mut stem) = (last_digits(key), key.to_string());
+    stem.replace_range(digits.clone(), &"0000000000000000000"[..digits.len()]);
+    (stem, key[digits].parse().unwrap_or(0))
+}
+
+fn join_key(stem: &str, number: u64) -> String {
+    match last_digits(stem) {
+        Range { start, end } if start < end => {
+            format!("{}{number:0width$}{}", &stem[..start], &stem[end..], width = end - start)
+        }
+        _ => stem.into(),
+    }
+}
+
+fn last_digits(key: &str) -> Range<usize> {
+    let end = key.bytes().rposition(|byte| byte.is_ascii_digit()).map_or(0, |last| last + 1);
+    end - key[..end].bytes().rev().take_while(u8::is_ascii_digit).take(MOST_DIGITS).count()..end
+}
+
+impl Packed {
+    pub fn new(Stretch { first, previous, requests }: &Stretch) -> Self {
+        let (mut stems, mut lines) = (BTreeMap::new(), Vec::new());
+        for &Request { run, ref key, work } in requests {
+            let (stem, number) = split_key(key);
+            let (name, new) = ((run, stem), stems.len() as u32);
+            let (index, line) = match stems.get(&name) {
+                None => (new, Line::First(Parts { run, stem: &name.1, number, work })),
+                Some(&(index, last, _)) if number != last + 1 => (index, Line::Jump(index, number, work)),
+                Some(&(index, _, last)) if work != last => (index, Line::Next(index, work)),
+                Some(&(index, ..)) => (index, Line::Again(index)),
+            };
+            lines = postcard::to_extend(&line, lines).expect("a line always serializes");
+            stems.insert(name, (index, number, work));
+        }
+        Self { first: *first, previous: *previous, steps: requests.len(), lines: lines.into() }
+    }
+
+    /// What it takes beyond the number and the hash of work that even a counting key needs.
+    pub fn irregular_bytes(&self) -> usize {
+        self.lines.len().saturating_sub(18 * self.steps)
+    }
+
+    /// The requests at these offsets. All before them are read too, but cheaply.
+    pub fn requests(&self, offsets: Range<usize>) -> impl Iterator<Item = Request> {
+        let (mut stems, mut lines) = (Vec::<Parts>::new(), &self.lines[..]);
+        let steps = (0..offsets.end).map(move |_| {
+            let line;
+            (line, lines) = postcard::take_from_bytes(lines).expect("it was packed here");
+            let (index, number, work) = match line {
+                Line::Again(index) => (index, None, None),
+                Line::Next(index, work) => (index, None, Some(work)),
+                Line::Jump(index, number, work) => (index, Some(number), Some(work)),
+                Line::First(parts) => {
+                    stems.push(parts);
+                    return parts;
+                }
+            };
+            let last = &mut stems[index as usize];
+            (last.number, last.work) = (number.unwrap_or(last.number + 1), work.unwrap_or(last.work));
+            *last
+        });
+        let request =
+            |Parts { run, stem, number, work }| Request { run, key: join_key(stem, number).into(), work };
+        steps.skip(offsets.start).map(request)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn any_requests_come_back_as_they_were(
+            drawn in prop::collection::vec((0..2u64, "é?[0-3]{0,2}x?|[09]{18,21}|.{0,4}", 0..2u8), 1..200),
+            skipped in 0..200usize,
+        ) {
+            let request = |(run, key, work): (_, String, _)| Request { run: RunId(run), key: key.into(), work: [work; 16] };
+            let requests: Vec<_> = drawn.into_iter().map(request).collect();
+            let stretch = Stretch { first: StepId(1), previous: StepId(0), requests };
+            let offsets = skipped % stretch.requests.len()..stretch.requests.len();
+            let unpacked: Vec<_> = Packed::new(&stretch).requests(offsets.clone()).collect();
+            prop_assert_eq!(&unpacked[..], &stretch.requests[offsets]);
+        }
+    }
+}

@@ -1,0 +1,47 @@
+//! What a store holds, for tools that read it with no cluster.
+
+use stepwise_graph::Variable;
+use stepwise_protocol::client::Checkpoint;
+use stepwise_protocol::control::Recipe;
+
+use super::format::decode_manifest;
+use super::manifest::{
+    ManifestName, {self},
+};
+
+/// A checkpoint, and where the values of each of its variables are.
+#[derive(Clone, Debug)]
+pub struct Contents {
+    /// Which checkpoint.
+    pub checkpoint: Checkpoint,
+    /// In the order that they were created.
+    pub variables: Vec<(Variable, Recipe)>,
+}
+
+/// How the names of a workspace's manifests start.
+pub fn manifests_prefix(workspace: &str) -> String {
+    manifest::manifests_of(&manifest::stem_of_name(workspace))
+}
+
+/// The one that describes the workspace, among the names that start with its [`manifests_prefix`].
+pub fn newest_manifest(names: &[String]) -> Option<&String> {
+    let (newest, path) = names.iter().filter_map(|path| Some((ManifestName::parse(path)?, path))).max()?;
+    (!newest.is_tombstone).then_some(path)
+}
+
+/// The checkpoint with this id in a manifest, or else the one last saved or restored.
+pub fn contents(manifest: &[u8], id: Option<&str>) -> Result<Contents, String> {
+    let book = decode_manifest(manifest).map_err(|flaw| format!("its manifest is damaged: {flaw}"))?;
+    let state = match id {
+        None => book.base().ok_or("it has never been saved")?,
+        Some(id) => book.checkpoints.iter().find(|state| state.summary().id == id).ok_or_else(|| {
+            let kept: Vec<_> = book.checkpoints.iter().map(|state| state.summary().id).collect();
+            format!("it has no checkpoint '{id}', only {kept:?}")
+        })?,
+    };
+    let variables = state.variables.values().map(|saved| {
+        let variable = &saved.declaration.variable;
+        (variable.clone(), saved.declaration.recipe_for_rows(Some(saved), saved.rows()))
+    });
+    Ok(Contents { checkpoint: state.summary(), variables: variables.collect() })
+}

@@ -1,0 +1,176 @@
+//! What a new leader needs in order to carry on with a workspace's saves. None of it goes in a manifest.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use stepwise_protocol::client::DamagedPart;
+use stepwise_protocol::{ShardId, StepId, VariableId, Version};
+
+use super::catalog::SavedState;
+use super::change::RollBack;
+use super::manifest::Serial;
+use super::shard_versions::ShardVersions;
+use super::workspace::Book;
+use crate::workspace::WorkspaceState;
+
+/// The workspace between two commits.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cut {
+    /// The tickets to pin.
+    pub pins: Vec<StepId>,
+    /// The last step in it, which is an earlier one just after a rollback.
+    pub head: StepId,
+    pub versions: BTreeMap<VariableId, Version>,
+    pub shard_versions: BTreeMap<VariableId, ShardVersions>,
+}
+
+impl Cut {
+    pub fn of(state: &WorkspaceState, pins: Vec<StepId>) -> Self {
+        let book = &state.book;
+        let versions = book.catalog.iter().map(|(&id, entry)| (id, entry.version)).collect();
+        let shard_versions =
+            book.catalog.iter().map(|(&id, entry)| (id, entry.shard_versions.clone())).collect();
+        Self { pins, head: book.head, versions, shard_versions }
+    }
+
+    /// The version by which a shard knows this cut.
+    pub fn version_of(&self, ShardId { variable, index }: ShardId) -> Version {
+        self.shard_versions[&variable].resolve(self.versions[&variable], index)
+    }
+
+    /// Follows a rollback that lost nothing. Says whether the state that this cut names is still there.
+    pub fn renew(&mut self, state: &WorkspaceState, pins: Vec<StepId>) -> bool {
+        let mut renewed = Self::of(state, pins);
+        renewed.versions.retain(|id, _| self.versions.contains_key(id));
+        std::mem::replace(self, renewed).head == state.book.head
+    }
+
+    /// Follows a reshard, which gave a value a new version. Says whether the state that this cut names is still there.
+    pub fn follow(&mut self, variable: VariableId, old: Version, new: Version) -> bool {
+        self.versions.get_mut(&variable).is_none_or(|version| std::mem::replace(version, new) == old)
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Saving {
+    under_way: Option<(Serial, Arc<Cut>)>,
+    full_since: Option<Serial>,
+    damaged: BTreeMap<String, DamagedPart>,
+    /// For each kept checkpoint that needs a damaged part, the path of one.
+    damaged_checkpoints: BTreeMap<Serial, String>,
+    restore_point: StepId,
+    /// The version that the last rollback gave every variable, and the older versions that had the same values.
+    restored: (Version, BTreeMap<VariableId, Version>),
+    /// The base checkpoint's cut, which has each shard's own version, unless shards have been numbered anew since.
+    base_cut: Option<Arc<Cut>>,
+    /// What that was at the last rollback.
+    restored_cut: Option<Arc<Cut>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum SavingEdit {
+    /// Shards are writing this cut, as parts that are named by this serial number.
+    Begun(Serial, Arc<Cut>),
+    Abandoned,
+    /// A full save is rewriting every row that was last rewritten at or before this serial number, or none is.
+    Full(Option<Serial>),
+    /// These parts are missing, or are not what was written.
+    Damaged(Vec<DamagedPart>),
+    /// The parts at these paths, which were damaged, have been read back whole.
+    Intact(Vec<String>),
+}
+
+impl Saving {
+    pub fn under_way(&self) -> Option<&(Serial, Arc<Cut>)> {
+        self.under_way.as_ref()
+    }
+
+    pub fn full_since(&self) -> Option<Serial> {
+        self.full_since
+    }
+
+    /// By path.
+    pub fn damaged(&self) -> &BTreeMap<String, DamagedPart> {
+        &self.damaged
+    }
+
+    /// A damaged part that this checkpoint needs.
+    pub fn damage_in(&self, state: &SavedState) -> Option<&DamagedPart> {
+        self.damaged.get(self.damaged_checkpoints.get(&state.serial)?)
+    }
+
+    /// The ticket as of which the shards had the values that a rollback would bring back.
+    pub fn restore_point(&self) -> StepId {
+        self.restore_point
+    }
+
+    /// An older version of a shard that has the same value as `version`, if a rollback made the one from the other.
+    pub fn restored_from(&self, shard: ShardId, version: Version) -> Option<Version> {
+        let (new, old) = &self.restored;
+        let saved = old.get(&shard.variable).filter(|_| version == *new)?;
+        let cut = self.restored_cut.as_ref().filter(|cut| cut.versions.get(&shard.variable) == Some(saved));
+        Some(cut.map_or(*saved, |cut| cut.version_of(shard)))
+    }
+
+    /// Some shards have other numbers now.
+    pub(super) fn note_renumbering(&mut self) {
+        self.base_cut = None;
+        self.restored_cut = None;
+    }
+
+    pub(super) fn edit(&mut self, edit: &SavingEdit, book: &Book) {
+        match edit {
+            SavingEdit::Begun(serial, cut) => self.under_way = Some((*serial, cut.clone())),
+            SavingEdit::Abandoned => self.under_way = None,
+            SavingEdit::Full(since) => self.full_since = *since,
+            SavingEdit::Damaged(parts) => {
+                self.damaged.extend(parts.iter().map(|part| (part.path.clone(), part.clone())));
+                self.find_needed_damage(book);
+            }
+            SavingEdit::Intact(paths) => {
+                paths.iter().for_each(|path| drop(self.damaged.remove(path)));
+                self.find_needed_damage(book);
+            }
+        }
+    }
+
+    /// Notes which checkpoints are damaged, and gives the paths of the damaged parts that any of them needs.
+    fn find_needed_damage<'a>(&mut self, book: &'a Book) -> BTreeSet<&'a str> {
+        self.damaged_checkpoints.clear();
+        let mut needed = BTreeSet::new();
+        for state in book.checkpoints.iter().filter(|_| !self.damaged.is_empty()) {
+            for (_, part) in state.needed_parts().filter(|(_, part)| self.damaged.contains_key(&part.path)) {
+                self.damaged_checkpoints.entry(state.serial).or_insert_with(|| part.path.clone());
+                needed.insert(part.path.as_str());
+            }
+        }
+        needed
+    }
+
+    /// Follows a checkpoint that has just been added to `book`.
+    pub(super) fn note_checkpoint(&mut self, state: &SavedState, book: &Book) {
+        self.base_cut =
+            self.under_way.take().filter(|(serial, _)| *serial == state.serial).map(|(_, cut)| cut);
+        let tickets = state.variables.values().map(|saved| saved.version.ticket);
+        self.restore_point = tickets.max().unwrap_or(self.restore_point);
+        let needed = self.find_needed_damage(book);
+        self.damaged.retain(|path, _| needed.contains(path.as_str()));
+    }
+
+    /// Follows a rollback that is about to give every variable in `book` the new `version`.
+    pub(super) fn note_rollback(&mut self, rollback: &RollBack, book: &Book, version: Version) {
+        self.forget_progress();
+        self.restore_point = version.ticket;
+        self.restored_cut = self.base_cut.take();
+        // After a rollback that is not exact, the log may not know what its versions have come to name.
+        let is_known = rollback.exact && rollback.checkpoint == book.base;
+        let entries = book.catalog.iter().filter(|_| is_known);
+        self.restored = (version, entries.map(|(&id, entry)| (id, entry.saved)).collect());
+    }
+
+    /// The saves under way are void, or the log may have lost records of them.
+    pub(super) fn forget_progress(&mut self) {
+        (self.under_way, self.full_since) = (None, None);
+    }
+}

@@ -1,0 +1,93 @@
+//! What keeps a session's order when its requests are sent again, perhaps to another leader.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
+use stepwise_graph::GraphError;
+use stepwise_protocol::Generation;
+use stepwise_protocol::client::{CallId, SessionId};
+
+use super::change::SessionEdit;
+
+/// The sessions remembered in a workspace. The one that has been idle longest makes room.
+const SESSIONS_KEPT: usize = 4096;
+/// A failure older than these is told again as `Unavailable`, which is as true but says less.
+const FAILURES_KEPT: usize = 32;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Sessions {
+    traces: BTreeMap<SessionId, Trace>,
+    edits: u64,
+}
+
+/// What one session has left in the log.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Trace {
+    /// Its newest connection.
+    pub attempt: u64,
+    /// The last call that had its turn in the order.
+    passed: Option<CallId>,
+    /// The last call that must not be repeated, and the generation that it left.
+    pub did: Option<(CallId, Generation)>,
+    /// The last streak that broke, and the first call in it that failed.
+    broken: Option<(u64, CallId)>,
+    failures: VecDeque<(CallId, GraphError)>,
+    last_edit: u64,
+}
+
+impl Sessions {
+    pub fn get(&self, session: SessionId) -> Option<&Trace> {
+        self.traces.get(&session)
+    }
+
+    pub fn edit(&mut self, session: SessionId, edit: &SessionEdit, generation: Generation) {
+        self.edits += 1;
+        let trace = self.traces.entry(session).or_default();
+        trace.last_edit = self.edits;
+        trace.edit(edit, generation);
+        if self.traces.len() > SESSIONS_KEPT
+            && let Some((&idlest, _)) = self.traces.iter().min_by_key(|(_, trace)| trace.last_edit)
+        {
+            self.traces.remove(&idlest);
+        }
+    }
+}
+
+impl Trace {
+    /// Whether this call's turn is over, so that it would now take effect behind a later one.
+    pub fn has_passed(&self, call: CallId) -> bool {
+        Some(call) <= self.passed
+    }
+
+    /// Whether an earlier step's failure takes this one with it.
+    pub fn is_broken(&self, streak: u64, call: CallId) -> bool {
+        self.broken.is_some_and(|(broken, from)| streak < broken || (streak == broken && call >= from))
+    }
+
+    pub fn failure(&self, call: CallId) -> Option<&GraphError> {
+        self.failures.iter().find(|(failed, _)| *failed == call).map(|(_, error)| error)
+    }
+
+    fn edit(&mut self, edit: &SessionEdit, generation: Generation) {
+        match *edit {
+            SessionEdit::Opened { attempt } => self.attempt = attempt,
+            SessionEdit::Passed(call) => self.pass(call),
+            SessionEdit::Did(call) => {
+                self.pass(call);
+                self.did = Some((call, generation));
+            }
+            SessionEdit::Failed(call, ref error) => {
+                self.pass(call);
+                if self.failures.len() == FAILURES_KEPT {
+                    self.failures.pop_front();
+                }
+                self.failures.push_back((call, error.clone()));
+            }
+            SessionEdit::BrokeStreak { streak, call } => self.broken = Some((streak, call)),
+        }
+    }
+
+    fn pass(&mut self, call: CallId) {
+        self.passed = self.passed.max(Some(call));
+    }
+}

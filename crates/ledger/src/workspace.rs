@@ -1,0 +1,475 @@
+//! One workspace in the ledger.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use stepwise_program::MachineId;
+use stepwise_protocol::client::{Loss, SessionId, UNNAMED_RUN};
+use stepwise_protocol::upload::UploadId;
+use stepwise_protocol::{Epoch, Generation, Incarnation, StepId, Tally, VariableId, Version};
+use stepwise_tensor::Tensor;
+
+use super::catalog::{Entry, SavedState};
+use super::change::{Commit, Edit, RollBack, SessionEdit};
+use super::fetches::KeptFetches;
+use super::history::{History, Request, RunId};
+use super::lagging::LaggingCopies;
+use super::manifest::{RESERVED_STEPS, Serial};
+use super::precedents::Precedents;
+use super::saving::Saving;
+use super::sessions::Sessions;
+
+/// The most that one step's fetches may weigh and still be kept with its key: 64 KiB, and their overhead.
+pub const KEPT_BYTES_A_STEP: usize = 68 << 10;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WorkspaceState {
+    pub book: Book,
+    pub history: History,
+    pub sessions: Sessions,
+    pub epoch: Epoch,
+    /// The highest ticket that has committed. It is never below the highest number.
+    pub ticket: StepId,
+    /// The seats that were filled after a checkpoint had passed them, until a manifest newer than this says so.
+    filled_late: BTreeMap<StepId, Serial>,
+    /// The newest manifest that has been written since the masters last started from their disks, or from the store.
+    pub published: Option<Serial>,
+    /// The generation that it has.
+    pub published_generation: Generation,
+    /// No step may take a number above this, since recovery from the store would use it again.
+    pub reserved: StepId,
+    pub activity: Activity,
+    /// Whether the masters have resumed, and it is not yet known if their disks lacked any of its steps.
+    pub is_doubted: bool,
+    pub tally: Tally,
+    /// The tally when the newest manifest was begun.
+    pub published_tally: Tally,
+    /// The tally just after the last loss.
+    pub loss_tally: Tally,
+    /// Each hears of a step before any client does, unless the store has.
+    pub witnesses: BTreeSet<Witness>,
+    /// Those that an old disk could still take for witnesses, until there is a manifest newer than this.
+    pub dismissed: BTreeMap<Witness, Serial>,
+    pub fetches: KeptFetches,
+    pub saving: Saving,
+    pub uploads: BTreeMap<UploadId, Upload>,
+    pub lagging: LaggingCopies,
+    pub precedents: Precedents,
+}
+
+/// An upload that has not ended, and whose parts are therefore kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Upload {
+    /// Names its folder.
+    pub serial: Serial,
+    pub session: SessionId,
+    /// Its size, as the client first gave it.
+    pub bytes: u64,
+}
+
+/// One life of an agent, whose memory no old disk can undo.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Witness {
+    pub machine: MachineId,
+    pub incarnation: Incarnation,
+}
+
+/// Whether steps could commit without the store's showing it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Activity {
+    /// No: the next step will wait for a manifest.
+    Resting,
+    /// A step is waiting for one newer than this.
+    Waking(Serial),
+    Busy,
+}
+
+/// The part of a workspace that a manifest holds.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Book {
+    pub name: String,
+    /// Its name in the store, which no other workspace has ever had.
+    pub folder: String,
+    /// There is none when security is off.
+    pub owner: Option<String>,
+    pub shared: Vec<String>,
+    /// The last of the cluster's serial numbers that it took.
+    pub serial: Serial,
+    pub generation: Generation,
+    /// The highest step number used.
+    pub committed: StepId,
+    /// The last step that stands. It is `committed`, except just after a rollback.
+    pub head: StepId,
+    /// The numbers that were set aside for readers and not filled, or not yet. The history has their requests,
+    /// but they are no steps.
+    pub empty_seats: BTreeSet<StepId>,
+    pub catalog: BTreeMap<VariableId, Entry>,
+    pub next_variable: VariableId,
+    /// An unnamed run is here only if it has been ended.
+    pub runs: BTreeMap<String, Run>,
+    pub losses: Vec<LossEntry>,
+    /// Oldest first.
+    pub checkpoints: Vec<Arc<SavedState>>,
+    /// The checkpoint last saved or restored: the next save's parent, and where a rollback goes.
+    pub base: Option<Serial>,
+    /// The files of history in the store, in order.
+    pub archives: Vec<Archive>,
+}
+
+/// A file of history. It starts after the last step of the one before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Archive {
+    /// It names the file, and no other.
+    pub serial: Serial,
+    pub last: StepId,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Run {
+    pub id: RunId,
+    pub acknowledged: Generation,
+    pub ended: bool,
+    /// Any later manifest knows of the run.
+    pub began: Serial,
+}
+
+/// A [`Loss`] without its list of steps, which the history gives.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LossEntry {
+    pub generation: Generation,
+    pub from: StepId,
+    pub to: StepId,
+    pub exact: bool,
+    pub reason: String,
+}
+
+/// The memory that tensors take, counting the small ones fairly.
+pub fn weight(tensors: &[Tensor]) -> usize {
+    tensors.iter().map(|tensor| tensor.bytes().len() + 256).sum()
+}
+
+impl Book {
+    pub fn generation(&self) -> Generation {
+        self.generation
+    }
+
+    pub fn admits(&self, user: Option<&str>) -> bool {
+        self.is_owner(user) || self.shared.iter().any(|name| Some(name.as_str()) == user)
+    }
+
+    pub fn is_owner(&self, user: Option<&str>) -> bool {
+        user.is_none() || self.owner.is_none() || self.owner.as_deref() == user
+    }
+
+    pub fn variable(&self, name: &str) -> Option<(VariableId, &Entry)> {
+        self.catalog.iter().find(|(_, entry)| entry.name() == name).map(|(&id, entry)| (id, entry))
+    }
+
+    /// The machines that hold a copy of any shard.
+    pub fn machines(&self) -> BTreeSet<MachineId> {
+        self.catalog.values().flat_map(Entry::holdings).map(|(_, task)| task.machine).collect()
+    }
+
+    /// The size of its variables.
+    pub fn bytes(&self) -> u64 {
+        self.catalog.values().map(|entry| entry.declaration.bytes()).sum()
+    }
+
+    pub fn run_id(&self, name: &str) -> RunId {
+        if name.starts_with(UNNAMED_RUN) { RunId::unlisted(name) } else { self.runs[name].id }
+    }
+
+    pub fn has_ended(&self, run: &str) -> bool {
+        self.runs.get(run).is_some_and(|run| run.ended)
+    }
+
+    pub fn checkpoint(&self, serial: Option<Serial>) -> Option<&Arc<SavedState>> {
+        self.checkpoints.iter().find(|state| Some(state.serial) == serial)
+    }
+
+    pub fn base(&self) -> Option<&Arc<SavedState>> {
+        self.checkpoint(self.base)
+    }
+
+    /// The step that a rollback would go back to.
+    pub fn saved_step(&self) -> StepId {
+        self.base().map_or(StepId(0), |base| base.step)
+    }
+
+    pub fn archived(&self) -> StepId {
+        self.archives.last().map_or(StepId(0), |archive| archive.last)
+    }
+
+    /// The newest generation that sessions hear of. Any later one lost nothing, so an old disk may lack it unnoticed
+    /// and give its number to a loss.
+    pub fn last_loss(&self) -> Generation {
+        self.losses.last().map_or(Generation(0), |loss| loss.generation)
+    }
+
+    /// Whether there has been a loss since this generation.
+    pub fn is_stale(&self, acknowledged: Generation) -> bool {
+        self.last_loss() > acknowledged
+    }
+}
+
+impl WorkspaceState {
+    pub fn new(book: Book, history: History) -> Self {
+        Self {
+            ticket: book.committed,
+            filled_late: BTreeMap::new(),
+            book,
+            history,
+            sessions: Sessions::default(),
+            epoch: Epoch(1),
+            published: None,
+            published_generation: Generation(0),
+            reserved: StepId(0),
+            activity: Activity::Resting,
+            is_doubted: false,
+            tally: Tally(0),
+            published_tally: Tally(0),
+            loss_tally: Tally(0),
+            witnesses: BTreeSet::new(),
+            dismissed: BTreeMap::new(),
+            fetches: KeptFetches::default(),
+            saving: Saving::default(),
+            uploads: BTreeMap::new(),
+            lagging: LaggingCopies::default(),
+            precedents: Precedents::default(),
+        }
+    }
+
+    /// The steps that stand and are numbered above `after`, in order.
+    pub fn steps(&self, after: StepId) -> impl Iterator<Item = (StepId, Request)> {
+        self.history.steps(after, self.book.head).filter(|(step, _)| self.is_step(*step))
+    }
+
+    /// Whether a number in the history is more than an empty seat.
+    pub fn is_step(&self, number: StepId) -> bool {
+        !self.book.empty_seats.contains(&number)
+    }
+
+    /// How many steps all its losses have undone.
+    pub fn lost_steps(&self) -> u64 {
+        let lost = self.book.losses.iter().flat_map(|loss| self.history.undone_numbers(loss.from, loss.to));
+        lost.filter(|&step| self.is_step(step)).count() as u64
+    }
+
+    /// Whether recovery from the store would lack this step or an earlier one of its run, and yet bring back a
+    /// checkpoint that comes after that one.
+    ///
+    /// Rule: no step is heard of while its run's last could be forgotten with no loss to cover it. It would seem to
+    /// have gone ahead of a step that never committed.
+    pub fn is_unpublished(&self, step: StepId) -> bool {
+        let run_of = |step| self.history.get(step).map(|request| request.run);
+        self.filled_late.range(..=step).any(|(&late, _)| run_of(late) == run_of(step))
+    }
+
+    /// Whether the history lists a step that recovery from the store would leave out, with no loss to cover it.
+    pub fn has_unpublished_reader(&self) -> bool {
+        !self.filled_late.is_empty()
+    }
+
+    /// The losses after a generation. `is_to_redo` picks the undone requests that the caller should run again.
+    pub fn losses_since(&self, acknowledged: Generation, is_to_redo: impl Fn(&Request) -> bool) -> Vec<Loss> {
+        let losses = self.book.losses.iter().filter(|loss| loss.generation > acknowledged);
+        let describe = |loss: &LossEntry| {
+            let undone = self.history.undone(loss.from, loss.to).filter(|(step, _)| self.is_step(*step));
+            let undone: Vec<_> = undone.collect();
+            let to_redo = undone.iter().filter(|(_, request)| is_to_redo(request));
+            Loss {
+                generation: loss.generation,
+                restored_step: loss.to,
+                keys_to_redo: to_redo.map(|(_, request)| request.key.to_string()).collect(),
+                steps: undone.into_iter().map(|(step, request)| (step, request.key.into())).collect(),
+                exact: loss.exact,
+                reason: loss.reason.clone(),
+            }
+        };
+        losses.map(describe).collect()
+    }
+
+    pub(super) fn begin_epoch(&mut self) {
+        self.epoch = self.epoch.next();
+    }
+
+    pub(super) fn begin_term(&mut self) {
+        self.lagging.reinstate(&mut self.book);
+        self.begin_epoch();
+    }
+
+    pub(super) fn edit(&mut self, edit: &Edit) {
+        self.lagging.follow(edit, &self.book);
+        if edit.is_tallied() {
+            self.tally = self.tally.next();
+        }
+        let version = self.load_version();
+        let book = &mut self.book;
+        match edit {
+            Edit::Epoch => self.begin_epoch(),
+            Edit::Precedent(fingerprint, precedent) => self.precedents.keep(*fingerprint, precedent.clone()),
+            Edit::Commit(commit) => self.commit(commit),
+            Edit::Seat(request) => {
+                let seat = self.append(request);
+                self.book.empty_seats.insert(seat);
+            }
+            Edit::CreateVariable(declaration, homes) => {
+                assert!(
+                    declaration.variable.import().is_none(),
+                    "a variable needs nothing outside its workspace"
+                );
+                book.catalog
+                    .insert(book.next_variable, Entry::new(declaration.clone(), homes.clone(), version));
+                book.next_variable = book.next_variable.next();
+            }
+            Edit::MoveVariable(id, homes) => {
+                book.catalog.entry(*id).and_modify(|entry| entry.rehome(homes));
+            }
+            Edit::Holders(shard, holders) => {
+                let entry =
+                    book.catalog.get_mut(&shard.variable).expect("only a shard that exists has holders");
+                entry.homes[shard.index as usize] = holders[0];
+                entry.standbys[shard.index as usize] = holders[1..].to_vec();
+            }
+            Edit::Copies(id, copies) => {
+                book.catalog.entry(*id).and_modify(|entry| entry.copies = *copies);
+            }
+            Edit::DropVariable(id) => drop(book.catalog.remove(id)),
+            Edit::Reshard(division, version) => {
+                let entry = book.catalog.get_mut(&division.variable).expect("only what exists is resharded");
+                entry.divide(division);
+                (entry.version, entry.loaded, entry.saved) = (*version, *version, *version);
+            }
+            Edit::Recut(id, cuts) => {
+                self.saving.note_renumbering();
+                book.catalog.entry(*id).and_modify(|entry| entry.recut(cuts));
+            }
+            Edit::BeginUpload(id, upload) => _ = self.uploads.insert(*id, *upload),
+            Edit::EndUpload(id) => _ = self.uploads.remove(id),
+            Edit::Share(users) => book.shared.clone_from(users),
+            Edit::BeginRun(name) => {
+                let run = Run {
+                    id: RunId(book.runs.len() as u64),
+                    acknowledged: book.last_loss(),
+                    ended: false,
+                    began: book.serial,
+                };
+                book.runs.insert(name.clone(), run);
+            }
+            Edit::Acknowledge(run, generation) => {
+                book.runs.entry(run.clone()).and_modify(|run| run.acknowledged = *generation);
+            }
+            Edit::EndRun(run) => {
+                book.runs.entry(run.clone()).and_modify(|run| run.ended = true);
+            }
+            Edit::TrimFetches(most) => self.fetches.trim(*most),
+            Edit::Session(session, edit) => self.sessions.edit(*session, edit, book.generation()),
+            Edit::Serial => unreachable!("the ledger gives out serial numbers"),
+            Edit::Saving(edit) => self.saving.edit(edit, book),
+            Edit::Saved { state, keep } => {
+                book.add_checkpoint(state, *keep);
+                self.saving.note_checkpoint(state, book);
+            }
+            Edit::Unarchived(kept) => book.archives.truncate(*kept),
+            Edit::Archived(kept, archive) => {
+                assert!(archive.last > book.archived(), "files of history follow each other");
+                book.archives.truncate(*kept);
+                book.archives.push(*archive);
+            }
+            Edit::Published { serial, generation, reserved, tally } => {
+                assert!(self.published < Some(*serial) && *serial <= book.serial, "manifests are in order");
+                self.published_generation = *generation;
+                (self.published, self.reserved, self.published_tally) = (Some(*serial), *reserved, *tally);
+                self.dismissed.retain(|_, after| *after >= *serial);
+                if matches!(self.activity, Activity::Waking(after) if after < *serial) {
+                    self.activity = Activity::Busy;
+                }
+                self.filled_late.retain(|_, after| *after >= *serial);
+            }
+            Edit::RollBack(rollback) => self.roll_back(rollback),
+            Edit::Activity(activity) => self.activity = *activity,
+            Edit::Witnesses(witnesses) => {
+                self.dismissed.extend(self.witnesses.iter().map(|&witness| (witness, book.serial)));
+                self.dismissed.retain(|witness, _| !witnesses.contains(witness));
+                self.witnesses.clone_from(witnesses);
+            }
+            Edit::Vouched => self.is_doubted = false,
+        }
+    }
+
+    fn load_version(&self) -> Version {
+        Version { epoch: self.epoch, ticket: self.ticket }
+    }
+
+    fn append(&mut self, request: &Request) -> StepId {
+        let step = self.book.committed.next();
+        self.history.push(step, self.book.head, request.clone());
+        (self.book.committed, self.book.head) = (step, step);
+        step
+    }
+
+    fn commit(&mut self, commit: &Commit) {
+        let step = commit.seat.unwrap_or_else(|| self.append(&commit.request));
+        if self.book.empty_seats.remove(&step) && step <= self.book.saved_step() {
+            stepwise_protocol::coverage::Probe::ReaderCommittedBehindCheckpoint.hit();
+            self.filled_late.insert(step, self.book.serial);
+        }
+        self.ticket = self.ticket.max(commit.ticket);
+        for id in commit.writes.iter() {
+            let entry =
+                self.book.catalog.get_mut(id).expect("a drop ends the epoch of the variable's writers");
+            let version = Version { epoch: self.epoch, ticket: commit.ticket };
+            if let Some(written) = commit.subsets.get(id) {
+                entry.shard_versions = entry.shard_versions.after_write(entry.version, version, written);
+            }
+            entry.version = version;
+        }
+        self.sessions.edit(commit.session, &SessionEdit::Passed(commit.call), self.book.generation());
+        if !commit.kept.is_empty() {
+            self.fetches.keep(step, &commit.kept);
+        }
+    }
+
+    fn roll_back(&mut self, rollback: &RollBack) {
+        if !rollback.exact {
+            if std::mem::take(&mut self.is_doubted) {
+                // The log may have begun a manifest, and lost the record of what that reserved.
+                self.book.committed.0 += RESERVED_STEPS;
+            }
+            // Clients may have seen any number that was reserved.
+            self.book.committed = self.book.committed.max(self.reserved);
+            self.ticket = self.ticket.max(self.book.committed);
+        }
+        self.begin_epoch();
+        let version = self.load_version();
+        self.saving.note_rollback(rollback, &self.book, version);
+        let book = &mut self.book;
+        assert!(rollback.generation > book.generation, "generations only grow");
+        book.generation = rollback.generation;
+        book.base = rollback.checkpoint;
+        let (from, to) = (book.head, book.saved_step());
+        book.head = to;
+        if let Some(reason) = rollback.reason.clone() {
+            self.loss_tally = self.tally;
+            book.losses.push(LossEntry {
+                generation: rollback.generation,
+                from,
+                to,
+                exact: rollback.exact,
+                reason,
+            });
+            // Drops are ordered with the steps, and so undone with them.
+            for (id, saved) in book.base().cloned().iter().flat_map(|base| &base.variables) {
+                if !book.catalog.contains_key(id) {
+                    book.catalog.retain(|_, entry| entry.name() != saved.declaration.variable.name);
+                    book.catalog
+                        .insert(*id, Entry::new(saved.declaration.clone(), saved.homes.clone(), version));
+                }
+            }
+        }
+        for entry in book.catalog.values_mut() {
+            (entry.version, entry.loaded, entry.saved) = (version, version, version);
+        }
+    }
+}

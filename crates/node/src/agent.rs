@@ -1,0 +1,382 @@
+//! An agent's process: one thread that moves messages between the leader, the tasks, the peers and the
+//! [`Agent`], and writes to each of them at most once a turn.
+
+use std::io;
+use std::net::SocketAddr;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use mio::{Events, Poll, Token, Waker};
+use stepwise_fabric::remote::{LinkDelay, Mesh, MeshEvent};
+use stepwise_program::{MachineId, TaskSpec};
+use stepwise_protocol::Slack;
+use stepwise_protocol::control::{Command, DelaySource, Health, Join, Report};
+use stepwise_protocol::coverage::take_hits;
+use stepwise_trace::lateness;
+use stepwise_worker::{Agent, AgentOutput, Hold, PeerMessage};
+use tokio::sync::{mpsc, watch};
+
+use super::children::Children;
+use super::delays::DelayLog;
+use super::leader::{
+    LeaderEvent, {self},
+};
+use super::names::Resolver;
+use super::upload_server::UploadServer;
+use super::{AgentConfig, TICK, WorkerError, host, new_incarnation};
+
+const HEARTBEAT_TICKS: u64 = 5;
+
+/// Runs a machine until the leader says to stop. Tasks die with the calling thread.
+pub fn run_agent(config: AgentConfig) -> Result<(), WorkerError> {
+    super::code_pages::enlarge();
+    let mut process = AgentProcess::start(config)?;
+    let mut events = Events::with_capacity(256);
+    loop {
+        if process.turn(&mut events)?.is_break() {
+            return Ok(());
+        }
+    }
+}
+
+struct AgentProcess {
+    agent: Agent,
+    poll: Poll,
+    children: Children,
+    mesh: Mesh<PeerMessage>,
+    uploads: UploadServer,
+    resolver: Resolver,
+    leader_token: Token,
+    leader_events: mpsc::Receiver<LeaderEvent>,
+    /// `None` while there is no leader.
+    reports: Option<mpsc::UnboundedSender<Report>>,
+    /// What the next leader will be told.
+    join: watch::Sender<Join>,
+    started: Instant,
+    next_tick: Instant,
+    next_probe: Instant,
+    held_until: [Option<Instant>; Hold::ALL.len()],
+    ticks: u64,
+    slack: Slack,
+    delays: DelayLog,
+}
+
+impl AgentProcess {
+    fn start(config: AgentConfig) -> Result<Self, WorkerError> {
+        let listen = config.check()?;
+        let upload_listen = SocketAddr::new(listen.ip(), config.upload_port);
+        let AgentConfig { name, join: masters, advertise, tasks, spare, zone, security, read_roots, .. } =
+            config;
+        let poll = Poll::new()?;
+        let task_count = tasks.len();
+        let memory_bytes = own_memory(&tasks);
+        let mut children = Children::new(tasks.clone(), read_roots, poll.registry())?;
+        let leader_token = children.end_token();
+        let mesh = Mesh::bind(listen, security.clone(), poll.registry(), Token(leader_token.0 + 1))?;
+        let address = advertised(advertise, mesh.address()?)?;
+        let uploads = UploadServer::start(upload_listen, security.clone())?;
+        let upload_address =
+            format!("{}:{}", address.rsplit_once(':').map_or(&*address, |it| it.0), uploads.port());
+        let lives: Vec<_> =
+            children.vacancies().into_iter().map(|task| children.start(task)).collect::<Result<_, _>>()?;
+
+        let (incarnation, health, host) = (new_incarnation()?, health(&children, &mesh), host::identify());
+        let join = watch::Sender::new(Join {
+            name,
+            incarnation,
+            address,
+            upload_address,
+            host,
+            spare,
+            zone,
+            tasks,
+            health,
+            workspaces: vec![],
+        });
+        let waker = Arc::new(Waker::new(poll.registry(), leader_token)?);
+        let resolver = Resolver::new(waker.clone());
+        let ringer = waker.clone();
+        let spawner = super::threads::spawner(|_| {}, move || drop(ringer.wake()));
+        let leader_events = leader::start(masters, security, join.subscribe(), waker)?;
+        let agent =
+            Agent::new(lives).with_clock(super::clock).on_host(host).isolating_users(memory_bytes, spawner);
+        let next_tick = Instant::now();
+        Ok(Self {
+            agent,
+            poll,
+            children,
+            mesh,
+            uploads,
+            resolver,
+            leader_token,
+            leader_events,
+            reports: None,
+            join,
+            started: next_tick,
+            next_tick,
+            next_probe: next_tick,
+            held_until: Default::default(),
+            ticks: 0,
+            slack: Slack::NONE,
+            delays: DelayLog::new(task_count, next_tick),
+        })
+    }
+
+    fn turn(&mut self, events: &mut Events) -> Result<ControlFlow<()>, WorkerError> {
+        let wake =
+            self.held_until.into_iter().flatten().fold(self.next_tick.min(self.next_probe), Instant::min);
+        let now = Instant::now();
+        self.delays.end_turn(now);
+        let idle = if self.agent.is_ready() { Duration::ZERO } else { wake.saturating_duration_since(now) };
+        match self.poll.poll(events, Some(idle)) {
+            Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error.into()),
+            _ => {}
+        }
+        self.delays.begin_turn(now + idle, Instant::now());
+        for event in events.iter() {
+            if event.token() > self.leader_token {
+                self.mesh.ready(event);
+            } else if event.token() < self.leader_token
+                && let Some(task) = self.children.ready(event, |task, message| {
+                    self.delays.note_heard(task, &message);
+                    self.agent.task_said(task, message)
+                })
+            {
+                self.restart(&[task]);
+            }
+        }
+        while let Ok(event) = self.leader_events.try_recv() {
+            if self.hear_leader(event)?.is_break() {
+                return Ok(ControlFlow::Break(()));
+            }
+        }
+        let now = Instant::now();
+        self.note_link_delays(now);
+        if now >= self.next_tick {
+            self.tick();
+        }
+        if now >= self.next_probe {
+            self.agent.probe();
+            // At uneven times, or they could fall into step with a throttle and never meet it.
+            self.next_probe =
+                now + (TICK / 2 + TICK * (super::clock() / 1000 % 97) as u32 / 97) * self.slack.factor();
+        }
+        self.locate_peers();
+        self.hear_peers();
+        self.agent.advance();
+        self.time_holds(now);
+        self.speak();
+        Ok(ControlFlow::Continue(()))
+    }
+
+    fn time_holds(&mut self, now: Instant) {
+        for (hold, until) in Hold::ALL.into_iter().zip(&mut self.held_until) {
+            if until.take_if(|until| now >= *until).is_some() {
+                self.agent.send_held(hold);
+            }
+            *until = self.agent.is_holding_back(hold).then(|| until.unwrap_or(now + hold.longest()));
+        }
+    }
+
+    fn hear_leader(&mut self, event: LeaderEvent) -> Result<ControlFlow<()>, WorkerError> {
+        match event {
+            LeaderEvent::Refused(reason) => return Err(WorkerError::Refused(reason)),
+            LeaderEvent::Joined(welcome, reports) => {
+                let (cluster, machine) = (welcome.cluster, welcome.machine);
+                if self.agent.welcome(welcome) {
+                    self.mesh.identify(cluster.0, machine.0);
+                    self.reports = Some(reports);
+                    self.speak();
+                    self.heartbeat();
+                } else {
+                    let _ = reports.send(Report::Superseded);
+                }
+            }
+            // From a deposed leader, which has been hung up on.
+            _ if self.reports.is_none() => {}
+            LeaderEvent::Lost => {
+                self.reports = None;
+                self.agent.leader_lost();
+                self.want_peers();
+                self.speak();
+            }
+            LeaderEvent::Command(Command::Shutdown) => return Ok(ControlFlow::Break(())),
+            LeaderEvent::Command(Command::Relax(slack)) => {
+                self.slack = slack;
+                self.mesh.relax(slack.factor());
+            }
+            LeaderEvent::Command(Command::GrantUpload(grant)) => self.uploads.grant(grant),
+            LeaderEvent::Command(Command::RevokeUpload(id)) => self.uploads.revoke(id),
+            LeaderEvent::Command(command) => self.obey(command),
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+
+    fn obey(&mut self, command: Command) {
+        if let Command::Install(install) = &command {
+            for (peer, address) in &install.addresses {
+                if let Some(address) = self.resolver.seek(*peer, address) {
+                    self.mesh.locate(peer.0, address);
+                }
+            }
+        }
+        let changes_plans = matches!(command, Command::Install(_) | Command::Uninstall(_));
+        let enters = matches!(command, Command::Enter(_));
+        self.agent.command(command);
+        if enters {
+            // The next leader clears only the workspaces that it is told of, and may come before a heartbeat.
+            self.join.send_modify(|join| join.workspaces = self.agent.workspaces());
+        }
+        if changes_plans {
+            self.want_peers();
+        }
+    }
+
+    fn locate_peers(&mut self) {
+        let found = self.resolver.found();
+        if !found.is_empty() {
+            found.into_iter().for_each(|(peer, address)| self.mesh.locate(peer.0, address));
+            self.want_peers();
+        }
+    }
+
+    fn want_peers(&mut self) {
+        self.mesh.want(&self.agent.peers().into_iter().map(|peer| peer.0).collect());
+    }
+
+    fn hear_peers(&mut self) {
+        for event in self.mesh.events().collect::<Vec<_>>() {
+            match event {
+                MeshEvent::Message(peer, message) => self.agent.peer_said(MachineId(peer), message),
+                MeshEvent::Broke(peer) => self.report(Report::LinkBroke(MachineId(peer))),
+            }
+        }
+    }
+
+    fn note_link_delays(&mut self, now: Instant) {
+        for delay in self.mesh.delays() {
+            let (source, length) = match delay {
+                LinkDelay::Arrival(peer, length) => (DelaySource::LinkFrom(MachineId(peer)), length),
+                LinkDelay::SendQueue(peer, length) => (DelaySource::SendQueueTo(MachineId(peer)), length),
+            };
+            self.delays.record(source, length, now);
+        }
+    }
+
+    fn speak(&mut self) {
+        let mut doomed = Vec::new();
+        for output in self.agent.outputs() {
+            if let AgentOutput::Task(task, message) | AgentOutput::TaskLater(task, message) = &output {
+                self.delays.note_sent(*task, message);
+            }
+            match output {
+                AgentOutput::Leader(report) => self.report(report),
+                AgentOutput::Peer(peer, message) => self.mesh.queue(peer.0, message),
+                AgentOutput::Task(task, message) => self.children.queue(task, message, true),
+                AgentOutput::TaskLater(task, message) => self.children.queue(task, message, false),
+                AgentOutput::Restart(task) => {
+                    self.children.kill(task);
+                    doomed.push(task);
+                }
+            }
+        }
+        self.mesh.flush();
+        self.children.flush();
+        if !doomed.is_empty() {
+            self.restart(&doomed);
+        }
+    }
+
+    fn report(&self, report: Report) {
+        if let Some(reports) = &self.reports {
+            let is_timed = matches!(report, Report::Staged(..) | Report::Heartbeat(_));
+            // If the connection has just ended, word of that is on its way.
+            let _ = reports.send(report);
+            if is_timed {
+                let _ = reports.send(Report::SentAt(lateness::stamp(self.started, Instant::now())));
+            }
+        }
+    }
+
+    /// Replaces tasks. What was meant for an old one must not reach the new. The leader hears only once all have
+    /// started, since it would take one that is missing for frozen.
+    fn restart(&mut self, tasks: &[u16]) {
+        tasks.iter().for_each(|&task| self.children.kill(task));
+        self.speak();
+        for task in self.children.vacancies().into_iter().filter(|task| tasks.contains(task)) {
+            match self.children.start(task) {
+                Ok(incarnation) => self.agent.task_started(task, incarnation),
+                Err(error) => tracing::warn!(task, %error, "cannot start a task yet"),
+            }
+        }
+        self.heartbeat();
+    }
+
+    fn tick(&mut self) {
+        self.next_tick = Instant::now() + TICK;
+        self.ticks += 1;
+        self.mesh.tick();
+        let froze = self.children.tick(self.slack);
+        let known =
+            self.mesh.unreachable().map(MachineId).eq(self.join.borrow().health.unreachable.iter().copied());
+        if self.ticks.is_multiple_of(HEARTBEAT_TICKS * u64::from(self.slack.factor())) {
+            match &self.children.vacancies()[..] {
+                [] => self.heartbeat(),
+                vacancies => self.restart(vacancies),
+            }
+        } else if froze || !known {
+            self.heartbeat();
+        }
+    }
+
+    fn heartbeat(&mut self) {
+        for (probe, count) in take_hits().iter() {
+            tracing::debug!(target: "coverage", "reached {probe:?} {count} times");
+        }
+        let (health, round_trips) = (health(&self.children, &self.mesh), self.agent.take_round_trips());
+        self.join
+            .send_modify(|join| (join.health, join.workspaces) = (health.clone(), self.agent.workspaces()));
+        let delays = self.delays.take(Instant::now());
+        self.report(Report::Heartbeat(Health { round_trips, delays, ..health }));
+    }
+}
+
+/// The most that steps may hold in an agent. Whatever passes through it is on its way to or from its tasks.
+fn own_memory(tasks: &[TaskSpec]) -> usize {
+    const LEAST_BYTES: u64 = 1 << 30;
+    let of_tasks = tasks.iter().map(|task| task.memory_bytes).fold(0, u64::saturating_add);
+    usize::try_from(of_tasks.max(LEAST_BYTES)).unwrap_or(usize::MAX)
+}
+
+fn health(children: &Children, mesh: &Mesh<PeerMessage>) -> Health {
+    let ((sent_bytes, received_bytes), unreachable) =
+        (mesh.traffic(), mesh.unreachable().map(MachineId).collect());
+    let (tasks, pid) = (children.health(), std::process::id());
+    let (agent_nanos, task_nanos) =
+        (host::processor_nanos(pid), tasks.iter().map(|task| host::processor_nanos(task.pid)).sum());
+    Health {
+        tasks,
+        unreachable,
+        sent_bytes,
+        received_bytes,
+        pid,
+        agent_nanos,
+        task_nanos,
+        round_trips: Vec::new(),
+        delays: Vec::new(),
+    }
+}
+
+fn advertised(advertise: Option<String>, bound: SocketAddr) -> Result<String, WorkerError> {
+    match advertise {
+        Some(address) if address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok()) => {
+            Ok(address)
+        }
+        Some(host) => Ok(format!("{host}:{}", bound.port())),
+        None if bound.ip().is_unspecified() => {
+            Err(WorkerError::Config(format!("others cannot dial {bound}: say what to advertise")))
+        }
+        None => Ok(bound.to_string()),
+    }
+}

@@ -1,0 +1,330 @@
+//! An agent's connection to the leader, on a thread of its own so that control never queues behind data.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stepwise_graph::NodeId;
+use stepwise_protocol::Slack;
+use stepwise_protocol::control::{ChoreError, Command, Join, Report, Welcome};
+use stepwise_protocol::step::Failure;
+use stepwise_transport::{
+    Receiver, Security, Sender, Service, {self as transport},
+};
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout};
+
+use super::{TICK, luck};
+
+/// A leader answers each heartbeat. Once an answer is this late, the agent asks the other masters whether one of them leads now.
+/// It keeps its connection meanwhile, and hangs up only after `SILENCE_TICKS`.
+const SEARCH_TICKS: u32 = 7;
+const SILENCE_TICKS: u32 = 25;
+/// The thread speaks for the agent's loop whenever that has said nothing for this long, but only so many times in a row, since the
+/// loop may be stuck.
+const BUSY_AFTER: Duration = Duration::from_secs(1);
+const MOST_BUSY_REPORTS: u32 = 4;
+const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
+/// The longest pause between two tries of a machine that has never joined, and cannot know how many others are trying.
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+const MOST_QUEUED_EVENTS: usize = 1024;
+
+/// What the thread tells the agent's loop.
+pub(super) enum LeaderEvent {
+    /// Reports go to this channel until the connection is lost. Dropping it hangs up. It needs no bound of
+    /// its own: nearly every report answers a command, and a leader that stops reading stops commanding.
+    Joined(Welcome, mpsc::UnboundedSender<Report>),
+    Command(Command),
+    Lost,
+    /// The machine will never be accepted as it is.
+    Refused(String),
+}
+
+struct LeaderLink {
+    masters: Vec<String>,
+    security: Security,
+    join: watch::Receiver<Join>,
+    events: mpsc::Sender<LeaderEvent>,
+    waker: Arc<mio::Waker>,
+    /// None until a leader has said.
+    slack: Option<Slack>,
+}
+
+type Joined = (Welcome, Sender<Report>, Receiver<Command>);
+
+/// Starts the thread. It introduces the machine by the latest value of `join`.
+pub(super) fn start(
+    masters: Vec<String>,
+    security: Security,
+    join: watch::Receiver<Join>,
+    waker: Arc<mio::Waker>,
+) -> std::io::Result<mpsc::Receiver<LeaderEvent>> {
+    let (events, receiver) = mpsc::channel(MOST_QUEUED_EVENTS);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let link = LeaderLink { masters, security, join, events, waker, slack: None };
+    std::thread::Builder::new().name("leader".into()).spawn(move || runtime.block_on(link.run()))?;
+    Ok(receiver)
+}
+
+impl LeaderLink {
+    async fn run(mut self) {
+        let mut successor = None;
+        while !self.events.is_closed() {
+            let found = match successor.take() {
+                Some(joined) => Ok(joined),
+                None => self.search(None).find().await,
+            };
+            let (welcome, sender, receiver) = match found {
+                Ok(joined) => joined,
+                Err(reason) => return self.tell(LeaderEvent::Refused(reason)).await,
+            };
+            if !welcome.masters.is_empty() {
+                self.masters.clone_from(&welcome.masters);
+            }
+            let search = self.search(Some(&welcome.leader));
+            let (reports, queued) = mpsc::unbounded_channel();
+            let (answers, is_late) = (reports.downgrade(), watch::Sender::new(false));
+            let slack = self.slack.unwrap_or_default();
+            self.tell(LeaderEvent::Joined(welcome, reports)).await;
+            tokio::select! {
+                error = speak(sender, queued, slack) => tracing::info!(%error, "lost the leader"),
+                error = self.listen(receiver, answers, &is_late) => tracing::info!(%error, "lost the leader"),
+                joined = search.find_while(is_late.subscribe()) => successor = Some(joined),
+            };
+            self.tell(LeaderEvent::Lost).await;
+            if successor.is_none() {
+                sleep(pause(self.slack, 0) / 2).await;
+            }
+        }
+    }
+
+    fn search(&self, except: Option<&str>) -> Search {
+        let asked = self.masters.iter().filter(|master| Some(master.as_str()) != except).cloned().collect();
+        let (known, security, join) = (self.masters.clone(), self.security.clone(), self.join.clone());
+        Search { asked, known, security, join, slack: self.slack }
+    }
+
+    /// Passes commands on, and answers pings itself, so that they time the machine and not the work in the agent's loop.
+    async fn listen(
+        &mut self,
+        mut receiver: Receiver<Command>,
+        answers: mpsc::WeakUnboundedSender<Report>,
+        is_late: &watch::Sender<bool>,
+    ) -> transport::Error {
+        let (mut ticks, mut silent) = (interval(TICK), 0);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        while silent < self.slack.unwrap_or_default().patience(SILENCE_TICKS) {
+            let late = silent >= SEARCH_TICKS * self.slack.unwrap_or_default().factor();
+            is_late.send_if_modified(|was_late| std::mem::replace(was_late, late) != late);
+            tokio::select! {
+                command = receiver.recv_or_progress() => {
+                    silent = 0;
+                    match command {
+                        Ok(None | Some(Command::Pong)) => {}
+                        Ok(Some(Command::Ping)) => answers.upgrade().into_iter().for_each(|answers| _ = answers.send(Report::Alive)),
+                        Ok(Some(command)) => {
+                            if let Command::Relax(slack) = command {
+                                self.slack = Some(slack);
+                            }
+                            self.tell(LeaderEvent::Command(command)).await;
+                        }
+                        Err(error) => return error,
+                    }
+                }
+                _ = ticks.tick() => silent += 1,
+            }
+        }
+        std::io::Error::from(std::io::ErrorKind::TimedOut).into()
+    }
+
+    async fn tell(&self, event: LeaderEvent) {
+        // Either fails only when the agent is on its way out.
+        let _ = self.events.send(event).await;
+        let _ = self.waker.wake();
+    }
+}
+
+/// A search for the leader among some of the masters.
+struct Search {
+    asked: Vec<String>,
+    known: Vec<String>,
+    security: Security,
+    join: watch::Receiver<Join>,
+    slack: Option<Slack>,
+}
+
+impl Search {
+    /// Asks them all at once, so that a frozen one costs no time.
+    async fn find(&self) -> Result<Joined, String> {
+        let mut attempts = JoinSet::new();
+        for address in &self.asked {
+            let (known, security) = (self.known.clone(), self.security.clone());
+            attempts.spawn(keep_asking(address.clone(), known, security, self.join.clone(), self.slack));
+        }
+        let mut refusal = "there is no master to join".to_string();
+        while let Some(outcome) = attempts.join_next().await {
+            match outcome.map_err(|error| error.to_string())? {
+                Ok(joined) => return Ok(joined),
+                Err(Refusal { reason, by_leader: true }) => return Err(reason),
+                Err(Refusal { reason, .. }) => refusal = reason,
+            }
+        }
+        Err(refusal)
+    }
+
+    /// Searches only while the present leader is late. A master sends a welcome only once its log has taken the machine in, so
+    /// one that does has replaced that leader.
+    async fn find_while(&self, mut is_late: watch::Receiver<bool>) -> Joined {
+        loop {
+            let _ = is_late.wait_for(|&is_late| is_late).await;
+            tokio::select! {
+                Ok(joined) = self.find() => return joined,
+                _ = is_late.wait_for(|&is_late| !is_late) => {}
+            }
+        }
+    }
+}
+
+async fn speak(
+    mut sender: Sender<Report>,
+    mut reports: mpsc::UnboundedReceiver<Report>,
+    slack: Slack,
+) -> transport::Error {
+    let (busy_after, most_busy_reports) = (BUSY_AFTER * slack.factor(), MOST_BUSY_REPORTS / slack.factor());
+    let (mut batch, mut loop_spoke_at, mut busy_reports) = (Vec::new(), Instant::now(), 0);
+    loop {
+        let due = loop_spoke_at + busy_after * (busy_reports + 1);
+        tokio::select! {
+            count = reports.recv_many(&mut batch, 256) => if count == 0 { return transport::Error::Closed },
+            () = sleep_until(due), if busy_reports < most_busy_reports => {
+                busy_reports += 1;
+                batch.push(Report::Busy);
+            }
+        }
+        if batch.iter().any(|report| !matches!(report, Report::Alive | Report::Busy)) {
+            (loop_spoke_at, busy_reports) = (Instant::now(), 0);
+        } else if busy_reports == most_busy_reports && !batch.contains(&Report::Busy) {
+            // Answers to pings must not hide a loop that is stuck, so they wait for it.
+            continue;
+        }
+        let queued = batch.drain(..).try_for_each(|report| queue(&mut sender, &report));
+        if let Err(error) = queued.and(sender.flush().await) {
+            return error;
+        }
+    }
+}
+
+/// An answer too large for a frame fails its own request. Hanging up would only have it asked for again.
+fn queue(sender: &mut Sender<Report>, report: &Report) -> transport::Result<()> {
+    sender.queue(report).or_else(|error| {
+        let message = format!("the result cannot be sent: {error}");
+        sender.queue(&match report {
+            Report::Staged(key, _) => Report::Failed(*key, Failure::new(NodeId(0), message)),
+            Report::Chore(chore, _) => Report::Chore(*chore, Err(ChoreError::Invalid(message))),
+            _ => return Err(error),
+        })
+    })
+}
+
+struct Refusal {
+    reason: String,
+    /// Otherwise it is only this address that will not do, and another still might.
+    by_leader: bool,
+}
+
+async fn keep_asking(
+    master: String,
+    known: Vec<String>,
+    security: Security,
+    join: watch::Receiver<Join>,
+    slack: Option<Slack>,
+) -> Result<Joined, Refusal> {
+    let (mut hint, mut tries) = (None, 0);
+    loop {
+        let address = hint.take().unwrap_or_else(|| master.clone());
+        let ask = async {
+            let (mut sender, mut receiver) =
+                transport::connect(&address, Service::Agent, &security).await?.split();
+            let introduction = Report::Join(join.borrow().clone());
+            sender.send(&introduction).await?;
+            Ok::<_, transport::Error>((receiver.recv().await?, sender, receiver))
+        };
+        match timeout(slack.map_or(2 * JOIN_TIMEOUT, |slack| slack.patience(JOIN_TIMEOUT)), ask).await {
+            Ok(Ok((Command::Welcome(welcome), sender, receiver))) => return Ok((welcome, sender, receiver)),
+            Ok(Ok((Command::Refuse(reason), ..))) => return Err(Refusal { reason, by_leader: true }),
+            // A known master is being asked already, and two joins at one leader would displace each other.
+            Ok(Ok((Command::Redirect(leader), ..))) => hint = leader.filter(|leader| !known.contains(leader)),
+            Ok(Err(error)) if error.is_permanent() => {
+                return Err(Refusal { reason: format!("{address}: {error}"), by_leader: false });
+            }
+            _ => {}
+        }
+        sleep(pause(slack, tries)).await;
+        tries = tries.saturating_add(1);
+    }
+}
+
+/// How long to leave the masters alone. Each try costs one a handshake on the thread that runs its election, so the
+/// agents of a large cluster try seldom, and not all at once.
+fn pause(slack: Option<Slack>, tries: u32) -> Duration {
+    let mean = match slack {
+        Some(slack) => TICK * slack.factor().pow(2),
+        None => (TICK * (1 + tries.min(100))).min(LONGEST_PAUSE),
+    };
+    mean.mul_f64(0.5 + luck())
+}
+
+#[cfg(test)]
+mod tests {
+    use stepwise_transport::{Listener, frame};
+
+    use super::*;
+
+    /// The frame and the ticks are timed by one thread, so a loaded machine delays both alike.
+    #[tokio::test]
+    async fn a_leader_is_not_silent_while_a_long_command_is_arriving() {
+        const PIECE_BYTES: usize = 256 << 10;
+        let security = Security::Plain;
+        let mut listener = Listener::bind("127.0.0.1:0", security.clone(), false).await.unwrap();
+        let address = listener.local_addr().to_string();
+        let (agent, leader) =
+            tokio::join!(transport::connect(&address, Service::Agent, &security), listener.accept());
+        let (_reports, commands) = agent.unwrap().split::<Report, Command>();
+        let (mut leader, _unread) = leader.split::<Command, Report>();
+
+        let (poll, (events, mut heard)) = (mio::Poll::new().unwrap(), mpsc::channel(1));
+        let waker = Arc::new(mio::Waker::new(poll.registry(), mio::Token(0)).unwrap());
+        let (name, address, upload_address, incarnation, host, spare, zone, tasks, health, workspaces) =
+            Default::default();
+        let (_, join) = watch::channel(Join {
+            name,
+            incarnation,
+            address,
+            upload_address,
+            host,
+            spare,
+            zone,
+            tasks,
+            health,
+            workspaces,
+        });
+        let mut link = LeaderLink { masters: Vec::new(), security, join, events, waker, slack: None };
+
+        let (long, mut bytes) =
+            (Command::Refuse("x".repeat(PIECE_BYTES * 3 * SILENCE_TICKS as usize / 2)), Vec::new());
+        frame::encode(&long, &mut bytes).unwrap();
+        let trickle = async {
+            for piece in bytes.chunks(PIECE_BYTES) {
+                leader.queue_frames(piece.to_vec());
+                leader.flush().await.unwrap();
+                sleep(TICK).await;
+            }
+            heard.recv().await
+        };
+        let (answers, is_late) = (mpsc::unbounded_channel().0.downgrade(), watch::Sender::new(false));
+        tokio::select! {
+            error = link.listen(commands, answers, &is_late) => panic!("it gave up on the leader: {error}"),
+            event = trickle => assert!(matches!(event, Some(LeaderEvent::Command(command)) if command == long)),
+        }
+    }
+}

@@ -1,0 +1,254 @@
+//! A task's process. Its standard input and output are its pipes to the agent.
+
+use std::fs::File;
+use std::io::{
+    Read, {self},
+};
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use serde::{Deserialize, Serialize};
+use stepwise_fabric::local::{Channel, Layout, RegionPool, Segment};
+use stepwise_transport::frame;
+use stepwise_worker::{FromTask, Task, TaskOutput};
+
+use super::bell::Bell;
+use super::data::DataReader;
+use super::pace::Pace;
+use super::store::{Outcome, StoreThreads};
+use super::{TICK, WorkerError};
+
+/// The first frame that an agent writes to a new task.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Setup {
+    pub(super) layout: Layout,
+    pub(super) region: usize,
+    pub(super) speed: f64,
+    pub(super) memory_bytes: u64,
+    pub(super) read_roots: Vec<String>,
+}
+
+/// Runs a task until its agent goes away.
+pub fn run_task() -> Result<(), WorkerError> {
+    // The end of the input would be noticed only between kernels.
+    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))
+        .map_err(io::Error::from)?;
+    never_preempt();
+    // Otherwise every task is listed as `exe`.
+    let _ = rustix::thread::set_name(c"stepwise-task");
+    let mut input = File::from(io::stdin().as_fd().try_clone_to_owned()?);
+    let output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    let setup = read_setup(&mut input)?;
+    let segment = Segment::open(setup.layout, setup.region)?;
+    let pool = RegionPool::new(segment.clone());
+    stepwise_tensor::use_pool(Box::new(pool.clone()));
+    stepwise_tensor::limit_tensor_bytes(usize::try_from(setup.memory_bytes).unwrap_or(usize::MAX));
+    keep_beating(segment, setup.region)?;
+    let error = TaskProcess::new(setup, pool, input, output)?.run();
+    match error.kind() {
+        io::ErrorKind::UnexpectedEof | io::ErrorKind::BrokenPipe => Ok(()),
+        _ => Err(error.into()),
+    }
+}
+
+/// An agent wakes its tasks one after another, and the first must not take its core before it reaches the last.
+/// And an agent that a task wakes must not wait behind that task's next kernel: Linux lets the shorter slice go first.
+#[allow(unsafe_code)]
+fn never_preempt() {
+    const SLICE_NANOS: u64 = 10_000_000;
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: libc::SCHED_BATCH as u32,
+        sched_flags: 0,
+        sched_nice: rustix::process::getpriority_process(None).unwrap_or(0),
+        sched_priority: 0,
+        sched_runtime: SLICE_NANOS,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: the call only reads its parameter. If the system refuses, steps are merely a little slower.
+    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
+}
+
+/// A byte at a time, so as to take nothing that belongs to the channel.
+fn read_setup(input: &mut File) -> Result<Setup, WorkerError> {
+    let (mut bytes, mut byte) = (Vec::new(), [0]);
+    loop {
+        input.read_exact(&mut byte)?;
+        bytes.extend(byte);
+        if let Some((setup, _)) = frame::decode(&bytes)? {
+            return Ok(setup);
+        }
+    }
+}
+
+/// On a thread of its own, so that a long kernel is not mistaken for a freeze.
+fn keep_beating(segment: Arc<Segment>, region: usize) -> io::Result<()> {
+    let beat = move || {
+        loop {
+            segment.pulse(region).beats.fetch_add(1, Relaxed);
+            std::thread::sleep(4 * TICK);
+        }
+    };
+    std::thread::Builder::new().name("pulse".into()).stack_size(64 << 10).spawn(beat).map(drop)
+}
+
+struct TaskProcess {
+    task: Task,
+    store: StoreThreads,
+    data: DataReader,
+    /// Rung by the threads of those two, and by those that run long instructions.
+    bell: Bell,
+    channel: Channel,
+    input: File,
+    output: File,
+    segment: Arc<Segment>,
+    setup: Setup,
+    /// What a slow task has yet to wait, to be as slow as it was told to be.
+    owed: Duration,
+    pace: Pace,
+}
+
+impl TaskProcess {
+    fn new(setup: Setup, pool: RegionPool, input: File, output: File) -> Result<Self, WorkerError> {
+        let bell = Bell::new()?;
+        let (segment, ringer, region, speed) =
+            (pool.segment().clone(), bell.clone(), setup.region, setup.speed);
+        let worked = move |time: Duration| {
+            let slowed = time.div_f64(speed.min(1.0));
+            std::thread::sleep(slowed.saturating_sub(time));
+            segment.pulse(region).busy_nanoseconds.fetch_add(slowed.as_nanos() as u64, Relaxed);
+        };
+        let spawner = super::threads::spawner(worked, move || ringer.ring());
+        let memory_bytes = usize::try_from(setup.memory_bytes).unwrap_or(usize::MAX);
+        Ok(Self {
+            task: Task::default().with_clock(super::clock).isolating_users(memory_bytes, spawner),
+            store: StoreThreads::new(bell.clone()),
+            data: DataReader::new(stepwise_data::Roots::default().allow(&setup.read_roots)?, bell.clone()),
+            bell,
+            segment: pool.segment().clone(),
+            channel: Channel::new(pool),
+            input,
+            output,
+            setup,
+            owed: Duration::ZERO,
+            pace: Pace::default(),
+        })
+    }
+
+    fn run(&mut self) -> io::Error {
+        loop {
+            if let Err(error) = self.turn() {
+                return error;
+            }
+        }
+    }
+
+    fn turn(&mut self) -> io::Result<()> {
+        self.listen()?;
+        if self.task.is_ready() {
+            let started = Instant::now();
+            self.task.advance();
+            self.account(started.elapsed());
+        }
+        self.speak()?;
+        if self.task.has_chores() && self.rest().is_zero() {
+            self.task.advance_chores();
+            self.speak()?;
+        }
+        Ok(())
+    }
+
+    /// How long chores must still give way to steps.
+    fn rest(&mut self) -> Duration {
+        self.pace.rest(Instant::now(), self.task.unsaved_bytes().unwrap_or(0), self.task.has_steps())
+    }
+
+    /// Takes whatever has come, and waits for it only if there is nothing else to do.
+    fn listen(&mut self) -> io::Result<()> {
+        let readable = self.wait()?;
+        while let Some(outcome) = self.store.take_outcome()? {
+            match outcome {
+                Outcome::Written(id, part) => self.task.part_written(id, part),
+                Outcome::Read(id, piece) => self.task.part_read(id, piece),
+                Outcome::FileRead(job, rows) => self.task.file_read(job, rows),
+            }
+        }
+        if readable {
+            self.channel.fill(&mut self.input)?;
+            while let Some(message) = self.channel.receive()? {
+                self.task.handle(message);
+            }
+        }
+        self.data.advance(&mut self.task);
+        Ok(())
+    }
+
+    /// Waits for the agent, the bell, or the time for a chore. True if the agent is to be read from.
+    fn wait(&mut self) -> io::Result<bool> {
+        let busy = self.task.is_ready() || self.task.has_chores();
+        let rest = if self.task.is_ready() { Duration::ZERO } else { self.rest() };
+        let expects_bell = self.store.is_awaited() || self.data.is_awaited() || self.task.awaits_background();
+        if !busy && !expects_bell {
+            // It saves a system call, and blocks in the read.
+            return Ok(true);
+        }
+        let mut sources = [PollFd::new(&self.input, PollFlags::IN), PollFd::new(&self.bell, PollFlags::IN)];
+        let timeout = busy.then(|| Timespec::try_from(rest).unwrap_or_default());
+        match poll(&mut sources[..1 + usize::from(expects_bell)], timeout.as_ref()) {
+            Ok(_) | Err(rustix::io::Errno::INTR) => {}
+            Err(error) => return Err(error.into()),
+        }
+        let [readable, has_rung] = sources.map(|source| !source.revents().is_empty());
+        if has_rung {
+            self.bell.silence();
+        }
+        Ok(readable)
+    }
+
+    fn speak(&mut self) -> io::Result<()> {
+        // Answering a request for a batch may give more to say.
+        while let outputs = self.task.outputs()
+            && !outputs.is_empty()
+        {
+            outputs.into_iter().try_for_each(|output| self.carry_out(output))?;
+        }
+        self.channel.flush(&mut self.output)
+    }
+
+    fn carry_out(&mut self, output: TaskOutput) -> io::Result<()> {
+        match output {
+            TaskOutput::ReadBatch(request) => self.data.ask(request, &mut self.task),
+            TaskOutput::Agent(message) => {
+                if matches!(message, FromTask::Staged(_)) {
+                    self.pace.note_step_ended(Instant::now());
+                }
+                self.channel.queue(message);
+            }
+            TaskOutput::UseStore(location) => self.store.locate(location),
+            TaskOutput::ExpectStore(identity) => self.store.expect(identity),
+            TaskOutput::WritePart(id, name, piece) => self.store.write(id, name, piece)?,
+            TaskOutput::ReadFile(job, read) => self.store.read_file(job, read, self.data.roots())?,
+            TaskOutput::ReadPart(id, part) => self.store.read(id, part)?,
+        }
+        Ok(())
+    }
+
+    fn account(&mut self, mut worked: Duration) {
+        /// A shorter sleep would mostly be the timer's slack.
+        const LEAST_SLEEP: Duration = Duration::from_micros(100);
+        if self.setup.speed < 1.0 {
+            self.owed += worked.mul_f64(1.0 / self.setup.speed - 1.0);
+            if self.owed >= LEAST_SLEEP {
+                let started = Instant::now();
+                std::thread::sleep(self.owed);
+                worked += started.elapsed();
+                self.owed = Duration::ZERO;
+            }
+        }
+        self.segment.pulse(self.setup.region).busy_nanoseconds.fetch_add(worked.as_nanos() as u64, Relaxed);
+    }
+}

@@ -1,0 +1,13 @@
+//! What the planner makes and workers run: a program for each process, and the names of those processes.
+//!
+//! Both sides depend on this crate, so that a worker need not compile the planner.
+
+mod place;
+mod plan;
+mod program;
+
+pub use place::{MachineId, Place, TaskId, TaskSpec};
+pub use plan::{ExchangeForm, Homes, MachinePlan, Placer, Standbys};
+pub use program::{
+    Action, EdgeId, Instruction, OwnerRouting, Program, REACH, Register, Routing, ShardRef, Slot, UploadRead,
+};

@@ -1,0 +1,341 @@
+//! One shard and the versions of it that are still needed.
+//!
+//! A write goes in place and leaves behind what it overwrote. Nearly every read wants the newest version,
+//! and pays nothing; an older one is rebuilt from the leftovers, and an abort puts them back.
+
+mod changes;
+#[cfg(test)]
+mod compaction_tests;
+mod invariants;
+mod marks;
+mod past;
+mod selection;
+mod snapshot;
+#[cfg(test)]
+mod tests;
+mod unsent;
+mod update;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use stepwise_graph::UpdateKind;
+use stepwise_protocol::Version;
+use stepwise_protocol::control::SaveOrder;
+use stepwise_protocol::coverage::Probe;
+use stepwise_protocol::step::Watermark;
+use stepwise_tensor::{DType, Result, Tensor, TensorError};
+
+pub use self::changes::Bitmap;
+use self::changes::Changes;
+pub use self::marks::Marks;
+use self::past::{Overwritten, Wanted};
+pub use self::selection::{COMPACTION_CYCLE, Run, Selection};
+use self::snapshot::Snapshot;
+pub use self::unsent::Consignment;
+use self::unsent::Unsent;
+
+/// A range of one variable's rows. Row ids given to it are those of the whole variable.
+pub struct Shard {
+    first_row: usize,
+    /// The newest version, staged or committed.
+    value: Tensor,
+    head: Version,
+    /// The writes that the watermark has not passed, oldest first.
+    writes: VecDeque<Write>,
+    /// Pinned versions that the watermark has passed.
+    snapshots: Vec<Snapshot>,
+    /// The version that the latest save is of, and how many rows from the start it has no more need of.
+    saved: Option<(Version, usize)>,
+    changes: Changes,
+    /// While a new copy is being made from this one.
+    unsent: Option<Unsent>,
+}
+
+struct Write {
+    before: Version,
+    after: Version,
+    /// In the order that it happened.
+    overwritten: Vec<Overwritten>,
+}
+
+/// Whether a rollback would go back to this snapshot. A variable that is younger than the restore point goes back to
+/// the version that it was `loaded` at.
+fn is_restore_point(snapshot: &Snapshot, watermark: &Watermark, loaded: Version) -> bool {
+    let is_at = |point| snapshot.tickets.contains(&point);
+    let precedes = |point| snapshot.version == loaded && point < snapshot.tickets.start;
+    watermark.restore_point.is_some_and(|point| is_at(point) || precedes(point))
+}
+
+/// The most bytes of old rows that a shard of this size keeps for its restore point. Past that, so much has changed
+/// that a rollback loads the shard instead.
+fn restore_point_limit(shard_bytes: usize) -> usize {
+    (shard_bytes / 8).max((shard_bytes / 2).min(1 << 20))
+}
+
+impl Shard {
+    /// A shard that holds only `version`, of which any row may differ from the variable's first value.
+    pub fn new(first_row: usize, value: Tensor, version: Version) -> Self {
+        let mut written = Bitmap::new(value.rows());
+        written.set_all();
+        Self::loaded(first_row, value, version, written)
+    }
+
+    /// A shard that holds only `version`, which is the variable's first value except in the `written` rows.
+    pub fn loaded(first_row: usize, value: Tensor, version: Version, written: Bitmap) -> Self {
+        let changes = Changes::new(version, written);
+        Self {
+            first_row,
+            value,
+            head: version,
+            writes: VecDeque::new(),
+            snapshots: Vec::new(),
+            saved: None,
+            changes,
+            unsent: None,
+        }
+    }
+
+    /// Its rows' ids.
+    pub fn rows(&self) -> Range<usize> {
+        self.first_row..self.first_row + self.value.rows()
+    }
+
+    /// The newest version.
+    pub fn head(&self) -> Version {
+        self.head
+    }
+
+    /// The newest version's value.
+    pub fn value(&self) -> &Tensor {
+        &self.value
+    }
+
+    /// The newest version's value, with all the rest forgotten.
+    pub fn into_value(self) -> Tensor {
+        self.value
+    }
+
+    /// Whether it keeps any version but the newest, and the one that a rollback would go back to.
+    pub fn has_past(&self) -> bool {
+        !self.writes.is_empty() || !matches!(&self.snapshots[..], [] | [Snapshot { is_optional: true, .. }])
+    }
+
+    /// Whether it can answer for `version`.
+    pub fn holds(&self, version: Version) -> bool {
+        self.past(version).is_some()
+    }
+
+    /// The whole shard as of `version`, or `None` if it does not hold that version.
+    pub fn read(&self, version: Version) -> Option<Tensor> {
+        let (newer, snapshot) = self.past(version)?;
+        let mut value = self.value.clone();
+        for overwritten in self.overwritten_since(newer) {
+            overwritten.put_back(&mut value);
+        }
+        if let Some(snapshot) = snapshot {
+            snapshot.put_back_in(&Wanted::Range(0..value.rows()), value.bytes_mut());
+        }
+        Some(value)
+    }
+
+    /// Some rows as of `version`, shaped as `ids` and then a row, or `None` if it does not hold that version.
+    pub fn read_rows(&self, version: Version, ids: &Tensor) -> Option<Result<Tensor>> {
+        let (newer, snapshot) = self.past(version)?;
+        let read = || {
+            let rows = self.local_rows(ids)?;
+            let shape = [ids.shape(), self.value.row_shape()].concat();
+            let mut out = Tensor::scratch(self.value.dtype(), &shape)?;
+            past::gather(&self.value, &rows, out.bytes_mut());
+            past::rewind_rows(self.overwritten_since(newer), snapshot, &rows, out.bytes_mut());
+            Ok(out)
+        };
+        Some(read())
+    }
+
+    /// Copies consecutive rows as of `version` into `out`, which is their size. `None` if it lacks either.
+    #[must_use]
+    pub fn copy_range(&self, version: Version, rows: Range<usize>, out: &mut [u8]) -> Option<()> {
+        let own = rows.start.checked_sub(self.first_row)?..rows.end.checked_sub(self.first_row)?;
+        self.copy(version, &Wanted::Range(own), out)
+    }
+
+    /// As [`Self::copy_range`], for rows whose ids ascend.
+    #[must_use]
+    pub fn copy_listed(&self, version: Version, ids: &[i64], out: &mut [u8]) -> Option<()> {
+        let own = ids.iter().map(|&id| usize::try_from(id).ok()?.checked_sub(self.first_row));
+        self.copy(version, &Wanted::Ascending(&own.collect::<Option<Vec<_>>>()?), out)
+    }
+
+    /// Applies all of a step's updates to the newest version, making `version`. On error nothing changes.
+    pub fn stage(&mut self, version: Version, updates: &[UpdateKind], inputs: &mut [Tensor]) -> Result<()> {
+        assert!(version.ticket > self.head.ticket, "a shard's versions must ascend");
+        let mut write = Write { before: self.head, after: version, overwritten: Vec::new() };
+        let mut inputs = inputs.iter_mut();
+        let outcome = updates.iter().try_for_each(|&kind| {
+            write.overwritten.push(self.update(kind, &mut inputs)?);
+            Ok(())
+        });
+        if outcome.is_ok() {
+            self.head = version;
+            self.writes.push_back(write);
+        } else {
+            self.undo(&write);
+        }
+        outcome
+    }
+
+    /// Undoes every write after `version`. False if that version is not in this shard's past, in which case
+    /// the shard is stale or from another generation, and must be thrown away.
+    ///
+    /// Rule: a shard that slept through epochs learns where each one ended. The version names the epoch too,
+    /// so this is exact however many were missed.
+    #[must_use]
+    pub fn rewind(&mut self, version: Version) -> bool {
+        let Some((newer, None)) = self.past(version) else { return false };
+        for write in self.writes.split_off(newer).iter().rev() {
+            self.undo(write);
+        }
+        self.head = version;
+        true
+    }
+
+    /// Follows a rollback, which gave the value of version `old` the name `new`. It puts back only the rows that have
+    /// changed since. False if it no longer holds that version, and so must be loaded.
+    #[must_use]
+    pub fn restore(&mut self, old: Version, new: Version) -> bool {
+        let Some((newer, _)) = self.past(old) else { return false };
+        for write in self.writes.split_off(newer).iter().rev() {
+            self.undo(write);
+        }
+        Probe::ShardRewound.hit_if(self.head != old);
+        let mut value = std::mem::replace(&mut self.value, Tensor::scalar(0u8));
+        if let Some(snapshot) = self.snapshots.iter().find(|kept| kept.version == old) {
+            snapshot.put_back_in(&Wanted::Range(0..value.rows()), value.bytes_mut());
+        }
+        *self = Self::loaded(self.first_row, value, new, self.changes.written());
+        true
+    }
+
+    /// Forgets the versions that `watermark` has passed, except the pinned ones and the restore point. Of a version that
+    /// is pinned only for a save, and is too costly to be the next restore point, it forgets the rows that are saved.
+    pub fn fold(&mut self, watermark: &Watermark) {
+        while let Some(write) = self.writes.pop_front_if(|write| watermark.has_passed(write.after.ticket)) {
+            let snapshot = Snapshot::new(write.before, write.after, self.value.row_bytes());
+            if watermark.saving.iter().any(|pin| snapshot.tickets.contains(pin)) {
+                // A standby is never asked to save, but may take over, and should then know what has changed since.
+                self.changes.cut(write.before, || {
+                    let mut later = Bitmap::new(self.value.rows());
+                    let writes = std::iter::once(&write).chain(&self.writes);
+                    writes.flat_map(|write| &write.overwritten).for_each(|it| it.mark(&mut later));
+                    later
+                });
+            }
+            if snapshot.is_pinned(watermark) || is_restore_point(&snapshot, watermark, self.changes.start()) {
+                self.snapshots.push(snapshot);
+            }
+            for snapshot in &mut self.snapshots {
+                write.overwritten.iter().for_each(|overwritten| snapshot.keep(overwritten));
+            }
+        }
+        let limit = restore_point_limit(self.value.bytes().len());
+        // Watermarks can overtake each other. One that has not passed a snapshot may predate its pin.
+        self.snapshots.retain_mut(|kept| {
+            if !watermark.has_passed(kept.tickets.end) {
+                return true;
+            }
+            kept.is_optional = !kept.is_pinned(watermark);
+            !kept.is_optional
+                || is_restore_point(kept, watermark, self.changes.start()) && kept.fits_in(limit)
+        });
+        if let Some((version, rows)) = self.saved
+            && let Some(snapshot) = self.snapshots.iter_mut().find(|kept| kept.version == version)
+            && snapshot.is_only_for_saving(watermark)
+            && !(watermark.restore_point.is_some() && snapshot.fits_in(limit))
+        {
+            snapshot.forget_before(rows);
+        }
+    }
+
+    /// Begins a save of `version`, and chooses the rows to write. `None` if it does not hold that version.
+    pub fn begin_save(&mut self, version: Version, order: &SaveOrder) -> Option<Selection> {
+        let (newer, snapshot) = self.past(version)?;
+        // Writes after `version` belong to the next save as well.
+        let mut later = Bitmap::new(self.value.rows());
+        self.overwritten_since(newer).for_each(|overwritten| overwritten.mark(&mut later));
+        snapshot.inspect(|snapshot| snapshot.mark(&mut later));
+        self.changes.cut(version, || later);
+        self.saved = Some((version, 0));
+        let (changed, written) = (self.changes.since(order.since), self.changes.written());
+        Some(Selection::new(self.rows(), self.value.row_bytes(), changed, &written, order))
+    }
+
+    /// Notes that the save of `version` needs no row with an id below `end`.
+    pub fn advance_save(&mut self, version: Version, end: usize) {
+        if let Some((_, rows)) = self.saved.as_mut().filter(|(saving, _)| *saving == version) {
+            *rows = end.saturating_sub(self.first_row);
+        }
+    }
+
+    /// Whether `version` is still pinned, but a save has used up some of it.
+    pub fn has_spent(&self, version: Version) -> bool {
+        self.snapshots.iter().any(|kept| kept.version == version && kept.first_row > 0)
+    }
+
+    fn copy(&self, version: Version, wanted: &Wanted, out: &mut [u8]) -> Option<()> {
+        let (span, width) = (wanted.span(), self.value.row_bytes());
+        let (newer, snapshot) =
+            self.past_from(version, span.start).filter(|_| span.end <= self.value.rows())?;
+        wanted.copy(&self.value, out);
+        self.overwritten_since(newer).for_each(|overwritten| overwritten.put_back_in(wanted, out, width));
+        snapshot.inspect(|snapshot| snapshot.put_back_in(wanted, out));
+        Some(())
+    }
+
+    fn past(&self, version: Version) -> Option<(usize, Option<&Snapshot>)> {
+        self.past_from(version, 0)
+    }
+
+    /// Where `version` is, from `row` on: the first of `writes` that came after it, and the snapshot if it is older still.
+    ///
+    /// Rule: a read names the version it needs, and a shard that lacks that version cannot answer.
+    fn past_from(&self, version: Version, row: usize) -> Option<(usize, Option<&Snapshot>)> {
+        if version == self.head {
+            Some((self.writes.len(), None))
+        } else if let Some(newer) = self.writes.iter().position(|write| write.before == version) {
+            Some((newer, None))
+        } else {
+            let kept = self.snapshots.iter().find(|kept| kept.version == version && kept.first_row <= row)?;
+            Some((0, Some(kept)))
+        }
+    }
+
+    /// Newest first.
+    fn overwritten_since(&self, newer: usize) -> impl Iterator<Item = &Overwritten> {
+        self.writes.range(newer..).rev().flat_map(|write| write.overwritten.iter().rev())
+    }
+
+    fn undo(&mut self, write: &Write) {
+        for overwritten in write.overwritten.iter().rev() {
+            overwritten.put_back(&mut self.value);
+            self.unsent.iter_mut().for_each(|unsent| overwritten.mark(&mut unsent.rows));
+        }
+    }
+
+    fn local_rows(&self, ids: &Tensor) -> Result<Vec<usize>> {
+        let held = self.rows();
+        // Any id outside the shard, negative ones too, comes out at or beyond its length.
+        let own = |id: i64| (id as usize).wrapping_sub(held.start);
+        let rows: Vec<usize> = match ids.dtype() {
+            DType::I32 => ids.values::<i32>().iter().map(|&id| own(id.into())).collect(),
+            DType::I64 => ids.values::<i64>().iter().map(|&id| own(id)).collect(),
+            other => return Err(TensorError::Mismatch(format!("ids must be integers, not {other}"))),
+        };
+        match rows.iter().find(|&&row| row >= held.len()) {
+            Some(row) => {
+                Err(TensorError::OutOfRange { index: row.wrapping_add(held.start) as i64, size: held.end })
+            }
+            None => Ok(rows),
+        }
+    }
+}

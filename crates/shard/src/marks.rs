@@ -1,0 +1,87 @@
+//! What a shard knows of which rows have been written, in a form that outlasts its being cut, joined or copied.
+//!
+//! Without it, the next save would have to write every row of the new shard, however few had changed.
+
+use std::ops::Range;
+
+use stepwise_protocol::Version;
+use stepwise_tensor::{DType, Result, Tensor, TensorError};
+
+use super::Shard;
+use super::changes::{Bitmap, Changes};
+
+/// The marks on some consecutive rows.
+#[derive(Clone)]
+pub struct Marks {
+    rows: usize,
+    since: Version,
+    /// At least the rows written after `since`.
+    changed: Bitmap,
+    /// At least the rows that differ from the variable's first value.
+    written: Bitmap,
+}
+
+impl Marks {
+    /// The marks on some of these rows, counted from the first.
+    #[must_use]
+    pub fn slice(&self, rows: Range<usize>) -> Self {
+        let mut slice = Self::empty(rows.len(), self.since);
+        slice.copy_from(self, rows, 0);
+        slice
+    }
+
+    /// The marks on runs of rows that follow each other.
+    pub fn join(runs: &[Self]) -> Self {
+        let since = runs.iter().map(|run| run.since).max().unwrap_or_default();
+        let (mut joined, mut start) = (Self::empty(runs.iter().map(|run| run.rows).sum(), since), 0);
+        for run in runs {
+            joined.copy_from(run, 0..run.rows, start);
+            start += run.rows;
+        }
+        joined
+    }
+
+    /// What [`Self::from_tensor`] needs to make them again.
+    pub fn to_tensor(&self) -> Result<(Version, Tensor)> {
+        let words = self.changed.words(self.rows).chain(self.written.words(self.rows));
+        let words: Vec<_> = words.map(|word| word as i64).collect();
+        Ok((self.since, Tensor::from_slice(&[words.len()], &words)?))
+    }
+
+    /// The marks on this many rows.
+    pub fn from_tensor(rows: usize, since: Version, tensor: &Tensor) -> Result<Self> {
+        if (tensor.dtype(), tensor.shape()) != (DType::I64, &[2 * rows.div_ceil(64)][..]) {
+            return Err(TensorError::Mismatch("the marks are not of this shard".into()));
+        }
+        let (changed, written) = tensor.values::<i64>().split_at(rows.div_ceil(64));
+        let bitmap = |words: &[i64]| Bitmap::from_words(words.iter().map(|&word| word as u64).collect());
+        Ok(Self { rows, since, changed: bitmap(changed), written: bitmap(written) })
+    }
+
+    fn empty(rows: usize, since: Version) -> Self {
+        Self { rows, since, changed: Bitmap::new(rows), written: Bitmap::new(rows) }
+    }
+
+    fn copy_from(&mut self, other: &Self, rows: Range<usize>, start: usize) {
+        for (to, from) in [(&mut self.changed, &other.changed), (&mut self.written, &other.written)] {
+            let set = from.iter_from(rows.start).take_while(|&row| row < rows.end);
+            set.for_each(|row| to.set(start + row - rows.start));
+        }
+    }
+}
+
+impl Shard {
+    /// The marks on its rows.
+    pub fn marks(&self) -> Marks {
+        let (since, changed) = self.changes.since_last_checkpoint();
+        Marks { rows: self.value.rows(), since, changed, written: self.changes.written() }
+    }
+
+    /// A shard that holds only `version`, made from the rows of others that had these marks.
+    pub fn with_marks(first_row: usize, value: Tensor, version: Version, marks: Marks) -> Self {
+        assert_eq!(marks.rows, value.rows(), "the marks are of these rows");
+        let mut shard = Self::loaded(first_row, value, version, Bitmap::new(0));
+        shard.changes = Changes::resumed(marks.since, marks.changed, marks.written);
+        shard
+    }
+}

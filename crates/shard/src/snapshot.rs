@@ -1,0 +1,197 @@
+//! A pinned version, as its difference from the oldest unfolded one.
+//!
+//! A save holds its pin while a good part of the shard changes, so this is built for that: a step pays one bit's
+//! test for a row that is kept already, and what the save has passed can be freed a block at a time.
+
+use std::ops::Range;
+
+use stepwise_protocol::step::Watermark;
+use stepwise_protocol::{StepId, Version};
+use stepwise_tensor::{Tensor, prefetch, prefetch_end};
+
+use super::changes::Bitmap;
+use super::past::{Overwritten, Wanted, copy_row};
+
+const BLOCK_ROWS: usize = 1024;
+/// Old values go in chunks of about this size, so that none is ever moved and little room is left unused.
+const CHUNK_BYTES: usize = 2048;
+const MOST_CHUNK_ROWS: usize = 16;
+/// As many as one slice of a save is likely to span.
+const FETCHED_BLOCKS: usize = 4;
+
+/// It keeps each row at most once, so a long save costs memory for the rows changed and not for the steps run.
+pub(super) struct Snapshot {
+    pub(super) version: Version,
+    /// The tickets as of which the shard was at this version.
+    pub(super) tickets: Range<StepId>,
+    /// The rows before this one have been forgotten.
+    pub(super) first_row: usize,
+    pub(super) whole: Option<Tensor>,
+    /// These rows lie over `whole`.
+    blocks: Vec<Block>,
+    /// A bit for each row of those blocks. They are apart so that a step finds them in few lines of the cache.
+    is_kept: Vec<u64>,
+    layout: Layout,
+    kept_rows: usize,
+    /// Whether nothing pins it, and it is kept only so that a rollback can go back to it.
+    pub(super) is_optional: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Layout {
+    width: usize,
+    /// A chunk holds two to this power of rows.
+    chunk_bits: u32,
+}
+
+/// The old values of some of [`BLOCK_ROWS`] consecutive rows.
+#[derive(Default)]
+struct Block {
+    /// Counted from the block's first, in the order of their values.
+    rows: Vec<u16>,
+    full_chunks: Vec<Vec<u8>>,
+    last_chunk: Vec<u8>,
+}
+
+impl Snapshot {
+    pub(super) fn new(version: Version, next: Version, width: usize) -> Self {
+        let chunk_bits = (CHUNK_BYTES / width.max(1)).clamp(1, MOST_CHUNK_ROWS).ilog2();
+        let (tickets, layout) = (version.ticket..next.ticket, Layout { width, chunk_bits });
+        let (whole, blocks, is_kept) = Default::default();
+        Self {
+            version,
+            tickets,
+            first_row: 0,
+            whole,
+            blocks,
+            is_kept,
+            layout,
+            kept_rows: 0,
+            is_optional: false,
+        }
+    }
+
+    pub(super) fn is_pinned(&self, watermark: &Watermark) -> bool {
+        watermark.pins.iter().chain(&watermark.saving).any(|pin| self.tickets.contains(pin))
+    }
+
+    /// Rule: a save uses a version up only if nothing else has it pinned, or ever will.
+    pub(super) fn is_only_for_saving(&self, watermark: &Watermark) -> bool {
+        watermark.has_passed(self.tickets.end) && !watermark.pins.iter().any(|pin| self.tickets.contains(pin))
+    }
+
+    /// Whether it is complete, and holds no more than `limit` bytes of old rows.
+    pub(super) fn fits_in(&self, limit: usize) -> bool {
+        self.first_row == 0 && self.whole.is_none() && self.kept_rows * self.layout.width <= limit
+    }
+
+    pub(super) fn forget_before(&mut self, row: usize) {
+        let passed = self.blocks.iter_mut().take(row / BLOCK_ROWS).skip(self.first_row / BLOCK_ROWS);
+        passed.for_each(|block| *block = Block::default());
+        self.first_row = self.first_row.max(row);
+    }
+
+    /// Takes what it still lacks from a write that is being folded.
+    pub(super) fn keep(&mut self, overwritten: &Overwritten) {
+        match overwritten {
+            _ if self.whole.is_some() => {}
+            Overwritten::Whole(old) => self.whole = Some(old.clone()),
+            Overwritten::Rows { rows, bytes } => self.keep_rows(rows, bytes),
+        }
+    }
+
+    /// All that it touches is cold. So it first picks the rows out, and then has many misses in flight at once.
+    fn keep_rows(&mut self, rows: &[usize], bytes: &[u8]) {
+        const AHEAD: usize = 12;
+        let (positions, layout) = (self.claim(rows), self.layout);
+        self.kept_rows += positions.len();
+        let old = |position: usize| &bytes[position * layout.width..][..layout.width];
+        for (turn, &position) in positions.iter().enumerate() {
+            if let Some(&coming) = positions.get(turn + AHEAD) {
+                prefetch(old(coming));
+                self.blocks[rows[coming] / BLOCK_ROWS].prefetch_room();
+            }
+            let row = rows[position];
+            self.blocks[row / BLOCK_ROWS].keep(row % BLOCK_ROWS, old(position), layout);
+        }
+    }
+
+    /// Marks `rows` as kept, and gives the positions of those that were wanted and not yet kept.
+    fn claim(&mut self, rows: &[usize]) -> Vec<usize> {
+        let blocks = rows.iter().max().map_or(0, |last| last / BLOCK_ROWS + 1).max(self.blocks.len());
+        self.blocks.resize_with(blocks, Block::default);
+        self.is_kept.resize(blocks * BLOCK_ROWS / 64, 0);
+        let (mut positions, mut count) = (vec![0; rows.len()], 0);
+        // With no branch, since none could be predicted.
+        for (position, &row) in rows.iter().enumerate() {
+            let wanted = row.max(self.first_row).min(blocks * BLOCK_ROWS - 1);
+            let (word, bit) =
+                (&mut self.is_kept[wanted / 64], u64::from(row >= self.first_row) << (row % 64));
+            positions[count] = position;
+            count += usize::from(bit & !*word != 0);
+            *word |= bit;
+        }
+        positions.truncate(count);
+        positions
+    }
+
+    /// A row's value, unless it is that of `whole` or of the unfolded version.
+    pub(super) fn get(&self, row: usize) -> Option<&[u8]> {
+        (self.is_kept.get(row / 64)? >> (row % 64) & 1 == 1).then_some(())?;
+        let block = &self.blocks[row / BLOCK_ROWS];
+        let position = block.rows.iter().position(|&kept| kept as usize == row % BLOCK_ROWS)?;
+        Some(block.value(position, self.layout))
+    }
+
+    /// Turns `out`, which holds the `wanted` rows of the unfolded version, into those of this one.
+    pub(super) fn put_back_in(&self, wanted: &Wanted, out: &mut [u8]) {
+        if let Some(whole) = &self.whole {
+            wanted.copy(whole, out);
+        }
+        let span = wanted.span();
+        let blocks = self.blocks.iter().take(span.end.div_ceil(BLOCK_ROWS)).skip(span.start / BLOCK_ROWS);
+        // Chunks are too short for the hardware to see them coming.
+        let chunks = blocks.take(FETCHED_BLOCKS).flat_map(|block| &block.full_chunks);
+        chunks.flat_map(|chunk| chunk[..chunk.len().min(CHUNK_BYTES)].chunks(256)).for_each(prefetch);
+        self.around(span).for_each(|(row, old)| {
+            wanted.position(row).inspect(|&to| copy_row(out, to, old, 0, self.layout.width));
+        });
+    }
+
+    pub(super) fn mark(&self, changed: &mut Bitmap) {
+        match self.whole {
+            Some(_) => changed.set_all(),
+            None => self.around(0..usize::MAX).for_each(|(row, _)| changed.set(row)),
+        }
+    }
+
+    /// The rows that are kept in the blocks that `span` touches, with their values.
+    fn around(&self, span: Range<usize>) -> impl Iterator<Item = (usize, &[u8])> {
+        let blocks = self.blocks.iter().enumerate().take(span.end.div_ceil(BLOCK_ROWS));
+        blocks.skip(span.start / BLOCK_ROWS).flat_map(move |(at, block)| {
+            let rows = block.rows.iter().map(move |&row| at * BLOCK_ROWS + row as usize);
+            rows.enumerate().map(move |(position, row)| (row, block.value(position, self.layout)))
+        })
+    }
+}
+
+impl Block {
+    fn prefetch_room(&self) {
+        prefetch_end(&self.rows, 1);
+        prefetch_end(&self.last_chunk, 2);
+    }
+
+    fn keep(&mut self, row: usize, old: &[u8], Layout { width, chunk_bits }: Layout) {
+        if self.rows.len().is_multiple_of(1 << chunk_bits) {
+            let full = std::mem::replace(&mut self.last_chunk, Vec::with_capacity(width << chunk_bits));
+            self.full_chunks.extend((!self.rows.is_empty()).then_some(full));
+        }
+        self.last_chunk.extend_from_slice(old);
+        self.rows.push(row as u16);
+    }
+
+    fn value(&self, position: usize, Layout { width, chunk_bits }: Layout) -> &[u8] {
+        let chunk = self.full_chunks.get(position >> chunk_bits).unwrap_or(&self.last_chunk);
+        &chunk[(position & ((1 << chunk_bits) - 1)) * width..][..width]
+    }
+}

@@ -1,0 +1,204 @@
+//! A shard against a model that simply keeps a copy of every version.
+
+use proptest::prelude::*;
+use stepwise_protocol::{Epoch, Rewrite, StepId, StreamId};
+
+use super::*;
+
+const FIRST: usize = 10;
+const ROWS: usize = 6;
+
+#[derive(Clone, Debug)]
+enum Move {
+    Write(Vec<(UpdateKind, Vec<usize>, i64)>),
+    BadWrite,
+    Commit,
+    Abort,
+    Pin,
+    Unpin,
+    Save {
+        published: bool,
+    },
+    /// The next piece of a stream goes to a new copy.
+    Stream {
+        rows: usize,
+    },
+}
+
+fn moves() -> impl Strategy<Value = Vec<Move>> {
+    use UpdateKind::*;
+    let kind =
+        prop_oneof![1 => Just(Assign), 1 => Just(Add), 6 => Just(ScatterAssign), 6 => Just(ScatterAdd)];
+    let update = (kind, prop::collection::vec(0..ROWS, 0..3), 1..1000i64);
+    let one = prop_oneof![
+        5 => prop::collection::vec(update, 1..3).prop_map(Move::Write),
+        4 => Just(Move::Commit),
+        6 => (1..ROWS).prop_map(|rows| Move::Stream { rows }),
+        1 => Just(Move::BadWrite),
+        1 => Just(Move::Abort),
+        1 => Just(Move::Pin),
+        1 => Just(Move::Unpin),
+        2 => any::<bool>().prop_map(|published| Move::Save { published }),
+    ];
+    prop::collection::vec(one, 0..90)
+}
+
+fn vector(values: &[i64]) -> Tensor {
+    Tensor::from_slice(&[values.len()], values).unwrap()
+}
+
+fn ids(rows: impl IntoIterator<Item = usize>) -> Tensor {
+    vector(&rows.into_iter().map(|row| (FIRST + row) as i64).collect::<Vec<_>>())
+}
+
+/// Applies the updates to `value`, and gives them as a shard takes them.
+fn apply(value: &mut [i64], updates: &[(UpdateKind, Vec<usize>, i64)]) -> Vec<Tensor> {
+    let mut inputs = Vec::new();
+    for (kind, rows, x) in updates {
+        let keep = i64::from(matches!(kind, UpdateKind::Add | UpdateKind::ScatterAdd));
+        if matches!(kind, UpdateKind::Assign | UpdateKind::Add) {
+            value.iter_mut().for_each(|held| *held = *held * keep + x);
+            inputs.push(Tensor::scalar(*x));
+        } else {
+            let given: Vec<i64> = (*x..).take(rows.len()).collect();
+            rows.iter().zip(&given).for_each(|(&row, x)| value[row] = value[row] * keep + x);
+            inputs.extend([ids(rows.clone()), vector(&given)]);
+        }
+    }
+    inputs
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(2000))]
+
+    #[test]
+    fn every_needed_version_reads_back(moves in moves()) {
+        let mut versions = vec![(Version::default(), vec![0i64; ROWS])];
+        let mut shard = Shard::new(FIRST, vector(&versions[0].1), versions[0].0);
+        let (mut epoch, mut mark, mut parent) = (Epoch(1), Watermark::default(), 0);
+        let (mut copy, mut cursor) = (vec![-1; ROWS], 0);
+        shard.open_stream(StreamId(1), None);
+        for step in moves {
+            let next = Version { epoch, ticket: StepId(versions.len() as u64) };
+            let committed = mark.committed.index();
+            match step {
+                Move::Write(updates) => {
+                    let mut value = versions.last().unwrap().1.clone();
+                    let kinds: Vec<_> = updates.iter().map(|update| update.0).collect();
+                    shard.stage(next, &kinds, &mut apply(&mut value, &updates)).unwrap();
+                    versions.push((next, value));
+                }
+                Move::BadWrite => {
+                    let mut inputs = [ids([0]), vector(&[7]), ids([ROWS]), vector(&[7])];
+                    prop_assert!(shard.stage(next, &[UpdateKind::ScatterAdd; 2], &mut inputs).is_err());
+                }
+                Move::Commit => mark.committed = mark.committed.next().min(versions.last().unwrap().0.ticket),
+                Move::Abort => {
+                    let aborted = versions.split_off(committed + 1);
+                    prop_assert!(shard.rewind(versions[committed].0));
+                    prop_assert!(aborted.iter().all(|(version, _)| !shard.holds(*version)));
+                    epoch = epoch.next();
+                }
+                Move::Pin => mark.pins.push(mark.committed),
+                Move::Unpin => drop(mark.pins.pop()),
+                Move::Stream { rows } => {
+                    prop_assert!(shard.take_unsent(StreamId(2), cursor, 16).is_none());
+                    let piece = shard.take_unsent(StreamId(1), cursor, 16 * rows).unwrap().unwrap();
+                    for (&row, &value) in piece.rows.values::<i64>().iter().zip(piece.values.values::<i64>()) {
+                        copy[row as usize] = value;
+                    }
+                    if let Some(exact) = piece.exact {
+                        prop_assert_eq!(&(exact, copy.clone()), versions.last().unwrap());
+                    }
+                    prop_assert!(cursor > 0 || piece.next.is_some() || piece.exact.is_some());
+                    cursor = piece.next.unwrap_or(0);
+                }
+                Move::Save { published } => {
+                    let saved = mark.pins.last().map_or(committed, |pin| pin.index()).max(parent);
+                    let oldest_first = vec![Rewrite { rows: shard.rows(), is_dense: false }];
+                    let order = SaveOrder { since: versions[parent].0, oldest_first, ..SaveOrder::default() };
+                    let Some(selection) = shard.begin_save(versions[saved].0, &order) else { continue };
+                    let holds = |run: &Run, id| match run.is_dense {
+                        true => run.rows.contains(&id),
+                        false => selection.list(run.rows.start).take(run.count).any(|listed| listed == id),
+                    };
+                    for row in (0..ROWS).filter(|&row| versions[saved].1[row] != versions[parent].1[row]) {
+                        prop_assert!(selection.runs().iter().any(|run| holds(run, FIRST + row)));
+                    }
+                    parent = if published { saved } else { parent };
+                }
+            }
+            shard.fold(&mark);
+            for (version, value) in &versions {
+                let needed = version.ticket >= mark.committed || mark.pins.contains(&version.ticket);
+                prop_assert_eq!(shard.read(*version), needed.then(|| vector(value)));
+                let rows = shard.read_rows(*version, &ids([4, 0, 4, 1])).map(Result::unwrap);
+                prop_assert_eq!(rows, needed.then(|| vector(&[4, 0, 4, 1].map(|row| value[row]))));
+                let (mut copied, first) = (vector(&[0; 3]), shard.rows().start);
+                let held = shard.copy_range(*version, first + 1..first + 4, copied.bytes_mut());
+                prop_assert_eq!(held.map(|()| copied), needed.then(|| vector(&value[1..4])));
+            }
+        }
+    }
+}
+
+proptest! {
+    /// The shard has several of a snapshot's blocks, and the save goes through it while steps commit.
+    #[test]
+    fn a_save_spends_only_a_version_that_is_pinned_for_it_alone(
+        turns in prop::collection::vec((prop::collection::vec(0..3000usize, 0..200), 1..400usize), 3..30),
+        is_shared: bool,
+        is_listed: bool,
+    ) {
+        let (saved, pinned) = (Vec::from_iter(0..3000i64), Version::default());
+        let mut shard = Shard::new(FIRST, vector(&saved), pinned);
+        let pins = Vec::from_iter(is_shared.then_some(pinned.ticket));
+        let mut mark = Watermark { pins, saving: vec![pinned.ticket], ..Watermark::default() };
+        shard.begin_save(pinned, &SaveOrder::default());
+        let mut start = 0;
+        for (ticket, (rows, count)) in (1..).zip(turns) {
+            let mut inputs = [ids(rows.clone()), vector(&vec![7; rows.len()])];
+            let version = Version { epoch: Epoch(1), ticket: StepId(ticket) };
+            shard.stage(version, &[UpdateKind::ScatterAdd], &mut inputs).unwrap();
+            mark.committed = StepId(ticket - 1);
+            shard.fold(&mark);
+
+            let end = saved.len().min(start + count);
+            let wanted = Vec::from_iter((start..end).step_by(if is_listed { 3 } else { 1 }));
+            let mut out = vector(&vec![0; wanted.len()]);
+            let held = if is_listed {
+                shard.copy_listed(pinned, ids(wanted.clone()).values(), out.bytes_mut())
+            } else {
+                shard.copy_range(pinned, FIRST + start..FIRST + end, out.bytes_mut())
+            };
+            prop_assert!(held.is_some() || wanted.is_empty());
+            prop_assert_eq!(out, vector(&Vec::from_iter(wanted.iter().map(|&row| saved[row]))));
+            shard.advance_save(pinned, FIRST + end);
+            start = end;
+        }
+        prop_assert_eq!(shard.has_spent(pinned), !is_shared);
+        prop_assert_eq!(shard.read(pinned), is_shared.then(|| vector(&saved)));
+    }
+}
+
+proptest! {
+    #[test]
+    fn a_rollback_puts_back_the_changed_rows_unless_they_are_too_many(
+        steps in prop::collection::vec(prop::collection::vec(0..3000usize, 0..200), 1..20),
+    ) {
+        let (first, old) = (vector(&Vec::from_iter(0..3000i64)), Version::default());
+        let mut shard = Shard::new(FIRST, first.clone(), old);
+        let mut mark = Watermark { restore_point: Some(old.ticket), ..Watermark::default() };
+        for (ticket, rows) in (1..).zip(&steps) {
+            let mut inputs = [ids(rows.clone()), vector(&vec![7; rows.len()])];
+            let version = Version { epoch: Epoch(1), ticket: StepId(ticket) };
+            shard.stage(version, &[UpdateKind::ScatterAdd], &mut inputs).unwrap();
+            mark.committed = StepId(ticket - 1);
+            shard.fold(&mark);
+        }
+        let folded: std::collections::BTreeSet<_> = steps[..steps.len() - 1].iter().flatten().collect();
+        let new = Version { epoch: Epoch(2), ticket: mark.committed };
+        prop_assert_eq!(shard.restore(old, new), folded.len() <= 1500);
+        prop_assert!(folded.len() > 1500 || shard.read(new) == Some(first) && !shard.has_past());
+    }
+}

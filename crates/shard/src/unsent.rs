@@ -1,0 +1,72 @@
+//! Streaming a shard to a new copy while steps go on changing it.
+//!
+//! A row is marked whenever it changes, even back, and unmarked when it is sent. So whenever no row is marked,
+//! the receiver has exactly the newest version. No version is pinned, and nothing is kept but the marks.
+
+use stepwise_protocol::coverage::Probe;
+use stepwise_protocol::{StreamId, Version};
+use stepwise_tensor::{Result, Tensor};
+
+use super::changes::Bitmap;
+use super::{Shard, past};
+
+/// The rows that one stream's receiver lacks.
+pub(super) struct Unsent {
+    stream: StreamId,
+    pub(super) rows: Bitmap,
+}
+
+/// Some of the newest version's rows.
+pub struct Consignment {
+    /// An int64 vector of their positions in the shard.
+    pub rows: Tensor,
+    /// One row for each.
+    pub values: Tensor,
+    /// Where the pass goes on, unless it has reached the shard's end.
+    pub next: Option<usize>,
+    /// At the end of a pass, the version that the receiver now has, if nothing changed behind the pass.
+    pub exact: Option<Version>,
+}
+
+impl Shard {
+    /// Starts a stream to a receiver that has the committed version `base`, or nothing. Any other stream ends.
+    pub fn open_stream(&mut self, stream: StreamId, base: Option<Version>) {
+        let mut rows = Bitmap::new(self.value.rows());
+        match base.and_then(|base| self.changes.since(base)) {
+            Some(changed) => {
+                Probe::CopyCaughtUpOnChangedRows.hit();
+                rows = changed;
+            }
+            None => rows.set_all(),
+        }
+        self.unsent = Some(Unsent { stream, rows });
+    }
+
+    /// Stops marking rows for a stream, or for any.
+    pub fn close_stream(&mut self, stream: Option<StreamId>) {
+        self.unsent.take_if(|unsent| stream.is_none_or(|stream| stream == unsent.stream));
+    }
+
+    /// Takes about `bytes` of the unsent rows from `start` on, or `None` if this is not the open stream.
+    pub fn take_unsent(
+        &mut self,
+        stream: StreamId,
+        start: usize,
+        bytes: usize,
+    ) -> Option<Result<Consignment>> {
+        let unsent = self.unsent.as_mut().filter(|unsent| unsent.stream == stream)?;
+        let most = bytes.div_ceil(self.value.row_bytes() + size_of::<i64>());
+        let (rows, next) = unsent.rows.take(start..self.value.rows(), most);
+        let exact = (next.is_none() && unsent.rows.is_clear()).then_some(self.head);
+        let gather = || {
+            let shape = [&[rows.len()], self.value.row_shape()].concat();
+            let mut values = Tensor::scratch(self.value.dtype(), &shape)?;
+            past::gather(&self.value, &rows, values.bytes_mut());
+            let rows =
+                Tensor::from_slice(&[rows.len()], &Vec::from_iter(rows.iter().map(|&row| row as i64)))?;
+            Ok(Consignment { rows, values, next, exact })
+        };
+        // Rows that were unmarked and not sent must not be taken for sent.
+        Some(gather().inspect_err(|_| self.unsent = None))
+    }
+}

@@ -1,0 +1,82 @@
+//! Applying one update in place.
+
+use stepwise_graph::UpdateKind;
+use stepwise_tensor::sum::{
+    Addend, {self},
+};
+use stepwise_tensor::{DType, Result, Tensor, TensorError, copy_row, vectorized, with_addend};
+
+use super::Shard;
+use super::past::{
+    Bytes, Overwritten, {self},
+};
+
+impl Shard {
+    /// Takes the update's own inputs from `inputs`, and checks them before changing anything.
+    pub(super) fn update<'a>(
+        &mut self,
+        kind: UpdateKind,
+        inputs: &mut impl Iterator<Item = &'a mut Tensor>,
+    ) -> Result<Overwritten> {
+        let mut next = || inputs.next().ok_or_else(|| TensorError::Mismatch("an input is missing".into()));
+        let overwritten = match kind {
+            UpdateKind::Assign => self.replace(next()?, false)?,
+            UpdateKind::Add => self.replace(next()?, true)?,
+            UpdateKind::ScatterAssign => self.scatter(next()?, next()?, false)?,
+            UpdateKind::ScatterAdd => self.scatter(next()?, next()?, true)?,
+            UpdateKind::AssignUpload | UpdateKind::ScatterUpload => {
+                return Err(TensorError::Mismatch("an upload must be read before it is written".into()));
+            }
+        };
+        overwritten.mark(self.changes.open());
+        self.unsent.iter_mut().for_each(|unsent| overwritten.mark(&mut unsent.rows));
+        Ok(overwritten)
+    }
+
+    fn replace(&mut self, x: &mut Tensor, add: bool) -> Result<Overwritten> {
+        let (dtype, shape) = (self.value.dtype(), self.value.shape());
+        let mut new = if x.shape().is_empty() && !shape.is_empty() {
+            expect(x, dtype, &[])?;
+            let mut filled = Tensor::scratch(dtype, shape)?;
+            filled.bytes_mut().chunks_exact_mut(dtype.size()).for_each(|to| to.copy_from_slice(x.bytes()));
+            filled
+        } else {
+            expect(x, dtype, shape)?;
+            std::mem::replace(x, Tensor::scalar(0u8))
+        };
+        // This copies what another process has only lent, which must not be kept past the step.
+        let bytes = new.bytes_mut();
+        if add {
+            sum::add_bytes(dtype, bytes, self.value.bytes());
+        }
+        Ok(Overwritten::Whole(std::mem::replace(&mut self.value, new)))
+    }
+
+    fn scatter(&mut self, ids: &Tensor, x: &Tensor, add: bool) -> Result<Overwritten> {
+        let (dtype, width) = (self.value.dtype(), self.value.row_bytes());
+        expect(x, dtype, &[ids.shape(), self.value.row_shape()].concat())?;
+        let rows = self.local_rows(ids)?;
+        let mut old = Tensor::scratch(DType::Bool, &[rows.len(), width])?;
+        past::gather(&self.value, &rows, old.bytes_mut());
+        let held = &mut self.value;
+        with_addend!(dtype, T => vectorized(#[inline(always)] || write_rows::<T>(held, &rows, x, add)));
+        Ok(Overwritten::Rows { rows, bytes: Bytes(old) })
+    }
+}
+
+#[inline(always)]
+fn write_rows<T: Addend>(held: &mut Tensor, rows: &[usize], given: &Tensor, add: bool) {
+    let width = held.row_shape().iter().product::<usize>().max(1);
+    let held = held.values_mut::<T>();
+    for (&row, from) in rows.iter().zip(given.values().chunks_exact(width)) {
+        let to = &mut held[row * width..][..width];
+        if add { sum::add_row(to, from) } else { copy_row(to, from) }
+    }
+}
+
+fn expect(x: &Tensor, dtype: DType, shape: &[usize]) -> Result<()> {
+    if x.dtype() == dtype && x.shape() == shape {
+        return Ok(());
+    }
+    Err(TensorError::Mismatch(format!("expected {dtype} {shape:?}, but got {} {:?}", x.dtype(), x.shape())))
+}
