@@ -6,7 +6,7 @@ import sys
 
 from private_network import CANNOT_CUT
 
-from stepwise.chaos.network import Impairment, enter_private_network, open_network
+from chaos.network import Impairment, enter_private_network, open_network
 
 SENT = 1024
 SEND = f"""

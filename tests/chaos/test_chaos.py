@@ -1,4 +1,4 @@
-"""Short runs of `stepwise chaos`."""
+"""Short runs of `./run chaos`."""
 
 from __future__ import annotations
 
@@ -10,14 +10,15 @@ from pathlib import Path
 import pytest
 from private_network import CANNOT_CUT
 
-from stepwise._local import executable
-from stepwise.chaos.faults import FAULTS, MOVES
+from chaos.faults import FAULTS, MOVES
 
 STORE_AND_LINK_FAULTS = ("unmount_store", "swap_store", "hang_store", "flip_bits", "slow_link", "lossy_link")
 
 
 def chaos(flags: str) -> dict:
-    done = subprocess.run([executable(), "chaos", "--json", *flags.split()], capture_output=True, text=True)
+    done = subprocess.run(
+        [sys.executable, "-m", "chaos", "--json", *flags.split()], capture_output=True, text=True
+    )
     assert done.returncode == 0, done.stdout + done.stderr
     return json.loads(done.stdout.splitlines()[-1])
 

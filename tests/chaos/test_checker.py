@@ -11,11 +11,11 @@ from pathlib import Path
 import pytest
 
 import stepwise as sw
-from stepwise.chaos import records
-from stepwise.chaos.check import check
-from stepwise.chaos.check.rules import most_masters_down
-from stepwise.chaos.load import Load
-from stepwise.chaos.workload import Shape, kind_of, must_fail
+from chaos import records
+from chaos.check import check
+from chaos.check.rules import most_masters_down
+from chaos.load import Load
+from chaos.workload import Shape, kind_of, must_fail
 
 
 class Records:

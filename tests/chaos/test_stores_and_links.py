@@ -1,4 +1,4 @@
-"""Short runs of `stepwise chaos` with a store that misbehaves, and with slow and lossy links."""
+"""Short runs of `./run chaos` with a store that misbehaves, and with slow and lossy links."""
 
 from test_chaos import STORE_AND_LINK_FAULTS, chaos
 

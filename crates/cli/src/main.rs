@@ -86,9 +86,6 @@ enum Command {
     /// Run a benchmark
     #[command(disable_help_flag = true)]
     Bench(python::Forwarded),
-    /// Check the promises on real processes, under faults
-    #[command(disable_help_flag = true)]
-    Chaos(python::Forwarded),
     /// Print a script that lets a shell complete these commands
     Completion(completion::Completion),
 }
@@ -141,7 +138,6 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Agent(agent) => agent.run(),
         Command::Credentials(credentials) => credentials.run(),
         Command::Bench(arguments) => arguments.run("stepwise.bench"),
-        Command::Chaos(arguments) => arguments.run("stepwise.chaos"),
         Command::Completion(completion) => completion.run(config::configure(Arguments::command(), &[])?),
     }
 }

@@ -11,8 +11,8 @@ from typing import NamedTuple
 import numpy as np
 
 import stepwise as sw
-from stepwise.chaos.check.evidence import Evidence, Violation
-from stepwise.chaos.workload import READABLE, Workload, digest, split_key
+from chaos.check.evidence import Evidence, Violation
+from chaos.workload import READABLE, Workload, digest, split_key
 
 
 class Moment(NamedTuple):

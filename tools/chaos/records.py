@@ -23,7 +23,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 import stepwise as sw
-from stepwise.chaos.workload import Shape, digest
+from chaos.workload import Shape, digest
 
 T = TypeVar("T")
 Event = dict[str, Any]

@@ -14,9 +14,9 @@ from collections import Counter
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from chaos.network import Loopback, Routed
 from stepwise._local import executable, run_command
 from stepwise._session.connection import Connection
-from stepwise.chaos.network import Loopback, Routed
 from stepwise.errors import Error, LaunchError
 
 PORT = 7400

@@ -1,4 +1,4 @@
-"""One life of one client: `python -m stepwise.chaos.client ADDRESSES WORKSPACE_FOLDER NAME SEED`.
+"""One life of one client: `python -m chaos.client ADDRESSES WORKSPACE_FOLDER NAME SEED`.
 
 It does what a careful program would: it retries under the same keys and in the same order, and replays what
 a rollback undid. Now and then it kills itself, and its next life carries on from the records.
@@ -20,10 +20,10 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 import stepwise as sw
-from stepwise.chaos import records
-from stepwise.chaos.backlog import Backlog
-from stepwise.chaos.records import Event, Recorder, describe_array
-from stepwise.chaos.workload import READABLE, Workload, digest, key_of
+from chaos import records
+from chaos.backlog import Backlog
+from chaos.records import Event, Recorder, describe_array
+from chaos.workload import READABLE, Workload, digest, key_of
 
 T = TypeVar("T")
 MEAN_LIFE_SECONDS = 25

@@ -1,4 +1,4 @@
-"""`stepwise chaos`."""
+"""`./run chaos`."""
 
 from __future__ import annotations
 
@@ -16,24 +16,24 @@ from pathlib import Path
 from typing import Any
 
 import stepwise as sw
+from chaos import records
+from chaos.check import check
+from chaos.cluster import Cluster, layout
+from chaos.faults import FAULTS, MOVES, ON_NO_MACHINE, ON_ONE_MACHINE
+from chaos.load import Load
+from chaos.network import enter_private_network, open_network
+from chaos.storms import Storms
+from chaos.workload import HOT_WIDTH, Shape
 from stepwise._session.base import PLACERS
 from stepwise.bench.hostile import TASK_BYTES, Attackers
-from stepwise.chaos import records
-from stepwise.chaos.check import check
-from stepwise.chaos.cluster import Cluster, layout
-from stepwise.chaos.faults import FAULTS, MOVES, ON_NO_MACHINE, ON_ONE_MACHINE
-from stepwise.chaos.load import Load
-from stepwise.chaos.network import enter_private_network, open_network
-from stepwise.chaos.storms import Storms
-from stepwise.chaos.workload import HOT_WIDTH, Shape
 
 PROBES = "probes.json"
 EXAMPLES = """examples:
-  stepwise chaos --seed 7 --seconds 120
-  stepwise chaos --faults 100 --only kill_leader,cut_between_workers
-  stepwise chaos --survivable --width 50000   # failovers, rebuilds and moves, with no step lost
-  stepwise chaos --connect a:7400,b:7400,c:7400 --record night --seconds 600   # the faults are up to you
-  stepwise chaos --check night
+  ./run chaos --seed 7 --seconds 120
+  ./run chaos --faults 100 --only kill_leader,cut_between_workers
+  ./run chaos --survivable --width 50000   # failovers, rebuilds and moves, with no step lost
+  ./run chaos --connect a:7400,b:7400,c:7400 --record night --seconds 600   # the faults are up to you
+  ./run chaos --check night
 
 faults:
 """ + textwrap.fill(" ".join(FAULTS), 100, initial_indent="  ", subsequent_indent="  ")
@@ -41,7 +41,7 @@ faults:
 
 def parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
-        "stepwise chaos",
+        "./run chaos",
         description="Puts a cluster under load and faults, and checks what its clients saw.",
         epilog=EXAMPLES,
         formatter_class=argparse.RawDescriptionHelpFormatter,
@@ -206,4 +206,4 @@ if __name__ == "__main__":
     try:
         sys.exit(main())
     except sw.Error as error:
-        sys.exit(f"stepwise chaos: {error}")
+        sys.exit(f"./run chaos: {error}")

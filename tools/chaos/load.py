@@ -14,9 +14,9 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import stepwise as sw
-from stepwise.chaos import records
-from stepwise.chaos.records import Recorder, describe_array
-from stepwise.chaos.workload import Shape
+from chaos import records
+from chaos.records import Recorder, describe_array
+from chaos.workload import Shape
 
 FINISH_SECONDS = 150
 """Time to outwait a shard's grace, roll back and replay."""
@@ -81,7 +81,7 @@ class Load:
 
     def start_client(self, workspace: Path, name: str) -> None:
         arguments = [self._addresses, str(workspace), name, str(self._seed)]
-        command = self._wrap([sys.executable, "-m", "stepwise.chaos.client", *arguments])
+        command = self._wrap([sys.executable, "-m", "chaos.client", *arguments])
         environment = {**os.environ, "OPENBLAS_NUM_THREADS": "1"}
         # A client ends when this pipe closes, so none outlives this process.
         self._processes[workspace, name] = subprocess.Popen(command, env=environment, stdin=subprocess.PIPE)

@@ -8,10 +8,10 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 import stepwise as sw
-from stepwise.chaos.check.evidence import Evidence, Violation
-from stepwise.chaos.check.timeline import Moment, Timeline
-from stepwise.chaos.records import AUDITOR, Call, Event
-from stepwise.chaos.workload import must_fail
+from chaos.check.evidence import Evidence, Violation
+from chaos.check.timeline import Moment, Timeline
+from chaos.records import AUDITOR, Call, Event
+from chaos.workload import must_fail
 
 BOUND_SECONDS = 30
 ANY_CALL_MAY_GET = ("Unavailable", "Overloaded", "StepsLost")

@@ -7,8 +7,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 import stepwise as sw
-from stepwise.chaos import records
-from stepwise.chaos.records import Call, Event
+from chaos import records
+from chaos.records import Call, Event
 
 
 class Violation(NamedTuple):

@@ -1,4 +1,4 @@
-"""`stepwise chaos`: the five promises, checked on real processes under faults.
+"""`./run chaos`: the five promises, checked on real processes under faults.
 
 Three parts share nothing but a folder of `records`:
 

@@ -9,10 +9,10 @@ from collections import Counter
 from pathlib import Path
 from typing import Any
 
-from stepwise.chaos import records
-from stepwise.chaos.check import rules
-from stepwise.chaos.check.evidence import Evidence, Violation
-from stepwise.chaos.check.timeline import Timeline
+from chaos import records
+from chaos.check import rules
+from chaos.check.evidence import Evidence, Violation
+from chaos.check.timeline import Timeline
 
 VIOLATIONS_SHOWN = 20
 

@@ -15,10 +15,10 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
+from chaos.cluster import Node
+from chaos.network import Impairment
+from chaos.strike import Strike
 from stepwise._session.connection import Connection
-from stepwise.chaos.cluster import Node
-from stepwise.chaos.network import Impairment
-from stepwise.chaos.strike import Strike
 from stepwise.errors import Unavailable
 
 Course = Iterator[float]

@@ -5,9 +5,9 @@ from __future__ import annotations
 import heapq
 from collections.abc import Iterable
 
-from stepwise.chaos import records
-from stepwise.chaos.records import Call, Event
-from stepwise.chaos.workload import split_key
+from chaos import records
+from chaos.records import Call, Event
+from chaos.workload import split_key
 
 
 class Backlog:
