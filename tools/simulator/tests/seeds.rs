@@ -115,6 +115,10 @@ fn the_promises_hold_when_hot_shards_are_cut() {
 fn the_promises_hold_for_seeds_that_once_failed() {
     let seeds: &[(Family, &[u64])] = &[
         (Listings, &[50_016_620]),
+        (Zones, &[8063]),
+        (Copies, &[60_057_553, 60_097_937, 1_007_008_473]),
+        (Reshards, &[60_037_670]),
+        (SlowSteps, &[4_007_011_616, 4_009_029_732, 4_011_005_830, 4_012_008_514]),
         (Copies, &[1_000_000_774, 1_000_019_995, 1_001_023_972, 1_007_006_448]),
         (OldDisks, &[2_000_005_314]),
         (Reshards, &[10_000_001_992, 10_000_015_144, 10_007_010_398]),

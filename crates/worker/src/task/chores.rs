@@ -242,6 +242,12 @@ impl Chores {
         self.jobs.retain(|job| !is_chosen(job.shard) || !job.is_save());
     }
 
+    /// Drops the saves that are waiting to be asked for again, once the workspace has no save under way. The leader may have
+    /// finished them from another copy of the shard, and then it never asks.
+    pub(super) fn drop_paused_saves(&mut self, workspace: WorkspaceId) {
+        self.jobs.retain(|job| job.shard.0 != workspace || !job.is_save() || job.is_wanted());
+    }
+
     /// Drops what it has kept of the workspace's saves, except of those that the leader may yet ask for again.
     pub(super) fn keep_saving_only(
         &mut self,

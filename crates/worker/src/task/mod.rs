@@ -294,5 +294,8 @@ impl Task {
         let first = (workspace, ShardId { variable: VariableId(0), index: 0 });
         let own = self.shards.range_mut(first..).take_while(|((owner, _), _)| *owner == workspace);
         own.for_each(|(_, shard)| shard.fold(watermark));
+        if watermark.pins.is_empty() && watermark.saving.is_empty() {
+            self.chores.drop_paused_saves(workspace);
+        }
     }
 }
