@@ -68,6 +68,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 
 ## Running it
 
+- [Splitting the crates](splitting-the-crates.md)
 - [Local clusters](local-clusters.md), and [launchers](launchers.md)
 - [Waiting for parameter tasks](waiting-for-parameter-tasks.md)
 - [The dashboard](watching.md)
@@ -81,6 +82,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 
 - [The simulator](simulation.md), and [how it judges the time bound](judging-the-time-bound.md)
 - [Saying maybe, and whose keys were lost](saying-maybe.md)
+- [Checking the round](checking-the-round.md)
 - [Checks that could not fail](checks-that-could-not-fail.md)
 - [Replaying a run on 1.2 TB in one process](replaying-terabytes.md)
 - [Chaos](chaos.md)

@@ -1,0 +1,64 @@
+# Checking the round
+
+This is what was run on release 0.2 once everything was in, and what it found.
+
+## The simulator
+
+Each part of the round had passed a few thousand seeds by itself. The merged code was then run at a larger scale, three times, over all families.
+
+| Seeds | Failures | Cause | What was done |
+|---|---|---|---|
+| 24,000 | 1 | A save waited behind other sessions' saves | The judge was wrong, and [was changed](judging-the-time-bound.md) |
+| 130,000 | 3 | A task kept a paused save for ever | Mended, as below |
+| 511,200, on `db93f33` | **8** | The time bound | **Not mended** |
+
+The last run had 31.8 million steps, 5.0 million faults and 768,556 rollbacks. Every committed step was replayed, and none of its failures is a wrong
+answer, a lost save or a step applied twice.
+
+**The paused save.** A task that loses its leader keeps a half-written save, so that the next leader can ask for it again. If the shard's home moved
+meanwhile, the next leader finished the save from the other copy, and the first task held its buffers until another epoch began. A task now drops paused
+saves when a watermark shows that no save is under way. The three seeds ran the same steps and faults before and after, and now pass.
+
+**The eight that still fail.** Run one with `./run simulate --family FAMILY --trace SEED`.
+
+| Family | Seed | Call | Waited |
+|---|---|---|---|
+| `stores` | 70003134 | A step, which committed | 37.9 s |
+| `stores` | 70115438 | A compile | 31.1 s |
+| `stores` | 70136478 | A save | 31.1 s |
+| `stores` | 70453294 | A save | 39.0 s |
+| `stores` | 70590462 | A full save | 32.9 s |
+| `stores` | 70073566 | A save | 30.3 s |
+| `listings` | 70053260 | A save | 30.2 s |
+| `slow-steps` | 70536293 | A save | 32.1 s |
+
+Five of the traces were skimmed, and none was followed to its end. In all five the store was hanging, failing or filling on and off. The likely cause is that
+the client's patience starts again whenever the leader vouches that a wait is honest work. In 70115438 the leader vouched for 15 s while a request to the
+store was silent, and in 70536293 it vouched once between two failures. Some of these may be waits that the promise allows. The judge has been left as it is.
+
+## Real processes
+
+A checker who had written none of the engine listed the promises from the documents, and [wrote a recorder](mixed-check.md) for what is new. Another
+ran the recorders again on `db93f33`.
+
+| Recorder, on one machine | Steps | Faults | Longest wait | Violations |
+|---|---|---|---|---|
+| Independent | 26,085 | 13 | 2.1 s | 0 |
+| Lossless | 36,741 | 24 | 3.3 s | 0 |
+| Stored | 5,354 | 15 | 25.1 s | 0 |
+| Mixed, four runs | 124,688 | 118 | 16.6 s | 0 |
+
+The mixed judge excused one thing, in one run. Four of 21 revoked users got back in when the store was put back from a backup and the masters' log was lost
+within half a second. Nothing then remembers the revocation. The judge excuses that for 10 s, where the leader needs 5 s to write the list again.
+
+On 60 machines of 4 cores, the independent and lossless recorders [found nothing](../docs/real-machines.md#faults-under-load) on `db93f33`. The mixed
+recorder, with the store's faults and hostile users, has run only on one machine.
+
+## The tests themselves
+
+Someone who had changed none of them read every change to a fault test or a judge. Five had been loosened, most of them by accident, and were tightened
+again. The instructive one is that `restore` now rewinds from memory, so a dozen tests that checked what a save had written no longer read the store at all.
+They would have passed with every part overwritten.
+
+Nine substitutions in `scripts/remove-rules` no longer matched the source. They were pointed at the new code, and a test now fails when one stops matching. The
+script has not been run to its end since.
