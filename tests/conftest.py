@@ -5,7 +5,8 @@ import signal
 from pathlib import Path
 
 # The chaos harness is not installed, and the processes that tests start need to find it too.
-os.environ["PYTHONPATH"] = str(Path(__file__).parents[1] / "tools")
+TOOLS = str(Path(__file__).parents[1] / "tools")
+os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [TOOLS, os.environ.get("PYTHONPATH")]))
 
 # A shell starts background jobs with Ctrl-C ignored. Tests that press it need it, here and in children.
 signal.signal(signal.SIGINT, signal.default_int_handler)
