@@ -19,7 +19,7 @@ class FlakyStore:
     def __init__(self, server_port: int, share: float, port: int = 0) -> None:
         self.share, self.struck = share, collections.Counter()
         self.answered_bytes = 0
-        self._server_port, self._dice = server_port, random.Random()
+        self._server_port, self._rng = server_port, random.Random()
         self._listener = socket.create_server(("127.0.0.1", port), backlog=1024)
         self.port = self._listener.getsockname()[1]
 
@@ -56,7 +56,7 @@ class FlakyStore:
             left = int(line.split(b":")[1]) if line.lower().startswith(b"content-length:") else left
         if not line:
             return False
-        fault = self._dice.choice(FAULTS) if self._dice.random() < self.share else None
+        fault = self._rng.choice(FAULTS) if self._rng.random() < self.share else None
         self.struck[fault] += 1
         if fault == "reset":
             return False

@@ -46,9 +46,9 @@ class Job:
 
 def batch(number, spacing=1):
     """Its cold ids are multiples of `spacing`."""
-    dice = np.random.default_rng(number)
-    hot = dice.integers(HOT.start, HOT.stop, 5400)
-    return np.concatenate([hot, spacing * dice.integers(ROWS // spacing, size=600)])
+    rng = np.random.default_rng(number)
+    hot = rng.integers(HOT.start, HOT.stop, 5400)
+    return np.concatenate([hot, spacing * rng.integers(ROWS // spacing, size=600)])
 
 
 def table_of(session):
@@ -165,7 +165,7 @@ def test_reads_and_saves_that_go_on_while_a_shard_is_cut_are_each_of_one_step(cl
 
 
 @pytest.mark.parametrize("copies", [1, 2])
-def test_the_loss_of_an_offcut_is_like_that_of_any_shard(cluster, copies):
+def test_the_loss_of_an_split_range_is_like_that_of_any_shard(cluster, copies):
     with cluster.session() as session, sw.serial() as serial:
         job, reference = Job(session, copies), Job(serial)
         job.train(1)

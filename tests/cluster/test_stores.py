@@ -157,9 +157,9 @@ def test_a_full_disk_fails_only_the_save(small_disk):
     @contextlib.contextmanager
     def full():
         with pytest.raises(OSError, match="No space"):
-            (small_disk / "ballast").write_bytes(bytes(17 << 20))
+            (small_disk / "padding").write_bytes(bytes(17 << 20))
         yield
-        (small_disk / "ballast").unlink()
+        (small_disk / "padding").unlink()
 
     saving_fails_and_training_goes_on(small_disk / "store", full(), "No space left")
 

@@ -184,11 +184,11 @@ def test_random_distributions():
         sw.random.normal(n, 1, 3, seed=2),
         sw.random.bernoulli(n, 0.2, seed=3),
     ]
-    uniform, normal, coins, dice, order = evaluate(
+    uniform, normal, coins, rng, order = evaluate(
         [*draws, sw.random.integers(n, 1, 7, seed=4), sw.random.permutation(99, seed=5)]
     )
     np.testing.assert_allclose(
         [uniform.mean(), normal.mean(), normal.std(), coins.mean()], [3, 1, 3, 0.2], rtol=0.04
     )
-    np.testing.assert_allclose(np.bincount(dice), [0] + [n / 6] * 6, rtol=0.04)
+    np.testing.assert_allclose(np.bincount(rng), [0] + [n / 6] * 6, rtol=0.04)
     assert sorted(order) == list(range(99)) != order.tolist()

@@ -1,4 +1,4 @@
-"""What a client still has to ask for, which it can work out again from the records of its earlier lives."""
+"""What a client still has to ask for, which it can work out from its earlier incarnations' records."""
 
 from __future__ import annotations
 

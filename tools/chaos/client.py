@@ -1,7 +1,7 @@
-"""One life of one client: `python -m chaos.client ADDRESSES WORKSPACE_FOLDER NAME SEED`.
+"""One incarnation of one client: `python -m chaos.client ADDRESSES WORKSPACE_FOLDER NAME SEED`.
 
 It does what a careful program would: it retries under the same keys and in the same order, and replays what
-a rollback undid. Now and then it kills itself, and its next life carries on from the records.
+a rollback undid. Now and then it kills itself, and its next incarnation carries on from the records.
 """
 
 from __future__ import annotations
@@ -26,7 +26,7 @@ from chaos.records import Event, Recorder, describe_array
 from chaos.workload import READABLE, Workload, digest, key_of
 
 T = TypeVar("T")
-MEAN_LIFE_SECONDS = 25
+MEAN_INCARNATION_SECONDS = 25
 MEAN_SECONDS_BETWEEN = {"read": 0.5, "repeat": 1, "save": 4, "restore": 90, "pause": 0.02}
 PAUSE_SECONDS = 0.02
 RETRY_SECONDS = 0.1
@@ -37,15 +37,15 @@ class Client:
 
     def __init__(self, addresses: str, workspace: Path, name: str, seed: int) -> None:
         self._addresses, self._workspace, self._name = addresses, workspace, name
-        earlier = records.lives(workspace, name)
-        self._backlog = Backlog(call for life in earlier for call in records.read_calls(life))
-        self._recorder = Recorder(records.next_life(workspace, name))
-        self._dice = random.Random(f"{seed}/{name}/{len(earlier)}")
-        self._window = self._dice.choice((1, 4, 16))
+        earlier = records.incarnations(workspace, name)
+        self._backlog = Backlog(call for incarnation in earlier for call in records.read_calls(incarnation))
+        self._recorder = Recorder(records.next_incarnation(workspace, name))
+        self._rng = random.Random(f"{seed}/{name}/{len(earlier)}")
+        self._window = self._rng.choice((1, 4, 16))
         self._pending: deque[tuple[int, Future]] = deque()
         self._saving: Future | None = None
         self._next = {chore: self._draw_time(mean) for chore, mean in MEAN_SECONDS_BETWEEN.items()}
-        self._crash_at = self._draw_time(MEAN_LIFE_SECONDS)
+        self._crash_at = self._draw_time(MEAN_INCARNATION_SECONDS)
         self._session: sw.Session | None = None
         self._workload: Workload | None = None
 
@@ -134,16 +134,16 @@ class Client:
                     self._next[chore] = self._draw_time(mean)
 
     def _pause(self) -> None:
-        time.sleep(self._dice.uniform(0, PAUSE_SECONDS))
+        time.sleep(self._rng.uniform(0, PAUSE_SECONDS))
 
     def _read(self) -> None:
-        name = self._dice.choice(READABLE)
+        name = self._rng.choice(READABLE)
         self._call("read", lambda: self._session.read(name), describe_array, variable=name)
 
     def _repeat(self) -> None:
         """Asks again for something that has committed, which must only give the first outcome."""
         if self._backlog.committed:
-            key = key_of(self._name, self._dice.choice(list(self._backlog.committed)[-200:]))
+            key = key_of(self._name, self._rng.choice(list(self._backlog.committed)[-200:]))
             step, feeds = self._workload.request(key)
             self._call("repeat", lambda: step.run(feeds, key), _describe_result, key=key)
 
@@ -183,7 +183,7 @@ class Client:
         return future
 
     def _draw_time(self, mean_seconds: float) -> float:
-        return time.monotonic() + self._dice.expovariate(1 / mean_seconds)
+        return time.monotonic() + self._rng.expovariate(1 / mean_seconds)
 
 
 @dataclasses.dataclass

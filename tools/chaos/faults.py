@@ -65,14 +65,14 @@ def _spoil(strike: Strike, masters: Sequence[Node], rewind: bool) -> Course:
     for node in masters:
         node.kill()
     for node in masters:
-        node.swap_disk(strike.dice.choice(node.old_disks) if rewind and node.old_disks else None)
+        node.swap_disk(strike.rng.choice(node.old_disks) if rewind and node.old_disks else None)
     yield from _kill(strike, masters)
 
 
 def _cut(strike: Strike, ours: Iterable[str], theirs: Iterable[str], one_way: bool) -> Course:
     links = [(a, b) for a, b in itertools.product(ours, theirs) if a != b]
     back = [(b, a) for a, b in links]
-    links = strike.dice.choice((links, back)) if one_way else links + back
+    links = strike.rng.choice((links, back)) if one_way else links + back
     strike.cluster.network.cut(links)
     yield strike.seconds()
     strike.cluster.network.mend(links)
@@ -86,7 +86,7 @@ def _isolate(strike: Strike, nodes: Sequence[Node], one_way: bool) -> Course:
 def _impair(strike: Strike, impairment: Impairment) -> Course:
     """Strikes the cable of one machine, of the leader, or of every node."""
     aims = (lambda: [strike.machine()], lambda: [strike.leader()], lambda: strike.aim(strike.cluster.nodes))
-    hosts = _hosts(strike.dice.choices(aims, weights=(3, 1, 1))[0]())
+    hosts = _hosts(strike.rng.choices(aims, weights=(3, 1, 1))[0]())
     for host in hosts:
         strike.cluster.network.impair(host, impairment)
     yield strike.seconds()
@@ -101,7 +101,7 @@ def _hosts(nodes: Iterable[Node]) -> list[str]:
 @contextlib.contextmanager
 def _task_of(strike: Strike, machine: Node) -> Iterator[Callable[[int], None]]:
     """Gives a way to signal one task, which cannot reach another process that later gets its id."""
-    tasks, draw, handle = machine.tasks(), strike.dice.random(), None
+    tasks, draw, handle = machine.tasks(), strike.rng.random(), None
     with contextlib.suppress(ProcessLookupError, IndexError):
         handle = os.pidfd_open(tasks[int(draw * len(tasks))])
 
@@ -234,68 +234,68 @@ def kill_everything(strike: Strike) -> Course:
 
 @fault(3, cuts=True)
 def cut_machine(strike: Strike) -> Course:
-    return _isolate(strike, [strike.machine()], one_way=strike.dice.random() < 0.5)
+    return _isolate(strike, [strike.machine()], one_way=strike.rng.random() < 0.5)
 
 
 @fault(2, cuts=True)
 def cut_leader(strike: Strike) -> Course:
-    return _isolate(strike, [strike.leader()], one_way=strike.dice.random() < 0.5)
+    return _isolate(strike, [strike.leader()], one_way=strike.rng.random() < 0.5)
 
 
 @fault(1, cuts=True)
 def cut_leader_from_masters(strike: Strike) -> Course:
     """Clients and machines still reach it."""
-    return _cut(strike, [strike.leader().host], _hosts(strike.cluster.masters), strike.dice.random() < 0.5)
+    return _cut(strike, [strike.leader().host], _hosts(strike.cluster.masters), strike.rng.random() < 0.5)
 
 
 @fault(1, cuts=True)
 def cut_machine_from_leader(strike: Strike) -> Course:
-    return _cut(strike, [strike.machine().host], [strike.leader().host], strike.dice.random() < 0.5)
+    return _cut(strike, [strike.machine().host], [strike.leader().host], strike.rng.random() < 0.5)
 
 
 @fault(3, cuts=True)
 def cut_between_workers(strike: Strike) -> Course:
     """Both sides still reach the masters. Plans use few of the pairs, so one machine loses several."""
     machines = strike.cluster.machines
-    others = strike.aim(strike.dice.sample(machines, strike.dice.randint(1, (len(machines) + 1) // 2)))
-    return _cut(strike, [strike.machine().host], _hosts(others), strike.dice.random() < 0.5)
+    others = strike.aim(strike.rng.sample(machines, strike.rng.randint(1, (len(machines) + 1) // 2)))
+    return _cut(strike, [strike.machine().host], _hosts(others), strike.rng.random() < 0.5)
 
 
 @fault(1, cuts=True)
 def cut_clients(strike: Strike) -> Course:
     masters = strike.most_masters()
-    return _cut(strike, [strike.cluster.client_host], _hosts(masters), strike.dice.random() < 0.5)
+    return _cut(strike, [strike.cluster.client_host], _hosts(masters), strike.rng.random() < 0.5)
 
 
 @fault(1.5, cuts=True)
 def partition(strike: Strike) -> Course:
     nodes = strike.cluster.nodes
     strike.may_lose_steps = True
-    side = strike.aim(strike.dice.sample(nodes, strike.dice.randint(1, len(nodes) // 2)))
-    return _isolate(strike, side, one_way=strike.dice.random() < 0.3)
+    side = strike.aim(strike.rng.sample(nodes, strike.rng.randint(1, len(nodes) // 2)))
+    return _isolate(strike, side, one_way=strike.rng.random() < 0.3)
 
 
 @fault(3, impairs=True)
 def slow_link(strike: Strike) -> Course:
     """Queues build up, so messages come late and in bursts."""
-    return _impair(strike, Impairment(rate_kbit=strike.dice.choice((100, 1_000, 20_000))))
+    return _impair(strike, Impairment(rate_kbit=strike.rng.choice((100, 1_000, 20_000))))
 
 
 @fault(3, impairs=True)
 def lossy_link(strike: Strike) -> Course:
     """Some connections stall while others go on, so messages pass each other."""
-    return _impair(strike, Impairment(loss=strike.dice.choice((0.005, 0.05, 0.25))))
+    return _impair(strike, Impairment(loss=strike.rng.choice((0.005, 0.05, 0.25))))
 
 
 @fault(6)
 def move_shard(strike: Strike) -> Course:
     """Other faults strike while it is on its way. Whether it arrives does not matter."""
-    status, to = strike.cluster.status(0.3), strike.dice.choice(strike.cluster.machines).name
+    status, to = strike.cluster.status(0.3), strike.rng.choice(strike.cluster.machines).name
     if not status or not status["workspaces"]:
         yield 0
         return
-    workspace = strike.dice.choice(status["workspaces"])["name"]
-    names = strike.dice.sample(["table", "table/adagrad", "weights", "stamps", "accounts"], 3)
+    workspace = strike.rng.choice(status["workspaces"])["name"]
+    names = strike.rng.sample(["table", "table/adagrad", "weights", "stamps", "accounts"], 3)
     strike.targets += [*names, to]
     connection = Connection(
         strike.cluster.address, (workspace, "unnamed-mover", None), strike.cluster.credentials
@@ -307,7 +307,7 @@ def move_shard(strike: Strike) -> Course:
 
 @fault(4)
 def drain_machine(strike: Strike) -> Course:
-    name = strike.dice.choice(strike.cluster.machines).name
+    name = strike.rng.choice(strike.cluster.machines).name
     strike.targets.append(name)
     connection = Connection(strike.cluster.address, None, strike.cluster.node_credentials)
     connection.start({"Drain": [name, True]})
@@ -376,7 +376,7 @@ def flip_bits(strike: Strike) -> Course:
         if name.endswith(".safetensors")
     )
     with contextlib.ExitStack() as flipped:
-        for part in strike.dice.sample(parts, min(3, len(parts))):
+        for part in strike.rng.sample(parts, min(3, len(parts))):
             with contextlib.suppress(FileNotFoundError):
                 file = flipped.enter_context(part.open("r+b", buffering=0))
                 _flip_last_bit(file)

@@ -47,7 +47,7 @@ class Load:
                 self.start_client(workspace, f"client-{seed}-{index}-{number}")
 
     def tend(self) -> None:
-        """Starts the next life of each client that has crashed on purpose."""
+        """Starts the next incarnation of each client that has crashed on purpose."""
         for (workspace, name), process in list(self._processes.items()):
             if process.poll() == -signal.SIGKILL:
                 self.start_client(workspace, name)
@@ -57,7 +57,11 @@ class Load:
     def has_progressed(self, since: float) -> bool:
         """Whether every workspace has committed a step that was asked for after that time."""
         return all(
-            any(_committed_since(records.lives(w, name), since) for at, name in self._processes if at == w)
+            any(
+                _committed_since(records.incarnations(w, name), since)
+                for at, name in self._processes
+                if at == w
+            )
             for w in self._workspaces
         )
 
@@ -87,11 +91,11 @@ class Load:
         self._processes[workspace, name] = subprocess.Popen(command, env=environment, stdin=subprocess.PIPE)
 
 
-def _committed_since(lives: list[Path], since: float) -> bool:
-    if not lives:
+def _committed_since(incarnations: list[Path], since: float) -> bool:
+    if not incarnations:
         return False
-    with lives[-1].open("rb") as file:
-        file.seek(max(0, lives[-1].stat().st_size - TAIL_BYTES))
+    with incarnations[-1].open("rb") as file:
+        file.seek(max(0, incarnations[-1].stat().st_size - TAIL_BYTES))
         events = [json.loads(line) for line in file.read().split(b"\n")[1:-1]]
     calls = [event for event in events if event["event"] == "call" and event["at"] > since]
     asked = {call["id"] for call in calls if call["what"] == "step"}
@@ -101,7 +105,7 @@ def _committed_since(lives: list[Path], since: float) -> bool:
 def audit(addresses: str, workspace: Path, deadline: float) -> None:
     """Records the history, the losses and every variable. They are claims, which the replay must bear out."""
     while True:
-        recorder = Recorder(records.next_life(workspace, records.AUDITOR))
+        recorder = Recorder(records.next_incarnation(workspace, records.AUDITOR))
         try:
             with sw.connect(addresses, workspace.name) as session:
                 return _audit(session, recorder)

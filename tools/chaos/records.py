@@ -3,7 +3,7 @@
     faults.jsonl                    what was done to the cluster, if it was done from here
     stop                            once this exists, the clients finish their work and end
     WORKSPACE/shape.json
-    WORKSPACE/CLIENT.LIFE.jsonl     one process, and so one session, of one client
+    WORKSPACE/CLIENT.INCARNATION.jsonl     one process, and so one session, of one client
 
 Each line is an event. A call is written down before it is made, and its outcome when it comes, so a client
 that is killed leaves a true account. Times are monotonic, and are compared only within a workspace, whose
@@ -77,7 +77,7 @@ class Call:
     """One call, with its outcome if its client lived to see one."""
 
     client: str
-    life: int
+    incarnation: int
     id: int
     what: str
     start: float
@@ -107,7 +107,8 @@ class Call:
 
     def __str__(self) -> str:
         subject = self.key or self.variable
-        return f"{self.client}.{self.life}'s call {self.id} ({self.what}{f' {subject}' if subject else ''})"
+        caller = f"{self.client}.{self.incarnation}"
+        return f"{caller}'s call {self.id} ({self.what}{f' {subject}' if subject else ''})"
 
 
 def describe_array(values: Any) -> Event:
@@ -119,29 +120,29 @@ def read_events(path: Path) -> list[Event]:
     return [json.loads(line) for line in path.read_bytes().split(b"\n")[:-1]]
 
 
-def lives(workspace: Path, client: str = "*") -> list[Path]:
+def incarnations(workspace: Path, client: str = "*") -> list[Path]:
     """The files of one client or of all, each client's in order."""
     return sorted(workspace.glob(f"{client}.*.jsonl"))
 
 
-def next_life(workspace: Path, client: str) -> Path:
-    return workspace / f"{client}.{len(lives(workspace, client)):04}.jsonl"
+def next_incarnation(workspace: Path, client: str) -> Path:
+    return workspace / f"{client}.{len(incarnations(workspace, client)):04}.jsonl"
 
 
 def note_killed(workspace: Path, client: str) -> None:
     """Writes down, for a client that has just been killed from outside, that its calls wait no longer."""
-    for life in lives(workspace, client)[-1:]:
-        events = read_events(life)
+    for incarnation in incarnations(workspace, client)[-1:]:
+        events = read_events(incarnation)
         if events and events[-1]["event"] not in ("crash", "finished"):
-            os.truncate(life, life.read_bytes().rfind(b"\n") + 1)
-            Recorder(life).write("killed")
+            os.truncate(incarnation, incarnation.read_bytes().rfind(b"\n") + 1)
+            Recorder(incarnation).write("killed")
 
 
-def read_calls(life: Path) -> list[Call]:
+def read_calls(incarnation: Path) -> list[Call]:
     """One session's calls, in the order made."""
-    client, number = life.stem.split(".")
+    client, number = incarnation.stem.split(".")
     calls: dict[int, Call] = {}
-    for fields in read_events(life):
+    for fields in read_events(incarnation):
         event, at = fields.pop("event"), fields.pop("at")
         if event == "call":
             calls[fields["id"]] = Call(client, int(number), start=at, **fields)

@@ -41,7 +41,7 @@ class Storms:
         self._survivable, self._has_harmed = survivable, False
         self._shards_roam = any(kind in MOVES for kind in kinds)
         self._cluster, self._load, self._recorder, self._say = cluster, load, recorder, say
-        self._dice, self._kinds, self._longest_seconds = random.Random(seed), kinds, longest_seconds
+        self._rng, self._kinds, self._longest_seconds = random.Random(seed), kinds, longest_seconds
         self._due: list[tuple[float, int, Course]] = []
         self._order = itertools.count()
 
@@ -53,10 +53,10 @@ class Storms:
                 master.copy_disk()
             self._pass(CALM_SECONDS)
             self._has_harmed = False
-            for _ in range(self._dice.choice(STORM_SIZES) if self._kinds else 0):
+            for _ in range(self._rng.choice(STORM_SIZES) if self._kinds else 0):
                 self._strike()
                 struck += 1
-                self._pass(self._dice.expovariate(1 / MEAN_GAP_SECONDS))
+                self._pass(self._rng.expovariate(1 / MEAN_GAP_SECONDS))
             while self._due:
                 self._pass(0.05)
 
@@ -64,9 +64,9 @@ class Storms:
         kinds = self._kinds
         if self._survivable and (self._has_harmed or not self._cluster.is_whole()):
             kinds = [kind for kind in kinds if kind in ON_NO_MACHINE] or MOVES
-        kind = self._dice.choices(kinds, [FAULTS[kind].weight for kind in kinds])[0]
+        kind = self._rng.choices(kinds, [FAULTS[kind].weight for kind in kinds])[0]
         self._has_harmed |= kind in ON_ONE_MACHINE
-        strike = Strike(self._cluster, random.Random(self._dice.random()), self._longest_seconds)
+        strike = Strike(self._cluster, random.Random(self._rng.random()), self._longest_seconds)
         at, course = time.monotonic(), FAULTS[kind].course(strike)
         seconds = self._advance(course)
         if self._survivable:

@@ -14,7 +14,7 @@ class Strike:
     """One occurrence of a fault: what it may use, and what it tells the records before its first yield."""
 
     cluster: Cluster
-    dice: random.Random
+    rng: random.Random
     longest_seconds: float
     targets: list[str] = field(default_factory=list)
     may_lose_steps: bool = False
@@ -29,21 +29,21 @@ class Strike:
         return nodes
 
     def machine(self) -> Node:
-        return self.aim([self.dice.choice(self.cluster.machines)])[0]
+        return self.aim([self.rng.choice(self.cluster.machines)])[0]
 
     def master(self) -> Node:
-        return self.aim([self.dice.choice(self.cluster.masters)])[0]
+        return self.aim([self.rng.choice(self.cluster.masters)])[0]
 
     def leader(self) -> Node:
         """Any master, if none leads."""
-        fallback = self.dice.choice(self.cluster.masters)
+        fallback = self.rng.choice(self.cluster.masters)
         return self.aim([self.cluster.leader() or fallback])[0]
 
     def most_masters(self) -> Sequence[Node]:
         masters = self.cluster.masters
-        return self.aim(self.dice.sample(masters, self.dice.randint(len(masters) // 2 + 1, len(masters))))
+        return self.aim(self.rng.sample(masters, self.rng.randint(len(masters) // 2 + 1, len(masters))))
 
     def seconds(self) -> float:
         """Mostly about as long as it takes to detect a failure; sometimes a blink, or past every patience."""
-        limit = self.dice.choices((0.5, 6, 16, 40), weights=(4, 12, 3, 1))[0]
-        return self.dice.uniform(limit / 6, limit) * min(1, self.longest_seconds / limit)
+        limit = self.rng.choices((0.5, 6, 16, 40), weights=(4, 12, 3, 1))[0]
+        return self.rng.uniform(limit / 6, limit) * min(1, self.longest_seconds / limit)

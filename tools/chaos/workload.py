@@ -109,16 +109,16 @@ class Workload:
     def request(self, key: str) -> tuple[sw.CompiledStep, dict[str, np.ndarray]]:
         """The step and the feeds that a key stands for."""
         kind, token = kind_of(key), _token(key)
-        dice = np.random.default_rng(token)
+        rng = np.random.default_rng(token)
         if kind == "move":
-            return self._move, {"token": np.int64(token), "ids": dice.integers(self._shape.rows, size=2)}
-        ids = dice.integers(self._shape.rows, size=self._shape.replicas * IDS_A_REPLICA)
+            return self._move, {"token": np.int64(token), "ids": rng.integers(self._shape.rows, size=2)}
+        ids = rng.integers(self._shape.rows, size=self._shape.replicas * IDS_A_REPLICA)
         if kind == "peek":
             return self._peek, {"ids": ids}
         if self._shape.hot:
             ids = ids % ROWS_A_SHARD + split_key(key)[1] // HOT_REQUESTS % self._shape.shards * ROWS_A_SHARD
         if kind == "bad row":
-            ids[dice.integers(len(ids))] = self._shape.rows
-        labels = dice.integers(2, size=len(ids)).astype("float32")
+            ids[rng.integers(len(ids))] = self._shape.rows
+        labels = rng.integers(2, size=len(ids)).astype("float32")
         sound = np.bool_(kind != "false check")
         return self._train, {"token": np.int64(token), "ids": ids, "labels": labels, "sound": sound}

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 use serde::Serialize;
 use stepwise_transport::Security;
 
-use crate::rejoin::{Survey, Until};
-use crate::rpc::{Link, Reply, Request, Standing};
+use crate::rejoin::{Discovery, Until};
+use crate::rpc::{Link, PeerStatus, Reply, Request};
 use crate::{Error, Result};
 
 /// How long a change is tried for: enough to ride out an election or another change.
@@ -51,23 +51,23 @@ pub struct Admin {
 impl Admin {
     /// The leader's masters, or without a leader all that can be heard of, in order of address.
     pub async fn members(&self) -> Result<Vec<Member>> {
-        let survey = self.survey(Until::AllAnswer).await?;
-        let seats = match survey.leader() {
-            Some((leader, _)) => leader.seats(),
+        let discovery = self.discovery(Until::AllAnswer).await?;
+        let member_slots = match discovery.leader() {
+            Some((leader, _)) => leader.member_slots(),
             None => {
-                let answered = survey.standings.iter().map(|standing| standing.address.clone());
-                answered.chain(survey.silent.iter().map(|(address, _)| address.clone())).collect()
+                let answered = discovery.peer_statuses.iter().map(|peer_status| peer_status.address.clone());
+                answered.chain(discovery.silent.iter().map(|(address, _)| address.clone())).collect()
             }
         };
-        Ok(seats.into_iter().map(|address| describe(survey.at(&address), address)).collect())
+        Ok(member_slots.into_iter().map(|address| describe(discovery.at(&address), address)).collect())
     }
 
-    /// Opens a seat. A master that runs at that address, now or later, catches up and then votes.
+    /// Opens a member slot. A master that runs at that address, now or later, catches up and then votes.
     pub async fn add(&self, address: &str) -> Result<()> {
         self.tell_leader(address, true).await
     }
 
-    /// Closes a seat, unless that would leave no quorum. The master there stops taking part.
+    /// Closes a member slot, unless that would leave no quorum. The master there stops taking part.
     pub async fn remove(&self, address: &str) -> Result<()> {
         if !self.members().await?.iter().any(|member| member.address == address) {
             return Err(Error::refused(format!("{address} is not one of the cluster's masters")));
@@ -81,7 +81,7 @@ impl Admin {
             return Err(Error::refused(format!("{old} must be one of the masters, and differ from {new}")));
         }
         let began = Instant::now();
-        while let Err(error) = Link::new(new, &self.security).call(Request::Standing).await {
+        while let Err(error) = Link::new(new, &self.security).call(Request::PeerStatus).await {
             if began.elapsed() > PATIENCE {
                 return Err(Error::refused(format!("start a master at {new} first ({error})")));
             }
@@ -104,34 +104,34 @@ impl Admin {
     /// Goes on without the masters that do not answer, which must really be stopped. Unless all are there
     /// after all, the log is given up for a new one. Returns whether it was kept.
     pub async fn resume(&self) -> Result<bool> {
-        let survey = self.survey(Until::AllAnswer).await?;
-        match Link::new(&survey.standings[0].address, &self.security).call(Request::Resume).await? {
+        let discovery = self.discovery(Until::AllAnswer).await?;
+        match Link::new(&discovery.peer_statuses[0].address, &self.security).call(Request::Resume).await? {
             Reply::Resumed { log_kept } => Ok(log_kept),
             _ => Err(Error::refused("the master's answer made no sense")),
         }
     }
 
     /// Has at least one answer.
-    async fn survey(&self, until: Until) -> Result<Survey> {
-        let mut survey = Survey::take(None, &self.addresses, &self.security, until).await;
-        if survey.standings.is_empty() {
-            let why = survey
+    async fn discovery(&self, until: Until) -> Result<Discovery> {
+        let mut discovery = Discovery::take(None, &self.addresses, &self.security, until).await;
+        if discovery.peer_statuses.is_empty() {
+            let why = discovery
                 .silent
                 .pop()
                 .map_or(String::new(), |(address, error)| format!(" ({address}: {error})"));
             return Err(Error::refused(format!("no master answers{why}")));
         }
-        Ok(survey)
+        Ok(discovery)
     }
 
-    /// Asks until the leader has the seat, or lacks it, as wanted.
+    /// Asks until the leader has the member slot, or lacks it, as wanted.
     async fn tell_leader(&self, address: &str, wanted: bool) -> Result<()> {
         let began = Instant::now();
         loop {
-            let outcome = match self.survey(Until::LeaderAnswers).await?.leader() {
-                Some((leader, _)) if leader.seats().contains(address) == wanted => Ok(()),
+            let outcome = match self.discovery(Until::LeaderAnswers).await?.leader() {
+                Some((leader, _)) if leader.member_slots().contains(address) == wanted => Ok(()),
                 Some((leader, _)) => {
-                    let request = if wanted { Request::AddSeat } else { Request::RemoveSeat };
+                    let request = if wanted { Request::AddMemberSlot } else { Request::RemoveMemberSlot };
                     Link::new(&leader.address, &self.security)
                         .call(request(address.to_owned()))
                         .await
@@ -147,20 +147,20 @@ impl Admin {
     }
 }
 
-fn describe(standing: Option<&Standing>, address: String) -> Member {
-    let Some(standing) = standing else {
+fn describe(peer_status: Option<&PeerStatus>, address: String) -> Member {
+    let Some(peer_status) = peer_status else {
         return Member { address, role: Role::Unreachable, last_index: None };
     };
-    let Some(running) = standing.running() else {
+    let Some(running) = peer_status.running() else {
         return Member {
             address,
             role: Role::Waiting,
-            last_index: standing.remains().map(|log| log.last.index),
+            last_index: peer_status.old_log().map(|log| log.last.index),
         };
     };
     let role = match &running.voters[..] {
         _ if running.leads => Role::Leader,
-        [voters] if voters.contains(&standing.life) => Role::Follower,
+        [voters] if voters.contains(&peer_status.incarnation) => Role::Follower,
         _ => Role::CatchingUp,
     };
     Member { address, role, last_index: running.last_index }

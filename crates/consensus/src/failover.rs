@@ -15,7 +15,7 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use crate::Machine;
-use crate::life::Life;
+use crate::incarnation::Incarnation;
 use crate::raft::Metrics;
 
 const CHECK: Duration = Duration::from_millis(20);
@@ -26,23 +26,25 @@ const DIAL_TIMEOUT: Duration = Duration::from_millis(330);
 const TURN: Duration = Duration::from_millis(40);
 const ROUNDS: usize = 4;
 
-pub(crate) async fn watch_leader<M: Machine>(life: &Life<M>) -> Infallible {
+pub(crate) async fn watch_leader<M: Machine>(incarnation: &Incarnation<M>) -> Infallible {
     loop {
         sleep(CHECK).await;
-        let metrics = life.metrics();
-        let Some(leader) = metrics.current_leader.filter(|&leader| leader != life.id) else { continue };
-        let Some(seat) = metrics.membership_config.get_node(&leader) else { continue };
+        let metrics = incarnation.metrics();
+        let Some(leader) = metrics.current_leader.filter(|&leader| leader != incarnation.id) else {
+            continue;
+        };
+        let Some(member_slot) = metrics.membership_config.get_node(&leader) else { continue };
         if silence(&metrics).is_none_or(|silence| silence < DIAL_AFTER) {
             continue;
         }
         let is_unchanged = || {
-            let now = life.metrics();
+            let now = incarnation.metrics();
             now.vote == metrics.vote && now.last_leader_contact == metrics.last_leader_contact
         };
-        if is_gone(&seat.address).await && is_unchanged() {
-            tracing::info!(leader = seat.address, "the leader is gone");
+        if is_gone(&member_slot.address).await && is_unchanged() {
+            tracing::info!(leader = member_slot.address, "the leader is gone");
             // A transfer to any other member only ends the lease here.
-            let _ = life
+            let _ = incarnation
                 .raft
                 .handle_transfer_leader(TransferLeaderRequest::new(metrics.vote, leader, None))
                 .await;
@@ -51,8 +53,8 @@ pub(crate) async fn watch_leader<M: Machine>(life: &Life<M>) -> Infallible {
             for &follower in
                 followers.iter().cycle().take(ROUNDS * followers.len()).take_while(|_| is_unchanged())
             {
-                if follower == life.id {
-                    let _ = life.raft.trigger().elect(true).await;
+                if follower == incarnation.id {
+                    let _ = incarnation.raft.trigger().elect(true).await;
                 }
                 sleep(TURN).await;
             }

@@ -12,7 +12,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinSet;
 
 use crate::Machine;
-use crate::life::{Life, leads};
+use crate::incarnation::{Incarnation, leads};
 use crate::raft::Batch;
 
 const RETRY: Duration = Duration::from_millis(5);
@@ -39,11 +39,11 @@ pub enum Event<Output> {
 /// The right to propose records. The caller bounds its queues, by limiting what it has proposed and not yet
 /// seen applied.
 pub struct Leadership<M: Machine> {
-    /// Larger than any earlier leader's in this lineage.
+    /// Larger than any earlier leader's in this history.
     pub term: u64,
     /// Changes whenever the members start again from their disks, with no running quorum to learn from. If those
     /// were old, so is the state.
-    pub founding: u64,
+    pub bootstrap: u64,
     /// The state at the start, for the caller to take.
     pub state: M,
     /// The members' addresses at the start.
@@ -70,9 +70,9 @@ impl<M: Machine> Leadership<M> {
         self.events.recv().await.unwrap_or(Event::Ended)
     }
 
-    /// `None` if the life ends first.
-    pub(crate) async fn await_in(life: Arc<Life<M>>) -> Option<Self> {
-        let mut changes = life.raft.metrics();
+    /// `None` if the incarnation ends first.
+    pub(crate) async fn await_in(incarnation: Arc<Incarnation<M>>) -> Option<Self> {
+        let mut changes = incarnation.raft.metrics();
         loop {
             let term = {
                 let metrics = changes.borrow_and_update();
@@ -80,7 +80,7 @@ impl<M: Machine> Leadership<M> {
                 leads(&metrics).then_some(metrics.current_term)
             };
             match term {
-                Some(term) => match Self::begin(life.clone(), term).await {
+                Some(term) => match Self::begin(incarnation.clone(), term).await {
                     Some(leadership) => return Some(leadership),
                     None => tokio::time::sleep(RETRY).await,
                 },
@@ -89,35 +89,35 @@ impl<M: Machine> Leadership<M> {
         }
     }
 
-    async fn begin(life: Arc<Life<M>>, term: u64) -> Option<Self> {
+    async fn begin(incarnation: Arc<Incarnation<M>>, term: u64) -> Option<Self> {
         // An empty entry flushes out whatever an earlier leadership in this same term had proposed.
         tokio::select! {
-            written = write(&life, term, Batch { count: 0, records: bytes::Bytes::new() }) => written?,
-            () = lose_quorum(&life, term) => return None,
+            written = write(&incarnation, term, Batch { count: 0, records: bytes::Bytes::new() }) => written?,
+            () = lose_quorum(&incarnation, term) => return None,
         }
         let (tell, events) = mpsc::unbounded_channel();
-        let (state, members) = life.replica.follow(term, tell.clone())?;
+        let (state, members) = incarnation.replica.follow(term, tell.clone())?;
         let (proposals, proposed) = mpsc::unbounded_channel();
         let confirmation = Arc::new(Notify::new());
         let asked = confirmation.clone();
-        let founding = life.group.founding;
+        let bootstrap = incarnation.group.bootstrap;
         let mut driver = JoinSet::new();
         driver.spawn(async move {
             tokio::select! {
-                _ = write_all(&life, term, proposed) => {}
-                () = confirm_all(&life, term, &asked, &tell) => {}
-                () = lose_quorum(&life, term) => {}
+                _ = write_all(&incarnation, term, proposed) => {}
+                () = confirm_all(&incarnation, term, &asked, &tell) => {}
+                () = lose_quorum(&incarnation, term) => {}
             }
             let _ = tell.send(Event::Ended);
         });
-        Some(Self { term, founding, state, members, proposals, confirmation, events, _driver: driver })
+        Some(Self { term, bootstrap, state, members, proposals, confirmation, events, _driver: driver })
     }
 }
 
 /// One entry is under way at a time, holding all that was proposed while the last was. That batches by itself
 /// under load, and lets a refused entry be tried again without any passing it.
 async fn write_all<M: Machine>(
-    life: &Life<M>,
+    incarnation: &Incarnation<M>,
     term: u64,
     mut proposed: mpsc::UnboundedReceiver<M::Record>,
 ) -> Option<()> {
@@ -129,14 +129,14 @@ async fn write_all<M: Machine>(
             count += 1;
             next = if records.len() < BATCH_BYTES { proposed.try_recv().ok() } else { None };
         }
-        write(life, term, Batch { count, records: records.into() }).await?;
+        write(incarnation, term, Batch { count, records: records.into() }).await?;
     }
 }
 
-async fn write<M: Machine>(life: &Life<M>, term: u64, batch: Batch) -> Option<()> {
+async fn write<M: Machine>(incarnation: &Incarnation<M>, term: u64, batch: Batch) -> Option<()> {
     loop {
         let (responder, outcome) = ProgressResponder::complete_only();
-        let request = life.raft.write(batch.clone()).with_leader(CommittedLeaderId::new(term));
+        let request = incarnation.raft.write(batch.clone()).with_leader(CommittedLeaderId::new(term));
         request.responder(responder).await.ok()?;
         match outcome.await.ok()? {
             Ok(_) => return Some(()),
@@ -152,7 +152,7 @@ async fn write<M: Machine>(life: &Life<M>, term: u64, batch: Batch) -> Option<()
 }
 
 async fn confirm_all<M: Machine>(
-    life: &Life<M>,
+    incarnation: &Incarnation<M>,
     term: u64,
     asked: &Notify,
     tell: &mpsc::UnboundedSender<Event<M::Output>>,
@@ -160,7 +160,7 @@ async fn confirm_all<M: Machine>(
     loop {
         asked.notified().await;
         let confirmed = loop {
-            match life.raft.ensure_linearizable(ReadPolicy::ReadIndex).await {
+            match incarnation.raft.ensure_linearizable(ReadPolicy::ReadIndex).await {
                 Ok(position) => break position,
                 Err(_) => tokio::time::sleep(RETRY).await,
             }
@@ -172,11 +172,11 @@ async fn confirm_all<M: Machine>(
 }
 
 /// Returns when the term is over, or its quorum has been silent for too long.
-async fn lose_quorum<M: Machine>(life: &Life<M>, term: u64) {
+async fn lose_quorum<M: Machine>(incarnation: &Incarnation<M>, term: u64) {
     let mut misses = 0;
     while misses < CHECKS_WITHOUT_QUORUM {
         tokio::time::sleep(CHECK).await;
-        let metrics = life.metrics();
+        let metrics = incarnation.metrics();
         if metrics.running_state.is_err() || !metrics.state.is_leader() || metrics.current_term != term {
             return;
         }

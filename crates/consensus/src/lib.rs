@@ -1,15 +1,15 @@
 //! A durable log replicated by Raft, whose members never trust their own disks.
 //!
 //! Raft assumes that a member remembers what it promised. A disk may come back old or empty without knowing
-//! it, so here no member ever comes back: each start of a [`Node`] is a new *life*, a stranger to Raft. What
-//! lasts is its *seat*, the address at which the cluster expects a master. A new life either
+//! it, so here no member ever comes back: each start of a [`Node`] is a new *incarnation*, a stranger to Raft. What
+//! lasts is its *member slot*, the address at which the cluster expects a master. A new incarnation either
 //!
-//! - **joins**: a leader with a quorum admits it as a learner, and gives it the seat's vote once it has caught
-//!   up; or, when no quorum of the old lives is left,
-//! - takes part in a **founding**: once every seat has shown its log, all start afresh from the best one.
+//! - **joins**: a leader with a quorum admits it as a learner, and gives it the member slot's vote once it has caught
+//!   up; or, when no quorum of the old incarnations is left,
+//! - takes part in a **bootstrap**: once every member slot has shown its log, all start afresh from the best one.
 //!
-//! If too many logs are missing for the best to be sure to hold every commit, the founding starts a new
-//! *lineage* from the machine's default state, and the application must recover by other means.
+//! If too many logs are missing for the best to be sure to hold every commit, the bootstrap starts a new
+//! *history* from the machine's default state, and the application must recover by other means.
 //!
 //! Everything runs on the caller's tokio runtime, but for one thread that writes the log.
 
@@ -17,13 +17,13 @@ pub mod admin;
 mod disk;
 mod error;
 mod failover;
+mod incarnation;
 mod leadership;
-mod life;
+mod member_slots;
 mod node;
 mod raft;
 mod rejoin;
 mod rpc;
-mod seats;
 mod server;
 
 use serde::Serialize;

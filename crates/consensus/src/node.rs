@@ -5,10 +5,10 @@ use std::sync::Arc;
 use stepwise_transport::{Connection, Security};
 use tokio::sync::{Mutex, watch};
 
-use crate::disk::{Disk, Label, Remains, off_thread};
-use crate::life::{Birth, Life, leads};
-use crate::raft::{LifeId, random_id};
-use crate::rpc::{Stage, Standing};
+use crate::disk::{Disk, Label, OldLog, off_thread};
+use crate::incarnation::{Incarnation, JoinMode, leads};
+use crate::raft::{IncarnationId, random_id};
+use crate::rpc::{PeerStatus, Stage};
 use crate::{Error, Leadership, Machine, Result, failover, rejoin, server};
 
 /// How to run one member.
@@ -33,14 +33,14 @@ pub struct Node<M: Machine> {
     pub(crate) config: Config,
     disk: Arc<Disk>,
     pub(crate) phase: watch::Sender<Phase<M>>,
-    /// Held while the phase changes, so that a life starts at most once.
+    /// Held while the phase changes, so that an incarnation starts at most once.
     changing: Mutex<()>,
 }
 
 #[derive(Clone)]
 pub(crate) enum Phase<M: Machine> {
-    Waiting(LifeId, Option<Arc<Remains>>),
-    Running(Arc<Life<M>>),
+    Waiting(IncarnationId, Option<Arc<OldLog>>),
+    Running(Arc<Incarnation<M>>),
 }
 
 impl<M: Machine> Node<M> {
@@ -51,10 +51,10 @@ impl<M: Machine> Node<M> {
         }
         let folder = config.folder.clone();
         let opened =
-            off_thread(move || Disk::open(&folder).and_then(|disk| Ok((disk.remains()?, disk)))).await;
-        let (remains, disk) =
+            off_thread(move || Disk::open(&folder).and_then(|disk| Ok((disk.old_log()?, disk)))).await;
+        let (old_log, disk) =
             opened.map_err(|source| Error::Folder { folder: config.folder.clone(), source })?;
-        let phase = watch::Sender::new(Phase::Waiting(random_id(), remains.map(Arc::new)));
+        let phase = watch::Sender::new(Phase::Waiting(random_id(), old_log.map(Arc::new)));
         Ok(Arc::new(Self { config, disk: Arc::new(disk), phase, changing: Mutex::new(()) }))
     }
 
@@ -74,8 +74,8 @@ impl<M: Machine> Node<M> {
         let mut phases = self.phase.subscribe();
         loop {
             let phase = phases.borrow_and_update().clone();
-            if let Phase::Running(life) = phase
-                && let Some(leadership) = Leadership::await_in(life).await
+            if let Phase::Running(incarnation) = phase
+                && let Some(leadership) = Leadership::await_in(incarnation).await
             {
                 return leadership;
             }
@@ -85,7 +85,7 @@ impl<M: Machine> Node<M> {
 
     /// The address of the leader, if this member has lately heard from one.
     pub fn leader(&self) -> Option<String> {
-        let metrics = self.life().ok()?.metrics();
+        let metrics = self.incarnation().ok()?.metrics();
         let is_heard =
             leads(&metrics) || failover::silence(&metrics).is_some_and(|it| it < 2 * failover::DIAL_AFTER);
         let leader = metrics.current_leader.filter(|_| is_heard)?;
@@ -96,33 +96,34 @@ impl<M: Machine> Node<M> {
         self.phase.borrow().clone()
     }
 
-    pub(crate) fn life(&self) -> Result<Arc<Life<M>>> {
+    pub(crate) fn incarnation(&self) -> Result<Arc<Incarnation<M>>> {
         match self.phase() {
-            Phase::Running(life) => Ok(life),
+            Phase::Running(incarnation) => Ok(incarnation),
             Phase::Waiting(..) => Err(Error::refused("this master has not joined a cluster yet")),
         }
     }
 
-    pub(crate) fn standing(&self) -> Standing {
-        let (life, stage) = match self.phase() {
-            Phase::Waiting(id, remains) => (id, Stage::Waiting(remains.map(|found| found.summary.clone()))),
-            Phase::Running(life) => (life.id, Stage::Running(life.standing())),
+    pub(crate) fn peer_status(&self) -> PeerStatus {
+        let (incarnation, stage) = match self.phase() {
+            Phase::Waiting(id, old_log) => (id, Stage::Waiting(old_log.map(|found| found.summary.clone()))),
+            Phase::Running(incarnation) => (incarnation.id, Stage::Running(incarnation.peer_status())),
         };
-        Standing { address: self.config.address.clone(), life, stage }
+        PeerStatus { address: self.config.address.clone(), incarnation, stage }
     }
 
-    /// Starts the life `id`, if that is the one waiting.
-    pub(crate) async fn start_life(&self, id: LifeId, birth: Birth) -> Result<()> {
+    /// Starts the incarnation `id`, if that is the one waiting.
+    pub(crate) async fn start_incarnation(&self, id: IncarnationId, join_mode: JoinMode) -> Result<()> {
         let _changing = self.changing.lock().await;
         if !matches!(self.phase(), Phase::Waiting(waiting, _) if waiting == id) {
-            return Err(Error::refused("that life is no longer waiting"));
+            return Err(Error::refused("that incarnation is no longer waiting"));
         }
-        let label = Label { lineage: birth.group().lineage, seat: self.config.address.clone() };
+        let label =
+            Label { history_id: join_mode.group().history_id, member_slot: self.config.address.clone() };
         let disk = self.disk.clone();
         let writer = off_thread(move || disk.begin(id, label)).await.map_err(|e| self.folder_error(e))?;
-        match Life::start(id, birth, writer.clone(), self.config.security.clone()).await {
-            Ok(life) => {
-                self.phase.send_replace(Phase::Running(Arc::new(life)));
+        match Incarnation::start(id, join_mode, writer.clone(), self.config.security.clone()).await {
+            Ok(incarnation) => {
+                self.phase.send_replace(Phase::Running(Arc::new(incarnation)));
                 Ok(())
             }
             Err(error) => {
@@ -133,19 +134,21 @@ impl<M: Machine> Node<M> {
         }
     }
 
-    /// Ends the life `id`, if that is the one running, just as a restart of the process would.
-    pub(crate) async fn end_life(&self, id: LifeId) -> Result<()> {
+    /// Ends the incarnation `id`, if that is the one running, just as a restart of the process would.
+    pub(crate) async fn end_incarnation(&self, id: IncarnationId) -> Result<()> {
         let _changing = self.changing.lock().await;
-        let Some(life) = self.life().ok().filter(|life| life.id == id) else { return Ok(()) };
-        life.end().await;
+        let Some(incarnation) = self.incarnation().ok().filter(|incarnation| incarnation.id == id) else {
+            return Ok(());
+        };
+        incarnation.end().await;
         self.wait_again().await
     }
 
-    /// Frees the disk of what came before the life `id`, if that is still the one running.
-    pub(crate) async fn forget_earlier_lives(&self, id: LifeId) {
+    /// Frees the disk of what came before the incarnation `id`, if that is still the one running.
+    pub(crate) async fn forget_earlier_incarnations(&self, id: IncarnationId) {
         let _changing = self.changing.lock().await;
         let disk = self.disk.clone();
-        if self.life().is_ok_and(|life| life.id == id)
+        if self.incarnation().is_ok_and(|incarnation| incarnation.id == id)
             && let Err(error) = off_thread(move || disk.keep_only(id)).await
         {
             tracing::warn!(%error, "cannot remove an old log");
@@ -154,8 +157,8 @@ impl<M: Machine> Node<M> {
 
     async fn wait_again(&self) -> Result<()> {
         let disk = self.disk.clone();
-        let remains = off_thread(move || disk.remains()).await.map_err(|error| self.folder_error(error))?;
-        self.phase.send_replace(Phase::Waiting(random_id(), remains.map(Arc::new)));
+        let old_log = off_thread(move || disk.old_log()).await.map_err(|error| self.folder_error(error))?;
+        self.phase.send_replace(Phase::Waiting(random_id(), old_log.map(Arc::new)));
         Ok(())
     }
 

@@ -12,29 +12,29 @@ use serde::{Deserialize, Serialize};
 use stepwise_transport::{Receiver, Security, Sender, Service, connect};
 
 use crate::disk::Summary;
-use crate::raft::{Group, LifeId, LogId, SnapshotMeta, Types, Vote};
+use crate::raft::{Group, IncarnationId, LogId, SnapshotMeta, Types, Vote};
 use crate::{Error, Result};
 
 const CHUNK_BYTES: usize = 1 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// For one life in one group, and refused by any other.
-    Raft(Group, LifeId, RaftCall),
+    /// For one incarnation in one group, and refused by any other.
+    Raft(Group, IncarnationId, RaftCall),
     /// Part of the state that the next request needs, at this offset.
     Chunk(usize, Bytes),
-    /// Answered by [`Reply::Standing`].
-    Standing,
-    /// Asks the leader to take this life as a learner at this seat. Answered by [`Reply::Admitted`].
-    Join(LifeId, String),
-    /// Starts this life, if it is still waiting, from the chunks before.
-    Found(LifeId, Founding),
-    /// Ends this life if it has no leader, so that the next can take part in a founding.
-    Retire(LifeId),
+    /// Answered by [`Reply::PeerStatus`].
+    PeerStatus,
+    /// Asks the leader to take this incarnation as a learner at this member slot. Answered by [`Reply::Admitted`].
+    Join(IncarnationId, String),
+    /// Starts this incarnation, if it is still waiting, from the chunks before.
+    Found(IncarnationId, Bootstrap),
+    /// Ends this incarnation if it has no leader, so that the next can take part in a bootstrap.
+    Retire(IncarnationId),
     /// Asks the leader to expect a master at this address.
-    AddSeat(String),
+    AddMemberSlot(String),
     /// Asks the leader to do without the master at this address.
-    RemoveSeat(String),
+    RemoveMemberSlot(String),
     /// The operator's word: go on with the masters that are there. Answered by [`Reply::Resumed`].
     Resume,
 }
@@ -56,14 +56,14 @@ pub(crate) enum Reply {
     Voted(VoteResponse<Types>),
     Installed(SnapshotResponse<Types>),
     Transferred(TransferLeaderResponse<Types>),
-    Standing(Standing),
+    PeerStatus(PeerStatus),
     Admitted(Group),
     Resumed { log_kept: bool },
 }
 
 /// The start of a group.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Founding {
+pub(crate) struct Bootstrap {
     pub group: Group,
     /// The last entry in its first state, and its members.
     pub base: SnapshotMeta,
@@ -73,15 +73,15 @@ pub(crate) struct Founding {
 
 /// How a master is.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Standing {
+pub(crate) struct PeerStatus {
     pub address: String,
-    pub life: LifeId,
+    pub incarnation: IncarnationId,
     pub stage: Stage,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Stage {
-    /// In no group yet, with this on its disk. That stays the same for as long as the life waits.
+    /// In no group yet, with this on its disk. That stays the same for as long as the incarnation waits.
     Waiting(Option<Summary>),
     Running(Running),
 }
@@ -91,14 +91,14 @@ pub(crate) struct Running {
     pub group: Group,
     /// Whether it is the leader, and has lately heard from a quorum.
     pub leads: bool,
-    /// Each member's life and address, as far as it knows.
-    pub members: Vec<(LifeId, String)>,
-    /// The lives that vote: two sets while that is changing.
-    pub voters: Vec<BTreeSet<LifeId>>,
+    /// Each member's incarnation and address, as far as it knows.
+    pub members: Vec<(IncarnationId, String)>,
+    /// The incarnations that vote: two sets while that is changing.
+    pub voters: Vec<BTreeSet<IncarnationId>>,
     pub last_index: Option<u64>,
 }
 
-impl Standing {
+impl PeerStatus {
     pub fn running(&self) -> Option<&Running> {
         match &self.stage {
             Stage::Running(running) => Some(running),
@@ -106,7 +106,7 @@ impl Standing {
         }
     }
 
-    pub fn remains(&self) -> Option<&Summary> {
+    pub fn old_log(&self) -> Option<&Summary> {
         match &self.stage {
             Stage::Waiting(summary) => summary.as_ref(),
             Stage::Running(_) => None,
@@ -114,9 +114,11 @@ impl Standing {
     }
 
     /// Every master that it knows of.
-    pub fn seats(&self) -> BTreeSet<String> {
+    pub fn member_slots(&self) -> BTreeSet<String> {
         match &self.stage {
-            Stage::Waiting(summary) => summary.iter().flat_map(|summary| summary.seats.clone()).collect(),
+            Stage::Waiting(summary) => {
+                summary.iter().flat_map(|summary| summary.member_slots.clone()).collect()
+            }
             Stage::Running(running) => running.members.iter().map(|(_, address)| address.clone()).collect(),
         }
     }
@@ -155,7 +157,7 @@ impl From<Appended> for AppendResult<Types> {
 impl Request {
     fn service(&self) -> Service {
         match self {
-            Self::AddSeat(_) | Self::RemoveSeat(_) | Self::Resume => Service::Admin,
+            Self::AddMemberSlot(_) | Self::RemoveMemberSlot(_) | Self::Resume => Service::Admin,
             _ => Service::Raft,
         }
     }
@@ -164,9 +166,9 @@ impl Request {
     /// TCP's backoff would wake the old.
     fn patience(&self) -> Duration {
         Duration::from_secs(match self {
-            Self::Standing => 1,
+            Self::PeerStatus => 1,
             Self::Raft(_, _, RaftCall::Install(..)) | Self::Found(..) | Self::Resume => 120,
-            Self::Chunk(..) | Self::AddSeat(_) | Self::RemoveSeat(_) | Self::Retire(_) => 20,
+            Self::Chunk(..) | Self::AddMemberSlot(_) | Self::RemoveMemberSlot(_) | Self::Retire(_) => 20,
             Self::Raft(..) | Self::Join(..) => 3,
         })
     }

@@ -3,10 +3,10 @@
 use bytes::Bytes;
 use stepwise_transport::Connection;
 
-use crate::life::{Birth, has_leader};
+use crate::incarnation::{JoinMode, has_leader};
 use crate::raft::{Raft, Snapshot};
 use crate::rpc::{RaftCall, Reply, Request};
-use crate::{Error, Machine, Node, Result, rejoin, seats};
+use crate::{Error, Machine, Node, Result, member_slots, rejoin};
 
 pub(crate) async fn serve<M: Machine>(node: &Node<M>, connection: Connection) {
     let (mut sender, mut receiver) = connection.split::<Result<Reply, String>, Request>();
@@ -22,15 +22,15 @@ pub(crate) async fn serve<M: Machine>(node: &Node<M>, connection: Connection) {
 async fn answer<M: Machine>(node: &Node<M>, request: Request, chunks: &mut Vec<u8>) -> Result<Reply> {
     match request {
         Request::Raft(group, id, call) => {
-            let life = node.life()?;
-            if (life.group, life.id) != (group, id) {
-                return Err(Error::refused("that life has ended"));
+            let incarnation = node.incarnation()?;
+            if (incarnation.group, incarnation.id) != (group, id) {
+                return Err(Error::refused("that incarnation has ended"));
             }
-            return answer_raft(&life.raft, call, std::mem::take(chunks).into()).await;
+            return answer_raft(&incarnation.raft, call, std::mem::take(chunks).into()).await;
         }
-        Request::Standing => return Ok(Reply::Standing(node.standing())),
+        Request::PeerStatus => return Ok(Reply::PeerStatus(node.peer_status())),
         Request::Join(id, address) => {
-            return seats::admit(&*node.life()?, id, address).await.map(Reply::Admitted);
+            return member_slots::admit(&*node.incarnation()?, id, address).await.map(Reply::Admitted);
         }
         Request::Resume => return rejoin::resume(node).await.map(|log_kept| Reply::Resumed { log_kept }),
         Request::Chunk(offset, bytes) if offset <= chunks.len() => {
@@ -38,15 +38,16 @@ async fn answer<M: Machine>(node: &Node<M>, request: Request, chunks: &mut Vec<u
             chunks.extend_from_slice(&bytes);
         }
         Request::Chunk(..) => return Err(Error::refused("a chunk is missing")),
-        Request::Found(id, founding) => {
-            node.start_life(id, Birth::Founded(founding, std::mem::take(chunks).into())).await?;
+        Request::Found(id, bootstrap) => {
+            node.start_incarnation(id, JoinMode::Bootstrapped(bootstrap, std::mem::take(chunks).into()))
+                .await?;
         }
-        Request::Retire(_) if has_leader(&node.life()?.metrics()) => {
+        Request::Retire(_) if has_leader(&node.incarnation()?.metrics()) => {
             return Err(Error::refused("this master has a leader"));
         }
-        Request::Retire(id) => node.end_life(id).await?,
-        Request::AddSeat(address) => seats::add(&*node.life()?, address).await?,
-        Request::RemoveSeat(address) => seats::remove(&*node.life()?, &address).await?,
+        Request::Retire(id) => node.end_incarnation(id).await?,
+        Request::AddMemberSlot(address) => member_slots::add(&*node.incarnation()?, address).await?,
+        Request::RemoveMemberSlot(address) => member_slots::remove(&*node.incarnation()?, &address).await?,
     }
     Ok(Reply::Done)
 }

@@ -71,7 +71,7 @@ impl Coordinator {
         id: WorkspaceId,
         open: &Open,
     ) -> Result<(), Error> {
-        let owner = &self.cx.book(id).owner;
+        let owner = &self.cx.metadata(id).owner;
         if open.owner.is_some() && owner.is_some() && open.owner != *owner {
             let (name, meant) = (&open.workspace, open.owner.as_deref().unwrap_or_default());
             return Err(Error::Denied(format!(

@@ -33,12 +33,12 @@ impl Coordinator {
         self.cx.members.machines[machine.index()].heard = Some(self.cx.now);
         match report {
             Report::Join(_) => self.lose(machine),
-            Report::Progress(progress, tallies) => {
+            Report::Progress(progress, change_counts) => {
                 self.cx.members.machines[machine.index()].remembers = true;
-                self.durability.compare_progress(&mut self.cx, machine, &progress, &tallies);
+                self.durability.compare_progress(&mut self.cx, machine, &progress, &change_counts);
             }
-            Report::Witnessed(id, tally) => {
-                self.visit(id, |workspace, cx| workspace.durability.note_witnessed(cx, machine, tally))
+            Report::Witnessed(id, change_count) => {
+                self.visit(id, |workspace, cx| workspace.durability.note_witnessed(cx, machine, change_count))
             }
             // A leader that really was deposed can commit nothing, so for it this comes to nothing.
             Report::Superseded => self.durability.note_later_term(&mut self.cx),
@@ -137,7 +137,7 @@ impl Coordinator {
     pub(super) fn check_assembly(&mut self) {
         if !self.cx.members.assembled && self.awaited().next().is_none() {
             self.cx.members.assembled = true;
-            self.stirred.extend(self.workspaces.keys());
+            self.dirty.extend(self.workspaces.keys());
         }
     }
 
@@ -345,14 +345,14 @@ impl Coordinator {
     pub(super) fn note_growth(&mut self) {
         self.cx.members.growth += 1;
         self.cx.members.grew_at = self.cx.now;
-        self.stirred.extend(self.workspaces.keys());
+        self.dirty.extend(self.workspaces.keys());
     }
 
     fn tell_all(&mut self, fault: Fault) {
         self.cx.delays.note_fault(fault, self.cx.now);
         let is_shared = self.workspaces.values().filter(|workspace| workspace.is_hit_by(fault)).count() > 1;
         self.workspaces.values_mut().for_each(|workspace| workspace.suffer(&mut self.cx, fault, is_shared));
-        self.stirred.extend(self.workspaces.keys());
+        self.dirty.extend(self.workspaces.keys());
     }
 }
 

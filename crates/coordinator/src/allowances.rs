@@ -3,7 +3,7 @@
 use stepwise_graph::GraphError;
 use stepwise_ledger::catalog::Declaration;
 use stepwise_ledger::change::Change;
-use stepwise_ledger::workspace::Book;
+use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::WorkspaceId;
 use stepwise_protocol::client::{Allowance, Error, Priority, Subject};
 
@@ -43,10 +43,10 @@ impl Context {
         if self.ledger.allowances.is_empty() {
             return Priority::default();
         }
-        let book = self.book(id);
-        let own = self.allowance_of(book);
+        let metadata = self.metadata(id);
+        let own = self.allowance_of(metadata);
         own.into_iter()
-            .chain(self.allowances_of(book.owner.as_deref()))
+            .chain(self.allowances_of(metadata.owner.as_deref()))
             .find_map(|it| it.priority)
             .unwrap_or_default()
     }
@@ -54,7 +54,8 @@ impl Context {
     /// Checks that these new variables would leave a workspace and its owner within their quotas.
     pub fn check_quota(&self, id: WorkspaceId, new: &[Declaration]) -> Result<(), GraphError> {
         let Some(largest) = new.iter().max_by_key(|declaration| declaration.bytes()) else { return Ok(()) };
-        let (book, wanted) = (self.book(id), new.iter().map(Declaration::bytes).fold(0, u64::saturating_add));
+        let (metadata, wanted) =
+            (self.metadata(id), new.iter().map(Declaration::bytes).fold(0, u64::saturating_add));
         let check = |whose: String, quota: Option<u64>, used: u64| {
             match quota {
             Some(quota) if used.saturating_add(wanted) > quota => Err(largest.variable.blame(format!(
@@ -64,13 +65,20 @@ impl Context {
             _ => Ok(()),
         }
         };
-        let own = self.allowance_of(book);
-        check(format!("the workspace '{}'", book.name), own.and_then(|it| it.memory_bytes), book.bytes())?;
-        let owned = self.ledger.workspaces.values().filter(|state| state.book.owner == book.owner);
+        let own = self.allowance_of(metadata);
         check(
-            book.owner.as_ref().map_or("the cluster's users".into(), |owner| format!("the user '{owner}'")),
-            self.allowances_of(book.owner.as_deref()).find_map(|it| it.memory_bytes),
-            owned.map(|state| state.book.bytes()).sum(),
+            format!("the workspace '{}'", metadata.name),
+            own.and_then(|it| it.memory_bytes),
+            metadata.bytes(),
+        )?;
+        let owned = self.ledger.workspaces.values().filter(|state| state.metadata.owner == metadata.owner);
+        check(
+            metadata
+                .owner
+                .as_ref()
+                .map_or("the cluster's users".into(), |owner| format!("the user '{owner}'")),
+            self.allowances_of(metadata.owner.as_deref()).find_map(|it| it.memory_bytes),
+            owned.map(|state| state.metadata.bytes()).sum(),
         )
     }
 
@@ -105,8 +113,8 @@ impl Context {
     }
 
     /// A workspace's own, unless that was meant for another user's workspace of the same name.
-    fn allowance_of(&self, book: &Book) -> Option<&Allowance> {
-        let named = self.ledger.allowances.get(&Subject::Workspace(book.name.clone()));
-        named.filter(|allowance| allowance.owner.is_none() || book.is_owner(allowance.owner.as_deref()))
+    fn allowance_of(&self, metadata: &Metadata) -> Option<&Allowance> {
+        let named = self.ledger.allowances.get(&Subject::Workspace(metadata.name.clone()));
+        named.filter(|allowance| allowance.owner.is_none() || metadata.is_owner(allowance.owner.as_deref()))
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use stepwise_ledger::change::Change;
 use stepwise_ledger::manifest::{new_folder, stem_of_folder, stem_of_name};
-use stepwise_ledger::workspace::Book;
+use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::WorkspaceId;
 use stepwise_protocol::client::{
     Allowance, CallId, Error, Open, Reply, Request, SessionId, Subject, UNNAMED_RUN,
@@ -22,7 +22,7 @@ pub(super) const NAME_BYTES: usize = 255;
 /// How long a new leader keeps new sessions waiting while it compares its log with the store.
 const FENCE_WAIT: Duration = Duration::from_secs(1);
 /// How long a new session waits to learn whether its workspace is about to roll back.
-const ROLL_CALL_WAIT: Duration = Duration::from_secs(5);
+const INVENTORY_WAIT: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 pub(super) struct Client {
@@ -152,7 +152,7 @@ impl Coordinator {
             }
         }
         let (ledger, now, patience) = (&self.cx.ledger, self.cx.now, self.cx.settings.patience);
-        let proven = |id| self.workspaces[&id].durability.proven_tally(&ledger.workspaces[&id]);
+        let proven = |id| self.workspaces[&id].durability.proven_change_count(&ledger.workspaces[&id]);
         let overdue =
             self.cx.gate.release_witnessed(proven, |since| now - since >= 2 * patience, &mut effects);
         // As when a leader dies, the client will ask again for whatever it still wants.
@@ -215,11 +215,11 @@ impl Coordinator {
             Some(id) => id,
             None => self.create_workspace(open, user.clone())?,
         };
-        if !self.cx.book(id).admits(user.as_deref()) {
+        if !self.cx.metadata(id).admits(user.as_deref()) {
             return Err(Error::Denied(format!("the workspace '{}' is not shared with you", open.workspace)));
         }
         self.check_owner(caller.connection, id, open)?;
-        if !self.cx.book(id).runs.contains_key(&open.run) && !open.run.starts_with(UNNAMED_RUN) {
+        if !self.cx.metadata(id).runs.contains_key(&open.run) && !open.run.starts_with(UNNAMED_RUN) {
             self.workspaces[&id].check_records(&self.cx, 0)?;
         }
         if self.cx.state(id).is_doubted {
@@ -229,17 +229,17 @@ impl Coordinator {
         // Rule: after the masters restart, a workspace opens only once it has a new manifest, which outranks any that
         // is still on its way.
         if self.cx.state(id).published.is_none() {
-            self.stirred.insert(id);
+            self.dirty.insert(id);
             return self.await_store(waited);
         }
         // Its answer would be withheld, and the client would never learn why.
         if self.cx.store_error.is_some() && workspace.durability.needs_store_as_witness(&self.cx) {
             return Err(Error::Unavailable(self.cx.store_trouble()));
         }
-        if open.generation.is_none() && waited < ROLL_CALL_WAIT && workspace.is_calling_roll(&self.cx) {
+        if open.generation.is_none() && waited < INVENTORY_WAIT && workspace.is_taking_inventory(&self.cx) {
             return Ok(None);
         }
-        self.stirred.insert(id);
+        self.dirty.insert(id);
         if !workspace.durability.enrol_run(&mut self.cx, &open.run) {
             return self.await_store(waited);
         }
@@ -274,7 +274,7 @@ impl Coordinator {
             // To go on in an empty workspace of the same name would drop the session's steps in silence.
             return Err(Error::workspace_is_gone(&name));
         }
-        if ledger.workspaces.values().any(|state| stem_of_folder(&state.book.folder) == stem) {
+        if ledger.workspaces.values().any(|state| stem_of_folder(&state.metadata.folder) == stem) {
             return Err(Error::Invalid(format!(
                 "the store cannot tell '{name}' from another workspace's name"
             )));
@@ -289,8 +289,9 @@ impl Coordinator {
         self.cx.check_new_workspace(&name, owner.as_deref())?;
         self.cx.record(Change::Serial);
         let (id, serial) = (self.cx.ledger.next_workspace, self.cx.ledger.serial);
-        let book = Book { folder: new_folder(&name, serial), name, owner, serial, ..Book::default() };
-        self.cx.record(Change::AddWorkspace(Box::new(book)));
+        let metadata =
+            Metadata { folder: new_folder(&name, serial), name, owner, serial, ..Metadata::default() };
+        self.cx.record(Change::AddWorkspace(Box::new(metadata)));
         self.workspaces.insert(id, Workspace::new(&self.cx, id));
         Ok(id)
     }

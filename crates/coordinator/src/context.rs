@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use stepwise_ledger::Ledger;
 use stepwise_ledger::change::{Change, Edit};
-use stepwise_ledger::workspace::{Book, WorkspaceState};
+use stepwise_ledger::workspace::{Metadata, WorkspaceState};
 use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::control::Command;
-use stepwise_protocol::{ChoreId, PlanId, StreamId, Tally, WorkspaceId};
+use stepwise_protocol::{ChangeCount, ChoreId, PlanId, StreamId, WorkspaceId};
 
 use super::delays::Delays;
 use super::demand::Demand;
@@ -60,15 +60,15 @@ pub(super) struct Context {
     pub plans_installed: u64,
     /// The workspace that is running a step alone, to see whether it kills its task.
     pub trial: Option<WorkspaceId>,
-    /// The tallies that are not yet durable, each with its record's position.
-    raised: VecDeque<(u64, WorkspaceId, Tally)>,
+    /// The change counts that are not yet durable, each with its record's position.
+    raised: VecDeque<(u64, WorkspaceId, ChangeCount)>,
     last_id: u64,
 }
 
 impl Context {
     pub fn new(ledger: Ledger, leadership: Leadership, settings: Settings) -> Self {
         Self {
-            out: Outbox::new(ledger.tip, leadership.seed),
+            out: Outbox::new(ledger.log_position, leadership.seed),
             rosters: BTreeMap::new(),
             members: Members::default(),
             gauges: Gauges::default(),
@@ -102,8 +102,8 @@ impl Context {
         &self.ledger.workspaces[&id]
     }
 
-    pub fn book(&self, id: WorkspaceId) -> &Book {
-        &self.state(id).book
+    pub fn metadata(&self, id: WorkspaceId) -> &Metadata {
+        &self.state(id).metadata
     }
 
     pub fn record(&mut self, change: Change) {
@@ -120,16 +120,18 @@ impl Context {
                 "a log in doubt goes on only after it is compared with the store"
             );
         }
-        let is_tallied = edit.is_tallied();
+        let is_counted = edit.is_counted();
         self.record(Change::In(id, edit));
-        if is_tallied {
-            self.raised.push_back((self.out.position(), id, self.state(id).tally));
+        if is_counted {
+            self.raised.push_back((self.out.position(), id, self.state(id).change_count));
         }
     }
 
-    /// Takes the next tally that has become durable.
-    pub fn next_durable_tally(&mut self) -> Option<(WorkspaceId, Tally)> {
-        self.raised.pop_front_if(|(at, ..)| self.out.is_durable(*at)).map(|(_, id, tally)| (id, tally))
+    /// Takes the next change count that has become durable.
+    pub fn next_durable_change_count(&mut self) -> Option<(WorkspaceId, ChangeCount)> {
+        self.raised
+            .pop_front_if(|(at, ..)| self.out.is_durable(*at))
+            .map(|(_, id, change_count)| (id, change_count))
     }
 
     /// A number that this coordinator has not given before.

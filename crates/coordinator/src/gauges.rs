@@ -27,7 +27,7 @@ pub(super) struct Gauges {
     trips: VecDeque<f64>,
     reviewed_at: Duration,
     round_trip_seconds: Option<f64>,
-    /// The bytes and the seconds of the latest round trips with ballast.
+    /// The bytes and the seconds of the latest round trips with padding.
     ballasted: VecDeque<(f64, f64)>,
 }
 

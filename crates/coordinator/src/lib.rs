@@ -1,7 +1,7 @@
 //! The leader's decisions, for one term.
 //!
 //! Inputs only take note of what happened. [`Coordinator::effects`] then moves each workspace that they
-//! stirred as far as it can go, so a burst of reports costs one record and a burst of faults one epoch.
+//! dirty as far as it can go, so a burst of reports costs one record and a burst of faults one epoch.
 //!
 //! `clients` and `agents` take in what arrives, and pass most of it to a `workspace`. Whatever is decided changes the
 //! ledger in the `context`, and whatever is said waits in the `outbox` until that change is durable. The rest
@@ -71,7 +71,7 @@ pub struct Coordinator {
     cx: Context,
     workspaces: BTreeMap<WorkspaceId, Workspace>,
     /// The workspaces that something has happened to since the last call of `effects`.
-    stirred: BTreeSet<WorkspaceId>,
+    dirty: BTreeSet<WorkspaceId>,
     clients: BTreeMap<ConnectionId, Client>,
     /// The clients whose `Open` is not yet answered.
     opening: BTreeSet<ConnectionId>,
@@ -91,8 +91,8 @@ impl Coordinator {
         } else {
             Change::Found(ClusterId(cx.leadership.seed))
         });
-        if cx.ledger.founding != cx.leadership.founding {
-            cx.record(Change::Resumed { founding: cx.leadership.founding });
+        if cx.ledger.bootstrap != cx.leadership.bootstrap {
+            cx.record(Change::Resumed { bootstrap: cx.leadership.bootstrap });
         }
         cx.inherit_absences();
         cx.members.machines.resize_with(cx.ledger.machines.len(), Machine::default);
@@ -100,7 +100,7 @@ impl Coordinator {
         let mut coordinator = Self {
             workspaces: cx.ledger.workspaces.keys().map(|&id| (id, Workspace::new(&cx, id))).collect(),
             cx,
-            stirred: BTreeSet::new(),
+            dirty: BTreeSet::new(),
             clients: BTreeMap::new(),
             opening: BTreeSet::new(),
             durability,
@@ -134,11 +134,13 @@ impl Coordinator {
             },
             Input::Applied(applied) => {
                 self.cx.out.applied(applied);
-                while let Some((id, tally)) = self.cx.next_durable_tally() {
-                    self.visit(id, |workspace, _| workspace.durability.note_durable_tally(tally));
+                while let Some((id, change_count)) = self.cx.next_durable_change_count() {
+                    self.visit(id, |workspace, _| {
+                        workspace.durability.note_durable_change_count(change_count)
+                    });
                 }
                 let waiting = self.workspaces.iter().filter(|(_, workspace)| workspace.awaits_log());
-                self.stirred.extend(waiting.map(|(id, _)| id));
+                self.dirty.extend(waiting.map(|(id, _)| id));
             }
             Input::Confirmed => self.cx.out.confirmed(),
             Input::Planned(planned) if planned.token.is_cancelled() => {}
@@ -186,10 +188,10 @@ impl Coordinator {
     }
 
     fn advance_workspaces(&mut self) {
-        while let Some(id) = self.stirred.pop_first().or_else(|| self.cx.precedence.call_next(self.cx.now)) {
+        while let Some(id) = self.dirty.pop_first().or_else(|| self.cx.precedence.call_next(self.cx.now)) {
             let Some(workspace) = self.workspaces.get_mut(&id) else { continue };
             if let Some(caller) = workspace.advance(&mut self.cx) {
-                let folder = self.cx.book(id).folder.clone();
+                let folder = self.cx.metadata(id).folder.clone();
                 self.workspaces.remove(&id).expect("it was just advanced").dissolve(&mut self.cx);
                 self.durability.finish_drop(&mut self.cx, id, folder, caller);
             }
@@ -206,7 +208,7 @@ impl Coordinator {
         self.workspaces.values_mut().for_each(|workspace| workspace.tick(&mut self.cx));
         self.count_usage();
         self.expel_clients();
-        self.stirred.extend(self.workspaces.keys());
+        self.dirty.extend(self.workspaces.keys());
     }
 
     fn stored(&mut self, call: StoreCallId, outcome: Result<StoreOutput, String>) {
@@ -222,7 +224,7 @@ impl Coordinator {
                 let recovered = self.cx.ledger.workspaces.range(first_new..).map(|(&id, _)| id);
                 self.workspaces.extend(recovered.map(|id| (id, Workspace::new(&self.cx, id))));
                 if self.cx.fence.is_checked() && !was_checked {
-                    self.stirred.extend(self.workspaces.keys());
+                    self.dirty.extend(self.workspaces.keys());
                 }
             }
         }
@@ -232,7 +234,7 @@ impl Coordinator {
     fn visit(&mut self, id: WorkspaceId, tell: impl FnOnce(&mut Workspace, &mut Context)) {
         if let Some(workspace) = self.workspaces.get_mut(&id) {
             tell(workspace, &mut self.cx);
-            self.stirred.insert(id);
+            self.dirty.insert(id);
         }
     }
 }

@@ -288,7 +288,7 @@ impl Context {
 /// The memory that shards take on each task that has any, in every workspace.
 pub(super) fn shard_bytes(ledger: &Ledger) -> BTreeMap<TaskId, u64> {
     let mut used = BTreeMap::new();
-    for entry in ledger.workspaces.values().flat_map(|state| state.book.catalog.values()) {
+    for entry in ledger.workspaces.values().flat_map(|state| state.metadata.catalog.values()) {
         for (shard, home) in entry.holdings() {
             *used.entry(home).or_default() += entry.declaration.shard_bytes(shard);
         }

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use stepwise_ledger::change::Change;
-use stepwise_ledger::{Applied, Record, Tip};
+use stepwise_ledger::{Applied, LogPosition, Record};
 use stepwise_protocol::client::{CallId, Error, Reply};
 
 use super::io::{ConnectionId, Effect};
@@ -29,7 +29,7 @@ pub(super) struct Outbox {
     author: u64,
     /// Changes that are in no record yet.
     gathering: Vec<Change>,
-    proposed: Tip,
+    proposed: LogPosition,
     durable: u64,
     ready: Vec<Effect>,
     /// Each with the position of the record that it waits for.
@@ -43,12 +43,12 @@ pub(super) struct Outbox {
 }
 
 impl Outbox {
-    pub fn new(tip: Tip, author: u64) -> Self {
+    pub fn new(log_position: LogPosition, author: u64) -> Self {
         Self {
             author,
             gathering: Vec::new(),
-            proposed: tip,
-            durable: tip.position,
+            proposed: log_position,
+            durable: log_position.position,
             ready: Vec::new(),
             after_log: VecDeque::new(),
             confirming: Vec::new(),
@@ -124,7 +124,7 @@ impl Outbox {
         if !self.gathering.is_empty() {
             let changes = std::mem::take(&mut self.gathering);
             let record = Record { follows: self.proposed, author: self.author, changes };
-            self.proposed = record.tip();
+            self.proposed = record.log_position();
             self.ready.push(Effect::Propose(record));
         }
     }

@@ -13,7 +13,7 @@ use stepwise_protocol::{PlanId, StepKey, WorkspaceId};
 use super::TICK;
 
 /// How many outranked steps run at once, in the whole cluster.
-const GUESTS: usize = 4;
+const OUTRANKED_STEPS: usize = 4;
 /// A workspace that has waited this long goes anyway, and a step that has run this long no longer counts.
 const LONGEST_WAIT: Duration = Duration::from_millis(100);
 /// A step as wide as the one that outranks it rests for this many times as long as it ran.
@@ -41,7 +41,7 @@ struct Busy {
 
 /// An outranked step that is running.
 #[derive(Debug)]
-struct Guest {
+struct OutrankedStep {
     launched: Duration,
     /// Its tasks over those of the step that outranks it.
     width: f64,
@@ -51,7 +51,7 @@ struct Guest {
 pub(super) struct Precedence {
     /// For each priority, so that the usual case of no one above costs nothing.
     busy: [BTreeMap<WorkspaceId, Busy>; Priority::ALL.len()],
-    guests: BTreeMap<StepKey, Guest>,
+    outranked_steps: BTreeMap<StepKey, OutrankedStep>,
     /// The workspaces that want to launch one, and since when.
     waiting: VecDeque<(WorkspaceId, Duration)>,
     /// The one that has been told that it may go.
@@ -115,12 +115,12 @@ impl Precedence {
     }
 
     pub fn launched(&mut self, key: StepKey, width: f64, now: Duration) {
-        self.guests.insert(key, Guest { launched: now, width });
+        self.outranked_steps.insert(key, OutrankedStep { launched: now, width });
     }
 
     /// Notes the end of any step.
     pub fn landed(&mut self, key: StepKey, now: Duration) {
-        if let Some(Guest { launched, width }) = self.guests.remove(&key) {
+        if let Some(OutrankedStep { launched, width }) = self.outranked_steps.remove(&key) {
             let rested_at = self.rested_at.entry(key.workspace).or_default();
             *rested_at =
                 (now.max(*rested_at) + (now - launched).mul_f64(REST * width)).min(now + LONGEST_REST);
@@ -133,6 +133,10 @@ impl Precedence {
     }
 
     fn has_room(&self, now: Duration) -> bool {
-        self.guests.values().filter(|guest| guest.launched + LONGEST_WAIT > now).count() < GUESTS
+        self.outranked_steps
+            .values()
+            .filter(|outranked_step| outranked_step.launched + LONGEST_WAIT > now)
+            .count()
+            < OUTRANKED_STEPS
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use stepwise_ledger::change::{Change, Edit};
-use stepwise_ledger::workspace::Book;
+use stepwise_ledger::workspace::Metadata;
 use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::{ShardId, WorkspaceId};
 
@@ -19,9 +19,9 @@ pub(super) struct Roster {
 }
 
 impl Roster {
-    fn of(book: &Book) -> Self {
+    fn of(metadata: &Metadata) -> Self {
         let mut copies = Vec::new();
-        for (&variable, entry) in &book.catalog {
+        for (&variable, entry) in &metadata.catalog {
             copies.extend(entry.holdings().map(|(index, task)| (task, ShardId { variable, index })));
         }
         copies.sort_by_key(|(task, _)| task.machine);
@@ -37,17 +37,20 @@ impl Roster {
 impl Context {
     /// It is made again after any change that could have moved a copy.
     pub fn roster(&mut self, id: WorkspaceId) -> Arc<Roster> {
-        let book = &self.ledger.workspaces[&id].book;
-        let roster = self.rosters.entry(id).or_insert_with(|| Arc::new(Roster::of(book)));
+        let metadata = &self.ledger.workspaces[&id].metadata;
+        let roster = self.rosters.entry(id).or_insert_with(|| Arc::new(Roster::of(metadata)));
         // A task throws away any shard that it is not told of.
-        debug_assert_eq!(**roster, Roster::of(book));
+        debug_assert_eq!(**roster, Roster::of(metadata));
         roster.clone()
     }
 
     /// Only what is known to be both frequent and harmless keeps a roster.
     pub(super) fn drop_stale_rosters(&mut self, change: &Change) {
         match change {
-            Change::In(_, Edit::Commit(_) | Edit::Precedent(..) | Edit::Seat(_) | Edit::Session(..)) => {}
+            Change::In(
+                _,
+                Edit::Commit(_) | Edit::Precedent(..) | Edit::ReservedNumber(_) | Edit::Session(..),
+            ) => {}
             Change::AddMachine(_) | Change::Machine { .. } | Change::Returned(_) => {}
             Change::In(id, _) => drop(self.rosters.remove(id)),
             _ => self.rosters.clear(),

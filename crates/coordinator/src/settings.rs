@@ -14,7 +14,7 @@ pub struct Leadership {
     /// The term.
     pub term: Term,
     /// Changes whenever the masters start again from their disks, with no running quorum to learn from.
-    pub founding: u64,
+    pub bootstrap: u64,
     /// Random, and different for every coordinator. A new cluster's identity comes from it.
     pub seed: u64,
     /// This master's address.
@@ -52,9 +52,9 @@ pub struct Settings {
     /// What a task writes in the first stage of a full save. Later stages grow with the store's speed.
     pub first_stage_bytes: u64,
     /// A plan's pace is measured over at least this long.
-    pub spell: Duration,
+    pub window: Duration,
     /// And over at least this many steps.
-    pub spell_steps: u32,
+    pub window_steps: u32,
     /// How much faster a new plan must promise to be, to replace one that works.
     pub least_gain_percent: i32,
     /// A plan with this many instructions is repaired after a fault. A search for a smaller one takes no time to speak of.
@@ -77,8 +77,8 @@ impl Default for Settings {
             chores_at_once: 192,
             least_compaction_bytes: 16 << 10,
             first_stage_bytes: 256 << 20,
-            spell: Duration::from_millis(500),
-            spell_steps: 16,
+            window: Duration::from_millis(500),
+            window_steps: 16,
             least_gain_percent: 12,
             least_repaired_instructions: 2000,
             least_hot_bytes: 1 << 20,

@@ -69,25 +69,27 @@ impl Coordinator {
     }
 
     pub(super) fn workspace_statuses(&self, user: Option<&str>) -> Vec<WorkspaceStatus> {
-        let open = self.cx.ledger.workspaces.iter().filter(|(_, state)| state.book.admits(user));
+        let open = self.cx.ledger.workspaces.iter().filter(|(_, state)| state.metadata.admits(user));
         let statuses = open.map(|(id, state)| {
-            let book = &state.book;
+            let metadata = &state.metadata;
             WorkspaceStatus {
-                name: book.name.clone(),
-                owner: book.owner.clone().unwrap_or_default(),
-                step: book.head,
+                name: metadata.name.clone(),
+                owner: metadata.owner.clone().unwrap_or_default(),
+                step: metadata.head,
                 epoch: state.epoch,
                 priority: self.cx.priority(*id),
                 plans: self.cx.installs.values().filter(|owner| *owner == id).count() as u32,
                 pending: self.workspaces[id].pending_steps() as u32,
-                checkpoint: book.base().map(|base| base.summary()),
+                checkpoint: metadata.base().map(|base| base.summary()),
                 lost_steps: state.lost_steps(),
-                bytes: book.bytes(),
+                bytes: metadata.bytes(),
                 loading_bytes: self.workspaces[id].loading_bytes(&self.cx),
                 saving: self.workspaces[id].save_progress(),
                 damaged_parts: state.saving.damaged().len() as u32,
-                is_checkpoint_damaged: book.base().is_some_and(|base| state.saving.damage_in(base).is_some()),
-                missing_copies: book.catalog.values().map(|entry| self.cx.missing_copies(entry)).sum(),
+                is_checkpoint_damaged: metadata
+                    .base()
+                    .is_some_and(|base| state.saving.damage_in(base).is_some()),
+                missing_copies: metadata.catalog.values().map(|entry| self.cx.missing_copies(entry)).sum(),
             }
         });
         statuses.collect()

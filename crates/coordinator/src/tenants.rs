@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use stepwise_ledger::workspace::Book;
+use stepwise_ledger::workspace::Metadata;
 use stepwise_planner::Cluster;
 use stepwise_program::TaskId;
 use stepwise_protocol::client::Error;
@@ -53,8 +53,8 @@ impl Tenants {
 
 impl Context {
     pub fn tenant_id(&self, id: WorkspaceId) -> u32 {
-        let book = self.book(id);
-        XxHash3_128::oneshot(book.owner.as_ref().unwrap_or(&book.folder).as_bytes()) as u32
+        let metadata = self.metadata(id);
+        XxHash3_128::oneshot(metadata.owner.as_ref().unwrap_or(&metadata.folder).as_bytes()) as u32
     }
 
     pub fn tenancy(&self, id: WorkspaceId) -> Tenancy {
@@ -70,7 +70,7 @@ impl Context {
     }
 
     pub fn limit_in(&self, id: WorkspaceId, limit: Limit) -> u64 {
-        self.limit(self.book(id).owner.as_deref(), limit)
+        self.limit(self.metadata(id).owner.as_deref(), limit)
     }
 
     /// The sum of something over the other workspaces of a workspace's owner.
@@ -91,7 +91,7 @@ impl Context {
     }
 
     pub fn check_new_shards(&self, id: WorkspaceId, new: u64) -> Result<(), Exceeded> {
-        let entries = self.books_beside(id).flat_map(|book| book.catalog.values());
+        let entries = self.metadata_beside(id).flat_map(|metadata| metadata.catalog.values());
         let held: u64 = entries.map(|entry| u64::from(entry.declaration.variable.shards)).sum();
         if new == 0 { Ok(()) } else { Limit::Shards.check(held + new, self.limit_in(id, Limit::Shards)) }
     }
@@ -100,7 +100,7 @@ impl Context {
         if let Some(owner) = self.reserved_for(name).filter(|&owner| user.is_some_and(|user| user != owner)) {
             return Err(Error::Denied(format!("the name '{name}' is reserved for the user '{owner}'")));
         }
-        let owned = self.ledger.workspaces.values().filter(|state| state.book.owner.as_deref() == user);
+        let owned = self.ledger.workspaces.values().filter(|state| state.metadata.owner.as_deref() == user);
         Ok(Limit::Workspaces.check(owned.count() as u64 + 1, self.limit(user, Limit::Workspaces))?)
     }
 
@@ -129,8 +129,8 @@ impl Context {
                 }
             }
         }
-        let held = self.books_beside(id).map(Book::bytes).fold(new_bytes, u64::saturating_add);
-        let is_user = self.book(id).owner.is_some();
+        let held = self.metadata_beside(id).map(Metadata::bytes).fold(new_bytes, u64::saturating_add);
+        let is_user = self.metadata(id).owner.is_some();
         for task in &mut cluster.tasks {
             let headroom = HEADROOM_BYTES.min(task.spec.memory_bytes / 16);
             let is_large = held > headroom;
@@ -143,11 +143,11 @@ impl Context {
     }
 
     /// A workspace, and the others that its owner has.
-    fn books_beside(&self, id: WorkspaceId) -> impl Iterator<Item = &Book> {
-        let owner = &self.book(id).owner;
+    fn metadata_beside(&self, id: WorkspaceId) -> impl Iterator<Item = &Metadata> {
+        let owner = &self.metadata(id).owner;
         let states = self.ledger.workspaces.iter();
         let own = states
-            .filter(move |(other, state)| **other == id || owner.is_some() && state.book.owner == *owner);
-        own.map(|(_, state)| &state.book)
+            .filter(move |(other, state)| **other == id || owner.is_some() && state.metadata.owner == *owner);
+        own.map(|(_, state)| &state.metadata)
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use stepwise_protocol::WorkspaceId;
 use stepwise_protocol::client::{Error, Reply};
-use stepwise_protocol::watch::{Pulse, Watch};
+use stepwise_protocol::watch::{VitalsReport, Watch};
 
 use super::Coordinator;
 use super::outbox::Caller;
@@ -13,7 +13,7 @@ impl Coordinator {
     pub(super) fn watch(&mut self, caller: Caller, watch: Watch, user: Option<&str>) -> Result<(), Error> {
         self.cx.check_standing(user)?;
         let reply = match watch {
-            Watch::Pulse => Reply::Pulse(self.pulse(user)),
+            Watch::VitalsReport => Reply::VitalsReport(self.vitals_report(user)),
             Watch::Plans(name) => {
                 Reply::Plans(self.workspaces[&self.find(&name, user)?].plan_views(&self.cx))
             }
@@ -36,11 +36,11 @@ impl Coordinator {
         Ok(())
     }
 
-    fn pulse(&self, user: Option<&str>) -> Pulse {
-        let open = self.workspaces.iter().filter(|&(&id, _)| self.cx.book(id).admits(user));
+    fn vitals_report(&self, user: Option<&str>) -> VitalsReport {
+        let open = self.workspaces.iter().filter(|&(&id, _)| self.cx.metadata(id).admits(user));
         let workspaces = open.zip(self.workspace_statuses(user));
         let slow = self.cx.machines().filter(|&(id, _)| self.cx.health.straggler(id).is_some());
-        Pulse {
+        VitalsReport {
             term: self.cx.leadership.term,
             leader: self.cx.leadership.address.clone(),
             masters: self.cx.leadership.masters.clone(),
@@ -54,7 +54,7 @@ impl Coordinator {
     }
 
     fn find(&self, name: &str, user: Option<&str>) -> Result<WorkspaceId, Error> {
-        let found = self.cx.ledger.workspace_named(name).filter(|&id| self.cx.book(id).admits(user));
+        let found = self.cx.ledger.workspace_named(name).filter(|&id| self.cx.metadata(id).admits(user));
         let denied = || Error::Denied(format!("there is no workspace '{name}' that you may open"));
         found.ok_or_else(denied)
     }

@@ -96,9 +96,9 @@ fn label(name: &str, value: &str) -> String {
 
 /// With no leader there is nothing about the cluster, rather than figures that look steady because they are old.
 pub fn render(state: &State, this: &str, user: Option<&str>, time_left: Option<Duration>) -> String {
-    let (mut page, pulse) = (Page::default(), &state.pulse);
+    let (mut page, vitals_report) = (Page::default(), &state.vitals_report);
     page.single("has_leader", "Whether a leader has answered this master lately.", state.is_fresh());
-    page.single("is_leader", "Whether this master leads.", state.is_fresh() && pulse.leader == this);
+    page.single("is_leader", "Whether this master leads.", state.is_fresh() && vitals_report.leader == this);
     if let Some(left) = time_left {
         page.single(
             "certificate_expiry_seconds",
@@ -107,12 +107,12 @@ pub fn render(state: &State, this: &str, user: Option<&str>, time_left: Option<D
         );
     }
     if state.is_fresh() {
-        page.single("term", "The leader's term.", pulse.term.0 as f64);
-        page.single("masters", "How many masters the cluster has.", pulse.masters.len() as f64);
+        page.single("term", "The leader's term.", vitals_report.term.0 as f64);
+        page.single("masters", "How many masters the cluster has.", vitals_report.masters.len() as f64);
         page.single(
             "store_failing",
             "Whether the checkpoint store's last call failed.",
-            pulse.store_error.is_some(),
+            vitals_report.store_error.is_some(),
         );
         workspaces(&mut page, state, user);
         machines(&mut page, state);
@@ -144,7 +144,7 @@ fn machines(page: &mut Page, state: &State) {
     for (name, help, read) in OF_MACHINES {
         page.family(name, help, state.fleet.latest().iter().map(|it| (label("machine", &it.name), read(it))));
     }
-    let judged = state.fleet.machines(&state.pulse.slow_machines);
+    let judged = state.fleet.machines(&state.vitals_report.slow_machines);
     for (name, help, condition) in [
         ("machine_slow", "Whether it answers late, or computes at half the usual speed.", Condition::Slow),
         (

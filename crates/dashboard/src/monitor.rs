@@ -1,6 +1,6 @@
 //! What this master has heard from the leader.
 //!
-//! It takes the workspaces' pulse all the time, so that the charts have a past when someone first looks. It asks
+//! It takes the workspaces' vitals report all the time, so that the charts have a past when someone first looks. It asks
 //! about machines, which costs more, only while someone does look, and no more often for many than for one.
 
 use std::collections::BTreeMap;
@@ -10,15 +10,15 @@ use std::time::{Duration, Instant};
 use stepwise_client::Client;
 use stepwise_client::session::Limits;
 use stepwise_protocol::client::{Error, Reply, Request};
-use stepwise_protocol::watch::{Pulse, Vitals, Watch};
+use stepwise_protocol::watch::{Vitals, VitalsReport, Watch};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
 
 use crate::Config;
 use crate::fleet::Fleet;
-use crate::series::Chronicle;
+use crate::series::MetricHistory;
 
-const PULSE_EVERY: Duration = Duration::from_secs(2);
+const VITALS_REPORT_EVERY: Duration = Duration::from_secs(2);
 /// With no word from a leader for this long, what is known is marked as old.
 const STALE_AFTER: Duration = Duration::from_secs(6);
 const FLEET_KEPT: Duration = Duration::from_millis(1500);
@@ -38,11 +38,11 @@ pub struct Monitor {
 
 #[derive(Default)]
 pub struct State {
-    pub pulse: Pulse,
+    pub vitals_report: VitalsReport,
     pub fleet: Fleet,
     heard: Option<Instant>,
     /// By each workspace's identity.
-    chronicles: BTreeMap<String, Chronicle>,
+    metric_histories: BTreeMap<String, MetricHistory>,
 }
 
 impl Monitor {
@@ -64,10 +64,12 @@ impl Monitor {
 
     pub async fn keep_sampling(self: Arc<Self>) {
         loop {
-            if let Ok(Reply::Pulse(pulse)) = self.call(Request::Watch(Watch::Pulse, None)).await {
-                self.state().absorb(pulse);
+            if let Ok(Reply::VitalsReport(vitals_report)) =
+                self.call(Request::Watch(Watch::VitalsReport, None)).await
+            {
+                self.state().absorb(vitals_report);
             }
-            sleep(PULSE_EVERY).await;
+            sleep(VITALS_REPORT_EVERY).await;
         }
     }
 
@@ -105,22 +107,23 @@ impl State {
     }
 
     /// Those that this user may see.
-    pub fn workspaces(&self, user: Option<&str>) -> impl Iterator<Item = (&Vitals, &Chronicle)> {
-        let open = self.pulse.workspaces.iter().filter(move |vitals| vitals.admits(user));
-        open.map(|vitals| (vitals, &self.chronicles[&vitals.identity]))
+    pub fn workspaces(&self, user: Option<&str>) -> impl Iterator<Item = (&Vitals, &MetricHistory)> {
+        let open = self.vitals_report.workspaces.iter().filter(move |vitals| vitals.admits(user));
+        open.map(|vitals| (vitals, &self.metric_histories[&vitals.identity]))
     }
 
-    pub fn chronicle(&self, workspace: &str, user: Option<&str>) -> Option<&Chronicle> {
+    pub fn metric_history(&self, workspace: &str, user: Option<&str>) -> Option<&MetricHistory> {
         self.workspaces(user).find(|(vitals, _)| vitals.status.name == workspace).map(|(_, found)| found)
     }
 
-    fn absorb(&mut self, pulse: Pulse) {
-        let (now, mut before) = (Instant::now(), std::mem::take(&mut self.chronicles));
-        for vitals in &pulse.workspaces {
-            let mut chronicle = before.remove(&vitals.identity).unwrap_or_else(|| Chronicle::new(now));
-            chronicle.absorb(now, pulse.term, vitals);
-            self.chronicles.insert(vitals.identity.clone(), chronicle);
+    fn absorb(&mut self, vitals_report: VitalsReport) {
+        let (now, mut before) = (Instant::now(), std::mem::take(&mut self.metric_histories));
+        for vitals in &vitals_report.workspaces {
+            let mut metric_history =
+                before.remove(&vitals.identity).unwrap_or_else(|| MetricHistory::new(now));
+            metric_history.absorb(now, vitals_report.term, vitals);
+            self.metric_histories.insert(vitals.identity.clone(), metric_history);
         }
-        (self.pulse, self.heard) = (pulse, Some(now));
+        (self.vitals_report, self.heard) = (vitals_report, Some(now));
     }
 }

@@ -33,7 +33,7 @@ pub async fn answer(
         _ if is_rebound(&monitor, from, &request) => {
             text(StatusCode::FORBIDDEN, "that is not this host's name")
         }
-        (_, Some(Peer::User(name))) if monitor.state().pulse.revoked.contains(&name) => {
+        (_, Some(Peer::User(name))) if monitor.state().vitals_report.revoked.contains(&name) => {
             text(StatusCode::FORBIDDEN, format!("the user '{name}' has been revoked"))
         }
         (_, Some(Peer::Node)) => route(&monitor, None, request).await,
@@ -70,9 +70,9 @@ async fn route(monitor: &Monitor, user: Option<String>, request: Request) -> Res
             monitor.refresh_fleet().await;
             json(&overview(&monitor.state(), this, user.as_deref()))
         }
-        (&Method::GET, "/api/history") => match monitor.state().chronicle(&workspace, user.as_deref()) {
-            Some(chronicle) if parameter("range") == "day" => json(&chronicle.day.points()),
-            Some(chronicle) => json(&chronicle.recent.points()),
+        (&Method::GET, "/api/history") => match monitor.state().metric_history(&workspace, user.as_deref()) {
+            Some(metric_history) if parameter("range") == "day" => json(&metric_history.day.points()),
+            Some(metric_history) => json(&metric_history.recent.points()),
             None => {
                 text(StatusCode::FORBIDDEN, format!("there is no workspace '{workspace}' that you may open"))
             }
@@ -95,15 +95,15 @@ async fn route(monitor: &Monitor, user: Option<String>, request: Request) -> Res
 }
 
 fn overview(state: &State, this: &str, user: Option<&str>) -> serde_json::Value {
-    let workspaces = state.workspaces(user).map(|(vitals, chronicle)| {
-        let latency = chronicle.latency_of_late();
+    let workspaces = state.workspaces(user).map(|(vitals, metric_history)| {
+        let latency = metric_history.latency_of_late();
         json!({
             "status": vitals.status,
             "steps_per_minute": vitals.steps_per_minute,
             "p50": latency.quantile(0.5),
             "p99": latency.quantile(0.99),
-            "saved_seconds_ago": chronicle.saved_seconds_ago(),
-            "stalled_seconds": chronicle.stalled_seconds(),
+            "saved_seconds_ago": metric_history.saved_seconds_ago(),
+            "stalled_seconds": metric_history.stalled_seconds(),
             "unsaved_steps": vitals.unsaved_steps(),
             "rollbacks": vitals.rollbacks,
             "last_rollback": vitals.last_rollback,
@@ -115,12 +115,12 @@ fn overview(state: &State, this: &str, user: Option<&str>) -> serde_json::Value 
         "served_by": this,
         "user": user,
         "fresh": state.is_fresh(),
-        "leader": state.pulse.leader,
-        "term": state.pulse.term,
-        "masters": state.pulse.masters,
-        "store_error": state.pulse.store_error,
+        "leader": state.vitals_report.leader,
+        "term": state.vitals_report.term,
+        "masters": state.vitals_report.masters,
+        "store_error": state.vitals_report.store_error,
         "workspaces": workspaces.collect::<Vec<_>>(),
-        "machines": state.fleet.machines(&state.pulse.slow_machines),
+        "machines": state.fleet.machines(&state.vitals_report.slow_machines),
     })
 }
 

@@ -7,20 +7,20 @@ use serde::Serialize;
 use stepwise_protocol::Term;
 use stepwise_protocol::watch::{Histogram, Vitals};
 
-/// How many pulses the latency "of late" is taken over.
-const LATE_PULSES: usize = 5;
+/// How many vitals reports the latency "of late" is taken over.
+const LATE_VITALS_REPORTS: usize = 5;
 const MOST_SCALARS: usize = 16;
 
-/// A workspace's pulses, joined across changes of leader.
-pub struct Chronicle {
-    /// Every pulse, for a quarter of an hour.
+/// A workspace's vitals reports, joined across changes of leader.
+pub struct MetricHistory {
+    /// Every vitals report, for a quarter of an hour.
     pub recent: Series,
     /// Every minute, for a day.
     pub day: Series,
     last: Option<(Term, Vitals)>,
     late: VecDeque<Histogram>,
     saved_at: Option<Instant>,
-    /// The last pulse at which it had committed something, or had nothing to commit.
+    /// The last vitals report at which it had committed something, or had nothing to commit.
     moved_at: Instant,
 }
 
@@ -40,7 +40,7 @@ struct Stretch {
     lost: u64,
     failed: u64,
     saved: bool,
-    /// For each fetched scalar, the sum of its means in some pulses, and how many those were.
+    /// For each fetched scalar, the sum of its means in some vitals reports, and how many those were.
     scalars: BTreeMap<String, (f64, u32)>,
 }
 
@@ -58,7 +58,7 @@ pub struct Point {
     scalars: BTreeMap<String, f32>,
 }
 
-impl Chronicle {
+impl MetricHistory {
     pub fn new(now: Instant) -> Self {
         Self {
             recent: Series::new(now, Duration::from_secs(1), 450),
@@ -94,7 +94,7 @@ impl Chronicle {
         };
         self.recent.add(now, &stretch);
         self.day.add(now, &stretch);
-        self.late.truncate(LATE_PULSES - 1);
+        self.late.truncate(LATE_VITALS_REPORTS - 1);
         self.late.push_front(stretch.latency);
     }
 

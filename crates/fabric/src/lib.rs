@@ -9,16 +9,16 @@ use serde::de::DeserializeOwned;
 use stepwise_tensor::Tensor;
 
 /// A message whose tensors travel apart from the rest of it, so that they need no encoding.
-pub trait Cargo: Serialize + DeserializeOwned + Send {
+pub trait Payload: Serialize + DeserializeOwned + Send {
     /// Those tensors, if this kind of message has any.
     fn tensors(&mut self) -> Option<&mut Vec<Tensor>>;
 }
 
-fn unload(message: &mut impl Cargo) -> Vec<Tensor> {
+fn unload(message: &mut impl Payload) -> Vec<Tensor> {
     message.tensors().map(std::mem::take).unwrap_or_default()
 }
 
-fn load<M: Cargo>(mut message: M, tensors: Vec<Tensor>) -> M {
+fn load<M: Payload>(mut message: M, tensors: Vec<Tensor>) -> M {
     if let Some(hold) = message.tensors() {
         *hold = tensors;
     }
@@ -34,7 +34,7 @@ fn malformed(reason: impl ToString) -> std::io::Error {
 struct Parcel(u32, Vec<Tensor>);
 
 #[cfg(test)]
-impl Cargo for Parcel {
+impl Payload for Parcel {
     fn tensors(&mut self) -> Option<&mut Vec<Tensor>> {
         Some(&mut self.1)
     }

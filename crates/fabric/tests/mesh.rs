@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use mio::{Events, Poll, Token};
 use serde::{Deserialize, Serialize};
-use stepwise_fabric::Cargo;
+use stepwise_fabric::Payload;
 use stepwise_fabric::remote::{LinkDelay, Mesh, MeshEvent, PeerId};
 use stepwise_tensor::Tensor;
 use stepwise_transport::{Security, credentials};
@@ -12,7 +12,7 @@ use stepwise_transport::{Security, credentials};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Parcel(Vec<Tensor>);
 
-impl Cargo for Parcel {
+impl Payload for Parcel {
     fn tensors(&mut self) -> Option<&mut Vec<Tensor>> {
         Some(&mut self.0)
     }

@@ -59,7 +59,7 @@ impl Sharding {
     }
 
     /// Whether a shard begins at a cut.
-    pub fn is_offcut(&self, shard: u32) -> bool {
+    pub fn is_split_range(&self, shard: u32) -> bool {
         self.cuts.binary_search(&self.start(shard)).is_ok()
     }
 
@@ -125,7 +125,7 @@ mod tests {
             assert_eq!(sharding.shards as usize, bounds.len() - 1);
             for (shard, bounds) in (0..).zip(bounds.windows(2)) {
                 assert_eq!(sharding.range(shard), bounds[0]..bounds[1]);
-                assert_eq!(sharding.is_offcut(shard), cuts.contains(&bounds[0]));
+                assert_eq!(sharding.is_split_range(shard), cuts.contains(&bounds[0]));
                 assert!(sharding.range(shard).all(|row| sharding.shard_of(row) == shard));
             }
         }

@@ -94,12 +94,19 @@ impl Declaration {
 
     pub fn recipe_for_rows(&self, saved: Option<&SavedVariable>, rows: Range<usize>) -> Recipe {
         let none = Layers::default();
-        let makeup = saved.map_or(&none, |saved| &saved.layers).makeup(rows.clone());
-        let implicit = makeup.implicit();
+        let composition = saved.map_or(&none, |saved| &saved.layers).composition(rows.clone());
+        let implicit = composition.implicit();
         let parts = self.first_parts_for(&implicit).into_iter().cloned().collect();
         let source = Source { init: self.variable.init.clone(), parts };
         let (dtype, shape) = (self.variable.dtype, self.variable.shape.clone());
-        Recipe { dtype, shape, rows, source, implicit, saved: makeup.parts.into_iter().cloned().collect() }
+        Recipe {
+            dtype,
+            shape,
+            rows,
+            source,
+            implicit,
+            saved: composition.parts.into_iter().cloned().collect(),
+        }
     }
 
     /// The parts of its first value that hold any of these rows.
@@ -169,12 +176,12 @@ impl Entry {
     }
 
     /// Each new shard has the holders and the version of its first row.
-    pub fn recut(&mut self, cuts: &Cuts) {
+    pub fn resplit(&mut self, cuts: &Cuts) {
         let old = self.sharding();
         Arc::make_mut(&mut self.declaration).variable.cuts = cuts.clone();
         let new = self.sharding();
         let sources = (0..new.shards).map(|shard| old.shard_of(new.range(shard).start) as usize);
-        self.shard_versions = self.shard_versions.after_recut(self.version, sources.clone());
+        self.shard_versions = self.shard_versions.after_resplit(self.version, sources.clone());
         (self.homes, self.standbys) =
             sources.map(|old| (self.homes[old], self.standbys[old].clone())).unzip();
     }

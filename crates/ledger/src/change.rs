@@ -11,7 +11,7 @@ use stepwise_program::{Homes, MachineId, TaskId};
 use stepwise_protocol::client::{Allowance, CallId, SessionId, Subject};
 use stepwise_protocol::upload::UploadId;
 use stepwise_protocol::{
-    ClusterId, Generation, ShardId, StepId, StoreId, Tally, VariableId, Version, WorkspaceId,
+    ChangeCount, ClusterId, Generation, ShardId, StepId, StoreId, VariableId, Version, WorkspaceId,
 };
 use stepwise_tensor::Tensor;
 
@@ -21,7 +21,7 @@ use super::manifest::{Serial, Token};
 use super::packed::Packed;
 use super::saving::SavingEdit;
 use super::shard_versions::ShardSubset;
-use super::workspace::{Activity, Archive, Book, Upload, Witness};
+use super::workspace::{Activity, Archive, Metadata, Upload, Witness};
 use super::{MachineEntry, Presence};
 
 /// One decision about the cluster.
@@ -37,7 +37,7 @@ pub enum Change {
     Term,
     /// The masters have started again from disks that may be old, which puts every workspace in doubt.
     Resumed {
-        founding: u64,
+        bootstrap: u64,
     },
     /// Changes nothing. A leader commits it before it claims a token, which shows that it has not been deposed.
     Claiming,
@@ -60,7 +60,7 @@ pub enum Change {
     Returned(BTreeSet<TaskId>),
     /// Some history for the next workspace to be added.
     Incoming(Arc<Packed>),
-    AddWorkspace(Box<Book>),
+    AddWorkspace(Box<Metadata>),
     /// The workspace with this stem cannot be recovered.
     Damaged {
         stem: String,
@@ -86,7 +86,7 @@ pub enum Edit {
     Epoch,
     Commit(Commit),
     /// Sets the next number aside for a step that only reads, and is still running.
-    Seat(Request),
+    ReservedNumber(Request),
     CreateVariable(Arc<Declaration>, Homes),
     MoveVariable(VariableId, Homes),
     /// A shard's live copies, its home first. Any other is dead from now on.
@@ -97,7 +97,7 @@ pub enum Edit {
     /// The variable is now divided among these tasks. Its value is the base checkpoint's, under this version.
     Reshard(Division, Version),
     /// The variable's shards now have these cuts. No row changes its holders or its version.
-    Recut(VariableId, Cuts),
+    Resplit(VariableId, Cuts),
     BeginUpload(UploadId, Upload),
     EndUpload(UploadId),
     /// The decisions behind the plan of the step with this fingerprint.
@@ -128,7 +128,7 @@ pub enum Edit {
         serial: Serial,
         generation: Generation,
         reserved: StepId,
-        tally: Tally,
+        change_count: ChangeCount,
     },
     RollBack(RollBack),
     Activity(Activity),
@@ -139,8 +139,8 @@ pub enum Edit {
 }
 
 impl Edit {
-    /// Whether it raises the workspace's [`Tally`], so that no session hears of it while an old disk could hide it.
-    pub fn is_tallied(&self) -> bool {
+    /// Whether it raises the workspace's [`ChangeCount`], so that no session hears of it while an old disk could hide it.
+    pub fn is_counted(&self) -> bool {
         match self {
             Self::Commit(_)
             | Self::CreateVariable(..)
@@ -151,12 +151,12 @@ impl Edit {
             | Self::EndRun(_) => true,
             // Sessions know only the generations that began with a loss.
             Self::RollBack(rollback) => rollback.reason.is_some(),
-            // Where shards are changes no value, and the roll call finds any that is not where the log has it.
-            Self::MoveVariable(..) | Self::Holders(..) | Self::Copies(..) | Self::Recut(..) => false,
+            // Where shards are changes no value, and the inventory finds any that is not where the log has it.
+            Self::MoveVariable(..) | Self::Holders(..) | Self::Copies(..) | Self::Resplit(..) => false,
             // A run has no session until the store knows of it, and is told again of a loss if need be.
             Self::BeginRun(_) | Self::Acknowledge(..) => false,
             // These matter only to calls that are unanswered, and so are sent again.
-            Self::Epoch | Self::Seat(_) | Self::Session(..) | Self::TrimFetches(_) => false,
+            Self::Epoch | Self::ReservedNumber(_) | Self::Session(..) | Self::TrimFetches(_) => false,
             // A client whose upload has been forgotten is given another folder, or is refused when it names the parts.
             Self::BeginUpload(..) | Self::EndUpload(_) => false,
             // No client hears of these.
@@ -180,7 +180,7 @@ pub struct Commit {
     pub call: CallId,
     pub ticket: StepId,
     /// Its number, unless it takes the next.
-    pub seat: Option<StepId>,
+    pub reserved_number: Option<StepId>,
     pub request: Request,
     pub writes: Arc<[VariableId]>,
     /// The shards that it ran on, for the variables of which it left any out.

@@ -7,7 +7,7 @@ use rustc_hash::FxHashSet;
 use stepwise_protocol::{Part, VariableId};
 
 use super::catalog::{SavedState, SavedVariable};
-use super::workspace::Book;
+use super::workspace::Metadata;
 
 impl SavedVariable {
     pub fn rows(&self) -> Range<usize> {
@@ -16,9 +16,9 @@ impl SavedVariable {
 
     /// The parts that loading these rows reads, those of the variable's first value among them.
     pub fn parts_for(&self, rows: Range<usize>) -> Vec<&Part> {
-        let makeup = self.layers.makeup(rows);
-        let mut parts = self.declaration.first_parts_for(&makeup.implicit());
-        parts.extend(makeup.parts);
+        let composition = self.layers.composition(rows);
+        let mut parts = self.declaration.first_parts_for(&composition.implicit());
+        parts.extend(composition.parts);
         parts
     }
 }
@@ -42,7 +42,7 @@ impl SavedState {
     }
 }
 
-impl Book {
+impl Metadata {
     /// Every part that a kept checkpoint needs, once, with the variable that it is of.
     pub fn needed_parts(&self) -> impl Iterator<Item = (VariableId, &Part)> {
         let mut seen = FxHashSet::default();

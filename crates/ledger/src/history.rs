@@ -165,7 +165,10 @@ impl History {
 
     /// The steps that lead to `head` and are numbered above `after`, in order.
     pub fn steps(&self, after: StepId, head: StepId) -> impl Iterator<Item = (StepId, Request)> {
-        self.lineage(head).into_iter().filter_map(move |span| span.within(after, head)).flat_map(Span::steps)
+        self.history_id(head)
+            .into_iter()
+            .filter_map(move |span| span.within(after, head))
+            .flat_map(Span::steps)
     }
 
     /// The steps that lead to `from` but not to `to`, in order.
@@ -190,8 +193,8 @@ impl History {
 
     fn undone_spans(&self, from: StepId, to: StepId) -> impl Iterator<Item = Span<'_>> {
         let last_of = |span: &Span| (span.first, StepId(span.numbers().end - 1));
-        let kept: BTreeMap<_, _> = self.lineage(to).iter().map(last_of).collect();
-        self.lineage(from).into_iter().filter_map(move |span| {
+        let kept: BTreeMap<_, _> = self.history_id(to).iter().map(last_of).collect();
+        self.history_id(from).into_iter().filter_map(move |span| {
             let after = kept.get(&span.first).copied().unwrap_or_default();
             span.within(after, from)
         })
@@ -204,7 +207,7 @@ impl History {
         stretch.filter(|stretch| stretch.numbers().contains(&step.0))
     }
 
-    fn lineage(&self, mut head: StepId) -> Vec<Span<'_>> {
+    fn history_id(&self, mut head: StepId) -> Vec<Span<'_>> {
         let mut spans = Vec::new();
         while let Some(span) = self.stretch_of(head).and_then(|stretch| stretch.within(StepId(0), head)) {
             head = span.previous;

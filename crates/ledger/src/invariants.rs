@@ -24,7 +24,7 @@ impl Ledger {
         let mut folders = BTreeSet::new();
         for (&id, state) in &self.workspaces {
             assert!(id < self.next_workspace, "a workspace has an id that will be given out again");
-            assert!(folders.insert(&state.book.folder), "two workspaces share a folder");
+            assert!(folders.insert(&state.metadata.folder), "two workspaces share a folder");
             assert_steps_are_ordered(state);
             assert_catalog_is_sound(state);
         }
@@ -33,11 +33,11 @@ impl Ledger {
     /// For each workspace, the steps that stand, and those that stood just before each of its losses.
     pub fn branches(&self) -> impl Iterator<Item = Branch> {
         self.workspaces.values().flat_map(|state| {
-            let heads = state.book.losses.iter().map(|loss| loss.from).chain([state.book.head]);
+            let heads = state.metadata.losses.iter().map(|loss| loss.from).chain([state.metadata.head]);
             heads.map(move |head| {
                 let steps = state.history.steps(StepId(0), head).filter(|(step, _)| state.is_step(*step));
                 let steps = steps.map(|(step, request)| (step, request.key.into())).collect();
-                Branch { workspace: state.book.name.clone(), steps }
+                Branch { workspace: state.metadata.name.clone(), steps }
             })
         })
     }
@@ -45,8 +45,8 @@ impl Ledger {
 
 fn assert_catalog_is_sound(state: &WorkspaceState) {
     let mut names = BTreeSet::new();
-    for (&id, entry) in &state.book.catalog {
-        assert!(id < state.book.next_variable, "a variable has an id that will be given out again");
+    for (&id, entry) in &state.metadata.catalog {
+        assert!(id < state.metadata.next_variable, "a variable has an id that will be given out again");
         assert!(names.insert(entry.name()), "two variables share a name");
         assert!(entry.version.ticket <= state.ticket, "a variable was written by an uncommitted step");
         assert_eq!(entry.homes.len(), entry.standbys.len(), "not every shard has a list of standbys");
@@ -58,11 +58,20 @@ fn assert_catalog_is_sound(state: &WorkspaceState) {
 }
 
 fn assert_steps_are_ordered(state: &WorkspaceState) {
-    let book = &state.book;
-    assert!(book.saved_step() <= book.head, "the base checkpoint is ahead of the last step that stands");
-    assert!(book.head <= book.committed, "the last step that stands has a number that was never used");
-    assert!(book.base.is_none() || book.base().is_some(), "the base checkpoint has not been kept");
-    assert!(book.checkpoints.is_sorted_by(|a, b| a.serial < b.serial), "the checkpoints are out of order");
-    assert!(book.losses.is_sorted_by(|a, b| a.generation < b.generation), "the losses are out of order");
-    assert!(book.last_loss() <= book.generation(), "a loss began a generation that has not come");
+    let metadata = &state.metadata;
+    assert!(
+        metadata.saved_step() <= metadata.head,
+        "the base checkpoint is ahead of the last step that stands"
+    );
+    assert!(
+        metadata.head <= metadata.committed,
+        "the last step that stands has a number that was never used"
+    );
+    assert!(metadata.base.is_none() || metadata.base().is_some(), "the base checkpoint has not been kept");
+    assert!(
+        metadata.checkpoints.is_sorted_by(|a, b| a.serial < b.serial),
+        "the checkpoints are out of order"
+    );
+    assert!(metadata.losses.is_sorted_by(|a, b| a.generation < b.generation), "the losses are out of order");
+    assert!(metadata.last_loss() <= metadata.generation(), "a loss began a generation that has not come");
 }

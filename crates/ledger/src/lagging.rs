@@ -12,7 +12,7 @@ use stepwise_program::TaskId;
 use stepwise_protocol::{ShardId, Version};
 
 use super::change::Edit;
-use super::workspace::Book;
+use super::workspace::Metadata;
 
 /// One copy that has been left behind.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,11 +35,11 @@ impl LaggingCopies {
         self.0.iter().flat_map(|(&shard, copies)| copies.iter().map(move |&copy| (shard, copy)))
     }
 
-    /// Takes note of an edit that is about to be made to `book`.
-    pub(super) fn follow(&mut self, edit: &Edit, book: &Book) {
+    /// Takes note of an edit that is about to be made to `metadata`.
+    pub(super) fn follow(&mut self, edit: &Edit, metadata: &Metadata) {
         match edit {
             Edit::Holders(shard, holders) => {
-                let entry = &book.catalog[&shard.variable];
+                let entry = &metadata.catalog[&shard.variable];
                 let mut lagging = self.0.remove(shard).unwrap_or_default();
                 if holders.len() < entry.copies as usize {
                     lagging.extend(
@@ -55,7 +55,7 @@ impl LaggingCopies {
             | Edit::MoveVariable(..)
             | Edit::DropVariable(_)
             | Edit::Reshard(..)
-            | Edit::Recut(..) => self.0.clear(),
+            | Edit::Resplit(..) => self.0.clear(),
             _ => {}
         }
     }
@@ -64,9 +64,9 @@ impl LaggingCopies {
     ///
     /// A record can commit long after it was proposed, when the masters regain a quorum. By then the copy that it gives up may
     /// be back, and the one that it keeps may be gone. So a new leader starts with both, and chooses again.
-    pub(super) fn reinstate(&mut self, book: &mut Book) {
+    pub(super) fn reinstate(&mut self, metadata: &mut Metadata) {
         self.0.retain(|shard, lagging| {
-            let Some(entry) = book.catalog.get_mut(&shard.variable) else { return false };
+            let Some(entry) = metadata.catalog.get_mut(&shard.variable) else { return false };
             let committed = entry.version_of(shard.index);
             for LaggingCopy { task, .. } in lagging.extract_if(.., |copy| copy.version == committed) {
                 if entry.holders(shard.index).all(|holder| holder.machine != task.machine) {

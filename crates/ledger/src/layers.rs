@@ -29,7 +29,7 @@ pub struct Layer {
 pub struct Layers(Vec<Arc<Layer>>);
 
 /// What some rows of a variable are made from.
-pub struct Makeup<'a> {
+pub struct Composition<'a> {
     /// The parts that are still needed for them, in the order in which they are laid.
     pub parts: Vec<&'a Part>,
     /// All the rows, by the save that last rewrote them, oldest first. Rows that none has rewritten come first.
@@ -72,15 +72,15 @@ impl Layers {
     pub fn under(&self, newer: &Self, rows: usize) -> Self {
         let mut stacked: Self = self.iter().chain(newer.iter()).cloned().collect();
         if !newer.is_empty() {
-            let dead = stacked.makeup(0..rows).oldest_layer;
+            let dead = stacked.composition(0..rows).oldest_layer;
             stacked.0.drain(..dead);
         }
         stacked
     }
 
     /// Parts are chosen by their rows, so it does not matter how many shards wrote them.
-    pub fn makeup(&self, rows: Range<usize>) -> Makeup<'_> {
-        let mut makeup = Makeup { parts: Vec::new(), ranges: Vec::new(), oldest_layer: self.len() };
+    pub fn composition(&self, rows: Range<usize>) -> Composition<'_> {
+        let mut composition = Composition { parts: Vec::new(), ranges: Vec::new(), oldest_layer: self.len() };
         let mut unresolved = RangeSet::of(rows.clone());
         // Everything is gathered newest first and in descending order, and reversed at the end.
         for (position, layer) in self.0.iter().enumerate().rev() {
@@ -89,24 +89,28 @@ impl Layers {
             }
             for part in overlapping(&layer.parts, |part| &part.span, &rows).iter().rev() {
                 if unresolved.overlaps(&part.span) {
-                    makeup.parts.push(part);
-                    makeup.oldest_layer = position;
+                    composition.parts.push(part);
+                    composition.oldest_layer = position;
                 }
             }
             for rewrite in overlapping(&layer.rewritten, |rewrite| &rewrite.rows, &rows).iter().rev() {
                 for rows in unresolved.remove(&rewrite.rows).into_iter().rev() {
-                    makeup.ranges.push((Some(layer.serial), Rewrite { rows, is_dense: rewrite.is_dense }));
+                    composition
+                        .ranges
+                        .push((Some(layer.serial), Rewrite { rows, is_dense: rewrite.is_dense }));
                 }
             }
         }
-        makeup.parts.reverse();
-        makeup.ranges.reverse();
-        makeup.ranges.splice(..0, unresolved.ranges().map(|rows| (None, Rewrite { rows, is_dense: false })));
-        makeup
+        composition.parts.reverse();
+        composition.ranges.reverse();
+        composition
+            .ranges
+            .splice(..0, unresolved.ranges().map(|rows| (None, Rewrite { rows, is_dense: false })));
+        composition
     }
 }
 
-impl Makeup<'_> {
+impl Composition<'_> {
     /// The ranges in which a row that no part holds has the variable's first value. They ascend.
     pub fn implicit(&self) -> Vec<Range<usize>> {
         let sparse = self.ranges.iter().filter(|(_, range)| !range.is_dense);

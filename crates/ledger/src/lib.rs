@@ -44,14 +44,14 @@ use self::workspace::WorkspaceState;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Ledger {
     /// The last record that was accepted.
-    pub tip: Tip,
+    pub log_position: LogPosition,
     pub cluster: ClusterId,
     /// The identity of the checkpoint store, once it is known. No other store is ever used.
     pub store: Option<StoreId>,
     /// Whether every workspace in the store has been taken in. Until then, none is served.
     pub recovered: bool,
-    /// The masters' founding, as of the last term.
-    pub founding: u64,
+    /// The masters' bootstrap, as of the last term.
+    pub bootstrap: u64,
     /// The last serial number taken. It is in the log before anything in the store is named by it.
     pub serial: Serial,
     /// By machine id.
@@ -96,7 +96,7 @@ pub enum Presence {
 
 /// Names a record: its place among those accepted, and the coordinator that wrote it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tip {
+pub struct LogPosition {
     pub position: u64,
     pub author: u64,
 }
@@ -104,7 +104,7 @@ pub struct Tip {
 /// One entry in the masters' log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Record {
-    pub follows: Tip,
+    pub follows: LogPosition,
     pub author: u64,
     pub changes: Vec<Change>,
 }
@@ -112,13 +112,13 @@ pub struct Record {
 /// What became of a record, for [`Input::Applied`](stepwise_coordinator::Input::Applied).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Applied {
-    pub record: Tip,
+    pub record: LogPosition,
     pub accepted: bool,
 }
 
 impl Record {
-    pub fn tip(&self) -> Tip {
-        Tip { position: self.follows.position + 1, author: self.author }
+    pub fn log_position(&self) -> LogPosition {
+        LogPosition { position: self.follows.position + 1, author: self.author }
     }
 }
 
@@ -143,12 +143,12 @@ pub struct ShardCopies<'a> {
 
 impl Ledger {
     pub fn workspace_named(&self, name: &str) -> Option<WorkspaceId> {
-        self.workspaces.iter().find(|(_, state)| state.book.name == name).map(|(&id, _)| id)
+        self.workspaces.iter().find(|(_, state)| state.metadata.name == name).map(|(&id, _)| id)
     }
 
     /// Every shard of every workspace.
     pub fn copies(&self) -> impl Iterator<Item = ShardCopies<'_>> {
-        let catalogs = self.workspaces.iter().map(|(&id, state)| (id, &state.book.catalog));
+        let catalogs = self.workspaces.iter().map(|(&id, state)| (id, &state.metadata.catalog));
         let entries = catalogs.flat_map(|(id, catalog)| catalog.iter().map(move |entry| (id, entry)));
         entries.flat_map(move |(workspace, (&variable, entry))| {
             entry.shards().map(move |(index, _)| {
@@ -159,7 +159,7 @@ impl Ledger {
                 };
                 ShardCopies {
                     shard: (workspace, ShardId { variable, index }),
-                    workspace: &self.workspaces[&workspace].book.name,
+                    workspace: &self.workspaces[&workspace].metadata.name,
                     variable: entry.name(),
                     wanted: entry.copies,
                     holders: machines().map(|(machine, task)| (machine.name.as_str(), task)).collect(),
@@ -172,18 +172,18 @@ impl Ledger {
 
     /// How many cuts all the variables have.
     pub fn cuts(&self) -> usize {
-        let entries = self.workspaces.values().flat_map(|state| state.book.catalog.values());
+        let entries = self.workspaces.values().flat_map(|state| state.metadata.catalog.values());
         entries.map(|entry| entry.declaration.variable.cuts.len()).sum()
     }
 
     /// Applies the log's next record. One that was not written against this very state changes nothing.
     pub fn apply(&mut self, record: &Record) -> Applied {
-        let accepted = record.follows == self.tip;
+        let accepted = record.follows == self.log_position;
         if accepted {
             record.changes.iter().for_each(|change| self.change(change));
-            self.tip = record.tip();
+            self.log_position = record.log_position();
         }
-        Applied { record: record.tip(), accepted }
+        Applied { record: record.log_position(), accepted }
     }
 
     fn count_presence(&mut self, before: Presence, after: Presence) {
@@ -195,8 +195,8 @@ impl Ledger {
     pub fn change(&mut self, change: &Change) {
         match change {
             Change::Found(cluster) => {
-                let Self { tip, serial, store, .. } = *self;
-                *self = Self { tip, serial, store, cluster: *cluster, ..Self::default() }
+                let Self { log_position, serial, store, .. } = *self;
+                *self = Self { log_position, serial, store, cluster: *cluster, ..Self::default() }
             }
             Change::Store(store) => self.store = Some(*store),
             Change::Recovered(recovered) => self.recovered = *recovered,
@@ -204,8 +204,8 @@ impl Ledger {
                 self.incoming = History::default();
                 self.workspaces.values_mut().for_each(WorkspaceState::begin_term);
             }
-            Change::Resumed { founding } => {
-                self.founding = *founding;
+            Change::Resumed { bootstrap } => {
+                self.bootstrap = *bootstrap;
                 // The disks may be old, and the tasks may have come back since.
                 self.absences.clear();
                 for state in self.workspaces.values_mut() {
@@ -238,14 +238,14 @@ impl Ledger {
             Change::Absences(absences) => self.absences.clone_from(absences),
             Change::Returned(tasks) => self.absences.retain(|task, _| !tasks.contains(task)),
             Change::Incoming(stretch) => self.incoming.insert(stretch.clone()),
-            Change::AddWorkspace(book) => {
-                let state = WorkspaceState::new((**book).clone(), std::mem::take(&mut self.incoming));
+            Change::AddWorkspace(metadata) => {
+                let state = WorkspaceState::new((**metadata).clone(), std::mem::take(&mut self.incoming));
                 self.workspaces.insert(self.next_workspace, state);
                 self.next_workspace = self.next_workspace.next();
             }
             Change::Damaged { stem, reason } => drop(self.damaged.insert(stem.clone(), reason.clone())),
             Change::DropWorkspace(id) => {
-                self.dropped.extend(self.workspaces.remove(id).map(|state| (state.book.folder, None)));
+                self.dropped.extend(self.workspaces.remove(id).map(|state| (state.metadata.folder, None)));
             }
             Change::ResumeDrop(folder) => _ = self.dropped.insert(folder.clone(), None),
             Change::TombstoneWritten(folder, serial) => {
@@ -262,7 +262,7 @@ impl Ledger {
                 let state = self.workspaces.get_mut(id).expect("only a workspace that exists is edited");
                 if let Edit::Serial = edit {
                     self.serial.count += 1;
-                    state.book.serial = self.serial;
+                    state.metadata.serial = self.serial;
                 } else {
                     state.edit(edit);
                 }

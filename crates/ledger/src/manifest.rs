@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use stepwise_protocol::StepId;
 use twox_hash::XxHash3_64;
 
-use super::workspace::{Archive, Book};
+use super::workspace::{Archive, Metadata};
 
 pub const FENCES: &str = "fences/";
 pub const MANIFESTS: &str = "manifests/";
@@ -138,7 +138,7 @@ pub fn history_path(folder: &str, after: StepId, Archive { serial, last }: Archi
 }
 
 /// The path of each file of a workspace's history, in order.
-pub fn history_paths(Book { folder, archives, .. }: &Book) -> Vec<String> {
+pub fn history_paths(Metadata { folder, archives, .. }: &Metadata) -> Vec<String> {
     let starts = std::iter::once(StepId(0)).chain(archives.iter().map(|archive| archive.last));
     starts.zip(archives).map(|(after, &archive)| history_path(folder, after, archive)).collect()
 }

@@ -31,11 +31,11 @@ pub fn newest_manifest(names: &[String]) -> Option<&String> {
 
 /// The checkpoint with this id in a manifest, or else the one last saved or restored.
 pub fn contents(manifest: &[u8], id: Option<&str>) -> Result<Contents, String> {
-    let book = decode_manifest(manifest).map_err(|flaw| format!("its manifest is damaged: {flaw}"))?;
+    let metadata = decode_manifest(manifest).map_err(|flaw| format!("its manifest is damaged: {flaw}"))?;
     let state = match id {
-        None => book.base().ok_or("it has never been saved")?,
-        Some(id) => book.checkpoints.iter().find(|state| state.summary().id == id).ok_or_else(|| {
-            let kept: Vec<_> = book.checkpoints.iter().map(|state| state.summary().id).collect();
+        None => metadata.base().ok_or("it has never been saved")?,
+        Some(id) => metadata.checkpoints.iter().find(|state| state.summary().id == id).ok_or_else(|| {
+            let kept: Vec<_> = metadata.checkpoints.iter().map(|state| state.summary().id).collect();
             format!("it has no checkpoint '{id}', only {kept:?}")
         })?,
     };

@@ -11,7 +11,7 @@ use super::catalog::SavedState;
 use super::change::RollBack;
 use super::manifest::Serial;
 use super::shard_versions::ShardVersions;
-use super::workspace::Book;
+use super::workspace::Metadata;
 use crate::workspace::WorkspaceState;
 
 /// The workspace between two commits.
@@ -27,11 +27,11 @@ pub struct Cut {
 
 impl Cut {
     pub fn of(state: &WorkspaceState, pins: Vec<StepId>) -> Self {
-        let book = &state.book;
-        let versions = book.catalog.iter().map(|(&id, entry)| (id, entry.version)).collect();
+        let metadata = &state.metadata;
+        let versions = metadata.catalog.iter().map(|(&id, entry)| (id, entry.version)).collect();
         let shard_versions =
-            book.catalog.iter().map(|(&id, entry)| (id, entry.shard_versions.clone())).collect();
-        Self { pins, head: book.head, versions, shard_versions }
+            metadata.catalog.iter().map(|(&id, entry)| (id, entry.shard_versions.clone())).collect();
+        Self { pins, head: metadata.head, versions, shard_versions }
     }
 
     /// The version by which a shard knows this cut.
@@ -43,7 +43,7 @@ impl Cut {
     pub fn renew(&mut self, state: &WorkspaceState, pins: Vec<StepId>) -> bool {
         let mut renewed = Self::of(state, pins);
         renewed.versions.retain(|id, _| self.versions.contains_key(id));
-        std::mem::replace(self, renewed).head == state.book.head
+        std::mem::replace(self, renewed).head == state.metadata.head
     }
 
     /// Follows a reshard, which gave a value a new version. Says whether the state that this cut names is still there.
@@ -119,27 +119,27 @@ impl Saving {
         self.restored_cut = None;
     }
 
-    pub(super) fn edit(&mut self, edit: &SavingEdit, book: &Book) {
+    pub(super) fn edit(&mut self, edit: &SavingEdit, metadata: &Metadata) {
         match edit {
             SavingEdit::Begun(serial, cut) => self.under_way = Some((*serial, cut.clone())),
             SavingEdit::Abandoned => self.under_way = None,
             SavingEdit::Full(since) => self.full_since = *since,
             SavingEdit::Damaged(parts) => {
                 self.damaged.extend(parts.iter().map(|part| (part.path.clone(), part.clone())));
-                self.find_needed_damage(book);
+                self.find_needed_damage(metadata);
             }
             SavingEdit::Intact(paths) => {
                 paths.iter().for_each(|path| drop(self.damaged.remove(path)));
-                self.find_needed_damage(book);
+                self.find_needed_damage(metadata);
             }
         }
     }
 
     /// Notes which checkpoints are damaged, and gives the paths of the damaged parts that any of them needs.
-    fn find_needed_damage<'a>(&mut self, book: &'a Book) -> BTreeSet<&'a str> {
+    fn find_needed_damage<'a>(&mut self, metadata: &'a Metadata) -> BTreeSet<&'a str> {
         self.damaged_checkpoints.clear();
         let mut needed = BTreeSet::new();
-        for state in book.checkpoints.iter().filter(|_| !self.damaged.is_empty()) {
+        for state in metadata.checkpoints.iter().filter(|_| !self.damaged.is_empty()) {
             for (_, part) in state.needed_parts().filter(|(_, part)| self.damaged.contains_key(&part.path)) {
                 self.damaged_checkpoints.entry(state.serial).or_insert_with(|| part.path.clone());
                 needed.insert(part.path.as_str());
@@ -148,24 +148,24 @@ impl Saving {
         needed
     }
 
-    /// Follows a checkpoint that has just been added to `book`.
-    pub(super) fn note_checkpoint(&mut self, state: &SavedState, book: &Book) {
+    /// Follows a checkpoint that has just been added to `metadata`.
+    pub(super) fn note_checkpoint(&mut self, state: &SavedState, metadata: &Metadata) {
         self.base_cut =
             self.under_way.take().filter(|(serial, _)| *serial == state.serial).map(|(_, cut)| cut);
         let tickets = state.variables.values().map(|saved| saved.version.ticket);
         self.restore_point = tickets.max().unwrap_or(self.restore_point);
-        let needed = self.find_needed_damage(book);
+        let needed = self.find_needed_damage(metadata);
         self.damaged.retain(|path, _| needed.contains(path.as_str()));
     }
 
-    /// Follows a rollback that is about to give every variable in `book` the new `version`.
-    pub(super) fn note_rollback(&mut self, rollback: &RollBack, book: &Book, version: Version) {
+    /// Follows a rollback that is about to give every variable in `metadata` the new `version`.
+    pub(super) fn note_rollback(&mut self, rollback: &RollBack, metadata: &Metadata, version: Version) {
         self.forget_progress();
         self.restore_point = version.ticket;
         self.restored_cut = self.base_cut.take();
         // After a rollback that is not exact, the log may not know what its versions have come to name.
-        let is_known = rollback.exact && rollback.checkpoint == book.base;
-        let entries = book.catalog.iter().filter(|_| is_known);
+        let is_known = rollback.exact && rollback.checkpoint == metadata.base;
+        let entries = metadata.catalog.iter().filter(|_| is_known);
         self.restored = (version, entries.map(|(&id, entry)| (id, entry.saved)).collect());
     }
 

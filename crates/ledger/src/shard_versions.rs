@@ -48,7 +48,7 @@ impl ShardVersions {
     }
 
     /// The versions once the rows have been divided anew, given the old shard that each new one comes from.
-    pub fn after_recut(&self, variable: Version, sources: impl Iterator<Item = usize>) -> Self {
+    pub fn after_resplit(&self, variable: Version, sources: impl Iterator<Item = usize>) -> Self {
         Self(self.as_of(variable).map(|versions| (variable, sources.map(|old| versions[old]).collect())))
     }
 }

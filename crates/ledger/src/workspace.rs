@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use stepwise_program::MachineId;
 use stepwise_protocol::client::{Loss, SessionId, UNNAMED_RUN};
 use stepwise_protocol::upload::UploadId;
-use stepwise_protocol::{Epoch, Generation, Incarnation, StepId, Tally, VariableId, Version};
+use stepwise_protocol::{ChangeCount, Epoch, Generation, Incarnation, StepId, VariableId, Version};
 use stepwise_tensor::Tensor;
 
 use super::catalog::{Entry, SavedState};
@@ -25,13 +25,13 @@ pub const KEPT_BYTES_A_STEP: usize = 68 << 10;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct WorkspaceState {
-    pub book: Book,
+    pub metadata: Metadata,
     pub history: History,
     pub sessions: Sessions,
     pub epoch: Epoch,
     /// The highest ticket that has committed. It is never below the highest number.
     pub ticket: StepId,
-    /// The seats that were filled after a checkpoint had passed them, until a manifest newer than this says so.
+    /// The reserved numbers that were filled after a checkpoint had passed them, until a manifest newer than this says so.
     filled_late: BTreeMap<StepId, Serial>,
     /// The newest manifest that has been written since the masters last started from their disks, or from the store.
     pub published: Option<Serial>,
@@ -42,11 +42,11 @@ pub struct WorkspaceState {
     pub activity: Activity,
     /// Whether the masters have resumed, and it is not yet known if their disks lacked any of its steps.
     pub is_doubted: bool,
-    pub tally: Tally,
-    /// The tally when the newest manifest was begun.
-    pub published_tally: Tally,
-    /// The tally just after the last loss.
-    pub loss_tally: Tally,
+    pub change_count: ChangeCount,
+    /// The change count when the newest manifest was begun.
+    pub published_change_count: ChangeCount,
+    /// The change count just after the last loss.
+    pub loss_change_count: ChangeCount,
     /// Each hears of a step before any client does, unless the store has.
     pub witnesses: BTreeSet<Witness>,
     /// Those that an old disk could still take for witnesses, until there is a manifest newer than this.
@@ -87,7 +87,7 @@ pub enum Activity {
 
 /// The part of a workspace that a manifest holds.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Book {
+pub struct Metadata {
     pub name: String,
     /// Its name in the store, which no other workspace has ever had.
     pub folder: String,
@@ -103,7 +103,7 @@ pub struct Book {
     pub head: StepId,
     /// The numbers that were set aside for readers and not filled, or not yet. The history has their requests,
     /// but they are no steps.
-    pub empty_seats: BTreeSet<StepId>,
+    pub unfilled_numbers: BTreeSet<StepId>,
     pub catalog: BTreeMap<VariableId, Entry>,
     pub next_variable: VariableId,
     /// An unnamed run is here only if it has been ended.
@@ -149,7 +149,7 @@ pub fn weight(tensors: &[Tensor]) -> usize {
     tensors.iter().map(|tensor| tensor.bytes().len() + 256).sum()
 }
 
-impl Book {
+impl Metadata {
     pub fn generation(&self) -> Generation {
         self.generation
     }
@@ -214,11 +214,11 @@ impl Book {
 }
 
 impl WorkspaceState {
-    pub fn new(book: Book, history: History) -> Self {
+    pub fn new(metadata: Metadata, history: History) -> Self {
         Self {
-            ticket: book.committed,
+            ticket: metadata.committed,
             filled_late: BTreeMap::new(),
-            book,
+            metadata,
             history,
             sessions: Sessions::default(),
             epoch: Epoch(1),
@@ -227,9 +227,9 @@ impl WorkspaceState {
             reserved: StepId(0),
             activity: Activity::Resting,
             is_doubted: false,
-            tally: Tally(0),
-            published_tally: Tally(0),
-            loss_tally: Tally(0),
+            change_count: ChangeCount(0),
+            published_change_count: ChangeCount(0),
+            loss_change_count: ChangeCount(0),
             witnesses: BTreeSet::new(),
             dismissed: BTreeMap::new(),
             fetches: KeptFetches::default(),
@@ -242,17 +242,18 @@ impl WorkspaceState {
 
     /// The steps that stand and are numbered above `after`, in order.
     pub fn steps(&self, after: StepId) -> impl Iterator<Item = (StepId, Request)> {
-        self.history.steps(after, self.book.head).filter(|(step, _)| self.is_step(*step))
+        self.history.steps(after, self.metadata.head).filter(|(step, _)| self.is_step(*step))
     }
 
-    /// Whether a number in the history is more than an empty seat.
+    /// Whether a number in the history is more than an empty reserved number.
     pub fn is_step(&self, number: StepId) -> bool {
-        !self.book.empty_seats.contains(&number)
+        !self.metadata.unfilled_numbers.contains(&number)
     }
 
     /// How many steps all its losses have undone.
     pub fn lost_steps(&self) -> u64 {
-        let lost = self.book.losses.iter().flat_map(|loss| self.history.undone_numbers(loss.from, loss.to));
+        let lost =
+            self.metadata.losses.iter().flat_map(|loss| self.history.undone_numbers(loss.from, loss.to));
         lost.filter(|&step| self.is_step(step)).count() as u64
     }
 
@@ -273,7 +274,7 @@ impl WorkspaceState {
 
     /// The losses after a generation. `is_to_redo` picks the undone requests that the caller should run again.
     pub fn losses_since(&self, acknowledged: Generation, is_to_redo: impl Fn(&Request) -> bool) -> Vec<Loss> {
-        let losses = self.book.losses.iter().filter(|loss| loss.generation > acknowledged);
+        let losses = self.metadata.losses.iter().filter(|loss| loss.generation > acknowledged);
         let describe = |loss: &LossEntry| {
             let undone = self.history.undone(loss.from, loss.to).filter(|(step, _)| self.is_step(*step));
             let undone: Vec<_> = undone.collect();
@@ -295,92 +296,98 @@ impl WorkspaceState {
     }
 
     pub(super) fn begin_term(&mut self) {
-        self.lagging.reinstate(&mut self.book);
+        self.lagging.reinstate(&mut self.metadata);
         self.begin_epoch();
     }
 
     pub(super) fn edit(&mut self, edit: &Edit) {
-        self.lagging.follow(edit, &self.book);
-        if edit.is_tallied() {
-            self.tally = self.tally.next();
+        self.lagging.follow(edit, &self.metadata);
+        if edit.is_counted() {
+            self.change_count = self.change_count.next();
         }
         let version = self.load_version();
-        let book = &mut self.book;
+        let metadata = &mut self.metadata;
         match edit {
             Edit::Epoch => self.begin_epoch(),
             Edit::Precedent(fingerprint, precedent) => self.precedents.keep(*fingerprint, precedent.clone()),
             Edit::Commit(commit) => self.commit(commit),
-            Edit::Seat(request) => {
-                let seat = self.append(request);
-                self.book.empty_seats.insert(seat);
+            Edit::ReservedNumber(request) => {
+                let reserved_number = self.append(request);
+                self.metadata.unfilled_numbers.insert(reserved_number);
             }
             Edit::CreateVariable(declaration, homes) => {
                 assert!(
                     declaration.variable.import().is_none(),
                     "a variable needs nothing outside its workspace"
                 );
-                book.catalog
-                    .insert(book.next_variable, Entry::new(declaration.clone(), homes.clone(), version));
-                book.next_variable = book.next_variable.next();
+                metadata
+                    .catalog
+                    .insert(metadata.next_variable, Entry::new(declaration.clone(), homes.clone(), version));
+                metadata.next_variable = metadata.next_variable.next();
             }
             Edit::MoveVariable(id, homes) => {
-                book.catalog.entry(*id).and_modify(|entry| entry.rehome(homes));
+                metadata.catalog.entry(*id).and_modify(|entry| entry.rehome(homes));
             }
             Edit::Holders(shard, holders) => {
                 let entry =
-                    book.catalog.get_mut(&shard.variable).expect("only a shard that exists has holders");
+                    metadata.catalog.get_mut(&shard.variable).expect("only a shard that exists has holders");
                 entry.homes[shard.index as usize] = holders[0];
                 entry.standbys[shard.index as usize] = holders[1..].to_vec();
             }
             Edit::Copies(id, copies) => {
-                book.catalog.entry(*id).and_modify(|entry| entry.copies = *copies);
+                metadata.catalog.entry(*id).and_modify(|entry| entry.copies = *copies);
             }
-            Edit::DropVariable(id) => drop(book.catalog.remove(id)),
+            Edit::DropVariable(id) => drop(metadata.catalog.remove(id)),
             Edit::Reshard(division, version) => {
-                let entry = book.catalog.get_mut(&division.variable).expect("only what exists is resharded");
+                let entry =
+                    metadata.catalog.get_mut(&division.variable).expect("only what exists is resharded");
                 entry.divide(division);
                 (entry.version, entry.loaded, entry.saved) = (*version, *version, *version);
             }
-            Edit::Recut(id, cuts) => {
+            Edit::Resplit(id, cuts) => {
                 self.saving.note_renumbering();
-                book.catalog.entry(*id).and_modify(|entry| entry.recut(cuts));
+                metadata.catalog.entry(*id).and_modify(|entry| entry.resplit(cuts));
             }
             Edit::BeginUpload(id, upload) => _ = self.uploads.insert(*id, *upload),
             Edit::EndUpload(id) => _ = self.uploads.remove(id),
-            Edit::Share(users) => book.shared.clone_from(users),
+            Edit::Share(users) => metadata.shared.clone_from(users),
             Edit::BeginRun(name) => {
                 let run = Run {
-                    id: RunId(book.runs.len() as u64),
-                    acknowledged: book.last_loss(),
+                    id: RunId(metadata.runs.len() as u64),
+                    acknowledged: metadata.last_loss(),
                     ended: false,
-                    began: book.serial,
+                    began: metadata.serial,
                 };
-                book.runs.insert(name.clone(), run);
+                metadata.runs.insert(name.clone(), run);
             }
             Edit::Acknowledge(run, generation) => {
-                book.runs.entry(run.clone()).and_modify(|run| run.acknowledged = *generation);
+                metadata.runs.entry(run.clone()).and_modify(|run| run.acknowledged = *generation);
             }
             Edit::EndRun(run) => {
-                book.runs.entry(run.clone()).and_modify(|run| run.ended = true);
+                metadata.runs.entry(run.clone()).and_modify(|run| run.ended = true);
             }
             Edit::TrimFetches(most) => self.fetches.trim(*most),
-            Edit::Session(session, edit) => self.sessions.edit(*session, edit, book.generation()),
+            Edit::Session(session, edit) => self.sessions.edit(*session, edit, metadata.generation()),
             Edit::Serial => unreachable!("the ledger gives out serial numbers"),
-            Edit::Saving(edit) => self.saving.edit(edit, book),
+            Edit::Saving(edit) => self.saving.edit(edit, metadata),
             Edit::Saved { state, keep } => {
-                book.add_checkpoint(state, *keep);
-                self.saving.note_checkpoint(state, book);
+                metadata.add_checkpoint(state, *keep);
+                self.saving.note_checkpoint(state, metadata);
             }
-            Edit::Unarchived(kept) => book.archives.truncate(*kept),
+            Edit::Unarchived(kept) => metadata.archives.truncate(*kept),
             Edit::Archived(kept, archive) => {
-                assert!(archive.last > book.archived(), "files of history follow each other");
-                book.archives.truncate(*kept);
-                book.archives.push(*archive);
+                assert!(archive.last > metadata.archived(), "files of history follow each other");
+                metadata.archives.truncate(*kept);
+                metadata.archives.push(*archive);
             }
-            Edit::Published { serial, generation, reserved, tally } => {
-                assert!(self.published < Some(*serial) && *serial <= book.serial, "manifests are in order");
+            Edit::Published { serial, generation, reserved, change_count } => {
+                assert!(
+                    self.published < Some(*serial) && *serial <= metadata.serial,
+                    "manifests are in order"
+                );
                 self.published_generation = *generation;
-                (self.published, self.reserved, self.published_tally) = (Some(*serial), *reserved, *tally);
+                (self.published, self.reserved, self.published_change_count) =
+                    (Some(*serial), *reserved, *change_count);
                 self.dismissed.retain(|_, after| *after >= *serial);
                 if matches!(self.activity, Activity::Waking(after) if after < *serial) {
                     self.activity = Activity::Busy;
@@ -390,7 +397,7 @@ impl WorkspaceState {
             Edit::RollBack(rollback) => self.roll_back(rollback),
             Edit::Activity(activity) => self.activity = *activity,
             Edit::Witnesses(witnesses) => {
-                self.dismissed.extend(self.witnesses.iter().map(|&witness| (witness, book.serial)));
+                self.dismissed.extend(self.witnesses.iter().map(|&witness| (witness, metadata.serial)));
                 self.dismissed.retain(|witness, _| !witnesses.contains(witness));
                 self.witnesses.clone_from(witnesses);
             }
@@ -403,29 +410,29 @@ impl WorkspaceState {
     }
 
     fn append(&mut self, request: &Request) -> StepId {
-        let step = self.book.committed.next();
-        self.history.push(step, self.book.head, request.clone());
-        (self.book.committed, self.book.head) = (step, step);
+        let step = self.metadata.committed.next();
+        self.history.push(step, self.metadata.head, request.clone());
+        (self.metadata.committed, self.metadata.head) = (step, step);
         step
     }
 
     fn commit(&mut self, commit: &Commit) {
-        let step = commit.seat.unwrap_or_else(|| self.append(&commit.request));
-        if self.book.empty_seats.remove(&step) && step <= self.book.saved_step() {
+        let step = commit.reserved_number.unwrap_or_else(|| self.append(&commit.request));
+        if self.metadata.unfilled_numbers.remove(&step) && step <= self.metadata.saved_step() {
             stepwise_protocol::coverage::Probe::ReaderCommittedBehindCheckpoint.hit();
-            self.filled_late.insert(step, self.book.serial);
+            self.filled_late.insert(step, self.metadata.serial);
         }
         self.ticket = self.ticket.max(commit.ticket);
         for id in commit.writes.iter() {
             let entry =
-                self.book.catalog.get_mut(id).expect("a drop ends the epoch of the variable's writers");
+                self.metadata.catalog.get_mut(id).expect("a drop ends the epoch of the variable's writers");
             let version = Version { epoch: self.epoch, ticket: commit.ticket };
             if let Some(written) = commit.subsets.get(id) {
                 entry.shard_versions = entry.shard_versions.after_write(entry.version, version, written);
             }
             entry.version = version;
         }
-        self.sessions.edit(commit.session, &SessionEdit::Passed(commit.call), self.book.generation());
+        self.sessions.edit(commit.session, &SessionEdit::Passed(commit.call), self.metadata.generation());
         if !commit.kept.is_empty() {
             self.fetches.keep(step, &commit.kept);
         }
@@ -435,24 +442,24 @@ impl WorkspaceState {
         if !rollback.exact {
             if std::mem::take(&mut self.is_doubted) {
                 // The log may have begun a manifest, and lost the record of what that reserved.
-                self.book.committed.0 += RESERVED_STEPS;
+                self.metadata.committed.0 += RESERVED_STEPS;
             }
             // Clients may have seen any number that was reserved.
-            self.book.committed = self.book.committed.max(self.reserved);
-            self.ticket = self.ticket.max(self.book.committed);
+            self.metadata.committed = self.metadata.committed.max(self.reserved);
+            self.ticket = self.ticket.max(self.metadata.committed);
         }
         self.begin_epoch();
         let version = self.load_version();
-        self.saving.note_rollback(rollback, &self.book, version);
-        let book = &mut self.book;
-        assert!(rollback.generation > book.generation, "generations only grow");
-        book.generation = rollback.generation;
-        book.base = rollback.checkpoint;
-        let (from, to) = (book.head, book.saved_step());
-        book.head = to;
+        self.saving.note_rollback(rollback, &self.metadata, version);
+        let metadata = &mut self.metadata;
+        assert!(rollback.generation > metadata.generation, "generations only grow");
+        metadata.generation = rollback.generation;
+        metadata.base = rollback.checkpoint;
+        let (from, to) = (metadata.head, metadata.saved_step());
+        metadata.head = to;
         if let Some(reason) = rollback.reason.clone() {
-            self.loss_tally = self.tally;
-            book.losses.push(LossEntry {
+            self.loss_change_count = self.change_count;
+            metadata.losses.push(LossEntry {
                 generation: rollback.generation,
                 from,
                 to,
@@ -460,15 +467,16 @@ impl WorkspaceState {
                 reason,
             });
             // Drops are ordered with the steps, and so undone with them.
-            for (id, saved) in book.base().cloned().iter().flat_map(|base| &base.variables) {
-                if !book.catalog.contains_key(id) {
-                    book.catalog.retain(|_, entry| entry.name() != saved.declaration.variable.name);
-                    book.catalog
+            for (id, saved) in metadata.base().cloned().iter().flat_map(|base| &base.variables) {
+                if !metadata.catalog.contains_key(id) {
+                    metadata.catalog.retain(|_, entry| entry.name() != saved.declaration.variable.name);
+                    metadata
+                        .catalog
                         .insert(*id, Entry::new(saved.declaration.clone(), saved.homes.clone(), version));
                 }
             }
         }
-        for entry in book.catalog.values_mut() {
+        for entry in metadata.catalog.values_mut() {
             (entry.version, entry.loaded, entry.saved) = (version, version, version);
         }
     }

@@ -6,16 +6,16 @@
 //! ```text
 //! listener ─ other masters, operators ─▶ consensus::Node
 //!          ├ browsers, scrapers ─▶ the dashboard's thread
-//!          └ clients, agents ─▶ door ─ not leading ─▶ redirect
-//!                                    └ leading ─▶ link ⇄ reign ⇄ Coordinator
+//!          └ clients, agents ─▶ acceptor ─ not leading ─▶ redirect
+//!                                    └ leading ─▶ link ⇄ term ⇄ Coordinator
 //! ```
 
+mod acceptor;
 mod audit;
 mod config;
-mod door;
+mod leader_term;
 mod link;
 mod planners;
-mod reign;
 mod shares;
 mod store;
 
@@ -24,8 +24,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use acceptor::Acceptor;
 pub use config::MasterConfig;
-use door::Door;
 use planners::Planners;
 use serde::{Deserialize, Serialize};
 use stepwise_checkpoint::{Store, StoreError};
@@ -38,7 +38,7 @@ use stepwise_transport::{Listener, Service};
 /// The log is compacted at this size, or at the ledger's if that is larger.
 const COMPACT_BYTES: usize = 8 << 20;
 /// Keeps a coordinator that ends at once from being made again in a tight loop.
-const PAUSE_BETWEEN_REIGNS: Duration = Duration::from_millis(50);
+const PAUSE_BETWEEN_LEADER_TERMS: Duration = Duration::from_millis(50);
 
 /// Why a master could not start.
 #[derive(Debug, thiserror::Error)]
@@ -83,7 +83,7 @@ impl Machine for Replicated {
 /// What outlasts any one term.
 struct Master {
     node: Arc<Node<Replicated>>,
-    door: Door,
+    acceptor: Acceptor,
     planners: Planners,
     address: String,
     store: Arc<Store>,
@@ -117,7 +117,7 @@ async fn serve(config: MasterConfig) -> Result<Infallible, Error> {
     let node = Node::open(member).await?;
     let master = Arc::new(Master {
         node,
-        door: Door::default(),
+        acceptor: Acceptor::default(),
         planners: Planners::new(),
         address,
         store,
@@ -133,13 +133,13 @@ async fn serve(config: MasterConfig) -> Result<Infallible, Error> {
 
 async fn accept(master: &Arc<Master>, mut listener: Listener) -> Infallible {
     let keeper = master.clone();
-    listener.want_agents_while(move || keeper.door.is_open());
+    listener.want_agents_while(move || keeper.acceptor.is_open());
     loop {
         let (connection, master) = (listener.accept().await, master.clone());
         tokio::spawn(async move {
             match connection.service {
                 Service::Raft | Service::Admin => master.node.serve(connection).await,
-                Service::Client | Service::Agent => door::receive(&master, connection).await,
+                Service::Client | Service::Agent => acceptor::receive(&master, connection).await,
             }
         });
     }
@@ -151,10 +151,10 @@ async fn lead(master: &Arc<Master>) -> Infallible {
         let term = leadership.term;
         tracing::info!(term, "leading");
         // A task of its own, so that a panic in the coordinator costs what a change of leader does.
-        match tokio::spawn(reign::run(master.clone(), leadership)).await {
+        match tokio::spawn(leader_term::run(master.clone(), leadership)).await {
             Ok(reason) => tracing::warn!(term, reason, "no longer leading"),
             Err(error) => tracing::error!(term, %error, "the coordinator failed"),
         }
-        tokio::time::sleep(PAUSE_BETWEEN_REIGNS).await;
+        tokio::time::sleep(PAUSE_BETWEEN_LEADER_TERMS).await;
     }
 }

@@ -148,12 +148,12 @@ impl Shares {
     }
 
     fn divide(&self, priorities: &BTreeMap<&str, Priority>, now: Instant) {
-        let standing = |user: &str, share: &Share| {
+        let peer_status = |user: &str, share: &Share| {
             let is_active = share.pace().asked_at.is_some_and(|at| now - at < ACTIVE_FOR);
             (priorities.get(user).copied().unwrap_or_default() as usize, usize::from(is_active))
         };
         let mut active = [0; Priority::ALL.len()];
-        for (level, count) in self.users.iter().map(|(user, share)| standing(user, share)) {
+        for (level, count) in self.users.iter().map(|(user, share)| peer_status(user, share)) {
             active[level] += count;
         }
         let is_greedy = |share: &Share| {
@@ -162,7 +162,7 @@ impl Shares {
         };
         let greedy = self.users.values().filter(|share| is_greedy(share)).count() as u32;
         for (user, share) in &self.users {
-            let (level, own) = standing(user, share);
+            let (level, own) = peer_status(user, share);
             let sharers = if is_greedy(share) { greedy.min(MOST_SHARERS) } else { 1 };
             share.pace().parts = if active[level + 1..].iter().any(|&count| count > 0) {
                 PARTS_IF_OUTRANKED * sharers

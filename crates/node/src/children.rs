@@ -181,12 +181,13 @@ impl Children {
         Some(index)
     }
 
-    /// Takes each task's pulse and buries the dead. True if a task has frozen or thawed.
+    /// Reads each task's heartbeat and buries the dead. True if a task has frozen or thawed.
     pub(super) fn tick(&mut self, slack: Slack) -> bool {
         let segment = self.pool.segment();
         let mut changed = false;
         for child in self.living.iter_mut().flatten() {
-            let (was_frozen, beats) = (child.is_frozen(), segment.pulse(child.region).beats.load(Relaxed));
+            let (was_frozen, beats) =
+                (child.is_frozen(), segment.heartbeat(child.region).beats.load(Relaxed));
             child.ticks_since_beat =
                 if beats == child.beats { child.ticks_since_beat.saturating_add(1) } else { 0 };
             child.beats = beats;
@@ -215,7 +216,8 @@ impl Children {
             incarnation: child.incarnation,
             pid: child.process.id(),
             frozen: child.is_frozen(),
-            busy_seconds: self.pool.segment().pulse(child.region).busy_nanoseconds.load(Relaxed) as f64 / 1e9,
+            busy_seconds: self.pool.segment().heartbeat(child.region).busy_nanoseconds.load(Relaxed) as f64
+                / 1e9,
         };
         let absent = || TaskHealth { frozen: true, ..TaskHealth::default() };
         self.living.iter().map(|child| child.as_ref().map_or_else(absent, health)).collect()

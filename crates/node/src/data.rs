@@ -5,7 +5,7 @@ use std::sync::Arc;
 use stepwise_data::{Lanes, Roots, Waker};
 use stepwise_worker::{BatchRequest, Task};
 
-use super::bell::Bell;
+use super::fd_waker::FdWaker;
 
 pub(super) struct DataReader {
     roots: Arc<Roots>,
@@ -16,9 +16,9 @@ pub(super) struct DataReader {
 }
 
 impl DataReader {
-    /// It rings `bell` whenever a window has been loaded.
-    pub(super) fn new(roots: Roots, bell: Bell) -> Self {
-        let waker = Arc::new(move || bell.ring());
+    /// It wakes `fd_waker` whenever a window has been loaded.
+    pub(super) fn new(roots: Roots, fd_waker: FdWaker) -> Self {
+        let waker = Arc::new(move || fd_waker.wake());
         Self { roots: Arc::new(roots), lanes: Lanes::default(), waiting: Vec::new(), waker }
     }
 

@@ -2,11 +2,11 @@
 
 mod agent;
 mod backoff;
-mod bell;
 mod children;
 mod code_pages;
 mod data;
 mod delays;
+mod fd_waker;
 mod host;
 mod intake;
 mod leader;

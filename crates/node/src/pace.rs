@@ -20,10 +20,10 @@ const STAGGER_BYTES: usize = 4 << 20;
 const MOST_ARREARS: Duration = Duration::from_millis(100);
 /// With no step for this long there is nothing to give way to. A stall in commits must not pass for that.
 const QUIET: Duration = Duration::from_millis(300);
-/// The lull begins this far through the usual time from one step's end to the next.
-const LULL: f64 = 0.7;
-/// A slice that is due waits no longer than this for a lull. It must be well within the arrears.
-const MOST_WAIT_FOR_LULL: Duration = Duration::from_millis(40);
+/// The idle gap begins this far through the usual time from one step's end to the next.
+const IDLE_GAP: f64 = 0.7;
+/// A slice that is due waits no longer than this for an idle gap. It must be well within the arrears.
+const MOST_WAIT_FOR_IDLE_GAP: Duration = Duration::from_millis(40);
 
 #[derive(Default)]
 pub(super) struct Pace {
@@ -64,9 +64,9 @@ impl Pace {
         }
         let schedule = self.schedule.get_or_insert_with(|| Schedule::new(now, unsaved_bytes));
         schedule.follow(now, unsaved_bytes, &self.backoff);
-        let (due, latest) = (schedule.next_slice, schedule.next_slice + MOST_WAIT_FOR_LULL);
-        let start = match self.rhythm.map(|(ended, usual)| ended + usual.mul_f64(LULL)) {
-            Some(lull) if due <= lull => lull.min(latest),
+        let (due, latest) = (schedule.next_slice, schedule.next_slice + MOST_WAIT_FOR_IDLE_GAP);
+        let start = match self.rhythm.map(|(ended, usual)| ended + usual.mul_f64(IDLE_GAP)) {
+            Some(idle_gap) if due <= idle_gap => idle_gap.min(latest),
             Some(_) => latest,
             None => due,
         };
@@ -119,7 +119,7 @@ mod tests {
         assert_eq!(seconds(100_000_000, 0.0), 0.0);
     }
 
-    /// The seconds that a save takes among steps that end evenly, and the share of its slices that fall in lulls.
+    /// The seconds that a save takes among steps that end evenly, and the share of its slices that fall in idle gaps.
     fn among_steps(mut bytes: usize, step: Duration) -> (f64, f64) {
         let (mut pace, began) = (Pace::default(), Instant::now());
         let (mut now, mut next_end, mut slices) = (began, began + step, Vec::new());
@@ -127,7 +127,7 @@ mod tests {
             match pace.rest(now, bytes, true) {
                 Duration::ZERO => {
                     bytes = bytes.saturating_sub(256 << 10);
-                    slices.push(next_end - now <= step.mul_f64(1.01 - LULL));
+                    slices.push(next_end - now <= step.mul_f64(1.01 - IDLE_GAP));
                 }
                 rest if now + rest < next_end => now += rest,
                 _ => {
@@ -136,17 +136,17 @@ mod tests {
                 }
             }
         }
-        let in_lulls = slices.iter().filter(|&&is_in_lull| is_in_lull).count();
-        ((now - began).as_secs_f64(), in_lulls as f64 / slices.len() as f64)
+        let in_idle_gaps = slices.iter().filter(|&&is_in_idle_gap| is_in_idle_gap).count();
+        ((now - began).as_secs_f64(), in_idle_gaps as f64 / slices.len() as f64)
     }
 
     #[test]
-    fn slices_wait_for_lulls_and_the_save_is_no_longer_for_it() {
+    fn slices_wait_for_idle_gaps_and_the_save_is_no_longer_for_it() {
         for bytes in [100_000_000, 15_000_000_000] {
             for millis in [1, 16, 50, 250, 5000] {
-                let (seconds, in_lulls) = among_steps(bytes, Duration::from_millis(millis));
+                let (seconds, in_idle_gaps) = among_steps(bytes, Duration::from_millis(millis));
                 assert!((7.9..8.5).contains(&seconds), "{bytes}, {millis}: {seconds}");
-                assert!(millis > 16 || in_lulls > 0.98, "{bytes}, {millis}: {in_lulls}");
+                assert!(millis > 16 || in_idle_gaps > 0.98, "{bytes}, {millis}: {in_idle_gaps}");
             }
         }
     }

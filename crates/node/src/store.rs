@@ -13,7 +13,7 @@ use stepwise_protocol::{Part, Piece, StoreId};
 use stepwise_worker::PartId;
 use tokio::runtime::Runtime;
 
-use super::bell::Bell;
+use super::fd_waker::FdWaker;
 use super::intake::Intake;
 
 type Niceness = i32;
@@ -47,12 +47,12 @@ pub(super) struct StoreThreads {
     large_writes: Intake<(PartId, String, Piece)>,
     /// The outcomes of requests that were never begun.
     refused: VecDeque<Outcome>,
-    bell: Bell,
+    fd_waker: FdWaker,
 }
 
 impl StoreThreads {
-    /// They ring `bell` after each outcome.
-    pub(super) fn new(bell: Bell) -> Self {
+    /// They wake `fd_waker` after each outcome.
+    pub(super) fn new(fd_waker: FdWaker) -> Self {
         let (location, runtimes, intake, large_writes, refused) = Default::default();
         Self {
             location,
@@ -64,7 +64,7 @@ impl StoreThreads {
             intake,
             large_writes,
             refused,
-            bell,
+            fd_waker,
         }
     }
 
@@ -142,7 +142,7 @@ impl StoreThreads {
         self.outstanding > 0
     }
 
-    /// Call it until there is none, since the bell does not ring for them all.
+    /// Call it until there is none, since the waker does not wake for them all.
     pub(super) fn take_outcome(&mut self) -> io::Result<Option<Outcome>> {
         let Some((began, outcome)) = self.is_awaited().then(|| self.outcomes.1.try_recv().ok()).flatten()
         else {
@@ -186,7 +186,7 @@ impl StoreThreads {
         was_admitted: bool,
         request: impl Future<Output = Outcome> + Send + 'static,
     ) -> io::Result<()> {
-        let (outcomes, bell) = (self.outcomes.0.clone(), self.bell.clone());
+        let (outcomes, fd_waker) = (self.outcomes.0.clone(), self.fd_waker.clone());
         let runtime = match self.runtimes.entry(niceness) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => entry.insert(start_runtime(niceness)?),
@@ -194,7 +194,7 @@ impl StoreThreads {
         runtime.spawn(async move {
             // It fails only when the process is on its way out.
             let _ = outcomes.send((was_admitted.then(Instant::now), request.await));
-            bell.ring();
+            fd_waker.wake();
         });
         self.outstanding += 1;
         Ok(())

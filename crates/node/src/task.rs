@@ -15,8 +15,8 @@ use stepwise_fabric::local::{Channel, Layout, RegionPool, Segment};
 use stepwise_transport::frame;
 use stepwise_worker::{FromTask, Task, TaskOutput};
 
-use super::bell::Bell;
 use super::data::DataReader;
+use super::fd_waker::FdWaker;
 use super::pace::Pace;
 use super::store::{Outcome, StoreThreads};
 use super::{TICK, WorkerError};
@@ -89,19 +89,19 @@ fn read_setup(input: &mut File) -> Result<Setup, WorkerError> {
 fn keep_beating(segment: Arc<Segment>, region: usize) -> io::Result<()> {
     let beat = move || {
         loop {
-            segment.pulse(region).beats.fetch_add(1, Relaxed);
+            segment.heartbeat(region).beats.fetch_add(1, Relaxed);
             std::thread::sleep(4 * TICK);
         }
     };
-    std::thread::Builder::new().name("pulse".into()).stack_size(64 << 10).spawn(beat).map(drop)
+    std::thread::Builder::new().name("heartbeat".into()).stack_size(64 << 10).spawn(beat).map(drop)
 }
 
 struct TaskProcess {
     task: Task,
     store: StoreThreads,
     data: DataReader,
-    /// Rung by the threads of those two, and by those that run long instructions.
-    bell: Bell,
+    /// Woken by the threads of those two, and by those that run long instructions.
+    fd_waker: FdWaker,
     channel: Channel,
     input: File,
     output: File,
@@ -114,21 +114,24 @@ struct TaskProcess {
 
 impl TaskProcess {
     fn new(setup: Setup, pool: RegionPool, input: File, output: File) -> Result<Self, WorkerError> {
-        let bell = Bell::new()?;
+        let fd_waker = FdWaker::new()?;
         let (segment, ringer, region, speed) =
-            (pool.segment().clone(), bell.clone(), setup.region, setup.speed);
+            (pool.segment().clone(), fd_waker.clone(), setup.region, setup.speed);
         let worked = move |time: Duration| {
             let slowed = time.div_f64(speed.min(1.0));
             std::thread::sleep(slowed.saturating_sub(time));
-            segment.pulse(region).busy_nanoseconds.fetch_add(slowed.as_nanos() as u64, Relaxed);
+            segment.heartbeat(region).busy_nanoseconds.fetch_add(slowed.as_nanos() as u64, Relaxed);
         };
-        let spawner = super::threads::spawner(worked, move || ringer.ring());
+        let spawner = super::threads::spawner(worked, move || ringer.wake());
         let memory_bytes = usize::try_from(setup.memory_bytes).unwrap_or(usize::MAX);
         Ok(Self {
             task: Task::default().with_clock(super::clock).isolating_users(memory_bytes, spawner),
-            store: StoreThreads::new(bell.clone()),
-            data: DataReader::new(stepwise_data::Roots::default().allow(&setup.read_roots)?, bell.clone()),
-            bell,
+            store: StoreThreads::new(fd_waker.clone()),
+            data: DataReader::new(
+                stepwise_data::Roots::default().allow(&setup.read_roots)?,
+                fd_waker.clone(),
+            ),
+            fd_waker,
             segment: pool.segment().clone(),
             channel: Channel::new(pool),
             input,
@@ -187,24 +190,26 @@ impl TaskProcess {
         Ok(())
     }
 
-    /// Waits for the agent, the bell, or the time for a chore. True if the agent is to be read from.
+    /// Waits for the agent, the waker, or the time for a chore. True if the agent is to be read from.
     fn wait(&mut self) -> io::Result<bool> {
         let busy = self.task.is_ready() || self.task.has_chores();
         let rest = if self.task.is_ready() { Duration::ZERO } else { self.rest() };
-        let expects_bell = self.store.is_awaited() || self.data.is_awaited() || self.task.awaits_background();
-        if !busy && !expects_bell {
+        let expects_fd_waker =
+            self.store.is_awaited() || self.data.is_awaited() || self.task.awaits_background();
+        if !busy && !expects_fd_waker {
             // It saves a system call, and blocks in the read.
             return Ok(true);
         }
-        let mut sources = [PollFd::new(&self.input, PollFlags::IN), PollFd::new(&self.bell, PollFlags::IN)];
+        let mut sources =
+            [PollFd::new(&self.input, PollFlags::IN), PollFd::new(&self.fd_waker, PollFlags::IN)];
         let timeout = busy.then(|| Timespec::try_from(rest).unwrap_or_default());
-        match poll(&mut sources[..1 + usize::from(expects_bell)], timeout.as_ref()) {
+        match poll(&mut sources[..1 + usize::from(expects_fd_waker)], timeout.as_ref()) {
             Ok(_) | Err(rustix::io::Errno::INTR) => {}
             Err(error) => return Err(error.into()),
         }
-        let [readable, has_rung] = sources.map(|source| !source.revents().is_empty());
-        if has_rung {
-            self.bell.silence();
+        let [readable, has_woken] = sources.map(|source| !source.revents().is_empty());
+        if has_woken {
+            self.fd_waker.silence();
         }
         Ok(readable)
     }
@@ -249,6 +254,9 @@ impl TaskProcess {
                 self.owed = Duration::ZERO;
             }
         }
-        self.segment.pulse(self.setup.region).busy_nanoseconds.fetch_add(worked.as_nanos() as u64, Relaxed);
+        self.segment
+            .heartbeat(self.setup.region)
+            .busy_nanoseconds
+            .fetch_add(worked.as_nanos() as u64, Relaxed);
     }
 }

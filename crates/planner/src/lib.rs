@@ -30,7 +30,7 @@ mod traffic;
 
 pub use cluster::{Cluster, Task};
 pub use costs::{Costs, Timings};
-pub use place::{Vacancy, place_copies, place_shards, standby_beside};
+pub use place::{MissingCopy, place_copies, place_shards, standby_beside};
 pub use plan::Plan;
 use precedent::Choices;
 pub use precedent::Precedent;

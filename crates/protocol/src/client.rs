@@ -13,7 +13,7 @@ use stepwise_tensor::{Tensor, id};
 
 use crate::limits::{Exceeded, Limit};
 use crate::upload::{UploadId, UploadTargets};
-use crate::watch::{PlanView, Pulse, SlowStep, Watch};
+use crate::watch::{PlanView, SlowStep, VitalsReport, Watch};
 use crate::{Generation, Rows, StepId};
 
 id! {
@@ -320,7 +320,7 @@ pub enum Reply {
     /// The session's workspace has met a fault within the last [`STEADY`].
     Troubled,
     /// How the workspaces are doing.
-    Pulse(Pulse),
+    VitalsReport(VitalsReport),
     /// A workspace's installed plans.
     Plans(Vec<PlanView>),
     /// Where to send an upload's pieces.

@@ -16,8 +16,8 @@ use crate::client::SaveProgress;
 use crate::step::{Failure, Launch, Watermark};
 use crate::upload::{UploadGrant, UploadId};
 use crate::{
-    ChoreId, ClusterId, Epoch, Incarnation, Part, PlanId, Rewrite, Rows, ShardId, StepKey, StoreId, StreamId,
-    Tally, Term, TraceId, VariableId, Version, WorkspaceId,
+    ChangeCount, ChoreId, ClusterId, Epoch, Incarnation, Part, PlanId, Rewrite, Rows, ShardId, StepKey,
+    StoreId, StreamId, Term, TraceId, VariableId, Version, WorkspaceId,
 };
 
 /// From the leader to an agent.
@@ -47,9 +47,9 @@ pub enum Command {
     Launch(Launch, Vec<Tensor>),
     /// Moves the watermark of the given epoch when no launch is there to carry it.
     Advance(WorkspaceId, Epoch, Watermark),
-    /// Has the agent remember a durable tally for as long as it lives. Answered by [`Report::Witnessed`].
-    Witness(WorkspaceId, Tally),
-    /// Lets it forget a dropped workspace's tally, since a tombstone now shows up any disk that has the workspace.
+    /// Has the agent remember a durable change count for as long as it lives. Answered by [`Report::Witnessed`].
+    Witness(WorkspaceId, ChangeCount),
+    /// Lets it forget a dropped workspace's change count, since a tombstone now shows up any disk that has the workspace.
     Buried(WorkspaceId),
     /// Gives a chore to a task. Answered by [`Report::Chore`], unless the task dies first.
     Chore(ChoreOrder),
@@ -71,11 +71,11 @@ pub enum Report {
     /// The first message on a connection.
     Join(Join),
     /// Answers a [`Command::Welcome`] to a cluster that the agent already knew: its epoch in each workspace with
-    /// the last ticket that it has heard to be committed, and the tallies that it has witnessed. A log that has
+    /// the last ticket that it has heard to be committed, and the change counts that it has witnessed. A log that has
     /// less has been rewound.
-    Progress(Vec<StepKey>, Vec<(WorkspaceId, Tally)>),
-    /// The agent will remember this tally.
-    Witnessed(WorkspaceId, Tally),
+    Progress(Vec<StepKey>, Vec<(WorkspaceId, ChangeCount)>),
+    /// The agent will remember this change count.
+    Witnessed(WorkspaceId, ChangeCount),
     /// Answers a [`Command::Welcome`] whose term is older than one that the agent has seen, and then it hangs
     /// up. A leader that can still commit after hearing this has had its log rewound.
     Superseded,
@@ -230,7 +230,7 @@ pub enum DelaySource {
 pub struct RoundTrip {
     /// The other agent.
     pub peer: MachineId,
-    /// The ballast that it carried on the way out.
+    /// The padding that it carried on the way out.
     pub bytes: u32,
     /// How long it took.
     pub nanos: u64,

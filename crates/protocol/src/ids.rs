@@ -16,7 +16,7 @@ id! {
 id! {
     /// How many things have happened in a workspace that its clients may rely on: commits, losses, variables made or
     /// dropped, and so on. No rollback lowers it, so a log with a lower one than any that was durable has been rewound.
-    Tally(u64)
+    ChangeCount(u64)
 }
 id! {
     /// One life of an agent's or a task's process: random.

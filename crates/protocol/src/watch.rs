@@ -10,8 +10,8 @@ use crate::{PlanId, StepId, Term};
 /// A question for the leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Watch {
-    /// Answered by `Reply::Pulse`. It is small however many machines there are.
-    Pulse,
+    /// Answered by `Reply::VitalsReport`. It is small however many machines there are.
+    VitalsReport,
     /// Where the named workspace's compiled steps run. Answered by `Reply::Plans`.
     Plans(String),
     /// Traces the named workspace's next few steps. Answered by `Reply::Traced`.
@@ -86,7 +86,7 @@ pub enum CauseKind {
 
 /// How every workspace is doing.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Pulse {
+pub struct VitalsReport {
     /// The leader's term. Whatever is counted "in this term" starts again with the next.
     pub term: Term,
     /// The leader's address.

@@ -37,7 +37,7 @@ impl Saved {
         self.shard.fold(&Watermark { committed: version.ticket, ..Watermark::default() });
 
         let oldest_first =
-            self.layers.makeup(0..self.rows).ranges.into_iter().map(|(_, range)| range).collect();
+            self.layers.composition(0..self.rows).ranges.into_iter().map(|(_, range)| range).collect();
         let order = SaveOrder { since, oldest_first, compacts_if_unchanged: true, ..SaveOrder::default() };
         let selection = self.shard.begin_save(version, &order).unwrap();
         let mut parts = Vec::new();
@@ -69,15 +69,15 @@ impl Saved {
 
     /// Checks that a restore gives the shard's value, and gives the bytes and the parts that it reads.
     fn restore(&self) -> (u64, usize) {
-        let (makeup, mut value) = (self.layers.makeup(0..self.rows), vec![i64::MIN; self.rows]);
-        makeup.implicit().into_iter().for_each(|rows| value[rows].fill(0));
-        makeup
+        let (composition, mut value) = (self.layers.composition(0..self.rows), vec![i64::MIN; self.rows]);
+        composition.implicit().into_iter().for_each(|rows| value[rows].fill(0));
+        composition
             .parts
             .iter()
             .flat_map(|part| &self.store[&part.path])
             .for_each(|&(row, saved)| value[row] = saved);
         assert!(value.into_iter().eq((0..self.rows).map(|row| self.live(row))));
-        (makeup.parts.iter().map(|part| part.bytes).sum(), makeup.parts.len())
+        (composition.parts.iter().map(|part| part.bytes).sum(), composition.parts.len())
     }
 }
 

@@ -32,7 +32,7 @@ pub use self::marks::Marks;
 use self::past::{Overwritten, Wanted};
 pub use self::selection::{COMPACTION_CYCLE, Run, Selection};
 use self::snapshot::Snapshot;
-pub use self::unsent::Consignment;
+pub use self::unsent::RowBatch;
 use self::unsent::Unsent;
 
 /// A range of one variable's rows. Row ids given to it are those of the whole variable.

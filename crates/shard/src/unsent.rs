@@ -17,7 +17,7 @@ pub(super) struct Unsent {
 }
 
 /// Some of the newest version's rows.
-pub struct Consignment {
+pub struct RowBatch {
     /// An int64 vector of their positions in the shard.
     pub rows: Tensor,
     /// One row for each.
@@ -48,12 +48,7 @@ impl Shard {
     }
 
     /// Takes about `bytes` of the unsent rows from `start` on, or `None` if this is not the open stream.
-    pub fn take_unsent(
-        &mut self,
-        stream: StreamId,
-        start: usize,
-        bytes: usize,
-    ) -> Option<Result<Consignment>> {
+    pub fn take_unsent(&mut self, stream: StreamId, start: usize, bytes: usize) -> Option<Result<RowBatch>> {
         let unsent = self.unsent.as_mut().filter(|unsent| unsent.stream == stream)?;
         let most = bytes.div_ceil(self.value.row_bytes() + size_of::<i64>());
         let (rows, next) = unsent.rows.take(start..self.value.rows(), most);
@@ -64,7 +59,7 @@ impl Shard {
             past::gather(&self.value, &rows, values.bytes_mut());
             let rows =
                 Tensor::from_slice(&[rows.len()], &Vec::from_iter(rows.iter().map(|&row| row as i64)))?;
-            Ok(Consignment { rows, values, next, exact })
+            Ok(RowBatch { rows, values, next, exact })
         };
         // Rows that were unmarked and not sent must not be taken for sent.
         Some(gather().inspect_err(|_| self.unsent = None))

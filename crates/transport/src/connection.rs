@@ -7,8 +7,8 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 
+use crate::handshake_limiter::{AGENT, HandshakeLimiter};
 use crate::hello::{self, Verdict};
-use crate::turnstile::{AGENT, Turnstile};
 use crate::web::{self, Visitor};
 use crate::{Error, Peer, Result, Security, Service, Tls, frame};
 
@@ -84,7 +84,7 @@ impl Connection {
     pub(crate) async fn answer(
         mut socket: TcpStream,
         security: &Security,
-        turnstile: &Turnstile,
+        handshake_limiter: &HandshakeLimiter,
     ) -> Result<Arrival> {
         let address = tune(&socket)?;
         let mut first = [0];
@@ -105,7 +105,7 @@ impl Connection {
         };
         if first == [AGENT] {
             socket.read_u8().await?;
-            if !turnstile.pass().await {
+            if !handshake_limiter.pass().await {
                 return Err(Error::Closed);
             }
         } else if first != [TLS_HANDSHAKE] {
@@ -113,7 +113,7 @@ impl Connection {
             hello::write(&mut socket, Verdict::NeedsTls as u8).await?;
             return Err(Error::Denied("the caller has no credentials".into()));
         } else {
-            turnstile.take_turn().await;
+            handshake_limiter.take_turn().await;
         }
         let mut stream = tokio_rustls::TlsAcceptor::from(tls.server.clone()).accept(socket).await?;
         let peer = Peer::from_certificates(stream.get_ref().1.peer_certificates())?;

@@ -8,12 +8,12 @@ pub mod credentials;
 mod error;
 mod expiry;
 pub mod frame;
+mod handshake_limiter;
 mod hello;
 mod keyring;
 mod listener;
 mod security;
 mod tuning;
-mod turnstile;
 pub mod web;
 
 pub use connection::{Connection, Receiver, Sender, connect};

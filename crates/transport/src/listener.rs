@@ -8,7 +8,7 @@ use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 
 use crate::connection::{Arrival, HANDSHAKE_TIMEOUT};
-use crate::turnstile::Turnstile;
+use crate::handshake_limiter::HandshakeLimiter;
 use crate::web::Visitor;
 use crate::{Connection, Error, Result, Security};
 
@@ -21,7 +21,7 @@ pub struct Listener {
     socket: TcpListener,
     address: SocketAddr,
     security: Security,
-    turnstile: Arc<Turnstile>,
+    handshake_limiter: Arc<HandshakeLimiter>,
     handshakes: JoinSet<Option<Arrival>>,
     by_age: VecDeque<AbortHandle>,
     visitors: Option<mpsc::Sender<Visitor>>,
@@ -35,12 +35,12 @@ impl Listener {
         crate::tune_for_bursts(&socket)?;
         let address = socket.local_addr()?;
         security.check_exposure(address, insecure)?;
-        let turnstile = Arc::new(Turnstile::new(|| true));
+        let handshake_limiter = Arc::new(HandshakeLimiter::new(|| true));
         Ok(Self {
             socket,
             address,
             security,
-            turnstile,
+            handshake_limiter,
             handshakes: JoinSet::new(),
             by_age: VecDeque::new(),
             visitors: None,
@@ -49,7 +49,7 @@ impl Listener {
 
     /// Under TLS, spends little on agents except while `is_wanted` says that they can be served.
     pub fn want_agents_while(&mut self, is_wanted: impl Fn() -> bool + Send + Sync + 'static) {
-        self.turnstile = Arc::new(Turnstile::new(is_wanted));
+        self.handshake_limiter = Arc::new(HandshakeLimiter::new(is_wanted));
     }
 
     /// Where it listens.
@@ -91,10 +91,12 @@ impl Listener {
         if self.by_age.len() >= MAX_HANDSHAKES {
             self.drop_oldest();
         }
-        let (security, turnstile) = (self.security.clone(), self.turnstile.clone());
+        let (security, handshake_limiter) = (self.security.clone(), self.handshake_limiter.clone());
         self.by_age.push_back(self.handshakes.spawn(async move {
-            let answered =
-                tokio::time::timeout(HANDSHAKE_TIMEOUT, Connection::answer(socket, &security, &turnstile));
+            let answered = tokio::time::timeout(
+                HANDSHAKE_TIMEOUT,
+                Connection::answer(socket, &security, &handshake_limiter),
+            );
             match answered.await.unwrap_or(Err(Error::TimedOut)) {
                 Ok(arrival) => return Some(arrival),
                 Err(error) if error.is_permanent() => tracing::warn!(%from, %error, "refused a connection"),

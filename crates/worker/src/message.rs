@@ -1,7 +1,7 @@
 //! What workers say among themselves.
 
 use serde::{Deserialize, Serialize};
-use stepwise_fabric::Cargo;
+use stepwise_fabric::Payload;
 use stepwise_program::{Place, Program, TaskId};
 use stepwise_protocol::client::SaveProgress;
 use stepwise_protocol::control::{Charge, ChoreError, ChoreOrder, ChoreOutput};
@@ -76,7 +76,7 @@ pub enum PeerMessage {
     Transfer(Transfer),
     /// Up the tree: the sender and all below it have run their parts.
     Staged(StepKey),
-    /// Asks for an echo at once. The tensors are only ballast.
+    /// Asks for an echo at once. The tensors are only padding.
     Probe(Stamp, Vec<Tensor>),
     /// Answers a probe, from the host with this id.
     Echo(Stamp, u64),
@@ -100,7 +100,7 @@ pub enum StreamMessage {
         /// The committed version that the receiver had before the stream, if it had any.
         base: Option<Version>,
     },
-    /// The parts of a [`stepwise_shard::Consignment`].
+    /// The parts of a [`stepwise_shard::RowBatch`].
     Piece {
         /// The stream.
         stream: StreamId,
@@ -117,7 +117,7 @@ pub enum StreamMessage {
 
 macro_rules! carry_transfers {
     ($($message:ty $(| $other:ident)?),*) => {$(
-        impl Cargo for $message {
+        impl Payload for $message {
             fn tensors(&mut self) -> Option<&mut Vec<Tensor>> {
                 match self {
                     Self::Transfer(Transfer { tensors, .. })

@@ -60,5 +60,5 @@ def _totals(evidence: Evidence, timeline: Timeline) -> dict[str, int]:
         "rollbacks": len(evidence.losses),
         "reads": done["read"],
         "saves": done["save"],
-        "client_crashes": len({(call.client, call.life) for call in evidence.calls if call.given_up}),
+        "client_crashes": len({(call.client, call.incarnation) for call in evidence.calls if call.given_up}),
     }

@@ -21,17 +21,17 @@ class Evidence:
 
     def __init__(self, workspace: Path, events: list[Event] | None) -> None:
         self.shape, self.events = records.read_shape(workspace), events
-        lives = records.lives(workspace)
-        self.sessions = [records.read_calls(life) for life in lives]
+        incarnations = records.incarnations(workspace)
+        self.sessions = [records.read_calls(incarnation) for incarnation in incarnations]
         self.calls = [call for session in self.sessions for call in session]
         self.violations: list[Violation] = []
         self.audit = next((call for call in self.calls if call.history is not None), None)
-        last_lives = {life.name.split(".")[0]: life for life in lives}
+        last_incarnations = {incarnation.name.split(".")[0]: incarnation for incarnation in incarnations}
         self.unfinished = [
             client
-            for client, life in last_lives.items()
+            for client, incarnation in last_incarnations.items()
             if client != records.AUDITOR
-            and not life.read_bytes().rstrip().rpartition(b"\n")[2].count(b"finished")
+            and not incarnation.read_bytes().rstrip().rpartition(b"\n")[2].count(b"finished")
         ]
         self._end = max((call.end or call.start for call in self.calls), default=0)
         self.attempts: dict[str, list[Call]] = defaultdict(list)

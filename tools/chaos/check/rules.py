@@ -116,7 +116,7 @@ def calls_take_effect_in_order(evidence: Evidence, timeline: Timeline) -> Violat
     for start, call in sorted(((_first_asked(call, evidence), call) for call in calls), key=lambda it: it[0]):
         while ended and ended[0][0] < start:
             floor = max(floor, heapq.heappop(ended)[1])
-        session, is_first = (call.client, call.life), start == call.start
+        session, is_first = (call.client, call.incarnation), start == call.start
         earliest = max(floor, session_floors[session] if is_first else 0)
         moments = _moments(call, timeline)
         moment = next(iter(moments[bisect.bisect_left(moments, (earliest,)) :]), None)

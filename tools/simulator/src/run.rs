@@ -114,7 +114,7 @@ fn play(
     // A call that hangs says more than that its client never finished.
     checks::bounded::check(&world.history.borrow(), world.env.now())?;
     finished?;
-    let (branches, has_resumed) = (world.env.log.branches(), world.env.log.founding() > 0);
+    let (branches, has_resumed) = (world.env.log.branches(), world.env.log.bootstrap() > 0);
     for workspace in &scenario.workspaces {
         checks::check(workspace, &world.history.borrow(), &nemesis.struck, &branches, has_resumed)?;
     }

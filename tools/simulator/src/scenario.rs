@@ -255,7 +255,7 @@ impl Scenario {
         let mut scenario =
             std::iter::repeat_with(|| Self::draw(kind, random)).find(suits).expect("there is no end");
         scenario.workspaces[0].hot_spell.set(Some(random.one_of([6, 15, 1000])));
-        (scenario.settings.least_hot_bytes, scenario.settings.spell_steps) = (1, 1);
+        (scenario.settings.least_hot_bytes, scenario.settings.window_steps) = (1, 1);
         // Shards are cut only after two reviews, and joined only after many.
         let haste = random.one_of([2, 4, 8]);
         scenario.clients.iter_mut().for_each(|client| client.train_faster(haste));
@@ -357,8 +357,8 @@ impl Scenario {
                 shard_grace: random.one_of([Duration::from_secs(8), Settings::default().shard_grace]),
                 checkpoints_kept: random.one_of([1, 2, 5]),
                 // Steps are few here, so plans are reviewed early, and often replaced for no gain at all.
-                spell: Duration::ZERO,
-                spell_steps: random.one_of([1, 2, 16]),
+                window: Duration::ZERO,
+                window_steps: random.one_of([1, 2, 16]),
                 least_gain_percent: random.one_of([-100, -100, 12]),
                 // Shards are tiny here, and would otherwise always be saved whole and at once.
                 least_compaction_bytes: 0,
@@ -419,7 +419,7 @@ impl Pace {
 /// In a third of the scenarios, saves and reads visit their shards in turn, as they do in a large cluster.
 fn with_few_chores(mut settings: Settings) -> Settings {
     // Likewise, plans are repaired in two thirds of them, however small they are.
-    if settings.spell_steps != 2 {
+    if settings.window_steps != 2 {
         settings.least_repaired_instructions = 0;
     }
     if settings.checkpoints_kept == 2 { Settings { chores_at_once: 2, ..settings } } else { settings }

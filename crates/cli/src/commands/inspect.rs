@@ -112,7 +112,7 @@ impl ShowStatus {
         let leader = format!("leader for {:.0} s, on {cores:.2} of a core", status.load.seconds);
         let role = |address: &String| if *address == status.leader { leader.clone() } else { String::new() };
         let masters = Table::new(["master", "role"], status.masters.iter().map(|it| [it.clone(), role(it)]));
-        let workspaces = workspaces::describe(&workspaces::pulse(self.target.config()?)?);
+        let workspaces = workspaces::describe(&workspaces::vitals_report(self.target.config()?)?);
         show(format!("{masters}\n{}\n{workspaces}", describe_machines(&status.machines, self.all)))
     }
 }

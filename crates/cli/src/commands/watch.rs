@@ -12,7 +12,7 @@ use stepwise_protocol::client::{Reply, Request};
 use stepwise_protocol::watch::{SlowStep, Vitals, Watch};
 
 use super::inspect::{Target, show};
-use super::workspaces::pulse;
+use super::workspaces::vitals_report;
 use crate::table::{Table, count, span};
 
 const TRACE_EXAMPLES: &str = "\
@@ -119,7 +119,7 @@ fn rows(step: &SlowStep) -> Vec<[String; 5]> {
 
 fn only_running(config: Config) -> anyhow::Result<String> {
     let is_running = |vitals: &Vitals| vitals.steps_per_minute > 0.0 || vitals.status.pending > 0;
-    let running = pulse(config)?.workspaces.into_iter().filter(is_running);
+    let running = vitals_report(config)?.workspaces.into_iter().filter(is_running);
     match running.map(|vitals| vitals.status.name).collect::<Vec<_>>().as_slice() {
         [] => bail!("no workspace that you may open is running steps"),
         [only] => Ok(only.clone()),
@@ -141,7 +141,7 @@ impl Dashboard {
     pub fn run(self) -> anyhow::Result<()> {
         let config = self.target.config()?;
         let mut masters = config.masters.clone();
-        let others = pulse(config.clone())?.masters;
+        let others = vitals_report(config.clone())?.masters;
         masters.extend(others.into_iter().filter(|address| !config.masters.contains(address)));
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let gateway = Gateway::bind(self.port, masters, config.security).await;

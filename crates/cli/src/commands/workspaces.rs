@@ -6,7 +6,7 @@ use clap::Args;
 use serde_json::json;
 use stepwise_client::{Client, Config};
 use stepwise_protocol::client::{Checkpoint, Reply, Request};
-use stepwise_protocol::watch::{Pulse, Vitals, Watch};
+use stepwise_protocol::watch::{Vitals, VitalsReport, Watch};
 
 use super::inspect::{Target, show};
 use crate::table::{Table, count, span};
@@ -21,9 +21,9 @@ Examples:
   stepwise checkpoints
   stepwise checkpoints night --json | jq -r '.checkpoints[-1].id'";
 
-pub(super) fn pulse(config: Config) -> anyhow::Result<Pulse> {
-    match Client::start(config)?.call(Request::Watch(Watch::Pulse, None)).wait()? {
-        Reply::Pulse(pulse) => Ok(pulse),
+pub(super) fn vitals_report(config: Config) -> anyhow::Result<VitalsReport> {
+    match Client::start(config)?.call(Request::Watch(Watch::VitalsReport, None)).wait()? {
+        Reply::VitalsReport(vitals_report) => Ok(vitals_report),
         other => bail!("the leader answered with {other:?}"),
     }
 }
@@ -37,12 +37,12 @@ pub struct ShowWorkspaces {
 
 impl ShowWorkspaces {
     pub fn run(self) -> anyhow::Result<()> {
-        let pulse = pulse(self.target.config()?)?;
+        let vitals_report = vitals_report(self.target.config()?)?;
         if self.target.json {
-            let objects: Vec<_> = pulse.workspaces.iter().map(object).collect();
+            let objects: Vec<_> = vitals_report.workspaces.iter().map(object).collect();
             return show(format!("{}\n", json!({"workspaces": objects})));
         }
-        show(describe(&pulse))
+        show(describe(&vitals_report))
     }
 }
 
@@ -58,7 +58,7 @@ fn object(vitals: &Vitals) -> serde_json::Value {
 }
 
 /// A table of the workspaces, and under it whatever is amiss with them.
-pub(super) fn describe(pulse: &Pulse) -> String {
+pub(super) fn describe(vitals_report: &VitalsReport) -> String {
     let heading = [
         "workspace",
         "owner",
@@ -73,11 +73,11 @@ pub(super) fn describe(pulse: &Pulse) -> String {
         "lost",
         "epoch",
     ];
-    let mut text = match pulse.workspaces.as_slice() {
+    let mut text = match vitals_report.workspaces.as_slice() {
         [] => "There are no workspaces that you may open.\n".into(),
         workspaces => Table::new(heading, workspaces.iter().map(row)).to_string(),
     };
-    for Vitals { status, last_rollback, .. } in &pulse.workspaces {
+    for Vitals { status, last_rollback, .. } in &vitals_report.workspaces {
         if status.missing_copies > 0 {
             text += &format!("{}: {} shards have missing copies\n", status.name, status.missing_copies);
         }
@@ -95,7 +95,9 @@ pub(super) fn describe(pulse: &Pulse) -> String {
         }
         text.extend(last_rollback.iter().map(|why| format!("{}: last rolled back: {why}\n", status.name)));
     }
-    text.extend(pulse.store_error.iter().map(|error| format!("The checkpoint store is failing: {error}\n")));
+    text.extend(
+        vitals_report.store_error.iter().map(|error| format!("The checkpoint store is failing: {error}\n")),
+    );
     text
 }
 
@@ -140,7 +142,7 @@ pub struct ShowCheckpoints {
 
 impl ShowCheckpoints {
     pub fn run(self) -> anyhow::Result<()> {
-        let mut workspaces = pulse(self.target.config()?)?.workspaces;
+        let mut workspaces = vitals_report(self.target.config()?)?.workspaces;
         if let Some(wanted) = self.workspace {
             workspaces.retain(|vitals| vitals.status.name == wanted);
             ensure!(!workspaces.is_empty(), "there is no workspace '{wanted}' that you may open");

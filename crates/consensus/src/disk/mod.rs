@@ -2,14 +2,14 @@
 //!
 //! ```text
 //! lock
-//! life-ID/snapshot    the state as of some entry
-//! life-ID/log-N       the entries after it, in segments
+//! incarnation-ID/snapshot    the state as of some entry
+//! incarnation-ID/log-N       the entries after it, in segments
 //! ```
 //!
-//! Each life writes a folder of its own, and reads none while it runs. The folder of the life before is kept
+//! Each incarnation writes a folder of its own, and reads none while it runs. The folder of the incarnation before is kept
 //! until the new one has caught up, since until then it may hold the only copy of a commit.
 
-mod remains;
+mod old_log;
 mod snapshot;
 mod writer;
 
@@ -17,13 +17,13 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 
-pub(crate) use remains::{Remains, Summary};
+pub(crate) use old_log::{OldLog, Summary};
 pub(crate) use snapshot::Label;
 pub(crate) use writer::{Change, Writer};
 
-use crate::raft::LifeId;
+use crate::raft::IncarnationId;
 
-const LIFE_PREFIX: &str = "life-";
+const INCARNATION_PREFIX: &str = "incarnation-";
 
 pub(crate) struct Disk {
     folder: PathBuf,
@@ -43,12 +43,12 @@ impl Disk {
         }
     }
 
-    /// The best log that earlier lives left. Those that are behind it are removed.
-    pub fn remains(&self) -> io::Result<Option<Remains>> {
+    /// The best log that earlier incarnations left. Those that are behind it are removed.
+    pub fn old_log(&self) -> io::Result<Option<OldLog>> {
         let mut found = Vec::new();
-        for (life, folder) in numbered(&self.folder, LIFE_PREFIX)? {
-            match Remains::read(&folder) {
-                Ok(Some(remains)) => found.push((life, remains)),
+        for (incarnation, folder) in numbered(&self.folder, INCARNATION_PREFIX)? {
+            match OldLog::read(&folder) {
+                Ok(Some(old_log)) => found.push((incarnation, old_log)),
                 Ok(None) => fs::remove_dir_all(folder)?,
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                     tracing::error!(folder = %folder.display(), %error, "a damaged log counts as none");
@@ -56,22 +56,26 @@ impl Disk {
                 Err(error) => return Err(error),
             }
         }
-        found.sort_by_key(|(_, remains)| (remains.summary.rank(), remains.summary.term));
-        let best = found.pop().map(|(_, remains)| remains);
-        found.iter().try_for_each(|(life, _)| fs::remove_dir_all(self.life_folder(*life)))?;
+        found.sort_by_key(|(_, old_log)| (old_log.summary.rank(), old_log.summary.term));
+        let best = found.pop().map(|(_, old_log)| old_log);
+        found
+            .iter()
+            .try_for_each(|(incarnation, _)| fs::remove_dir_all(self.incarnation_folder(*incarnation)))?;
         Ok(best)
     }
 
-    /// Starts a new life's folder.
-    pub fn begin(&self, life: LifeId, label: Label) -> io::Result<Writer> {
-        fs::create_dir_all(self.life_folder(life))?;
+    /// Starts a new incarnation's folder.
+    pub fn begin(&self, incarnation: IncarnationId, label: Label) -> io::Result<Writer> {
+        fs::create_dir_all(self.incarnation_folder(incarnation))?;
         sync_folder(&self.folder)?;
-        Writer::start(self.life_folder(life), label)
+        Writer::start(self.incarnation_folder(incarnation), label)
     }
 
-    /// Removes what every other life left.
-    pub fn keep_only(&self, life: LifeId) -> io::Result<()> {
-        let mut others = numbered(&self.folder, LIFE_PREFIX)?.into_iter().filter(|(other, _)| *other != life);
+    /// Removes what every other incarnation left.
+    pub fn keep_only(&self, incarnation: IncarnationId) -> io::Result<()> {
+        let mut others = numbered(&self.folder, INCARNATION_PREFIX)?
+            .into_iter()
+            .filter(|(other, _)| *other != incarnation);
         others.try_for_each(|(_, folder)| {
             // The snapshot goes first: without it a folder is no log, rather than a log with a hole.
             let _ = fs::remove_file(folder.join(snapshot::FILE));
@@ -79,8 +83,8 @@ impl Disk {
         })
     }
 
-    fn life_folder(&self, life: LifeId) -> PathBuf {
-        self.folder.join(format!("{LIFE_PREFIX}{life}"))
+    fn incarnation_folder(&self, incarnation: IncarnationId) -> PathBuf {
+        self.folder.join(format!("{INCARNATION_PREFIX}{incarnation}"))
     }
 }
 

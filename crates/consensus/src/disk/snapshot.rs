@@ -18,9 +18,9 @@ const CHUNK_BYTES: usize = 4 << 20;
 /// Whose log a folder holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Label {
-    pub lineage: u64,
+    pub history_id: u64,
     /// The address that its master had.
-    pub seat: String,
+    pub member_slot: String,
 }
 
 /// Replaces the folder's snapshot, atomically and durably.

@@ -38,7 +38,7 @@ enum Job {
     Stop(oneshot::Sender<()>),
 }
 
-/// A handle on one life's folder. Raft bounds the queue: it sends only what awaits a commit.
+/// A handle on one incarnation's folder. Raft bounds the queue: it sends only what awaits a commit.
 #[derive(Clone)]
 pub(crate) struct Writer {
     jobs: mpsc::Sender<Job>,

@@ -1,4 +1,4 @@
-//! The log in memory. A life never reads its own disk, so the disk is only written.
+//! The log in memory. An incarnation never reads its own disk, so the disk is only written.
 
 use std::collections::VecDeque;
 use std::io;
@@ -87,7 +87,7 @@ impl RaftLogStorage<Types> for Log {
         self.clone()
     }
 
-    /// Only the term need outlast this life, so that a founding can start above it.
+    /// Only the term need outlast this incarnation, so that a bootstrap can start above it.
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         self.writer.write_and_wait(Change::Term(vote.leader_id.term)).await?;
         self.held().vote = Some(*vote);

@@ -22,10 +22,10 @@ openraft::declare_raft_types!(
     pub(crate) Types:
         D = Batch,
         R = (),
-        NodeId = LifeId,
-        Node = Seat,
+        NodeId = IncarnationId,
+        Node = MemberSlot,
         // At most one leader in a term, so that a term alone can fence an old one.
-        LeaderId = openraft::impls::leader_id_std::LeaderId<u64, LifeId>,
+        LeaderId = openraft::impls::leader_id_std::LeaderId<u64, IncarnationId>,
 );
 
 pub(crate) type Raft<M> = openraft::Raft<Types, Replica<M>>;
@@ -37,8 +37,8 @@ pub(crate) type Snapshot = alias::SnapshotOf<Types, Bytes>;
 pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 pub(crate) type Vote = alias::VoteOf<Types>;
 
-/// One life of a node, and its id in Raft: random, and never used again.
-pub(crate) type LifeId = u64;
+/// One incarnation of a node, and its id in Raft: random, and never used again.
+pub(crate) type IncarnationId = u64;
 
 pub(crate) fn random_id() -> u64 {
     RandomState::new().hash_one(std::process::id())
@@ -50,22 +50,22 @@ pub(crate) fn term_of(id: &LogId) -> u64 {
 
 /// Where a member is.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Seat {
+pub(crate) struct MemberSlot {
     pub address: String,
 }
 
-/// Each address in a membership once, though a seat that is changing hands has two lives.
+/// Each address in a membership once, though a member slot that is changing hands has two incarnations.
 pub(crate) fn addresses(membership: &Membership) -> BTreeSet<String> {
-    membership.nodes().map(|(_, seat)| seat.address.clone()).collect()
+    membership.nodes().map(|(_, member_slot)| member_slot.address.clone()).collect()
 }
 
-/// Which Raft group a life is in. Messages never cross between groups.
+/// Which Raft group an incarnation is in. Messages never cross between groups.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Group {
-    /// Names an unbroken history. A later lineage has a larger number.
-    pub lineage: u64,
-    /// Random for each founding.
-    pub founding: u64,
+    /// Names an unbroken history. A later history has a larger number.
+    pub history_id: u64,
+    /// Random for each bootstrap.
+    pub bootstrap: u64,
 }
 
 /// The records of one log entry, each in postcard's form, end to end.

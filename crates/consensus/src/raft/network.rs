@@ -10,7 +10,7 @@ use openraft::raft::{
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use stepwise_transport::Security;
 
-use super::{Group, LifeId, Seat, Snapshot, Types, Vote};
+use super::{Group, IncarnationId, MemberSlot, Snapshot, Types, Vote};
 use crate::rpc::{Link, RaftCall, Reply, Request};
 use crate::{Error, Result};
 
@@ -22,21 +22,21 @@ pub(crate) struct Network {
 impl RaftNetworkFactory<Types> for Network {
     type Network = Member;
 
-    async fn new_client(&mut self, life: LifeId, seat: &Seat) -> Member {
-        Member { group: self.group, life, link: Link::new(&seat.address, &self.security) }
+    async fn new_client(&mut self, incarnation: IncarnationId, member_slot: &MemberSlot) -> Member {
+        Member { group: self.group, incarnation, link: Link::new(&member_slot.address, &self.security) }
     }
 }
 
-/// One life of another member. Whatever else now listens at its address is as good as unreachable.
+/// One incarnation of another member. Whatever else now listens at its address is as good as unreachable.
 pub(crate) struct Member {
     group: Group,
-    life: LifeId,
+    incarnation: IncarnationId,
     link: Link,
 }
 
 impl Member {
     async fn call(&mut self, call: RaftCall) -> Result<Reply> {
-        self.link.call(Request::Raft(self.group, self.life, call)).await
+        self.link.call(Request::Raft(self.group, self.incarnation, call)).await
     }
 
     async fn ask_vote(&mut self, call: RaftCall) -> Result<VoteResponse<Types>, RPCError<Types>> {
@@ -88,7 +88,7 @@ impl RaftNetworkV2<Types> for Member {
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let request = Request::Raft(self.group, self.life, RaftCall::Install(vote, snapshot.meta));
+        let request = Request::Raft(self.group, self.incarnation, RaftCall::Install(vote, snapshot.meta));
         tokio::select! {
             closed = cancel => Err(closed.into()),
             answer = self.link.call_with(snapshot.snapshot, request) => match answer {

@@ -1,109 +1,147 @@
-//! When a life gives up, and when and from what a group is founded. Pure functions of a survey.
+//! When an incarnation gives up, and when and from what a group is bootstrapped. Pure functions of a discovery.
 
 use std::collections::BTreeSet;
 
-use super::Survey;
+use super::Discovery;
 use crate::disk::Summary;
-use crate::raft::LifeId;
-use crate::rpc::{Running, Standing};
+use crate::raft::IncarnationId;
+use crate::rpc::{PeerStatus, Running};
 
-/// A founding that the survey allows.
+/// A bootstrap that the discovery allows.
 #[derive(Debug)]
 pub(crate) struct Plan<'a> {
     /// The one that has the best log, and so the only one that acts on this plan.
-    pub founder: &'a Standing,
-    /// The log to go on from. Without one, a new lineage starts.
+    pub bootstrapper: &'a PeerStatus,
+    /// The log to go on from. Without one, a new history starts.
     pub log: Option<&'a Summary>,
-    pub voters: Vec<&'a Standing>,
-    /// Seats to keep open for masters that are not there.
+    pub voters: Vec<&'a PeerStatus>,
+    /// Member slots to keep open for masters that are not there.
     pub vacant: BTreeSet<String>,
 }
 
-/// The founding that needs no one's word, or else the addresses that it waits for.
+/// The bootstrap that needs no one's word, or else the addresses that it waits for.
 ///
-/// Every voter must be waiting. Then none of the old lives is left to commit anything more, and since a
+/// Every voter must be waiting. Then none of the old incarnations is left to commit anything more, and since a
 /// commit is on a majority of the disks, the best log has them all unless a majority are old or empty.
-pub(crate) fn founding<'a>(survey: &'a Survey, peers: &[String]) -> Result<Plan<'a>, BTreeSet<String>> {
+pub(crate) fn bootstrap<'a>(
+    discovery: &'a Discovery,
+    peers: &[String],
+) -> Result<Plan<'a>, BTreeSet<String>> {
     let peers: BTreeSet<String> = peers.iter().cloned().collect();
-    let best = best(survey);
+    let best = best(discovery);
     let wanted =
         best.map_or_else(|| peers.clone(), |(_, log)| log.voters.iter().flatten().cloned().collect());
-    let seats = best.map_or(&peers, |(_, log)| &log.seats);
+    let member_slots = best.map_or(&peers, |(_, log)| &log.member_slots);
     let absent = |addresses: &BTreeSet<String>| -> BTreeSet<String> {
-        addresses.iter().filter(|seat| !waiting(survey).any(|one| sits_at(one, seat))).cloned().collect()
+        addresses
+            .iter()
+            .filter(|member_slot| !waiting(discovery).any(|one| sits_at(one, member_slot)))
+            .cloned()
+            .collect()
     };
 
-    let voters: Vec<_> = waiting(survey).filter(|one| wanted.iter().any(|seat| sits_at(one, seat))).collect();
+    let voters: Vec<_> =
+        waiting(discovery).filter(|one| wanted.iter().any(|member_slot| sits_at(one, member_slot))).collect();
     if voters.len() < wanted.len() || !absent(&wanted).is_empty() {
         return Err(absent(&wanted));
     }
     // A disk from a time when the cluster was smaller must not found a second one beside it.
-    if let Some(others) = [seats, &peers].into_iter().find(|all| absent(all).len() * 2 > all.len()) {
+    if let Some(others) = [member_slots, &peers].into_iter().find(|all| absent(all).len() * 2 > all.len()) {
         return Err(absent(others));
     }
-    let founder = best.map(|(holder, _)| holder).or(voters.first().copied()).ok_or_else(BTreeSet::new)?;
+    let bootstrapper =
+        best.map(|(holder, _)| holder).or(voters.first().copied()).ok_or_else(BTreeSet::new)?;
     let log = best.map(|(_, log)| log).filter(|log| is_credible(log, &voters));
-    let vacant = (seats - &wanted).into_iter().filter(|seat| voters.iter().all(|one| one.address != *seat));
-    Ok(Plan { founder, log, vacant: vacant.collect(), voters })
+    let vacant = (member_slots - &wanted)
+        .into_iter()
+        .filter(|member_slot| voters.iter().all(|one| one.address != *member_slot));
+    Ok(Plan { bootstrapper, log, vacant: vacant.collect(), voters })
 }
 
-/// The founding on the operator's word, by `founder`. A missing master may hold commits that no other does,
+/// The bootstrap on the operator's word, by `bootstrapper`. A missing master may hold commits that no other does,
 /// so no log can be trusted.
-pub(crate) fn forced_founding<'a>(survey: &'a Survey, founder: &'a Standing, peers: &[String]) -> Plan<'a> {
-    let seats = best(survey).map_or_else(|| peers.iter().cloned().collect(), |(_, log)| log.seats.clone());
-    let belongs = |one: &&Standing| one.life == founder.life || seats.iter().any(|seat| sits_at(one, seat));
-    let voters: Vec<_> = waiting(survey).filter(belongs).collect();
-    let vacant = seats.iter().filter(|seat| !voters.iter().any(|one| sits_at(one, seat))).cloned().collect();
-    Plan { founder, log: None, voters, vacant }
+pub(crate) fn forced_bootstrap<'a>(
+    discovery: &'a Discovery,
+    bootstrapper: &'a PeerStatus,
+    peers: &[String],
+) -> Plan<'a> {
+    let member_slots =
+        best(discovery).map_or_else(|| peers.iter().cloned().collect(), |(_, log)| log.member_slots.clone());
+    let belongs = |one: &&PeerStatus| {
+        one.incarnation == bootstrapper.incarnation
+            || member_slots.iter().any(|member_slot| sits_at(one, member_slot))
+    };
+    let voters: Vec<_> = waiting(discovery).filter(belongs).collect();
+    let vacant = member_slots
+        .iter()
+        .filter(|member_slot| !voters.iter().any(|one| sits_at(one, member_slot)))
+        .cloned()
+        .collect();
+    Plan { bootstrapper, log: None, voters, vacant }
 }
 
-/// Why the running life `id`, which has no leader, will never have one. `overdue` says that it has waited
-/// long enough for any founding to have reached all of its members.
-pub(crate) fn hopeless(id: LifeId, own: &Running, survey: &Survey, overdue: bool) -> Option<&'static str> {
-    if let Some((_, leader)) = survey.leader() {
+/// Why the running incarnation `id`, which has no leader, will never have one. `overdue` says that it has waited
+/// long enough for any bootstrap to have reached all of its members.
+pub(crate) fn hopeless(
+    id: IncarnationId,
+    own: &Running,
+    discovery: &Discovery,
+    overdue: bool,
+) -> Option<&'static str> {
+    if let Some((_, leader)) = discovery.leader() {
         let belongs = leader.group == own.group && leader.members.iter().any(|(member, _)| *member == id);
         return (!belongs).then_some("the cluster has gone on without it");
     }
     if own.voters.iter().all(BTreeSet::is_empty) {
         return Some("its leader went before it had caught up");
     }
-    // Silence proves nothing. Only another life at the same address shows that one has ended.
-    let has_ended = |(life, address): &&(LifeId, String)| {
-        survey.at(address).is_some_and(|now| {
-            now.life != *life || now.running().map_or(overdue, |running| running.group != own.group)
+    // Silence proves nothing. Only another incarnation at the same address shows that one has ended.
+    let has_ended = |(incarnation, address): &&(IncarnationId, String)| {
+        discovery.at(address).is_some_and(|now| {
+            now.incarnation != *incarnation
+                || now.running().map_or(overdue, |running| running.group != own.group)
         })
     };
-    let ended: BTreeSet<_> = own.members.iter().filter(has_ended).map(|(life, _)| *life).collect();
+    let ended: BTreeSet<_> =
+        own.members.iter().filter(has_ended).map(|(incarnation, _)| *incarnation).collect();
     let blocked = own.voters.iter().any(|voters| (voters - &ended).len() * 2 <= voters.len());
     // Its own idea of the members may be out of date, so in the end it also goes by the others' logs.
-    let is_waiting = |seat: &&String| waiting(survey).any(|one| sits_at(one, seat));
-    let most_wait = |seats: &BTreeSet<String>| seats.iter().filter(is_waiting).count() * 2 >= seats.len();
-    let awaited = overdue && best(survey).is_some_and(|(_, log)| log.voters.iter().any(most_wait));
+    let is_waiting = |member_slot: &&String| waiting(discovery).any(|one| sits_at(one, member_slot));
+    let most_wait = |member_slots: &BTreeSet<String>| {
+        member_slots.iter().filter(is_waiting).count() * 2 >= member_slots.len()
+    };
+    let awaited = overdue && best(discovery).is_some_and(|(_, log)| log.voters.iter().any(most_wait));
     (blocked || awaited).then_some("too many of the other masters have restarted")
 }
 
-fn waiting(survey: &Survey) -> impl Iterator<Item = &Standing> {
-    survey.standings.iter().filter(|standing| standing.running().is_none())
+fn waiting(discovery: &Discovery) -> impl Iterator<Item = &PeerStatus> {
+    discovery.peer_statuses.iter().filter(|peer_status| peer_status.running().is_none())
 }
 
 /// Of equal logs, the one at the lowest address.
-fn best(survey: &Survey) -> Option<(&Standing, &Summary)> {
-    let logs = survey.standings.iter().rev().filter_map(|standing| Some((standing, standing.remains()?)));
+fn best(discovery: &Discovery) -> Option<(&PeerStatus, &Summary)> {
+    let logs = discovery
+        .peer_statuses
+        .iter()
+        .rev()
+        .filter_map(|peer_status| Some((peer_status, peer_status.old_log()?)));
     logs.max_by_key(|(_, log)| log.rank())
 }
 
-/// A master that brings a seat's disk to a new address stands for that seat too.
-fn sits_at(standing: &Standing, seat: &str) -> bool {
-    standing.address == seat || standing.remains().is_some_and(|log| log.label.seat == seat)
+/// A master that brings a member slot's disk to a new address stands for that member slot too.
+fn sits_at(peer_status: &PeerStatus, member_slot: &str) -> bool {
+    peer_status.address == member_slot
+        || peer_status.old_log().is_some_and(|log| log.label.member_slot == member_slot)
 }
 
-/// Whether every quorum that could have committed something includes a disk of this lineage.
-fn is_credible(best: &Summary, voters: &[&Standing]) -> bool {
-    let logs = || voters.iter().filter_map(|one| Some((*one, one.remains()?)));
-    best.voters.iter().all(|seats| {
+/// Whether every quorum that could have committed something includes a disk of this history.
+fn is_credible(best: &Summary, voters: &[&PeerStatus]) -> bool {
+    let logs = || voters.iter().filter_map(|one| Some((*one, one.old_log()?)));
+    best.voters.iter().all(|member_slots| {
         let kept = logs().filter(|(one, log)| {
-            log.label.lineage == best.label.lineage && seats.iter().any(|seat| sits_at(one, seat))
+            log.label.history_id == best.label.history_id
+                && member_slots.iter().any(|member_slot| sits_at(one, member_slot))
         });
-        kept.count() * 2 >= seats.len()
+        kept.count() * 2 >= member_slots.len()
     })
 }

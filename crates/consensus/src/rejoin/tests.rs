@@ -4,41 +4,42 @@ use std::collections::BTreeSet;
 
 use openraft::vote::leader_id_std::CommittedLeaderId;
 
-use super::Survey;
-use super::rules::{founding, hopeless};
+use super::Discovery;
+use super::rules::{bootstrap, hopeless};
 use crate::disk::{Label, Summary};
 use crate::raft::{Group, LogId};
-use crate::rpc::{Running, Stage, Standing};
+use crate::rpc::{PeerStatus, Running, Stage};
 
-fn seats<T: FromIterator<String>>(letters: &str) -> T {
+fn member_slots<T: FromIterator<String>>(letters: &str) -> T {
     letters.chars().map(String::from).collect()
 }
 
-/// A waiting master whose log is of this lineage, and ends at this term and index.
-fn holder(address: char, (lineage, term, index): (u64, u64, u64), voters: &str) -> Standing {
-    let label = Label { lineage, seat: address.into() };
+/// A waiting master whose log is of this history, and ends at this term and index.
+fn holder(address: char, (history_id, term, index): (u64, u64, u64), voters: &str) -> PeerStatus {
+    let label = Label { history_id, member_slot: address.into() };
     let last = LogId::new(CommittedLeaderId::new(term), index);
-    let summary = Summary { label, last, term, voters: vec![seats(voters)], seats: seats(voters) };
-    Standing { stage: Stage::Waiting(Some(summary)), ..empty(address) }
+    let summary =
+        Summary { label, last, term, voters: vec![member_slots(voters)], member_slots: member_slots(voters) };
+    PeerStatus { stage: Stage::Waiting(Some(summary)), ..empty(address) }
 }
 
-fn empty(address: char) -> Standing {
-    Standing { address: address.into(), life: 1000 + address as u64, stage: Stage::Waiting(None) }
+fn empty(address: char) -> PeerStatus {
+    PeerStatus { address: address.into(), incarnation: 1000 + address as u64, stage: Stage::Waiting(None) }
 }
 
-fn outcome(peers: &str, standings: impl Into<Vec<Standing>>) -> String {
-    let survey = Survey { standings: standings.into(), silent: Vec::new() };
-    match founding(&survey, &seats::<Vec<_>>(peers)) {
-        Ok(plan) if plan.log.is_some() => format!("{} resumes", plan.founder.address),
-        Ok(plan) => format!("{} starts anew", plan.founder.address),
+fn outcome(peers: &str, peer_statuses: impl Into<Vec<PeerStatus>>) -> String {
+    let discovery = Discovery { peer_statuses: peer_statuses.into(), silent: Vec::new() };
+    match bootstrap(&discovery, &member_slots::<Vec<_>>(peers)) {
+        Ok(plan) if plan.log.is_some() => format!("{} resumes", plan.bootstrapper.address),
+        Ok(plan) => format!("{} starts anew", plan.bootstrapper.address),
         Err(absent) => format!("wait for {}", absent.into_iter().collect::<String>()),
     }
 }
 
 #[test]
 fn a_later_term_beats_a_longer_log() {
-    let standings = [holder('a', (1, 2, 90), "abc"), holder('b', (1, 3, 50), "abc"), empty('c')];
-    assert_eq!(outcome("abc", standings), "b resumes");
+    let peer_statuses = [holder('a', (1, 2, 90), "abc"), holder('b', (1, 3, 50), "abc"), empty('c')];
+    assert_eq!(outcome("abc", peer_statuses), "b resumes");
 }
 
 #[test]
@@ -54,7 +55,7 @@ fn a_disk_from_before_the_cluster_grew_founds_nothing_alone() {
 }
 
 #[test]
-fn disks_of_an_earlier_lineage_count_as_empty() {
+fn disks_of_an_earlier_history_id_count_as_empty() {
     let [old, new] = [(1, 9, 900), (2, 2, 5)];
     let abc = |logs: [_; 3]| {
         [holder('a', logs[0], "abc"), holder('b', logs[1], "abc"), holder('c', logs[2], "abc")]
@@ -64,12 +65,13 @@ fn disks_of_an_earlier_lineage_count_as_empty() {
 }
 
 #[test]
-fn a_life_gives_up_on_proof_and_never_on_silence() {
+fn a_incarnation_gives_up_on_proof_and_never_on_silence() {
     let members = vec![(1, "a".into()), (2, "b".into()), (3, "gone".into())];
-    let (group, voters) = (Group { lineage: 1, founding: 1 }, vec![BTreeSet::from([1, 2, 3])]);
+    let (group, voters) = (Group { history_id: 1, bootstrap: 1 }, vec![BTreeSet::from([1, 2, 3])]);
     let own = Running { group, leads: false, members, voters, last_index: Some(9) };
-    let gives_up = |standings: &[Standing], overdue| {
-        hopeless(1, &own, &Survey { standings: standings.into(), silent: Vec::new() }, overdue).is_some()
+    let gives_up = |peer_statuses: &[PeerStatus], overdue| {
+        hopeless(1, &own, &Discovery { peer_statuses: peer_statuses.into(), silent: Vec::new() }, overdue)
+            .is_some()
     };
     assert!(!gives_up(&[], true));
     assert!(!gives_up(&[holder('b', (1, 2, 9), "abc")], true));

@@ -183,7 +183,7 @@ impl Cluster {
     }
 
     /// Once no one leads: forgets what was acknowledged, lets `resume` act, and expects an empty state.
-    pub fn expect_new_lineage(&mut self, resume: impl FnOnce(&mut Self)) {
+    pub fn expect_new_history_id(&mut self, resume: impl FnOnce(&mut Self)) {
         *self.book.lock().unwrap() = Book::default();
         resume(self);
         self.await_progress();

@@ -26,7 +26,7 @@ fn a_lone_member_resumes_and_compacts_its_log() {
         cluster.run(0);
         cluster.await_progress();
     }
-    await_some("old segments and lives to go", || {
+    await_some("old segments and incarnations to go", || {
         let segments = files(&cluster, 0, "log-");
         (segments.len() <= 2 && !segments.iter().any(|path| path.ends_with("log-0"))).then_some(())
     });
@@ -131,7 +131,7 @@ fn with_most_disks_gone_the_last_is_not_passed_off_as_whole() {
         cluster.wipe(member);
     }
     cluster.expect_standstill();
-    cluster.expect_new_lineage(|cluster| lost.into_iter().for_each(|member| cluster.run(member)));
+    cluster.expect_new_history_id(|cluster| lost.into_iter().for_each(|member| cluster.run(member)));
 }
 
 #[test]
@@ -143,12 +143,12 @@ fn the_operators_word_is_taken_while_the_last_member_still_believes_that_it_lead
 }
 
 #[test]
-fn the_operators_word_starts_a_new_lineage_which_the_missing_then_join() {
+fn the_operators_word_starts_a_new_history_id_which_the_missing_then_join() {
     let mut cluster = Cluster::start(3);
     assert!(block_on(cluster.admin().resume()).unwrap_err().to_string().contains("is running"));
     (1..3).for_each(|member| cluster.kill(member));
     cluster.expect_standstill();
-    cluster.expect_new_lineage(|cluster| assert!(!block_on(cluster.admin().resume()).unwrap()));
+    cluster.expect_new_history_id(|cluster| assert!(!block_on(cluster.admin().resume()).unwrap()));
 
     // The two old logs are longer and a majority, and must still lose.
     cluster.kill(0);
@@ -196,16 +196,18 @@ fn a_torn_tail_is_harmless_and_a_damaged_snapshot_is_never_used() {
     cluster.run(0);
     cluster.await_progress();
 
-    await_some("the last life's log to go", || (files(&cluster, 0, "snapshot").len() == 1).then_some(()));
+    await_some("the last incarnation's log to go", || {
+        (files(&cluster, 0, "snapshot").len() == 1).then_some(())
+    });
     cluster.kill(0);
     let snapshot = files(&cluster, 0, "snapshot").into_iter().min().unwrap();
     let mut bytes = std::fs::read(&snapshot).unwrap();
     *bytes.last_mut().unwrap() ^= 1;
     std::fs::write(snapshot, bytes).unwrap();
-    cluster.expect_new_lineage(|cluster| cluster.run(0));
+    cluster.expect_new_history_id(|cluster| cluster.run(0));
 }
 
-/// Restarts strike at any point of a rejoin or a founding. Only member 0's disk ever goes bad.
+/// Restarts strike at any point of a rejoin or a bootstrap. Only member 0's disk ever goes bad.
 #[test]
 fn restarts_in_the_middle_of_recovery() {
     let setting = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());

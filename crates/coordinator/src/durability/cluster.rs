@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use stepwise_ledger::Ledger;
 use stepwise_program::MachineId;
 use stepwise_protocol::client::{Allowance, Reply, Subject};
-use stepwise_protocol::{Epoch, StepKey, Tally, WorkspaceId};
+use stepwise_protocol::{ChangeCount, Epoch, StepKey, WorkspaceId};
 
 use super::StoreResult;
 use super::allowances::AllowanceWriter;
@@ -91,7 +91,7 @@ impl ClusterDurability {
         cx: &mut Context,
         machine: MachineId,
         progress: &[StepKey],
-        tallies: &[(WorkspaceId, Tally)],
+        change_counts: &[(WorkspaceId, ChangeCount)],
     ) {
         let ledger = &cx.ledger;
         // The epochs that this leader has begun may be the very ones that the log had lost.
@@ -102,15 +102,15 @@ impl ClusterDurability {
             Some(state) => key.epoch > state.epoch || is_reused(key) || key.ticket > state.ticket,
             None => key.workspace >= ledger.next_workspace,
         };
-        let is_higher = |(id, tally): &(WorkspaceId, Tally)| {
-            ledger.workspaces.get(id).is_some_and(|state| state.tally < *tally)
+        let is_higher = |(id, change_count): &(WorkspaceId, ChangeCount)| {
+            ledger.workspaces.get(id).is_some_and(|state| state.change_count < *change_count)
         };
-        if progress.iter().any(is_news) || tallies.iter().any(is_higher) {
+        if progress.iter().any(is_news) || change_counts.iter().any(is_higher) {
             return distrust_log(cx, "a machine");
         }
         let is_dropped =
             |id: &WorkspaceId| *id < ledger.next_workspace && !ledger.workspaces.contains_key(id);
-        for id in tallies.iter().map(|&(id, _)| id).filter(is_dropped) {
+        for id in change_counts.iter().map(|&(id, _)| id).filter(is_dropped) {
             self.tombstones.release_witness(machine, id);
         }
     }

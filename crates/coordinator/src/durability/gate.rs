@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use stepwise_ledger::manifest::Serial;
 use stepwise_protocol::client::{Error, Reply};
-use stepwise_protocol::{Tally, WorkspaceId};
+use stepwise_protocol::{ChangeCount, WorkspaceId};
 
 use crate::context::Context;
 use crate::io::{ConnectionId, Effect};
@@ -41,12 +41,12 @@ struct Unstored {
     since: Duration,
 }
 
-/// A reply that may tell of anything up to `tally`.
+/// A reply that may tell of anything up to `change_count`.
 #[derive(Debug)]
 struct Unwitnessed {
     connection: ConnectionId,
     reply: Effect,
-    tally: Tally,
+    change_count: ChangeCount,
     since: Duration,
 }
 
@@ -81,11 +81,20 @@ impl Gate {
         self.take(&Awaited::Workspace(id), |_| true).into_iter().map(|held| held.caller).collect()
     }
 
-    pub(super) fn hold_for_witnesses(&mut self, id: WorkspaceId, reply: Effect, tally: Tally, now: Duration) {
+    pub(super) fn hold_for_witnesses(
+        &mut self,
+        id: WorkspaceId,
+        reply: Effect,
+        change_count: ChangeCount,
+        now: Duration,
+    ) {
         let Effect::Reply(connection, ..) = reply else { unreachable!("only replies are held") };
         let queue = self.for_witnesses.entry(id).or_default();
-        assert!(queue.back().is_none_or(|last| last.tally <= tally), "the durable tally only grows");
-        queue.push_back(Unwitnessed { connection, reply, tally, since: now });
+        assert!(
+            queue.back().is_none_or(|last| last.change_count <= change_count),
+            "the durable change count only grows"
+        );
+        queue.push_back(Unwitnessed { connection, reply, change_count, since: now });
     }
 
     /// Since when a reply has waited for this workspace's witnesses.
@@ -93,18 +102,18 @@ impl Gate {
         self.for_witnesses.get(&id)?.front().map(|first| first.since)
     }
 
-    /// Moves to `replies` all that tell of no more than their workspace's `proven` tally. Gives up any connection with
+    /// Moves to `replies` all that tell of no more than their workspace's `proven` change count. Gives up any connection with
     /// a reply that `is_overdue`, judging by its arrival, and says which.
     pub fn release_witnessed(
         &mut self,
-        proven: impl Fn(WorkspaceId) -> Tally,
+        proven: impl Fn(WorkspaceId) -> ChangeCount,
         is_overdue: impl Fn(Duration) -> bool,
         replies: &mut Vec<Effect>,
     ) -> BTreeSet<ConnectionId> {
         let mut overdue = BTreeSet::new();
         self.for_witnesses.retain(|&id, queue| {
             let proven = proven(id);
-            while let Some(first) = queue.pop_front_if(|first| first.tally <= proven) {
+            while let Some(first) = queue.pop_front_if(|first| first.change_count <= proven) {
                 replies.push(first.reply);
             }
             while let Some(connection) =

@@ -33,7 +33,7 @@ const MERGED_STEPS: u64 = 32_768;
 #[derive(Debug)]
 pub(super) struct Publisher {
     id: WorkspaceId,
-    /// Whether the book has changed since the last manifest was begun.
+    /// Whether the metadata has changed since the last manifest was begun.
     has_changed: bool,
     /// Whether there may be parts that nothing needs.
     has_garbage: bool,
@@ -45,7 +45,7 @@ pub(super) struct Publisher {
     retry_at: Duration,
 }
 
-/// What is being written to the store and is not in the book yet, so that a sweep must spare it.
+/// What is being written to the store and is not in the metadata yet, so that a sweep must spare it.
 #[derive(Debug)]
 pub struct Unrecorded {
     /// The serial number of the oldest save that is under way.
@@ -94,7 +94,8 @@ impl Publisher {
 
     /// Writes the history again from this file on, before any further manifest. False if the file is no longer needed.
     pub fn rewrite_history(&mut self, cx: &mut Context, path: &str) -> bool {
-        let Some(intact) = manifest::history_paths(cx.book(self.id)).iter().position(|it| it == path) else {
+        let Some(intact) = manifest::history_paths(cx.metadata(self.id)).iter().position(|it| it == path)
+        else {
             return false;
         };
         tracing::warn!(path, "a file of history is missing or damaged, and will be written again");
@@ -134,7 +135,7 @@ impl Publisher {
         match (progress, self.writing.take_if(|_| progress != Progress::Pending)) {
             (_, None) => {}
             (Progress::Done, Some(Writing::History(_, kept, archive))) => {
-                self.has_old_history |= kept < cx.book(self.id).archives.len();
+                self.has_old_history |= kept < cx.metadata(self.id).archives.len();
                 cx.edit(self.id, Edit::Archived(kept, archive));
             }
             (Progress::Done, Some(Writing::Manifest { write, published, garbage })) => {
@@ -156,7 +157,7 @@ impl Publisher {
 
     fn is_due(&self, cx: &Context) -> bool {
         let (state, age) = (cx.state(self.id), cx.now - self.begun_at);
-        let unused_numbers = state.reserved.0.saturating_sub(state.book.committed.0);
+        let unused_numbers = state.reserved.0.saturating_sub(state.metadata.committed.0);
         let has_run = unused_numbers < RESERVED_STEPS;
         !is_generation_published(state)
             || matches!(state.activity, Activity::Waking(_))
@@ -167,48 +168,58 @@ impl Publisher {
 
     /// Writes the next file of history that a manifest would refer to, if the store lacks one.
     fn write_history(&self, cx: &mut Context) -> Option<Writing> {
-        let WorkspaceState { book, history, .. } = cx.state(self.id);
-        let named =
-            book.checkpoints.iter().map(|state| state.step).chain(book.losses.iter().map(|loss| loss.from));
-        let needed = named.max().filter(|&needed| needed > book.archived())?;
-        let end_of = |files: usize| book.archives[..files].last().map_or(StepId(0), |archive| archive.last);
-        let files = book.archives.len();
+        let WorkspaceState { metadata, history, .. } = cx.state(self.id);
+        let named = metadata
+            .checkpoints
+            .iter()
+            .map(|state| state.step)
+            .chain(metadata.losses.iter().map(|loss| loss.from));
+        let needed = named.max().filter(|&needed| needed > metadata.archived())?;
+        let end_of =
+            |files: usize| metadata.archives[..files].last().map_or(StepId(0), |archive| archive.last);
+        let files = metadata.archives.len();
         let recent = (0..files).rev().take_while(|&kept| needed.0 - end_of(kept).0 <= MERGED_STEPS).count();
         let (kept, most_stretches) =
             if recent >= FILES_A_MERGE { (files - recent, usize::MAX) } else { (files, STRETCHES_A_FILE) };
         let after = end_of(kept);
         let stretches: Vec<_> = history.extract(after, needed).take(most_stretches).collect();
-        let last = stretches.last().map(|stretch| stretch.last()).filter(|&last| last > book.archived());
+        let last = stretches.last().map(|stretch| stretch.last()).filter(|&last| last > metadata.archived());
         cx.edit(self.id, Edit::Serial);
-        let book = cx.book(self.id);
-        let archive = Archive { serial: book.serial, last: last.unwrap_or(needed) };
-        let path = manifest::history_path(&book.folder, after, archive);
+        let metadata = cx.metadata(self.id);
+        let archive = Archive { serial: metadata.serial, last: last.unwrap_or(needed) };
+        let path = manifest::history_path(&metadata.folder, after, archive);
         let call = cx.store(Some(self.id), StoreCall::Create(path, encode_history(stretches)));
         Some(Writing::History(call, kept, archive))
     }
 
     fn write_manifest(&mut self, cx: &mut Context, unrecorded: impl FnOnce() -> Unrecorded) -> Writing {
         cx.edit(self.id, Edit::Serial);
-        let WorkspaceState { book, tally, uploads, .. } = cx.state(self.id);
-        let (serial, reserved) = (book.serial, StepId(book.committed.0 + RESERVED_STEPS));
-        let name = ManifestName { stem: manifest::stem_of_name(&book.name), serial, is_tombstone: false };
+        let WorkspaceState { metadata, change_count, uploads, .. } = cx.state(self.id);
+        let (serial, reserved) = (metadata.serial, StepId(metadata.committed.0 + RESERVED_STEPS));
+        let name = ManifestName { stem: manifest::stem_of_name(&metadata.name), serial, is_tombstone: false };
         let mut garbage = vec![Garbage::manifests_before(&name)];
         if std::mem::take(&mut self.has_garbage) {
             let Unrecorded { save, inline, imports } = unrecorded();
             let being_written = uploads.values().map(|upload| upload.serial).chain(imports).collect();
-            let unneeded = [Garbage::parts(book, save), Garbage::first_values(book, inline, being_written)];
-            garbage.extend(unneeded.map(|garbage| garbage.sparing(cx.leases.paths_in(&book.folder))));
+            let unneeded =
+                [Garbage::parts(metadata, save), Garbage::first_values(metadata, inline, being_written)];
+            garbage.extend(unneeded.map(|garbage| garbage.sparing(cx.leases.paths_in(&metadata.folder))));
         }
-        garbage.extend(std::mem::take(&mut self.has_old_history).then(|| Garbage::history(book)));
+        garbage.extend(std::mem::take(&mut self.has_old_history).then(|| Garbage::history(metadata)));
         self.has_changed = false;
         self.begun_at = cx.now;
-        let published = Edit::Published { serial, generation: book.generation(), reserved, tally: *tally };
-        let bytes = encode_manifest(book, reserved);
+        let published = Edit::Published {
+            serial,
+            generation: metadata.generation(),
+            reserved,
+            change_count: *change_count,
+        };
+        let bytes = encode_manifest(metadata, reserved);
         let write = FencedWrite::start(cx, Some(self.id), name, bytes);
         Writing::Manifest { write, published: Box::new(published), garbage }
     }
 }
 
 pub(super) fn is_generation_published(state: &WorkspaceState) -> bool {
-    state.published.is_some() && state.published_generation == state.book.generation()
+    state.published.is_some() && state.published_generation == state.metadata.generation()
 }

@@ -12,7 +12,7 @@ use stepwise_ledger::manifest::{
     ALLOWANCES, FENCES, MANIFESTS, ManifestName, Token, {self},
 };
 use stepwise_ledger::packed::Packed;
-use stepwise_ledger::workspace::Book;
+use stepwise_ledger::workspace::Metadata;
 use stepwise_program::{Homes, MachineId};
 use stepwise_protocol::Generation;
 use stepwise_protocol::coverage::Probe;
@@ -48,7 +48,7 @@ enum Stage {
     ReadManifests(Vec<ManifestName>),
     /// Reads the history of a workspace, and then goes on with the `rest` of the manifests.
     ReadHistory {
-        book: Box<Book>,
+        metadata: Box<Metadata>,
         unread: Vec<String>,
         stretches: Vec<Packed>,
         rest: Vec<ManifestName>,
@@ -79,8 +79,8 @@ impl Recovery {
                 Some(name) => (name.path(), StoreCall::Get),
                 None => return self.finish(cx),
             },
-            Stage::ReadHistory { book, stretches, rest, .. } => {
-                adopt_workspace(cx, std::mem::take(book), std::mem::take(stretches));
+            Stage::ReadHistory { metadata, stretches, rest, .. } => {
+                adopt_workspace(cx, std::mem::take(metadata), std::mem::take(stretches));
                 self.stage = Stage::ReadManifests(std::mem::take(rest));
                 return self.advance(cx);
             }
@@ -106,9 +106,9 @@ impl Recovery {
             (Stage::ReadManifests(mut rest), Ok(StoreOutput::Got(Some(bytes)))) => {
                 let name = rest.pop().expect("one is being read");
                 match take_in(cx, &name, bytes) {
-                    Ok(Some(book)) => {
-                        let (unread, stretches) = (manifest::history_paths(&book), Vec::new());
-                        Stage::ReadHistory { book: Box::new(book), unread, stretches, rest }
+                    Ok(Some(metadata)) => {
+                        let (unread, stretches) = (manifest::history_paths(&metadata), Vec::new());
+                        Stage::ReadHistory { metadata: Box::new(metadata), unread, stretches, rest }
                     }
                     Ok(None) => Stage::ReadManifests(rest),
                     Err(flaw) => self.skip_damaged(cx, name.stem, &path, &flaw, rest),
@@ -119,14 +119,14 @@ impl Recovery {
                 self.due_at = cx.now + STORE_RETRY;
                 Stage::ListFences
             }
-            (Stage::ReadHistory { book, unread, mut stretches, rest }, Ok(StoreOutput::Got(bytes))) => {
+            (Stage::ReadHistory { metadata, unread, mut stretches, rest }, Ok(StoreOutput::Got(bytes))) => {
                 match bytes.as_deref().map_or(Err("it is missing".into()), format::decode_history) {
                     Ok(read) => {
                         stretches.extend(read.iter().map(Packed::new));
-                        Stage::ReadHistory { book, unread, stretches, rest }
+                        Stage::ReadHistory { metadata, unread, stretches, rest }
                     }
                     Err(flaw) => {
-                        self.skip_damaged(cx, manifest::stem_of_name(&book.name), &path, &flaw, rest)
+                        self.skip_damaged(cx, manifest::stem_of_name(&metadata.name), &path, &flaw, rest)
                     }
                 }
             }
@@ -170,8 +170,8 @@ impl Recovery {
 ///
 /// The next one would do, since no session hears of a loss before a manifest has it. But if the store too has been
 /// put back from a backup, sessions may have acknowledged later ones, and they must still be told.
-pub fn blind_generation(cx: &Context, book: &Book) -> Generation {
-    book.generation().next().max(Generation(u64::from(cx.ledger.serial.token.0) * 1000))
+pub fn blind_generation(cx: &Context, metadata: &Metadata) -> Generation {
+    metadata.generation().next().max(Generation(u64::from(cx.ledger.serial.token.0) * 1000))
 }
 
 /// Leaves it to the next coordinator to recover from the store. This one decides nothing more.
@@ -209,7 +209,7 @@ fn compare(cx: &mut Context, token: Token, paths: &[String]) -> Stage {
         distrust_log(cx, "the store");
         return Stage::Done;
     }
-    let folders = ledger.workspaces.values().map(|state| &state.book.folder).chain(ledger.dropped.keys());
+    let folders = ledger.workspaces.values().map(|state| &state.metadata.folder).chain(ledger.dropped.keys());
     let known: BTreeSet<_> = folders.map(|folder| manifest::stem_of_folder(folder)).collect();
     // A drop deletes the older manifests last, so a tombstone that is alone needs nothing more.
     let is_wanted = |name: &&ManifestName| {
@@ -221,7 +221,7 @@ fn compare(cx: &mut Context, token: Token, paths: &[String]) -> Stage {
 }
 
 /// Acts on the newest object of a stem. If it is a workspace's manifest, gives that, whose history is still to be read.
-fn take_in(cx: &mut Context, name: &ManifestName, bytes: &[u8]) -> Result<Option<Book>, Flaw> {
+fn take_in(cx: &mut Context, name: &ManifestName, bytes: &[u8]) -> Result<Option<Metadata>, Flaw> {
     const MISPLACED: &str = "it belongs under another name";
     if name.stem == ALLOWANCES {
         adopt_allowances(cx, name, bytes);
@@ -236,17 +236,17 @@ fn take_in(cx: &mut Context, name: &ManifestName, bytes: &[u8]) -> Result<Option
         cx.record(Change::ResumeDrop(folder));
         return Ok(None);
     }
-    let book = format::decode_manifest(bytes)?;
-    let stems = [&manifest::stem_of_name(&book.name), manifest::stem_of_folder(&book.folder)];
-    if book.serial != name.serial || stems != [&name.stem; 2] {
+    let metadata = format::decode_manifest(bytes)?;
+    let stems = [&manifest::stem_of_name(&metadata.name), manifest::stem_of_folder(&metadata.folder)];
+    if metadata.serial != name.serial || stems != [&name.stem; 2] {
         return Err(MISPLACED.into());
     }
-    Ok(Some(book))
+    Ok(Some(metadata))
 }
 
 /// Takes a workspace into the ledger, rolled back to its checkpoint and with no shard at home.
-fn adopt_workspace(cx: &mut Context, mut book: Book, stretches: Vec<Packed>) {
-    tracing::warn!(workspace = book.name, step = %book.saved_step(), "recovering from the store");
+fn adopt_workspace(cx: &mut Context, mut metadata: Metadata, stretches: Vec<Packed>) {
+    tracing::warn!(workspace = metadata.name, step = %metadata.saved_step(), "recovering from the store");
     let mut steps = 0;
     for stretch in stretches {
         steps += stretch.steps;
@@ -256,21 +256,21 @@ fn adopt_workspace(cx: &mut Context, mut book: Book, stretches: Vec<Packed>) {
             steps = 0;
         }
     }
-    if book.head > book.archived() {
-        book.head = book.saved_step();
+    if metadata.head > metadata.archived() {
+        metadata.head = metadata.saved_step();
     }
-    book.catalog.values_mut().for_each(|entry| disown(&mut entry.homes));
-    for state in &mut book.checkpoints {
+    metadata.catalog.values_mut().for_each(|entry| disown(&mut entry.homes));
+    for state in &mut metadata.checkpoints {
         Arc::make_mut(state).variables.values_mut().for_each(|saved| disown(&mut saved.homes));
     }
     let rollback = RollBack {
-        checkpoint: book.base,
-        generation: blind_generation(cx, &book),
+        checkpoint: metadata.base,
+        generation: blind_generation(cx, &metadata),
         reason: Some("the masters' log was lost, and the workspace was recovered from the store".into()),
         exact: false,
     };
     let id = cx.ledger.next_workspace;
-    cx.record(Change::AddWorkspace(Box::new(book)));
+    cx.record(Change::AddWorkspace(Box::new(metadata)));
     cx.edit(id, Edit::RollBack(rollback));
 }
 

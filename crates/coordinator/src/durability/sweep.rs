@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use stepwise_ledger::manifest::{
     ManifestName, Serial, {self},
 };
-use stepwise_ledger::workspace::Book;
+use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::WorkspaceId;
 
 use super::{Progress, StoreResult};
@@ -46,26 +46,26 @@ impl Garbage {
     }
 
     /// Spares all that the save which is under way has written.
-    pub fn parts(book: &Book, saving: Option<Serial>) -> Self {
-        let needed = book.needed_parts().map(|(_, part)| part.path.clone()).collect();
+    pub fn parts(metadata: &Metadata, saving: Option<Serial>) -> Self {
+        let needed = metadata.needed_parts().map(|(_, part)| part.path.clone()).collect();
         Self {
-            folder: manifest::parts_of(&book.folder),
-            before: Some(saving.unwrap_or(book.serial)),
+            folder: manifest::parts_of(&metadata.folder),
+            before: Some(saving.unwrap_or(metadata.serial)),
             needed,
             ..Self::default()
         }
     }
 
     /// A rollback brings a dropped variable back, so a checkpoint keeps its first value too.
-    pub fn first_values(book: &Book, inline: Vec<String>, being_written: BTreeSet<Serial>) -> Self {
+    pub fn first_values(metadata: &Metadata, inline: Vec<String>, being_written: BTreeSet<Serial>) -> Self {
         let saved =
-            book.checkpoints.iter().flat_map(|state| state.variables.values()).map(|it| &it.declaration);
-        let declarations = book.catalog.values().map(|entry| &entry.declaration).chain(saved);
+            metadata.checkpoints.iter().flat_map(|state| state.variables.values()).map(|it| &it.declaration);
+        let declarations = metadata.catalog.values().map(|entry| &entry.declaration).chain(saved);
         let parts = declarations.flat_map(|declaration| declaration.first_value.iter().flatten());
         let needed = parts.map(|part| part.path.clone()).chain(inline).collect();
         Self {
-            folder: manifest::initializers_of(&book.folder),
-            before: Some(book.serial),
+            folder: manifest::initializers_of(&metadata.folder),
+            before: Some(metadata.serial),
             needed,
             being_written,
         }
@@ -76,10 +76,10 @@ impl Garbage {
         self
     }
 
-    pub fn history(book: &Book) -> Self {
-        let needed = manifest::history_paths(book).into_iter().collect();
-        let folder = manifest::history_of(&book.folder);
-        Self { folder, before: Some(book.serial), needed, being_written: BTreeSet::new() }
+    pub fn history(metadata: &Metadata) -> Self {
+        let needed = manifest::history_paths(metadata).into_iter().collect();
+        let folder = manifest::history_of(&metadata.folder);
+        Self { folder, before: Some(metadata.serial), needed, being_written: BTreeSet::new() }
     }
 
     fn includes(&self, path: &str) -> bool {

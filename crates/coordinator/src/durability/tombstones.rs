@@ -26,7 +26,7 @@ use crate::io::StoreCallId;
 pub(super) struct Tombstones {
     /// By folder. A dropped workspace that is not here is due for its next try.
     drops: BTreeMap<String, Stage>,
-    /// The dropped workspaces whose tallies machines may still keep.
+    /// The dropped workspaces whose change counts machines may still keep.
     witnessed: BTreeSet<(MachineId, WorkspaceId)>,
 }
 
@@ -39,7 +39,7 @@ enum Stage {
 }
 
 impl Tombstones {
-    /// Has a machine forget a dropped workspace's tally, but not before the tombstone. Until then an old disk could
+    /// Has a machine forget a dropped workspace's change count, but not before the tombstone. Until then an old disk could
     /// bring the workspace back, and the machine would vouch for it however many steps it lacked.
     pub fn release_witness(&mut self, machine: MachineId, workspace: WorkspaceId) {
         self.witnessed.insert((machine, workspace));

@@ -1,10 +1,10 @@
-//! Keeps a record of each step, and of all else that is [tallied](Edit::is_tallied), where old disks cannot undo it.
+//! Keeps a record of each step, and of all else that is [counted](Edit::is_counted), where old disks cannot undo it.
 //!
-//! The log names up to two agents as a workspace's witnesses. Each hears its tally whenever more of that is durable,
+//! The log names up to two agents as a workspace's witnesses. Each hears its change count whenever more of that is durable,
 //! and replies wait until *all* have answered, so *any* that outlives the masters can say whether their disks lack a
 //! step that a client knows of. A manifest begun after the step does as well, and stands in for a witness that is away.
 //!
-//! [`Edit::is_tallied`]: stepwise_ledger::change::Edit::is_tallied
+//! [`Edit::is_counted`]: stepwise_ledger::change::Edit::is_counted
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,7 +12,7 @@ use std::time::Duration;
 use stepwise_ledger::workspace::{Activity, Witness, WorkspaceState};
 use stepwise_program::MachineId;
 use stepwise_protocol::control::Command;
-use stepwise_protocol::{Tally, WorkspaceId};
+use stepwise_protocol::{ChangeCount, WorkspaceId};
 
 use crate::context::Context;
 use crate::io::ConnectionId;
@@ -25,31 +25,31 @@ const LATE: Duration = Duration::from_secs(1);
 #[derive(Debug)]
 pub(super) struct Witnesses {
     id: WorkspaceId,
-    /// The highest tally known to be durable.
-    durable: Tally,
+    /// The highest change count known to be durable.
+    durable: ChangeCount,
     /// What each was last told, and on which connection.
-    told: BTreeMap<Witness, (ConnectionId, Tally)>,
-    answered: BTreeMap<Witness, Tally>,
+    told: BTreeMap<Witness, (ConnectionId, ChangeCount)>,
+    answered: BTreeMap<Witness, ChangeCount>,
 }
 
 impl Witnesses {
     pub fn new(id: WorkspaceId, state: &WorkspaceState) -> Self {
-        Self { id, durable: state.tally, told: BTreeMap::new(), answered: BTreeMap::new() }
+        Self { id, durable: state.change_count, told: BTreeMap::new(), answered: BTreeMap::new() }
     }
 
-    pub fn durable(&self) -> Tally {
+    pub fn durable(&self) -> ChangeCount {
         self.durable
     }
 
-    pub fn note_durable(&mut self, tally: Tally) {
-        self.durable = self.durable.max(tally);
+    pub fn note_durable(&mut self, change_count: ChangeCount) {
+        self.durable = self.durable.max(change_count);
     }
 
-    /// The highest tally that any old disk would be found to lack.
-    pub fn proven(&self, state: &WorkspaceState) -> Tally {
+    /// The highest change count that any old disk would be found to lack.
+    pub fn proven(&self, state: &WorkspaceState) -> ChangeCount {
         let answers = possible(state).map(|witness| self.answered.get(&witness).copied().unwrap_or_default());
         let by_machines = answers.min().filter(|_| machines_will_do(state));
-        by_machines.unwrap_or_default().max(state.published_tally)
+        by_machines.unwrap_or_default().max(state.published_change_count)
     }
 
     /// Since when a reply has waited for them, if that is too long.
@@ -67,7 +67,7 @@ impl Witnesses {
                 || self.late_since(cx).is_some())
     }
 
-    /// Sends the durable tally to those that have not been sent it.
+    /// Sends the durable change count to those that have not been sent it.
     pub fn inform(&mut self, cx: &mut Context) {
         let state = cx.state(self.id);
         if self.proven(state) >= self.durable {
@@ -83,8 +83,8 @@ impl Witnesses {
         }
     }
 
-    pub fn note_answer(&mut self, cx: &Context, machine: MachineId, tally: Tally) {
-        self.answered.extend(cx.members.witness(machine).map(|witness| (witness, tally)));
+    pub fn note_answer(&mut self, cx: &Context, machine: MachineId, change_count: ChangeCount) {
+        self.answered.extend(cx.members.witness(machine).map(|witness| (witness, change_count)));
         let is_possible = |witness: &Witness| possible(cx.state(self.id)).any(|other| other == *witness);
         self.answered.retain(|witness, _| is_possible(witness));
         self.told.retain(|witness, _| is_possible(witness));
@@ -97,7 +97,7 @@ impl Witnesses {
         if state.activity == Activity::Resting || state.is_doubted || !members.assembled {
             return None;
         }
-        let holders = state.book.machines();
+        let holders = state.metadata.machines();
         let (present, away): (Vec<Witness>, Vec<_>) =
             state.witnesses.iter().partition(|&&it| members.is_present(it));
         let holds = |witness: &Witness| holders.contains(&witness.machine);
@@ -127,7 +127,9 @@ impl Witnesses {
 /// A log that is resting asks no machine. And one that machines show to be old is recovered from the store, which must
 /// then keep every loss on record, and bring back no step that a restore undid.
 fn machines_will_do(state: &WorkspaceState) -> bool {
-    state.activity == Activity::Busy && state.published.is_some() && state.published_tally >= state.loss_tally
+    state.activity == Activity::Busy
+        && state.published.is_some()
+        && state.published_change_count >= state.loss_change_count
 }
 
 /// Every agent that some disk may name as a witness, without the store's showing that disk to be old.

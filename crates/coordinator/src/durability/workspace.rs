@@ -12,7 +12,7 @@ use stepwise_ledger::change::Edit;
 use stepwise_ledger::workspace::{Activity, Witness, WorkspaceState};
 use stepwise_program::MachineId;
 use stepwise_protocol::client::{Reply, UNNAMED_RUN};
-use stepwise_protocol::{StepId, Tally, WorkspaceId};
+use stepwise_protocol::{ChangeCount, StepId, WorkspaceId};
 
 use super::gate::{
     Awaited, {self},
@@ -63,7 +63,7 @@ impl WorkspaceDurability {
         }
     }
 
-    /// Notes a change to the book, which a manifest will have within a second or so.
+    /// Notes a change to the metadata, which a manifest will have within a second or so.
     pub fn note_change(&mut self) {
         self.publisher.note_change();
     }
@@ -89,12 +89,12 @@ impl WorkspaceDurability {
         self.misses_shard = true;
     }
 
-    pub fn note_durable_tally(&mut self, tally: Tally) {
-        self.witnesses.note_durable(tally);
+    pub fn note_durable_change_count(&mut self, change_count: ChangeCount) {
+        self.witnesses.note_durable(change_count);
     }
 
-    pub fn note_witnessed(&mut self, cx: &Context, machine: MachineId, tally: Tally) {
-        self.witnesses.note_answer(cx, machine, tally);
+    pub fn note_witnessed(&mut self, cx: &Context, machine: MachineId, change_count: ChangeCount) {
+        self.witnesses.note_answer(cx, machine, change_count);
     }
 
     pub fn on_store_answer(&mut self, cx: &mut Context, call: StoreCallId, answer: &StoreResult) {
@@ -112,8 +112,8 @@ impl WorkspaceDurability {
         cx.gate.hold_for_witnesses(self.id, reply, self.witnesses.durable(), cx.now);
     }
 
-    /// The highest tally that any old disk would be found to lack.
-    pub fn proven_tally(&self, state: &WorkspaceState) -> Tally {
+    /// The highest change count that any old disk would be found to lack.
+    pub fn proven_change_count(&self, state: &WorkspaceState) -> ChangeCount {
         self.witnesses.proven(state)
     }
 
@@ -125,7 +125,8 @@ impl WorkspaceDurability {
     /// Whether no reply waits for a witness, or will have to.
     pub fn is_all_told(&self, cx: &Context) -> bool {
         let state = cx.state(self.id);
-        self.witnesses.proven(state) == state.tally && cx.gate.awaits_witnesses_since(self.id).is_none()
+        self.witnesses.proven(state) == state.change_count
+            && cx.gate.awaits_witnesses_since(self.id).is_none()
     }
 
     /// Whether a reply has waited for longer than a healthy store or witness would take.
@@ -140,11 +141,11 @@ impl WorkspaceDurability {
         if run.starts_with(UNNAMED_RUN) {
             return true;
         }
-        if !cx.book(self.id).runs.contains_key(run) {
+        if !cx.metadata(self.id).runs.contains_key(run) {
             cx.edit(self.id, Edit::BeginRun(run.into()));
         }
         let state = cx.state(self.id);
-        let is_stored = state.published > Some(state.book.runs[run].began);
+        let is_stored = state.published > Some(state.metadata.runs[run].began);
         self.is_awaited |= !is_stored;
         is_stored
     }
@@ -164,7 +165,7 @@ impl WorkspaceDurability {
         let state = cx.state(self.id);
         let is_resting = state.activity == Activity::Resting;
         if is_resting {
-            cx.edit(self.id, Edit::Activity(Activity::Waking(state.book.serial)));
+            cx.edit(self.id, Edit::Activity(Activity::Waking(state.metadata.serial)));
             self.waking_since = None;
         }
         is_resting
@@ -204,7 +205,7 @@ impl WorkspaceDurability {
             |id: &MachineId| members.machines.get(id.index()).is_some_and(|it| it.has_testified);
         let mut joined = members.by_connection.values();
         let all_heard = members.assembled && joined.len() > 0 && joined.all(has_testified);
-        let holders_heard = self.misses_shard || state.book.machines().iter().all(has_testified);
+        let holders_heard = self.misses_shard || state.metadata.machines().iter().all(has_testified);
         (all_heard && holders_heard).then_some(Verdict::Unknowable)
     }
 
@@ -233,8 +234,8 @@ impl WorkspaceDurability {
         let state = cx.state(self.id);
         if state.activity == Activity::Busy
             && !state.is_doubted
-            && state.book.head == state.book.saved_step()
-            && state.published_tally == state.tally
+            && state.metadata.head == state.metadata.saved_step()
+            && state.published_change_count == state.change_count
             && cx.store_error.is_none()
         {
             cx.edit(self.id, Edit::Activity(Activity::Resting));

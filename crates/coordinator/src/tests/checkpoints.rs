@@ -186,7 +186,7 @@ fn the_store_alone_brings_back_keys_and_never_a_step_number() {
 
 #[test]
 fn a_rewound_log_is_shown_up_by_the_store_or_a_machine_or_a_session() {
-    for witness in ["store", "machine", "tally", "session"] {
+    for witness in ["store", "machine", "change_count", "session"] {
         let (mut world, mut client) = half_saved();
         let (old, seen) = (world.ledger.clone(), client.open.seen);
         world.run(&mut client, "c").unwrap();
@@ -196,9 +196,9 @@ fn a_rewound_log_is_shown_up_by_the_store_or_a_machine_or_a_session() {
         if witness != "session" {
             client.open.seen = seen;
         }
-        // Otherwise the tallies would show it up, whether or not the other witness did.
-        if witness != "tally" {
-            world.agents.iter_mut().for_each(|agent| agent.tallies.clear());
+        // Otherwise the change counts would show it up, whether or not the other witness did.
+        if witness != "change_count" {
+            world.agents.iter_mut().for_each(|agent| agent.change_counts.clear());
         }
         world.ledger = old;
         world.elect();

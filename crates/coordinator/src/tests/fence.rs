@@ -87,11 +87,11 @@ fn disks_from_an_abandoned_history_are_not_believed() {
 fn an_old_disk_deletes_no_part_that_a_late_manifest_needs() {
     let (mut world, mut client) = busy();
     let (old, before) = (world.ledger.clone(), world.store.clone());
-    let tallies = world.agents[0].tallies.clone();
+    let change_counts = world.agents[0].change_counts.clone();
     world.call(&mut client, Request::Save).unwrap();
     let mut late = still_on_their_way(&mut world, before);
     world.store.extend(late.extract_if(.., |path, _| !path.starts_with("manifests/")));
-    world.agents.iter_mut().for_each(|agent| agent.tallies.clone_from(&tallies));
+    world.agents.iter_mut().for_each(|agent| agent.change_counts.clone_from(&change_counts));
 
     world.store_is_full = true;
     world.resume(old);

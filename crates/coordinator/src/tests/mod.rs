@@ -3,6 +3,7 @@
 mod checkpoints;
 mod copies;
 mod drops;
+mod duplicates;
 mod faults;
 mod fence;
 mod first_values;
@@ -16,6 +17,5 @@ mod regressions;
 mod resharding;
 mod sharing;
 mod starvation;
-mod twins;
 mod upkeep;
 mod world;

@@ -150,7 +150,7 @@ fn nothing_is_told_that_a_resting_log_could_forget() {
         restore_of_first_checkpoint(&mut world, &mut client),
         Request::Compile(CompiledId(1), step, Placer::Cost),
         Request::Reshard(vec![("v".into(), 1)]),
-        Request::Share(vec!["guest".into()]),
+        Request::Share(vec!["outranked_step".into()]),
         Request::EndRun,
     ] {
         let (mut world, mut client) = resting();
@@ -199,7 +199,7 @@ fn a_session_does_not_hold_a_generation_that_an_old_disk_could_give_to_a_loss() 
     let (mut world, client) = resting();
     world.store_is_full = true;
     world.restart_task(PARAMETER);
-    assert_eq!(world.ledger.workspaces[&WorkspaceId(0)].book.generation().0, 1);
+    assert_eq!(world.ledger.workspaces[&WorkspaceId(0)].metadata.generation().0, 1);
     assert_eq!(world.client("unnamed-reader").open.generation, client.open.generation);
     world.store_is_full = false;
     assert_eq!(world.client("reader").open.generation, client.open.generation);
@@ -231,7 +231,7 @@ fn witnesses_do_not_stand_in_for_the_store_after_a_blind_rollback() {
 #[test]
 fn witnesses_remember_a_dropped_workspace_until_it_has_its_tombstone() {
     let (mut world, mut client) = busy();
-    let is_remembered = |world: &World| world.agents.iter().any(|agent| !agent.tallies.is_empty());
+    let is_remembered = |world: &World| world.agents.iter().any(|agent| !agent.change_counts.is_empty());
     world.store_is_full = true;
     assert!(matches!(world.call(&mut client, Request::DropWorkspace), Err(Error::Unconfirmed(_))));
     world.elect();
@@ -274,13 +274,14 @@ fn a_late_manifest_of_forgotten_records_does_not_outrank_a_later_save() {
 #[test]
 fn the_history_of_a_step_that_no_one_heard_of_does_not_pass_for_its_successors() {
     let (mut world, mut client) = busy();
-    let (old, before, tallies) = (world.ledger.clone(), world.store.clone(), world.agents[0].tallies.clone());
+    let (old, before, change_counts) =
+        (world.ledger.clone(), world.store.clone(), world.agents[0].change_counts.clone());
     world.run(&mut client.clone(), "forgotten").unwrap();
     world.call(&mut client, Request::Save).unwrap();
     let mut late = still_on_their_way(&mut world, before);
     late.retain(|path, _| path.contains("/history/"));
     world.store.extend(late);
-    world.agents.iter_mut().for_each(|agent| agent.tallies.clone_from(&tallies));
+    world.agents.iter_mut().for_each(|agent| agent.change_counts.clone_from(&change_counts));
     world.resume(old);
     world.reconnect(&mut client);
     assert_eq!(world.run(&mut client, "c"), Ok(3));

@@ -129,7 +129,7 @@ fn no_step_is_heard_of_while_recovery_would_forget_the_one_before_it_in_its_run(
 }
 
 #[test]
-fn a_seat_that_an_epoch_ends_is_no_step() {
+fn a_reserved_number_that_an_epoch_ends_is_no_step() {
     let mut world = World::new();
     let mut trainer = world.client("trainer");
     let mut reader = client_of(&mut world, "w", None, reading_v());
@@ -194,7 +194,7 @@ fn an_unnamed_run_leaves_no_entry_but_keeps_its_keys() {
     let mut world = World::new();
     let [mut one, mut other] = [(); 2].map(|()| client_of(&mut world, "w", None, adding_to("v")));
     assert_eq!((world.run(&mut one, "a"), world.run(&mut other, "a")), (Ok(1), Ok(1)));
-    assert!(world.ledger.workspaces.values().all(|state| state.book.runs.is_empty()));
+    assert!(world.ledger.workspaces.values().all(|state| state.metadata.runs.is_empty()));
     world.call(&mut one, Request::EndRun).unwrap();
     assert!(matches!(world.run(&mut other, "a"), Err(Error::Invalid(_))));
 }

@@ -95,11 +95,11 @@ fn nothing_is_left_of_a_dropped_variable_that_had_failed_over() {
 fn a_key_that_is_made_to_share_anothers_hash_is_refused() {
     // XXH3 adds up these two words, and the products of their halves, which are made to be alike.
     let key = |one, other| format!("{:x<16}{one}xxxAaaa{:x<120}{other}xxx:-t_{:x<160}", "", "", "");
-    let (first, twin) = (key('b', 'c'), key('c', 'b'));
+    let (first, duplicate) = (key('b', 'c'), key('c', 'b'));
     let mut world = World::new();
     let mut client = world.client("run");
     assert_eq!(world.run(&mut client, &first), Ok(1));
-    assert_eq!(world.run(&mut client, &twin), Err(Error::KeyConflict(twin)));
+    assert_eq!(world.run(&mut client, &duplicate), Err(Error::KeyConflict(duplicate)));
     assert_eq!(world.run(&mut client, &first), Ok(1));
 }
 

@@ -16,7 +16,7 @@ use stepwise_protocol::control::{
 };
 use stepwise_protocol::step::Launch;
 use stepwise_protocol::{
-    ClusterId, Generation, Incarnation, Part, Rows, ShardId, StepId, Tally, Term, Version, WorkspaceId,
+    ChangeCount, ClusterId, Generation, Incarnation, Part, Rows, ShardId, StepId, Term, Version, WorkspaceId,
 };
 use stepwise_tensor::{DType, Tensor};
 
@@ -42,7 +42,7 @@ pub struct Agent {
     /// The life of the agent itself, and the cluster that last welcomed it.
     boots: u64,
     cluster: Option<ClusterId>,
-    pub tallies: BTreeMap<WorkspaceId, Tally>,
+    pub change_counts: BTreeMap<WorkspaceId, ChangeCount>,
     versions: BTreeMap<ShardId, BTreeSet<Version>>,
 }
 
@@ -52,7 +52,7 @@ pub struct World {
     pub settings: Settings,
     pub now: Duration,
     last_id: u64,
-    founding: u64,
+    bootstrap: u64,
     pub agents: Vec<Agent>,
     pub store: BTreeMap<String, Vec<u8>>,
     pub store_is_down: bool,
@@ -129,7 +129,7 @@ impl World {
             settings: Settings::default(),
             now: Duration::ZERO,
             last_id: 0,
-            founding: 0,
+            bootstrap: 0,
             agents: (0..3).map(|_| Agent::default()).collect(),
             store: BTreeMap::new(),
             store_is_down: false,
@@ -153,7 +153,7 @@ impl World {
         let is_first = self.last_id == 0;
         let snapshot = postcard::to_stdvec(&self.ledger).unwrap();
         let (ledger, term) = (postcard::from_bytes(&snapshot).unwrap(), self.fresh_id());
-        let leadership = Leadership { founding: self.founding, ..leadership(term) };
+        let leadership = Leadership { bootstrap: self.bootstrap, ..leadership(term) };
         self.coordinator = Coordinator::new(ledger, leadership, self.settings.clone(), self.now);
         self.inputs.clear();
         self.stalled = None;
@@ -166,7 +166,7 @@ impl World {
 
     /// All the masters start again, from disks that hold this.
     pub fn resume(&mut self, disks: Ledger) {
-        (self.ledger, self.founding) = (disks, self.founding + 1);
+        (self.ledger, self.bootstrap) = (disks, self.bootstrap + 1);
         self.elect();
     }
 
@@ -503,18 +503,18 @@ impl World {
             Command::Welcome(welcome) => {
                 let agent = &mut self.agents[machine];
                 if agent.cluster.replace(welcome.cluster) == Some(welcome.cluster) {
-                    let tallies = agent.tallies.clone().into_iter().collect();
-                    self.queue_report(machine, Report::Progress(Vec::new(), tallies));
+                    let change_counts = agent.change_counts.clone().into_iter().collect();
+                    self.queue_report(machine, Report::Progress(Vec::new(), change_counts));
                 } else {
-                    agent.tallies.clear();
+                    agent.change_counts.clear();
                 }
             }
-            Command::Witness(workspace, tally) => {
-                self.agents[machine].tallies.insert(workspace, tally);
-                self.queue_report(machine, Report::Witnessed(workspace, tally));
+            Command::Witness(workspace, change_count) => {
+                self.agents[machine].change_counts.insert(workspace, change_count);
+                self.queue_report(machine, Report::Witnessed(workspace, change_count));
             }
             Command::Ping => self.queue_report(machine, Report::Alive),
-            Command::Buried(workspace) => drop(self.agents[machine].tallies.remove(&workspace)),
+            Command::Buried(workspace) => drop(self.agents[machine].change_counts.remove(&workspace)),
             Command::Install(install) => {
                 self.queue_report(machine, Report::Installed(install.id));
                 self.agents[machine].peers = install.plan.peers;
@@ -617,5 +617,5 @@ pub fn number(outcome: Outcome) -> Result<u64, Error> {
 
 fn leadership(term: u64) -> Leadership {
     let (address, masters, store) = Default::default();
-    Leadership { term: Term(term), founding: 0, seed: term, address, masters, store }
+    Leadership { term: Term(term), bootstrap: 0, seed: term, address, masters, store }
 }

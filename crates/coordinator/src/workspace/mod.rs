@@ -7,8 +7,8 @@
 /// Logs an event of a workspace, with its name, its epoch and its last committed step.
 macro_rules! log_in {
     ($level:ident, $state:expr, $($event:tt)+) => {{
-        let (book, epoch) = (&$state.book, $state.epoch.0);
-        tracing::$level!(workspace = book.name, epoch, step = book.head.0, $($event)+)
+        let (metadata, epoch) = (&$state.metadata, $state.epoch.0);
+        tracing::$level!(workspace = metadata.name, epoch, step = metadata.head.0, $($event)+)
     }};
 }
 
@@ -32,7 +32,7 @@ pub(super) use self::faults::Fault;
 use self::monitoring::{Meter, SlowSteps, Tracing};
 use self::plans::{FirstValues, Plans};
 use self::shards::{Copies, Heat, Moves, Shards, Streams, Successors};
-use self::snapshots::{Errands, Reads, Saves, Scrubber};
+use self::snapshots::{ChoreBatches, Reads, Saves, Scrubber};
 use self::steps::{Keys, Order, Session};
 use super::context::Context;
 use super::durability::{Unrecorded, Verdict, WorkspaceDurability};
@@ -55,7 +55,7 @@ pub(super) struct Workspace {
     streams: Streams,
     moves: Moves,
     heat: Heat,
-    errands: Errands,
+    chore_batches: ChoreBatches,
     reads: Reads,
     saves: Saves,
     scrubber: Scrubber,
@@ -67,7 +67,7 @@ pub(super) struct Workspace {
     slow_steps: SlowSteps,
     tracing: Option<Tracing>,
     /// What its variables, runs and losses take in the ledger, as of the last tick.
-    book_bytes: u64,
+    metadata_bytes: u64,
     /// When a fault last ended an epoch or held a request up.
     troubled_at: Option<Duration>,
     /// Who has dropped the workspace.
@@ -85,12 +85,12 @@ impl Workspace {
             order: Order::new(state),
             plans: Plans::default(),
             first_values: FirstValues::new(id),
-            shards: Shards::new(&state.book),
+            shards: Shards::new(&state.metadata),
             copies: Copies::default(),
             streams: Streams::default(),
             moves: Moves::default(),
             heat: Heat::default(),
-            errands: Errands::default(),
+            chore_batches: ChoreBatches::default(),
             reads: Reads::default(),
             saves: Saves::new(&state.saving, cx.now),
             scrubber: Scrubber::new(id, cx.now),
@@ -99,7 +99,7 @@ impl Workspace {
             durability: WorkspaceDurability::new(cx, id),
             slow_steps: SlowSteps::default(),
             tracing: None,
-            book_bytes: 0,
+            metadata_bytes: 0,
             troubled_at: None,
             dropped_by: None,
         }
@@ -110,7 +110,7 @@ impl Workspace {
         self.resolve_doubt(cx);
         self.end_broken_epoch(cx);
         self.drop_failed_streams(cx);
-        self.apply_remedies(cx);
+        self.apply_rebalances(cx);
         self.review_copies(cx);
         self.load_shards(cx);
         self.advance_compiles(cx);
@@ -142,7 +142,7 @@ impl Workspace {
         self.watch_homes(cx);
         self.reload_failed_standbys(cx);
         self.meter.tick(cx.now);
-        self.slow_steps.tick(cx, &cx.book(self.id).name, self.pending_steps() > 0);
+        self.slow_steps.tick(cx, &cx.metadata(self.id).name, self.pending_steps() > 0);
         self.expire_snapshots(cx);
         self.tidy_plans(cx);
         self.review_usage(cx);
@@ -169,7 +169,7 @@ impl Workspace {
 
     fn resolve_doubt(&mut self, cx: &mut Context) {
         match self.durability.resolve_doubt(cx) {
-            // The next roll call finds the shard missing again, and then the loss is exact.
+            // The next inventory finds the shard missing again, and then the loss is exact.
             Some(Verdict::LogIsWhole { misses_shard }) => self.order.broken |= misses_shard,
             Some(Verdict::Unknowable) => self.roll_back_unvouched(cx),
             None => {}
@@ -219,12 +219,12 @@ impl Workspace {
             }
             None if self.streams.awaits(chore) => self.streams.pass_ended(chore, outcome.err()),
             None if self.scrubber.awaits(chore) => self.scrubber.chore_ended(cx, chore, outcome),
-            None => self.errands.chore_ended(chore, outcome, cx.now),
+            None => self.chore_batches.chore_ended(chore, outcome, cx.now),
         }
     }
 
     pub fn save_progressed(&mut self, chore: ChoreId, progress: SaveProgress) {
-        self.errands.save_progressed(chore, progress);
+        self.chore_batches.save_progressed(chore, progress);
     }
 
     pub fn stored(&mut self, cx: &mut Context, call: StoreCallId, outcome: Result<StoreOutput, String>) {

@@ -64,12 +64,12 @@ impl Workspace {
     /// Counts what is too slow to count for each request, and takes back kept fetches if the owner has too many.
     pub fn review_usage(&mut self, cx: &mut Context) {
         let state = cx.state(self.id);
-        let variables = state.book.catalog.values().map(|entry| {
+        let variables = state.metadata.catalog.values().map(|entry| {
             let Declaration { variable, first_value } = &*entry.declaration;
             record_bytes_with(variable, first_value.as_deref().unwrap_or_default())
         });
-        let entries = (state.book.runs.len() + state.book.losses.len()) as u64;
-        self.book_bytes = variables.sum::<u64>() + entries * RECORD_COPIES * ENTRY_BYTES;
+        let entries = (state.metadata.runs.len() + state.metadata.losses.len()) as u64;
+        self.metadata_bytes = variables.sum::<u64>() + entries * RECORD_COPIES * ENTRY_BYTES;
         let (own, elsewhere) =
             (state.fetches.weight() as u64, cx.used_elsewhere(self.id, |it| it.kept_fetch_bytes));
         let most = KEPT_FETCH_BYTES.saturating_sub(elsewhere).max(LEAST_KEPT_BYTES);
@@ -79,7 +79,7 @@ impl Workspace {
     }
 
     fn record_bytes(&self) -> u64 {
-        self.book_bytes + self.keys.record_bytes()
+        self.metadata_bytes + self.keys.record_bytes()
     }
 
     fn queued_bytes(&self) -> u64 {

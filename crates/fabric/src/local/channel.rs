@@ -11,7 +11,7 @@ use stepwise_tensor::{DType, Memory, Pool, Shape, Tensor};
 
 use super::pool::LEAST_SHARED_BYTES;
 use super::{RegionPool, Segment};
-use crate::{Cargo, load, malformed, unload};
+use crate::{Payload, load, malformed, unload};
 
 type LoanId = u64;
 
@@ -61,7 +61,7 @@ impl Channel {
     }
 
     /// Adds a message to the next flush.
-    pub fn queue(&mut self, mut message: impl Cargo) {
+    pub fn queue(&mut self, mut message: impl Payload) {
         let mut lent = Vec::new();
         let handle = |tensor: Tensor| match self.shared(&tensor) {
             None => Handle::Copied(tensor),
@@ -142,7 +142,7 @@ impl Channel {
     }
 
     /// The next message among those read so far.
-    pub fn receive<M: Cargo>(&mut self) -> io::Result<Option<M>> {
+    pub fn receive<M: Payload>(&mut self) -> io::Result<Option<M>> {
         while let Some((length, rest)) = self.incoming[self.unread.clone()].split_first_chunk()
             && let Some(encoded) = rest.get(..usize::from_le_bytes(*length))
         {

@@ -12,4 +12,4 @@ mod segment;
 
 pub use channel::Channel;
 pub use pool::RegionPool;
-pub use segment::{Layout, Pulse, Segment};
+pub use segment::{Heartbeat, Layout, Segment};

@@ -17,8 +17,8 @@ use super::mapping::{HUGE_PAGE_BYTES, Mapping};
 /// Address space only: a page exists once it is written.
 const MOST_SEGMENT_BYTES: usize = 16 << 40;
 const MOST_REGION_BYTES: usize = 64 << 30;
-/// The start of each region holds its owner's [`Pulse`]. Its tensors follow.
-const PULSE_BYTES: usize = 4 << 10;
+/// The start of each region holds its owner's [`Heartbeat`]. Its tensors follow.
+const HEARTBEAT_BYTES: usize = 4 << 10;
 /// Tasks that run one program put each tensor at the same place in their regions. An agent reads them side by side, and
 /// there they would compete for the same sets of its caches. So each region's tensors start this much later than the last's.
 const STAGGER_BYTES: usize = 69 * 128;
@@ -34,7 +34,7 @@ pub struct Layout {
 
 /// Signs of life, which a process writes and its neighbours read.
 #[repr(C)]
-pub struct Pulse {
+pub struct Heartbeat {
     /// Grows for as long as the process runs at all, even inside a long kernel.
     pub beats: AtomicU64,
     /// The time that it has spent running instructions.
@@ -82,8 +82,8 @@ impl Segment {
         self.layout
     }
 
-    /// A region's pulse. Only its owner may store to it.
-    pub fn pulse(&self, region: usize) -> &Pulse {
+    /// A region's heartbeat. Only its owner may store to it.
+    pub fn heartbeat(&self, region: usize) -> &Heartbeat {
         // SAFETY: the address is page-aligned and mapped, is only ever used as these atomics, and any bits
         // are valid for them. Relaxed loads are allowed on read-only pages.
         unsafe { &*self.map.as_ptr().add(self.region(region).start).cast() }
@@ -102,7 +102,7 @@ impl Segment {
     /// The part of the caller's region that tensors may use.
     pub(super) fn arena(&self) -> Range<usize> {
         let own = self.region(self.own);
-        own.start + PULSE_BYTES + self.own % STAGGERED_REGIONS * STAGGER_BYTES..own.end
+        own.start + HEARTBEAT_BYTES + self.own % STAGGERED_REGIONS * STAGGER_BYTES..own.end
     }
 
     /// Asks for the huge page that starts at `offset`. If the system has none, the small ones stay.

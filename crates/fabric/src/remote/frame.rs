@@ -7,7 +7,7 @@ use std::io::{self, IoSlice};
 use smallvec::SmallVec;
 use stepwise_tensor::{DType, Shape, Tensor};
 
-use crate::{Cargo, load, malformed, unload};
+use crate::{Payload, load, malformed, unload};
 
 const PREFIX_BYTES: usize = 12;
 const USUAL_HEAD_BYTES: usize = 128;
@@ -42,7 +42,7 @@ impl Chunk {
 
 impl Outbox {
     /// Without `checksum` the body goes unchecked, which is right under TLS.
-    pub(super) fn push(&mut self, mut message: impl Cargo, checksum: bool) {
+    pub(super) fn push(&mut self, mut message: impl Payload, checksum: bool) {
         let tensors = unload(&mut message);
         let types: Types<_> = tensors.iter().map(|tensor| (tensor.dtype(), tensor.shape())).collect();
         let out = self.open_chunk();
@@ -128,7 +128,7 @@ struct Body<M> {
     lacking: usize,
 }
 
-impl<M: Cargo> Decoder<M> {
+impl<M: Payload> Decoder<M> {
     pub(super) fn new(checksum: bool) -> Self {
         Self { checksum, trusting: false, head: Vec::new(), body: None }
     }

@@ -10,7 +10,7 @@ use stepwise_trace::lateness::{Lateness, Stamp};
 use super::PeerId;
 use super::frame::{Decoder, Outbox};
 use super::stream::{Stream, Traffic};
-use crate::Cargo;
+use crate::Payload;
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Packet<M> {
@@ -30,7 +30,7 @@ pub(super) struct Hello {
     pub(super) to: PeerId,
 }
 
-impl<M: Cargo> Cargo for Packet<M> {
+impl<M: Payload> Payload for Packet<M> {
     fn tensors(&mut self) -> Option<&mut Vec<Tensor>> {
         match self {
             Self::Message(_, message) => message.tensors(),
@@ -53,7 +53,7 @@ pub(super) struct Link<M> {
     full_since: Option<Instant>,
 }
 
-impl<M: Cargo> Link<M> {
+impl<M: Payload> Link<M> {
     pub(super) fn new(stream: Stream, peer: Option<PeerId>, checksum: bool) -> Self {
         let (decoder, outbox) = (Decoder::new(checksum), Outbox::default());
         Self {

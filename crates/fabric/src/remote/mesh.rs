@@ -14,11 +14,11 @@ use rustc_hash::FxHashMap;
 use stepwise_trace::lateness::{self, Stamp};
 use stepwise_transport::{PROTOCOL_VERSION, Security};
 
-use super::crew;
 use super::frame::Outbox;
 use super::link::{Hello, Link, Packet};
+use super::sender_pool;
 use super::stream::{Stream, Traffic};
-use crate::{Cargo, malformed};
+use crate::{Payload, malformed};
 
 /// A machine's number in its cluster.
 pub type PeerId = u32;
@@ -89,7 +89,7 @@ pub struct Mesh<M> {
     slack: u32,
 }
 
-impl<M: Cargo> Mesh<M> {
+impl<M: Payload> Mesh<M> {
     /// Listens at `address`. The mesh takes all tokens from `first_token` up.
     pub fn bind(
         address: Address,
@@ -220,12 +220,12 @@ impl<M: Cargo> Mesh<M> {
     pub fn flush(&mut self) {
         let tokens = std::mem::take(&mut self.unflushed);
         let links = tokens.iter().filter_map(|token| self.links.get(token));
-        if links.map(|link| link.outbox.bytes()).sum::<usize>() < crew::WORTHWHILE_BYTES {
+        if links.map(|link| link.outbox.bytes()).sum::<usize>() < sender_pool::WORTHWHILE_BYTES {
             return tokens.into_iter().for_each(|token| self.write(token));
         }
         let take = |token| Some((token, self.links.remove(&token)?, Traffic::default(), Ok(None)));
         let mut jobs: Vec<_> = tokens.into_iter().filter_map(take).collect();
-        crew::share(&mut jobs, |(_, link, traffic, outcome)| *outcome = link.write(traffic));
+        sender_pool::share(&mut jobs, |(_, link, traffic, outcome)| *outcome = link.write(traffic));
         for (token, link, traffic, outcome) in jobs {
             self.links.insert(token, link);
             self.traffic.sent += traffic.sent;

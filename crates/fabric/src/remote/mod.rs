@@ -3,10 +3,10 @@
 //! A receiver always drains its socket, so no link waits on another. What bounds the queues is that the
 //! leader admits only so many steps.
 
-mod crew;
 mod frame;
 mod link;
 mod mesh;
+mod sender_pool;
 mod stream;
 mod tls;
 

@@ -1,4 +1,4 @@
-//! Operations made ready for inputs whose forms are known, so that they can be part of a routine.
+//! Operations made ready for inputs whose forms are known, so that they can be part of a fused kernel.
 
 use stepwise_tensor::kernels::prepared::{self, Kernel};
 use stepwise_tensor::{DType, Form, Tensor, ensure};
@@ -19,7 +19,7 @@ pub struct Known<'a> {
     pub value: Option<&'a Tensor>,
 }
 
-/// How a routine does an operation.
+/// How a fused kernel does an operation.
 pub enum Prepared {
     /// The output has the very bytes of the first input.
     View,

@@ -19,13 +19,13 @@ pub enum Values {
     Smooth,
 }
 
-pub struct Dice {
+pub struct Sampler {
     pub rng: TestRng,
     pub values: Values,
     pub lengths: &'static [usize],
 }
 
-impl Dice {
+impl Sampler {
     pub fn below(&mut self, bound: usize) -> usize {
         self.rng.next_u64() as usize % bound.max(1)
     }
@@ -152,9 +152,12 @@ impl Dice {
     }
 
     fn elementwise(&mut self, dtype: DType, shape: &[usize], inputs: &mut Vec<Tensor>) -> Pure {
-        let mut operand = |dice: &mut Self, dtype| {
-            let shape = dice.within(shape);
-            inputs.insert(if dtype == DType::Bool { 0 } else { dice.below(2) }, dice.tensor(dtype, &shape));
+        let mut operand = |sampler: &mut Self, dtype| {
+            let shape = sampler.within(shape);
+            inputs.insert(
+                if dtype == DType::Bool { 0 } else { sampler.below(2) },
+                sampler.tensor(dtype, &shape),
+            );
         };
         match self.below(24) {
             0 => Cast { dtype: if self.values == Values::Smooth { dtype } else { self.pick(&DType::ALL) } }

@@ -4,7 +4,7 @@ use stepwise_graph::ops::Builder;
 use stepwise_graph::{Dim, GraphError, NodeId, Origin, Pure, TensorType, Value};
 use stepwise_tensor::Tensor;
 
-use crate::cases::Dice;
+use crate::cases::Sampler;
 
 #[derive(Default)]
 pub struct Eager {
@@ -26,13 +26,13 @@ impl Eager {
     }
 
     /// An input with some of its lengths hidden: behind a new name, or that of an equal earlier length.
-    pub fn input(&mut self, tensor: &Tensor, dice: &mut Dice) -> Value {
+    pub fn input(&mut self, tensor: &Tensor, sampler: &mut Sampler) -> Value {
         let mut ty = TensorType::of(tensor);
         for (dim, &length) in ty.dims.iter_mut().zip(tensor.shape()) {
             let mut earlier =
                 self.nodes.iter().flat_map(|(tensor, ty, _)| ty.dims.iter().zip(tensor.shape()));
             let equal = earlier.find(|&(dim, &other)| dim.known().is_none() && other == length);
-            *dim = dice.pick(&[*dim, *dim, Dim::Unknown, equal.map_or(Dim::Unknown, |(&dim, _)| dim)]);
+            *dim = sampler.pick(&[*dim, *dim, Dim::Unknown, equal.map_or(Dim::Unknown, |(&dim, _)| dim)]);
         }
         self.push(tensor.clone(), ty, Dim::Unknown)
     }

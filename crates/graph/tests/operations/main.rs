@@ -6,7 +6,7 @@ mod lengths;
 
 use std::collections::BTreeSet;
 
-use cases::{Case, Dice, Values};
+use cases::{Case, Sampler, Values};
 use eager::Eager;
 use proptest::test_runner::{RngAlgorithm, TestRng};
 use stepwise_graph::ops::{Builder, Call, Known, Prepared};
@@ -27,14 +27,14 @@ fn try_calls(
     count: usize,
     values: Values,
     lengths: &'static [usize],
-    check: fn(&Case, &mut Dice) -> bool,
+    check: fn(&Case, &mut Sampler) -> bool,
 ) -> BTreeSet<&'static str> {
     stepwise_tensor::limit_tensor_bytes(64 << 20);
-    let mut dice = Dice { rng: TestRng::deterministic_rng(RngAlgorithm::XorShift), values, lengths };
+    let mut sampler = Sampler { rng: TestRng::deterministic_rng(RngAlgorithm::XorShift), values, lengths };
     let mut tested = BTreeSet::new();
     for _ in 0..count {
-        let case = dice.case();
-        match std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| check(&case, &mut dice))) {
+        let case = sampler.case();
+        match std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| check(&case, &mut sampler))) {
             Ok(applied) => tested.extend(applied.then_some(case.op.name())),
             Err(_) => panic!("failed on {case:#?}"),
         }
@@ -60,9 +60,9 @@ fn exclusive_copy(tensor: &Tensor, offset: usize) -> Tensor {
 
 #[test]
 fn nothing_panics_and_shape_rules_agree_with_kernels() {
-    let tested = try_calls(200_000, Values::Hostile, SMALL, |case, dice| {
+    let tested = try_calls(200_000, Values::Hostile, SMALL, |case, sampler| {
         let mut graph = Eager::default();
-        let inputs: Vec<_> = case.inputs.iter().map(|input| graph.input(input, dice)).collect();
+        let inputs: Vec<_> = case.inputs.iter().map(|input| graph.input(input, sampler)).collect();
         graph.emit(case.op.clone(), &inputs).is_ok()
     });
     assert_eq!(tested.len(), NAMES, "{tested:?}");
@@ -102,7 +102,7 @@ fn the_effort_of_an_operation_covers_what_it_writes_beyond_its_inputs() {
 
 #[test]
 fn bits_do_not_depend_on_instruction_set_alignment_or_reuse() {
-    let tested = try_calls(30_000, Values::Hostile, AWKWARD, |case, dice| {
+    let tested = try_calls(30_000, Values::Hostile, AWKWARD, |case, sampler| {
         let before: Vec<_> = case.inputs.iter().map(|input| exclusive_copy(input, 0)).collect();
         Isa::Portable.limit_this_thread();
         let expected = eval(&case.op, &case.inputs);
@@ -110,7 +110,7 @@ fn bits_do_not_depend_on_instruction_set_alignment_or_reuse() {
         for isa in Isa::ALL {
             isa.limit_this_thread();
             let vary = |input: &Tensor| {
-                if dice.one_in(3) { input.clone() } else { exclusive_copy(input, dice.below(16)) }
+                if sampler.one_in(3) { input.clone() } else { exclusive_copy(input, sampler.below(16)) }
             };
             let mut inputs: Vec<_> = case.inputs.iter().map(vary).collect();
             assert_eq!(case.op.eval(&mut inputs).map(|outputs| outputs.into_vec()), expected, "{isa:?}");
@@ -122,7 +122,7 @@ fn bits_do_not_depend_on_instruction_set_alignment_or_reuse() {
 
 #[test]
 fn a_prepared_operation_gives_the_same_bits_or_refuses() {
-    let check = |case: &Case, dice: &mut Dice| {
+    let check = |case: &Case, sampler: &mut Sampler| {
         let Ok(Ok([output])) = eval(&case.op, &case.inputs).map(<[Tensor; 1]>::try_from) else {
             return false;
         };
@@ -130,7 +130,7 @@ fn a_prepared_operation_gives_the_same_bits_or_refuses() {
         let known = forms
             .iter()
             .zip(&case.inputs)
-            .map(|(form, x)| Known { form, value: dice.one_in(2).then_some(x) });
+            .map(|(form, x)| Known { form, value: sampler.one_in(2).then_some(x) });
         let known: Vec<Known> = known.collect();
         let Some(prepared) = case.op.prepare(&known, &form) else { return false };
         // Whatever it was not told the value of may change.
@@ -166,7 +166,7 @@ fn a_prepared_operation_gives_the_same_bits_or_refuses() {
 
 #[test]
 fn a_rowwise_operation_gives_the_same_rows_from_a_slice() {
-    let tested = try_calls(30_000, Values::Hostile, AWKWARD, |case, dice| {
+    let tested = try_calls(30_000, Values::Hostile, AWKWARD, |case, sampler| {
         let types = types(case);
         let (true, Ok(whole)) =
             (case.op.is_rowwise(&types.iter().collect::<Vec<_>>()), eval(&case.op, &case.inputs))
@@ -174,8 +174,8 @@ fn a_rowwise_operation_gives_the_same_rows_from_a_slice() {
             return false;
         };
         let rank = case.inputs.iter().map(|input| input.shape().len()).max();
-        let end = dice.below(whole[0].rows() + 1);
-        let rows = dice.below(end + 1)..end;
+        let end = sampler.below(whole[0].rows() + 1);
+        let rows = sampler.below(end + 1)..end;
         let part =
             |x: &Tensor| if Some(x.shape().len()) == rank { x.slice_rows(rows.clone()) } else { x.clone() };
         let parts: Vec<_> = case.inputs.iter().map(part).collect();
@@ -200,16 +200,16 @@ fn slope(case: &Case, weights: &[f64], input: usize, element: usize) -> Option<f
 
 #[test]
 fn gradients_match_finite_differences_when_lengths_vary() {
-    let tested = try_calls(30_000, Values::Smooth, SMALL, |case, dice| {
+    let tested = try_calls(30_000, Values::Smooth, SMALL, |case, sampler| {
         let mut graph = Eager::default();
-        let inputs: Vec<_> = case.inputs.iter().map(|input| graph.input(input, dice)).collect();
+        let inputs: Vec<_> = case.inputs.iter().map(|input| graph.input(input, sampler)).collect();
         let Ok(output) = graph.emit(case.op.clone(), &inputs) else { return false };
         let y = graph.tensor(output).clone();
         if !y.dtype().is_float() || y.len() > 1000 {
             return false;
         }
-        let weights: Vec<f64> = (0..y.len()).map(|_| 0.5 + dice.below(100) as f64 / 100.0).collect();
-        let grad = graph.input(&Tensor::from_slice(y.shape(), &weights).unwrap(), dice);
+        let weights: Vec<f64> = (0..y.len()).map(|_| 0.5 + sampler.below(100) as f64 / 100.0).collect();
+        let grad = graph.input(&Tensor::from_slice(y.shape(), &weights).unwrap(), sampler);
         let mut compared = false;
         for (input, x) in case.inputs.iter().enumerate().filter(|(_, x)| x.dtype().is_float()) {
             let gradient =
@@ -217,7 +217,7 @@ fn gradients_match_finite_differences_when_lengths_vary() {
             let zeroes = Tensor::zeros(x.dtype(), x.shape()).unwrap();
             let gradient = gradient.map_or(&zeroes, |gradient| graph.tensor(gradient));
             assert_eq!(gradient.shape(), x.shape());
-            let element = dice.below(x.len());
+            let element = sampler.below(x.len());
             if let Some(expected) = (!x.is_empty()).then(|| slope(case, &weights, input, element)).flatten() {
                 let got = gradient.values::<f64>()[element];
                 assert!(

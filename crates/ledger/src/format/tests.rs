@@ -18,7 +18,7 @@ use crate::layers::Layer;
 use crate::manifest::{
     ManifestName, Serial, Token, {self},
 };
-use crate::workspace::{Archive, Book, LossEntry, Run};
+use crate::workspace::{Archive, LossEntry, Metadata, Run};
 
 /// Checks that this is what the golden file holds, and gives the file's bytes.
 fn golden(kind: &str, encoded: &[u8]) -> Vec<u8> {
@@ -87,7 +87,7 @@ fn checkpoint(catalog: &BTreeMap<VariableId, Entry>) -> SavedState {
     }
 }
 
-fn book() -> Book {
+fn metadata() -> Metadata {
     let entry = |declaration: Declaration| {
         let home = |shard| TaskId { machine: MachineId(shard), index: 3 };
         let homes = (0..declaration.variable.sharding().shards).map(home).collect();
@@ -96,7 +96,7 @@ fn book() -> Book {
     let catalog = (0..).map(VariableId).zip(declarations().into_iter().map(entry)).collect();
     let run = Run { id: RunId(0), acknowledged: Generation(1), ended: true, began: Serial::default() };
     let reason = "a shard was lost".into();
-    Book {
+    Metadata {
         name: "ranker é".into(),
         folder: manifest::new_folder("ranker é", serial(1, 1)),
         owner: Some("ada".into()),
@@ -105,7 +105,7 @@ fn book() -> Book {
         generation: Generation(1),
         committed: StepId(10_000_009),
         head: StepId(9),
-        empty_seats: [StepId(7)].into(),
+        unfilled_numbers: [StepId(7)].into(),
         next_variable: VariableId(6),
         runs: [("night".into(), run)].into(),
         losses: vec![LossEntry {
@@ -127,8 +127,11 @@ fn book() -> Book {
 
 #[test]
 fn a_manifest_matches_its_golden_file() {
-    let book = book();
-    assert_eq!(decode_manifest(&golden("manifest", &encode_manifest(&book, book.committed))), Ok(book));
+    let metadata = metadata();
+    assert_eq!(
+        decode_manifest(&golden("manifest", &encode_manifest(&metadata, metadata.committed))),
+        Ok(metadata)
+    );
 }
 
 #[test]
@@ -156,27 +159,27 @@ fn allowances_match_their_golden_file() {
 
 #[test]
 fn tombstones_and_fences_match_their_golden_files() {
-    let folder = book().folder;
+    let folder = metadata().folder;
     assert_eq!(decode_tombstone(&golden("tombstone", &encode_tombstone(&folder))), Ok(folder));
     golden("fence", &encode_fence("master-1:7000", Term(4)));
 }
 
 #[test]
 fn names_match_their_golden_file() {
-    let book = book();
-    let stem = manifest::stem_of_name(&book.name);
-    assert_eq!(manifest::stem_of_folder(&book.folder), stem);
-    let name = |is_tombstone| ManifestName { stem: stem.clone(), serial: book.serial, is_tombstone };
+    let metadata = metadata();
+    let stem = manifest::stem_of_name(&metadata.name);
+    assert_eq!(manifest::stem_of_folder(&metadata.folder), stem);
+    let name = |is_tombstone| ManifestName { stem: stem.clone(), serial: metadata.serial, is_tombstone };
     let mut paths = vec![manifest::fence_path(Token(2)), name(false).path(), name(true).path()];
     assert_eq!(ManifestName::parse(&paths[2]), Some(name(true)));
-    paths.extend([manifest::parts_of(&book.folder), manifest::initializers_of(&book.folder)]);
-    paths.extend(manifest::history_paths(&book));
+    paths.extend([manifest::parts_of(&metadata.folder), manifest::initializers_of(&metadata.folder)]);
+    paths.extend(manifest::history_paths(&metadata));
     golden("names", (paths.join("\n") + "\n").as_bytes());
 }
 
 #[test]
 fn any_flipped_bit_or_lost_end_is_noticed() {
-    let bytes = encode_manifest(&book(), StepId(10));
+    let bytes = encode_manifest(&metadata(), StepId(10));
     for at in 0..bytes.len() {
         let mut flipped = bytes.clone();
         flipped[at] ^= 1 << (at % 8);
@@ -194,15 +197,15 @@ fn another_version_or_kind_is_refused_by_name() {
 
 #[test]
 fn a_manifest_that_contradicts_itself_is_refused() {
-    let spoilers: [fn(&mut Book); 4] = [
-        |book| book.base = Some(serial(9, 9)),
-        |book| book.archives.truncate(1),
-        |book| book.next_variable = VariableId(1),
-        |book| book.catalog.values_mut().for_each(|entry| entry.homes.clear()),
+    let spoilers: [fn(&mut Metadata); 4] = [
+        |metadata| metadata.base = Some(serial(9, 9)),
+        |metadata| metadata.archives.truncate(1),
+        |metadata| metadata.next_variable = VariableId(1),
+        |metadata| metadata.catalog.values_mut().for_each(|entry| entry.homes.clear()),
     ];
     for spoil in spoilers {
-        let mut book = book();
-        spoil(&mut book);
-        assert!(decode_manifest(&encode_manifest(&book, book.committed)).is_err());
+        let mut metadata = metadata();
+        spoil(&mut metadata);
+        assert!(decode_manifest(&encode_manifest(&metadata, metadata.committed)).is_err());
     }
 }

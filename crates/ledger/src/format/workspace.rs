@@ -11,7 +11,7 @@ use super::{Flaw, decode, decode_all, encode};
 use crate::catalog::Entry;
 use crate::history::RunId;
 use crate::manifest::Serial;
-use crate::workspace::{Archive, Book, LossEntry, Run};
+use crate::workspace::{Archive, LossEntry, Metadata, Run};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -81,16 +81,19 @@ struct StoredEntry {
     copies: u32,
 }
 
-pub fn encode_manifest(book: &Book, reserved: StepId) -> Vec<u8> {
+pub fn encode_manifest(metadata: &Metadata, reserved: StepId) -> Vec<u8> {
     let mut declarations = Declarations::default();
     let store_entry = |(&id, entry): (&VariableId, &Entry)| StoredEntry {
         variable: declarations.store(id, &entry.declaration, &entry.homes),
         copies: entry.copies,
     };
-    let catalog = book.catalog.iter().map(store_entry).collect();
+    let catalog = metadata.catalog.iter().map(store_entry).collect();
     let mut layers = LayerTable::default();
-    let checkpoints =
-        book.checkpoints.iter().map(|it| StoredCheckpoint::new(it, &mut declarations, &mut layers)).collect();
+    let checkpoints = metadata
+        .checkpoints
+        .iter()
+        .map(|it| StoredCheckpoint::new(it, &mut declarations, &mut layers))
+        .collect();
     let store_run = |(name, run): (&String, &Run)| StoredRun {
         name: name.clone(),
         id: run.id.0,
@@ -105,34 +108,34 @@ pub fn encode_manifest(book: &Book, reserved: StepId) -> Vec<u8> {
         reason: loss.reason.clone(),
     };
     let stored = StoredManifest {
-        name: book.name.clone(),
-        folder: book.folder.clone(),
-        serial: book.serial.to_string(),
-        owner: book.owner.clone(),
-        shared_with: book.shared.clone(),
-        generation: book.generation.0,
-        head: book.head.0,
+        name: metadata.name.clone(),
+        folder: metadata.folder.clone(),
+        serial: metadata.serial.to_string(),
+        owner: metadata.owner.clone(),
+        shared_with: metadata.shared.clone(),
+        generation: metadata.generation.0,
+        head: metadata.head.0,
         reserved: reserved.0,
-        unfilled_numbers: book.empty_seats.iter().map(|step| step.0).collect(),
-        history: book
+        unfilled_numbers: metadata.unfilled_numbers.iter().map(|step| step.0).collect(),
+        history: metadata
             .archives
             .iter()
             .map(|it| StoredArchive { serial: it.serial.to_string(), last: it.last.0 })
             .collect(),
-        runs: book.runs.iter().map(store_run).collect(),
-        losses: book.losses.iter().map(store_loss).collect(),
-        next_variable: book.next_variable.0,
+        runs: metadata.runs.iter().map(store_run).collect(),
+        losses: metadata.losses.iter().map(store_loss).collect(),
+        next_variable: metadata.next_variable.0,
         declarations: declarations.finish(),
         catalog,
         layers: layers.finish(),
         checkpoints,
-        base: book.base.map(|serial| serial.to_string()),
+        base: metadata.base.map(|serial| serial.to_string()),
     };
     encode("manifest", &stored)
 }
 
 /// Every reserved step number counts as used, since a client may have seen it. Shards have no versions or standbys.
-pub fn decode_manifest(bytes: &[u8]) -> Result<Book, Flaw> {
+pub fn decode_manifest(bytes: &[u8]) -> Result<Metadata, Flaw> {
     let stored: StoredManifest = decode("manifest", bytes)?;
     let declarations: Vec<_> = decode_all(stored.declarations, StoredDeclaration::load)?;
     let layers: Vec<_> = decode_all(stored.layers, StoredLayer::load)?;
@@ -152,7 +155,7 @@ pub fn decode_manifest(bytes: &[u8]) -> Result<Book, Flaw> {
     };
     let load_archive =
         |StoredArchive { serial, last }| Ok(Archive { serial: serial.parse()?, last: StepId(last) });
-    let book = Book {
+    let metadata = Metadata {
         name: stored.name,
         folder: stored.folder,
         owner: stored.owner,
@@ -161,7 +164,7 @@ pub fn decode_manifest(bytes: &[u8]) -> Result<Book, Flaw> {
         generation: Generation(stored.generation),
         committed: StepId(stored.reserved),
         head: StepId(stored.head),
-        empty_seats: stored.unfilled_numbers.into_iter().map(StepId).collect(),
+        unfilled_numbers: stored.unfilled_numbers.into_iter().map(StepId).collect(),
         catalog: decode_all(stored.catalog, load_entry)?,
         next_variable: VariableId(stored.next_variable),
         runs: stored.runs.into_iter().map(load_run).collect(),
@@ -170,23 +173,23 @@ pub fn decode_manifest(bytes: &[u8]) -> Result<Book, Flaw> {
         base: stored.base.map(|serial| serial.parse()).transpose()?,
         archives: decode_all(stored.history, load_archive)?,
     };
-    if !is_consistent(&book) {
+    if !is_consistent(&metadata) {
         return Err("it contradicts itself".into());
     }
-    Ok(book)
+    Ok(metadata)
 }
 
 /// Everything that the coordinator takes for granted in a ledger of its own making.
-fn is_consistent(book: &Book) -> bool {
-    let saved = book.checkpoints.iter().flat_map(|state| state.variables.keys());
-    let names: BTreeSet<_> = book.catalog.values().map(|entry| entry.name()).collect();
-    book.committed.0.max(book.generation.0) < u64::MAX / 4
-        && book.next_variable.0 < u32::MAX / 2
-        && book.head.max(book.archived()) <= book.committed
-        && book.archives.is_sorted_by_key(|archive| archive.last)
-        && book.base.is_some() == book.base().is_some()
-        && book.checkpoints.iter().all(|state| state.step <= book.archived())
-        && book.catalog.values().all(|entry| entry.copies > 0)
-        && names.len() == book.catalog.len()
-        && book.catalog.keys().chain(saved).all(|id| *id < book.next_variable)
+fn is_consistent(metadata: &Metadata) -> bool {
+    let saved = metadata.checkpoints.iter().flat_map(|state| state.variables.keys());
+    let names: BTreeSet<_> = metadata.catalog.values().map(|entry| entry.name()).collect();
+    metadata.committed.0.max(metadata.generation.0) < u64::MAX / 4
+        && metadata.next_variable.0 < u32::MAX / 2
+        && metadata.head.max(metadata.archived()) <= metadata.committed
+        && metadata.archives.is_sorted_by_key(|archive| archive.last)
+        && metadata.base.is_some() == metadata.base().is_some()
+        && metadata.checkpoints.iter().all(|state| state.step <= metadata.archived())
+        && metadata.catalog.values().all(|entry| entry.copies > 0)
+        && names.len() == metadata.catalog.len()
+        && metadata.catalog.keys().chain(saved).all(|id| *id < metadata.next_variable)
 }

@@ -11,7 +11,7 @@ use crate::links::Links;
 use crate::net::{Dispatch, Net, Wire, WireId, Wires, Work, stripes_of};
 
 /// Tensors that go from one machine to the same others, and so can share one tree's frames.
-type Convoy = (MachineId, Vec<MachineId>, bool);
+type Multicast = (MachineId, Vec<MachineId>, bool);
 
 /// Gives a net in which work reads only its own place's wires, apart from moves.
 pub(crate) fn insert_transfers(Net { work, wires }: Net, links: &Links, costs: &Costs) -> Net {
@@ -20,15 +20,15 @@ pub(crate) fn insert_transfers(Net { work, wires }: Net, links: &Links, costs: &
         let remote = work.needs().filter(|wire| wires[wire.index()].place != work.place);
         remote.for_each(|wire| readers[wire.index()].push(work.place));
     }
-    let mut convoy_bytes: FxHashMap<Convoy, u64> = FxHashMap::default();
+    let mut multicast_bytes: FxHashMap<Multicast, u64> = FxHashMap::default();
     for (wire, readers) in wires.iter().zip(&readers) {
-        let convoy = convoy(wire, readers);
-        if wire.bundled && convoy.1.len() > 1 && wire.dispatch == Dispatch::Early {
-            *convoy_bytes.entry(convoy).or_default() += wire.size.bytes;
+        let multicast = multicast(wire, readers);
+        if wire.bundled && multicast.1.len() > 1 && wire.dispatch == Dispatch::Early {
+            *multicast_bytes.entry(multicast).or_default() += wire.size.bytes;
         }
     }
     let net = Net { work: Vec::with_capacity(2 * work.len()), wires };
-    let mut mover = Mover { net, copies: FxHashMap::default(), convoy_bytes, links, costs };
+    let mut mover = Mover { net, copies: FxHashMap::default(), multicast_bytes, links, costs };
     for mut work in work {
         for wire in work.inputs.iter_mut().chain(&mut work.after) {
             *wire = mover.copy(*wire, work.place).expect("a wire is delivered as soon as it is made");
@@ -40,7 +40,7 @@ pub(crate) fn insert_transfers(Net { work, wires }: Net, links: &Links, costs: &
     mover.net
 }
 
-fn convoy(wire: &Wire, readers: &[Place]) -> Convoy {
+fn multicast(wire: &Wire, readers: &[Place]) -> Multicast {
     let source = wire.place.machine();
     let mut machines: Vec<_> =
         readers.iter().map(|place| place.machine()).filter(|&machine| machine != source).collect();
@@ -52,7 +52,7 @@ fn convoy(wire: &Wire, readers: &[Place]) -> Convoy {
 struct Mover<'a> {
     net: Net,
     copies: FxHashMap<(WireId, Place), WireId>,
-    convoy_bytes: FxHashMap<Convoy, u64>,
+    multicast_bytes: FxHashMap<Multicast, u64>,
     links: &'a Links,
     costs: &'a Costs,
 }
@@ -68,16 +68,16 @@ impl Mover<'_> {
         }
         let source = *self.net.wire(wire);
         self.hop(wire, source.place, Place::Agent(source.place.machine()));
-        self.broadcast(wire, &convoy(&source, readers));
+        self.broadcast(wire, &multicast(&source, readers));
         readers.iter().for_each(|&reader| self.hop(wire, Place::Agent(reader.machine()), reader));
     }
 
-    fn broadcast(&mut self, wire: WireId, convoy @ (source, machines, _): &Convoy) {
+    fn broadcast(&mut self, wire: WireId, multicast @ (source, machines, _): &Multicast) {
         if machines.len() < 2 || self.net.wire(wire).dispatch != Dispatch::Early {
             return machines.iter().for_each(|&machine| self.cross(wire, *source, machine));
         }
         let Wire { size, node, bundled, .. } = *self.net.wire(wire);
-        let together_bytes = if bundled { self.convoy_bytes[convoy] } else { size.bytes };
+        let together_bytes = if bundled { self.multicast_bytes[multicast] } else { size.bytes };
         let fan = Fan::choose(together_bytes, machines.len(), self.costs);
         if !fan.divides(size.bytes, size.rows, together_bytes) {
             return self.send_stripe(wire, *source, machines, fan, 0);
@@ -109,7 +109,7 @@ impl Mover<'_> {
         stripe: usize,
     ) {
         let mut machines = machines.to_vec();
-        // Other convoys start elsewhere, or the first machine would be an inner node of every tree.
+        // Other multicasts start elsewhere, or the first machine would be an inner node of every tree.
         let first = FxBuildHasher.hash_one((source, &machines)) as u16 as usize;
         let turn = first + stripe * machines.len() / fan.stripes + stripe;
         let count = machines.len();

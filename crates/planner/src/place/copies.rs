@@ -16,7 +16,7 @@ const GRAIN_BYTES: u64 = 8 << 20;
 
 /// A shard that wants one more copy.
 #[derive(Clone, Debug)]
-pub struct Vacancy<'a> {
+pub struct MissingCopy<'a> {
     /// Its variable.
     pub variable: &'a Variable,
     /// Which shard.
@@ -27,27 +27,28 @@ pub struct Vacancy<'a> {
     pub beside: Option<TaskId>,
 }
 
-/// A task for each vacancy, where one has room.
+/// A task for each missing copy, where one has room.
 ///
 /// A task in another zone than the home comes before any in the same. Shards that share a home stay together, so that a standby can repeat their optimizer's arithmetic. Among
 /// equals the next machine wins, so that one machine's writes go to one other, in one frame.
-pub fn place_copies(vacancies: &[Vacancy], cluster: &Cluster) -> Vec<Option<TaskId>> {
+pub fn place_copies(missing_copies: &[MissingCopy], cluster: &Cluster) -> Vec<Option<TaskId>> {
     let mut families = BTreeMap::<_, Vec<usize>>::new();
-    for (at, Vacancy { variable, shard, holders, beside }) in vacancies.iter().enumerate() {
+    for (at, MissingCopy { variable, shard, holders, beside }) in missing_copies.iter().enumerate() {
         families.entry((holders, variable.shards, shard, beside)).or_default().push(at);
     }
     let bytes = |family: &[usize]| {
-        let bytes = |&at: &usize| shard_bytes(&[vacancies[at].variable], vacancies[at].shard as usize);
+        let bytes =
+            |&at: &usize| shard_bytes(&[missing_copies[at].variable], missing_copies[at].shard as usize);
         family.iter().map(bytes).fold(0, u64::saturating_add)
     };
     let mut families: Vec<_> = families.into_values().collect();
     families.sort_by_key(|family| Reverse(bytes(family).max(GRAIN_BYTES).ilog2()));
     let mut chooser = Chooser { room: Room::new(cluster, None), taken: vec![0; cluster.tasks.len()] };
-    let mut chosen = vec![None; vacancies.len()];
+    let mut chosen = vec![None; missing_copies.len()];
     for family in families {
-        let together = chooser.choose(&vacancies[family[0]], bytes(&family));
+        let together = chooser.choose(&missing_copies[family[0]], bytes(&family));
         for at in family {
-            chosen[at] = together.or_else(|| chooser.choose(&vacancies[at], bytes(&[at])));
+            chosen[at] = together.or_else(|| chooser.choose(&missing_copies[at], bytes(&[at])));
         }
     }
     chosen
@@ -75,7 +76,7 @@ pub(crate) fn place_standbys(
         (0..homes.len()).map(|at| given(at).unwrap_or_else(|| vec![Vec::new(); homes[at].len()])).collect();
     let mut cluster = cluster.clone();
     let position = |cluster: &Cluster, id| cluster.tasks.binary_search_by_key(&id, |task| task.id).ok();
-    let (mut vacancies, mut owners) = (Vec::new(), Vec::new());
+    let (mut missing_copies, mut owners) = (Vec::new(), Vec::new());
     for (at, variable) in variables.iter().enumerate() {
         if standbys[at].iter().flatten().any(|&task| position(&cluster, task).is_none()) {
             return Err(variable.blame("one of its copies is on a task that cannot be reached"));
@@ -85,14 +86,17 @@ pub(crate) fn place_standbys(
             cluster.tasks[task].used_bytes += shard_bytes(&[variable], shard as usize);
             if variable.copies > 1 {
                 let beside = standby_beside(&homes[at], shard, homes.iter().zip(&standbys));
-                vacancies.push(Vacancy { variable, shard, holders: vec![home], beside });
+                missing_copies.push(MissingCopy { variable, shard, holders: vec![home], beside });
                 owners.push(at);
             }
         }
     }
-    for ((vacancy, at), task) in vacancies.iter().zip(owners).zip(place_copies(&vacancies, &cluster)) {
+    for ((missing_copy, at), task) in
+        missing_copies.iter().zip(owners).zip(place_copies(&missing_copies, &cluster))
+    {
         let refusal = "it asks for 2 copies, which never share a machine, and no other machine has room";
-        standbys[at][vacancy.shard as usize].push(task.ok_or_else(|| vacancy.variable.blame(refusal))?);
+        standbys[at][missing_copy.shard as usize]
+            .push(task.ok_or_else(|| missing_copy.variable.blame(refusal))?);
     }
     Ok(standbys)
 }
@@ -105,23 +109,23 @@ struct Chooser<'a> {
 
 impl Chooser<'_> {
     /// A constraint is only a preference here: one that names a single machine could never be met.
-    fn choose(&mut self, vacancy: &Vacancy, bytes: u64) -> Option<TaskId> {
-        let (cluster, constraint) = (self.room.cluster, &vacancy.variable.constraint);
+    fn choose(&mut self, missing_copy: &MissingCopy, bytes: u64) -> Option<TaskId> {
+        let (cluster, constraint) = (self.room.cluster, &missing_copy.variable.constraint);
         let allowed = Allowed::by(constraint, cluster).ok();
-        let is_apart = |id: TaskId| vacancy.holders.iter().all(|holder| holder.machine != id.machine);
+        let is_apart = |id: TaskId| missing_copy.holders.iter().all(|holder| holder.machine != id.machine);
         let fits = |&at: &usize| self.room.free_bytes[at] >= bytes && is_apart(cluster.tasks[at].id);
-        let home_zone = cluster.zones.get(&vacancy.holders[0].machine);
+        let home_zone = cluster.zones.get(&missing_copy.holders[0].machine);
         let best = (0..cluster.tasks.len()).filter(fits).min_by_key(|&at| {
             let task = &cluster.tasks[at];
             let used = task.spec.memory_bytes - self.room.free_bytes[at];
             let grain = bytes.max(GRAIN_BYTES);
             (
                 cluster.zones.get(&task.id.machine) == home_zone,
-                vacancy.beside != Some(task.id),
+                missing_copy.beside != Some(task.id),
                 !allowed.as_ref().is_some_and(|allowed| allowed.contains(at)),
                 (task.spec.kind != TaskKind::Parameter, task.spare),
                 (used.saturating_add(grain / 2) / grain, self.taken[at], task.used_bytes > 0),
-                task.id.machine.0.wrapping_sub(vacancy.holders[0].machine.0),
+                task.id.machine.0.wrapping_sub(missing_copy.holders[0].machine.0),
             )
         })?;
         self.room.free_bytes[best] -= bytes;

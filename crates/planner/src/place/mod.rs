@@ -3,9 +3,9 @@
 mod affinity;
 mod constraints;
 mod copies;
-mod dice;
 mod repair;
 mod replicas;
+mod rng;
 mod room;
 mod shards;
 mod singles;
@@ -15,9 +15,9 @@ use std::rc::Rc;
 
 use constraints::Constraints;
 pub(crate) use copies::place_standbys;
-pub use copies::{Vacancy, place_copies, standby_beside};
-pub(crate) use dice::Dice;
+pub use copies::{MissingCopy, place_copies, standby_beside};
 pub(crate) use repair::repair;
+pub(crate) use rng::Rng;
 use room::Room;
 pub use shards::place_shards;
 pub(crate) use shards::row_bytes;
@@ -56,7 +56,7 @@ pub(crate) fn place(
         let message = "the cluster has no tasks".into();
         return Err(GraphError { operation: "step".into(), origin: Origin::default(), message });
     }
-    let mut room = Room::new(cluster, Dice::of(placer));
+    let mut room = Room::new(cluster, Rng::of(placer));
     room.avoid(flow.costs);
     let mut constraints = Constraints::resolve(flow, cluster)?;
     let affinity = affinity::Affinity::find(flow);
@@ -93,8 +93,8 @@ pub(crate) fn place(
 /// there, and what it fetches can come back with the gradients.
 fn choose_root(flow: &Flow, room: &mut Room, homes: &[Homes], spreads: &[Option<Rc<[TaskId]>>]) -> MachineId {
     let tasks = &room.cluster.tasks;
-    if let Some(dice) = &mut room.dice {
-        return tasks[dice.below(tasks.len())].id.machine;
+    if let Some(rng) = &mut room.rng {
+        return tasks[rng.below(tasks.len())].id.machine;
     }
     let replica = spreads.iter().flatten().next().map(|spread| spread[0]);
     let late_first = |(variable, homes): &(usize, &Homes)| (homes.len() > 1, !flow.late_variables[*variable]);

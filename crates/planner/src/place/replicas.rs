@@ -33,7 +33,7 @@ pub(super) fn place(
     for gang in gangs(flow, constraints) {
         let largest =
             gang.members.iter().copied().max_by_key(|&id| memory(flow, id)).expect("a gang has members");
-        let kind = Some(TaskKind::Compute).filter(|_| room.dice.is_none());
+        let kind = Some(TaskKind::Compute).filter(|_| room.rng.is_none());
         let tasks = room.with_memory(&gang.allowed, kind, memory(flow, largest));
         let tasks = tasks.map_err(|message| flow.graph.blame(largest, message))?;
         let seconds = gang.members.iter().map(|&id| flow.seconds(id) + flow.costs.instruction_seconds).sum();
@@ -114,9 +114,9 @@ fn towers(flow: &Flow) -> impl Iterator<Item = Vec<NodeId>> {
 
 /// Gives each replica in turn to the task that would finish it first, and then numbers them by machine.
 fn spread(room: &mut Room, tasks: &[usize], replicas: usize, seconds: f64) -> Vec<usize> {
-    if let Some(dice) = &mut room.dice {
+    if let Some(rng) = &mut room.rng {
         // Runs of one task, so that there are subtrees of all sizes.
-        let run = || std::iter::repeat_n(tasks[dice.below(tasks.len())], 1 + dice.below(3));
+        let run = || std::iter::repeat_n(tasks[rng.below(tasks.len())], 1 + rng.below(3));
         return std::iter::repeat_with(run).flatten().take(replicas).collect();
     }
     let entry = |task: usize, count: usize| {

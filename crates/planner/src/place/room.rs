@@ -4,7 +4,7 @@ use rustc_hash::FxHashMap;
 use stepwise_graph::TaskKind;
 use stepwise_program::TaskId;
 
-use super::Dice;
+use super::Rng;
 use super::constraints::Allowed;
 use crate::{Cluster, Costs};
 
@@ -15,14 +15,14 @@ pub(super) struct Room<'a> {
     /// This plan's replicas so far, in seconds a step.
     pub busy: Vec<f64>,
     /// With these, choices are made at random.
-    pub dice: Option<Dice>,
+    pub rng: Option<Rng>,
     /// Whether each is on a slow machine.
     lagging: Vec<bool>,
     positions: FxHashMap<TaskId, usize>,
 }
 
 impl<'a> Room<'a> {
-    pub fn new(cluster: &'a Cluster, dice: Option<Dice>) -> Self {
+    pub fn new(cluster: &'a Cluster, rng: Option<Rng>) -> Self {
         let tasks = &cluster.tasks;
         Self {
             cluster,
@@ -31,7 +31,7 @@ impl<'a> Room<'a> {
                 .map(|task| task.spec.memory_bytes.saturating_sub(task.used_bytes))
                 .collect(),
             busy: vec![0.0; tasks.len()],
-            dice,
+            rng,
             lagging: vec![false; tasks.len()],
             positions: tasks.iter().enumerate().map(|(position, task)| (task.id, position)).collect(),
         }

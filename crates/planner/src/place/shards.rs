@@ -85,7 +85,7 @@ fn choose(
     let mut held = vec![0u64; room.free_bytes.len()];
     homes.iter().flatten().filter_map(|&home| room.position(home)).for_each(|task| held[task] += 1);
     let entry = |room: &mut Room, task: usize, taken: u64| {
-        let luck = room.dice.as_mut().map_or(0, |dice| dice.below(1 << 20));
+        let luck = room.rng.as_mut().map_or(0, |rng| rng.below(1 << 20));
         let fits = (taken + 1).saturating_mul(bytes) <= room.free_bytes[task];
         fits.then(|| Reverse((luck, held[task] + taken, room.fullness(task).to_bits(), task, taken)))
     };
@@ -96,7 +96,7 @@ fn choose(
         chosen.push(task);
         best.extend(entry(room, task, taken + 1));
     }
-    if room.dice.is_none() {
+    if room.rng.is_none() {
         chosen.sort_unstable();
     }
     Some(chosen)

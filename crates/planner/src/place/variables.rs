@@ -29,18 +29,21 @@ pub(super) fn place(
         }
     }
     let allowed = allowed_tasks(flow, room, constraints, homes)?;
-    let mut housing = Housing { flow, room, allowed, homes: homes.to_vec(), pack: None };
+    let mut home_chooser = HomeChooser { flow, room, allowed, homes: homes.to_vec(), pack: None };
     let mut families: Vec<&Vec<VariableRef>> = affinity.families.iter().collect();
     // Those that already have a home start the pack. Then the largest go first, while there is room.
     families.sort_by_key(|family| {
-        (family.iter().all(|member| homes[member.index()].is_none()), Reverse(housing.shard_bytes(family)))
+        (
+            family.iter().all(|member| homes[member.index()].is_none()),
+            Reverse(home_chooser.shard_bytes(family)),
+        )
     });
     let packed = packed_variables(flow);
     for family in families {
-        housing.place_family(family, family.iter().any(|member| packed[member.index()]))?;
+        home_chooser.place_family(family, family.iter().any(|member| packed[member.index()]))?;
     }
-    (0..variables.len() as u32).try_for_each(|variable| housing.place_near(VariableRef(variable)))?;
-    Ok(housing.homes.into_iter().flatten().collect())
+    (0..variables.len() as u32).try_for_each(|variable| home_chooser.place_near(VariableRef(variable)))?;
+    Ok(home_chooser.homes.into_iter().flatten().collect())
 }
 
 /// The families of new variables that should go wherever the operations that use them do. Nothing else may depend
@@ -118,7 +121,7 @@ fn packed_variables(flow: &Flow) -> Vec<bool> {
     packed
 }
 
-struct Housing<'a, 'r> {
+struct HomeChooser<'a, 'r> {
     flow: &'a Flow<'a>,
     room: &'a mut Room<'r>,
     allowed: Vec<Allowed>,
@@ -127,7 +130,7 @@ struct Housing<'a, 'r> {
     pack: Option<(TaskId, u64)>,
 }
 
-impl<'a> Housing<'a, '_> {
+impl<'a> HomeChooser<'a, '_> {
     fn declarations(&self, members: &[VariableRef]) -> Vec<&'a Variable> {
         members.iter().map(|&member| self.flow.graph.variable(member)).collect()
     }
@@ -146,7 +149,7 @@ impl<'a> Housing<'a, '_> {
         let is_new =
             |member: &VariableRef| self.homes[member.index()].is_none() && near(self.flow, *member).is_none();
         let members: Vec<VariableRef> = family.iter().copied().filter(is_new).collect();
-        if self.room.dice.as_mut().is_some_and(|dice| dice.below(2) == 0) {
+        if self.room.rng.as_mut().is_some_and(|rng| rng.below(2) == 0) {
             return members.iter().try_for_each(|&member| self.place_together(&[member], &[]).map(drop));
         }
         match self.place_together(&members, &beside) {

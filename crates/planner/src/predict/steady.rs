@@ -6,7 +6,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use stepwise_program::Place;
 
 use super::{Job, Kind, Priced};
-use crate::place::Dice;
+use crate::place::Rng;
 
 /// The most jobs to simulate, over all steps. A larger plan makes do with one step.
 const EFFORT: usize = 1_500_000;
@@ -66,7 +66,7 @@ struct Simulation<'a> {
     pools: Vec<Pool>,
     /// The time for which tasks that had been woken waited for a core, and how often they were woken.
     core_waits: (f64, u32),
-    dice: Dice,
+    rng: Rng,
 }
 
 /// The time for one step, or for the part of it that leads from late variables to their next versions.
@@ -131,7 +131,7 @@ impl<'a> Simulation<'a> {
             pools: vec![pool; pool_of.iter().max().map_or(0, |last| last + 1)],
             pool_of,
             core_waits: (0.0, 0),
-            dice: Dice(0),
+            rng: Rng(0),
         }
     }
 
@@ -174,7 +174,7 @@ impl<'a> Simulation<'a> {
 
     /// Half the square of an exponential variable has a mean of one, and about the tail that real wake-ups have.
     fn jitter(&mut self) -> f64 {
-        let share = (self.dice.below(QUANTILES) as f64 + 0.5) / QUANTILES as f64;
+        let share = (self.rng.below(QUANTILES) as f64 + 0.5) / QUANTILES as f64;
         self.priced.costs.wake_jitter_seconds * share.ln().powi(2) / 2.0
     }
 

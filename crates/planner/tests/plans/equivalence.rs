@@ -8,27 +8,27 @@ use stepwise_program::{Action, MachineId, Placer};
 use stepwise_tensor::{DType, Tensor};
 
 use crate::models::Ranker;
-use crate::random_graph::{Dice, ROWS, feeds, random_feeds, random_step, random_step_with_copies_and_cuts};
+use crate::random_graph::{ROWS, Rng, feeds, random_feeds, random_step, random_step_with_copies_and_cuts};
 use crate::runner::Runner;
 use crate::sketch::Sketch;
 use crate::validate::instructions;
 use crate::{cluster, plan, plan_with};
 
 /// Costs under which even tiny tensors are striped, or even small exchanges get relays.
-pub fn odd_costs(dice: &mut Dice) -> Costs {
-    match dice.below(3) {
+pub fn odd_costs(rng: &mut Rng) -> Costs {
+    match rng.below(3) {
         0 => Costs::default(),
-        1 => Costs { network_bytes_per_second: dice.pick(&[1e3, 1e5, 1e6]), ..Costs::default() },
+        1 => Costs { network_bytes_per_second: rng.pick(&[1e3, 1e5, 1e6]), ..Costs::default() },
         _ => Costs { frame_seconds: 1.0, ..Costs::default() },
     }
 }
 
-pub fn random_cluster(dice: &mut Dice) -> Cluster {
-    let mut cluster = cluster(1 + dice.below(10), dice.below(40), dice.pick(&[1, 1, 2, 3, 4, 8]));
-    cluster.tasks.iter_mut().for_each(|task| task.spec.speed = dice.pick(&[1.0, 1.0, 1.0, 0.3]));
+pub fn random_cluster(rng: &mut Rng) -> Cluster {
+    let mut cluster = cluster(1 + rng.below(10), rng.below(40), rng.pick(&[1, 1, 2, 3, 4, 8]));
+    cluster.tasks.iter_mut().for_each(|task| task.spec.speed = rng.pick(&[1.0, 1.0, 1.0, 0.3]));
     let machines = cluster.tasks.last().unwrap().id.machine.0 as usize + 1;
     // Neighbours stay linked, so that every machine can be reached somehow.
-    let cuts = (0..dice.pick(&[0, 0, 5, 400])).map(|_| [(); 2].map(|()| dice.below(machines) as u32));
+    let cuts = (0..rng.pick(&[0, 0, 5, 400])).map(|_| [(); 2].map(|()| rng.below(machines) as u32));
     cluster.cuts = cuts.filter(|[a, b]| a.abs_diff(*b) > 1).map(|pair| pair.map(MachineId).into()).collect();
     cluster
 }
@@ -42,12 +42,12 @@ pub fn seeds(usual: u64) -> std::ops::Range<u64> {
 fn random_graphs_equal_the_serial_run_under_every_placer() {
     let serial = Interpreter::new();
     for seed in seeds(150) {
-        let (step, mut dice) = (random_step(seed), Dice(!seed));
+        let (step, mut rng) = (random_step(seed), Rng(!seed));
         for placer in [Placer::Cost, Placer::Greedy, Placer::RoundRobin, Placer::Random(seed)] {
             println!("seed {seed}, {placer:?}");
             let (plan, homes) =
-                plan_with(&step, &random_cluster(&mut dice), placer, &odd_costs(&mut dice)).unwrap();
-            let feeds = [(); 3].map(|()| random_feeds(&step, &mut dice));
+                plan_with(&step, &random_cluster(&mut rng), placer, &odd_costs(&mut rng)).unwrap();
+            let feeds = [(); 3].map(|()| random_feeds(&step, &mut rng));
             Runner::new(&step, &plan, &homes, serial.clone()).run(&feeds);
         }
     }
@@ -55,19 +55,19 @@ fn random_graphs_equal_the_serial_run_under_every_placer() {
 
 /// The first round is watched, the second runs fused, and the last has other shapes than fusion guessed.
 #[test]
-fn so_do_their_copies_and_offcuts_once_they_are_fused() {
+fn so_do_their_copies_and_split_ranges_once_they_are_fused() {
     let serial = Interpreter::new();
     for seed in seeds(60) {
-        let (step, mut dice) = (random_step_with_copies_and_cuts(seed), Dice(!seed));
+        let (step, mut rng) = (random_step_with_copies_and_cuts(seed), Rng(!seed));
         for placer in [Placer::Cost, Placer::Random(seed)] {
             println!("seed {seed}, {placer:?}");
-            let clusters = std::iter::repeat_with(|| random_cluster(&mut dice));
+            let clusters = std::iter::repeat_with(|| random_cluster(&mut rng));
             let cluster =
                 { clusters }.find(|it| it.tasks.last().unwrap().id.machine != MachineId(0)).unwrap();
-            let (plan, homes) = plan_with(&step, &cluster, placer, &odd_costs(&mut dice)).unwrap();
-            let (mut runner, batch) = (Runner::new(&step, &plan, &homes, serial.clone()), dice.below(30));
+            let (plan, homes) = plan_with(&step, &cluster, placer, &odd_costs(&mut rng)).unwrap();
+            let (mut runner, batch) = (Runner::new(&step, &plan, &homes, serial.clone()), rng.below(30));
             for batch in [batch, batch, batch + 1] {
-                runner.run(&[(); 3].map(|()| feeds(&step, batch, ROWS, &mut dice)));
+                runner.run(&[(); 3].map(|()| feeds(&step, batch, ROWS, &mut rng)));
             }
         }
     }
@@ -75,13 +75,13 @@ fn so_do_their_copies_and_offcuts_once_they_are_fused() {
 
 #[test]
 fn training_equals_the_serial_run() {
-    let (serial, mut dice) = (Interpreter::new(), Dice(1));
+    let (serial, mut rng) = (Interpreter::new(), Rng(1));
     for (towers, per_machine, is_fed) in [(40, 8, false), (37, 5, true), (70, 1, true), (70, 1, false)] {
         let step = Ranker { towers, rows: 5000, shards: 16, hidden: 64, is_fed }.step();
         for placer in [Placer::Cost, Placer::Random(1)] {
             let cluster = cluster(16, 70, per_machine);
             let (plan, homes) = plan_with(&step, &cluster, placer, &Costs::default()).unwrap();
-            let feeds = [301, 50, 140].map(|batch| feeds(&step, batch, 5000, &mut dice));
+            let feeds = [301, 50, 140].map(|batch| feeds(&step, batch, 5000, &mut rng));
             Runner::new(&step, &plan, &homes, serial.clone()).run(&feeds);
         }
     }

@@ -6,7 +6,7 @@ use stepwise_graph::ops::{
 use stepwise_graph::{Context, Gradient, Initializer, Op, Step, UpdateKind, Value, VariableRef};
 use stepwise_tensor::{DType, Tensor};
 
-use crate::random_graph::Dice;
+use crate::random_graph::Rng;
 use crate::sketch::Sketch;
 
 const MATMUL: Matmul = Matmul { transpose_a: false, transpose_b: false };
@@ -112,12 +112,12 @@ pub fn adagrad(s: &mut Sketch, variable: VariableRef, gradient: Gradient) {
 
 /// About `operations` distinct operations in `lanes` lanes of uneven cost, which now and then meet.
 pub fn irregular(operations: usize, lanes: usize, is_trained: bool) -> Step {
-    let (mut s, mut dice) = (Sketch::default(), Dice(7));
+    let (mut s, mut rng) = (Sketch::default(), Rng(7));
     let state = s.variable("state", &[16, 64], 1);
     let start = if is_trained { s.read(state) } else { s.input("x", DType::F32, &[Some(16), Some(64)]) };
     let mut tips: Vec<Value> = (0..lanes).map(|lane| s.scale(start, lane as f32)).collect();
     for n in 0..operations / 3 {
-        let (lane, width) = (n % lanes, 64 << dice.below(7));
+        let (lane, width) = (n % lanes, 64 << rng.below(7));
         let [up, down] = [[64, width], [width, 64]].map(|shape| {
             s.op(
                 RandomUniform { seed: width as u64, dtype: DType::F32, shape: shape.map(Some).to_vec() },
@@ -126,7 +126,7 @@ pub fn irregular(operations: usize, lanes: usize, is_trained: bool) -> Step {
         });
         let wide = s.op(MATMUL, &[tips[lane], up]);
         let narrow = s.op(MATMUL, &[wide, down]);
-        let other = if dice.below(8) == 0 { dice.below(lanes) } else { lane };
+        let other = if rng.below(8) == 0 { rng.below(lanes) } else { lane };
         tips[lane] = s.op(BinaryOp::Add, &[narrow, tips[other]]);
     }
     let all = s.op(Concat { axis: 0 }, &tips);

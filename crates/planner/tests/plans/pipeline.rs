@@ -15,7 +15,7 @@ use stepwise_protocol::{Epoch, PlanId, StepId, StepKey, VariableId, Version};
 use stepwise_tensor::Tensor;
 use stepwise_worker::{Event, Executor, Shards};
 
-use crate::random_graph::Dice;
+use crate::random_graph::Rng;
 use crate::runner::{WORKSPACE, assert_shards_equal, first_shards, launch_of};
 use crate::validate::programs;
 
@@ -86,18 +86,18 @@ impl<'a> Pipeline<'a> {
 
     /// Runs the requests with up to `window` in flight, and ends the epoch just after launching each of those whose
     /// positions are in `aborts`. Every fetch and every copy of a shard must equal the serial run's.
-    pub fn run(mut self, requests: &[Request], window: usize, mut aborts: Vec<usize>, dice: &mut Dice) {
+    pub fn run(mut self, requests: &[Request], window: usize, mut aborts: Vec<usize>, rng: &mut Rng) {
         while self.fetched.len() < requests.len() {
             let next = self.fetched.len() + self.flights.len();
             let has_room = self.flights.len() < window && next < requests.len();
-            if has_room && (self.links.is_empty() || dice.below(4) == 0) {
+            if has_room && (self.links.is_empty() || rng.below(4) == 0) {
                 self.launch(&requests[next]);
                 if aborts.extract_if(.., |abort| *abort == next).count() > 0 {
                     self.end_epoch();
                 }
             } else {
                 assert!(!self.links.is_empty(), "step {} hangs", self.fetched.len());
-                self.deliver_some(dice);
+                self.deliver_some(rng);
                 self.commit();
             }
         }
@@ -133,13 +133,13 @@ impl<'a> Pipeline<'a> {
     }
 
     /// Delivers the first few messages on one link, and lets their receiver do all that it can.
-    fn deliver_some(&mut self, dice: &mut Dice) {
+    fn deliver_some(&mut self, rng: &mut Rng) {
         // Preferring the first links starves the processes at the end, for many steps at a time.
-        let among = dice.pick(&[self.links.len().min(3), self.links.len()]);
-        let link @ (place, _) = *self.links.keys().nth(dice.below(among)).unwrap();
+        let among = rng.pick(&[self.links.len().min(3), self.links.len()]);
+        let link @ (place, _) = *self.links.keys().nth(rng.below(among)).unwrap();
         let (executor, shards) = self.processes.get_mut(&place).unwrap();
         let queue = self.links.get_mut(&link).unwrap();
-        for message in queue.drain(..=dice.below(queue.len())) {
+        for message in queue.drain(..=rng.below(queue.len())) {
             match message {
                 Message::Transfer(transfer) => executor.deliver(transfer),
                 Message::Launch(launch, feeds) => {

@@ -14,9 +14,9 @@ pub const ROWS: usize = 23;
 const WIDTH: usize = 3;
 
 /// A linear congruential generator.
-pub struct Dice(pub u64);
+pub struct Rng(pub u64);
 
-impl Dice {
+impl Rng {
     pub fn below(&mut self, bound: usize) -> usize {
         self.0 = self.0.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
         (self.0 >> 33) as usize % bound
@@ -28,11 +28,11 @@ impl Dice {
 }
 
 /// Feeds for any step's inputs: ids below `rows` and numbers below one, with `batch` for each free length.
-pub fn feeds(step: &Step, batch: usize, rows: usize, dice: &mut Dice) -> Vec<Tensor> {
+pub fn feeds(step: &Step, batch: usize, rows: usize, rng: &mut Rng) -> Vec<Tensor> {
     let feed = |&input: &stepwise_graph::NodeId| {
         let ty = step.graph.type_of(input.into());
         let shape: Vec<usize> = ty.dims.iter().map(|dim| dim.known().unwrap_or(batch)).collect();
-        let draws = (0..shape.iter().product()).map(|_| dice.below(rows));
+        let draws = (0..shape.iter().product()).map(|_| rng.below(rows));
         match ty.dtype {
             DType::I64 => Tensor::from_slice(&shape, &Vec::from_iter(draws.map(|id| id as i64))),
             _ => Tensor::from_slice(&shape, &Vec::from_iter(draws.map(|n| n as f32 / rows as f32))),
@@ -41,13 +41,13 @@ pub fn feeds(step: &Step, batch: usize, rows: usize, dice: &mut Dice) -> Vec<Ten
     step.feeds.iter().map(feed).map(Result::unwrap).collect()
 }
 
-pub fn random_feeds(step: &Step, dice: &mut Dice) -> Vec<Tensor> {
-    feeds(step, dice.below(30), ROWS, dice)
+pub fn random_feeds(step: &Step, rng: &mut Rng) -> Vec<Tensor> {
+    feeds(step, rng.below(30), ROWS, rng)
 }
 
 struct Grower {
     s: Sketch,
-    dice: Dice,
+    rng: Rng,
     replicas: [u32; 2],
     tables: Vec<VariableRef>,
     /// Float matrices, and ids with one for each of their rows.
@@ -55,31 +55,31 @@ struct Grower {
 }
 
 pub fn random_step(seed: u64) -> Step {
-    grown(Sketch::default(), Dice(seed))
+    grown(Sketch::default(), Rng(seed))
 }
 
 /// As a cluster may come to hold it: with second copies, and with shards that have been cut, mostly alike.
 pub fn random_step_with_copies_and_cuts(seed: u64) -> Step {
-    let (mut s, mut dice) = (Sketch::default(), Dice(seed));
+    let (mut s, mut rng) = (Sketch::default(), Rng(seed));
     s.is_copied = true;
-    let mut step = grown(s, Dice(seed));
-    let choices = [(); 2].map(|()| BTreeSet::from_iter((0..dice.below(6)).map(|_| dice.below(ROWS))));
+    let mut step = grown(s, Rng(seed));
+    let choices = [(); 2].map(|()| BTreeSet::from_iter((0..rng.below(6)).map(|_| rng.below(ROWS))));
     for id in (0..step.graph.variables().len() as u32).map(VariableRef) {
-        let (sharding, rows) = (step.graph.variable(id).sharding(), &choices[dice.pick(&[0, 0, 0, 1])]);
+        let (sharding, rows) = (step.graph.variable(id).sharding(), &choices[rng.pick(&[0, 0, 0, 1])]);
         let cuts = rows.iter().copied().filter(|&row| sharding.shards > 1 && sharding.allows(&[row]));
         step.graph.set_cuts(id, cuts.collect());
     }
     step
 }
 
-fn grown(mut s: Sketch, mut dice: Dice) -> Step {
-    let shardings = [1 + dice.below(9) as u32, 1 + dice.below(2) as u32];
+fn grown(mut s: Sketch, mut rng: Rng) -> Step {
+    let shardings = [1 + rng.below(9) as u32, 1 + rng.below(2) as u32];
     let tables = (0..4).map(|n| s.variable(&format!("t{n}"), &[ROWS, WIDTH], shardings[n / 3])).collect();
-    let batch = dice.pick(&[None, None, Some(24), Some(7)]);
+    let batch = rng.pick(&[None, None, Some(24), Some(7)]);
     let pairs = vec![(s.input("x", DType::F32, &[batch, Some(WIDTH)]), s.input("ids", DType::I64, &[batch]))];
-    let replicas = [1 + dice.below(40) as u32, dice.pick(&[1, 2, 8, 12])];
-    let mut grower = Grower { s, dice, replicas, tables, pairs };
-    for _ in 0..10 + grower.dice.below(40) {
+    let replicas = [1 + rng.below(40) as u32, rng.pick(&[1, 2, 8, 12])];
+    let mut grower = Grower { s, rng, replicas, tables, pairs };
+    for _ in 0..10 + grower.rng.below(40) {
         grower.s.context = grower.context();
         let pair = grower.grow();
         grower.pairs.push(pair);
@@ -91,8 +91,8 @@ fn grown(mut s: Sketch, mut dice: Dice) -> Step {
 impl Grower {
     fn context(&mut self) -> Context {
         let mut context = Context::default();
-        let earlier = self.dice.pick(&self.pairs).0.node;
-        match self.dice.below(24) {
+        let earlier = self.rng.pick(&self.pairs).0.node;
+        match self.rng.below(24) {
             0 | 1 => context.after = vec![earlier],
             2 => context.constraint.near = Some(earlier),
             // Whatever comes to be near it must still find a task, even beside a variable.
@@ -103,14 +103,14 @@ impl Grower {
     }
 
     fn grow(&mut self) -> (Value, Value) {
-        let recent = self.pairs.len().saturating_sub(1 + self.dice.below(8));
-        let (x, ids) = self.dice.pick(&self.pairs[recent..]);
-        let (table, inside) = (self.dice.pick(&self.tables), self.s.graph.replicas_of(x));
-        match (self.dice.below(12), inside) {
+        let recent = self.pairs.len().saturating_sub(1 + self.rng.below(8));
+        let (x, ids) = self.rng.pick(&self.pairs[recent..]);
+        let (table, inside) = (self.rng.pick(&self.tables), self.s.graph.replicas_of(x));
+        match (self.rng.below(12), inside) {
             (0, _) => (self.s.op(UnaryOp::Tanh, &[x]), ids),
             (1 | 2, _) => {
                 let rows = self.s.add(Op::Lookup(table), &[ids]);
-                (self.s.op(self.dice.pick(&[BinaryOp::Mul, BinaryOp::Add]), &[x, rows]), ids)
+                (self.s.op(self.rng.pick(&[BinaryOp::Mul, BinaryOp::Add]), &[x, rows]), ids)
             }
             (3, _) => (self.mix_with_a_row(x), ids),
             (4, _) => self.reshuffle(x, ids),
@@ -120,11 +120,11 @@ impl Grower {
             }
             (6, _) => self.fresh(inside),
             (7 | 8, None) => {
-                let replicas = self.dice.pick(&self.replicas);
+                let replicas = self.rng.pick(&self.replicas);
                 [x, ids].map(|whole| self.s.add(Op::Split { replicas }, &[whole])).into()
             }
             (9, None) => {
-                let kind = self.dice.pick(&[UpdateKind::ScatterAdd, UpdateKind::ScatterAssign]);
+                let kind = self.rng.pick(&[UpdateKind::ScatterAdd, UpdateKind::ScatterAssign]);
                 self.s.update(table, kind, &[ids, x]);
                 (x, ids)
             }
@@ -150,8 +150,8 @@ impl Grower {
     }
 
     fn mix_with_a_row(&mut self, x: Value) -> Value {
-        let table = self.dice.pick(&self.tables);
-        let other = if self.dice.below(2) == 0 { self.s.read(table) } else { self.dice.pick(&self.pairs).0 };
+        let table = self.rng.pick(&self.tables);
+        let other = if self.rng.below(2) == 0 { self.s.read(table) } else { self.rng.pick(&self.pairs).0 };
         let row = self.total(other);
         let row = self.s.op(UnaryOp::Sin, &[row]);
         self.s.op(BinaryOp::Mul, &[x, row])
@@ -162,7 +162,7 @@ impl Grower {
         let ids = self.s.op(Cast { dtype: DType::I64 }, &[ids]);
         let [hash, rows] = [self.s.op(UnaryOp::Hash, &[ids]), self.s.constant(Tensor::scalar(ROWS as i64))];
         let others = self.s.op(BinaryOp::Mod, &[hash, rows]);
-        if self.dice.below(2) == 0 {
+        if self.rng.below(2) == 0 {
             return (x, self.s.op(Cast { dtype: DType::I32 }, &[others]));
         }
         (self.s.op(Concat { axis: 0 }, &[x, x]), self.s.op(Concat { axis: 0 }, &[ids, others]))
@@ -171,28 +171,28 @@ impl Grower {
     /// Values made from nothing, which the planner can fold.
     fn fresh(&mut self, inside: Option<u32>) -> (Value, Value) {
         let keys = Vec::from_iter(inside.map(|replicas| self.s.add(Op::ReplicaIndex { replicas }, &[])));
-        let (seed, rows) = (self.dice.below(3) as u64, Some(self.dice.pick(&[8, 24, 400])));
+        let (seed, rows) = (self.rng.below(3) as u64, Some(self.rng.pick(&[8, 24, 400])));
         let x = self.s.op(RandomUniform { seed, dtype: DType::F32, shape: vec![rows, Some(WIDTH)] }, &keys);
-        let high = self.dice.pick(&[1, ROWS as i64]);
+        let high = self.rng.pick(&[1, ROWS as i64]);
         (x, self.s.op(RandomIntegers { seed, dtype: DType::I64, shape: vec![rows], low: 0, high }, &keys))
     }
 
     fn update_whole(&mut self, table: VariableRef, x: Value) -> Value {
-        let source = self.dice.pick(&self.tables);
+        let source = self.rng.pick(&self.tables);
         let (whole, row) = (self.s.read(source), self.total(x));
         let row = self.s.op(UnaryOp::Sin, &[row]);
-        let value = match self.dice.below(3) {
+        let value = match self.rng.below(3) {
             0 => self.s.reduce(ReduceOp::Sum, row, &[0], false),
             _ => self.s.op(BinaryOp::Mul, &[whole, row]),
         };
-        self.s.update(table, self.dice.pick(&[UpdateKind::Add, UpdateKind::Assign]), &[value]);
+        self.s.update(table, self.rng.pick(&[UpdateKind::Add, UpdateKind::Assign]), &[value]);
         x
     }
 
     fn finish(mut self) -> Step {
         let mut fetches = Vec::new();
         for _ in 0..4 {
-            let (x, ids) = self.dice.pick(&self.pairs[self.pairs.len() / 2..]);
+            let (x, ids) = self.rng.pick(&self.pairs[self.pairs.len() / 2..]);
             let inside = self.s.graph.replicas_of(x).is_some();
             fetches.extend([x, ids].map(|x| if inside { self.s.add(Op::Join, &[x]) } else { x }));
         }

@@ -10,7 +10,7 @@ use stepwise_graph::{Context, Gradient, Initializer, Op, Step, UpdateKind, Value
 use stepwise_tensor::{DType, Tensor};
 
 use crate::models::adagrad;
-use crate::random_graph::Dice;
+use crate::random_graph::Rng;
 use crate::sketch::Sketch;
 
 /// Every table has this many rows.
@@ -19,13 +19,12 @@ const WIDTH: usize = 3;
 const MATMUL: Matmul = Matmul { transpose_a: false, transpose_b: false };
 
 pub fn random_trainer(seed: u64) -> Step {
-    let mut trainer = Trainer { s: Sketch::default(), dice: Dice(seed), trained: Vec::new() };
-    trainer.s.is_copied = trainer.dice.below(3) == 0;
+    let mut trainer = Trainer { s: Sketch::default(), rng: Rng(seed), trained: Vec::new() };
+    trainer.s.is_copied = trainer.rng.below(3) == 0;
     let loss = trainer.loss();
     trainer.minimize(loss);
     let mut step = trainer.s.step(&[loss]);
-    let cuts =
-        BTreeSet::from_iter((0..trainer.dice.pick(&[0, 0, 3])).map(|_| trainer.dice.below(TABLE_ROWS)));
+    let cuts = BTreeSet::from_iter((0..trainer.rng.pick(&[0, 0, 3])).map(|_| trainer.rng.below(TABLE_ROWS)));
     for id in (0..step.graph.variables().len() as u32).map(VariableRef) {
         let sharding = step.graph.variable(id).sharding();
         let is_table = sharding.shards > 1 && sharding.rows == TABLE_ROWS;
@@ -37,7 +36,7 @@ pub fn random_trainer(seed: u64) -> Step {
 
 struct Trainer {
     s: Sketch,
-    dice: Dice,
+    rng: Rng,
     trained: Vec<VariableRef>,
 }
 
@@ -57,28 +56,28 @@ impl Trainer {
     }
 
     fn loss(&mut self) -> Value {
-        let most_towers = self.dice.pick(&[4, 20, 70]);
-        let replicas = 1 + self.dice.below(most_towers) as u32;
+        let most_towers = self.rng.pick(&[4, 20, 70]);
+        let replicas = 1 + self.rng.below(most_towers) as u32;
         let split = |s: &mut Sketch, name: &str, dtype, dims: &[Option<usize>]| {
             let whole = s.input(name, dtype, dims);
             s.add(Op::Split { replicas }, &[whole])
         };
         let mut x = split(&mut self.s, "x", DType::F32, &[None, Some(WIDTH)]);
         let id_lists = ["ids", "other ids"].map(|name| split(&mut self.s, name, DType::I64, &[None]));
-        for _ in 0..self.dice.pick(&[0, 1, 1, 2]) {
-            let shards = 1 + self.dice.below(7) as u32;
+        for _ in 0..self.rng.pick(&[0, 1, 1, 2]) {
+            let shards = 1 + self.rng.below(7) as u32;
             let table = self.parameter(&[TABLE_ROWS, WIDTH], shards);
-            for _ in 0..self.dice.pick(&[1, 1, 2]) {
-                let ids = if self.dice.below(10) == 0 { self.ids_from(x) } else { self.dice.pick(&id_lists) };
+            for _ in 0..self.rng.pick(&[1, 1, 2]) {
+                let ids = if self.rng.below(10) == 0 { self.ids_from(x) } else { self.rng.pick(&id_lists) };
                 let rows = self.s.add(Op::Lookup(table), &[ids]);
-                x = self.s.op(self.dice.pick(&[BinaryOp::Add, BinaryOp::Mul]), &[x, rows]);
+                x = self.s.op(self.rng.pick(&[BinaryOp::Add, BinaryOp::Mul]), &[x, rows]);
             }
         }
         let mut width = WIDTH;
-        for _ in 0..1 + self.dice.below(3) {
-            let (next, shards) = (self.dice.pick(&[1, 5, 90]), self.dice.pick(&[1, 1, 1, 2]).min(width));
+        for _ in 0..1 + self.rng.below(3) {
+            let (next, shards) = (self.rng.pick(&[1, 5, 90]), self.rng.pick(&[1, 1, 1, 2]).min(width));
             let weights = self.parameter(&[width, next], shards as u32);
-            let bias_shape = if self.dice.below(4) == 0 { vec![] } else { vec![next] };
+            let bias_shape = if self.rng.below(4) == 0 { vec![] } else { vec![next] };
             let bias = self.parameter(&bias_shape, 1);
             let [weights, bias] = [weights, bias].map(|variable| self.s.read(variable));
             let product = self.s.op(MATMUL, &[x, weights]);
@@ -113,7 +112,7 @@ impl Trainer {
     }
 
     fn optimize(&mut self, mut target: Target, loss: Value) {
-        match self.dice.below(12) {
+        match self.rng.below(12) {
             0 => target.gradient = self.clipped(target.gradient),
             1 => target.gradient = self.s.op(BinaryOp::Mul, &[target.gradient, loss]),
             2 => {
@@ -128,7 +127,7 @@ impl Trainer {
             4 => self.s.context.after = vec![loss.node],
             _ => {}
         }
-        match self.dice.below(6) {
+        match self.rng.below(6) {
             0 => {}
             1 => self.descend(target),
             2 => self.with_momentum_and_decay(target),

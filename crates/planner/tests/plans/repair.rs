@@ -10,7 +10,7 @@ use stepwise_program::{Homes, MachineId, Placer};
 
 use crate::equivalence::{random_cluster, seeds};
 use crate::models::{Ranker, irregular};
-use crate::random_graph::{Dice, random_feeds, random_step};
+use crate::random_graph::{Rng, random_feeds, random_step};
 use crate::runner::Runner;
 use crate::validate::validate;
 use crate::{cluster, plan, plan_with};
@@ -49,13 +49,13 @@ fn repaired_random_graphs_equal_the_serial_run() {
     let (serial, mut repaired) = (Interpreter::new(), 0);
     for seed in seeds(100) {
         println!("seed {seed}");
-        let (step, mut dice) = (random_step(seed), Dice(!seed));
-        let (cluster, placer) = (random_cluster(&mut dice), dice.pick(&[Placer::Cost, Placer::Random(seed)]));
+        let (step, mut rng) = (random_step(seed), Rng(!seed));
+        let (cluster, placer) = (random_cluster(&mut rng), rng.pick(&[Placer::Cost, Placer::Random(seed)]));
         let old = plan_with(&step, &cluster, placer, &Costs::default()).unwrap();
-        let lost = dice.pick(&Vec::from_iter(old.0.machines.keys().copied()));
+        let lost = rng.pick(&Vec::from_iter(old.0.machines.keys().copied()));
         let Some((plan, homes)) = without(lost, &step, &cluster, &old) else { continue };
         Runner::new(&step, &plan, &homes, serial.clone())
-            .run(&[(); 3].map(|()| random_feeds(&step, &mut dice)));
+            .run(&[(); 3].map(|()| random_feeds(&step, &mut rng)));
         repaired += 1;
     }
     assert!(repaired > 70, "only {repaired} could be repaired");

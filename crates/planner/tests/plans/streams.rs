@@ -8,22 +8,17 @@ use stepwise_protocol::coverage::{Probe, take_hits};
 use crate::equivalence::{odd_costs, random_cluster, seeds};
 use crate::pipeline::Pipeline;
 use crate::plan_with;
-use crate::random_graph::{Dice, ROWS, feeds, random_step, random_step_with_copies_and_cuts};
+use crate::random_graph::{ROWS, Rng, feeds, random_step, random_step_with_copies_and_cuts};
 use crate::random_trainer::{TABLE_ROWS, random_trainer};
 use crate::validate::validate;
 
 const STEPS: usize = 24;
 
 /// Two plans that share their shards.
-fn two_plans(
-    step: &Step,
-    cluster: &Cluster,
-    placers: [Placer; 2],
-    dice: &mut Dice,
-) -> ([Plan; 2], Vec<Homes>) {
-    let (first, homes) = plan_with(step, cluster, placers[0], &odd_costs(dice)).unwrap();
+fn two_plans(step: &Step, cluster: &Cluster, placers: [Placer; 2], rng: &mut Rng) -> ([Plan; 2], Vec<Homes>) {
+    let (first, homes) = plan_with(step, cluster, placers[0], &odd_costs(rng)).unwrap();
     let known: Vec<_> = homes.iter().cloned().map(Some).collect();
-    let (standbys, costs) = (&first.standbys, &odd_costs(dice));
+    let (standbys, costs) = (&first.standbys, &odd_costs(rng));
     let request = Request { step, cluster, homes: &known, standbys, placer: placers[1], costs };
     let (second, _) = stepwise_planner::plan(&request).unwrap();
     validate(&second, step, cluster, &homes);
@@ -32,23 +27,23 @@ fn two_plans(
 
 /// Runs mostly the first of two plans. The second stands for another session that writes the same variables.
 fn run_stream(step: &Step, rows: usize, seed: u64) {
-    let mut dice = Dice(!seed);
-    let mut clusters = std::iter::repeat_with(|| random_cluster(&mut dice));
+    let mut rng = Rng(!seed);
+    let mut clusters = std::iter::repeat_with(|| random_cluster(&mut rng));
     let cluster = clusters.find(|it| it.tasks.last().unwrap().id.machine != MachineId(0)).unwrap();
     let placers = [seed, !seed].map(|seed| {
         let [flat, nested] = [ExchangeForm::Flat, ExchangeForm::Nested].map(Placer::CostWith);
-        dice.pick(&[Placer::Cost, flat, nested, Placer::Random(seed), Placer::Random(seed ^ 1)])
+        rng.pick(&[Placer::Cost, flat, nested, Placer::Random(seed), Placer::Random(seed ^ 1)])
     });
     println!("seed {seed}, {placers:?}");
-    let (plans, homes) = two_plans(step, &cluster, placers, &mut dice);
-    let (most_batch, interruptions) = (dice.pick(&[8, 30]), dice.pick(&[0, 1, 4]));
+    let (plans, homes) = two_plans(step, &cluster, placers, &mut rng);
+    let (most_batch, interruptions) = (rng.pick(&[8, 30]), rng.pick(&[0, 1, 4]));
     let request = |_| {
-        let plan = usize::from(dice.below(10) < interruptions);
-        (plan, feeds(step, dice.below(most_batch), rows, &mut dice))
+        let plan = usize::from(rng.below(10) < interruptions);
+        (plan, feeds(step, rng.below(most_batch), rows, &mut rng))
     };
     let requests: Vec<_> = (0..STEPS).map(request).collect();
-    let aborts = (0..dice.pick(&[0, 1, 3])).map(|_| dice.below(STEPS)).collect();
-    Pipeline::new(step, &plans, &homes).run(&requests, dice.pick(&[1, 3, 6, 16, 16]), aborts, &mut dice);
+    let aborts = (0..rng.pick(&[0, 1, 3])).map(|_| rng.below(STEPS)).collect();
+    Pipeline::new(step, &plans, &homes).run(&requests, rng.pick(&[1, 3, 6, 16, 16]), aborts, &mut rng);
 }
 
 #[test]

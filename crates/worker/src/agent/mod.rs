@@ -1,6 +1,6 @@
 //! An agent's logic: whom it obeys, and where each command and message goes. What it does for a step is in `steps`.
 
-mod layby;
+mod deferred_sends;
 mod piggyback;
 mod probe;
 mod steps;
@@ -9,10 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stepwise_program::{MachineId, Place, TaskId};
 use stepwise_protocol::control::{Command, Host, NewEpoch, Report, RoundTrip, Welcome};
-use stepwise_protocol::{ClusterId, Incarnation, PlanId, StepKey, Tally, Term, TraceId, WorkspaceId};
+use stepwise_protocol::{ChangeCount, ClusterId, Incarnation, PlanId, StepKey, Term, TraceId, WorkspaceId};
 
-pub use self::layby::Hold;
-use self::layby::Layby;
+use self::deferred_sends::DeferredSends;
+pub use self::deferred_sends::Hold;
 use self::piggyback::Piggyback;
 use self::probe::Prober;
 pub(crate) use self::probe::Stamp;
@@ -46,13 +46,13 @@ pub struct Agent {
     /// From the last leader to accept this machine.
     welcome: Option<Welcome>,
     /// The highest that it has been told of, in each cluster that it has been in.
-    tallies: BTreeMap<ClusterId, BTreeMap<WorkspaceId, Tally>>,
+    change_counts: BTreeMap<ClusterId, BTreeMap<WorkspaceId, ChangeCount>>,
     tasks: Vec<TaskState>,
     parts: BTreeMap<PlanId, Part>,
     staging: BTreeMap<StepKey, Staging>,
     executor: Executor,
     prober: Prober,
-    laybys: [Layby; Hold::ALL.len()],
+    laybys: [DeferredSends; Hold::ALL.len()],
     piggyback: Piggyback,
     outputs: Vec<AgentOutput>,
 }
@@ -64,7 +64,7 @@ impl Agent {
         let (parts, staging, executor, prober, laybys, piggyback) = Default::default();
         Self {
             welcome: None,
-            tallies: BTreeMap::new(),
+            change_counts: BTreeMap::new(),
             tasks,
             parts,
             staging,
@@ -139,13 +139,13 @@ impl Agent {
             Some(last) if last.cluster == welcome.cluster && last.term > welcome.term => return false,
             Some(last) if last.cluster != welcome.cluster => {
                 // Ids and versions start again in another cluster, so nothing held here means anything. The
-                // tallies stay, since an old disk could bring their cluster back and take this life for its witness.
+                // change counts stay, since an old disk could bring their cluster back and take this incarnation for its witness.
                 self.executor.forget_epochs();
                 self.outputs.extend(self.task_indices().map(AgentOutput::Restart));
             }
             Some(_) => {
-                let tallies = self.tallies().clone().into_iter().collect();
-                let progress = Report::Progress(self.executor.progress(), tallies);
+                let change_counts = self.change_counts().clone().into_iter().collect();
+                let progress = Report::Progress(self.executor.progress(), change_counts);
                 self.outputs.push(AgentOutput::Leader(progress));
             }
             None => {}
@@ -185,11 +185,11 @@ impl Agent {
         match command {
             Command::Ping => self.outputs.push(AgentOutput::Leader(Report::Alive)),
             Command::Enter(epoch) => self.enter(epoch),
-            Command::Buried(workspace) => drop(self.tallies().remove(&workspace)),
-            Command::Witness(workspace, tally) => {
-                let highest = self.tallies().entry(workspace).or_default();
-                *highest = tally.max(*highest);
-                self.outputs.push(AgentOutput::Leader(Report::Witnessed(workspace, tally)));
+            Command::Buried(workspace) => drop(self.change_counts().remove(&workspace)),
+            Command::Witness(workspace, change_count) => {
+                let highest = self.change_counts().entry(workspace).or_default();
+                *highest = change_count.max(*highest);
+                self.outputs.push(AgentOutput::Leader(Report::Witnessed(workspace, change_count)));
             }
             Command::Install(install) => self.install(*install),
             Command::Uninstall(plan) => self.uninstall(plan),
@@ -274,9 +274,9 @@ impl Agent {
     }
 
     /// Those of the cluster that it is in.
-    fn tallies(&mut self) -> &mut BTreeMap<WorkspaceId, Tally> {
+    fn change_counts(&mut self) -> &mut BTreeMap<WorkspaceId, ChangeCount> {
         let cluster = self.welcome.as_ref().map(|welcome| welcome.cluster);
-        self.tallies.entry(cluster.unwrap_or_default()).or_default()
+        self.change_counts.entry(cluster.unwrap_or_default()).or_default()
     }
 
     fn enter(&mut self, NewEpoch { workspace, epoch, shards }: NewEpoch) {
@@ -327,8 +327,8 @@ mod tests {
 
     const WORKSPACE: WorkspaceId = WorkspaceId(0);
 
-    /// Welcomes the agent to a cluster, and gives the tallies that it then swears to.
-    fn testimony(agent: &mut Agent, cluster: u64) -> Option<Vec<(WorkspaceId, Tally)>> {
+    /// Welcomes the agent to a cluster, and gives the change counts that it then swears to.
+    fn testimony(agent: &mut Agent, cluster: u64) -> Option<Vec<(WorkspaceId, ChangeCount)>> {
         let (term, machine, store, leader, masters) = Default::default();
         assert!(agent.welcome(Welcome {
             cluster: ClusterId(cluster),
@@ -339,23 +339,23 @@ mod tests {
             masters
         }));
         std::mem::take(&mut agent.outputs).into_iter().find_map(|output| match output {
-            AgentOutput::Leader(Report::Progress(_, tallies)) => Some(tallies),
+            AgentOutput::Leader(Report::Progress(_, change_counts)) => Some(change_counts),
             _ => None,
         })
     }
 
     #[test]
-    fn a_witness_forgets_a_tally_only_when_its_workspace_is_buried() {
+    fn a_witness_forgets_a_change_count_only_when_its_workspace_is_buried() {
         let mut agent = Agent::new([]);
         assert_eq!(testimony(&mut agent, 1), None);
-        agent.command(Command::Witness(WORKSPACE, Tally(7)));
+        agent.command(Command::Witness(WORKSPACE, ChangeCount(7)));
         agent.command(Command::Enter(NewEpoch {
             workspace: WORKSPACE,
             epoch: Epoch(u64::MAX),
             shards: vec![],
         }));
         assert_eq!([2, 2, 1].map(|cluster| testimony(&mut agent, cluster)), [None, Some(vec![]), None]);
-        assert_eq!(testimony(&mut agent, 1), Some(vec![(WORKSPACE, Tally(7))]));
+        assert_eq!(testimony(&mut agent, 1), Some(vec![(WORKSPACE, ChangeCount(7))]));
         agent.command(Command::Buried(WORKSPACE));
         assert_eq!(testimony(&mut agent, 1), Some(vec![]));
     }

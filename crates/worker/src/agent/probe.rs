@@ -10,9 +10,9 @@ use stepwise_tensor::{DType, Tensor};
 
 use crate::PeerMessage;
 
-const BALLAST_BYTES: usize = 512 << 10;
-/// Ballast holds up the steps behind it, so it goes with a few probes near the start of each so many.
-const BALLAST_EVERY: u64 = 3000;
+const PADDING_BYTES: usize = 512 << 10;
+/// Padding holds up the steps behind it, so it goes with a few probes near the start of each so many.
+const PADDING_EVERY: u64 = 3000;
 const BALLASTED: [u64; 8] = [6, 10, 14, 18, 26, 38, 60, 100];
 const MOST_UNREPORTED: usize = 64;
 
@@ -44,17 +44,17 @@ impl Prober {
         let turn = (self.sent + u64::from(own.0)).checked_rem(peers.len() as u64)?;
         let mut peer = *peers.iter().nth(turn as usize)?;
         self.sent += 1;
-        let mut ballast = Vec::new();
-        if BALLASTED.contains(&(self.sent % BALLAST_EVERY)) {
+        let mut padding = Vec::new();
+        if BALLASTED.contains(&(self.sent % PADDING_EVERY)) {
             self.distant.retain(|peer| peers.contains(peer));
-            // Ballast that all sent to one peer would show that peer's link shared among them.
+            // Padding that all sent to one peer would show that peer's link shared among them.
             if let Some(&distant) = self.distant.range(peer..).chain(&self.distant).next() {
                 peer = distant;
-                ballast.extend(Tensor::zeros(DType::F32, &[BALLAST_BYTES / 4]));
+                padding.extend(Tensor::zeros(DType::F32, &[PADDING_BYTES / 4]));
             }
         }
-        let stamp = Stamp { sent: now, bytes: (ballast.len() * BALLAST_BYTES) as u32 };
-        Some((peer, PeerMessage::Probe(stamp, ballast)))
+        let stamp = Stamp { sent: now, bytes: (padding.len() * PADDING_BYTES) as u32 };
+        Some((peer, PeerMessage::Probe(stamp, padding)))
     }
 
     pub fn echoed(&mut self, peer: MachineId, host: u64, stamp: Stamp, now: i64) {

@@ -204,10 +204,10 @@ impl Executor {
         let current = self.commit(key.workspace, key.epoch, &launch.watermark);
         let new = current && is_live(&self.standings, key) && !self.run_ids.contains_key(&key);
         let Some(tables) = self.tables.get(&launch.plan).filter(|_| new) else { return false };
-        let (table, lesson) = tables.choose(launch.trace.is_some());
+        let (table, observation) = tables.choose(launch.trace.is_some());
         let now = self.recorder.now();
         let claim = self.schedule.claim(launch.plan, launch.priority, now);
-        let mut run = Run::new(table, launch, claim, lesson, feeds);
+        let mut run = Run::new(table, launch, claim, observation, feeds);
         run.holder = self.memory.as_mut().map(|memory| memory.holder_for(launch));
         self.background.note_launch(launch.priority, now);
         self.early
@@ -291,7 +291,7 @@ impl Executor {
     fn end(&mut self, run_id: RunId, failure: Option<Failure>) -> Event {
         let (table, mut run) = self.runs.remove(&run_id).expect("it was running");
         if let Some(tables) = self.tables.get_mut(&run.claim.plan).filter(|_| failure.is_none()) {
-            tables.learn(&table, run.lesson);
+            tables.learn(&table, run.observation);
         }
         self.run_ids.remove(&run.key);
         self.ready.remove(&run_id);

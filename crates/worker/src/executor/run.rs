@@ -8,7 +8,7 @@ use stepwise_protocol::step::{Launch, Tenancy, Transfer};
 use stepwise_protocol::{StepId, StepKey, TraceId, Version};
 use stepwise_tensor::{Form, Tensor};
 
-use super::fusion::Lesson;
+use super::fusion::Observation;
 use super::memory::Holder;
 use super::recorder::{Ran, Recorder};
 use super::registers::Position;
@@ -22,7 +22,7 @@ pub(super) struct Run {
     pub(super) tenant: Tenancy,
     /// Who is charged for its tensors, if memory is limited here.
     pub(super) holder: Option<Arc<Holder>>,
-    pub(super) lesson: Lesson,
+    pub(super) observation: Observation,
     pub(super) trace: Option<TraceId>,
     /// The version of each variable that this step reads and builds on.
     pub(super) versions: Vec<Version>,
@@ -46,7 +46,7 @@ impl Run {
         table: &Table,
         launch: &Launch,
         claim: Claim,
-        lesson: Lesson,
+        observation: Observation,
         feeds: Vec<Tensor>,
     ) -> Self {
         let left = table.instructions.len();
@@ -56,7 +56,7 @@ impl Run {
             priority: launch.priority,
             tenant: launch.tenant,
             holder: None,
-            lesson,
+            observation,
             trace: launch.trace,
             versions: launch.versions.clone(),
             shard_versions: launch.shard_versions.clone(),
@@ -127,7 +127,7 @@ impl Run {
     ) {
         self.left -= 1;
         for (&slot, output) in slots.iter().zip(outputs) {
-            if let Lesson::Forms(forms) = &mut self.lesson {
+            if let Observation::Forms(forms) = &mut self.observation {
                 forms[slot.index()] = Some(Form::of(&output));
             }
             if self.reads[slot.index()] > 0 {

@@ -8,7 +8,7 @@ use stepwise_program::Action;
 use stepwise_protocol::step::Failure;
 use stepwise_tensor::Tensor;
 
-use super::fusion::Lesson;
+use super::fusion::Observation;
 use super::loops::{Unfinished, Work};
 use super::memory::Holder;
 use super::perform::{ShardVersion, contain_panic, effort};
@@ -199,7 +199,7 @@ impl Turn<'_> {
         let outputs = match (block.map(|block| block.run(inputs)), action) {
             (Some(Some(outputs)), _) => outputs,
             (Some(None), _) => {
-                run.lesson = Lesson::WrongGuess;
+                run.observation = Observation::WrongGuess;
                 return defer(Work::Unfused(std::mem::take(inputs)));
             }
             (None, Action::Compute(branch @ Pure::Cond(_))) => {

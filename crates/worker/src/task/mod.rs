@@ -4,7 +4,7 @@ mod chores;
 mod import;
 mod lagging;
 mod load;
-mod recut;
+mod resplit;
 mod save;
 mod stream;
 #[cfg(test)]
@@ -271,7 +271,7 @@ impl Task {
                 *owner != workspace || versions.get(id).is_some_and(is_current)
             });
         } else {
-            recut::take_up(workspace, wanted, &mut self.shards);
+            resplit::take_up(workspace, wanted, &mut self.shards);
         }
         self.chores.keep_loading_only(workspace, &versions, &self.shards, &mut self.outputs);
         self.chores.keep_saving_only(workspace, wanted, &mut self.outputs);

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use stepwise_program::TaskId;
 use stepwise_protocol::control::{ChoreError, ChoreOutput, Pass};
 use stepwise_protocol::{ChoreId, ShardId, StreamId, Version, WorkspaceId};
-use stepwise_shard::{Consignment, Marks, Shard};
+use stepwise_shard::{Marks, RowBatch, Shard};
 use stepwise_tensor::{Tensor, TensorError};
 
 use super::TaskOutput;
@@ -149,7 +149,7 @@ impl Incoming {
 
 fn next_piece(shard: &mut Shard, stream: StreamId, start: usize) -> Option<StreamMessage> {
     let bytes = (shard.value().bytes().len() / PIECES_A_SHARD).clamp(SLICE_BYTES, MOST_PIECE_BYTES);
-    let Consignment { rows, values, next, exact } = shard.take_unsent(stream, start, bytes)?.ok()?;
+    let RowBatch { rows, values, next, exact } = shard.take_unsent(stream, start, bytes)?.ok()?;
     let (since, marks) = exact.map(|_| shard.marks().to_tensor()).transpose().ok()?.unzip();
     let tensors = [rows, values].into_iter().chain(marks).collect();
     Some(StreamMessage::Piece { stream, tensors, next, exact: exact.zip(since) })

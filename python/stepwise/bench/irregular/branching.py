@@ -24,7 +24,7 @@ def branching(kit: Kit) -> Client:
             towers.append(kit.dense(kit.dense(x, kit.width(128, 384)), kit.width(64, 192)))
     with kit.on(0, HEADS):
         trunk = kit.dense(sw.concatenate(towers, axis=1), 512)
-    firsts = [0, *sorted(kit.dice.choice(range(2, HEADS - 1, 2), GROUPS - 1, replace=False)), HEADS]
+    firsts = [0, *sorted(kit.rng.choice(range(2, HEADS - 1, 2), GROUPS - 1, replace=False)), HEADS]
     losses = []
     for first, end in itertools.pairwise(firsts):
         with kit.on(first, HEADS):
@@ -32,7 +32,7 @@ def branching(kit: Kit) -> Client:
         for seat in range(first, end):
             with kit.on(seat, HEADS):
                 x = shared
-                for _ in range(kit.dice.integers(2, 7)):
+                for _ in range(kit.rng.integers(2, 7)):
                     x = kit.dense(x, kit.width(64, 640))
                 losses.append(kit.loss(x, kit.width(16, 128)))
     return kit.trained(losses)

@@ -24,7 +24,7 @@ def width_of(x: sw.Tensor) -> int:
 
 
 class Kit:
-    """A graph, and the dice that shape it.
+    """A graph, and the RNG that shape it.
 
     Given `tasks`, it follows the hand placement, and otherwise ignores it.
 
@@ -34,7 +34,7 @@ class Kit:
     """
 
     def __init__(self, seed: int, tasks: Tasks | None) -> None:
-        self.graph, self.dice, self.seed = sw.Graph(), np.random.default_rng(seed), seed
+        self.graph, self.rng, self.seed = sw.Graph(), np.random.default_rng(seed), seed
         self.counter = self.graph.variable("batches", (), "int64", init=0)
         self.numbers = itertools.count()
         self.seats: list[str] = []
@@ -53,7 +53,7 @@ class Kit:
 
     def width(self, least: int, most: int) -> int:
         """A multiple of 16, as likely to be doubled as halved."""
-        return 16 * round(math.exp(self.dice.uniform(math.log(least), math.log(most))) / 16)
+        return 16 * round(math.exp(self.rng.uniform(math.log(least), math.log(most))) / 16)
 
     def data(self, *shape: int) -> sw.Tensor:
         """New numbers in every step."""

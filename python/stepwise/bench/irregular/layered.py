@@ -23,7 +23,7 @@ def layered(kit: Kit, layers: int = 10, columns: int = 14, widths: tuple[int, in
         for column in range(columns):
             near = [other for other in range(columns) if 0 < abs(other - column) <= REACH]
             with kit.on(column, columns):
-                x = sw.concatenate([below[column], below[kit.dice.choice(near)]], axis=1)
+                x = sw.concatenate([below[column], below[kit.rng.choice(near)]], axis=1)
                 layer.append(kit.dense(x, kit.width(*widths)))
         below = layer
     losses = []

@@ -43,22 +43,22 @@ def wired(kit: Kit) -> Client:
 
 
 def _draw(kit: Kit) -> list[Feature]:
-    dice = kit.dice
+    rng = kit.rng
     features: list[Feature] = []
     for number in range(FEATURES):
-        kind = dice.choice(
+        kind = rng.choice(
             ["source", "dense", "shared", "cross", "scale", "rank"], p=[0.03, 0.4, 0.12, 0.15, 0.25, 0.05]
         )
         kind = "source" if number < SOURCES else kind
-        count = {"source": 0, "dense": int(dice.integers(1, 4)), "cross": 2}.get(kind, 1)
+        count = {"source": 0, "dense": int(rng.integers(1, 4)), "cross": 2}.get(kind, 1)
         back = [
-            dice.integers(1, number + 1) if dice.random() < FAR_SHARE else dice.geometric(1 / NEAR)
+            rng.integers(1, number + 1) if rng.random() < FAR_SHARE else rng.geometric(1 / NEAR)
             for _ in range(count)
         ]
         parents = [max(0, number - int(distance)) for distance in back]
         width = {"source": kit.width(32, 512), "dense": kit.width(32, 512), "shared": SHARED_WIDTH}.get(kind)
         width = width or min(features[parent].width for parent in parents)
-        features.append(Feature(str(kind), parents, width, int(dice.integers(SHARED_MODELS))))
+        features.append(Feature(str(kind), parents, width, int(rng.integers(SHARED_MODELS))))
     return features
 
 
@@ -79,11 +79,11 @@ def _compute(
             x = sw.pad(x, [(0, 0), (0, missing)]) if missing > 0 else x[:, :SHARED_WIDTH]
             return sw.tanh(x @ models[feature.model])
         case "cross", [a, b]:
-            return sw.tanh(a[:, : feature.width] * b[:, : feature.width] + kit.dice.random())
+            return sw.tanh(a[:, : feature.width] * b[:, : feature.width] + kit.rng.random())
         case "scale", [x]:
-            return (x - x.mean(axis=1, keepdims=True)) * (0.5 + kit.dice.random())
+            return (x - x.mean(axis=1, keepdims=True)) * (0.5 + kit.rng.random())
         case _:
-            return sw.argsort(inputs[0], axis=1).astype("float32") * (kit.dice.random() / feature.width)
+            return sw.argsort(inputs[0], axis=1).astype("float32") * (kit.rng.random() / feature.width)
 
 
 def _microseconds(feature: Feature, features: list[Feature]) -> float:

@@ -10,7 +10,7 @@ use stepwise_protocol::client::{Loss, Reply};
 use stepwise_tensor::Tensor;
 
 use super::Violation;
-use super::tree::{ROOT, Sighting, Tree};
+use super::tree::{Mention, ROOT, Tree};
 use crate::faults::Fault;
 use crate::history::{Ask, Call};
 use crate::programs::{Work, Workspace};
@@ -55,9 +55,9 @@ impl<'a> Evidence<'a> {
             }
         }
         let listed = losses.iter().flat_map(|loss| &loss.steps).chain(standing);
-        let listed = listed.map(|(step, key)| Sighting { step: *step, key, era: None });
+        let listed = listed.map(|(step, key)| Mention { step: *step, key, era: None });
         let seen = calls.iter().filter_map(|call| {
-            Some(Sighting { step: call.step()?, key: &call.work()?.key, era: Some(era_of(call, losses)) })
+            Some(Mention { step: call.step()?, key: &call.work()?.key, era: Some(era_of(call, losses)) })
         });
         let tree = Tree::grow(&listed.chain(seen).collect::<Vec<_>>(), losses)?;
         let replayed = BTreeMap::new();
@@ -103,7 +103,7 @@ impl<'a> Evidence<'a> {
             let unseen = self.logged_before(step).filter(|_| may_have_gap).unwrap_or_default();
             unseen.iter().map(|(step, key)| (*step, key.as_str())).chain([(step, node.key)])
         };
-        self.tree.lineages[era]
+        self.tree.history_ids[era]
             .iter()
             .flat_map(with_unseen)
             .map(|(step, key)| (step, self.work(key)))
@@ -132,7 +132,7 @@ impl<'a> Evidence<'a> {
         let (floor, era) = (self.floor(call), self.era(call));
         let was_asked_for =
             move |step: &StepId| self.attempts[self.tree.nodes[step].key].iter().any(|it| !call.precedes(it));
-        let steps = self.tree.lineages[era].iter().copied().take_while(was_asked_for);
+        let steps = self.tree.history_ids[era].iter().copied().take_while(was_asked_for);
         // What came before the checkpoint that the era started from was over before it.
         let start = era.checked_sub(1).map_or(ROOT, |loss| self.losses[loss].restored_step);
         std::iter::once(ROOT).chain(steps).filter(move |&step| step >= floor.max(start))

@@ -1,6 +1,6 @@
 //! Every step that ever committed, and the step that each followed.
 //!
-//! Losses divide a workspace's life into *eras*. Step numbers only grow, and a loss names either the last
+//! Losses divide a workspace's past into *eras*. Step numbers only grow, and a loss names either the last
 //! step of its era or nothing undone, so the reports alone say in which era each step ran. An era's first step
 //! follows the step that was restored, and each other follows the one numbered before it.
 
@@ -23,7 +23,7 @@ pub struct Node<'a> {
 }
 
 /// A mention of a step.
-pub struct Sighting<'a> {
+pub struct Mention<'a> {
     pub step: StepId,
     pub key: &'a str,
     /// The era of the client that saw it commit, or `None` if the history or a loss lists it.
@@ -33,27 +33,27 @@ pub struct Sighting<'a> {
 pub struct Tree<'a> {
     pub nodes: BTreeMap<StepId, Node<'a>>,
     /// The steps that stood at the end of each era, in order.
-    pub lineages: Vec<Vec<StepId>>,
+    pub history_ids: Vec<Vec<StepId>>,
 }
 
 impl<'a> Tree<'a> {
-    pub fn grow(sightings: &[Sighting<'a>], losses: &[Loss]) -> Result<Self, Violation> {
+    pub fn grow(mentions: &[Mention<'a>], losses: &[Loss]) -> Result<Self, Violation> {
         let mut steps = BTreeMap::new();
-        for &Sighting { step, key, era } in sightings {
+        for &Mention { step, key, era } in mentions {
             let (known, is_listed) = steps.entry(step).or_insert((key, false));
             require!(*known == key, "step numbers", "step {step} was both '{known}' and '{key}'");
             *is_listed |= era.is_none();
         }
-        let mut tree = Self { nodes: BTreeMap::new(), lineages: Vec::new() };
+        let mut tree = Self { nodes: BTreeMap::new(), history_ids: Vec::new() };
         let (mut steps, mut head) = (steps.into_iter().peekable(), ROOT);
         for era in 0..=losses.len() {
-            let last = losses.get(era).map_or(StepId(u64::MAX), |loss| last_before(loss, era, sightings));
+            let last = losses.get(era).map_or(StepId(u64::MAX), |loss| last_before(loss, era, mentions));
             while let Some((step, (key, is_listed))) = steps.next_if(|(step, _)| *step <= last) {
                 let follows_directly = is_listed || step == head.next();
                 tree.nodes.insert(step, Node { key, era, parent: head, follows_directly });
                 head = step;
             }
-            tree.lineages.push(tree.path_to(head));
+            tree.history_ids.push(tree.path_to(head));
             head = losses.get(era).map_or(head, |loss| loss.restored_step);
             require!(
                 head == ROOT || tree.nodes.contains_key(&head),
@@ -75,12 +75,12 @@ impl<'a> Tree<'a> {
     }
 
     pub fn stands(&self, step: StepId, era: usize) -> bool {
-        step == ROOT || self.lineages[era].binary_search(&step).is_ok()
+        step == ROOT || self.history_ids[era].binary_search(&step).is_ok()
     }
 }
 
 /// The highest step number known to have been used before a loss.
-fn last_before(loss: &Loss, era: usize, sightings: &[Sighting]) -> StepId {
-    let seen = sightings.iter().filter(|seen| !loss.exact && seen.era == Some(era)).map(|seen| seen.step);
+fn last_before(loss: &Loss, era: usize, mentions: &[Mention]) -> StepId {
+    let seen = mentions.iter().filter(|seen| !loss.exact && seen.era == Some(era)).map(|seen| seen.step);
     seen.chain(loss.steps.iter().map(|(step, _)| *step)).fold(loss.restored_step, StepId::max)
 }

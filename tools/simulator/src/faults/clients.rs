@@ -1,6 +1,6 @@
 //! Clients die, and come back as a new session of the same run.
 
-use super::{Blow, Fault, Harm, running};
+use super::{Fault, Harm, Injection, running};
 use crate::world::Role;
 
 pub const CRASH: Fault = Fault {
@@ -8,7 +8,7 @@ pub const CRASH: Fault = Fault {
     harm: Harm::Time,
     strike: |world, random| {
         let client = random.pick(&running(world, |role| matches!(role, Role::Client(_))))?;
-        Blow::crash(vec![client], world, random)
+        Injection::crash(vec![client], world, random)
     },
 };
 
@@ -19,6 +19,6 @@ pub const BACKLOG: Fault = Fault {
         let client = random.pick(&running(world, |role| matches!(role, Role::Client(_))))?;
         // A client that reads nothing waits by its own fault, so this is kept well inside a call's patience.
         world.backlog(client, random.span(50, 4_000));
-        Blow::passing(world.env.name(client))
+        Injection::passing(world.env.name(client))
     },
 };

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Blow, Fault, Harm, running, running_machines};
+use super::{Fault, Harm, Injection, running, running_machines};
 use crate::scenario::MachineSpec;
 use crate::world::{Role, World};
 
@@ -11,13 +11,13 @@ const MOST_MACHINES: usize = 8;
 pub const CRASH: Fault = Fault {
     name: "crash a machine",
     harm: Harm::Steps,
-    strike: |world, random| Blow::crash(vec![random.pick(&running_machines(world))?], world, random),
+    strike: |world, random| Injection::crash(vec![random.pick(&running_machines(world))?], world, random),
 };
 
 pub const FREEZE: Fault = Fault {
     name: "freeze a machine",
     harm: Harm::Steps,
-    strike: |world, random| Blow::freeze(random.pick(&running_machines(world))?, world),
+    strike: |world, random| Injection::freeze(random.pick(&running_machines(world))?, world),
 };
 
 pub const SLOW: Fault = Fault {
@@ -29,7 +29,7 @@ pub const SLOW: Fault = Fault {
             world.machine(node).into_iter().for_each(|(machine, _)| machine.set_lag(lag))
         };
         set_lag(world, random.span(20, 100));
-        Blow::new(world.env.name(node), move |world| set_lag(world, Duration::ZERO))
+        Injection::new(world.env.name(node), move |world| set_lag(world, Duration::ZERO))
     },
 };
 
@@ -40,7 +40,7 @@ pub const JOIN: Fault = Fault {
         let count = world.nodes(|role| matches!(role, Role::Machine(_))).len();
         let spec = (count < MOST_MACHINES).then(|| MachineSpec::draw(count, random))?;
         let machine = world.add(Role::Machine(spec));
-        Blow::passing(world.env.name(machine))
+        Injection::passing(world.env.name(machine))
     },
 };
 
@@ -51,7 +51,7 @@ pub const LEAVE: Fault = Fault {
     strike: |world, random| {
         let first = &world.nodes(|role| matches!(role, Role::Machine(_)))[..world.steadfast];
         let machine = random.pick(&running_machines(world)).filter(|machine| !first.contains(machine))?;
-        Blow::passing(Blow::crash(vec![machine], world, random)?.target)
+        Injection::passing(Injection::crash(vec![machine], world, random)?.target)
     },
 };
 
@@ -59,6 +59,6 @@ pub const BLACKOUT: Fault = Fault {
     name: "cut all power",
     harm: Harm::Steps,
     strike: |world, random| {
-        Blow::crash(running(world, |role| !matches!(role, Role::Client(_))), world, random)
+        Injection::crash(running(world, |role| !matches!(role, Role::Client(_))), world, random)
     },
 };

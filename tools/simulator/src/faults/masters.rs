@@ -1,12 +1,12 @@
 //! Masters die, freeze, lose elections, lose their quorum and lose their log or its end.
 
-use super::{Blow, Fault, Harm};
+use super::{Fault, Harm, Injection};
 use crate::world::Role;
 
 pub const CRASH: Fault = Fault {
     name: "crash the leader",
     harm: Harm::Time,
-    strike: |world, random| Blow::crash(vec![world.env.log.leader()?], world, random),
+    strike: |world, random| Injection::crash(vec![world.env.log.leader()?], world, random),
 };
 
 /// The next leader can load nothing, and must make do with what tasks hold.
@@ -16,14 +16,14 @@ pub const CRASH_AND_SPOIL: Fault = Fault {
     strike: |world, random| {
         let leader = world.env.log.leader()?;
         world.env.store.spoil_parts(|| true);
-        Blow::crash(vec![leader], world, random)
+        Injection::crash(vec![leader], world, random)
     },
 };
 
 pub const FREEZE: Fault = Fault {
     name: "freeze the leader",
     harm: Harm::Time,
-    strike: |world, _| Blow::freeze(world.env.log.leader()?, world),
+    strike: |world, _| Injection::freeze(world.env.log.leader()?, world),
 };
 
 /// For a while there are two that think they lead, and that agents and clients can reach.
@@ -33,7 +33,7 @@ pub const DEPOSE: Fault = Fault {
     strike: |world, _| {
         let leader = world.env.log.leader()?;
         world.env.elect();
-        Blow::passing(world.env.name(leader))
+        Injection::passing(world.env.name(leader))
     },
 };
 
@@ -43,7 +43,7 @@ pub const LOSE_QUORUM: Fault = Fault {
     strike: |world, random| {
         let (mut followers, leader) = (world.env.log.masters(), world.env.log.leader()?);
         followers.retain(|&master| master != leader);
-        Blow::crash(followers, world, random)
+        Injection::crash(followers, world, random)
     },
 };
 
@@ -51,9 +51,9 @@ pub const LOSE_LOG: Fault = Fault {
     name: "wipe every master",
     harm: Harm::Log,
     strike: |world, random| {
-        let blow = Blow::crash(world.env.log.masters(), world, random);
+        let injection = Injection::crash(world.env.log.masters(), world, random);
         world.env.log.wipe();
-        blow
+        injection
     },
 };
 
@@ -70,11 +70,11 @@ pub const STOP_AND_REWIND: Fault = Fault {
             world
                 .nodes(|role| matches!(role, Role::Machine(_)))
                 .into_iter()
-                .filter(|&node| world.env.life(node).is_some()),
+                .filter(|&node| world.env.incarnation(node).is_some()),
         );
-        let blow = Blow::crash(nodes, world, random);
+        let injection = Injection::crash(nodes, world, random);
         world.env.log.rewind(random.within(last.saturating_sub(reach)..=last));
-        blow
+        injection
     },
 };
 
@@ -86,9 +86,9 @@ pub const REWIND_TERMS: Fault = Fault {
         let seen = world.machines().map(|machine| machine.term()).min()??;
         let older = world.env.log.images().iter().take_while(|(term, _)| *term < seen).count();
         let image = random.within(0..=older.checked_sub(1)?);
-        let blow = Blow::crash(world.env.log.masters(), world, random);
+        let injection = Injection::crash(world.env.log.masters(), world, random);
         world.env.log.rewind(image);
-        blow
+        injection
     },
 };
 
@@ -103,8 +103,8 @@ pub const REWIND_A_LITTLE: Fault = Fault {
             // A session that comes back would give the rewind away.
             nodes.extend(world.nodes(|role| matches!(role, Role::Client(_))));
         }
-        let blow = Blow::crash(nodes, world, random);
+        let injection = Injection::crash(nodes, world, random);
         world.env.log.rewind(random.within(last.saturating_sub(reach)..=last));
-        blow
+        injection
     },
 };

@@ -144,7 +144,7 @@ pub struct Fault {
     pub name: &'static str,
     pub harm: Harm,
     /// Does nothing, and gives `None`, if there is nothing to strike.
-    strike: fn(&mut World, &mut Random) -> Option<Blow>,
+    strike: fn(&mut World, &mut Random) -> Option<Injection>,
 }
 
 impl Fault {
@@ -173,12 +173,12 @@ pub enum Harm {
 type Repair = Box<dyn FnOnce(&mut World)>;
 
 /// A fault that has struck.
-struct Blow {
+struct Injection {
     target: String,
     repair: Repair,
 }
 
-impl Blow {
+impl Injection {
     fn new(target: impl Into<String>, repair: impl FnOnce(&mut World) + 'static) -> Option<Self> {
         Some(Self { target: target.into(), repair: Box::new(repair) })
     }
@@ -224,7 +224,7 @@ pub struct Nemesis {
     longest_fault_ms: u64,
     random: Random,
     /// Latest first.
-    repairs: Vec<(Duration, Fault, Blow)>,
+    repairs: Vec<(Duration, Fault, Injection)>,
 }
 
 impl Nemesis {
@@ -289,20 +289,20 @@ impl Nemesis {
             }
             fault.harm = Harm::Time;
         }
-        let Some(blow) = (fault.strike)(world, &mut self.random) else { return };
-        world.env.trace(format_args!("FAULT {}: {}", fault.name, blow.target));
+        let Some(injection) = (fault.strike)(world, &mut self.random) else { return };
+        world.env.trace(format_args!("FAULT {}: {}", fault.name, injection.target));
         self.struck.push(fault);
         let until = world.env.now() + self.random.span(self.longest_fault_ms / 128, self.longest_fault_ms);
         if must_be_survived {
             self.harmed_until = until + AFTERMATH;
         }
-        self.repairs.insert(self.repairs.partition_point(|(at, ..)| *at > until), (until, fault, blow));
+        self.repairs.insert(self.repairs.partition_point(|(at, ..)| *at > until), (until, fault, injection));
     }
 
     fn repair(&mut self, world: &mut World) {
-        if let Some((_, fault, blow)) = self.repairs.pop() {
-            world.env.trace(format_args!("HEALED {}: {}", fault.name, blow.target));
-            (blow.repair)(world);
+        if let Some((_, fault, injection)) = self.repairs.pop() {
+            world.env.trace(format_args!("HEALED {}: {}", fault.name, injection.target));
+            (injection.repair)(world);
         }
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use stepwise_shard::Shard;
 use stepwise_worker::Task;
 
-use super::{Blow, Fault, Harm, names, running_machines};
+use super::{Fault, Harm, Injection, names, running_machines};
 use crate::random::Random;
 use crate::world::{Node, World};
 
@@ -21,7 +21,7 @@ pub const BREAK: Fault = Fault {
             world.env.reset(socket, [first, random.span(1, 8_000)]);
             broken.push(socket);
         }
-        Blow::passing(format!("{broken:?}"))
+        Injection::passing(format!("{broken:?}"))
     },
 };
 
@@ -74,7 +74,7 @@ pub const STRAND: Fault = Fault {
         }
         // The way to the leader stays open, so that the reset reaches it.
         world.env.network.cut(leader, machine);
-        Blow::new(world.env.name(machine), move |world| world.env.mend(&[(leader, machine)]))
+        Injection::new(world.env.name(machine), move |world| world.env.mend(&[(leader, machine)]))
     },
 };
 
@@ -85,7 +85,7 @@ pub const DELAY_REPORTS: Fault = Fault {
     strike: |world, random| {
         let (machine, leader) = (random.pick(&running_machines(world))?, world.env.log.leader()?);
         world.env.network.cut(machine, leader);
-        Blow::new(world.env.name(machine), move |world| world.env.mend(&[(machine, leader)]))
+        Injection::new(world.env.name(machine), move |world| world.env.mend(&[(machine, leader)]))
     },
 };
 
@@ -99,7 +99,12 @@ pub const PARTITION: Fault = Fault {
     },
 };
 
-pub(super) fn cut(left: &[Node], right: &[Node], world: &mut World, random: &mut Random) -> Option<Blow> {
+pub(super) fn cut(
+    left: &[Node],
+    right: &[Node],
+    world: &mut World,
+    random: &mut Random,
+) -> Option<Injection> {
     let (arrow, rightward, leftward) =
         random.one_of([("->", true, false), ("<-", false, true), ("<->", true, true), ("<->", true, true)]);
     let mut routes = Vec::new();
@@ -108,5 +113,5 @@ pub(super) fn cut(left: &[Node], right: &[Node], world: &mut World, random: &mut
     }
     routes.iter().for_each(|&(from, to)| world.env.network.cut(from, to));
     let target = format!("{} {arrow} {}", names(left, world), names(right, world));
-    Blow::new(target, move |world| world.env.mend(&routes))
+    Injection::new(target, move |world| world.env.mend(&routes))
 }

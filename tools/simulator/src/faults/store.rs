@@ -1,6 +1,6 @@
 //! The checkpoint store misbehaves for a while. None of this may cost a step.
 
-use super::{Blow, Fault, Harm, running, running_machines};
+use super::{Fault, Harm, Injection, running, running_machines};
 use crate::world::{Role, Trouble, World};
 
 pub const ABSENT: Fault =
@@ -19,7 +19,7 @@ pub const FULL_FOR_LONG: Fault = Fault {
             Some(at) => drop(troubles.remove(at)),
             None => troubles.push(Trouble::Full),
         }
-        Blow::passing("the store")
+        Injection::passing("the store")
     },
 };
 
@@ -76,7 +76,7 @@ pub const PUT_BACK: Fault = Fault {
     harm: Harm::Time,
     strike: |world, _| {
         let put_back = world.env.store.back_up_parts();
-        Blow::new("the store", move |world| put_back(&mut world.env.store))
+        Injection::new("the store", move |world| put_back(&mut world.env.store))
     },
 };
 
@@ -85,14 +85,14 @@ pub const CORRUPT: Fault = Fault {
     harm: Harm::Time,
     strike: |world, random| {
         world.env.store.corrupt_parts(|| random.chance(0.3));
-        Blow::passing("the store")
+        Injection::passing("the store")
     },
 };
 
-fn trouble(world: &mut World, trouble: Trouble) -> Option<Blow> {
+fn trouble(world: &mut World, trouble: Trouble) -> Option<Injection> {
     if world.env.store.troubles.contains(&trouble) {
         return None;
     }
     world.env.store.troubles.push(trouble);
-    Blow::new("the store", move |world| world.env.store.troubles.retain(|&other| other != trouble))
+    Injection::new("the store", move |world| world.env.store.troubles.retain(|&other| other != trouble))
 }

@@ -2,7 +2,7 @@
 
 use stepwise_graph::TaskKind;
 
-use super::{Blow, Fault, Harm, running_machines};
+use super::{Fault, Harm, Injection, running_machines};
 use crate::random::Random;
 use crate::world::{Node, World};
 
@@ -31,7 +31,7 @@ pub const FREEZE: Fault = Fault {
                 .for_each(|(machine, env)| machine.set_task_frozen(index, frozen, env))
         };
         set_frozen(world, true);
-        Blow::new(name, move |world| set_frozen(world, false))
+        Injection::new(name, move |world| set_frozen(world, false))
     },
 };
 
@@ -40,15 +40,15 @@ pub const POISON: Fault = Fault {
     name: "let some feeds kill",
     harm: Harm::Time,
     strike: |world, _| {
-        Blow::passing("compute tasks").filter(|_| !std::mem::replace(&mut world.env.is_poisoned, true))
+        Injection::passing("compute tasks").filter(|_| !std::mem::replace(&mut world.env.is_poisoned, true))
     },
 };
 
-fn crash(kind: TaskKind, world: &mut World, random: &mut Random) -> Option<Blow> {
+fn crash(kind: TaskKind, world: &mut World, random: &mut Random) -> Option<Injection> {
     let (node, index, name) = choose(kind, world, random)?;
     let (machine, env) = world.machine(node)?;
     machine.kill_task(index, env);
-    Blow::passing(name)
+    Injection::passing(name)
 }
 
 fn choose(kind: TaskKind, world: &mut World, random: &mut Random) -> Option<(Node, usize, String)> {

@@ -1,14 +1,14 @@
 //! All the machines of one zone die together, or are cut off together.
 
 use super::network::cut;
-use super::{Blow, Fault, Harm};
+use super::{Fault, Harm, Injection};
 use crate::random::Random;
 use crate::world::{Node, Role, World};
 
 pub const CRASH: Fault = Fault {
     name: "crash a zone",
     harm: Harm::Steps,
-    strike: |world, random| Blow::crash(draw_zone(world, random)?, world, random),
+    strike: |world, random| Injection::crash(draw_zone(world, random)?, world, random),
 };
 
 /// With three masters or more, the leader may be in the zone.

@@ -24,11 +24,11 @@ pub type Ticket = usize;
 #[derive(Clone)]
 pub struct Caller {
     pub script: Script,
-    desk: Rc<RefCell<Desk>>,
+    inbox: Rc<RefCell<Inbox>>,
 }
 
 /// What a workload shares with the process that runs it.
-pub struct Desk {
+pub struct Inbox {
     pub session: Session,
     pub history: Rc<RefCell<Vec<Call>>>,
     pub now: Duration,
@@ -46,7 +46,7 @@ pub struct Desk {
     unnoticed: BTreeMap<Ticket, CallId>,
 }
 
-impl Desk {
+impl Inbox {
     pub fn received(&mut self, link: LinkId, call: CallId, outcome: Outcome) {
         if let Ok(Reply::Opened { generation, .. }) = outcome {
             self.generation.get_or_insert(generation);
@@ -122,7 +122,7 @@ impl Caller {
         let id = random.bits();
         let (workspace, run) = (script.workspace.name.clone(), script.run.clone());
         let identity = Identity { workspace, owner: None, run, session: SessionId(id) };
-        let desk = Desk {
+        let inbox = Inbox {
             session: Session::new(masters, Some(identity), Limits::default()),
             history,
             now: Duration::ZERO,
@@ -136,45 +136,45 @@ impl Caller {
             pending: BTreeMap::new(),
             unnoticed: BTreeMap::new(),
         };
-        Self { script, desk: Rc::new(RefCell::new(desk)) }
+        Self { script, inbox: Rc::new(RefCell::new(inbox)) }
     }
 
-    pub fn desk(&self) -> RefMut<'_, Desk> {
-        self.desk.borrow_mut()
+    pub fn inbox(&self) -> RefMut<'_, Inbox> {
+        self.inbox.borrow_mut()
     }
 
     pub fn random(&self) -> Random {
-        self.desk().random.fork()
+        self.inbox().random.fork()
     }
 
     pub fn is_calm(&self) -> bool {
-        self.desk().is_calm
+        self.inbox().is_calm
     }
 
     pub fn start(&self, ask: Ask) -> Ticket {
-        let (desk, Script { workspace, run, .. }) = (&mut *self.desk(), &self.script);
+        let (inbox, Script { workspace, run, .. }) = (&mut *self.inbox(), &self.script);
         let id = match &ask {
             &Ask::Compile(program) => {
-                let step = workspace.step(program, &desk.variables);
-                desk.session.compile(desk.now, step, workspace.programs[program].1).0
+                let step = workspace.step(program, &inbox.variables);
+                inbox.session.compile(inbox.now, step, workspace.programs[program].1).0
             }
-            Ask::Submit(work) | Ask::Misuse(work) => desk.session.submit(
-                desk.now,
-                desk.compiled[&work.program],
+            Ask::Submit(work) | Ask::Misuse(work) => inbox.session.submit(
+                inbox.now,
+                inbox.compiled[&work.program],
                 work.key.clone(),
                 work.feeds.clone(),
             ),
-            other => desk.session.call(desk.now, desk.request(other)),
+            other => inbox.session.call(inbox.now, inbox.request(other)),
         };
-        let mut history = desk.history.borrow_mut();
-        desk.pending.insert(id, history.len());
+        let mut history = inbox.history.borrow_mut();
+        inbox.pending.insert(id, history.len());
         history.push(Call {
             workspace: workspace.name.clone(),
             run: run.clone(),
-            session: desk.id,
-            generation: desk.generation,
+            session: inbox.id,
+            generation: inbox.generation,
             ask,
-            began: desk.now,
+            began: inbox.now,
             backlog_moved: None,
             ended: None,
             outcome: None,
@@ -183,10 +183,10 @@ impl Caller {
     }
 
     pub async fn wait(&self, ticket: Ticket) -> Outcome {
-        let outcome = || self.desk().history.borrow()[ticket].outcome.clone();
+        let outcome = || self.inbox().history.borrow()[ticket].outcome.clone();
         let outcome = poll_fn(|_| outcome().map_or(Poll::Pending, Poll::Ready)).await;
-        let mut desk = self.desk();
-        desk.unnoticed.remove(&ticket).into_iter().for_each(|failed| desk.session.notice(failed));
+        let mut inbox = self.inbox();
+        inbox.unnoticed.remove(&ticket).into_iter().for_each(|failed| inbox.session.notice(failed));
         outcome
     }
 
@@ -198,10 +198,10 @@ impl Caller {
     pub async fn rest(&self, mean: Duration) {
         let mut time = self.random().around(mean);
         if let Some(beat) = self.script.habits.beat {
-            let beats = (self.desk().now + time).as_nanos() / beat.as_nanos() + 1;
-            time = beat * beats as u32 - self.desk().now;
+            let beats = (self.inbox().now + time).as_nanos() / beat.as_nanos() + 1;
+            time = beat * beats as u32 - self.inbox().now;
         }
-        self.sleep(time, |desk| desk.is_calm).await
+        self.sleep(time, |inbox| inbox.is_calm).await
     }
 
     /// Opens the session, runs `work` until it succeeds, and acknowledges each loss on the way.
@@ -210,16 +210,16 @@ impl Caller {
             self.back_off().await;
         }
         while let Err(error) = work().await {
-            let pending: Vec<_> = self.desk().pending.values().copied().collect();
-            let unnoticed: Vec<_> = self.desk().unnoticed.keys().copied().collect();
+            let pending: Vec<_> = self.inbox().pending.values().copied().collect();
+            let unnoticed: Vec<_> = self.inbox().unnoticed.keys().copied().collect();
             for ticket in pending.into_iter().chain(unnoticed) {
                 let _ = self.wait(ticket).await;
             }
             if let Error::Graph(_) = error
                 && let Ok(Reply::Variables(variables)) = self.call(Ask::Variables).await
             {
-                let mut desk = self.desk();
-                (desk.variables, desk.compiled) = (variables, BTreeMap::new());
+                let mut inbox = self.inbox();
+                (inbox.variables, inbox.compiled) = (variables, BTreeMap::new());
             }
             if let Error::StepsLost(losses) = error {
                 let generation = losses.last().map(|loss| loss.generation).unwrap_or_default();
@@ -232,7 +232,7 @@ impl Caller {
     }
 
     pub async fn compile(&self, program: usize) -> Result<(), Error> {
-        if !self.desk().compiled.contains_key(&program) {
+        if !self.inbox().compiled.contains_key(&program) {
             self.call(Ask::Compile(program)).await?;
         }
         Ok(())
@@ -259,7 +259,7 @@ impl Caller {
                 outcome = self.call(Ask::Read { pin, variable: name, rows }).await.map(drop);
             }
         }
-        self.desk().session.unpin(snapshot);
+        self.inbox().session.unpin(snapshot);
         outcome
     }
 
@@ -268,10 +268,10 @@ impl Caller {
         self.sleep(time, |_| false).await
     }
 
-    async fn sleep(&self, time: Duration, is_roused: fn(&Desk) -> bool) {
-        let until = self.desk().now + time;
-        self.desk().alarm = Some(time);
-        let is_over = |desk: &Desk| desk.now >= until || is_roused(desk);
-        poll_fn(|_| if is_over(&self.desk()) { Poll::Ready(()) } else { Poll::Pending }).await
+    async fn sleep(&self, time: Duration, is_roused: fn(&Inbox) -> bool) {
+        let until = self.inbox().now + time;
+        self.inbox().alarm = Some(time);
+        let is_over = |inbox: &Inbox| inbox.now >= until || is_roused(inbox);
+        poll_fn(|_| if is_over(&self.inbox()) { Poll::Ready(()) } else { Poll::Pending }).await
     }
 }

@@ -100,7 +100,7 @@ impl Loop {
     /// without it, so to make it again would be to ask for it out of order.
     fn has_given_up(&self, index: usize) -> bool {
         let key = self.caller.script.workspace.work(&self.caller.script.run, index).key;
-        self.caller.desk().history.borrow().iter().any(|call| call.cancels(&key))
+        self.caller.inbox().history.borrow().iter().any(|call| call.cancels(&key))
     }
 
     /// Cancels the call at this place in the window, if it is a step.

@@ -9,14 +9,14 @@ use std::time::Duration;
 use stepwise_client::session::{LinkId, Output, TICK};
 
 use super::Env;
-use super::env::Life;
+use super::env::ProcessId;
 use super::network::Socket;
 use super::signal::{Message, Signal};
 use crate::history::Call;
 use crate::workloads::{Caller, Job, Script};
 
 pub struct Client {
-    me: Life,
+    me: ProcessId,
     caller: Caller,
     /// `None` once it has finished.
     job: Option<Job>,
@@ -27,7 +27,7 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn start(me: Life, script: &Script, history: &Rc<RefCell<Vec<Call>>>, env: &mut Env) -> Self {
+    pub fn start(me: ProcessId, script: &Script, history: &Rc<RefCell<Vec<Call>>>, env: &mut Env) -> Self {
         let caller = Caller::new(script.clone(), env.master_addresses(), history.clone(), env.random.fork());
         let job = Some((script.workload.start)(caller.clone()));
         env.post(me, Duration::ZERO, Signal::Turn);
@@ -44,7 +44,7 @@ impl Client {
 
     /// The process has died, and its calls wait no more.
     pub fn abandon(&self, now: Duration) {
-        self.caller.desk().abandon(now);
+        self.caller.inbox().abandon(now);
     }
 
     /// Returns the positions in the history of the calls that this has ended.
@@ -55,39 +55,39 @@ impl Client {
         while is_due && let Some(job) = &mut self.job {
             if job.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready() {
                 self.job = None;
-                self.caller.desk().session.give_up("the session is closed".into());
+                self.caller.inbox().session.give_up("the session is closed".into());
             }
             is_due = self.speak(env);
         }
-        let mut desk = self.caller.desk();
-        desk.alarm.take().into_iter().for_each(|delay| env.post(self.me, delay, Signal::Turn));
-        if !desk.session.is_idle() && !std::mem::replace(&mut self.is_ticking, true) {
+        let mut inbox = self.caller.inbox();
+        inbox.alarm.take().into_iter().for_each(|delay| env.post(self.me, delay, Signal::Turn));
+        if !inbox.session.is_idle() && !std::mem::replace(&mut self.is_ticking, true) {
             env.post(self.me, TICK, Signal::Tick);
         }
         std::mem::take(&mut self.ended)
     }
 
     fn hear(&mut self, signal: Signal, env: &Env) {
-        let (mut desk, now) = (self.caller.desk(), env.now());
-        (desk.now, desk.is_calm) = (now, env.is_calm);
+        let (mut inbox, now) = (self.caller.inbox(), env.now());
+        (inbox.now, inbox.is_calm) = (now, env.is_calm);
         let link = self.links.iter().find(|&(_, &socket)| Some(socket) == signal.socket());
         match (signal, link) {
             (Signal::Tick, _) => {
                 self.is_ticking = false;
-                desk.session.tick(now);
+                inbox.session.tick(now);
             }
             (Signal::Received(_, Message::Answer(call, outcome)), Some((&link, _))) => {
-                desk.received(link, call, outcome)
+                inbox.received(link, call, outcome)
             }
-            (Signal::Closed(_), Some((&link, _))) => desk.session.link_failed(now, link, "it closed", false),
+            (Signal::Closed(_), Some((&link, _))) => inbox.session.link_failed(now, link, "it closed", false),
             _ => {}
         }
     }
 
     /// Does what the session asks. True if a call has ended.
     fn speak(&mut self, env: &mut Env) -> bool {
-        let (mut desk, mut has_news) = (self.caller.desk(), false);
-        while let Some(output) = desk.session.poll() {
+        let (mut inbox, mut has_news) = (self.caller.inbox(), false);
+        while let Some(output) = inbox.session.poll() {
             match output {
                 Output::Connect(link, address) => {
                     self.links.insert(link, env.connect(self.me.node, &address));
@@ -99,8 +99,8 @@ impl Client {
                     self.links.remove(&link).into_iter().for_each(|socket| env.abort(socket))
                 }
                 Output::Finish(call, outcome) => {
-                    let position = desk.finish(call, outcome);
-                    env.trace_at(self.me.node, format_args!("ends {}", desk.history.borrow()[position]));
+                    let position = inbox.finish(call, outcome);
+                    env.trace_at(self.me.node, format_args!("ends {}", inbox.history.borrow()[position]));
                     self.ended.push(position);
                     has_news = true;
                 }

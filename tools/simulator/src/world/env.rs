@@ -31,9 +31,9 @@ pub(super) fn clock() -> i64 {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Node(pub usize);
 
-/// One life of the process on a host.
+/// One incarnation of the process on a host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Life {
+pub struct ProcessId {
     pub node: Node,
     pub number: u32,
 }
@@ -61,7 +61,7 @@ pub enum Cue {
 
 #[expect(clippy::large_enum_variant, reason = "most events are signals, and each stays in its slot")]
 pub enum Event {
-    Signal(Life, Signal),
+    Signal(ProcessId, Signal),
     /// The oldest thing on its way to this socket arrives.
     Deliver(Socket),
     Act(Box<dyn FnOnce(&mut Env)>),
@@ -69,7 +69,7 @@ pub enum Event {
 
 struct Host {
     name: String,
-    lives: u32,
+    incarnations: u32,
     up: bool,
     frozen: bool,
 }
@@ -137,7 +137,7 @@ impl Env {
         self.queue.push(Reverse(((self.now + delay).as_nanos() as u64, self.scheduled, slot)));
     }
 
-    pub(super) fn post(&mut self, to: Life, delay: Duration, signal: Signal) {
+    pub(super) fn post(&mut self, to: ProcessId, delay: Duration, signal: Signal) {
         self.schedule(delay, Event::Signal(to, signal));
     }
 
@@ -160,7 +160,7 @@ impl Env {
     }
 
     pub(super) fn add_host(&mut self, name: String) -> Node {
-        self.hosts.push(Host { name, lives: 0, up: false, frozen: false });
+        self.hosts.push(Host { name, incarnations: 0, up: false, frozen: false });
         Node(self.hosts.len() - 1)
     }
 
@@ -168,10 +168,10 @@ impl Env {
         &self.hosts[node.0].name
     }
 
-    pub(super) fn boot(&mut self, node: Node) -> Life {
+    pub(super) fn boot(&mut self, node: Node) -> ProcessId {
         let host = &mut self.hosts[node.0];
-        (host.lives, host.up) = (host.lives + 1, true);
-        Life { node, number: host.lives }
+        (host.incarnations, host.up) = (host.incarnations + 1, true);
+        ProcessId { node, number: host.incarnations }
     }
 
     pub(super) fn halt(&mut self, node: Node, silent: bool) {
@@ -179,13 +179,13 @@ impl Env {
         self.close_all(node, silent);
     }
 
-    pub fn life(&self, node: Node) -> Option<Life> {
+    pub fn incarnation(&self, node: Node) -> Option<ProcessId> {
         let host = &self.hosts[node.0];
-        host.up.then_some(Life { node, number: host.lives })
+        host.up.then_some(ProcessId { node, number: host.incarnations })
     }
 
-    pub(super) fn is_alive(&self, life: Life) -> bool {
-        self.life(life.node) == Some(life)
+    pub(super) fn is_alive(&self, incarnation: ProcessId) -> bool {
+        self.incarnation(incarnation.node) == Some(incarnation)
     }
 
     pub(super) fn set_frozen(&mut self, node: Node, frozen: bool) {

@@ -10,7 +10,7 @@ use stepwise_coordinator::Input;
 use stepwise_ledger::{Applied, Branch, Ledger, Record};
 use stepwise_protocol::Term;
 
-use super::env::Life;
+use super::env::ProcessId;
 use super::signal::Signal;
 use super::{Cue, Env, Node};
 use crate::over_the_wire;
@@ -19,7 +19,7 @@ const WATCH: Duration = Duration::from_millis(100);
 
 /// One coordinator's hold on the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Reign {
+pub struct LeaderTerm {
     pub term: Term,
     number: u64,
 }
@@ -27,14 +27,14 @@ pub struct Reign {
 pub struct Log {
     masters: usize,
     ledger: Ledger,
-    reign: Reign,
-    leader: Option<Life>,
+    leader_term: LeaderTerm,
+    leader: Option<ProcessId>,
     proposed: VecDeque<Record>,
     /// When the last record's outcome reaches the leader. The next must not overtake it.
     told_at: Duration,
     election_at: Option<Duration>,
     /// How often the masters have had to start again from their disks.
-    founding: u64,
+    bootstrap: u64,
     /// The masters that have died since there was last a leader to learn from.
     fallen: BTreeSet<Node>,
     /// What their disks held after each record, oldest first, if any fault will want that.
@@ -47,17 +47,17 @@ pub struct Log {
 
 impl Log {
     pub(super) fn new(masters: usize) -> Self {
-        let (ledger, proposed, told_at, founding, fallen, images) = Default::default();
-        let reign = Reign { term: Term(0), number: 0 };
+        let (ledger, proposed, told_at, bootstrap, fallen, images) = Default::default();
+        let leader_term = LeaderTerm { term: Term(0), number: 0 };
         Self {
             masters,
             ledger,
-            reign,
+            leader_term,
             leader: None,
             proposed,
             told_at,
             election_at: Some(Duration::ZERO),
-            founding,
+            bootstrap,
             fallen,
             images,
             branches: BTreeSet::new(),
@@ -79,11 +79,11 @@ impl Log {
 
     /// Forgets everything. Every master must be down.
     pub fn wipe(&mut self) {
-        let reign = Reign { term: Term(0), ..self.reign };
+        let leader_term = LeaderTerm { term: Term(0), ..self.leader_term };
         let images = self.images.as_ref().map(|_| Vec::new());
         self.keep_branches();
         let branches = std::mem::take(&mut self.branches);
-        *self = Self { reign, images, branches, founding: self.founding, ..Self::new(self.masters) };
+        *self = Self { leader_term, images, branches, bootstrap: self.bootstrap, ..Self::new(self.masters) };
     }
 
     /// Every history that the log has or may have forgotten.
@@ -101,13 +101,13 @@ impl Log {
         applied
     }
 
-    pub fn founding(&self) -> u64 {
-        self.founding
+    pub fn bootstrap(&self) -> u64 {
+        self.bootstrap
     }
 
     pub(super) fn note_crash(&mut self, node: Node) {
         if node.0 < self.masters && self.fallen.insert(node) && 2 * self.fallen.len() > self.masters {
-            self.founding += 1;
+            self.bootstrap += 1;
         }
     }
 
@@ -122,9 +122,9 @@ impl Log {
     /// Goes back to one of the images. Every master must be down.
     pub fn rewind(&mut self, image: usize) {
         self.keep_branches();
-        (self.reign.term, self.ledger) = self.images()[image].clone();
+        (self.leader_term.term, self.ledger) = self.images()[image].clone();
         self.images.iter_mut().for_each(|images| images.truncate(image + 1));
-        self.reign.number += 1;
+        self.leader_term.number += 1;
         self.proposed.clear();
         self.leader = None;
     }
@@ -137,10 +137,10 @@ impl Env {
 
     /// Holds an election whenever there has been no leader with a quorum for a while.
     pub(super) fn watch_leader(&mut self) {
-        if self.leads(self.log.reign) {
+        if self.leads(self.log.leader_term) {
             self.log.election_at = None;
             self.log.fallen =
-                self.log.masters().into_iter().filter(|&node| self.life(node).is_none()).collect();
+                self.log.masters().into_iter().filter(|&node| self.incarnation(node).is_none()).collect();
         } else if self.log.election_at.is_none() {
             self.log.election_at = Some(self.now() + self.random.span(300, 2_400));
         } else if self.log.election_at <= Some(self.now()) {
@@ -153,30 +153,30 @@ impl Env {
     pub fn elect(&mut self) {
         if let Some(deposed) = self.log.leader.take() {
             let delay = self.random.span(10, 6_000);
-            self.post(deposed, delay, Signal::Deposed(self.log.reign));
+            self.post(deposed, delay, Signal::Deposed(self.log.leader_term));
         }
         let candidates: Vec<_> =
             self.log.masters().into_iter().filter(|&node| self.has_quorum(node)).collect();
-        if let Some(winner) = self.random.pick(&candidates).and_then(|node| self.life(node)) {
+        if let Some(winner) = self.random.pick(&candidates).and_then(|node| self.incarnation(node)) {
             let kept = self.random.within(0..=self.log.proposed.len());
             self.log.proposed.truncate(kept);
-            self.log.reign.term = self.log.reign.term.next();
-            self.crown(winner);
+            self.log.leader_term.term = self.log.leader_term.term.next();
+            self.install_leader(winner);
         }
     }
 
     /// Starts another coordinator in the same term, if it has not ended.
-    pub(super) fn resign(&mut self, reign: Reign) {
-        self.with_quorum(reign, |env, leader| env.crown(leader));
+    pub(super) fn resign(&mut self, leader_term: LeaderTerm) {
+        self.with_quorum(leader_term, |env, leader| env.install_leader(leader));
     }
 
-    pub(super) fn propose(&mut self, reign: Reign, record: Record) {
+    pub(super) fn propose(&mut self, leader_term: LeaderTerm, record: Record) {
         self.cue(Cue::Propose);
-        if reign != self.log.reign {
+        if leader_term != self.log.leader_term {
             return;
         }
         self.log.proposed.push_back(record);
-        self.with_quorum(reign, move |env, leader| {
+        self.with_quorum(leader_term, move |env, leader| {
             let record = env.log.proposed.pop_front().expect("there is one for each proposal");
             env.trace_at(leader.node, format_args!("commits {record:?}"));
             let (cuts_before, shards_before) = (env.log.ledger.cuts(), env.log.ledger.copies().count());
@@ -186,55 +186,55 @@ impl Env {
                 env.cue(Cue::Handover);
             }
             env.take_image();
-            env.tell(leader, Signal::Input(reign, Input::Applied(applied)));
+            env.tell(leader, Signal::Input(leader_term, Input::Applied(applied)));
         });
     }
 
-    pub(super) fn confirm(&mut self, reign: Reign) {
-        self.with_quorum(reign, move |env, leader| {
+    pub(super) fn confirm(&mut self, leader_term: LeaderTerm) {
+        self.with_quorum(leader_term, move |env, leader| {
             let delay = env.delay(env.pace.log);
-            env.post(leader, delay, Signal::Input(reign, Input::Confirmed));
+            env.post(leader, delay, Signal::Input(leader_term, Input::Confirmed));
         });
     }
 
     fn take_image(&mut self) {
         let Some(images) = &mut self.log.images else { return };
-        images.push((self.log.reign.term, self.log.ledger.clone()));
+        images.push((self.log.leader_term.term, self.log.ledger.clone()));
     }
 
-    fn crown(&mut self, leader: Life) {
+    fn install_leader(&mut self, leader: ProcessId) {
         for record in std::mem::take(&mut self.log.proposed) {
             self.trace(format_args!("unknown to its proposer, the log commits {record:?}"));
             self.log.apply(&record);
         }
         // The new leader may distrust the log, and start another.
         self.log.keep_branches();
-        self.log.reign.number += 1;
+        self.log.leader_term.number += 1;
         self.log.fallen.clear();
         (self.log.leader, self.log.election_at) = (Some(leader), None);
         // As if from a snapshot.
         self.log.ledger = over_the_wire(&self.log.ledger);
-        self.tell(leader, Signal::Elected(self.log.reign, self.log.ledger.clone().into()));
+        self.tell(leader, Signal::Elected(self.log.leader_term, self.log.ledger.clone().into()));
     }
 
-    fn tell(&mut self, leader: Life, signal: Signal) {
+    fn tell(&mut self, leader: ProcessId, signal: Signal) {
         self.log.told_at = (self.now() + self.delay(self.pace.log)).max(self.log.told_at);
         self.post(leader, self.log.told_at - self.now(), signal);
     }
 
-    /// Acts once the reign's leader has reached a quorum, which may be never.
-    fn with_quorum(&mut self, reign: Reign, act: impl FnOnce(&mut Self, Life) + 'static) {
-        let delay = self.delay(self.pace.log) + if self.leads(reign) { Duration::ZERO } else { WATCH };
-        self.later(delay, move |env| match env.log.leader.filter(|_| env.log.reign == reign) {
-            Some(leader) if env.leads(reign) => act(env, leader),
-            Some(_) => env.with_quorum(reign, act),
+    /// Acts once the term's leader has reached a quorum, which may be never.
+    fn with_quorum(&mut self, leader_term: LeaderTerm, act: impl FnOnce(&mut Self, ProcessId) + 'static) {
+        let delay = self.delay(self.pace.log) + if self.leads(leader_term) { Duration::ZERO } else { WATCH };
+        self.later(delay, move |env| match env.log.leader.filter(|_| env.log.leader_term == leader_term) {
+            Some(leader) if env.leads(leader_term) => act(env, leader),
+            Some(_) => env.with_quorum(leader_term, act),
             None => {}
         });
     }
 
-    fn leads(&self, reign: Reign) -> bool {
-        let sound = |leader: Life| self.is_alive(leader) && self.has_quorum(leader.node);
-        reign == self.log.reign && self.log.leader.is_some_and(sound)
+    fn leads(&self, leader_term: LeaderTerm) -> bool {
+        let sound = |leader: ProcessId| self.is_alive(leader) && self.has_quorum(leader.node);
+        leader_term == self.log.leader_term && self.log.leader.is_some_and(sound)
     }
 
     fn has_quorum(&self, master: Node) -> bool {

@@ -9,8 +9,8 @@ use stepwise_protocol::client::Error;
 use stepwise_protocol::control::Command;
 
 use super::Env;
-use super::env::Life;
-use super::log::Reign;
+use super::env::ProcessId;
+use super::log::LeaderTerm;
 use super::network::Socket;
 use super::signal::{Message, Signal};
 
@@ -18,7 +18,7 @@ use super::signal::{Message, Signal};
 const LONGEST_GAP: Duration = Duration::from_millis(500);
 
 pub struct Master {
-    me: Life,
+    me: ProcessId,
     settings: Settings,
     leading: Option<Leading>,
     redirected: BTreeSet<Socket>,
@@ -26,7 +26,7 @@ pub struct Master {
 }
 
 struct Leading {
-    reign: Reign,
+    leader_term: LeaderTerm,
     coordinator: Coordinator,
     sockets: BTreeSet<Socket>,
     clock: Duration,
@@ -45,7 +45,7 @@ impl Leading {
 }
 
 impl Master {
-    pub fn start(me: Life, settings: Settings, env: &mut Env) -> Self {
+    pub fn start(me: ProcessId, settings: Settings, env: &mut Env) -> Self {
         env.network.listen(env.name(me.node).into(), me);
         Self { me, settings, leading: None, redirected: BTreeSet::new(), is_ticking: false }
     }
@@ -53,9 +53,11 @@ impl Master {
     pub fn handle(&mut self, signal: Signal, env: &mut Env) {
         let is_turn = matches!(signal, Signal::Turn);
         match (signal, &mut self.leading) {
-            (Signal::Elected(reign, ledger), _) => self.lead(reign, *ledger, env),
-            (Signal::Deposed(reign), Some(leading)) if leading.reign == reign => self.step_down(env),
-            (Signal::Input(reign, input), Some(leading)) if leading.reign == reign => {
+            (Signal::Elected(leader_term, ledger), _) => self.lead(leader_term, *ledger, env),
+            (Signal::Deposed(leader_term), Some(leading)) if leading.leader_term == leader_term => {
+                self.step_down(env)
+            }
+            (Signal::Input(leader_term, input), Some(leading)) if leading.leader_term == leader_term => {
                 leading.handle(input, env)
             }
             (Signal::Tick, Some(leading)) => {
@@ -93,11 +95,11 @@ impl Master {
         self.leading.as_ref().is_some_and(|leading| leading.coordinator.has_pending_steps())
     }
 
-    fn lead(&mut self, reign: Reign, ledger: Ledger, env: &mut Env) {
+    fn lead(&mut self, leader_term: LeaderTerm, ledger: Ledger, env: &mut Env) {
         self.step_down(env);
         let leadership = Leadership {
-            term: reign.term,
-            founding: env.log.founding(),
+            term: leader_term.term,
+            bootstrap: env.log.bootstrap(),
             seed: env.random.bits(),
             address: env.name(self.me.node).into(),
             masters: env.master_addresses(),
@@ -105,7 +107,7 @@ impl Master {
         };
         let coordinator = Coordinator::new(ledger, leadership, self.settings.clone(), Duration::ZERO);
         let (sockets, clock) = Default::default();
-        self.leading = Some(Leading { reign, coordinator, sockets, clock, clock_read: env.now() });
+        self.leading = Some(Leading { leader_term, coordinator, sockets, clock, clock_read: env.now() });
         if !std::mem::replace(&mut self.is_ticking, true) {
             env.post(self.me, Duration::ZERO, Signal::Tick);
         }
@@ -142,29 +144,29 @@ impl Master {
 
     fn perform(&mut self, effect: Effect, env: &mut Env) {
         let Some(leading) = &mut self.leading else { return };
-        let reign = leading.reign;
+        let leader_term = leading.leader_term;
         match effect {
             Effect::Reply(id, call, outcome) => env.send(Socket(id.index()), Message::Answer(call, outcome)),
             Effect::Command(id, command) => env.send(Socket(id.index()), Message::Command(command)),
             Effect::Close(id) => {
                 if leading.sockets.remove(&Socket(id.index())) {
                     env.close(Socket(id.index()));
-                    env.post(self.me, Duration::ZERO, Signal::Input(reign, Input::Disconnected(id)));
+                    env.post(self.me, Duration::ZERO, Signal::Input(leader_term, Input::Disconnected(id)));
                 }
             }
-            Effect::Propose(record) => env.propose(reign, record),
-            Effect::Confirm => env.confirm(reign),
+            Effect::Propose(record) => env.propose(leader_term, record),
+            Effect::Confirm => env.confirm(leader_term),
             Effect::Plan(job) => {
                 let delay = env.delay(env.pace.planner);
-                env.post(self.me, delay, Signal::Input(reign, Input::Planned(job.run())));
+                env.post(self.me, delay, Signal::Input(leader_term, Input::Planned(job.run())));
             }
-            Effect::Store(id, call) => {
-                env.call_store(self.me, call, move |outcome| Signal::Input(reign, Input::Stored(id, outcome)))
-            }
+            Effect::Store(id, call) => env.call_store(self.me, call, move |outcome| {
+                Signal::Input(leader_term, Input::Stored(id, outcome))
+            }),
             Effect::Resign => {
                 env.trace_at(self.me.node, format_args!("resigns"));
                 self.step_down(env);
-                env.resign(reign);
+                env.resign(leader_term);
             }
         }
     }

@@ -146,7 +146,7 @@ impl World {
     /// Tells the leader that a client's replies are piling up, and later that they no longer are.
     pub fn backlog(&mut self, client: Node, time: Duration) {
         let Some(Process::Client(client)) = &self.members[client.0].process else { return };
-        let Some(leader) = self.env.log.leader().and_then(|node| self.env.life(node)) else { return };
+        let Some(leader) = self.env.log.leader().and_then(|node| self.env.incarnation(node)) else { return };
         for end in client.sockets().map(Socket::other) {
             self.env.post(leader, Duration::ZERO, Signal::Backlogged(end, true));
             self.env.post(leader, time, Signal::Backlogged(end, false));

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use super::env::{Event, Life};
+use super::env::{Event, ProcessId};
 use super::signal::{Message, Signal};
 use super::{Env, Node};
 
@@ -33,14 +33,14 @@ struct End {
 #[derive(Default)]
 pub struct Network {
     ends: Vec<End>,
-    listeners: BTreeMap<String, Life>,
+    listeners: BTreeMap<String, ProcessId>,
     /// Nothing passes from the first to the second. Faults overlap, so a pair may be listed twice.
     cuts: Vec<(Node, Node)>,
     stalled: Vec<Socket>,
 }
 
 impl Network {
-    pub(super) fn listen(&mut self, address: String, listener: Life) {
+    pub(super) fn listen(&mut self, address: String, listener: ProcessId) {
         self.listeners.insert(address, listener);
     }
 
@@ -85,7 +85,9 @@ impl Env {
             established: false,
         };
         let socket = Socket(self.network.ends.len());
-        self.network.ends.extend([end(from, true), end(listener.map_or(from, |life| life.node), accepted)]);
+        self.network
+            .ends
+            .extend([end(from, true), end(listener.map_or(from, |incarnation| incarnation.node), accepted)]);
         if !accepted {
             self.sever(socket, Duration::ZERO);
         }

@@ -10,7 +10,7 @@ use stepwise_protocol::{ClusterId, Incarnation, Part, Piece};
 use stepwise_worker::{PartId, PeerMessage};
 
 use super::Cue;
-use super::log::Reign;
+use super::log::LeaderTerm;
 use super::network::Socket;
 
 /// What connections carry.
@@ -34,11 +34,11 @@ pub enum Signal {
     Closed(Socket),
     /// Whether the replies on a master's socket are piling up.
     Backlogged(Socket, bool),
-    Elected(Reign, Box<Ledger>),
-    Deposed(Reign),
-    /// From the log, the planner or the store, for the coordinator of this reign.
-    Input(Reign, Input),
-    /// For one life of one of a machine's tasks.
+    Elected(LeaderTerm, Box<Ledger>),
+    Deposed(LeaderTerm),
+    /// From the log, the planner or the store, for the coordinator of this term.
+    Input(LeaderTerm, Input),
+    /// For one incarnation of one of a machine's tasks.
     Task(u16, Incarnation, TaskSignal),
 }
 

@@ -9,7 +9,7 @@ use stepwise_protocol::control::ChoreError;
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{Part, Piece, Rows, StoreId};
 
-use super::env::Life;
+use super::env::ProcessId;
 use super::signal::Signal;
 use super::{Cue, Env, Node};
 
@@ -155,7 +155,7 @@ impl Store {
 impl Env {
     pub(super) fn call_store(
         &mut self,
-        caller: Life,
+        caller: ProcessId,
         call: StoreCall,
         answer: impl FnOnce(Result<StoreOutput, String>) -> Signal + 'static,
     ) {
@@ -185,7 +185,7 @@ impl Env {
 
     pub(super) fn read_part(
         &mut self,
-        caller: Life,
+        caller: ProcessId,
         part: Part,
         answer: impl FnOnce(Result<Piece, ChoreError>) -> Signal + 'static,
     ) {
@@ -199,7 +199,7 @@ impl Env {
 
     fn use_store<T, E: 'static>(
         &mut self,
-        caller: Life,
+        caller: ProcessId,
         failure: E,
         perform: impl FnOnce(&mut Store) -> Result<T, E> + 'static,
         answer: impl FnOnce(Result<T, E>) -> Signal + 'static,

@@ -82,7 +82,7 @@ impl Workspace {
         }
         self.plans.suffer(fault);
         self.shards.interrupt(cx, fault);
-        self.errands.interrupt(cx, fault);
+        self.chore_batches.interrupt(cx, fault);
         self.scrubber.interrupt(cx, fault);
         self.streams.interrupt(fault);
         self.first_values.interrupt(cx, fault);
@@ -140,14 +140,14 @@ impl Workspace {
     pub fn abort(&mut self, cx: &mut Context) {
         for session in self.sessions.values_mut() {
             if let Some(Item { job: Job::Step(step), .. }) = session.queue.front_mut() {
-                step.setbacks.note_restart(Duration::ZERO, cx.now);
+                step.restart_costs.note_restart(Duration::ZERO, cx.now);
             }
         }
         for Slot { mut item, flight } in self.order.abort().into_iter().rev() {
             if let Some(flight) = flight {
                 cx.precedence.landed(flight.key, cx.now);
                 let Job::Step(step) = &mut item.job else { continue };
-                step.setbacks.note_restart(cx.now - flight.launched, cx.now);
+                step.restart_costs.note_restart(cx.now - flight.launched, cx.now);
             }
             match self.sessions.get_mut(&item.session) {
                 Some(session) if session.connection == item.caller.connection => {
@@ -159,7 +159,7 @@ impl Workspace {
             }
         }
         self.order.suspects.victim = None;
-        self.order.wrecks.note_cleared(cx.now);
+        self.order.aborted_slots.note_cleared(cx.now);
         self.plans.doubt_readiness();
         cx.trial.take_if(|workspace| *workspace == self.id);
     }

@@ -17,14 +17,14 @@ impl Workspace {
         }
         // A step that killed the task is charged with it first.
         self.end_broken_epoch(cx);
-        let book = cx.book(self.id);
-        log_in!(warn, cx.state(self.id), to = book.saved_step().0, reason, "rolling back");
-        self.roll_back(cx, book.base, (book.head != book.saved_step()).then_some(reason));
+        let metadata = cx.metadata(self.id);
+        log_in!(warn, cx.state(self.id), to = metadata.saved_step().0, reason, "rolling back");
+        self.roll_back(cx, metadata.base, (metadata.head != metadata.saved_step()).then_some(reason));
     }
 
     /// Starts a new generation from a checkpoint. Clients are told if there is a `reason`.
     pub fn roll_back(&mut self, cx: &mut Context, checkpoint: Option<Serial>, reason: Option<String>) {
-        let generation = cx.book(self.id).generation().next();
+        let generation = cx.metadata(self.id).generation().next();
         self.begin_generation(cx, RollBack { checkpoint, generation, reason, exact: true });
     }
 
@@ -32,8 +32,8 @@ impl Workspace {
     /// back on old disks, and its last steps are then gone.
     pub fn compare_memory(&mut self, cx: &mut Context, open: &Open) -> Result<(), Error> {
         let state = cx.state(self.id);
-        let book = &state.book;
-        if open.seen <= book.committed && open.generation <= Some(book.generation()) {
+        let metadata = &state.metadata;
+        if open.seen <= metadata.committed && open.generation <= Some(metadata.generation()) {
             return Ok(());
         }
         if !cx.fence.is_checked() {
@@ -41,7 +41,7 @@ impl Workspace {
         }
         // Its workspace may have been dropped, and this one made under the same name.
         if state.sessions.get(open.session).is_none() {
-            let name = &book.name;
+            let name = &metadata.name;
             return Err(Error::Invalid(format!(
                 "'{name}' is not the workspace that ran this session's steps"
             )));
@@ -60,11 +60,11 @@ impl Workspace {
 
     /// Rolls back without knowing what is undone, and so past any step number or generation that was seen.
     fn roll_back_blindly(&mut self, cx: &mut Context, reason: &str) {
-        let book = cx.book(self.id);
-        log_in!(warn, cx.state(self.id), to = book.saved_step().0, reason, "rolling back");
-        let generation = blind_generation(cx, book);
+        let metadata = cx.metadata(self.id);
+        log_in!(warn, cx.state(self.id), to = metadata.saved_step().0, reason, "rolling back");
+        let generation = blind_generation(cx, metadata);
         let rollback =
-            RollBack { checkpoint: book.base, generation, reason: Some(reason.into()), exact: false };
+            RollBack { checkpoint: metadata.base, generation, reason: Some(reason.into()), exact: false };
         self.begin_generation(cx, rollback);
     }
 
@@ -79,10 +79,10 @@ impl Workspace {
         self.order.note_recorded(cx.out.position(), cx.state(self.id).ticket);
         self.shards.start_over();
         self.announce_epoch(cx);
-        self.plans.check_variables(cx.book(self.id));
+        self.plans.check_variables(cx.metadata(self.id));
         self.durability.note_rollback(cx.now);
         // Rule: a rollback voids the checkpoints under way.
-        self.errands.clear(cx);
+        self.chore_batches.clear(cx);
         self.close_streams(cx);
         self.dismiss_successors(cx);
         self.void_saves(cx, is_loss);

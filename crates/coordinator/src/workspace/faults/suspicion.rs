@@ -78,7 +78,7 @@ impl Workspace {
     }
 
     fn has_copies_elsewhere(&self, cx: &Context, machine: MachineId) -> bool {
-        cx.book(self.id).catalog.values().all(|entry| {
+        cx.metadata(self.id).catalog.values().all(|entry| {
             entry.holdings().filter(|(_, task)| task.machine == machine).all(|(shard, _)| {
                 entry.holders(shard).any(|task| task.machine != machine && cx.outage(task).is_none())
             })

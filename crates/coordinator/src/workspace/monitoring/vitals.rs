@@ -44,19 +44,19 @@ impl Meter {
 
 impl Workspace {
     pub fn vitals(&self, cx: &Context, status: WorkspaceStatus) -> Vitals {
-        let book = cx.book(self.id);
-        let users = book.owner.iter().chain(&book.shared).cloned().collect();
+        let metadata = cx.metadata(self.id);
+        let users = metadata.owner.iter().chain(&metadata.shared).cloned().collect();
         Vitals {
             status,
-            identity: book.folder.clone(),
-            users: book.owner.is_some().then_some(users),
+            identity: metadata.folder.clone(),
+            users: metadata.owner.is_some().then_some(users),
             steps_per_minute: self.meter.steps_per_minute(cx.now),
             latency: self.meter.latency.clone(),
             outcomes: self.meter.outcomes.outcomes(cx.now),
             saved_seconds_ago: self.meter.saved_at.map(|at| (cx.now - at).as_secs_f64()),
-            checkpoints: book.checkpoints.iter().map(|state| state.summary()).collect(),
-            rollbacks: book.losses.len() as u32,
-            last_rollback: book.losses.last().map(|loss| loss.reason.clone()),
+            checkpoints: metadata.checkpoints.iter().map(|state| state.summary()).collect(),
+            rollbacks: metadata.losses.len() as u32,
+            last_rollback: metadata.losses.last().map(|loss| loss.reason.clone()),
             plans: self.plans.entries.values().filter_map(|entry| Some(entry.route()?.plan)).collect(),
         }
     }

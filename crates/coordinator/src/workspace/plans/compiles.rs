@@ -107,7 +107,7 @@ impl Workspace {
 
     /// The step's variables that were created with another initializer.
     fn unused_initializers(&self, cx: &Context, step: &Step) -> Vec<String> {
-        let catalog = cx.book(self.id).catalog.values();
+        let catalog = cx.metadata(self.id).catalog.values();
         let declared: BTreeMap<_, _> = catalog.map(|entry| (entry.name(), &entry.declaration)).collect();
         let is_unused = |variable: &&Variable| {
             let Some(first) = declared.get(variable.name.as_str()) else { return false };

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use stepwise_graph::Sharding;
 use stepwise_ledger::shard_versions::ShardSubset;
-use stepwise_ledger::workspace::Book;
+use stepwise_ledger::workspace::Metadata;
 use stepwise_planner::{Plan, Precedent};
 use stepwise_program::{Homes, MachineId, MachinePlan, Place, TaskId};
 use stepwise_protocol::client::Explanation;
@@ -16,7 +16,7 @@ use stepwise_protocol::{PlanId, ShardId, VariableId};
 use super::compiled::{Compiled, Fingerprint};
 use super::compiles::Compiling;
 use super::planning::{Planning, Refusal};
-use super::readiness::Holdup;
+use super::readiness::Blocker;
 use super::tuning::{Effort, Tuning};
 use super::variants::RecentVariants;
 use crate::context::Context;
@@ -58,7 +58,7 @@ pub struct PlanEntry {
     pub refusal: Option<Refusal>,
     pub tuning: Tuning,
     pub(super) installation: Option<Installation>,
-    pub(super) holdup: Option<Holdup>,
+    pub(super) blocker: Option<Blocker>,
     pub(super) wanted_at: Duration,
 }
 
@@ -142,11 +142,12 @@ impl Layout {
         machines.flat_map(|(&machine, part)| part.tasks.keys().map(move |&index| TaskId { machine, index }))
     }
 
-    fn matches(&self, book: &Book) -> bool {
+    fn matches(&self, metadata: &Metadata) -> bool {
         let mut variables =
             self.variables.iter().zip(&self.shardings).zip(self.homes.iter().zip(&self.plan.standbys));
         variables.all(|((id, sharding), held)| {
-            book.catalog
+            metadata
+                .catalog
                 .get(id)
                 .is_some_and(|entry| (&entry.homes, &entry.standbys) == held && entry.sharding() == *sharding)
         })
@@ -172,7 +173,7 @@ impl PlanEntry {
             precedent: None,
             refusal: None,
             installation: None,
-            holdup: None,
+            blocker: None,
             wanted_at: now,
         }
     }
@@ -312,10 +313,10 @@ impl Plans {
     }
 
     /// Forgets the plans whose variables have been dropped or moved.
-    pub fn check_variables(&mut self, book: &Book) {
+    pub fn check_variables(&mut self, metadata: &Metadata) {
         for entry in self.entries.values_mut() {
             (entry.refusal, entry.tuning.trial) = (None, None);
-            if entry.layout.as_ref().is_some_and(|layout| !layout.matches(book)) {
+            if entry.layout.as_ref().is_some_and(|layout| !layout.matches(metadata)) {
                 entry.layout = None;
                 self.retired.extend(entry.installation.take().map(|installation| installation.route));
             }

@@ -1,4 +1,4 @@
-//! Measures how fast one installation of a plan runs, in spells of steps.
+//! Measures how fast one installation of a plan runs, in windows of steps.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,11 +9,11 @@ use stepwise_protocol::PlanId;
 
 use crate::context::Context;
 
-/// The spells between two reviews double, up to this many.
-const MOST_SPELLS_BETWEEN_REVIEWS: u32 = 128;
+/// The windows between two reviews double, up to this many.
+const MOST_WINDOWS_BETWEEN_REVIEWS: u32 = 128;
 /// A pace or a forecast that is off by this factor calls for another look.
 pub(super) const DRIFT: f64 = 1.4;
-/// When the pace drops, each spell is reviewed until it recovers, up to this many. A trace is short, and easily misses
+/// When the pace drops, each window is reviewed until it recovers, up to this many. A trace is short, and easily misses
 /// a machine that only stalls now and then.
 const LOOKS_AT_A_SLOWDOWN: u32 = 10;
 /// A pace this many times slower than the plan's best never becomes the norm: if the looks find nothing, they begin
@@ -24,15 +24,15 @@ const COLLAPSE: f64 = 4.0;
 #[derive(Debug, Default)]
 pub struct Pace {
     pub(super) plan: Option<PlanId>,
-    pub(super) spell: Spell,
+    pub(super) window: Window,
     pub last_commit: Duration,
-    pub(super) spells: u32,
-    /// The time per step in the last spell, the best one, and the one before the last review.
+    pub(super) windows: u32,
+    /// The time per step in the last window, the best one, and the one before the last review.
     pub seconds: Option<f64>,
     pub(super) best_seconds: Option<f64>,
     pub(super) reviewed_seconds: Option<f64>,
     pub(super) reviews: u32,
-    /// The count of spells at the last review.
+    /// The count of windows at the last review.
     pub(super) reviewed_at: u32,
     pub(super) slowdown: Option<Slowdown>,
     since: Option<Reading>,
@@ -50,7 +50,7 @@ pub(super) struct Slowdown {
 }
 
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Spell {
+pub(super) struct Window {
     pub(super) steps: u32,
     /// The time in which any step was running.
     pub(super) busy: Duration,
@@ -65,10 +65,10 @@ struct Reading {
     all_steps: u64,
     /// With the cluster's count of steps when each was reported.
     machines: BTreeMap<MachineId, (u64, [u64; 2])>,
-    own: Spell,
+    own: Window,
 }
 
-impl Spell {
+impl Window {
     pub(super) fn seconds(&self) -> Option<f64> {
         (self.steps > 0).then(|| self.busy.as_secs_f64() / f64::from(self.steps))
     }
@@ -79,21 +79,22 @@ impl Pace {
         Self { plan: Some(plan), ..Self::default() }
     }
 
-    /// Counts a step, and gives the spell that it ends, if any.
-    pub(super) fn count(&mut self, cx: &Context, launched: Duration) -> Option<Spell> {
+    /// Counts a step, and gives the window that it ends, if any.
+    pub(super) fn count(&mut self, cx: &Context, launched: Duration) -> Option<Window> {
         let busy = cx.now - launched.max(std::mem::replace(&mut self.last_commit, cx.now));
-        for spell in std::iter::once(&mut self.spell).chain(self.since.as_mut().map(|since| &mut since.own)) {
-            *spell = Spell {
-                steps: spell.steps + 1,
-                busy: spell.busy + busy,
-                flown: spell.flown + (cx.now - launched),
+        for window in std::iter::once(&mut self.window).chain(self.since.as_mut().map(|since| &mut since.own))
+        {
+            *window = Window {
+                steps: window.steps + 1,
+                busy: window.busy + busy,
+                flown: window.flown + (cx.now - launched),
             };
         }
-        if self.spell.steps < cx.settings.spell_steps || self.spell.busy < cx.settings.spell {
+        if self.window.steps < cx.settings.window_steps || self.window.busy < cx.settings.window {
             return None;
         }
-        self.spells += 1;
-        self.seconds = self.spell.seconds();
+        self.windows += 1;
+        self.seconds = self.window.seconds();
         self.best_seconds = self.seconds.into_iter().chain(self.best_seconds).reduce(f64::min);
         let is_slower = |then: f64| self.seconds.is_some_and(|now| now > DRIFT * then);
         self.slowdown
@@ -103,12 +104,12 @@ impl Pace {
         if let (None, Some(seconds)) = (&self.slowdown, dropped.or(collapsed)) {
             self.slowdown = Some(Slowdown { seconds, looks: 0, late: Vec::new() });
         }
-        Some(std::mem::take(&mut self.spell))
+        Some(std::mem::take(&mut self.window))
     }
 
     pub(super) fn is_review_due(&self) -> bool {
-        let wait = MOST_SPELLS_BETWEEN_REVIEWS.min(1 << self.reviews.min(16));
-        self.spells - self.reviewed_at >= wait || self.slowdown.is_some()
+        let wait = MOST_WINDOWS_BETWEEN_REVIEWS.min(1 << self.reviews.min(16));
+        self.windows - self.reviewed_at >= wait || self.slowdown.is_some()
     }
 
     /// Each machine's processor time for a step since the last call, if this plan had the cluster to itself and kept
@@ -122,7 +123,7 @@ impl Pace {
             let machine = &cx.members.machines[id.index()];
             (id, (machine.heard_at_step, [machine.health.agent_nanos, machine.health.task_nanos]))
         };
-        let (machines, own) = (machines.map(read).collect(), Spell::default());
+        let (machines, own) = (machines.map(read).collect(), Window::default());
         let before = self.since.replace(Reading { at: cx.now, all_steps: cx.gauges.steps, machines, own });
         let is_clean = |before: &Reading| {
             10 * u64::from(before.own.steps) >= 9 * (cx.gauges.steps - before.all_steps)

@@ -7,7 +7,7 @@ use std::time::Duration;
 use stepwise_graph::{Cuts, Sharding, TaskKind, Variable};
 use stepwise_ledger::catalog::Declaration;
 use stepwise_ledger::change::Edit;
-use stepwise_ledger::workspace::Book;
+use stepwise_ledger::workspace::Metadata;
 use stepwise_planner::{Forecast, Plan, Task};
 use stepwise_program::{Homes, Standbys, TaskId};
 use stepwise_protocol::client::{Error, SessionId};
@@ -140,11 +140,11 @@ impl Workspace {
             let name = &cx.ledger.machines[finding.machine.index()].name;
             plan.description += &format!("\nIt leaves out {name}, because {finding}.");
         }
-        let book = cx.book(self.id);
-        let id_of = |name| book.variable(name).expect("it was bound or created").0;
+        let metadata = cx.metadata(self.id);
+        let id_of = |name| metadata.variable(name).expect("it was bound or created").0;
         let variables: Vec<_> =
             compiled.step.graph.variables().iter().map(|variable| id_of(&variable.name)).collect();
-        let shardings = variables.iter().map(|id| book.catalog[id].sharding()).collect();
+        let shardings = variables.iter().map(|id| metadata.catalog[id].sharding()).collect();
         if plan.model.instructions() >= cx.settings.least_repaired_instructions {
             self.plans.entry(compiled.fingerprint).precedent = Some((plan.precedent.clone(), growth));
             if cx.state(self.id).precedents.would_keep(compiled.fingerprint.0, &plan.precedent) {
@@ -188,7 +188,7 @@ impl Workspace {
         }
         for (variable, bound) in compiled.step.graph.variables().iter().zip(&bindings) {
             if let Some((id, ..)) = *bound
-                && cx.book(self.id).catalog[&id].copies < variable.copies
+                && cx.metadata(self.id).catalog[&id].copies < variable.copies
             {
                 cx.edit(self.id, Edit::Copies(id, variable.copies));
             }
@@ -238,7 +238,7 @@ impl Workspace {
         let unbound =
             compiled.step.graph.variables().iter().zip(&bindings).filter(|(_, bound)| bound.is_none());
         if let Some((variable, _)) = unbound.clone().next() {
-            check_not_for_stranger(&self.sessions, cx.book(self.id), &compiled, variable)
+            check_not_for_stranger(&self.sessions, cx.metadata(self.id), &compiled, variable)
                 .map_err(Wait::Hopeless)?;
         }
         self.check_new_variables(cx, unbound.map(|(variable, _)| variable)).map_err(Wait::Hopeless)?;
@@ -351,7 +351,7 @@ impl Workspace {
     }
 
     fn bind(&self, cx: &Context, compiled: &Compiled) -> Result<Bindings, Wait> {
-        let catalog = cx.book(self.id).catalog.iter();
+        let catalog = cx.metadata(self.id).catalog.iter();
         let by_name: BTreeMap<_, _> = catalog.map(|(&id, entry)| (entry.name(), (id, entry))).collect();
         let variables = compiled.step.graph.variables();
         let found: Vec<_> = variables.iter().map(|variable| by_name.get(variable.name.as_str())).collect();
@@ -381,7 +381,7 @@ impl Workspace {
         homes: &Homes,
         standbys: &Standbys,
     ) {
-        let variable = cx.book(self.id).next_variable;
+        let variable = cx.metadata(self.id).next_variable;
         cx.edit(self.id, Edit::CreateVariable(Arc::new(declaration), homes.clone()));
         for (index, (&home, standbys)) in (0..).zip(homes.iter().zip(standbys)) {
             let (shard, holders) = (ShardId { variable, index }, [&[home], &standbys[..]].concat());
@@ -438,18 +438,18 @@ impl Refusal {
 /// variable afterwards and so have the step make it again.
 fn check_not_for_stranger(
     sessions: &BTreeMap<SessionId, Session>,
-    book: &Book,
+    metadata: &Metadata,
     compiled: &Compiled,
     variable: &Variable,
 ) -> Result<(), Error> {
     // A step may still be queued after its session has released it, and then it could be any session's.
     let is_vouched_for = !users_of(sessions, compiled.original().unwrap_or(compiled.fingerprint)).is_empty();
-    match &book.owner {
+    match &metadata.owner {
         Some(owner) if !is_vouched_for && sessions.values().any(|session| session.is_stranger) => {
             Err(Error::Denied(format!(
                 "the workspace '{}' belongs to the user '{owner}', who could read and change '{}' if it were made there. \
                  Connect with owner='{owner}' if you mean that, or choose another name",
-                book.name, variable.name
+                metadata.name, variable.name
             )))
         }
         _ => Ok(()),

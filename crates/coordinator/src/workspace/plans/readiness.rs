@@ -14,10 +14,10 @@ use crate::workspace::Workspace;
 
 /// One thing that a step was found to be waiting for, and when.
 ///
-/// Every machine's every answer stirs the workspace, and a full look goes through all machines and shards. So until
+/// Every machine's every answer dirties the workspace, and a full look goes through all machines and shards. So until
 /// this one thing has come, the next look waits for a tick.
 #[derive(Clone, Copy, Debug)]
-pub struct Holdup(Awaited, Duration);
+pub struct Blocker(Awaited, Duration);
 
 #[derive(Clone, Copy, Debug)]
 enum Awaited {
@@ -34,7 +34,7 @@ impl Workspace {
             self.improve(cx, fingerprint);
             return Ok(route);
         }
-        if let Some(Holdup(awaited, at)) = entry.holdup
+        if let Some(Blocker(awaited, at)) = entry.blocker
             && cx.now - at < TICK
             && self.awaits(cx, fingerprint, awaited)
         {
@@ -42,7 +42,7 @@ impl Workspace {
         }
         let outcome = self.lay_out(cx, fingerprint).and_then(|()| self.install(cx, fingerprint));
         let awaited = matches!(outcome, Err(Wait::Busy)).then(|| self.last_awaited(cx, fingerprint));
-        self.plans.entry(fingerprint).holdup = awaited.flatten().map(|awaited| Holdup(awaited, cx.now));
+        self.plans.entry(fingerprint).blocker = awaited.flatten().map(|awaited| Blocker(awaited, cx.now));
         outcome
     }
 

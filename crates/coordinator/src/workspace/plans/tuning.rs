@@ -1,6 +1,6 @@
 //! Notices when a plan was wrong.
 //!
-//! Each plan's pace is measured in spells of steps. Now and then, and whenever the pace drops, a few steps are
+//! Each plan's pace is measured in windows of steps. Now and then, and whenever the pace drops, a few steps are
 //! traced and the costs are fitted to them: a review. If that or a slow machine changes the outlook, the step is
 //! planned again. The new plan takes over between two steps if it promises a real gain, and gives way to the old one
 //! again if it proves slower. No plan changes a result.
@@ -26,9 +26,9 @@ use crate::workspace::Workspace;
 /// A plan's first review sees it warming up.
 const REVIEWS_BEFORE_SEARCH: u32 = 2;
 /// A machine is slow if it is late in this many of those.
-const SIGHTINGS: usize = 3;
-/// A new plan is judged by its best spell out of this many, and stays unless that is slower by this factor.
-const TRIAL_SPELLS: u32 = 4;
+const DETECTIONS: usize = 3;
+/// A new plan is judged by its best window out of this many, and stays unless that is slower by this factor.
+const TRIAL_WINDOWS: u32 = 4;
 const TRIAL_MARGIN: f64 = 1.05;
 
 /// Owners are no use to a step if more than this share of about this many launches start a new succession.
@@ -160,7 +160,7 @@ impl Tuning {
 
     /// Notes a new plan. If it was chosen only for its speed, the `old` one is kept to fall back on.
     pub fn begin_trial(&mut self, old: Option<Layout>) {
-        let paces = self.pace.seconds.into_iter().chain(self.pace.spell.seconds());
+        let paces = self.pace.seconds.into_iter().chain(self.pace.window.seconds());
         self.trial = old.zip(paces.reduce(f64::max));
     }
 }
@@ -188,18 +188,18 @@ impl Workspace {
         if tuning.pace.plan != Some(plan) {
             tuning.pace = Pace::of(plan);
         }
-        let Some(spell) = tuning.pace.count(cx, launched) else { return };
-        let in_flight = (spell.flown.as_secs_f64() / spell.busy.as_secs_f64()).round().max(1.0) as u32;
+        let Some(window) = tuning.pace.count(cx, launched) else { return };
+        let in_flight = (window.flown.as_secs_f64() / window.busy.as_secs_f64()).round().max(1.0) as u32;
         // If memory is what holds steps back, the clients may well be offering more.
         tuning.in_flight = (in_flight < most_in_flight).then_some(in_flight);
         // Unless the cluster is so large that reviews are dear, a plan's first ones do not wait for its search's rest.
         let is_new = tuning.pace.reviews < REVIEWS_BEFORE_SEARCH && cx.slack().factor() == 1;
         let can_review = is_free && (is_rested || is_new);
-        if tuning.pace.spells >= TRIAL_SPELLS
+        if tuning.pace.windows >= TRIAL_WINDOWS
             && let Some((old, old_seconds)) = tuning.trial.take()
             && tuning.pace.best_seconds.is_some_and(|seconds| seconds > TRIAL_MARGIN * old_seconds)
             && old.is_usable(cx)
-            // A machine that stops now and then can show a good spell, and nothing would move the work off it again.
+            // A machine that stops now and then can show a good window, and nothing would move the work off it again.
             && slow_machines(cx, &old) <= entry.layout.as_ref().map_or(0, |new| slow_machines(cx, new))
         {
             tracing::info!(
@@ -214,7 +214,7 @@ impl Workspace {
             self.plans.retire(fingerprint);
         } else if can_review && (tuning.pace.is_review_due() || self.heat.wants_review(fingerprint)) {
             (tuning.pace.reviewed_at, tuning.pace.reviewed_seconds) =
-                (tuning.pace.spells, tuning.pace.seconds);
+                (tuning.pace.windows, tuning.pace.seconds);
             let instructions = entry.layout.as_ref().map_or(0, |layout| layout.plan.model.instructions());
             self.trace_for_review(cx, fingerprint, plan, instructions);
         }
@@ -288,7 +288,7 @@ impl Workspace {
         slowdown.looks += 1;
         for (machine, lag_seconds) in late {
             slowdown.late.push(machine);
-            if slowdown.late.iter().filter(|&&other| other == machine).count() >= SIGHTINGS {
+            if slowdown.late.iter().filter(|&&other| other == machine).count() >= DETECTIONS {
                 cx.health
                     .note_late_tasks(machine, Duration::try_from_secs_f64(lag_seconds).unwrap_or_default());
             }

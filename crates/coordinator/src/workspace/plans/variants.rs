@@ -11,7 +11,7 @@ use std::sync::Arc;
 use stepwise_graph::Sharding;
 use stepwise_ledger::catalog::Entry;
 use stepwise_ledger::shard_versions::ShardSubset;
-use stepwise_ledger::workspace::Book;
+use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::coverage::Probe;
 
 use super::compiled::{Compiled, Fingerprint};
@@ -88,23 +88,23 @@ impl Plans {
     pub fn choose(
         &mut self,
         cx: &Context,
-        book: &Book,
+        metadata: &Metadata,
         full: &Arc<Compiled>,
         rows: &mut TouchedRows,
     ) -> Arc<Compiled> {
-        self.choose_variant(cx, book, full, rows).unwrap_or_else(|| full.clone())
+        self.choose_variant(cx, metadata, full, rows).unwrap_or_else(|| full.clone())
     }
 
     fn choose_variant(
         &mut self,
         cx: &Context,
-        book: &Book,
+        metadata: &Metadata,
         full: &Compiled,
         rows: &mut TouchedRows,
     ) -> Option<Arc<Compiled>> {
         rows.ids.iter().flatten().next()?;
         let entries =
-            full.step.graph.variables().iter().map(|variable| Some(book.variable(&variable.name)?.1));
+            full.step.graph.variables().iter().map(|variable| Some(metadata.variable(&variable.name)?.1));
         let entries: Vec<&Entry> = entries.collect::<Option<_>>()?;
         let subsets = rows.subsets(&entries);
         subsets.iter().flatten().next()?;

@@ -9,13 +9,13 @@ use std::time::Duration;
 use stepwise_graph::TaskKind;
 use stepwise_ledger::catalog::Entry;
 use stepwise_ledger::change::Edit;
-use stepwise_ledger::workspace::Book;
-use stepwise_planner::{Cluster, Vacancy, place_copies, standby_beside};
+use stepwise_ledger::workspace::Metadata;
+use stepwise_planner::{Cluster, MissingCopy, place_copies, standby_beside};
 use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{ShardId, VariableId};
 
-use super::lagging::LaggingRoll;
+use super::lagging::LaggingInventory;
 use crate::context::Context;
 use crate::health::Symptom;
 use crate::members::Outage;
@@ -33,11 +33,11 @@ const QUIET: Duration = Duration::from_secs(1);
 #[derive(Debug, Default)]
 pub struct Copies {
     reviewed_at: Duration,
-    /// When holders changed, if more changes may follow from the roll call. Planning waits for those.
+    /// When holders changed, if more changes may follow from the inventory. Planning waits for those.
     unsettled_since: Option<Duration>,
     /// The shards that failed over, onto tasks that have work of their own, and the home that each had before.
     displaced: BTreeMap<ShardId, TaskId>,
-    pub(super) lagging: LaggingRoll,
+    pub(super) lagging: LaggingInventory,
 }
 
 impl Copies {
@@ -45,7 +45,7 @@ impl Copies {
         self.unsettled_since.is_none()
     }
 
-    /// Has the holders reviewed as soon as the coming roll call is over.
+    /// Has the holders reviewed as soon as the coming inventory is over.
     pub fn unsettle(&mut self, now: Duration) {
         self.unsettled_since.get_or_insert(now);
     }
@@ -67,12 +67,13 @@ impl Workspace {
         }
         (self.copies.reviewed_at, self.copies.unsettled_since) = (cx.now, None);
         self.forget_hopeless_destinations(cx);
-        self.copies.displaced.retain(|shard, _| cx.book(self.id).catalog.contains_key(&shard.variable));
+        self.copies.displaced.retain(|shard, _| cx.metadata(self.id).catalog.contains_key(&shard.variable));
         if cx.members.assembled && cx.quiet() >= QUIET && self.streams.can_open(cx.now) {
             self.recruit(cx);
         }
         let mut changes = self.reinstatements(cx);
-        for (shard, entry) in shards(cx.book(self.id)).filter(|(at, it)| it.holders(at.index).count() > 1) {
+        for (shard, entry) in shards(cx.metadata(self.id)).filter(|(at, it)| it.holders(at.index).count() > 1)
+        {
             let holders: Vec<_> = entry.holders(shard.index).collect();
             let better =
                 self.survivors(cx, shard, &holders).or_else(|| self.tidied(cx, shard, entry, &holders));
@@ -80,7 +81,7 @@ impl Workspace {
         }
         if !changes.is_empty() {
             tracing::info!(
-                workspace = cx.book(self.id).name,
+                workspace = cx.metadata(self.id).name,
                 shards = changes.len(),
                 "changing shards' holders"
             );
@@ -97,7 +98,7 @@ impl Workspace {
         let short: BTreeSet<_> = state.lagging.iter().map(|(shard, _)| shard).collect();
         let reinstate = |shard: ShardId| {
             let (entry, copy) =
-                (&state.book.catalog[&shard.variable], self.copies.lagging.found(cx, state, shard)?);
+                (&state.metadata.catalog[&shard.variable], self.copies.lagging.found(cx, state, shard)?);
             let is_needed = self.copies.lagging.is_last_hope(shard)
                 || cx.outage(entry.homes[shard.index as usize]).is_some();
             let is_welcome = is_needed || cx.is_good_host(copy.task);
@@ -110,7 +111,7 @@ impl Workspace {
 
     /// Records a shard's holders, the home first. [`Self::follow_holders`] must come next.
     pub(super) fn set_holders(&mut self, cx: &mut Context, shard: ShardId, holders: Vec<TaskId>) {
-        let before: Vec<_> = cx.book(self.id).catalog[&shard.variable].holders(shard.index).collect();
+        let before: Vec<_> = cx.metadata(self.id).catalog[&shard.variable].holders(shard.index).collect();
         for &dropped in before.iter().filter(|task| !holders.contains(task)) {
             self.shards.forget(shard, dropped);
             self.copies.lagging.forget(shard, dropped);
@@ -131,7 +132,7 @@ impl Workspace {
     }
 
     pub(super) fn follow_holders(&mut self, cx: &Context) {
-        self.plans.check_variables(cx.book(self.id));
+        self.plans.check_variables(cx.metadata(self.id));
         self.copies.unsettled_since = Some(cx.now);
     }
 
@@ -204,9 +205,9 @@ impl Workspace {
 
     /// Opens a stream for each shard that has too few copies, has them all in one zone, or is to go where it has none.
     fn recruit(&mut self, cx: &mut Context) {
-        let (state, book, has_zones) = (cx.state(self.id), cx.book(self.id), cx.has_zones());
+        let (state, metadata, has_zones) = (cx.state(self.id), cx.metadata(self.id), cx.has_zones());
         let (mut streams, mut short, mut in_one_zone) = (Vec::new(), Vec::new(), BTreeSet::new());
-        for (shard, entry) in shards(book) {
+        for (shard, entry) in shards(metadata) {
             let destination =
                 self.moves.destinations.get(&shard).or(self.moves.standbys.get(&shard)).copied();
             let destination =
@@ -238,17 +239,17 @@ impl Workspace {
             }
         }
         if !short.is_empty() {
-            let homes: BTreeSet<_> = book.catalog.values().flat_map(|entry| &entry.homes).collect();
-            let vacancies: Vec<_> = short.iter().map(|&shard| vacancy(book, shard)).collect();
-            let tasks = place_copies(&vacancies, &cx.leaving_room(cx.hosts(), self.id, 0));
-            for ((shard, vacancy), task) in short.into_iter().zip(&vacancies).zip(tasks) {
+            let homes: BTreeSet<_> = metadata.catalog.values().flat_map(|entry| &entry.homes).collect();
+            let missing_copies: Vec<_> = short.iter().map(|&shard| missing_copy(metadata, shard)).collect();
+            let tasks = place_copies(&missing_copies, &cx.leaving_room(cx.hosts(), self.id, 0));
+            for ((shard, missing_copy), task) in short.into_iter().zip(&missing_copies).zip(tasks) {
                 let Some(task) = task else { continue };
-                let is_apart = cx.zone(task.machine) != cx.zone(vacancy.holders[0].machine);
+                let is_apart = cx.zone(task.machine) != cx.zone(missing_copy.holders[0].machine);
                 if in_one_zone.contains(&shard) && !Probe::CopyMovedToAnotherZone.hit_if(is_apart) {
                     continue;
                 }
                 let relieves = self.copies.displaced.contains_key(&shard) && !homes.contains(&task);
-                if cx.is_for_shards(task) && (relieves || cx.is_draining(vacancy.holders[0].machine)) {
+                if cx.is_for_shards(task) && (relieves || cx.is_draining(missing_copy.holders[0].machine)) {
                     self.moves.destinations.entry(shard).or_insert(task);
                 }
                 streams.push((shard, task));
@@ -309,16 +310,16 @@ impl Context {
     }
 }
 
-pub(super) fn vacancy(book: &Book, shard: ShardId) -> Vacancy<'_> {
-    let entry = &book.catalog[&shard.variable];
+pub(super) fn missing_copy(metadata: &Metadata, shard: ShardId) -> MissingCopy<'_> {
+    let entry = &metadata.catalog[&shard.variable];
     let holders: Vec<_> = entry.holders(shard.index).collect();
-    let others = book.catalog.values().map(|other| (&other.homes, &other.standbys));
+    let others = metadata.catalog.values().map(|other| (&other.homes, &other.standbys));
     let beside = (holders.len() == 1).then(|| standby_beside(&entry.homes, shard.index, others)).flatten();
-    Vacancy { variable: &entry.declaration.variable, shard: shard.index, holders, beside }
+    MissingCopy { variable: &entry.declaration.variable, shard: shard.index, holders, beside }
 }
 
-fn shards(book: &Book) -> impl Iterator<Item = (ShardId, &Entry)> {
-    let catalog = book.catalog.iter();
+fn shards(metadata: &Metadata) -> impl Iterator<Item = (ShardId, &Entry)> {
+    let catalog = metadata.catalog.iter();
     catalog.flat_map(|(&variable, entry)| {
         entry.shards().map(move |(index, _)| (ShardId { variable, index }, entry))
     })

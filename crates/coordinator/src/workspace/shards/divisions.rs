@@ -2,13 +2,13 @@
 
 use stepwise_graph::{Cuts, Variable};
 use stepwise_ledger::catalog::{Division, Entry};
-use stepwise_ledger::workspace::Book;
+use stepwise_ledger::workspace::Metadata;
 use stepwise_planner::{Cluster, Task, place_copies, place_shards};
 use stepwise_program::TaskId;
 use stepwise_protocol::client::Error;
 use stepwise_protocol::{ShardId, VariableId, WorkspaceId};
 
-use super::copies::vacancy;
+use super::copies::missing_copy;
 use crate::context::Context;
 
 /// What becomes of the old shards while the new ones load.
@@ -19,11 +19,15 @@ pub(super) enum OldShards {
 }
 
 /// The variables that are not divided evenly into the counts asked for, declared as they are to be.
-pub(super) fn changes(book: &Book, counts: &[(String, u32)]) -> Result<Vec<(VariableId, Variable)>, Error> {
+pub(super) fn changes(
+    metadata: &Metadata,
+    counts: &[(String, u32)],
+) -> Result<Vec<(VariableId, Variable)>, Error> {
     let mut changed = Vec::new();
     for (name, shards) in counts {
-        let (id, entry) =
-            book.variable(name).ok_or_else(|| Error::Invalid(format!("there is no variable '{name}'")))?;
+        let (id, entry) = metadata
+            .variable(name)
+            .ok_or_else(|| Error::Invalid(format!("there is no variable '{name}'")))?;
         let variable =
             Variable { shards: *shards, cuts: Cuts::default(), ..entry.declaration.variable.clone() };
         variable.check().map_err(Error::Graph)?;
@@ -41,18 +45,18 @@ pub(super) fn divide(
     changed: &[(VariableId, Variable)],
     old_shards: OldShards,
 ) -> Result<Vec<Division>, Error> {
-    let book = cx.book(workspace);
+    let metadata = cx.metadata(workspace);
     let shards_before: u64 =
-        changed.iter().map(|(id, _)| u64::from(book.catalog[id].declaration.variable.shards)).sum();
+        changed.iter().map(|(id, _)| u64::from(metadata.catalog[id].declaration.variable.shards)).sum();
     let shards_after: u64 = changed.iter().map(|(_, variable)| u64::from(variable.shards)).sum();
     cx.check_new_shards(workspace, shards_after.saturating_sub(shards_before))?;
-    let (mut cluster, mut divided) = (cx.leaving_room(cx.cluster(), workspace, 0), book.clone());
+    let (mut cluster, mut divided) = (cx.leaving_room(cx.cluster(), workspace, 0), metadata.clone());
     if cluster.tasks.is_empty() {
         return Err(Error::Unavailable("no task is up to hold the shards".into()));
     }
     for (id, _) in changed {
         // Shards that are kept take room, but must not tilt the balance that is left once they have gone.
-        for_each_copy(&mut cluster, &book.catalog[id], |task, bytes| {
+        for_each_copy(&mut cluster, &metadata.catalog[id], |task, bytes| {
             task.used_bytes = task.used_bytes.saturating_sub(bytes);
             if old_shards == OldShards::Kept {
                 task.spec.memory_bytes = task.spec.memory_bytes.saturating_sub(bytes);
@@ -64,7 +68,7 @@ pub(super) fn divide(
         let unplaced = vec![None; variable.shards as usize];
         let beside = divisions.iter().find(|other| {
             other.homes.len() == unplaced.len()
-                && book.catalog[&other.variable].homes == book.catalog[id].homes
+                && metadata.catalog[&other.variable].homes == metadata.catalog[id].homes
         });
         let homes = place_shards(variable, &unplaced, beside.map(|other| &other.homes[..]), &cluster)
             .map_err(Error::Placement)?;
@@ -79,17 +83,17 @@ pub(super) fn divide(
 }
 
 /// A shard for which no task has room goes without, until a copy can be streamed.
-fn add_standbys(divisions: &mut [Division], divided: &Book, hosts: &Cluster) {
-    let (mut vacancies, mut standbys) = (Vec::new(), Vec::<&mut Vec<TaskId>>::new());
+fn add_standbys(divisions: &mut [Division], divided: &Metadata, hosts: &Cluster) {
+    let (mut missing_copies, mut standbys) = (Vec::new(), Vec::<&mut Vec<TaskId>>::new());
     for division in divisions.iter_mut().filter(|division| divided.catalog[&division.variable].copies > 1) {
         for (index, of_shard) in (0..).zip(&mut division.standbys) {
-            vacancies.push(vacancy(divided, ShardId { variable: division.variable, index }));
+            missing_copies.push(missing_copy(divided, ShardId { variable: division.variable, index }));
             standbys.push(of_shard);
         }
     }
     standbys
         .into_iter()
-        .zip(place_copies(&vacancies, hosts))
+        .zip(place_copies(&missing_copies, hosts))
         .for_each(|(of_shard, task)| of_shard.extend(task));
 }
 

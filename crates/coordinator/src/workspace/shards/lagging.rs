@@ -1,4 +1,4 @@
-//! Which of the ledger's lagging copies are really there, as the roll calls have shown.
+//! Which of the ledger's lagging copies are really there, as the inventories have shown.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,15 +11,15 @@ use super::states::Holding;
 use crate::context::Context;
 
 #[derive(Debug, Default)]
-pub(super) struct LaggingRoll {
+pub(super) struct LaggingInventory {
     /// Whether each task that has answered still has its copy.
     answers: BTreeMap<Holding, bool>,
     /// The shards whose last live copy is missing, and whose rollback has been put off in the hope of a lagging one.
     put_off: BTreeSet<ShardId>,
 }
 
-impl LaggingRoll {
-    /// Takes in a task's answer to a roll call. Returns whether the roll must be called again, because a rollback may have
+impl LaggingInventory {
+    /// Takes in a task's answer to an inventory. Returns whether it must be taken again, because a rollback may have
     /// been put off for a copy that is not there.
     pub fn hear(&mut self, state: &WorkspaceState, task: TaskId, missing: &[ShardId]) -> bool {
         self.answers
@@ -48,7 +48,7 @@ impl LaggingRoll {
     /// Whether a shard whose last live copy is missing need not roll back yet. That is so while a lagging copy that has missed
     /// no step is there, or its task is about to say whether it is.
     pub fn may_replace(&mut self, cx: &Context, state: &WorkspaceState, shard: ShardId) -> bool {
-        let entry = &state.book.catalog[&shard.variable];
+        let entry = &state.metadata.catalog[&shard.variable];
         let may_replace = state.lagging.of(shard).iter().any(|&LaggingCopy { task, version }| {
             version == entry.version_of(shard.index)
                 && self.answers.get(&(shard, task)) != Some(&false)
@@ -61,7 +61,7 @@ impl LaggingRoll {
 
     /// A lagging copy of the shard that is there, on a task that is up and on a machine with no live copy.
     pub fn found(&self, cx: &Context, state: &WorkspaceState, shard: ShardId) -> Option<LaggingCopy> {
-        let entry = &state.book.catalog[&shard.variable];
+        let entry = &state.metadata.catalog[&shard.variable];
         let found = state.lagging.of(shard).iter().copied().filter(|copy| {
             self.answers.get(&(shard, copy.task)) == Some(&true)
                 && cx.outage(copy.task).is_none()

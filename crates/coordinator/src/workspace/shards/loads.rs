@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use stepwise_ledger::workspace::Book;
+use stepwise_ledger::workspace::Metadata;
 use stepwise_program::TaskId;
 use stepwise_protocol::client::Error;
 use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder, Command};
@@ -38,7 +38,8 @@ impl Workspace {
     /// not counted.
     pub fn loading_bytes(&self, cx: &Context) -> u64 {
         let left = |(&(shard, task), state): (&Holding, &State)| {
-            let entry = cx.book(self.id).catalog.get(&shard.variable).filter(|entry| entry.is_pristine())?;
+            let entry =
+                cx.metadata(self.id).catalog.get(&shard.variable).filter(|entry| entry.is_pristine())?;
             let done = match state {
                 _ if task != entry.homes[shard.index as usize] || cx.outage(task).is_some() => return None,
                 _ if self.stall_of(cx, shard).is_some() => return None,
@@ -67,7 +68,7 @@ impl Workspace {
         for (copy @ (shard, task), is_due) in wanted.collect::<Vec<_>>() {
             let has_turn = loading.len() < cx.settings.chores_at_once
                 || loading.contains(&task)
-                || !is_in_store(cx.book(self.id), shard.variable);
+                || !is_in_store(cx.metadata(self.id), shard.variable);
             if is_due && has_turn && cx.outage(task).is_none() {
                 loading.insert(task);
                 self.load(cx, copy);
@@ -83,7 +84,7 @@ impl Workspace {
     /// A load that is queued or being tried again is no honest work while the store fails every one.
     fn stall_of(&self, cx: &Context, shard: ShardId) -> Option<&(Duration, ChoreError)> {
         let stall = self.shards.stall.as_ref().filter(|(since, _)| cx.now - *since >= BENEFIT_OF_DOUBT);
-        stall.filter(|_| is_in_store(cx.book(self.id), shard.variable))
+        stall.filter(|_| is_in_store(cx.metadata(self.id), shard.variable))
     }
 
     /// Checks that every copy of each shard of a variable that a step needs is held.
@@ -95,7 +96,7 @@ impl Workspace {
         variable: VariableId,
         route: &Route,
     ) -> Result<(), Wait> {
-        let entry = &cx.book(self.id).catalog[&variable];
+        let entry = &cx.metadata(self.id).catalog[&variable];
         let is_first_write = entry.is_pristine() && route.writes.contains(&variable);
         let shards = match route.subsets.get(&variable) {
             Some(subset) if !is_first_write => subset.shards.clone(),
@@ -109,7 +110,7 @@ impl Workspace {
 
     /// A standby that is not held soon will be, or will be declared dead.
     pub(super) fn check_standbys(&self, cx: &Context, shard: ShardId) -> Result<(), Wait> {
-        let entry = &cx.book(self.id).catalog[&shard.variable];
+        let entry = &cx.metadata(self.id).catalog[&shard.variable];
         Wait::gravest(entry.holders(shard.index).skip(1).map(|task| {
             cx.reach(entry.name(), shard.index, task)?;
             if self.shards.is_held(shard, task) { Ok(()) } else { Err(Wait::Busy) }
@@ -118,7 +119,7 @@ impl Workspace {
 
     /// The task that holds a shard, if one does.
     pub(super) fn check_shard(&mut self, cx: &mut Context, shard: ShardId) -> Result<TaskId, Wait> {
-        let Some(entry) = cx.book(self.id).catalog.get(&shard.variable) else {
+        let Some(entry) = cx.metadata(self.id).catalog.get(&shard.variable) else {
             return Err(Wait::Hopeless(Error::Invalid("the variable has been dropped".into())));
         };
         let home = entry.homes[shard.index as usize];
@@ -147,7 +148,7 @@ impl Workspace {
     /// Loads a standby again if its load has failed and its home is away. Until it has loaded it cannot take over,
     /// and yet it keeps the shard from being given a new home.
     pub fn reload_failed_standbys(&mut self, cx: &Context) {
-        let catalog = &cx.book(self.id).catalog;
+        let catalog = &cx.metadata(self.id).catalog;
         let is_due = |&(&(shard, task), state): &(&Holding, &State)| {
             matches!(state, State::Failed(_, at) if cx.now - *at >= RELOAD_AFTER)
                 && catalog.get(&shard.variable).is_some_and(|entry| {
@@ -171,7 +172,7 @@ impl Workspace {
     ) -> Result<TaskId, Wait> {
         let home = self.check_shard(cx, shard)?;
         let is_old_enough = |&task: &TaskId| self.shards.made_at.get(&(shard, task)) <= Some(&version);
-        let task = cx.book(self.id).catalog[&shard.variable].holders(shard.index).find(is_old_enough);
+        let task = cx.metadata(self.id).catalog[&shard.variable].holders(shard.index).find(is_old_enough);
         match task {
             Some(task) if task != home => self.check_standbys(cx, shard).map(|()| task),
             _ => Ok(home),
@@ -203,10 +204,10 @@ impl Workspace {
     }
 
     fn load(&mut self, cx: &mut Context, (shard, task): Holding) {
-        let book = cx.book(self.id);
-        let entry = &book.catalog[&shard.variable];
+        let metadata = cx.metadata(self.id);
+        let entry = &metadata.catalog[&shard.variable];
         assert!(entry.is_pristine(), "loading a variable that has been written would undo steps in silence");
-        let saved = book.base().and_then(|base| base.variables.get(&shard.variable));
+        let saved = metadata.base().and_then(|base| base.variables.get(&shard.variable));
         let load = Chore::Load(entry.declaration.recipe(saved, shard.index));
         let chore = self.give_chore(cx, task, (shard, entry.version), |_| load);
         self.shards.loads.insert(chore, (shard, task));
@@ -215,8 +216,8 @@ impl Workspace {
 }
 
 /// Whether loading a variable reads parts.
-fn is_in_store(book: &Book, variable: VariableId) -> bool {
-    let saved = book.base().and_then(|base| base.variables.get(&variable));
+fn is_in_store(metadata: &Metadata, variable: VariableId) -> bool {
+    let saved = metadata.base().and_then(|base| base.variables.get(&variable));
     saved.is_some_and(|saved| !saved.layers.is_empty())
-        || book.catalog[&variable].declaration.first_value.is_some()
+        || metadata.catalog[&variable].declaration.first_value.is_some()
 }

@@ -1,7 +1,7 @@
 //! Where the variables are, and whether they are really there.
 //!
 //! The ledger says which tasks should hold each shard, and `states` what the leader knows of each copy: from the
-//! `roll_call` that starts every epoch, and from the `loads` of those that were missing. `copies` changes the holders,
+//! `inventory` that starts every epoch, and from the `loads` of those that were missing. `copies` changes the holders,
 //! `streams` makes new copies or brings `lagging` ones up to date, and `moves` answers requests for them. `rehoming` places the shards that have no holder
 //! left, and `reshard` changes how many there are, as `divisions` lays them out. `heat` cuts and spreads a shard
 //! that gets far more than its share of the work.
@@ -9,12 +9,12 @@
 mod copies;
 mod divisions;
 mod heat;
+mod inventory;
 mod lagging;
 mod loads;
 mod moves;
 mod rehoming;
 mod reshard;
-mod roll_call;
 mod states;
 mod streams;
 

@@ -10,7 +10,7 @@ use stepwise_protocol::client::{Error, Move, Reply};
 use stepwise_protocol::limits::Limit;
 use stepwise_protocol::{ShardId, WorkspaceId};
 
-use super::copies::{is_suspected, vacancy};
+use super::copies::{is_suspected, missing_copy};
 use crate::context::Context;
 use crate::outbox::Caller;
 use crate::wait::{Patience, Wait};
@@ -50,8 +50,8 @@ impl Workspace {
             return Err(Error::Overloaded("too many moves are under way".into()));
         }
         Limit::Shards.check(request.shards.len() as u64, cx.limit_in(self.id, Limit::Shards))?;
-        let book = cx.book(self.id);
-        let find = |(name, index): &(String, u32)| match book.variable(name) {
+        let metadata = cx.metadata(self.id);
+        let find = |(name, index): &(String, u32)| match metadata.variable(name) {
             Some((variable, entry)) if (*index as usize) < entry.homes.len() => {
                 Ok(ShardId { variable, index: *index })
             }
@@ -64,11 +64,14 @@ impl Workspace {
             None => {
                 let mut hosts = cx.leaving_room(cx.hosts(), self.id, 0);
                 hosts.tasks.retain(|task| task.spec.kind == TaskKind::Parameter);
-                place_copies(&Vec::from_iter(shards.iter().map(|&shard| vacancy(book, shard))), &hosts)
+                place_copies(
+                    &Vec::from_iter(shards.iter().map(|&shard| missing_copy(metadata, shard))),
+                    &hosts,
+                )
             }
         };
         let no_room = |shard: ShardId| {
-            let variable = &book.catalog[&shard.variable].declaration.variable;
+            let variable = &metadata.catalog[&shard.variable].declaration.variable;
             Error::Placement(
                 variable.blame(format!("no parameter task there has room for its shard {}", shard.index)),
             )
@@ -83,7 +86,7 @@ impl Workspace {
 
     /// Forgets the destinations that have been reached, and those that cannot be.
     pub(super) fn forget_hopeless_destinations(&mut self, cx: &Context) {
-        let catalog = &cx.book(self.id).catalog;
+        let catalog = &cx.metadata(self.id).catalog;
         self.moves.destinations.retain(|shard, task| {
             let home =
                 catalog.get(&shard.variable).and_then(|entry| entry.homes.get(shard.index as usize).copied());
@@ -120,7 +123,7 @@ impl Workspace {
 
     fn check_move(&mut self, cx: &mut Context, shard: ShardId, to: TaskId) -> Result<(), Wait> {
         if cx
-            .book(self.id)
+            .metadata(self.id)
             .catalog
             .get(&shard.variable)
             .is_none_or(|entry| entry.homes.len() <= shard.index as usize)
@@ -146,7 +149,7 @@ fn named_task(
     shards: &[ShardId],
     name: &str,
 ) -> Result<Option<TaskId>, Error> {
-    let (book, mut tasks) = (cx.book(id), cx.leaving_room(cx.whole_cluster(), id, 0).tasks);
+    let (metadata, mut tasks) = (cx.metadata(id), cx.leaving_room(cx.whole_cluster(), id, 0).tasks);
     tasks.retain(|task| task.spec.name == name || cx.ledger.machines[task.id.machine.index()].name == name);
     if tasks.is_empty() {
         return Err(Error::Invalid(format!("there is no task or machine '{name}'")));
@@ -156,7 +159,7 @@ fn named_task(
         return Err(Error::Unavailable(format!("{name} cannot be reached, or is being drained")));
     }
     let needed = |task: TaskId| -> u64 {
-        let entries = shards.iter().map(|shard| (&book.catalog[&shard.variable], shard.index));
+        let entries = shards.iter().map(|shard| (&metadata.catalog[&shard.variable], shard.index));
         let lacking = entries.filter(|(entry, index)| entry.holders(*index).all(|holder| holder != task));
         lacking.map(|(entry, index)| entry.declaration.shard_bytes(index)).sum()
     };

@@ -31,10 +31,10 @@ impl Workspace {
             return;
         }
         self.shards.watched_at = cx.now;
-        let book = cx.book(self.id);
-        let is_all_saved = book.head == book.saved_step();
+        let metadata = cx.metadata(self.id);
+        let is_all_saved = metadata.head == metadata.saved_step();
         let (mut moves, mut lost, mut cluster) = (Vec::new(), None, None);
-        for (&id, entry) in &book.catalog {
+        for (&id, entry) in &metadata.catalog {
             let is_painless = is_all_saved || entry.is_pristine();
             let stays = |shard| entry.holders(shard).any(|task| !is_given_up(cx, task, is_painless));
             let kept: Vec<_> = entry.shards().map(|(shard, home)| stays(shard).then_some(home)).collect();
@@ -43,7 +43,7 @@ impl Workspace {
                 continue;
             }
             let cluster = cluster.get_or_insert_with(|| cx.cluster());
-            let beside = moves.iter().find(|(other, _)| book.catalog[other].homes == entry.homes);
+            let beside = moves.iter().find(|(other, _)| metadata.catalog[other].homes == entry.homes);
             let Some(homes) = rehome(entry, &kept, beside.map(|(_, homes)| homes), cluster) else { continue };
             moves.push((id, homes));
             if !entry.is_pristine() {
@@ -59,14 +59,14 @@ impl Workspace {
 
     /// No step that uses the variable is running: one of its shards has been out of reach all this epoch.
     fn move_variable(&mut self, cx: &mut Context, variable: VariableId, homes: Homes) {
-        let Some(entry) = cx.book(self.id).catalog.get(&variable) else { return };
+        let Some(entry) = cx.metadata(self.id).catalog.get(&variable) else { return };
         for (index, _) in entry.shards().filter(|&(index, home)| homes[index as usize] != home) {
             let shard = ShardId { variable, index };
             entry.holders(index).for_each(|task| self.shards.forget(shard, task));
             self.shards.want(shard, homes[index as usize]);
         }
         cx.edit(self.id, Edit::MoveVariable(variable, homes));
-        self.plans.check_variables(cx.book(self.id));
+        self.plans.check_variables(cx.metadata(self.id));
         // The next epoch tells the old home to let go, should it only have been frozen.
         self.order.broken = true;
     }

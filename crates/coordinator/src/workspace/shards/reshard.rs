@@ -85,7 +85,7 @@ impl Workspace {
         counts: Vec<(String, u32)>,
     ) -> Result<(), Error> {
         self.check_losses(cx, session)?;
-        let changed = changes(cx.book(self.id), &counts)?;
+        let changed = changes(cx.metadata(self.id), &counts)?;
         if changed.is_empty() {
             self.durability.reply_when_published(cx, caller, Reply::Done);
             return Ok(());
@@ -104,13 +104,14 @@ impl Workspace {
     ) -> Result<(), Error> {
         for (id, saved) in &checkpoint.variables {
             let name = &saved.declaration.variable.name;
-            if counts.iter().any(|(asked, _)| asked == name) && !cx.book(self.id).catalog.contains_key(id) {
+            if counts.iter().any(|(asked, _)| asked == name) && !cx.metadata(self.id).catalog.contains_key(id)
+            {
                 let why =
                     format!("'{name}' has been dropped since that checkpoint; restore first, then reshard");
                 return Err(Error::Invalid(why));
             }
         }
-        let changed = changes(cx.book(self.id), counts)?;
+        let changed = changes(cx.metadata(self.id), counts)?;
         for division in self.lay_out_shards(cx, &changed, OldShards::Dropped)? {
             cx.edit(self.id, Edit::Reshard(division, Version::default()));
         }
@@ -156,9 +157,13 @@ impl Workspace {
         counts: &[(String, u32)],
     ) -> Result<(), Wait> {
         let state = cx.state(self.id);
-        let changed = changes(&state.book, counts).map_err(Wait::Hopeless)?;
+        let changed = changes(&state.metadata, counts).map_err(Wait::Hopeless)?;
         for (id, variable) in &changed {
-            if written.variables.get(id).is_none_or(|saved| saved.version != state.book.catalog[id].version) {
+            if written
+                .variables
+                .get(id)
+                .is_none_or(|saved| saved.version != state.metadata.catalog[id].version)
+            {
                 let why = format!("a step wrote '{}' while it was being resharded", variable.name);
                 return Err(Wait::Hopeless(Error::Checkpoint(why)));
             }
@@ -211,13 +216,13 @@ impl Workspace {
 
     fn begin_loading(&mut self, cx: &mut Context, written: &SavedState, divisions: Vec<Division>) {
         self.end_epoch(cx);
-        let written = written.stacked_on(cx.book(self.id).base());
+        let written = written.stacked_on(cx.metadata(self.id).base());
         let (epoch, (queue, loads, reservations, failure)) = (cx.state(self.id).epoch, Default::default());
         let mut successors =
             Successors { epoch, divisions: divisions.clone(), queue, loads, reservations, failure };
         for division in &divisions {
             let (variable, mut entry) =
-                (division.variable, cx.book(self.id).catalog[&division.variable].clone());
+                (division.variable, cx.metadata(self.id).catalog[&division.variable].clone());
             entry.divide(division);
             for (index, task) in entry.holdings() {
                 let recipe = entry.declaration.recipe(written.variables.get(&variable), index);
@@ -258,7 +263,7 @@ impl Workspace {
         let successors = self.dismiss_successors(cx).expect("they have loaded");
         self.close_streams(cx);
         for division in &successors.divisions {
-            let (variable, entry) = (division.variable, &cx.book(self.id).catalog[&division.variable]);
+            let (variable, entry) = (division.variable, &cx.metadata(self.id).catalog[&division.variable]);
             let (old, new) = (entry.version, successors.version(entry.version));
             entry.holdings().for_each(|(index, task)| self.shards.forget(ShardId { variable, index }, task));
             cx.edit(self.id, Edit::Reshard(division.clone(), new));
@@ -266,7 +271,7 @@ impl Workspace {
             // Those behind this one are of the same value, since nothing has written it.
             self.saves.follow(variable, old, new);
         }
-        self.plans.check_variables(cx.book(self.id));
+        self.plans.check_variables(cx.metadata(self.id));
         self.end_epoch(cx);
     }
 }

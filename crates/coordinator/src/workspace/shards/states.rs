@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use stepwise_ledger::workspace::Book;
+use stepwise_ledger::workspace::Metadata;
 use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::control::ChoreError;
 use stepwise_protocol::{ChoreId, ShardId, VariableId, Version};
@@ -48,9 +48,9 @@ pub(super) enum State {
 }
 
 impl Shards {
-    pub fn new(book: &Book) -> Self {
+    pub fn new(metadata: &Metadata) -> Self {
         let mut shards = Self::default();
-        shards.follow(book);
+        shards.follow(metadata);
         shards
     }
 
@@ -108,7 +108,7 @@ impl Shards {
         matches!(self.states.get(&(shard, task)), Some(State::Failed(..)))
     }
 
-    /// Whether every task that can be reached has answered this epoch's roll call.
+    /// Whether every task that can be reached has answered this epoch's inventory.
     pub fn has_heard_all(&self, cx: &Context) -> bool {
         self.states.iter().all(|((_, task), state)| *state != State::Unknown || cx.outage(*task).is_some())
     }
@@ -158,15 +158,15 @@ impl Shards {
     }
 
     /// Starts an epoch: every shard that was held must be vouched for again.
-    pub(super) fn follow(&mut self, book: &Book) {
-        self.made_at.retain(|(shard, _), _| book.catalog.contains_key(&shard.variable));
+    pub(super) fn follow(&mut self, metadata: &Metadata) {
+        self.made_at.retain(|(shard, _), _| metadata.catalog.contains_key(&shard.variable));
         self.states.retain(|(shard, task), state| {
-            let entry = book.catalog.get(&shard.variable);
+            let entry = metadata.catalog.get(&shard.variable);
             *state != State::Held
                 && entry.is_some_and(|entry| entry.holders(shard.index).any(|it| it == *task))
         });
         self.loads.retain(|_, copy| self.states.contains_key(copy));
-        for (&variable, entry) in &book.catalog {
+        for (&variable, entry) in &metadata.catalog {
             for (index, task) in entry.holdings() {
                 self.states.entry((ShardId { variable, index }, task)).or_insert(State::Unknown);
             }

@@ -106,7 +106,7 @@ impl Streams {
 
 impl Workspace {
     pub(super) fn open_stream(&mut self, cx: &mut Context, shard: ShardId, to: TaskId) {
-        let entry = &cx.book(self.id).catalog[&shard.variable];
+        let entry = &cx.metadata(self.id).catalog[&shard.variable];
         let (from, bytes) = (entry.homes[shard.index as usize], entry.declaration.shard_bytes(shard.index));
         tracing::debug!(variable = entry.name(), shard.index, to = cx.task_name(to), "copying a shard");
         let link = PlanId(cx.fresh_id());
@@ -164,7 +164,7 @@ impl Workspace {
     }
 
     pub fn drop_failed_streams(&mut self, cx: &mut Context) {
-        let catalog = &cx.book(self.id).catalog;
+        let catalog = &cx.metadata(self.id).catalog;
         let has_failed = |shard: &ShardId, stream: &mut Stream| {
             let holds = |task| {
                 catalog.get(&shard.variable).is_some_and(|it| it.holders(shard.index).any(|at| at == task))
@@ -202,7 +202,7 @@ impl Workspace {
     }
 
     fn begin_pass(&mut self, cx: &mut Context, shard: ShardId) {
-        let (entry, stream) = (&cx.book(self.id).catalog[&shard.variable], &self.streams.open[&shard]);
+        let (entry, stream) = (&cx.metadata(self.id).catalog[&shard.variable], &self.streams.open[&shard]);
         let variable = &entry.declaration.variable;
         let (rows, mut shape) = (variable.sharding().range(shard.index), variable.shape.clone());
         shape.first_mut().into_iter().for_each(|length| *length = rows.len());
@@ -220,19 +220,19 @@ impl Workspace {
     }
 
     /// No step has run since the last passes began. Nothing is entrusted to the new copies until the next epoch's
-    /// roll call has found them.
+    /// inventory has found them.
     fn enlist(&mut self, cx: &mut Context) {
         let sealed: Vec<_> = self.streams.open.iter().map(|(&shard, stream)| (shard, stream.to)).collect();
         self.close_streams(cx);
         self.streams.sealed_at = cx.state(self.id).ticket;
-        tracing::info!(workspace = cx.book(self.id).name, shards = sealed.len(), "made new copies");
+        tracing::info!(workspace = cx.metadata(self.id).name, shards = sealed.len(), "made new copies");
         for (shard, to) in sealed {
             let holders =
-                cx.book(self.id).catalog[&shard.variable].holders(shard.index).chain([to]).collect();
+                cx.metadata(self.id).catalog[&shard.variable].holders(shard.index).chain([to]).collect();
             self.set_holders(cx, shard, holders);
             self.shards
                 .made_at
-                .insert((shard, to), cx.book(self.id).catalog[&shard.variable].version_of(shard.index));
+                .insert((shard, to), cx.metadata(self.id).catalog[&shard.variable].version_of(shard.index));
         }
         self.follow_holders(cx);
         self.end_epoch(cx);

@@ -1,8 +1,8 @@
 //! The workspace as it was between two commits, while steps go on.
 //!
-//! `reads` and `saves` pin such a cut, and run as `errands` to its shards. `scrub` reads checkpoints back.
+//! `reads` and `saves` pin such a cut, and run as `chore_batches` to its shards. `scrub` reads checkpoints back.
 
-mod errands;
+mod chore_batches;
 mod reads;
 mod save_orders;
 mod save_queue;
@@ -10,7 +10,7 @@ mod saves;
 mod scrub;
 mod store_watch;
 
-pub(super) use self::errands::Errands;
+pub(super) use self::chore_batches::ChoreBatches;
 pub(super) use self::reads::Reads;
 pub(super) use self::save_queue::{Purpose, Saves};
 pub(super) use self::scrub::Scrubber;

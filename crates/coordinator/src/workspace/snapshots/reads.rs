@@ -12,7 +12,7 @@ use stepwise_protocol::limits::Limit;
 use stepwise_protocol::{Rows, ShardId, StepId, VariableId, Version};
 use stepwise_tensor::{DType, Tensor};
 
-use super::errands::{ErrandId, Leg};
+use super::chore_batches::{ChoreBatchId, Leg};
 use crate::context::Context;
 use crate::io::ConnectionId;
 use crate::outbox::Caller;
@@ -44,7 +44,7 @@ struct Read {
     variable: VariableId,
     rows: Rows,
     bytes: u64,
-    errand: Option<ErrandId>,
+    chore_batch: Option<ChoreBatchId>,
 }
 
 impl Reads {
@@ -89,7 +89,7 @@ impl Workspace {
                 standbys,
             }
         };
-        cx.book(self.id).catalog.values().map(describe).collect()
+        cx.metadata(self.id).catalog.values().map(describe).collect()
     }
 
     pub fn pin(&mut self, cx: &mut Context, session: SessionId, caller: Caller) -> Result<Reply, Error> {
@@ -121,7 +121,8 @@ impl Workspace {
             self.reads.snapshots.get_mut(&snapshot).filter(|held| held.connection == caller.connection);
         let snapshot = snapshot.ok_or_else(snapshot_gone)?;
         snapshot.used_at = cx.now;
-        let found = cx.book(self.id).variable(name).filter(|(id, _)| snapshot.cut.versions.contains_key(id));
+        let found =
+            cx.metadata(self.id).variable(name).filter(|(id, _)| snapshot.cut.versions.contains_key(id));
         let (variable, entry) =
             found.ok_or_else(|| Error::Invalid(format!("there is no variable '{name}'")))?;
         let count = count(&rows, &entry.declaration.variable)? as u64;
@@ -134,24 +135,24 @@ impl Workspace {
         if self.reads.under_way.len() >= READS {
             return Err(Error::Overloaded("too much is being read already".into()));
         }
-        self.reads.under_way.push(Read { session, caller, cut, variable, rows, bytes, errand: None });
+        self.reads.under_way.push(Read { session, caller, cut, variable, rows, bytes, chore_batch: None });
         Ok(())
     }
 
     pub fn advance_reads(&mut self, cx: &mut Context) {
         for mut read in std::mem::take(&mut self.reads.under_way) {
-            let Some(entry) = cx.book(self.id).catalog.get(&read.variable) else {
-                read.errand.inspect(|&errand| self.errands.cancel(cx, errand));
+            let Some(entry) = cx.metadata(self.id).catalog.get(&read.variable) else {
+                read.chore_batch.inspect(|&chore_batch| self.chore_batches.cancel(cx, chore_batch));
                 cx.out.refuse(read.caller, Error::Invalid("the variable has been dropped".into()));
                 continue;
             };
             let declaration = entry.declaration.clone();
-            let errand = read.errand.unwrap_or_else(|| {
+            let chore_batch = read.chore_batch.unwrap_or_else(|| {
                 let legs = read.legs(declaration.variable.sharding());
-                self.errands.start(cx, legs, Patience::new(cx.now))
+                self.chore_batches.start(cx, legs, Patience::new(cx.now))
             });
-            read.errand = Some(errand);
-            match self.run_errand(cx, errand) {
+            read.chore_batch = Some(chore_batch);
+            match self.run_chore_batch(cx, chore_batch) {
                 None => self.reads.under_way.push(read),
                 Some(outcome) => {
                     let rows = outcome.and_then(|legs| assemble(&read.rows, &declaration.variable, legs));
@@ -168,7 +169,9 @@ impl Workspace {
     pub fn forget_reads(&mut self, cx: &mut Context, connection: ConnectionId) {
         self.reads.snapshots.retain(|_, snapshot| snapshot.connection != connection);
         let reads = self.reads.under_way.extract_if(.., |read| read.caller.connection == connection);
-        reads.filter_map(|read| read.errand).for_each(|errand| self.errands.cancel(cx, errand));
+        reads
+            .filter_map(|read| read.chore_batch)
+            .for_each(|chore_batch| self.chore_batches.cancel(cx, chore_batch));
     }
 
     /// Follows a reshard. The new shards have no past, so only reads of the variable's present value go on.
@@ -178,7 +181,7 @@ impl Workspace {
             if read.variable != variable {
                 return true;
             }
-            read.errand.take().inspect(|&errand| self.errands.cancel(cx, errand));
+            read.chore_batch.take().inspect(|&chore_batch| self.chore_batches.cancel(cx, chore_batch));
             let goes_on = read.cut.follow(variable, old, new);
             if !goes_on {
                 cx.out.refuse(read.caller, snapshot_gone());
@@ -194,7 +197,7 @@ impl Workspace {
         });
         for mut read in std::mem::take(&mut self.reads.under_way) {
             if !is_loss && read.cut.renew(cx.state(self.id), self.order.pins_of_present(cx.state(self.id))) {
-                self.reads.under_way.push(Read { errand: None, ..read });
+                self.reads.under_way.push(Read { chore_batch: None, ..read });
             } else {
                 let error = self.check_losses(cx, read.session).err().unwrap_or_else(snapshot_gone);
                 cx.out.refuse(read.caller, error);

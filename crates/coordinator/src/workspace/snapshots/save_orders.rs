@@ -4,17 +4,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use stepwise_ledger::catalog::{Entry, SavedState, SavedVariable};
-use stepwise_ledger::layers::{Layer, Layers, Makeup};
+use stepwise_ledger::layers::{Composition, Layer, Layers};
 use stepwise_ledger::manifest::{Serial, parts_of};
 use stepwise_ledger::saving::Cut;
-use stepwise_ledger::workspace::Book;
+use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::client::DamagedPart;
 use stepwise_protocol::control::{Chore, ChoreOutput, SaveOrder};
 use stepwise_protocol::ranges::RangeSet;
 use stepwise_protocol::{Rewrite, ShardId, VariableId};
 use stepwise_shard::COMPACTION_CYCLE;
 
-use super::errands::Leg;
+use super::chore_batches::Leg;
 
 /// Which rows a save must rewrite, besides those of damaged parts.
 #[derive(Clone, Copy, Debug)]
@@ -29,7 +29,7 @@ pub enum Demand {
 }
 
 pub struct Orders<'a> {
-    pub book: &'a Book,
+    pub metadata: &'a Metadata,
     pub damaged: &'a BTreeMap<String, DamagedPart>,
     pub serial: Serial,
     pub demand: Demand,
@@ -39,10 +39,10 @@ pub struct Orders<'a> {
 impl Orders<'_> {
     /// A shard with nothing to write has no chore, but must be loaded: its old parts were sound then.
     pub fn legs(&self, cut: &Cut) -> Vec<Leg> {
-        let heaviest = heaviest_task_bytes(self.book);
+        let heaviest = heaviest_task_bytes(self.metadata);
         let mut legs = Vec::new();
         for (&variable, &version) in &cut.versions {
-            let entry = &self.book.catalog[&variable];
+            let entry = &self.metadata.catalog[&variable];
             let has_changed = version != entry.saved;
             let may_write =
                 has_changed || !self.damaged.is_empty() || !matches!(self.demand, Demand::Nothing);
@@ -58,14 +58,14 @@ impl Orders<'_> {
 
     fn order(&self, shard: ShardId, entry: &Entry, heaviest_task_bytes: u64) -> SaveOrder {
         let (none, rows) = (Layers::default(), entry.sharding().range(shard.index));
-        let layers = saved(self.book, shard.variable).map_or(&none, |saved| &saved.layers);
-        let makeup = layers.makeup(rows.clone());
+        let layers = saved(self.metadata, shard.variable).map_or(&none, |saved| &saved.layers);
+        let composition = layers.composition(rows.clone());
         // Rows leave these sets as they are found to need rewriting, and to need it densely.
         let (mut spared, mut may_be_sparse) = (RangeSet::of(rows.clone()), RangeSet::of(rows.clone()));
-        for part in makeup.parts.iter().filter(|part| self.damaged.contains_key(&part.path)) {
+        for part in composition.parts.iter().filter(|part| self.damaged.contains_key(&part.path)) {
             spared.remove(&part.span);
         }
-        let first_parts = entry.declaration.first_parts_for(&makeup.implicit());
+        let first_parts = entry.declaration.first_parts_for(&composition.implicit());
         let damaged = first_parts.into_iter().filter(|part| self.damaged.contains_key(&part.path));
         let mut dense: Vec<_> = damaged.map(|part| part.span.clone()).collect();
         match self.demand {
@@ -74,7 +74,7 @@ impl Orders<'_> {
             Demand::Full { since, task_bytes } => {
                 let share = task_bytes as f64 / heaviest_task_bytes.max(1) as f64;
                 let mut budget = (rows.len() as f64 * share).ceil() as usize;
-                for lacking in lacking(&makeup, since) {
+                for lacking in lacking(&composition, since) {
                     let count = budget.min(lacking.rows.len());
                     dense.push(lacking.rows.start..lacking.rows.start + count);
                     budget -= count;
@@ -87,7 +87,7 @@ impl Orders<'_> {
         }
         let (mut required, mut oldest_first) = (Vec::new(), Vec::new());
         // Rule: rows that were once written densely always are, since their first value may no longer be there.
-        for (_, Rewrite { rows, is_dense }) in makeup.ranges {
+        for (_, Rewrite { rows, is_dense }) in composition.ranges {
             let mut rest = RangeSet::of(rows.clone());
             for rows in spared.remove(&rows) {
                 rest.remove(&rows);
@@ -100,7 +100,7 @@ impl Orders<'_> {
             required.extend(rest.ranges().map(|rows| Rewrite { rows, is_dense: true }));
         }
         SaveOrder {
-            folder: folder_of(self.book, self.serial),
+            folder: folder_of(self.metadata, self.serial),
             prefix: format!("{}-{}-", shard.variable, shard.index),
             since: entry.saved,
             required,
@@ -113,12 +113,12 @@ impl Orders<'_> {
 }
 
 /// Where the parts of the save with this serial number go.
-pub fn folder_of(book: &Book, serial: Serial) -> String {
-    format!("{}{serial}/", parts_of(&book.folder))
+pub fn folder_of(metadata: &Metadata, serial: Serial) -> String {
+    format!("{}{serial}/", parts_of(&metadata.folder))
 }
 
 /// The checkpoint that finished legs make, with only its own layers. It is interim until someone is to be told of it.
-pub fn checkpoint(book: &Book, serial: Serial, cut: &Cut, legs: Vec<Leg>) -> SavedState {
+pub fn checkpoint(metadata: &Metadata, serial: Serial, cut: &Cut, legs: Vec<Leg>) -> SavedState {
     let mut layers = BTreeMap::new();
     for Leg { shard, output, .. } in legs {
         if let Some(ChoreOutput::Saved { parts, rewritten }) = output
@@ -132,7 +132,7 @@ pub fn checkpoint(book: &Book, serial: Serial, cut: &Cut, legs: Vec<Leg>) -> Sav
     }
     let bytes = layers.values().flat_map(|layer| &layer.parts).map(|part| part.bytes).sum();
     let variables = cut.versions.iter().map(|(&id, &version)| {
-        let Entry { declaration, homes, .. } = &book.catalog[&id];
+        let Entry { declaration, homes, .. } = &metadata.catalog[&id];
         let layers = layers.remove(&id).map(Arc::new).into_iter().collect();
         (id, SavedVariable { declaration: declaration.clone(), homes: homes.clone(), version, layers })
     });
@@ -142,27 +142,27 @@ pub fn checkpoint(book: &Book, serial: Serial, cut: &Cut, legs: Vec<Leg>) -> Sav
 /// How much of a checkpoint a full save that began at `since` has yet to rewrite. None once it is complete.
 pub fn lacking_bytes(state: &SavedState, since: Serial) -> Option<u64> {
     let of_variable = |saved: &SavedVariable| {
-        let makeup = saved.layers.makeup(saved.rows());
+        let composition = saved.layers.composition(saved.rows());
         let bytes =
-            lacking(&makeup, since).map(|range| range.rows.len() as u64 * saved.declaration.row_bytes());
+            lacking(&composition, since).map(|range| range.rows.len() as u64 * saved.declaration.row_bytes());
         bytes.reduce(u64::saturating_add)
     };
     state.variables.values().filter_map(of_variable).reduce(u64::saturating_add)
 }
 
-fn lacking<'a>(makeup: &'a Makeup, since: Serial) -> impl Iterator<Item = &'a Rewrite> {
+fn lacking<'a>(composition: &'a Composition, since: Serial) -> impl Iterator<Item = &'a Rewrite> {
     let ranges =
-        makeup.ranges.iter().filter(move |(serial, range)| !range.is_dense || *serial <= Some(since));
+        composition.ranges.iter().filter(move |(serial, range)| !range.is_dense || *serial <= Some(since));
     ranges.map(|(_, range)| range)
 }
 
-fn saved(book: &Book, variable: VariableId) -> Option<&SavedVariable> {
-    book.base()?.variables.get(&variable)
+fn saved(metadata: &Metadata, variable: VariableId) -> Option<&SavedVariable> {
+    metadata.base()?.variables.get(&variable)
 }
 
-fn heaviest_task_bytes(book: &Book) -> u64 {
+fn heaviest_task_bytes(metadata: &Metadata) -> u64 {
     let mut bytes = BTreeMap::new();
-    for entry in book.catalog.values() {
+    for entry in metadata.catalog.values() {
         for (index, home) in entry.shards() {
             *bytes.entry(home).or_insert(0) += entry.declaration.shard_bytes(index);
         }

@@ -11,7 +11,7 @@ use stepwise_ledger::saving::{Cut, Saving};
 use stepwise_protocol::client::SessionId;
 use stepwise_protocol::{StepId, VariableId, Version};
 
-use super::errands::ErrandId;
+use super::chore_batches::ChoreBatchId;
 use super::store_watch::StoreWatch;
 use crate::io::{StoreCallId, StoreOutput};
 use crate::outbox::Caller;
@@ -52,7 +52,7 @@ pub(super) enum Stage {
     Waiting,
     /// An earlier leader began it under this serial number, and the shards may have kept their work.
     Inherited(Serial),
-    Writing(Serial, ErrandId),
+    Writing(Serial, ChoreBatchId),
     /// The parts are durable, and the store is being asked whether it has all that the checkpoint needs.
     Checking(Arc<SavedState>, Listing),
     /// It is sound. Only a reshard stays at this stage, while its new shards load.

@@ -66,14 +66,14 @@ impl Workspace {
     ) -> Result<(), Error> {
         let state = cx.state(self.id);
         let unfinished = state.saving.full_since();
-        let since = unfinished.unwrap_or(state.book.serial);
+        let since = unfinished.unwrap_or(state.metadata.serial);
         self.save(cx, session, caller, Purpose::Full(since))?;
         if unfinished.is_none() {
             cx.edit(self.id, Edit::Saving(SavingEdit::Full(Some(since))));
         }
-        let book = cx.book(self.id);
-        let lacking = book.base().and_then(|base| save_orders::lacking_bytes(base, since));
-        self.saves.lacking_bytes = lacking.unwrap_or(book.bytes());
+        let metadata = cx.metadata(self.id);
+        let lacking = metadata.base().and_then(|base| save_orders::lacking_bytes(base, since));
+        self.saves.lacking_bytes = lacking.unwrap_or(metadata.bytes());
         Ok(())
     }
 
@@ -97,7 +97,7 @@ impl Workspace {
                 self.saves.store = StoreWatch::new(cx.now);
             }
         }
-        if self.saves.uses_store() && self.saves.store.is_troubled(cx.book(self.id).bytes(), cx.now) {
+        if self.saves.uses_store() && self.saves.store.is_troubled(cx.metadata(self.id).bytes(), cx.now) {
             self.troubled_at = Some(cx.now);
         }
         self.report_store_outage(cx);
@@ -109,7 +109,7 @@ impl Workspace {
         let first = self.saves.queue.front()?;
         let mut progress = match &first.stage {
             Stage::Waiting | Stage::Inherited(_) => SaveProgress::default(),
-            Stage::Writing(_, errand) => self.errands.progress(*errand),
+            Stage::Writing(_, chore_batch) => self.chore_batches.progress(*chore_batch),
             Stage::Checking(state, _) | Stage::Checked(state) => {
                 SaveProgress { written_bytes: state.bytes, left_bytes: 0 }
             }
@@ -140,7 +140,8 @@ impl Workspace {
                 );
             }
             &Purpose::Full(since) => {
-                let lacking = save_orders::lacking_bytes(&written.stacked_on(cx.book(self.id).base()), since);
+                let lacking =
+                    save_orders::lacking_bytes(&written.stacked_on(cx.metadata(self.id).base()), since);
                 save.earlier_bytes += written.bytes;
                 if let Some(lacking) = lacking {
                     self.saves.lacking_bytes = lacking;
@@ -165,25 +166,25 @@ impl Workspace {
                 &mut Stage::Inherited(serial) => self.begin_writing(cx, Some(serial)),
                 // A shard that has let go of rows and then lost its work cannot begin again. The next try spends
                 // nothing, so that faults which keep coming cannot keep it from ending.
-                &mut Stage::Writing(_, errand) if self.errands.has_found_spent(errand) => {
+                &mut Stage::Writing(_, chore_batch) if self.chore_batches.has_found_spent(chore_batch) => {
                     log_in!(info, cx.state(self.id), "an interrupted save begins again, from the present");
                     save.spends_its_cut = false;
                     self.move_saves_to_the_present(cx)
                 }
-                &mut Stage::Writing(serial, errand) => {
-                    self.errands.pass_news_of_store(errand, &mut self.saves.store, cx.now);
-                    match self.run_errand(cx, errand)? {
+                &mut Stage::Writing(serial, chore_batch) => {
+                    self.chore_batches.pass_news_of_store(chore_batch, &mut self.saves.store, cx.now);
+                    match self.run_chore_batch(cx, chore_batch)? {
                         Ok(legs) => {
                             let cut = &self.saves.queue[0].cut;
-                            let written = save_orders::checkpoint(cx.book(self.id), serial, cut, legs);
+                            let written = save_orders::checkpoint(cx.metadata(self.id), serial, cut, legs);
                             Stage::Checking(Arc::new(written), Listing::Due)
                         }
                         Err(error) => return Some(Err(error)),
                     }
                 }
                 Stage::Checking(_, listing @ Listing::Due) if self.saves.store.may_retry(cx.now) => {
-                    save.history = history_paths(cx.book(self.id));
-                    let folder = data_of(&cx.book(self.id).folder);
+                    save.history = history_paths(cx.metadata(self.id));
+                    let folder = data_of(&cx.metadata(self.id).folder);
                     *listing = Listing::Asked(cx.store(Some(self.id), StoreCall::List(folder)));
                     return None;
                 }
@@ -223,7 +224,7 @@ impl Workspace {
         save.began_at = cx.now;
         let serial = inherited.unwrap_or_else(|| {
             cx.edit(self.id, Edit::Serial);
-            cx.book(self.id).serial
+            cx.metadata(self.id).serial
         });
         let demand = match save.purpose {
             Purpose::Checkpoint => Demand::Nothing,
@@ -238,14 +239,14 @@ impl Workspace {
         }
         let (state, least_compaction_bytes) = (cx.state(self.id), cx.settings.least_compaction_bytes);
         let orders = Orders {
-            book: &state.book,
+            metadata: &state.metadata,
             damaged: state.saving.damaged(),
             serial,
             demand,
             least_compaction_bytes,
         };
         let legs = orders.legs(&save.cut);
-        Stage::Writing(serial, self.errands.start(cx, legs, save.patience))
+        Stage::Writing(serial, self.chore_batches.start(cx, legs, save.patience))
     }
 
     /// Says why a checkpoint could not be restored from a store that holds these `paths`, and notes any part that the
@@ -261,8 +262,8 @@ impl Workspace {
             }
         }
         let state = cx.state(self.id);
-        let whole = written.stacked_on(state.book.base());
-        let own_folder = save_orders::folder_of(&state.book, written.serial);
+        let whole = written.stacked_on(state.metadata.base());
+        let own_folder = save_orders::folder_of(&state.metadata, written.serial);
         let (mut flaw, mut missing) = (None, Vec::new());
         for (id, part) in whole.needed_parts() {
             if let Some(damaged) = state.saving.damaged().get(&part.path) {
@@ -323,8 +324,8 @@ impl Workspace {
 
     /// Has the shards drop their work. Whatever they wrote goes with the next sweep.
     fn abandon_stage(&mut self, cx: &mut Context, stage: Stage) {
-        if let Stage::Writing(_, errand) = stage {
-            self.errands.cancel(cx, errand);
+        if let Stage::Writing(_, chore_batch) = stage {
+            self.chore_batches.cancel(cx, chore_batch);
         }
         if !matches!(stage, Stage::Waiting) {
             self.cancel_saves_on_tasks(cx);
@@ -410,7 +411,7 @@ impl Workspace {
     /// `written` has only its own layers.
     pub fn record_checkpoint(&mut self, cx: &mut Context, written: Arc<SavedState>) -> Checkpoint {
         // Saving nothing new must not push older checkpoints out.
-        let same = cx.book(self.id).base().filter(|base| {
+        let same = cx.metadata(self.id).base().filter(|base| {
             (base.step, base.is_interim && !written.is_interim) == (written.step, false)
                 && base.variables.keys().eq(written.variables.keys())
                 && written.variables.values().all(|saved| saved.layers.is_empty())

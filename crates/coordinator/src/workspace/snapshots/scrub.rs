@@ -119,7 +119,7 @@ impl Scrubber {
     /// Whether a client waits for a store that is failing or silent.
     pub fn is_troubled(&self, cx: &Context) -> bool {
         let awaited = self.pass.as_ref().filter(|pass| !pass.callers.is_empty());
-        awaited.is_some_and(|pass| pass.store.is_troubled(cx.book(self.workspace).bytes(), cx.now))
+        awaited.is_some_and(|pass| pass.store.is_troubled(cx.metadata(self.workspace).bytes(), cx.now))
     }
 
     /// A save shortens a long pause.
@@ -186,15 +186,15 @@ impl Scrubber {
         for chore in self.pass.take().iter().flat_map(|pass| pass.reading_parts.keys()) {
             cx.chores.remove(chore);
         }
-        let book = cx.book(self.workspace);
+        let metadata = cx.metadata(self.workspace);
         // The newest come last, and so are read first: they have never been read, and later saves will build on them.
-        let mut unread_parts: Vec<_> = book.needed_parts().map(|(id, part)| (id, part.clone())).collect();
+        let mut unread_parts: Vec<_> = metadata.needed_parts().map(|(id, part)| (id, part.clone())).collect();
         unread_parts.sort_unstable_by(|(_, one), (_, other)| one.path.cmp(&other.path));
         let bytes: u64 = unread_parts.iter().map(|(_, part)| part.bytes).sum();
         self.pass = Some(Pass {
             callers: std::mem::take(&mut self.callers),
             unread_parts,
-            unread_history: history_paths(book),
+            unread_history: history_paths(metadata),
             reading_parts: BTreeMap::new(),
             reading_history: BTreeMap::new(),
             bytes_a_second: LEAST_BYTES_A_SECOND.max(bytes as f64 / LONGEST_PASS.as_secs_f64()),
@@ -207,7 +207,9 @@ impl Scrubber {
         let room = if pass.callers.is_empty() {
             usize::from(cx.now >= self.due_at)
         } else {
-            cx.settings.chores_at_once.min(READS_A_MACHINE * cx.book(self.workspace).machines().len().max(1))
+            cx.settings
+                .chores_at_once
+                .min(READS_A_MACHINE * cx.metadata(self.workspace).machines().len().max(1))
         };
         while pass.reading_parts.len() + pass.reading_history.len() < room
             && pass.store.may_retry(cx.now)
@@ -238,7 +240,7 @@ impl Scrubber {
         let mut damaged = Vec::new();
         for (variable, part, reason) in self.damaged.drain(..) {
             // Retention may have removed it since the read began.
-            let Some(saved) = state.book.user_of(variable, &part) else { continue };
+            let Some(saved) = state.metadata.user_of(variable, &part) else { continue };
             Probe::ScrubFoundDamage.hit();
             log_in!(error, state, reason, "a checkpoint is damaged");
             let variable = saved.declaration.variable.name.clone();
@@ -263,9 +265,12 @@ impl Pass {
 
     /// Sends the next read, and gives its size if that is known.
     fn read_next(&mut self, cx: &mut Context, workspace: WorkspaceId) -> Option<u64> {
-        let book = cx.book(workspace);
-        while self.unread_parts.pop_if(|(variable, part)| book.user_of(*variable, part).is_none()).is_some() {
-        }
+        let metadata = cx.metadata(workspace);
+        while self
+            .unread_parts
+            .pop_if(|(variable, part)| metadata.user_of(*variable, part).is_none())
+            .is_some()
+        {}
         let Some((variable, part)) = self.unread_parts.last() else {
             let path = self.unread_history.pop()?;
             self.reading_history.insert(cx.store(Some(workspace), StoreCall::Get(path.clone())), path);
@@ -290,7 +295,7 @@ impl Pass {
 /// A task that holds the part's rows, since that is the one that would load it. Otherwise any that holds a shard of the
 /// workspace, and so must see the store, and failing that any that can be reached.
 fn reader(cx: &Context, workspace: WorkspaceId, variable: VariableId, part: &Part) -> Option<TaskId> {
-    let catalog = &cx.book(workspace).catalog;
+    let catalog = &cx.metadata(workspace).catalog;
     let own =
         catalog.get(&variable).into_iter().flat_map(|it| it.holders(it.sharding().shard_of(part.span.start)));
     let holders = catalog.values().flat_map(|entry| entry.holdings()).map(|(_, task)| task);

@@ -20,8 +20,8 @@ const STREAK_IS_BROKEN: &str = "an earlier step of the session could not be run"
 
 impl Workspace {
     pub(super) fn submit(&mut self, cx: &mut Context, session: SessionId, caller: Caller, submit: Submit) {
-        let (book, acknowledged) = (cx.book(self.id), self.sessions[&session].acknowledged);
-        let is_forgotten = book.losses.iter().any(|loss| loss.generation > acknowledged && !loss.exact);
+        let (metadata, acknowledged) = (cx.metadata(self.id), self.sessions[&session].acknowledged);
+        let is_forgotten = metadata.losses.iter().any(|loss| loss.generation > acknowledged && !loss.exact);
         let (may_have_run, is_doomed) = (submit.resent && is_forgotten, submit.doomed);
         let step = match self.examine(cx, session, submit) {
             Ok(step) => step,
@@ -127,18 +127,18 @@ impl Workspace {
             return Err(Error::Invalid(format!("a step may be fed at most {} MiB", PAYLOAD_BYTES >> 20)));
         }
         compiled.step.check_feeds(&feeds).map_err(Error::StepFailed)?;
-        let run = cx.book(self.id).run_id(&session.run);
+        let run = cx.metadata(self.id).run_id(&session.run);
         let request = Request { run, key: key.into(), work: compiled.work(&feeds) };
-        let (key, setbacks) = (KeyHash::of(&request), Default::default());
+        let (key, restart_costs) = (KeyHash::of(&request), Default::default());
         let (planned, rows) = (compiled.clone(), compiled.touched_rows(&feeds));
-        Ok(Submitted { key, compiled, planned, rows, request, feeds, streak, arrived: cx.now, setbacks })
+        Ok(Submitted { key, compiled, planned, rows, request, feeds, streak, arrived: cx.now, restart_costs })
     }
 
     /// Whether a request's step stood before the first loss that its session has yet to hear of. If not, a restore
     /// has brought back some other use of its key.
     fn committed_before_loss(&self, cx: &Context, session: SessionId, retry: &Submitted) -> bool {
         let (state, acknowledged) = (cx.state(self.id), self.sessions[&session].acknowledged);
-        let loss = state.book.losses.iter().find(|loss| loss.generation > acknowledged);
+        let loss = state.metadata.losses.iter().find(|loss| loss.generation > acknowledged);
         self.keys.committed(state, retry.key, &retry.request).zip(loss).is_some_and(|((step, _), loss)| {
             state.history.steps(StepId(step.0 - 1), loss.from).next().is_some_and(|(next, _)| next == step)
         })

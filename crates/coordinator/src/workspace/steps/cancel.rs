@@ -13,13 +13,13 @@ const WITHDRAWN_KEPT: usize = 1024;
 impl Workspace {
     /// Drops a step if it is queued or running. One that has had its outcome keeps it.
     ///
-    /// Rule: "not applied" is said only once the attempt can no longer commit. This leader never commits a wreck, and
+    /// Rule: "not applied" is said only once the attempt can no longer commit. This leader never commits an aborted slot, and
     /// the next begins a new epoch. If the reply is lost, the client sends the step again, and the cancel after it.
     pub fn cancel(&mut self, cx: &mut Context, id: SessionId, call: CallId) {
         let is_it = |item: &Item| item.session == id && item.caller.call == call && item.step().is_some();
         let Some(item) = self.take_back(cx, is_it) else { return };
         let step = item.step().expect("it was a step");
-        self.cancel_twins(cx, step);
+        self.cancel_duplicates(cx, step);
         self.withdraw(id, step.key);
         cx.out.reply(item.caller, self.verdict(cx, step, Error::Cancelled));
     }
@@ -34,10 +34,10 @@ impl Workspace {
     /// known to be dead, and would commit behind the steps that now go ahead.
     ///
     /// A failure is not shared in this way: it depends on the state, and so on the attempt's place in its own session.
-    fn cancel_twins(&mut self, cx: &mut Context, step: &Submitted) {
-        let is_twin = |other: &Item| other.step().is_some_and(|other| other.request == step.request);
-        while let Some(twin) = self.take_back(cx, is_twin) {
-            cx.out.reply(twin.caller, self.first_outcome(cx, step).unwrap_or(Err(Error::Cancelled)));
+    fn cancel_duplicates(&mut self, cx: &mut Context, step: &Submitted) {
+        let is_duplicate = |other: &Item| other.step().is_some_and(|other| other.request == step.request);
+        while let Some(duplicate) = self.take_back(cx, is_duplicate) {
+            cx.out.reply(duplicate.caller, self.first_outcome(cx, step).unwrap_or(Err(Error::Cancelled)));
         }
     }
 
@@ -61,7 +61,7 @@ impl Workspace {
     /// Takes a step out of the order or out of its queue, and discharges it.
     fn take_back(&mut self, cx: &Context, is_it: impl Fn(&Item) -> bool) -> Option<Item> {
         let item = match self.order.slots.iter().position(|slot| is_it(&slot.item)) {
-            Some(at) => self.wreck(cx, at),
+            Some(at) => self.aborted_slot(cx, at),
             None => self.unqueue(is_it)?,
         };
         self.discharge(&item);

@@ -36,10 +36,10 @@ impl Workspace {
         while self.dropped_by.is_none()
             && let Some(Due { at, readers }) = self.order.next_due(|mark| self.can_perform(cx, mark))
         {
-            readers.into_iter().for_each(|reader| self.seat(cx, reader));
+            readers.into_iter().for_each(|reader| self.reserved_number(cx, reader));
             self.settle(cx, at);
         }
-        self.clear_wrecks(cx);
+        self.clear_aborted_slots(cx);
         self.order.note_durable(|position| cx.out.is_durable(position));
         self.slow_steps.note_durable(cx);
     }
@@ -72,7 +72,7 @@ impl Workspace {
             }
             // Only now is the fault known to be its own: until now its inputs were tentative.
             Err(failure) => {
-                let item = self.wreck(cx, at);
+                let item = self.aborted_slot(cx, at);
                 let error = blame(&item.step().expect("only steps fly").compiled.step, failure);
                 self.note_traced_outcome(key, Err(&error));
                 self.fail_step(cx, item, error);
@@ -81,7 +81,7 @@ impl Workspace {
         cx.trial.take_if(|workspace| *workspace == self.id);
     }
 
-    /// Fails a step by its own fault. The caller ends the epoch, or leaves a wreck.
+    /// Fails a step by its own fault. The caller ends the epoch, or leaves an aborted slot.
     pub fn fail_step(&mut self, cx: &mut Context, item: Item, mut error: GraphError) {
         for text in [&mut error.message, &mut error.operation] {
             text.truncate(text.floor_char_boundary(FAILURE_BYTES));
@@ -94,12 +94,12 @@ impl Workspace {
         cx.out.reply_after_log(item.caller, Err(Error::StepFailed(error)));
     }
 
-    fn seat(&mut self, cx: &mut Context, at: usize) {
+    fn reserved_number(&mut self, cx: &mut Context, at: usize) {
         let Slot { item, flight: Some(flight) } = &mut self.order.slots[at] else {
             unreachable!("it is a reader")
         };
-        cx.edit(self.id, Edit::Seat(item.step().expect("only steps fly").request.clone()));
-        flight.seat = Some(cx.book(self.id).committed);
+        cx.edit(self.id, Edit::ReservedNumber(item.step().expect("only steps fly").request.clone()));
+        flight.reserved_number = Some(cx.metadata(self.id).committed);
     }
 
     fn commit_step(&mut self, cx: &mut Context, item: Item, flight: Flight, fetches: Vec<Tensor>) {
@@ -107,17 +107,21 @@ impl Workspace {
         let Item { session, caller, job: Job::Step(step), .. } = item else { unreachable!("only steps fly") };
         self.meter.outcomes.note_commit(cx.now, &step.request.key, &step.compiled.step, &fetches);
         let kept = if weight(&fetches) <= KEPT_BYTES_A_STEP { fetches.clone() } else { Vec::new() };
-        let (Flight { key, seat, .. }, writes) = (&flight, flight.route.writes.clone());
+        let (Flight { key, reserved_number, .. }, writes) = (&flight, flight.route.writes.clone());
         assert_eq!(key.epoch, cx.state(self.id).epoch, "a step commits only in the epoch that it ran in");
-        assert!(seat.is_none() || writes.is_empty(), "only a step that writes nothing has a reserved number");
+        assert!(
+            reserved_number.is_none() || writes.is_empty(),
+            "only a step that writes nothing has a reserved number"
+        );
         let key_bytes = step.request.key.len();
-        let (call, ticket, seat, request) = (caller.call, key.ticket, *seat, step.request);
+        let (call, ticket, reserved_number, request) =
+            (caller.call, key.ticket, *reserved_number, step.request);
         let subsets = flight.route.subsets.clone();
         cx.edit(
             self.id,
-            Edit::Commit(Commit { session, call, ticket, seat, request, writes, subsets, kept }),
+            Edit::Commit(Commit { session, call, ticket, reserved_number, request, writes, subsets, kept }),
         );
-        let number = seat.unwrap_or(cx.book(self.id).committed);
+        let number = reserved_number.unwrap_or(cx.metadata(self.id).committed);
         self.keys.commit(cx.state(self.id), (step.key, key_bytes), number);
         self.order.suspects.acquit(step.key);
         self.order.committed_at = cx.now;

@@ -103,8 +103,8 @@ impl Keys {
             (it.run, &it.key) == (retry.run, &retry.key) && state.is_step(*step)
         };
         // A key can be made to have another's hash. It is then taken for a misuse of that key.
-        let twin = || Some(series.first_step).zip(state.history.get(series.first_step));
-        let found = state.history.between(earliest, latest).find(is_it).or_else(twin);
+        let duplicate = || Some(series.first_step).zip(state.history.get(series.first_step));
+        let found = state.history.between(earliest, latest).find(is_it).or_else(duplicate);
         Some(found.expect("the index follows the history"))
     }
 
@@ -144,7 +144,7 @@ impl Keys {
 #[cfg(test)]
 mod tests {
     use stepwise_ledger::history::{History, RunId};
-    use stepwise_ledger::workspace::Book;
+    use stepwise_ledger::workspace::Metadata;
 
     use super::*;
 
@@ -156,7 +156,7 @@ mod tests {
         };
         let mut history = History::default();
         (1..=20_000).for_each(|step| history.push(StepId(step), StepId(step - 1), request(step)));
-        let state = WorkspaceState::new(Book { head: StepId(20_000), ..Book::default() }, history);
+        let state = WorkspaceState::new(Metadata { head: StepId(20_000), ..Metadata::default() }, history);
         let keys = Keys::new(&state);
         assert!(keys.committed.len() < 100, "{}", keys.committed.len());
         for step in (0..20_100).step_by(13) {

@@ -2,16 +2,16 @@
 //!
 //! A request comes in by its session (`sessions`). A step passes `admission`, which looks it up in `keys`, and waits in
 //! the session's queue. The `sequencer` gives it a ticket and launches it. It is then in the `order`, which says when it
-//! is due, and `commits` puts it in the log and answers. `marks` are the other requests that need a place among the
+//! is due, and `commits` puts it in the log and answers. `barriers` are the other requests that need a place among the
 //! steps, and `cancel` takes a step back.
 
 mod admission;
+mod barrier_room;
+mod barriers;
 mod cancel;
 mod commits;
 mod invariants;
 mod keys;
-mod mark_room;
-mod marks;
 mod order;
 mod sequencer;
 mod sessions;

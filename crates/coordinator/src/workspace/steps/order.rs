@@ -6,7 +6,7 @@
 //! running them serially gives the same bits either way round.
 //!
 //! A step that writes nothing may be overtaken even by writers of what it reads. It must then come before them, so it
-//! is given a *seat*: its number, set aside at once and filled if it succeeds. Shards keep its versions pinned
+//! is given a *reserved number*: its number, set aside at once and filled if it succeeds. Shards keep its versions pinned
 //! meanwhile. If the epoch ends first the number is never used, and the step runs again with a later one.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -26,7 +26,7 @@ use stepwise_protocol::{Epoch, ShardId, StepId, StepKey, VariableId, Version};
 use stepwise_tensor::Tensor;
 
 use super::sessions::{Item, Job};
-use crate::workspace::faults::{Suspects, Wrecks};
+use crate::workspace::faults::{AbortedSlots, Suspects};
 use crate::workspace::plans::Route;
 
 /// The part of the order that has not committed.
@@ -47,11 +47,11 @@ pub struct Order {
     /// Whether something has happened that ends the epoch.
     pub broken: bool,
     pub suspects: Suspects,
-    pub wrecks: Wrecks,
+    pub aborted_slots: AbortedSlots,
     /// The steps that are queued or running, and their feeds.
     pub pending_steps: usize,
     pub pending_bytes: usize,
-    pub mark_room: super::mark_room::MarkRoom,
+    pub barrier_room: super::barrier_room::BarrierRoom,
     /// When a step last committed.
     pub committed_at: Duration,
     /// The last ticket given in this epoch.
@@ -79,7 +79,7 @@ pub struct Flight {
     pub launched: Duration,
     pub outcome: Option<Result<Vec<Tensor>, Failure>>,
     /// The number set aside for it, if it only reads and a writer has overtaken it.
-    pub seat: Option<StepId>,
+    pub reserved_number: Option<StepId>,
 }
 
 /// A slot that can be settled now.
@@ -127,7 +127,7 @@ impl Order {
     /// they may safely wait for it.
     pub fn is_waiting(&self, is_it: impl Fn(&Request) -> bool) -> bool {
         self.slots.iter().enumerate().any(|(at, Slot { item, .. })| {
-            matches!(&item.job, Job::Mark(request) if is_it(request))
+            matches!(&item.job, Job::Barrier(request) if is_it(request))
                 && self.slots.range(..at).all(|earlier| earlier.item.session != item.session)
         })
     }
@@ -170,7 +170,7 @@ impl Order {
     ) -> (Vec<Version>, Vec<(ShardRef, Version)>) {
         let (mut versions, mut differing) = (Vec::new(), Vec::new());
         let latest = |tentative: &BTreeMap<_, (Version, ShardVersions)>, id| {
-            let committed = &state.book.catalog[id];
+            let committed = &state.metadata.catalog[id];
             tentative
                 .get(id)
                 .cloned()
@@ -277,7 +277,7 @@ impl Order {
     /// machine of the plan.
     pub fn next_due(&self, can_perform: impl Fn(&Item) -> bool) -> Option<Due> {
         let is_over = |slot: &Slot| {
-            let has_outcome = |flight: &Flight| flight.outcome.is_some() && !slot.item.is_wreck();
+            let has_outcome = |flight: &Flight| flight.outcome.is_some() && !slot.item.is_aborted_slot();
             slot.flight.as_ref().map_or_else(|| can_perform(&slot.item), has_outcome)
         };
         let first = self.slots.front()?;
@@ -316,11 +316,12 @@ impl Order {
 }
 
 impl Slot {
-    /// Whether it is a reader that needs no number before a writer takes one: it has a seat, or will never commit.
+    /// Whether it is a reader that needs no number before a writer takes one: it has a reserved number, or will never commit.
     fn is_out_of_the_way(&self) -> bool {
         let flight = self.flight.as_ref();
         flight.is_some_and(|flight| {
-            flight.seat.is_some() || (self.item.is_wreck() && flight.route.writes.is_empty())
+            flight.reserved_number.is_some()
+                || (self.item.is_aborted_slot() && flight.route.writes.is_empty())
         })
     }
 }

@@ -100,7 +100,7 @@ impl Workspace {
 
     fn take_turn(&mut self, cx: &mut Context, id: SessionId) -> Turn {
         let Some(item) = self.sessions[&id].queue.front() else { return Turn::Taken };
-        let Some(step) = item.step() else { return self.place_mark(cx, id) };
+        let Some(step) = item.step() else { return self.place_barrier(cx, id) };
         if self.sessions[&id].is_behind {
             return Turn::Passed;
         }
@@ -111,7 +111,7 @@ impl Workspace {
             return Turn::Taken;
         }
         let key = step.key;
-        let goes_first = step.setbacks.has_head_start(cx.now);
+        let goes_first = step.restart_costs.has_head_start(cx.now);
         let prepared =
             self.durability.check_store(cx, self.next_step(cx)).and_then(|()| self.prepare_next_of(cx, id));
         let route = match prepared.and_then(|route| self.check_durability(cx).map(|()| route)) {
@@ -145,13 +145,13 @@ impl Workspace {
     fn prepare_next_of(&mut self, cx: &mut Context, id: SessionId) -> Result<Arc<Route>, Wait> {
         let next = self.sessions.get_mut(&id).and_then(|session| session.queue.front_mut());
         let Some(Item { job: Job::Step(step), .. }) = next else { unreachable!("a step has its turn") };
-        step.planned = self.plans.choose(cx, cx.book(self.id), &step.compiled, &mut step.rows);
+        step.planned = self.plans.choose(cx, cx.metadata(self.id), &step.compiled, &mut step.rows);
         let fingerprint = step.planned.fingerprint;
         self.plans.entry(fingerprint).tuning.feeds.observe(&step.compiled.step, &step.feeds);
         self.prepare(cx, fingerprint)
     }
 
-    fn place_mark(&mut self, cx: &mut Context, id: SessionId) -> Turn {
+    fn place_barrier(&mut self, cx: &mut Context, id: SessionId) -> Turn {
         let front = self.sessions[&id].queue.front().expect("the mark is there");
         if self.plans.is_compiling_before(front.caller) {
             return Turn::Passed;
@@ -192,7 +192,7 @@ impl Workspace {
 
     /// The highest number that the running steps and one more could take.
     pub fn next_step(&self, cx: &Context) -> StepId {
-        StepId(cx.book(self.id).committed.0 + self.order.running as u64 + 1)
+        StepId(cx.metadata(self.id).committed.0 + self.order.running as u64 + 1)
     }
 
     /// Whether there is no memory for another step of this plan.
@@ -255,7 +255,7 @@ impl Workspace {
             cx.health.note_bulk(route.root);
         }
         cx.command_at_once(route.root, Command::Launch(launch, step.feeds.clone()));
-        Flight { key, route, launched: cx.now, outcome: None, seat: None }
+        Flight { key, route, launched: cx.now, outcome: None, reserved_number: None }
     }
 }
 

@@ -10,14 +10,14 @@ use stepwise_protocol::client::{CompiledId, Error, Loss, Open, Reply, Request, S
 use stepwise_protocol::{Generation, Piece};
 use stepwise_tensor::Tensor;
 
+use super::barrier_room::BarrierPermit;
 use super::keys::KeyHash;
-use super::mark_room::MarkPermit;
 use crate::context::Context;
 use crate::io::ConnectionId;
 use crate::outbox::Caller;
 use crate::wait::Patience;
 use crate::workspace::Workspace;
-use crate::workspace::faults::Setbacks;
+use crate::workspace::faults::RestartCosts;
 use crate::workspace::plans::{Compiled, TouchedRows};
 
 /// A session on its newest connection.
@@ -47,16 +47,16 @@ pub struct Item {
     pub patience: Patience,
     pub job: Job,
     /// A mark's room in the workspace, which it holds for as long as it waits.
-    pub _permit: Option<MarkPermit>,
+    pub _permit: Option<BarrierPermit>,
 }
 
 #[derive(Debug)]
 pub enum Job {
     Step(Submitted),
     /// Anything else. It has no number, and happens between two commits.
-    Mark(Request),
+    Barrier(Request),
     /// What a failed or cancelled step leaves in its slot, until the epoch ends. It is never queued.
-    Wreck,
+    AbortedSlot,
 }
 
 #[derive(Debug)]
@@ -71,19 +71,19 @@ pub struct Submitted {
     pub feeds: Vec<Tensor>,
     pub streak: u64,
     pub arrived: Duration,
-    pub setbacks: Setbacks,
+    pub restart_costs: RestartCosts,
 }
 
 impl Item {
     pub fn step(&self) -> Option<&Submitted> {
         match &self.job {
             Job::Step(step) => Some(step),
-            Job::Mark(_) | Job::Wreck => None,
+            Job::Barrier(_) | Job::AbortedSlot => None,
         }
     }
 
-    pub fn is_wreck(&self) -> bool {
-        matches!(self.job, Job::Wreck)
+    pub fn is_aborted_slot(&self) -> bool {
+        matches!(self.job, Job::AbortedSlot)
     }
 }
 
@@ -101,13 +101,13 @@ impl Workspace {
             return Err(Error::Invalid("the session has a newer connection".into()));
         }
         self.compare_memory(cx, open)?;
-        let book = cx.book(self.id);
-        if book.has_ended(&open.run) {
+        let metadata = cx.metadata(self.id);
+        if metadata.has_ended(&open.run) {
             return Err(run_ended(&open.run));
         }
-        let runs = book.runs.get(&open.run).map_or(book.last_loss(), |run| run.acknowledged);
-        let acknowledged = open.generation.unwrap_or(runs).min(book.last_loss());
-        let is_stranger = open.is_by_stranger(&user, &book.owner);
+        let runs = metadata.runs.get(&open.run).map_or(metadata.last_loss(), |run| run.acknowledged);
+        let acknowledged = open.generation.unwrap_or(runs).min(metadata.last_loss());
+        let is_stranger = open.is_by_stranger(&user, &metadata.owner);
         let silenced = self.sessions.get(&open.session).map(|session| session.connection);
         if let Some(connection) = silenced {
             self.close(cx, open.session, connection);
@@ -204,8 +204,8 @@ impl Workspace {
             Request::Save | Request::SaveFull | Request::Reshard(_) if self.resume_save(cx, id, caller) => {
                 return;
             }
-            mark => self.order.mark_room.admit(&mark).map(|permit| {
-                let (patience, job) = (Patience::new(cx.now), Job::Mark(mark));
+            mark => self.order.barrier_room.admit(&mark).map(|permit| {
+                let (patience, job) = (Patience::new(cx.now), Job::Barrier(mark));
                 self.enqueue(Item { session: id, caller, patience, job, _permit: Some(permit) });
             }),
         };
@@ -232,10 +232,10 @@ impl Workspace {
 
     /// Checks that a session may still use the workspace.
     pub fn check_access(&self, cx: &Context, id: SessionId) -> Result<(), Error> {
-        let (book, session) = (cx.book(self.id), &self.sessions[&id]);
-        if !book.admits(session.user.as_deref()) {
-            Err(Error::Denied(format!("the workspace '{}' is no longer shared with you", book.name)))
-        } else if book.has_ended(&session.run) {
+        let (metadata, session) = (cx.metadata(self.id), &self.sessions[&id]);
+        if !metadata.admits(session.user.as_deref()) {
+            Err(Error::Denied(format!("the workspace '{}' is no longer shared with you", metadata.name)))
+        } else if metadata.has_ended(&session.run) {
             Err(run_ended(&session.run))
         } else {
             Ok(())
@@ -245,7 +245,7 @@ impl Workspace {
     /// Checks that a session knows of every loss.
     pub fn check_losses(&self, cx: &Context, id: SessionId) -> Result<(), Error> {
         let (state, acknowledged) = (cx.state(self.id), self.sessions[&id].acknowledged);
-        if state.book.is_stale(acknowledged) {
+        if state.metadata.is_stale(acknowledged) {
             Err(Error::StepsLost(self.losses_for(cx, id, acknowledged)))
         } else {
             Ok(())
@@ -255,7 +255,7 @@ impl Workspace {
     /// The losses after a generation, as they concern a session's run now.
     pub(super) fn losses_for(&self, cx: &Context, id: SessionId, after: Generation) -> Vec<Loss> {
         let state = cx.state(self.id);
-        let run = state.book.run_id(&self.sessions[&id].run);
+        let run = state.metadata.run_id(&self.sessions[&id].run);
         state.losses_since(after, |request| request.run == run && !self.keys.is_used(KeyHash::of(request)))
     }
 
@@ -264,13 +264,13 @@ impl Workspace {
             return cx.out.refuse(caller, error);
         }
         let session = self.sessions.get_mut(&id).expect("the session is open");
-        let generation = generation.min(cx.book(self.id).last_loss());
-        if cx.book(self.id).is_stale(session.acknowledged) {
+        let generation = generation.min(cx.metadata(self.id).last_loss());
+        if cx.metadata(self.id).is_stale(session.acknowledged) {
             // An earlier step whose `StepsLost` went astray must not run when it is sent again.
             cx.edit(self.id, Edit::Session(id, SessionEdit::Passed(caller.call)));
         }
         session.acknowledged = session.acknowledged.max(generation);
-        if cx.book(self.id).runs.get(&session.run).is_some_and(|run| run.acknowledged < generation) {
+        if cx.metadata(self.id).runs.get(&session.run).is_some_and(|run| run.acknowledged < generation) {
             cx.edit(self.id, Edit::Acknowledge(session.run.clone(), generation));
             self.durability.note_change();
         }

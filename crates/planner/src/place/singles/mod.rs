@@ -18,7 +18,7 @@ use stepwise_program::Placer;
 
 use super::affinity::Affinity;
 use super::shards::shard_bytes;
-use super::{Constraints, Dice, Placement, Room};
+use super::{Constraints, Placement, Rng, Room};
 use crate::flow::Flow;
 
 /// A task, by its position in the cluster, for each of a problem's units.
@@ -52,17 +52,17 @@ pub(super) struct Setting<'a> {
 /// Gives the placements that are worth a full prediction.
 pub(super) fn place(setting: Setting, room: &mut Room, placer: Placer) -> Result<Vec<Placement>, GraphError> {
     let problem = Problem::new(setting, room)?;
-    let assignments = assign(&problem, placer, &mut room.dice);
+    let assignments = assign(&problem, placer, &mut room.rng);
     Ok(assignments.iter().filter_map(|assignment| apply(setting, room, &problem, assignment)).collect())
 }
 
-fn assign(problem: &Problem, placer: Placer, dice: &mut Option<Dice>) -> Vec<Assignment> {
+fn assign(problem: &Problem, placer: Placer, rng: &mut Option<Rng>) -> Vec<Assignment> {
     match placer {
         Placer::Cost | Placer::CostWith(_) => best_in_steady_state(problem),
         Placer::Greedy => vec![list::schedule(problem, Aim::EarliestFinish)],
         Placer::RoundRobin => vec![in_turn(problem, |unit, _| unit)],
         Placer::Random(_) => {
-            vec![in_turn(problem, |_, tasks| dice.as_mut().map_or(0, |dice| dice.below(tasks)))]
+            vec![in_turn(problem, |_, tasks| rng.as_mut().map_or(0, |rng| rng.below(tasks)))]
         }
     }
 }

@@ -3,7 +3,7 @@
 use super::Assignment;
 use super::evaluate::Evaluator;
 use super::problem::{Problem, Site, Spot};
-use crate::place::Dice;
+use crate::place::Rng;
 
 /// Scoring a move visits every job and task. This bounds those visits, over all moves.
 const EFFORT: usize = 6_000_000;
@@ -24,11 +24,11 @@ pub(super) fn refine(
     }
     let mut best = evaluator.score(&assignment);
     let (mut culprits, mut busy) = (evaluator.culprits(), evaluator.busy.clone());
-    let mut mover = Mover { problem, levels, dice: Dice(0) };
+    let mut mover = Mover { problem, levels, rng: Rng(0) };
     for _ in 0..moves {
         stepwise_tensor::cancel::check();
-        let from = if culprits.is_empty() || mover.dice.below(4) == 0 { &movable } else { &culprits };
-        let unit = from[mover.dice.below(from.len())];
+        let from = if culprits.is_empty() || mover.rng.below(4) == 0 { &movable } else { &culprits };
+        let unit = from[mover.rng.below(from.len())];
         let Some(changed) = mover.propose(unit, &assignment, &busy) else { continue };
         let score = evaluator.score(&changed);
         if score.beats(&best) {
@@ -42,13 +42,13 @@ pub(super) fn refine(
 struct Mover<'a> {
     problem: &'a Problem<'a>,
     levels: &'a [Vec<u32>],
-    dice: Dice,
+    rng: Rng,
 }
 
 impl Mover<'_> {
     /// Moves a unit with its cluster at some level, or swaps all that its task has with another's.
     fn propose(&mut self, unit: usize, assignment: &[usize], busy: &[f64]) -> Option<Assignment> {
-        let (source, level) = (assignment[unit], self.dice.below(self.levels.len() + 2));
+        let (source, level) = (assignment[unit], self.rng.below(self.levels.len() + 2));
         let is_swap = level > self.levels.len();
         let is_together = |other: &usize| match self.levels.get(level) {
             Some(clusters) => clusters[*other] == clusters[unit] && assignment[*other] == source,
@@ -71,14 +71,14 @@ impl Mover<'_> {
 
     /// Where some job runs that hands something to the party or takes something from it, on another task.
     fn neighbour(&mut self, party: &[usize], assignment: &[usize]) -> Option<Spot> {
-        let (problem, unit) = (self.problem, self.dice.pick(party)?);
-        let job = &problem.jobs[self.dice.pick(&problem.units[unit].jobs)?];
+        let (problem, unit) = (self.problem, self.rng.pick(party)?);
+        let job = &problem.jobs[self.rng.pick(&problem.units[unit].jobs)?];
         let makers = job.inputs.iter().map(|&input| problem.products[input].maker);
         let readers =
             problem.products[job.outputs.clone()].iter().flat_map(|product| &product.readers).copied();
         let outside = makers.chain(readers).filter(|&job| problem.jobs[job].site != Site::Unit(unit));
         let spots: Vec<Spot> = outside.map(|job| problem.spot(job, assignment)).collect();
-        self.dice.pick(&spots).filter(|&spot| spot != Spot::Task(assignment[unit]))
+        self.rng.pick(&spots).filter(|&spot| spot != Spot::Task(assignment[unit]))
     }
 
     /// A neighbour's task, or one of the idler ones: on its machine, on the party's own, or anywhere.
@@ -90,7 +90,7 @@ impl Mover<'_> {
             .min_by_key(|tasks| (tasks.len() == 1, tasks.len()))?;
         let own = Spot::Task(assignment[party[0]]);
         let spot = (0..8).find_map(|_| self.neighbour(party, assignment)).unwrap_or(own);
-        let machine = match (spot, self.dice.below(8)) {
+        let machine = match (spot, self.rng.below(8)) {
             (Spot::Task(task), ..3) => return Some(task),
             (_, ..5) => problem.machine(spot),
             (_, ..7) => problem.machine(own),
@@ -104,6 +104,6 @@ impl Mover<'_> {
         let jobs = party.iter().flat_map(|&unit| &problem.units[unit].jobs);
         let seconds: f64 = jobs.map(|&job| problem.jobs[job].seconds).sum();
         let then = |task: usize| busy[task] + seconds * problem.slowness[task];
-        (0..3).filter_map(|_| self.dice.pick(&among)).min_by(|&a, &b| then(a).total_cmp(&then(b)))
+        (0..3).filter_map(|_| self.rng.pick(&among)).min_by(|&a, &b| then(a).total_cmp(&then(b)))
     }
 }

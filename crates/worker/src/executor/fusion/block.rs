@@ -7,13 +7,13 @@ use stepwise_graph::ops::Outputs;
 use stepwise_program::{Action, Instruction, Slot};
 use stepwise_protocol::step::Failure;
 use stepwise_tensor::Tensor;
-use stepwise_tensor::routine::Routine;
+use stepwise_tensor::fused_kernel::FusedKernel;
 
 use crate::executor::perform::contain_panic;
 
 /// Its slots are those of the plain table.
 pub(in crate::executor) struct Block {
-    pub(super) routine: Routine,
+    pub(super) fused_kernel: FusedKernel,
     /// In order, and with the constants that they read.
     pub(super) members: Vec<Instruction>,
     pub(super) inputs: Vec<Slot>,
@@ -24,7 +24,7 @@ impl Block {
     /// Gives just what the members would, unless they have to be run one by one.
     #[inline]
     pub fn run(&self, inputs: &[Tensor]) -> Option<Outputs> {
-        catch_unwind(AssertUnwindSafe(|| self.routine.run(inputs))).ok().flatten().map(Outputs::from_vec)
+        catch_unwind(AssertUnwindSafe(|| self.fused_kernel.run(inputs))).ok().flatten().map(Outputs::from_vec)
     }
 
     #[cold]

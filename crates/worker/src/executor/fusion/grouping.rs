@@ -9,7 +9,7 @@ use stepwise_graph::Pure;
 use stepwise_graph::ops::{Known, Prepared};
 use stepwise_program::{Action, Instruction, Program, Slot};
 use stepwise_tensor::Tensor;
-use stepwise_tensor::routine::{Builder, Register};
+use stepwise_tensor::fused_kernel::{Builder, Register};
 
 use super::{Block, Forms};
 use crate::executor::table::Table;
@@ -204,8 +204,8 @@ impl<'a> Grouping<'a> {
                 outputs.push(output);
             }
         }
-        let routine =
+        let fused_kernel =
             builder.finish(outputs.iter().map(|slot| (registers[slot], form(*slot).clone())).collect());
-        Block { routine, members, inputs, outputs }
+        Block { fused_kernel, members, inputs, outputs }
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A process that has just woken spends about a microsecond on each instruction, however little it computes, in
 //! checking, choosing and allocating with cold caches. So the first few steps of a plan are watched, and operations
-//! whose tensors kept their forms become the routines of a second table. Nothing rests on that guess: a routine checks
+//! whose tensors kept their forms become the fused kernels of a second table. Nothing rests on that guess: a fused kernel checks
 //! its inputs, and if they have changed, or it fails, its operations run one by one as they would have.
 
 mod block;
@@ -37,7 +37,7 @@ enum Stage {
 }
 
 /// What a step has to tell, once it has run.
-pub(super) enum Lesson {
+pub(super) enum Observation {
     Nothing,
     Forms(Forms),
     WrongGuess,
@@ -49,18 +49,20 @@ impl Tables {
     }
 
     /// The table for a step, and what the step starts out with to tell. A trace shows every operation.
-    pub fn choose(&self, is_traced: bool) -> (&Arc<Table>, Lesson) {
+    pub fn choose(&self, is_traced: bool) -> (&Arc<Table>, Observation) {
         match &self.stage {
-            Stage::Watching(..) => (&self.plain, Lesson::Forms(vec![None; self.plain.reads.len()])),
-            Stage::Settled(_) if is_traced => (&self.plain, Lesson::Nothing),
-            Stage::Settled(fused) => (fused, Lesson::Nothing),
+            Stage::Watching(..) => (&self.plain, Observation::Forms(vec![None; self.plain.reads.len()])),
+            Stage::Settled(_) if is_traced => (&self.plain, Observation::Nothing),
+            Stage::Settled(fused) => (fused, Observation::Nothing),
         }
     }
 
     /// Hears from a step that has run all of `table`.
-    pub fn learn(&mut self, table: &Arc<Table>, lesson: Lesson) {
-        match (&mut self.stage, lesson) {
-            (Stage::Watching(steps, steady), Lesson::Forms(forms)) if Arc::ptr_eq(table, &self.plain) => {
+    pub fn learn(&mut self, table: &Arc<Table>, observation: Observation) {
+        match (&mut self.stage, observation) {
+            (Stage::Watching(steps, steady), Observation::Forms(forms))
+                if Arc::ptr_eq(table, &self.plain) =>
+            {
                 let steady = steady.get_or_insert_with(|| forms.clone());
                 steady
                     .iter_mut()
@@ -73,7 +75,7 @@ impl Tables {
                     self.stage = Stage::Settled(fused.map_or_else(|| self.plain.clone(), Arc::new));
                 }
             }
-            (Stage::Settled(fused), Lesson::WrongGuess) if Arc::ptr_eq(table, fused) => {
+            (Stage::Settled(fused), Observation::WrongGuess) if Arc::ptr_eq(table, fused) => {
                 self.wrong_guesses += 1;
                 self.stage = match self.wrong_guesses {
                     MOST_WRONG_GUESSES => Stage::Settled(self.plain.clone()),

@@ -14,7 +14,7 @@ use self::leader::{LeaderEvent, LeaderLink};
 use self::mesh::{Mesh, MeshEvent};
 use self::task::TaskProcess;
 use super::Env;
-use super::env::Life;
+use super::env::ProcessId;
 use super::signal::{Signal, TaskSignal};
 use crate::scenario::MachineSpec;
 
@@ -23,7 +23,7 @@ const HEARTBEAT_TICKS: u64 = 5;
 
 pub struct Machine {
     pub agent: Agent,
-    me: Life,
+    me: ProcessId,
     tasks: Vec<TaskProcess>,
     mesh: Mesh,
     leader: LeaderLink,
@@ -35,7 +35,7 @@ pub struct Machine {
 }
 
 impl Machine {
-    pub(super) fn start(me: Life, spec: MachineSpec, env: &mut Env) -> Self {
+    pub(super) fn start(me: ProcessId, spec: MachineSpec, env: &mut Env) -> Self {
         let address = format!("{}:{}", spec.name, if spec.moves { me.number } else { 0 });
         env.network.listen(address.clone(), me);
         let tasks: Vec<_> =

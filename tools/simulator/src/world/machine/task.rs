@@ -12,7 +12,7 @@ use stepwise_worker::{FromTask, Task, TaskOutput, ToTask};
 
 use crate::programs::LETHAL;
 use crate::world::Env;
-use crate::world::env::Life;
+use crate::world::env::ProcessId;
 use crate::world::signal::{Signal, TaskSignal};
 
 const FROZEN_TICKS: u32 = 30;
@@ -28,7 +28,7 @@ pub struct TaskProcess {
     pub task: Task,
     pub incarnation: Incarnation,
     pub lag: Duration,
-    machine: Life,
+    machine: ProcessId,
     index: u16,
     turn_time: Duration,
     kind: TaskKind,
@@ -43,7 +43,7 @@ pub struct TaskProcess {
 }
 
 impl TaskProcess {
-    pub fn start(machine: Life, index: u16, spec: &TaskSpec, env: &mut Env) -> Self {
+    pub fn start(machine: ProcessId, index: u16, spec: &TaskSpec, env: &mut Env) -> Self {
         Self {
             task: Task::default().with_clock(crate::world::env::clock),
             lag: Duration::ZERO,
@@ -85,7 +85,7 @@ impl TaskProcess {
         std::mem::take(&mut self.said)
     }
 
-    /// Takes its pulse. True if it has just been found frozen, or thawed.
+    /// Reads its heartbeat. True if it has just been found frozen, or thawed.
     pub fn tick(&mut self, env: &mut Env) -> bool {
         let was_frozen = self.health().frozen;
         self.ticks_since_beat = if self.state == State::Running { 0 } else { self.ticks_since_beat + 1 };

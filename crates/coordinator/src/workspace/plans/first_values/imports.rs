@@ -81,8 +81,8 @@ impl Imports {
     ) {
         self.cancel(cx, workspace, step);
         cx.edit(workspace, Edit::Serial);
-        let serial = cx.book(workspace).serial;
-        let folder = format!("{}{serial}/", initializers_of(&cx.book(workspace).folder));
+        let serial = cx.metadata(workspace).serial;
+        let folder = format!("{}{serial}/", initializers_of(&cx.metadata(workspace).folder));
         let (inits, ranges, now) = (BTreeMap::new(), Vec::new(), cx.now);
         let mut job = Job {
             serial,
@@ -220,7 +220,7 @@ impl Imports {
         for (chore, _) in self.chores.extract_if(.., |_, (owner, _)| *owner == step) {
             cx.chores.remove(&chore);
         }
-        let folder = format!("{}{}/", initializers_of(&cx.book(workspace).folder), job.serial);
+        let folder = format!("{}{}/", initializers_of(&cx.metadata(workspace).folder), job.serial);
         let unfinished = job.ranges.iter().filter(|range| range.parts().is_none());
         for task in unfinished.map(|range| range.task).collect::<BTreeSet<_>>() {
             send(cx, workspace, task, Chore::CancelImport(folder.clone()));
@@ -257,9 +257,9 @@ impl Job {
             self.ranges.push(RangeCopy { variable, order, task, attempt: 0, state });
         }
         self.variables.insert(variable.name.clone(), init.clone());
-        if let Some((book, saved)) = saved {
+        if let Some((metadata, saved)) = saved {
             let parts = saved.parts_for(saved.rows()).into_iter().map(|part| part.path.clone()).collect();
-            cx.leases.take(self.serial, book.folder.clone(), parts);
+            cx.leases.take(self.serial, metadata.folder.clone(), parts);
         }
     }
 

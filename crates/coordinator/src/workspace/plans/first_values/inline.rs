@@ -90,9 +90,12 @@ impl InlineValues {
             let rows = start..shard_end.min(start + (PART_BYTES / value.row_bytes()).max(1));
             // The fingerprint covers the value, so whoever else writes this name writes the same bytes.
             // The serial number keeps it from any sweep that has been settled already.
-            let ((Fingerprint(step), index), book) = (key, cx.book(workspace));
-            let path =
-                format!("{}{}/{step:032x}-{index}-{start}", initializers_of(&book.folder), book.serial);
+            let ((Fingerprint(step), index), metadata) = (key, cx.metadata(workspace));
+            let path = format!(
+                "{}{}/{step:032x}-{index}-{start}",
+                initializers_of(&metadata.folder),
+                metadata.serial
+            );
             writing.next_path = Some(path.clone());
             let piece = Piece { values: value.slice_rows(rows.clone()), rows: Rows::Range(rows) };
             self.calls.insert(cx.store(Some(workspace), StoreCall::WritePart(path, piece)), key);

@@ -3,7 +3,7 @@
 use stepwise_graph::{Import, ImportSource, Variable};
 use stepwise_ledger::Ledger;
 use stepwise_ledger::catalog::SavedVariable;
-use stepwise_ledger::workspace::Book;
+use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::client::Error;
 
 /// How many names an error lists.
@@ -18,7 +18,7 @@ pub(super) fn check_source(
     let Some(ImportSource::Checkpoint { workspace, .. }) = source_of(variable) else { return Ok(()) };
     // Rule: access is checked first, since the other errors tell of what the workspace holds.
     if let Some(id) = ledger.workspace_named(workspace)
-        && !users.iter().any(|user| ledger.workspaces[&id].book.admits(user.as_deref()))
+        && !users.iter().any(|user| ledger.workspaces[&id].metadata.admits(user.as_deref()))
     {
         let why = format!("it starts from the workspace '{workspace}', which is not shared with you");
         return Err(Error::Denied(variable.blame(why).to_string()));
@@ -30,19 +30,19 @@ pub(super) fn check_source(
 pub(super) fn find_saved<'a>(
     ledger: &'a Ledger,
     target: &Variable,
-) -> Result<(&'a Book, &'a SavedVariable), String> {
+) -> Result<(&'a Metadata, &'a SavedVariable), String> {
     let Some(source @ ImportSource::Checkpoint { workspace, variable, checkpoint }) = source_of(target)
     else {
         unreachable!("it starts from a checkpoint")
     };
     let id = ledger.workspace_named(workspace);
-    let book = &ledger.workspaces
+    let metadata = &ledger.workspaces
         [&id.ok_or_else(|| format!("there is no workspace '{workspace}' to start from"))?]
-        .book;
+        .metadata;
     let state = match checkpoint {
-        None => book.base().ok_or_else(|| format!("the workspace '{workspace}' has never been saved"))?,
-        Some(id) => book.checkpoints.iter().find(|state| state.summary().id == *id).ok_or_else(|| {
-            let kept: Vec<_> = book.checkpoints.iter().map(|state| state.summary().id).collect();
+        None => metadata.base().ok_or_else(|| format!("the workspace '{workspace}' has never been saved"))?,
+        Some(id) => metadata.checkpoints.iter().find(|state| state.summary().id == *id).ok_or_else(|| {
+            let kept: Vec<_> = metadata.checkpoints.iter().map(|state| state.summary().id).collect();
             format!("the workspace '{workspace}' has no checkpoint '{id}', only {kept:?}")
         })?,
     };
@@ -55,7 +55,7 @@ pub(super) fn find_saved<'a>(
     let Variable { dtype, shape, .. } = &saved.declaration.variable;
     Import::check_fit((*dtype, shape), (target.dtype, &target.shape))
         .map_err(|why| format!("{source} {why}"))?;
-    Ok((book, saved))
+    Ok((metadata, saved))
 }
 
 fn source_of(variable: &Variable) -> Option<&ImportSource> {

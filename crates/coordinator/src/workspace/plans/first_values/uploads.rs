@@ -6,7 +6,7 @@ use std::time::Duration;
 use stepwise_graph::{GraphError, Origin, Part, Step, TaskKind, Variable};
 use stepwise_ledger::change::Edit;
 use stepwise_ledger::manifest::{Serial, initializers_of};
-use stepwise_ledger::workspace::{Book, Upload, WorkspaceState};
+use stepwise_ledger::workspace::{Metadata, Upload, WorkspaceState};
 use stepwise_program::MachineId;
 use stepwise_protocol::client::{Error, Reply, SessionId};
 use stepwise_protocol::control::Command;
@@ -59,7 +59,7 @@ impl Uploads {
             cx.edit(workspace, Edit::Serial);
             cx.edit(
                 workspace,
-                Edit::BeginUpload(id, Upload { serial: cx.book(workspace).serial, session, bytes }),
+                Edit::BeginUpload(id, Upload { serial: cx.metadata(workspace).serial, session, bytes }),
             );
         }
         if cx.state(workspace).uploads[&id].session != session {
@@ -94,7 +94,7 @@ impl Uploads {
         let cost = budget.spend(&piece).map_err(Error::Invalid)?;
         // Its own serial number makes the name unique, whatever becomes of this leader.
         cx.edit(workspace, Edit::Serial);
-        let name = format!("{folder}{}.safetensors", cx.book(workspace).serial);
+        let name = format!("{folder}{}.safetensors", cx.metadata(workspace).serial);
         self.relayed.insert(cx.store(Some(workspace), StoreCall::WritePart(name, piece)), (caller, id, cost));
         Ok(())
     }
@@ -169,14 +169,14 @@ impl Uploads {
 
 /// Rule: uploads take room in the store, so a user's are bounded as their variables are.
 fn check_new_upload(cx: &Context, workspace: WorkspaceId, id: UploadId, bytes: u64) -> Result<(), Error> {
-    let (states, owner) = (&cx.ledger.workspaces, &cx.book(workspace).owner);
+    let (states, owner) = (&cx.ledger.workspaces, &cx.metadata(workspace).owner);
     // Agents know an upload by its id alone.
     if states.values().any(|state| state.uploads.contains_key(&id)) {
         return Err(Error::Invalid("another upload has the same id".into()));
     }
     let own = states
         .iter()
-        .filter(|(id, state)| **id == workspace || owner.is_some() && state.book.owner == *owner);
+        .filter(|(id, state)| **id == workspace || owner.is_some() && state.metadata.owner == *owner);
     let open: Vec<_> = own.flat_map(|(_, state)| state.uploads.values()).map(|upload| upload.bytes).collect();
     let memory =
         cx.whole_cluster().tasks.iter().map(|task| task.spec.memory_bytes).fold(0, u64::saturating_add);
@@ -205,7 +205,7 @@ fn grant_of(cx: &Context, workspace: WorkspaceId, id: UploadId, lease: Duration)
 }
 
 fn folder_of(state: &WorkspaceState, id: UploadId) -> Option<String> {
-    Some(format!("{}{}/", initializers_of(&state.book.folder), state.uploads.get(&id)?.serial))
+    Some(format!("{}{}/", initializers_of(&state.metadata.folder), state.uploads.get(&id)?.serial))
 }
 
 /// Machines with parameter tasks are sure to have the store.
@@ -222,8 +222,8 @@ fn uploaded_parts(variable: &Variable) -> &[Part] {
 }
 
 /// Rule: tasks read whatever parts a step names, so it may name only those of its own workspace.
-pub(super) fn check_ownership(book: &Book, step: &Step) -> Result<(), Error> {
-    let folder = initializers_of(&book.folder);
+pub(super) fn check_ownership(metadata: &Metadata, step: &Step) -> Result<(), Error> {
+    let folder = initializers_of(&metadata.folder);
     let mut parts = step.graph.variables().iter().flat_map(uploaded_parts);
     match parts.find(|part| !part.path.starts_with(&folder) || part.path.contains("..")) {
         Some(part) => Err(Error::Denied(format!("'{}' was not uploaded to this workspace", part.path))),
@@ -233,7 +233,7 @@ pub(super) fn check_ownership(book: &Book, step: &Step) -> Result<(), Error> {
 
 /// Whether these parts span all of a variable, and belong to an upload that has not ended, so that none has been deleted.
 pub(super) fn is_complete_and_kept(state: &WorkspaceState, variable: &Variable) -> bool {
-    let (parts, folder) = (uploaded_parts(variable), initializers_of(&state.book.folder));
+    let (parts, folder) = (uploaded_parts(variable), initializers_of(&state.metadata.folder));
     let kept: BTreeSet<_> = state.uploads.values().map(|upload| upload.serial).collect();
     parts.iter().map(|part| part.span.len()).sum::<usize>() == variable.sharding().rows
         && parts.iter().all(|part| Serial::under(&folder, &part.path).is_some_and(|it| kept.contains(&it)))

@@ -4,8 +4,8 @@ use stepwise_graph::Sharding;
 use stepwise_program::{Homes, MachineId, Standbys, TaskId};
 use stepwise_protocol::VariableId;
 
-use super::remedy::{Remedy, Room, gather, relieve_standbys, spread};
-use super::survey::{Survey, by_task};
+use super::load_sample::{LoadSample, by_task};
+use super::rebalance::{Rebalance, Room, gather, relieve_standbys, spread};
 
 const SHARDS: u32 = 8;
 const SHARD_ROWS: usize = 10_000;
@@ -39,11 +39,11 @@ impl Table {
         }
     }
 
-    /// Surveys a step that touches these rows, and applies the remedy, if there is one.
-    fn treat(&mut self, rows: &[usize], find: impl Fn(&Survey, &mut Room) -> Option<Remedy>) -> bool {
+    /// Samples a step that touches these rows, and applies the rebalance, if there is one.
+    fn treat(&mut self, rows: &[usize], find: impl Fn(&LoadSample, &mut Room) -> Option<Rebalance>) -> bool {
         let mut samples = vec![Vec::new(); self.homes.len()];
         rows.chunks(1).for_each(|row| samples[self.sharding.shard_of(row[0]) as usize].push((row, 1.0)));
-        let survey = Survey {
+        let load_sample = LoadSample {
             variables: vec![VariableId(0)],
             sharding: self.sharding.clone(),
             homes: &self.homes,
@@ -52,7 +52,9 @@ impl Table {
             seen: self.homes.iter().copied().collect(),
             samples,
         };
-        let Some(Remedy { cuts, homes, standbys }) = find(&survey, &mut self.room) else { return false };
+        let Some(Rebalance { cuts, homes, standbys }) = find(&load_sample, &mut self.room) else {
+            return false;
+        };
         assert!(self.sharding.allows(&cuts));
         let new = self.sharding.with_cuts(cuts);
         let old = (0..new.shards).map(|shard| self.sharding.shard_of(new.range(shard).start) as usize);
@@ -64,7 +66,7 @@ impl Table {
     }
 
     fn spread(&mut self, rows: &[usize]) -> bool {
-        self.treat(rows, |survey, room| spread(survey, LEAST, room))
+        self.treat(rows, |load_sample, room| spread(load_sample, LEAST, room))
     }
 
     /// The largest share of these rows that one task has, as a multiple of an even one.
@@ -88,7 +90,8 @@ fn any_hot_range_is_evened_out_at_once_and_then_left_alone() {
 fn the_cold_ends_of_a_shard_stay_where_they_are() {
     let mut table = Table::new();
     table.spread(&crowded(34_000..34_400));
-    let has_moved = |&shard: &u32| table.homes[shard as usize] != task(3) && table.sharding.is_offcut(shard);
+    let has_moved =
+        |&shard: &u32| table.homes[shard as usize] != task(3) && table.sharding.is_split_range(shard);
     let moved = (0..table.sharding.shards).filter(has_moved).map(|shard| table.sharding.range(shard).len());
     assert!((300..=400).contains(&moved.sum::<usize>()));
 }
@@ -102,9 +105,11 @@ fn nothing_is_done_that_would_not_help() {
 }
 
 #[test]
-fn offcuts_that_were_never_moved_are_moved_without_more_cuts() {
+fn split_ranges_that_were_never_moved_are_moved_without_more_cuts() {
     let (mut table, rows) = (Table::new(), crowded(0..10_000));
-    table.treat(&rows, |survey, room| Some(Remedy { homes: [].into(), ..spread(survey, LEAST, room)? }));
+    table.treat(&rows, |load_sample, room| {
+        Some(Rebalance { homes: [].into(), ..spread(load_sample, LEAST, room)? })
+    });
     let cuts = table.sharding.cuts().clone();
     assert!(table.spread(&rows) && *table.sharding.cuts() == cuts);
     assert!(table.imbalance(&rows, |shard| table.homes[shard]) < 2.0);
@@ -114,7 +119,7 @@ fn offcuts_that_were_never_moved_are_moved_without_more_cuts() {
 fn standbys_follow_their_homes() {
     let (mut table, rows) = (Table::new(), crowded(0..10_000));
     table.spread(&rows);
-    let relieve = |survey: &Survey, room: &mut Room| relieve_standbys(survey, LEAST, room);
+    let relieve = |load_sample: &LoadSample, room: &mut Room| relieve_standbys(load_sample, LEAST, room);
     assert!(table.treat(&rows, relieve) && !table.treat(&rows, relieve));
     assert!(table.imbalance(&rows, |shard| table.standbys[shard][0]) < 2.0);
     assert!(table.homes.iter().zip(&table.standbys).all(|(home, others)| home.machine != others[0].machine));
@@ -127,8 +132,8 @@ fn a_hot_spot_can_wander_for_ever() {
         let first = turn * 3 % SHARDS as usize * SHARD_ROWS + turn * 200;
         let rows = crowded(first..first + 150);
         assert!(table.spread(&rows), "turn {turn}");
-        table.treat(&rows, |survey, room| relieve_standbys(survey, LEAST, room));
-        assert!((0..4).any(|_| !table.treat(&rows, |survey, room| gather(survey, LEAST, room))));
+        table.treat(&rows, |load_sample, room| relieve_standbys(load_sample, LEAST, room));
+        assert!((0..4).any(|_| !table.treat(&rows, |load_sample, room| gather(load_sample, LEAST, room))));
         assert!(table.imbalance(&rows, |shard| table.homes[shard]) < 2.0, "turn {turn}");
     }
 }

@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 
 use super::hypergraph::{Hypergraph, Net, Vertex};
 use super::timing::PHASES;
-use crate::place::Dice;
+use crate::place::Rng;
 use crate::place::singles::problem::Problem;
 
 /// A cluster fills at most this share of a task: in all, and in any one phase.
@@ -25,14 +25,14 @@ pub(super) fn coarsen(
     graph: &Hypergraph,
     period: f64,
     grain: f32,
-    dice: &mut Dice,
+    rng: &mut Rng,
 ) -> Option<(Vec<u32>, Hypergraph)> {
     let count = graph.vertices.len();
     let (parents, clusters) = (vec![ALONE; count], Vec::new());
     let mut merger =
         Merger { problem, graph, period, grain, parents, clusters, overlaps: FxHashMap::default() };
     // The lightest go first, so that small operations join the large ones that they serve.
-    let weight = |vertex: usize| graph.vertices[vertex].load.total() * (64 + dice.below(64)) as f32;
+    let weight = |vertex: usize| graph.vertices[vertex].load.total() * (64 + rng.below(64)) as f32;
     let mut order: Vec<(f32, usize)> = (0..count).map(weight).zip(0..).collect();
     order.sort_by(|a, b| a.0.total_cmp(&b.0));
     order.into_iter().for_each(|(_, vertex)| merger.visit(vertex));

@@ -17,7 +17,7 @@ use timing::Timing;
 
 use super::Assignment;
 use super::problem::Problem;
-use crate::place::Dice;
+use crate::place::Rng;
 
 /// Visits to vertices at the coarsest level, where they do most good, and sweeps at each of the others.
 const COARSE_VISITS: usize = 6000;
@@ -37,7 +37,7 @@ pub(super) struct Partitioner<'a> {
     finest: Hypergraph,
     /// No assignment has a shorter period.
     pub least_seconds: f64,
-    dice: Dice,
+    rng: Rng,
 }
 
 /// An assignment, and the clusters that it was made of.
@@ -55,24 +55,24 @@ impl<'a> Partitioner<'a> {
             finest: Hypergraph::new(problem, &timing, CHAIN_WEIGHT),
             least_seconds: timing.least_seconds,
             timing,
-            dice: Dice(1),
+            rng: Rng(1),
         }
     }
 
     /// Aims at tasks that are each busy for about `period`. A longer one uses fewer, and sends less.
     pub fn partition(&mut self, period: f64) -> Partition {
-        let coarser = levels(self.problem, &self.finest, period, &GRAINS, &mut self.dice);
+        let coarser = levels(self.problem, &self.finest, period, &GRAINS, &mut self.rng);
         let graph_at = |level: usize| level.checked_sub(1).map_or(&self.finest, |below| &coarser[below].1);
         let coarsest = graph_at(coarser.len());
         let mut seating = Seating::new(self.problem, coarsest, period);
         seating.anneal(
             coarsest,
             (COARSE_VISITS / coarsest.vertices.len().max(1)).max(FINE_SWEEPS),
-            &mut self.dice,
+            &mut self.rng,
         );
         for (level, (parents, _)) in coarser.iter().enumerate().rev() {
             seating.tasks = parents.iter().map(|&parent| seating.tasks[parent as usize]).collect();
-            (0..FINE_SWEEPS).for_each(|_| seating.sweep(graph_at(level), 0.0, &mut self.dice));
+            (0..FINE_SWEEPS).for_each(|_| seating.sweep(graph_at(level), 0.0, &mut self.rng));
         }
         let units = self.problem.units.len();
         Partition { assignment: seating.tasks[..units].to_vec(), levels: clusters(units, &coarser) }
@@ -81,7 +81,7 @@ impl<'a> Partitioner<'a> {
     /// Merges only what is not worth running side by side, and deals those clusters out to several numbers of tasks.
     pub fn deal(&mut self, period: f64) -> Vec<Partition> {
         let (problem, finest) = (self.problem, Hypergraph::new(self.problem, &self.timing, 0.0));
-        let coarser = levels(problem, &finest, period, &[1.0], &mut self.dice);
+        let coarser = levels(problem, &finest, period, &[1.0], &mut self.rng);
         let levels = clusters(problem.units.len(), &coarser);
         let Some(((_, graph), clusters)) = coarser.last().zip(levels.last()) else { return Vec::new() };
         let dealer = Dealer::new(problem, graph, &self.timing, clusters);
@@ -95,11 +95,11 @@ impl<'a> Partitioner<'a> {
     }
 }
 
-fn levels(problem: &Problem, finest: &Hypergraph, period: f64, grains: &[f32], dice: &mut Dice) -> Levels {
+fn levels(problem: &Problem, finest: &Hypergraph, period: f64, grains: &[f32], rng: &mut Rng) -> Levels {
     let mut levels = Levels::new();
     for &grain in grains {
         while let graph = levels.last().map_or(finest, |level| &level.1)
-            && let Some(level) = coarsen::coarsen(problem, graph, period, grain, dice)
+            && let Some(level) = coarsen::coarsen(problem, graph, period, grain, rng)
         {
             levels.push(level);
         }

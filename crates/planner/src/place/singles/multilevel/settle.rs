@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::hypergraph::{Hypergraph, Vertex};
 use super::timing::{Load, PHASES};
 use crate::fan::ranges;
-use crate::place::Dice;
+use crate::place::Rng;
 use crate::place::singles::problem::Problem;
 
 const UNSEATED: usize = usize::MAX;
@@ -77,12 +77,12 @@ impl<'a> Seating<'a> {
     }
 
     /// Seats the vertices in the order of the graph, and then shakes them less and less.
-    pub fn anneal(&mut self, graph: &Hypergraph, sweeps: usize, dice: &mut Dice) {
-        self.sweep(graph, 0.0, dice);
-        (0..sweeps).rev().for_each(|left| self.sweep(graph, FIRST_NOISE * left as f32 / sweeps as f32, dice));
+    pub fn anneal(&mut self, graph: &Hypergraph, sweeps: usize, rng: &mut Rng) {
+        self.sweep(graph, 0.0, rng);
+        (0..sweeps).rev().for_each(|left| self.sweep(graph, FIRST_NOISE * left as f32 / sweeps as f32, rng));
     }
 
-    pub fn sweep(&mut self, graph: &Hypergraph, noise: f32, dice: &mut Dice) {
+    pub fn sweep(&mut self, graph: &Hypergraph, noise: f32, rng: &mut Rng) {
         for (index, vertex) in graph.vertices.iter().enumerate().filter(|(_, vertex)| vertex.tasks.len() > 1)
         {
             let old = std::mem::replace(&mut self.tasks[index], UNSEATED);
@@ -93,11 +93,10 @@ impl<'a> Seating<'a> {
             }
             let at_stake = self.feel_pulls(graph, index);
             for _ in 0..STRANGERS {
-                let task = vertex.tasks[dice.below(vertex.tasks.len())];
+                let task = vertex.tasks[rng.below(vertex.tasks.len())];
                 self.machine_pulls.add(self.problem.machine_of[task], u32::MAX - 1, 0.0);
             }
-            let task =
-                self.best_task(vertex, noise * at_stake, dice).unwrap_or_else(|| self.roomiest(vertex));
+            let task = self.best_task(vertex, noise * at_stake, rng).unwrap_or_else(|| self.roomiest(vertex));
             self.seat(index, vertex, task);
             self.task_pulls.clear();
             self.machine_pulls.clear();
@@ -128,10 +127,10 @@ impl<'a> Seating<'a> {
         at_stake
     }
 
-    fn best_task(&self, vertex: &Vertex, noise: f32, dice: &mut Dice) -> Option<usize> {
+    fn best_task(&self, vertex: &Vertex, noise: f32, rng: &mut Rng) -> Option<usize> {
         let mut best = (f32::INFINITY, None);
         for &machine in &self.machine_pulls.touched {
-            let luck = if noise > 0.0 { noise * dice.below(1024) as f32 / 1024.0 } else { 0.0 };
+            let luck = if noise > 0.0 { noise * rng.below(1024) as f32 / 1024.0 } else { 0.0 };
             let (members, base) = (&self.members[machine], luck - self.machine_pulls.seconds[machine]);
             let allowed = &vertex.tasks[vertex.tasks.partition_point(|&task| task < members.start)..];
             for &task in allowed.iter().take_while(|&&task| task < members.end) {

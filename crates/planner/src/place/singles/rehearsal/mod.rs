@@ -8,7 +8,7 @@ use play::Player;
 
 use super::Assignment;
 use super::problem::{Problem, Spot};
-use crate::place::Dice;
+use crate::place::Rng;
 
 /// The stints to simulate, over all moves.
 const EFFORT: usize = 10_000_000;
@@ -28,7 +28,7 @@ pub(super) fn rehearse(problem: &Problem, clusters: &[u32], assignment: &[usize]
         .for_each(|(unit, &task)| bytes[task] = bytes[task].saturating_add(unit.bytes));
     let (moved, used, ends, critical) = Default::default();
     let mut search =
-        Search { problem, outline: &outline, spots, bytes, dice: Dice(2), moved, used, ends, critical };
+        Search { problem, outline: &outline, spots, bytes, rng: Rng(2), moved, used, ends, critical };
     let spots = search.anneal();
     let task =
         |(&block, &old): (&usize, &usize)| if let Spot::Task(task) = spots[block] { task } else { old };
@@ -42,7 +42,7 @@ struct Search<'a> {
     spots: Vec<Spot>,
     /// For each task.
     bytes: Vec<u64>,
-    dice: Dice,
+    rng: Rng,
     /// The blocks of the move on trial, and where they were.
     moved: Vec<(usize, usize)>,
     // Of the last move that was kept:
@@ -63,7 +63,7 @@ impl Search<'_> {
         self.note(&player);
         for left in (0..moves).rev() {
             if self.propose().is_some() {
-                let luck = -((1 + self.dice.below(1024)) as f64 / 1024.0).ln();
+                let luck = -((1 + self.rng.below(1024)) as f64 / 1024.0).ln();
                 let tried = player.play(&self.spots);
                 if tried < cost * (1.0 + FIRST_HEAT * luck * left as f64 / moves as f64) {
                     cost = tried;
@@ -101,8 +101,8 @@ impl Search<'_> {
 
     /// Makes a move, or part of one that has turned out to be impossible.
     fn propose(&mut self) -> Option<()> {
-        let anyone = self.dice.below(self.spots.len());
-        let block = self.dice.pick(&self.critical).filter(|_| self.dice.below(3) == 0).unwrap_or(anyone);
+        let anyone = self.rng.below(self.spots.len());
+        let block = self.rng.pick(&self.critical).filter(|_| self.rng.below(3) == 0).unwrap_or(anyone);
         let source = self.task(block)?;
         let target = self.target(block).filter(|&target| target != source)?;
         let on = |task| {
@@ -112,7 +112,7 @@ impl Search<'_> {
         let (ends, then) = (&self.ends, self.ends[block]);
         let apart = |other: &usize| (ends[*other] - then).abs();
         let rival = coming.iter().copied().min_by(|a, b| apart(a).total_cmp(&apart(b)));
-        match self.dice.below(8) {
+        match self.rng.below(8) {
             ..3 => (going, coming) = (vec![block], Vec::new()),
             3..5 => (going, coming) = (vec![block], Vec::from_iter(rival)),
             // The two tasks change places from this time on, or up to it.
@@ -139,20 +139,20 @@ impl Search<'_> {
 
     /// A neighbour's task, one on a neighbour's machine, or any that is in use.
     fn target(&mut self, block: usize) -> Option<usize> {
-        let neighbour = self.dice.pick(&self.outline.blocks[block].neighbours);
+        let neighbour = self.rng.pick(&self.outline.blocks[block].neighbours);
         let task = self.task(neighbour?)?;
-        match self.dice.below(8) {
+        match self.rng.below(8) {
             ..4 => Some(task),
             4..7 => {
                 let machines = &self.problem.machine_of;
                 let [first, end] =
                     [0, 1].map(|past| machines.partition_point(|&other| other < machines[task] + past));
-                let picks = [(); 2].map(|()| first + self.dice.below(end - first));
+                let picks = [(); 2].map(|()| first + self.rng.below(end - first));
                 picks
                     .into_iter()
                     .min_by(|&a, &b| self.problem.slowness[a].total_cmp(&self.problem.slowness[b]))
             }
-            _ => self.dice.pick(&self.used),
+            _ => self.rng.pick(&self.used),
         }
     }
 

@@ -21,7 +21,7 @@ impl Workspace {
         }
         let (roster, state) = (cx.roster(self.id), cx.state(self.id));
         let charge = |task: TaskId, shard: ShardId, lagging_at: Option<Version>| {
-            let entry = &state.book.catalog[&shard.variable];
+            let entry = &state.metadata.catalog[&shard.variable];
             let (rows, version) =
                 (entry.sharding().range(shard.index), lagging_at.unwrap_or(entry.version_of(shard.index)));
             let restored_from = state.saving.restored_from(shard, version);
@@ -44,11 +44,11 @@ impl Workspace {
     }
 
     pub fn announce_epoch(&mut self, cx: &mut Context) {
-        let book = cx.book(self.id);
-        self.shards.follow(book);
+        let metadata = cx.metadata(self.id);
+        self.shards.follow(metadata);
         self.shards.holders.clear();
         let mut machines: Vec<_> = std::mem::take(&mut self.shards.entered).into_keys().collect();
-        machines.extend(book.machines());
+        machines.extend(metadata.machines());
         machines.into_iter().for_each(|machine| self.enter(cx, machine));
     }
 
@@ -67,7 +67,7 @@ impl Workspace {
         self.order.broken |= self.copies.lagging.hear(state, task, missing);
         let (mut lost, mut failovers) = (None, Vec::new());
         for (_, shard) in roster.on(task.machine).filter(|&(holder, _)| holder == task) {
-            let (entry, index) = (&state.book.catalog[&shard.variable], shard.index);
+            let (entry, index) = (&state.metadata.catalog[&shard.variable], shard.index);
             if self.shards.states[&(shard, task)] != State::Unknown {
             } else if !missing.contains(&shard) {
                 self.shards.states.insert((shard, task), State::Held);
@@ -97,8 +97,8 @@ impl Workspace {
     }
 
     /// Whether tasks that will soon answer have yet to say if they still hold their shards.
-    pub fn is_calling_roll(&self, cx: &Context) -> bool {
-        let catalog = &cx.book(self.id).catalog;
+    pub fn is_taking_inventory(&self, cx: &Context) -> bool {
+        let catalog = &cx.metadata(self.id).catalog;
         let mut unknown = self.shards.states.iter().filter(|(_, state)| **state == State::Unknown);
         unknown.any(|((shard, task), _)| {
             !catalog[&shard.variable].is_pristine() && (!cx.members.assembled || cx.outage(*task).is_none())

@@ -3,10 +3,10 @@
 use stepwise_program::Placer;
 
 /// A SplitMix64 generator.
-pub(crate) struct Dice(pub u64);
+pub(crate) struct Rng(pub u64);
 
-impl Dice {
-    /// Only the random placer has dice.
+impl Rng {
+    /// Only the random placer has a generator.
     pub fn of(placer: Placer) -> Option<Self> {
         if let Placer::Random(seed) = placer { Some(Self(seed)) } else { None }
     }

@@ -45,9 +45,9 @@ pub(super) fn take_up(workspace: WorkspaceId, charges: &[Charge], shards: &mut S
                 None => others.push(charge),
             }
         }
-        let mut scraps = Scraps::of(held.into_values(), &others);
+        let mut fragments = Fragments::of(held.into_values(), &others);
         for Charge { shard, rows, version, .. } in others {
-            if let Some(Ok((value, marks))) = scraps.take(rows) {
+            if let Some(Ok((value, marks))) = fragments.take(rows) {
                 shards.insert((workspace, *shard), Shard::with_marks(rows.start, value, *version, marks));
             }
         }
@@ -69,11 +69,11 @@ fn by_first_row(shards: Vec<Shard>) -> BTreeMap<usize, Shard> {
 }
 
 /// Runs of one variable's rows, by their first. None crosses the edge of a shard that is wanted.
-struct Scraps(BTreeMap<usize, (Tensor, Marks)>);
+struct Fragments(BTreeMap<usize, (Tensor, Marks)>);
 
-impl Scraps {
+impl Fragments {
     fn of(shards: impl Iterator<Item = Shard>, wanted: &[&Charge]) -> Self {
-        let mut scraps = BTreeMap::new();
+        let mut fragments = BTreeMap::new();
         for shard in shards.filter(|_| !wanted.is_empty()) {
             let rows = shard.rows();
             let edges = wanted.iter().flat_map(|charge| [charge.rows.start, charge.rows.end]);
@@ -90,9 +90,9 @@ impl Scraps {
                 // What cannot be had is reported missing, like any other loss.
                 _ => shard.into_value().into_portions(&lengths).unwrap_or_default(),
             };
-            scraps.extend(edges.into_iter().zip(portions.into_iter().zip(marks)));
+            fragments.extend(edges.into_iter().zip(portions.into_iter().zip(marks)));
         }
-        Self(scraps)
+        Self(fragments)
     }
 
     /// `None` unless all the rows are here.

@@ -32,7 +32,7 @@ struct Call {
 }
 
 /// Kernels that run one after another, for inputs of just the forms that they were prepared for.
-pub struct Routine {
+pub struct FusedKernel {
     inputs: Vec<Form>,
     constants: Vec<u64>,
     scratch_bytes: usize,
@@ -42,7 +42,7 @@ pub struct Routine {
     outputs: Vec<(usize, Form)>,
 }
 
-impl Routine {
+impl FusedKernel {
     /// Whether it was prepared for these.
     pub fn takes(&self, inputs: &[Tensor]) -> bool {
         inputs.len() == self.inputs.len() && self.inputs.iter().zip(inputs).all(|(form, x)| form.fits(x))

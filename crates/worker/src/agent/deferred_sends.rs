@@ -41,7 +41,7 @@ impl Hold {
 }
 
 #[derive(Default)]
-pub(super) struct Layby {
+pub(super) struct DeferredSends {
     waiting: Vec<(Place, Transfer)>,
     waiting_bytes: usize,
     /// What has gone by for later steps since those began to wait.
@@ -52,7 +52,7 @@ fn bytes(transfer: &Transfer) -> usize {
     transfer.tensors.iter().map(|tensor| tensor.bytes().len()).sum()
 }
 
-impl Layby {
+impl DeferredSends {
     pub fn is_empty(&self) -> bool {
         self.waiting.is_empty()
     }

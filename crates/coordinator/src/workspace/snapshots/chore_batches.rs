@@ -16,13 +16,13 @@ use crate::workspace::faults::Fault;
 
 stepwise_tensor::id! {
     /// A save's or a read's work on the shards.
-    ErrandId(u64)
+    ChoreBatchId(u64)
 }
 
 /// How soon a task that lacked its shard is asked again. By then the leader has usually learnt why.
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
-/// An errand's business with one shard.
+/// A chore batch's business with one shard.
 #[derive(Debug)]
 pub struct Leg {
     pub shard: ShardId,
@@ -33,7 +33,7 @@ pub struct Leg {
 }
 
 #[derive(Debug)]
-struct Errand {
+struct ChoreBatch {
     legs: Vec<Leg>,
     unsent: Vec<usize>,
     outstanding: usize,
@@ -42,7 +42,7 @@ struct Errand {
     looked_at: Duration,
     /// The last chore that failed, and when.
     failure: Option<(ChoreError, Duration)>,
-    /// The legs that the store has failed. They are sent again when [`Errands::pass_news_of_store`] says so.
+    /// The legs that the store has failed. They are sent again when [`ChoreBatches::pass_news_of_store`] says so.
     stalled: Vec<usize>,
     /// What has happened at the store since that was last called: the bytes of each success, or a failure.
     store_news: Vec<Result<u64, String>>,
@@ -51,12 +51,12 @@ struct Errand {
 }
 
 #[derive(Debug, Default)]
-pub struct Errands {
-    errands: BTreeMap<ErrandId, Errand>,
-    chores: BTreeMap<ChoreId, (TaskId, ErrandId, usize)>,
+pub struct ChoreBatches {
+    chore_batches: BTreeMap<ChoreBatchId, ChoreBatch>,
+    chores: BTreeMap<ChoreId, (TaskId, ChoreBatchId, usize)>,
 }
 
-impl Errand {
+impl ChoreBatch {
     fn note_progress(&mut self, leg: usize, progress: SaveProgress) {
         let before = self.progress.insert(leg, progress).unwrap_or_default();
         if progress.written_bytes > before.written_bytes {
@@ -69,13 +69,13 @@ impl Errand {
     }
 }
 
-impl Errands {
-    pub fn start(&mut self, cx: &mut Context, legs: Vec<Leg>, patience: Patience) -> ErrandId {
-        let id = ErrandId(cx.fresh_id());
+impl ChoreBatches {
+    pub fn start(&mut self, cx: &mut Context, legs: Vec<Leg>, patience: Patience) -> ChoreBatchId {
+        let id = ChoreBatchId(cx.fresh_id());
         let unsent = (0..legs.len()).collect();
         let (failure, stalled, store_news, progress) = Default::default();
         let looked_at = cx.now;
-        let errand = Errand {
+        let chore_batch = ChoreBatch {
             legs,
             unsent,
             outstanding: 0,
@@ -86,111 +86,124 @@ impl Errands {
             store_news,
             progress,
         };
-        self.errands.insert(id, errand);
+        self.chore_batches.insert(id, chore_batch);
         id
     }
 
-    pub fn cancel(&mut self, cx: &mut Context, id: ErrandId) {
-        self.errands.remove(&id);
-        for (chore, _) in self.chores.extract_if(.., |_, (_, errand, _)| *errand == id) {
+    pub fn cancel(&mut self, cx: &mut Context, id: ChoreBatchId) {
+        self.chore_batches.remove(&id);
+        for (chore, _) in self.chores.extract_if(.., |_, (_, chore_batch, _)| *chore_batch == id) {
             cx.chores.remove(&chore);
         }
     }
 
-    pub fn has_found_spent(&self, id: ErrandId) -> bool {
-        self.errands.get(&id).is_some_and(|errand| matches!(errand.failure, Some((ChoreError::Spent, _))))
+    pub fn has_found_spent(&self, id: ChoreBatchId) -> bool {
+        self.chore_batches
+            .get(&id)
+            .is_some_and(|chore_batch| matches!(chore_batch.failure, Some((ChoreError::Spent, _))))
     }
 
     /// Tells `watch` how the store has treated a save's chores, and lets those that it failed go again if it is time.
-    pub fn pass_news_of_store(&mut self, id: ErrandId, watch: &mut StoreWatch, now: Duration) {
-        let errand = self.errands.get_mut(&id).expect("an errand is run until it ends");
-        for news in errand.store_news.drain(..) {
+    pub fn pass_news_of_store(&mut self, id: ChoreBatchId, watch: &mut StoreWatch, now: Duration) {
+        let chore_batch = self.chore_batches.get_mut(&id).expect("a chore batch is run until it ends");
+        for news in chore_batch.store_news.drain(..) {
             match news {
                 Ok(bytes) => watch.note_success(bytes, now),
                 Err(why) => watch.note_failure(why, now),
             }
         }
-        if errand.outstanding == 0 {
+        if chore_batch.outstanding == 0 {
             watch.note_idle(now);
         }
         if watch.may_retry(now) {
-            errand.unsent.splice(..0, errand.stalled.drain(..));
+            chore_batch.unsent.splice(..0, chore_batch.stalled.drain(..));
         }
     }
 
-    pub fn progress(&self, id: ErrandId) -> SaveProgress {
-        let legs = || self.errands.get(&id).into_iter().flat_map(|errand| errand.progress.values());
+    pub fn progress(&self, id: ChoreBatchId) -> SaveProgress {
+        let legs =
+            || self.chore_batches.get(&id).into_iter().flat_map(|chore_batch| chore_batch.progress.values());
         let written_bytes = legs().map(|leg| leg.written_bytes).sum();
         SaveProgress { written_bytes, left_bytes: legs().map(|leg| leg.left_bytes).sum() }
     }
 
     pub fn save_progressed(&mut self, chore: ChoreId, progress: SaveProgress) {
         if let Some((_, id, leg)) = self.chores.get(&chore)
-            && let Some(errand) = self.errands.get_mut(id)
+            && let Some(chore_batch) = self.chore_batches.get_mut(id)
         {
-            errand.note_progress(*leg, progress);
+            chore_batch.note_progress(*leg, progress);
         }
     }
 
     pub fn clear(&mut self, cx: &mut Context) {
-        self.errands.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.cancel(cx, id));
+        self.chore_batches.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.cancel(cx, id));
     }
 
     /// Takes back the chores that a fault has ended, to give them again when their shards are back.
     pub fn interrupt(&mut self, cx: &mut Context, fault: Fault) {
         for (chore, (_, id, leg)) in self.chores.extract_if(.., |_, (task, ..)| fault.stops(*task)) {
             cx.chores.remove(&chore);
-            let errand = self.errands.get_mut(&id).expect("cancelling an errand forgets its chores");
-            errand.outstanding -= 1;
-            errand.unsent.push(leg);
+            let chore_batch =
+                self.chore_batches.get_mut(&id).expect("cancelling a chore batch forgets its chores");
+            chore_batch.outstanding -= 1;
+            chore_batch.unsent.push(leg);
         }
     }
 
     pub fn chore_ended(&mut self, chore: ChoreId, outcome: Result<ChoreOutput, ChoreError>, now: Duration) {
         let Some((_, id, leg)) = self.chores.remove(&chore) else { return };
-        let errand = self.errands.get_mut(&id).expect("cancelling an errand forgets its chores");
-        errand.outstanding -= 1;
+        let chore_batch =
+            self.chore_batches.get_mut(&id).expect("cancelling a chore batch forgets its chores");
+        chore_batch.outstanding -= 1;
         match outcome {
             Ok(output) => {
                 if let ChoreOutput::Saved { parts, .. } = &output {
                     let written_bytes = parts.iter().map(|part| part.bytes).sum();
-                    errand.note_progress(leg, SaveProgress { written_bytes, left_bytes: 0 });
+                    chore_batch.note_progress(leg, SaveProgress { written_bytes, left_bytes: 0 });
                 }
-                errand.legs[leg].output = Some(output);
-                errand.patience = Patience::new(now);
+                chore_batch.legs[leg].output = Some(output);
+                chore_batch.patience = Patience::new(now);
             }
             Err(ChoreError::Store(why)) => {
-                errand.stalled.push(leg);
-                errand.store_news.push(Err(why));
+                chore_batch.stalled.push(leg);
+                chore_batch.store_news.push(Err(why));
             }
             Err(error) => {
-                errand.unsent.push(leg);
-                errand.failure = Some((error, now));
+                chore_batch.unsent.push(leg);
+                chore_batch.failure = Some((error, now));
             }
         }
     }
 }
 
 impl Workspace {
-    /// Sends the chores that can be sent. Once the errand is over, forgets it and gives its outcome.
-    pub(super) fn run_errand(&mut self, cx: &mut Context, id: ErrandId) -> Option<Result<Vec<Leg>, Error>> {
-        let mut errand = self.errands.errands.remove(&id).expect("an errand is run until it ends");
-        let progress = match &errand.failure {
+    /// Sends the chores that can be sent. Once the chore batch is over, forgets it and gives its outcome.
+    pub(super) fn run_chore_batch(
+        &mut self,
+        cx: &mut Context,
+        id: ChoreBatchId,
+    ) -> Option<Result<Vec<Leg>, Error>> {
+        let mut chore_batch =
+            self.chore_batches.chore_batches.remove(&id).expect("a chore batch is run until it ends");
+        let progress = match &chore_batch.failure {
             Some((error @ ChoreError::Gone, at)) if cx.now - *at < RETRY_AFTER => {
                 Err(Wait::Trouble(*at, error.to_string()))
             }
-            Some((ChoreError::Gone, _)) | None => self.send_legs(cx, id, &mut errand),
+            Some((ChoreError::Gone, _)) | None => self.send_legs(cx, id, &mut chore_batch),
             Some((ChoreError::Invalid(why), _)) => Err(Wait::Hopeless(Error::Invalid(why.clone()))),
             Some((error, _)) => Err(Wait::Hopeless(Error::Checkpoint(error.to_string()))),
         };
         let progress = progress.inspect_err(|wait| self.note_wait(cx, wait));
-        if let Some(error) = progress.err().and_then(|wait| errand.patience.bear(wait, cx)) {
-            self.errands.cancel(cx, id);
+        if let Some(error) = progress.err().and_then(|wait| chore_batch.patience.bear(wait, cx)) {
+            self.chore_batches.cancel(cx, id);
             Some(Err(error))
-        } else if errand.unsent.is_empty() && errand.stalled.is_empty() && errand.outstanding == 0 {
-            Some(Ok(errand.legs))
+        } else if chore_batch.unsent.is_empty()
+            && chore_batch.stalled.is_empty()
+            && chore_batch.outstanding == 0
+        {
+            Some(Ok(chore_batch.legs))
         } else {
-            self.errands.errands.insert(id, errand);
+            self.chore_batches.chore_batches.insert(id, chore_batch);
             None
         }
     }
@@ -199,7 +212,7 @@ impl Workspace {
     pub(super) fn cancel_saves_on_tasks(&mut self, cx: &mut Context) {
         let (workspace, store, version) = (self.id, cx.ledger.store, Version::default());
         let tasks: BTreeSet<_> =
-            cx.book(self.id).catalog.values().flat_map(|it| it.holdings()).map(|it| it.1).collect();
+            cx.metadata(self.id).catalog.values().flat_map(|it| it.holdings()).map(|it| it.1).collect();
         for task in tasks {
             let (id, shard) = (ChoreId(cx.fresh_id()), ShardId { variable: VariableId(0), index: 0 });
             let order = ChoreOrder {
@@ -216,33 +229,38 @@ impl Workspace {
     }
 
     /// Those that there is no room for are looked at only now and then, and not each time that a chore ends.
-    fn send_legs(&mut self, cx: &mut Context, id: ErrandId, errand: &mut Errand) -> Result<(), Wait> {
-        let is_thorough = cx.now - errand.looked_at >= RETRY_AFTER;
+    fn send_legs(
+        &mut self,
+        cx: &mut Context,
+        id: ChoreBatchId,
+        chore_batch: &mut ChoreBatch,
+    ) -> Result<(), Wait> {
+        let is_thorough = cx.now - chore_batch.looked_at >= RETRY_AFTER;
         if is_thorough {
-            errand.looked_at = cx.now;
+            chore_batch.looked_at = cx.now;
         }
-        let (mut unsent, mut waits) = (std::mem::take(&mut errand.unsent).into_iter(), Vec::new());
-        while (is_thorough || !errand.is_full(cx))
+        let (mut unsent, mut waits) = (std::mem::take(&mut chore_batch.unsent).into_iter(), Vec::new());
+        while (is_thorough || !chore_batch.is_full(cx))
             && let Some(leg) = unsent.next()
         {
-            waits.push(self.send_leg(cx, id, errand, leg));
+            waits.push(self.send_leg(cx, id, chore_batch, leg));
         }
-        errand.unsent.extend(unsent);
+        chore_batch.unsent.extend(unsent);
         Wait::gravest(waits)
     }
 
     fn send_leg(
         &mut self,
         cx: &mut Context,
-        id: ErrandId,
-        errand: &mut Errand,
+        id: ChoreBatchId,
+        chore_batch: &mut ChoreBatch,
         index: usize,
     ) -> Result<(), Wait> {
-        let leg = &errand.legs[index];
+        let leg = &chore_batch.legs[index];
         let home =
-            self.find_version(cx, leg.shard, leg.version).inspect_err(|_| errand.unsent.push(index))?;
-        if leg.chore.is_some() && errand.is_full(cx) {
-            errand.unsent.push(index);
+            self.find_version(cx, leg.shard, leg.version).inspect_err(|_| chore_batch.unsent.push(index))?;
+        if leg.chore.is_some() && chore_batch.is_full(cx) {
+            chore_batch.unsent.push(index);
         } else if let Some(mut chore) = leg.chore.clone() {
             let term = cx.leadership.term;
             let chore = self.give_chore(cx, home, (leg.shard, leg.version), |id| {
@@ -252,8 +270,8 @@ impl Workspace {
                 }
                 chore
             });
-            self.errands.chores.insert(chore, (home, id, index));
-            errand.outstanding += 1;
+            self.chore_batches.chores.insert(chore, (home, id, index));
+            chore_batch.outstanding += 1;
         }
         Ok(())
     }

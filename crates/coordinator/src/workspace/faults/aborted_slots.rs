@@ -1,10 +1,10 @@
 //! Keeps failed and cancelled steps from starving a long one.
 //!
-//! Such a step leaves a *wreck* in the order: a slot that never commits, and holds up its session and whatever uses its
+//! Such a step leaves an *aborted slot* in the order: a slot that never commits, and holds up its session and whatever uses its
 //! writes. Only the end of the epoch clears it, and that restarts every running step. So it is put off while a step
-//! that has been restarted again and again is running ahead of the wreck.
+//! that has been restarted again and again is running ahead of the aborted slot.
 //!
-//! That step may never end. Its *shelter* therefore lasts only twice as long as its longest attempt, and wrecks are
+//! That step may never end. Its *protection* therefore lasts only twice as long as its longest attempt, and aborted slots are
 //! then cleared at once for as long as they were kept waiting. No fault ever waits for it.
 
 use std::time::Duration;
@@ -14,28 +14,28 @@ use crate::wait::Patience;
 use crate::workspace::Workspace;
 use crate::workspace::steps::{Item, Job, Slot};
 
-/// A step that has been restarted this often is sheltered.
-const RESTARTS_TO_SHELTER: u32 = 2;
-/// How long other sessions wait for it to be launched first, since a wreck ahead of it cannot wait for it.
+/// A step that has been restarted this often is protected.
+const RESTARTS_TO_PROTECT: u32 = 2;
+/// How long other sessions wait for it to be launched first, since an aborted slot ahead of it cannot wait for it.
 const HEAD_START: Duration = Duration::from_secs(1);
 
 /// What the ends of epochs have cost one step.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Setbacks {
+pub struct RestartCosts {
     restarts: u32,
     longest_attempt: Duration,
     restarted_at: Duration,
 }
 
 #[derive(Debug, Default)]
-pub struct Wrecks {
+pub struct AbortedSlots {
     /// When the first was left, if there are any.
     since: Option<Duration>,
-    /// No step is sheltered before this.
+    /// No step is protected before this.
     rested_at: Duration,
 }
 
-impl Setbacks {
+impl RestartCosts {
     /// One that was next to be launched has been set back too, since its machines must enter the new epoch first.
     pub fn note_restart(&mut self, ran_for: Duration, now: Duration) {
         self.restarts = self.restarts.saturating_add(1);
@@ -43,15 +43,15 @@ impl Setbacks {
     }
 
     pub fn has_head_start(&self, now: Duration) -> bool {
-        self.restarts >= RESTARTS_TO_SHELTER && now - self.restarted_at < HEAD_START
+        self.restarts >= RESTARTS_TO_PROTECT && now - self.restarted_at < HEAD_START
     }
 
-    fn shelter(&self) -> Duration {
-        if self.restarts >= RESTARTS_TO_SHELTER { 2 * self.longest_attempt } else { Duration::ZERO }
+    fn protection(&self) -> Duration {
+        if self.restarts >= RESTARTS_TO_PROTECT { 2 * self.longest_attempt } else { Duration::ZERO }
     }
 }
 
-impl Wrecks {
+impl AbortedSlots {
     pub fn note_cleared(&mut self, now: Duration) {
         if let Some(since) = self.since.take() {
             self.rested_at = self.rested_at.max(now + (now - since));
@@ -61,22 +61,22 @@ impl Wrecks {
 
 impl Workspace {
     /// Takes the step out of a slot, so that its attempt can never commit.
-    pub fn wreck(&mut self, cx: &Context, at: usize) -> Item {
-        self.order.wrecks.since.get_or_insert(cx.now);
+    pub fn aborted_slot(&mut self, cx: &Context, at: usize) -> Item {
+        self.order.aborted_slots.since.get_or_insert(cx.now);
         let item = &mut self.order.slots[at].item;
         let (session, caller, patience) = (item.session, item.caller, Patience::new(cx.now));
-        std::mem::replace(item, Item { session, caller, patience, job: Job::Wreck, _permit: None })
+        std::mem::replace(item, Item { session, caller, patience, job: Job::AbortedSlot, _permit: None })
     }
 
-    /// Ends the epoch if it has wrecks, unless they must wait for a sheltered step.
-    pub fn clear_wrecks(&mut self, cx: &mut Context) {
-        let Wrecks { since: Some(_), rested_at } = self.order.wrecks else { return };
-        let is_sheltered = |Slot { item, flight }: &Slot| {
+    /// Ends the epoch if it has aborted slots, unless they must wait for a protected step.
+    pub fn clear_aborted_slots(&mut self, cx: &mut Context) {
+        let AbortedSlots { since: Some(_), rested_at } = self.order.aborted_slots else { return };
+        let is_protected = |Slot { item, flight }: &Slot| {
             let attempt = item.step().zip(flight.as_ref());
-            attempt.is_some_and(|(step, flight)| cx.now - flight.launched < step.setbacks.shelter())
+            attempt.is_some_and(|(step, flight)| cx.now - flight.launched < step.restart_costs.protection())
         };
-        let ahead = || self.order.slots.iter().take_while(|slot| !slot.item.is_wreck());
-        if cx.now < rested_at || !ahead().any(is_sheltered) {
+        let ahead = || self.order.slots.iter().take_while(|slot| !slot.item.is_aborted_slot());
+        if cx.now < rested_at || !ahead().any(is_protected) {
             self.end_epoch(cx);
         }
     }

@@ -1,4 +1,4 @@
-//! Reading what an earlier life left. It is only ever evidence for a founding.
+//! Reading what an earlier incarnation left. It is only ever evidence for a bootstrap.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -19,29 +19,29 @@ use crate::raft::{Entry, LogId, Membership, addresses, term_of};
 pub(crate) struct Summary {
     pub label: Label,
     pub last: LogId,
-    /// The highest term that its life saw.
+    /// The highest term that its incarnation saw.
     pub term: u64,
     /// The voters' addresses by its last membership: two sets while that was changing.
     pub voters: Vec<BTreeSet<String>>,
     /// Every address in that membership.
-    pub seats: BTreeSet<String>,
+    pub member_slots: BTreeSet<String>,
 }
 
 impl Summary {
     /// The larger rank is the better log.
     pub fn rank(&self) -> (u64, LogId) {
-        (self.label.lineage, self.last)
+        (self.label.history_id, self.last)
     }
 }
 
-pub(crate) struct Remains {
+pub(crate) struct OldLog {
     pub summary: Summary,
     snapshot: Bytes,
     entries: Vec<Entry>,
 }
 
-impl Remains {
-    /// `None` if the life ended before it had a snapshot, which is the first thing that any gets.
+impl OldLog {
+    /// `None` if the incarnation ended before it had a snapshot, which is the first thing that any gets.
     pub(super) fn read(folder: &Path) -> io::Result<Option<Self>> {
         let Some((label, snapshot)) = snapshot::read(folder)? else { return Ok(None) };
         let base = snapshot.meta.last_log_id.ok_or_else(|| damaged("the snapshot has no position"))?;
@@ -60,12 +60,12 @@ impl Remains {
         });
         let membership = newer.unwrap_or(snapshot.meta.last_membership.membership());
         let last = entries.last().map_or(base, |entry| entry.log_id);
-        let (voters, seats) = (voters(membership), addresses(membership));
-        let summary = Summary { label, last, term: term.max(term_of(&last)), voters, seats };
+        let (voters, member_slots) = (voters(membership), addresses(membership));
+        let summary = Summary { label, last, term: term.max(term_of(&last)), voters, member_slots };
         Ok(Some(Self { summary, snapshot: snapshot.snapshot, entries }))
     }
 
-    /// The state after every entry. Like a new leader, a founder cannot tell which of the last ones
+    /// The state after every entry. Like a new leader, a bootstrapper cannot tell which of the last ones
     /// committed, and so commits them all.
     pub fn state<M: Machine>(&self) -> io::Result<M> {
         let mut state = postcard::from_bytes(&self.snapshot).map_err(foreign)?;
@@ -84,8 +84,13 @@ fn foreign(error: impl std::fmt::Display) -> io::Error {
 }
 
 fn voters(membership: &Membership) -> Vec<BTreeSet<String>> {
-    let address = |life| membership.get_node(life).map(|seat| seat.address.clone());
-    membership.get_joint_config().iter().map(|lives| lives.iter().filter_map(address).collect()).collect()
+    let address =
+        |incarnation| membership.get_node(incarnation).map(|member_slot| member_slot.address.clone());
+    membership
+        .get_joint_config()
+        .iter()
+        .map(|incarnations| incarnations.iter().filter_map(address).collect())
+        .collect()
 }
 
 fn replay(folder: &Path) -> io::Result<(u64, Vec<Entry>)> {

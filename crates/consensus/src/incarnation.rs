@@ -1,4 +1,4 @@
-//! A life that has started Raft.
+//! An incarnation that has started Raft.
 
 use std::io;
 use std::sync::Arc;
@@ -13,44 +13,49 @@ use stepwise_transport::Security;
 
 use crate::Machine;
 use crate::disk::{Change, Writer};
-use crate::raft::{self, Group, LifeId, Log, Metrics, Network, Raft, Replica, Types, Vote};
-use crate::rpc::{Founding, Running};
+use crate::raft::{self, Group, IncarnationId, Log, Metrics, Network, Raft, Replica, Types, Vote};
+use crate::rpc::{Bootstrap, Running};
 
 /// Word from a leader, or from a quorum, counts as recent for this long.
 const RECENT: Duration = Duration::from_millis(1200);
 
-pub(crate) struct Life<M: Machine> {
-    pub id: LifeId,
+pub(crate) struct Incarnation<M: Machine> {
+    pub id: IncarnationId,
     pub group: Group,
     pub raft: Raft<M>,
     pub replica: Replica<M>,
     writer: Writer,
 }
 
-/// How a life gets into a group.
-pub(crate) enum Birth {
+/// How an incarnation gets into a group.
+pub(crate) enum JoinMode {
     /// With nothing, for a leader to fill.
     Admitted(Group),
     /// With the group's first state.
-    Founded(Founding, Bytes),
+    Bootstrapped(Bootstrap, Bytes),
 }
 
-impl Birth {
+impl JoinMode {
     pub fn group(&self) -> Group {
         match self {
             Self::Admitted(group) => *group,
-            Self::Founded(founding, _) => founding.group,
+            Self::Bootstrapped(bootstrap, _) => bootstrap.group,
         }
     }
 }
 
-impl<M: Machine> Life<M> {
-    pub async fn start(id: LifeId, birth: Birth, writer: Writer, security: Security) -> io::Result<Self> {
-        let group = birth.group();
+impl<M: Machine> Incarnation<M> {
+    pub async fn start(
+        id: IncarnationId,
+        join_mode: JoinMode,
+        writer: Writer,
+        security: Security,
+    ) -> io::Result<Self> {
+        let group = join_mode.group();
         let mut replica = Replica::new(writer.clone());
-        let log = match birth {
-            Birth::Admitted(_) => Log::new(writer.clone(), None, None),
-            Birth::Founded(Founding { base, term, .. }, state) => {
+        let log = match join_mode {
+            JoinMode::Admitted(_) => Log::new(writer.clone(), None, None),
+            JoinMode::Bootstrapped(Bootstrap { base, term, .. }, state) => {
                 writer.write_and_wait(Change::Term(term)).await?;
                 replica.install_snapshot(&base, state).await?;
                 Log::new(writer.clone(), Some(Vote::new(term, id)), base.last_log_id)
@@ -71,13 +76,16 @@ impl<M: Machine> Life<M> {
         self.raft.metrics().borrow_watched().clone()
     }
 
-    pub fn standing(&self) -> Running {
+    pub fn peer_status(&self) -> Running {
         let metrics = self.metrics();
         let membership = metrics.membership_config.membership();
         Running {
             group: self.group,
             leads: leads(&metrics),
-            members: membership.nodes().map(|(life, seat)| (*life, seat.address.clone())).collect(),
+            members: membership
+                .nodes()
+                .map(|(incarnation, member_slot)| (*incarnation, member_slot.address.clone()))
+                .collect(),
             voters: membership.get_joint_config().clone(),
             last_index: metrics.last_log_index,
         }
@@ -88,7 +96,7 @@ pub(crate) fn is_recent(instant: Option<SerdeInstantOf<Types>>) -> bool {
     instant.is_some_and(|instant| instant.into_inner().elapsed() < RECENT)
 }
 
-/// Whether this life leads a quorum, as far as a clock can tell. Nothing about safety rests on it.
+/// Whether this incarnation leads a quorum, as far as a clock can tell. Nothing about safety rests on it.
 pub(crate) fn leads(metrics: &Metrics) -> bool {
     let alone = || metrics.membership_config.voter_ids().eq([metrics.id]);
     metrics.running_state.is_ok()
@@ -96,7 +104,7 @@ pub(crate) fn leads(metrics: &Metrics) -> bool {
         && (is_recent(metrics.last_quorum_acked) || alone())
 }
 
-/// Whether this life leads, or has lately heard from one that does.
+/// Whether this incarnation leads, or has lately heard from one that does.
 pub(crate) fn has_leader(metrics: &Metrics) -> bool {
     leads(metrics) || is_recent(metrics.last_leader_contact)
 }

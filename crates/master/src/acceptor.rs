@@ -18,9 +18,9 @@ const POLL: Duration = Duration::from_millis(10);
 const REDIRECT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
-pub(crate) struct Door(watch::Sender<Option<mpsc::Sender<Connection>>>);
+pub(crate) struct Acceptor(watch::Sender<Option<mpsc::Sender<Connection>>>);
 
-impl Door {
+impl Acceptor {
     /// Callers go to this receiver until it is dropped.
     pub fn open(&self) -> mpsc::Receiver<Connection> {
         let (sender, arrivals) = mpsc::channel(64);
@@ -36,7 +36,7 @@ impl Door {
 pub(crate) async fn receive(master: &Master, connection: Connection) {
     let deadline = Instant::now() + HOLD;
     let leader = loop {
-        let entrance = master.door.0.borrow().clone();
+        let entrance = master.acceptor.0.borrow().clone();
         if let Some(entrance) = entrance
             && let Ok(permit) = entrance.reserve().await
         {

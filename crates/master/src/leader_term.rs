@@ -31,10 +31,10 @@ use crate::{Master, Replicated, store};
 /// Links wait once this many inputs do.
 const INPUTS: usize = 256;
 
-/// Why a reign ended.
+/// Why a term ended.
 type End = &'static str;
 
-struct Reign {
+struct LeaderTerm {
     leadership: Leadership<Replicated>,
     coordinator: Coordinator,
     store: Store,
@@ -51,13 +51,13 @@ struct Reign {
 }
 
 pub(crate) async fn run(master: Arc<Master>, leadership: Leadership<Replicated>) -> End {
-    let arrivals = master.door.open();
+    let arrivals = master.acceptor.open();
     let (inputs, inbox) = mpsc::channel(INPUTS);
-    let Break(reason) = Reign::new(master, leadership, inputs).serve(arrivals, inbox).await;
+    let Break(reason) = LeaderTerm::new(master, leadership, inputs).serve(arrivals, inbox).await;
     reason
 }
 
-impl Reign {
+impl LeaderTerm {
     fn new(
         master: Arc<Master>,
         mut leadership: Leadership<Replicated>,
@@ -65,7 +65,7 @@ impl Reign {
     ) -> Self {
         let terms = stepwise_coordinator::Leadership {
             term: Term(leadership.term),
-            founding: leadership.founding,
+            bootstrap: leadership.bootstrap,
             seed: RandomState::new().hash_one(leadership.term),
             address: master.address.clone(),
             masters: leadership.members.clone(),

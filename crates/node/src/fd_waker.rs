@@ -6,18 +6,18 @@ use std::sync::Arc;
 
 use rustix::event::{EventfdFlags, eventfd};
 
-/// Readable from when it is rung until it is silenced.
+/// Readable from when it is woken until it is silenced.
 #[derive(Clone)]
-pub(super) struct Bell(Arc<OwnedFd>);
+pub(super) struct FdWaker(Arc<OwnedFd>);
 
-impl Bell {
+impl FdWaker {
     pub(super) fn new() -> io::Result<Self> {
         Ok(Self(Arc::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?)))
     }
 
     /// To be called after the news is where it will be looked for.
-    pub(super) fn ring(&self) {
-        // It fails only if it has been rung more often than it can count.
+    pub(super) fn wake(&self) {
+        // It fails only if it has been woken more often than it can count.
         let _ = rustix::io::write(self, &1u64.to_ne_bytes());
     }
 
@@ -27,7 +27,7 @@ impl Bell {
     }
 }
 
-impl AsFd for Bell {
+impl AsFd for FdWaker {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.0.as_fd()
     }

@@ -14,7 +14,7 @@ pub(crate) const AGENT: u8 = 0xA7;
 /// While agents could only be sent elsewhere, one is let in this often.
 const TRICKLE: Duration = Duration::from_millis(10);
 
-pub(crate) struct Turnstile {
+pub(crate) struct HandshakeLimiter {
     is_wanted: Box<dyn Fn() -> bool + Send + Sync>,
     /// When the next unwanted one may come in.
     next: Mutex<Instant>,
@@ -22,7 +22,7 @@ pub(crate) struct Turnstile {
     others: Mutex<()>,
 }
 
-impl Turnstile {
+impl HandshakeLimiter {
     pub fn new(is_wanted: impl Fn() -> bool + Send + Sync + 'static) -> Self {
         Self { is_wanted: Box::new(is_wanted), next: Mutex::new(Instant::now()), others: Mutex::new(()) }
     }
@@ -55,7 +55,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn only_a_trickle_of_unwanted_agents_is_let_in() {
-        let (wanted, unwanted) = (Turnstile::new(|| true), Turnstile::new(|| false));
+        let (wanted, unwanted) = (HandshakeLimiter::new(|| true), HandshakeLimiter::new(|| false));
         assert!(wanted.pass().await && wanted.pass().await);
         assert!(unwanted.pass().await && !unwanted.pass().await);
         tokio::time::advance(TRICKLE).await;

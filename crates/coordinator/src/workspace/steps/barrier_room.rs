@@ -14,17 +14,17 @@ const NAME_BYTES: usize = 32;
 
 /// The bytes that a workspace's waiting requests take.
 #[derive(Debug, Default)]
-pub struct MarkRoom(Arc<AtomicUsize>);
+pub struct BarrierRoom(Arc<AtomicUsize>);
 
 /// One request's part of that, which is given back when this is dropped.
 #[derive(Debug)]
-pub struct MarkPermit {
+pub struct BarrierPermit {
     taken: Arc<AtomicUsize>,
     bytes: usize,
 }
 
-impl MarkRoom {
-    pub fn admit(&self, request: &Request) -> Result<MarkPermit, Error> {
+impl BarrierRoom {
+    pub fn admit(&self, request: &Request) -> Result<BarrierPermit, Error> {
         let size = |name: &String| NAME_BYTES + name.len();
         let sizes = |shards: &[(String, u32)]| shards.iter().map(|(name, _)| size(name)).sum::<usize>();
         let bytes = REQUEST_BYTES
@@ -42,11 +42,11 @@ impl MarkRoom {
             return Err(Error::Overloaded("too many of the workspace's requests are waiting".into()));
         }
         self.0.fetch_add(bytes, Relaxed);
-        Ok(MarkPermit { taken: self.0.clone(), bytes })
+        Ok(BarrierPermit { taken: self.0.clone(), bytes })
     }
 }
 
-impl Drop for MarkPermit {
+impl Drop for BarrierPermit {
     fn drop(&mut self) {
         self.taken.fetch_sub(self.bytes, Relaxed);
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use stepwise_graph::Sharding;
-use stepwise_ledger::workspace::Book;
+use stepwise_ledger::workspace::Metadata;
 use stepwise_program::{Homes, Place, Standbys, TaskId};
 use stepwise_protocol::VariableId;
 use stepwise_trace::{Touch, Trace};
@@ -14,7 +14,7 @@ const HOT: f64 = 3.0;
 
 /// Of variables that are divided alike among the same homes, such as a table and its optimizer's state.
 #[derive(Debug)]
-pub struct Survey<'a> {
+pub struct LoadSample<'a> {
     pub variables: Vec<VariableId>,
     pub sharding: Sharding,
     pub homes: &'a Homes,
@@ -28,9 +28,9 @@ pub struct Survey<'a> {
     pub samples: Vec<Vec<(&'a [usize], f64)>>,
 }
 
-impl<'a> Survey<'a> {
+impl<'a> LoadSample<'a> {
     /// One for each such group that was touched.
-    pub fn all(book: &'a Book, trace: &'a Trace) -> Vec<Self> {
+    pub fn all(metadata: &'a Metadata, trace: &'a Trace) -> Vec<Self> {
         let mut touches = BTreeMap::<VariableId, Vec<(TaskId, &Touch)>>::new();
         let mut seen = BTreeSet::new();
         for (_, timeline) in &trace.timelines {
@@ -41,9 +41,9 @@ impl<'a> Survey<'a> {
                 .iter()
                 .for_each(|it| touches.entry(VariableId(it.variable)).or_default().push((task, it)));
         }
-        let mut surveys = BTreeMap::new();
-        for (&id, entry) in book.catalog.iter().filter(|(_, entry)| entry.homes.len() > 1) {
-            let survey = surveys.entry((entry.sharding(), &entry.homes)).or_insert_with(|| Self {
+        let mut load_samples = BTreeMap::new();
+        for (&id, entry) in metadata.catalog.iter().filter(|(_, entry)| entry.homes.len() > 1) {
+            let load_sample = load_samples.entry((entry.sharding(), &entry.homes)).or_insert_with(|| Self {
                 variables: Vec::new(),
                 sharding: entry.sharding(),
                 homes: &entry.homes,
@@ -53,16 +53,19 @@ impl<'a> Survey<'a> {
                 samples: vec![Vec::new(); entry.homes.len()],
             });
             let row_bytes = entry.declaration.row_bytes();
-            survey.variables.push(id);
-            survey.row_bytes += row_bytes;
-            if survey.standbys.iter().all(Vec::is_empty) {
-                survey.standbys = &entry.standbys;
+            load_sample.variables.push(id);
+            load_sample.row_bytes += row_bytes;
+            if load_sample.standbys.iter().all(Vec::is_empty) {
+                load_sample.standbys = &entry.standbys;
             }
             for &(task, touch) in touches.get(&id).into_iter().flatten() {
-                survey.add(task, touch, row_bytes as f64 / trace.steps.len() as f64);
+                load_sample.add(task, touch, row_bytes as f64 / trace.steps.len() as f64);
             }
         }
-        surveys.into_values().filter(|survey| survey.samples.iter().any(|it| !it.is_empty())).collect()
+        load_samples
+            .into_values()
+            .filter(|load_sample| load_sample.samples.iter().any(|it| !it.is_empty()))
+            .collect()
     }
 
     /// What a standby repeats is not counted, nor what was touched before the shards last changed.

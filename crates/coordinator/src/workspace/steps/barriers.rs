@@ -22,21 +22,21 @@ impl Workspace {
     /// A variable cannot be dropped from under a save, nor the workspace from under the answers to its steps.
     ///
     /// Rule: no save begins while a variable's drop is waiting, or saves that overlap would starve it.
-    pub(super) fn can_perform(&self, cx: &Context, mark: &Item) -> bool {
-        match &mark.job {
-            Job::Mark(Request::DropVariable(name)) => {
-                !cx.book(self.id).variable(name).is_some_and(|(id, _)| self.saves.awaits(id))
+    pub(super) fn can_perform(&self, cx: &Context, barrier: &Item) -> bool {
+        match &barrier.job {
+            Job::Barrier(Request::DropVariable(name)) => {
+                !cx.metadata(self.id).variable(name).is_some_and(|(id, _)| self.saves.awaits(id))
             }
-            Job::Mark(Request::Save | Request::SaveFull | Request::Reshard(_)) => {
+            Job::Barrier(Request::Save | Request::SaveFull | Request::Reshard(_)) => {
                 !self.order.is_waiting(|request| matches!(request, Request::DropVariable(_)))
             }
-            Job::Mark(Request::DropWorkspace) => self.durability.is_all_told(cx),
+            Job::Barrier(Request::DropWorkspace) => self.durability.is_all_told(cx),
             _ => true,
         }
     }
 
     pub(super) fn perform(&mut self, cx: &mut Context, Item { session, caller, job, .. }: Item) {
-        let (Job::Mark(request), Some(_)) = (job, self.session_on(session, caller.connection)) else {
+        let (Job::Barrier(request), Some(_)) = (job, self.session_on(session, caller.connection)) else {
             return;
         };
         if let Some(reply) = self.outcome_of(cx, session, caller, request).transpose() {
@@ -64,7 +64,7 @@ impl Workspace {
             Request::History(after) => Reply::History(self.history_page(cx, after)),
             Request::Losses => Reply::Losses(self.losses_for(cx, session, Generation(0))),
             Request::Checkpoints => {
-                Reply::Checkpoints(state.book.checkpoints.iter().map(|c| c.summary()).collect())
+                Reply::Checkpoints(state.metadata.checkpoints.iter().map(|c| c.summary()).collect())
             }
             Request::Variables => Reply::Variables(self.variables(cx)),
             Request::Pin => self.pin(cx, session, caller)?,
@@ -81,7 +81,7 @@ impl Workspace {
             Request::Share(users) => return self.share(cx, session, caller, users),
             Request::EndRun => {
                 let run = &self.sessions[&session].run;
-                if !cx.book(self.id).runs.contains_key(run) {
+                if !cx.metadata(self.id).runs.contains_key(run) {
                     cx.edit(self.id, Edit::BeginRun(run.clone()));
                 }
                 cx.edit(self.id, Edit::EndRun(run.clone()));
@@ -93,7 +93,7 @@ impl Workspace {
                 self.dropped_by = Some(caller);
                 return Ok(None);
             }
-            _ => unreachable!("no other request is queued as a mark"),
+            _ => unreachable!("no other request is queued as a barrier"),
         }))
     }
 
@@ -113,7 +113,8 @@ impl Workspace {
         let generation = match self.already_did(cx, session, caller)? {
             Some(generation) => generation,
             None => {
-                let Some(state) = cx.book(self.id).checkpoints.iter().find(|state| state.summary().id == id)
+                let Some(state) =
+                    cx.metadata(self.id).checkpoints.iter().find(|state| state.summary().id == id)
                 else {
                     return Err(Error::Checkpoint(format!(
                         "there is no checkpoint '{id}', or it is no longer kept"
@@ -131,7 +132,7 @@ impl Workspace {
                 self.divide_for_restore(cx, &state, counts)?;
                 self.roll_back(cx, Some(state.serial), Some(format!("the checkpoint '{id}' was restored")));
                 cx.edit(self.id, Edit::Session(session, SessionEdit::Did(caller.call)));
-                cx.book(self.id).generation()
+                cx.metadata(self.id).generation()
             }
         };
         let mut losses = self.losses_for(cx, session, Generation(generation.0.saturating_sub(1)));
@@ -142,13 +143,13 @@ impl Workspace {
 
     fn drop_variable(&mut self, cx: &mut Context, session: SessionId, caller: Caller, name: &str) -> Outcome {
         if self.already_did(cx, session, caller)?.is_none() {
-            let Some((variable, _)) = cx.book(self.id).variable(name) else {
+            let Some((variable, _)) = cx.metadata(self.id).variable(name) else {
                 return Err(Error::Invalid(format!("there is no variable '{name}'")));
             };
             self.release_variable(cx, variable);
             cx.edit(self.id, Edit::DropVariable(variable));
             cx.edit(self.id, Edit::Session(session, SessionEdit::Did(caller.call)));
-            self.plans.check_variables(cx.book(self.id));
+            self.plans.check_variables(cx.metadata(self.id));
             self.durability.note_change();
             self.durability.note_garbage();
             self.end_epoch(cx);
@@ -188,7 +189,7 @@ impl Workspace {
     }
 
     fn check_owner(&self, cx: &Context, session: SessionId) -> Result<(), Error> {
-        let is_owner = cx.book(self.id).is_owner(self.sessions[&session].user.as_deref());
+        let is_owner = cx.metadata(self.id).is_owner(self.sessions[&session].user.as_deref());
         if is_owner { Ok(()) } else { Err(Error::Denied("only the workspace's owner may do that".into())) }
     }
 }

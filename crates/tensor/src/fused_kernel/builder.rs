@@ -1,13 +1,13 @@
-//! Puts a routine together, and finds a place for everything in it.
+//! Puts a fused kernel together, and finds a place for everything in it.
 
-use super::{CONSTANTS, Call, FIRST_MADE, Place, Routine, SCRATCH};
+use super::{CONSTANTS, Call, FIRST_MADE, FusedKernel, Place, SCRATCH};
 use crate::kernels::prepared::Kernel;
 use crate::{Form, Tensor};
 
 /// Places in the scratch start on a line of the cache.
 const LINE: usize = 64;
 
-/// A value inside a routine. Views of it have the same register.
+/// A value inside a fused kernel. Views of it have the same register.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Register(usize);
 
@@ -18,7 +18,7 @@ enum Source {
     Call(Kernel, Vec<Register>),
 }
 
-/// A routine in the making. No tensor in it may be as large as 4 GiB.
+/// A fused kernel in the making. No tensor in it may be as large as 4 GiB.
 #[derive(Default)]
 pub struct Builder {
     registers: Vec<(Source, Form)>,
@@ -33,7 +33,7 @@ impl Builder {
         self.add(Source::Input(self.inputs.len() - 1), form)
     }
 
-    /// A copy of a small tensor, kept with the routine.
+    /// A copy of a small tensor, kept with the fused kernel.
     pub fn constant(&mut self, tensor: &Tensor) -> Register {
         let (start, bytes) = (size_of_val(&self.constants[..]), tensor.bytes());
         self.constants.resize((start + bytes.len()).div_ceil(size_of::<u64>()), 0);
@@ -52,8 +52,8 @@ impl Builder {
         Register(self.registers.len() - 1)
     }
 
-    /// The routine that gives these registers, each under a form with its own type and size.
-    pub fn finish(mut self, mut outputs: Vec<(Register, Form)>) -> Routine {
+    /// The fused kernel that gives these registers, each under a form with its own type and size.
+    pub fn finish(mut self, mut outputs: Vec<(Register, Form)>) -> FusedKernel {
         // An output is a tensor, and the constants are not.
         for (register, form) in &mut outputs {
             let (source, own) = &self.registers[register.0];
@@ -91,7 +91,7 @@ impl Builder {
             |(register, form): (Register, _)| ((places[register.0].area - FIRST_MADE) as usize, form);
         let (inputs, constants, outputs) =
             (self.inputs, self.constants, outputs.into_iter().map(output).collect());
-        Routine { inputs, constants, scratch_bytes: scratch.bytes, made, calls, outputs }
+        FusedKernel { inputs, constants, scratch_bytes: scratch.bytes, made, calls, outputs }
     }
 
     fn last_readers(&self) -> Vec<usize> {
@@ -111,10 +111,10 @@ fn copy(output: &mut [u8], inputs: &[&[u8]]) -> crate::Result<()> {
 }
 
 fn narrow(number: usize) -> u32 {
-    number.try_into().expect("a routine is for small tensors")
+    number.try_into().expect("a fused kernel is for small tensors")
 }
 
-/// Gives out the lowest gap that fits, so that a routine goes over the same few lines again and again.
+/// Gives out the lowest gap that fits, so that a fused kernel goes over the same few lines again and again.
 #[derive(Default)]
 struct Scratch {
     /// The start, end and last reader of what is in use, in order of start.

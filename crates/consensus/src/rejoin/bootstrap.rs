@@ -1,0 +1,143 @@
+//! Carrying out a bootstrap.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::{Duration, Instant, SystemTime};
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use openraft::StoredMembership;
+use openraft::vote::leader_id_std::CommittedLeaderId;
+
+use super::rules::{self, Plan};
+use super::{Discovery, Until, discovery};
+use crate::disk::off_thread;
+use crate::incarnation::JoinMode;
+use crate::node::Phase;
+use crate::raft::{Group, LogId, MemberSlot, Membership, SnapshotMeta, random_id};
+use crate::rpc::{Bootstrap, Link, PeerStatus, Request};
+use crate::{Error, Machine, Node, Result};
+
+/// The operator's word is taken only after this long without a leader, in case an election is under way.
+const RESUME_DELAY: Duration = Duration::from_secs(5);
+
+/// Starts every voter of the plan from the same state. Each incarnation starts only once, so of two bootstraps that
+/// race, at most one gets a quorum; the incarnations in the other give up and join it.
+pub(super) async fn found<M: Machine>(node: &Node<M>, discovery: &Discovery, plan: &Plan<'_>) -> Result<()> {
+    let old_log = match node.phase() {
+        Phase::Waiting(id, old_log) if id == plan.bootstrapper.incarnation => {
+            old_log.filter(|_| plan.log.is_some())
+        }
+        _ => return Err(Error::refused("another bootstrap came first")),
+    };
+    let state = off_thread(move || {
+        let state = old_log.map_or_else(|| Ok(M::default()), |old_log| old_log.state())?;
+        postcard::to_stdvec(&state).map(Bytes::from).map_err(io::Error::other)
+    });
+    let state = state.await.map_err(|error| node.folder_error(error))?;
+    let bootstrap = describe(discovery, plan)?;
+    let voters: Vec<_> = plan.voters.iter().map(|voter| &voter.address).collect();
+    match plan.log {
+        Some(log) => tracing::info!(?voters, last = %log.last, "resuming from the best log"),
+        None if discovery.peer_statuses.iter().all(|one| one.old_log().is_none()) => {
+            tracing::info!(?voters, "no master has a log: starting a new one");
+        }
+        None => tracing::warn!(?voters, "the best log may lack commits: starting a new one"),
+    }
+    let starts = plan.voters.iter().map(|voter| start(node, voter, bootstrap.clone(), state.clone()));
+    let started = join_all(starts).await;
+    if let Ok(incarnation) = node.incarnation() {
+        incarnation.raft.trigger().elect(true).await.map_err(Error::refused)?;
+    }
+    started.into_iter().collect()
+}
+
+async fn start<M: Machine>(
+    node: &Node<M>,
+    voter: &PeerStatus,
+    bootstrap: Bootstrap,
+    state: Bytes,
+) -> Result<()> {
+    if voter.address == node.config.address {
+        return node.start_incarnation(voter.incarnation, JoinMode::Bootstrapped(bootstrap, state)).await;
+    }
+    let mut link = Link::new(&voter.address, &node.config.security);
+    link.call_with(state, Request::Found(voter.incarnation, bootstrap)).await.map(drop)
+}
+
+/// The new group's first state keeps the position of the log that it comes from. So a bootstrap that fails
+/// half way leaves nothing on any disk that could outrank a real commit.
+fn describe(discovery: &Discovery, plan: &Plan<'_>) -> Result<Bootstrap> {
+    let logs = || discovery.peer_statuses.iter().filter_map(PeerStatus::old_log);
+    let (history_id, last) = match plan.log {
+        Some(log) => (log.label.history_id, log.last),
+        None => {
+            // The clock ranks this above histories that no disk here recalls. If it is wrong and such a disk
+            // turns up, the worst is one more new history.
+            let clock = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as u64);
+            (
+                logs().map(|log| log.label.history_id + 1).fold(clock, u64::max),
+                LogId::new(CommittedLeaderId::new(1), 0),
+            )
+        }
+    };
+    let voters = plan.voters.iter().map(|voter| (voter.incarnation, voter.address.clone()));
+    let vacant = plan.vacant.iter().map(|address| (random_id(), address.clone()));
+    let member_slots: BTreeMap<_, _> =
+        voters.chain(vacant).map(|(incarnation, address)| (incarnation, MemberSlot { address })).collect();
+    let membership =
+        Membership::new(vec![plan.voters.iter().map(|voter| voter.incarnation).collect()], member_slots);
+    let last_membership = StoredMembership::new(Some(last), membership.map_err(Error::refused)?);
+    Ok(Bootstrap {
+        group: Group { history_id, bootstrap: random_id() },
+        base: SnapshotMeta { last_log_id: Some(last), last_membership },
+        term: logs().map(|log| log.term).fold(1, u64::max),
+    })
+}
+
+/// Goes on with the masters that answer, on the operator's word that the others are gone.
+/// Returns whether the log was kept, which it is only if no word was needed after all.
+pub(crate) async fn resume<M: Machine>(node: &Node<M>) -> Result<bool> {
+    let mut found_now = discovery_once_leaderless(node).await?;
+    let began = Instant::now();
+    while began.elapsed() < RESUME_DELAY {
+        tokio::time::sleep(Duration::from_millis(250)).await;
+        found_now = leaderless_discovery(node).await?;
+    }
+    for peer_status in found_now.peer_statuses.iter().filter(|peer_status| peer_status.running().is_some()) {
+        Link::new(&peer_status.address, &node.config.security)
+            .call(Request::Retire(peer_status.incarnation))
+            .await?;
+    }
+    let discovery = leaderless_discovery(node).await?;
+    if let Ok(plan) = rules::bootstrap(&discovery, &node.config.peers) {
+        return Ok(plan.log.is_some());
+    }
+    let own = discovery
+        .at(&node.config.address)
+        .filter(|_| discovery.peer_statuses.iter().all(|s| s.running().is_none()));
+    let own = own.ok_or_else(|| Error::refused("the masters have resumed by themselves"))?;
+    found(node, &discovery, &rules::forced_bootstrap(&discovery, own, &node.config.peers)).await?;
+    Ok(false)
+}
+
+/// A leader whose followers have only just stopped does not know it yet.
+async fn discovery_once_leaderless<M: Machine>(node: &Node<M>) -> Result<Discovery> {
+    let began = Instant::now();
+    loop {
+        match leaderless_discovery(node).await {
+            Err(_) if began.elapsed() < RESUME_DELAY => tokio::time::sleep(Duration::from_millis(250)).await,
+            outcome => return outcome,
+        }
+    }
+}
+
+async fn leaderless_discovery<M: Machine>(node: &Node<M>) -> Result<Discovery> {
+    let discovery = discovery(node, Until::LeaderAnswers).await;
+    match discovery.leader() {
+        Some((leader, _)) => {
+            Err(Error::refused(format!("the cluster is running, led by {}", leader.address)))
+        }
+        None => Ok(discovery),
+    }
+}
