@@ -22,7 +22,7 @@ mod world;
 pub use checks::Violation;
 pub use run::{Case, Outcome};
 pub use scenario::Family;
-pub use sweep::{Summary, replay, sweep};
+pub use sweep::{Summary, replay, sweep, sweep_with_hashes};
 
 /// A value as the other end of a connection, or a reader of the disk, would have it.
 fn over_the_wire<T: serde::Serialize + serde::de::DeserializeOwned>(value: &T) -> T {

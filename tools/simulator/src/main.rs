@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use clap::{Parser, ValueEnum};
 use serde_json::json;
-use stepwise_simulator::{Case, Family, Summary, replay, sweep};
+use stepwise_simulator::{Case, Family, Summary, replay, sweep, sweep_with_hashes};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -38,6 +38,9 @@ struct Arguments {
     /// List how often each probe was hit
     #[arg(long)]
     probes: bool,
+    /// Print a hash of each seed's trace, to show that a change to the code has changed no behaviour
+    #[arg(long, conflicts_with = "trace")]
+    hashes: bool,
     /// End with one line of JSON
     #[arg(long)]
     json: bool,
@@ -62,6 +65,9 @@ impl Arguments {
         let families = if self.family.is_empty() { Family::value_variants() } else { &self.family };
         let seeds = (0..self.seeds).map(|count| self.first_seed.wrapping_add(count));
         let cases = seeds.zip(families.iter().cycle()).map(|(seed, &family)| Case { family, seed });
+        if self.hashes {
+            return sweep_with_hashes(cases, threads);
+        }
         sweep(cases, threads, |so_far| {
             if is_watched && so_far.seeds.is_multiple_of(100) {
                 eprint!("{} of {} seeds, {} violations\r", so_far.seeds, self.seeds, so_far.violations.len());
@@ -70,6 +76,7 @@ impl Arguments {
     }
 
     fn report(&self, summary: &Summary, seconds: f64) {
+        summary.trace_hashes.iter().for_each(|(case, hash)| println!("{hash:016x} {case}"));
         describe_violations(summary);
         if self.probes {
             summary.probes.iter().for_each(|(probe, count)| println!("{count:>10} {probe:?}"));

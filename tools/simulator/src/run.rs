@@ -14,7 +14,7 @@ use crate::faults::{CORRUPT, Nemesis};
 use crate::random::Random;
 use crate::scenario::{Copies, Family, Scenario};
 use crate::workloads::Script;
-use crate::world::{Role, World};
+use crate::world::{Recording, Role, World};
 
 /// How long clients have to finish once every fault has healed. A machine that has left for good holds its
 /// workspaces up for a whole grace period.
@@ -67,12 +67,14 @@ pub struct Outcome {
     pub violation: Option<Violation>,
     /// Everything that happened, a line each, if that was asked for.
     pub trace: Vec<String>,
+    /// A hash of everything that happened, if that was asked for.
+    pub trace_hash: Option<u64>,
 }
 
-pub fn run(Case { family, seed }: Case, traced: bool) -> Outcome {
+pub fn run(Case { family, seed }: Case, recording: Recording) -> Outcome {
     let mut random = Random::new(seed);
     let scenario = Scenario::draw(family, &mut random);
-    let mut world = World::new(&scenario, random.fork(), traced);
+    let mut world = World::new(&scenario, random.fork(), recording);
     let mut nemesis = Nemesis::new(&scenario, random.fork());
     let verdict = catch_unwind(AssertUnwindSafe(|| play(family, &scenario, &mut world, &mut nemesis)));
     let violation = verdict.unwrap_or_else(|panic| Err(Violation::from_panic(&*panic))).err();
@@ -89,6 +91,7 @@ pub fn run(Case { family, seed }: Case, traced: bool) -> Outcome {
         probes: coverage::take_hits(),
         violation,
         trace,
+        trace_hash: world.env.trace_hash(),
     }
 }
 

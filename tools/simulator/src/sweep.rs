@@ -7,6 +7,7 @@ use std::time::Duration;
 use stepwise_protocol::coverage::Hits;
 
 use crate::run::run;
+use crate::world::Recording;
 use crate::{Case, Outcome, Violation};
 
 /// What came of many seeds.
@@ -32,6 +33,8 @@ pub struct Summary {
     pub probes: Hits,
     /// The seeds that failed, and how.
     pub violations: BTreeMap<Case, Violation>,
+    /// The hash of each seed's trace, if those were asked for.
+    pub trace_hashes: BTreeMap<Case, u64>,
 }
 
 impl Summary {
@@ -47,6 +50,7 @@ impl Summary {
         self.simulated += outcome.simulated;
         self.probes.add(&outcome.probes);
         self.violations.extend(outcome.violation.map(|violation| (case, violation)));
+        self.trace_hashes.extend(outcome.trace_hash.map(|hash| (case, hash)));
     }
 }
 
@@ -56,11 +60,25 @@ pub fn sweep(
     threads: usize,
     progress: impl Fn(&Summary) + Sync,
 ) -> Summary {
+    sweep_recording(cases, threads, Recording::Nothing, progress)
+}
+
+/// As [`sweep`], and hashes each seed's trace. A change that only moves or renames code leaves every hash as it was.
+pub fn sweep_with_hashes(cases: impl Iterator<Item = Case> + Send, threads: usize) -> Summary {
+    sweep_recording(cases, threads, Recording::Hash, |_| {})
+}
+
+fn sweep_recording(
+    cases: impl Iterator<Item = Case> + Send,
+    threads: usize,
+    recording: Recording,
+    progress: impl Fn(&Summary) + Sync,
+) -> Summary {
     let (cases, summary) = (Mutex::new(cases), Mutex::new(Summary::default()));
     let next = || cases.lock().expect("nothing panics with it").next();
     let work = || {
         while let Some(case) = next() {
-            let outcome = run(case, false);
+            let outcome = run(case, recording);
             let mut summary = summary.lock().expect("`progress` has panicked");
             summary.add(case, outcome);
             progress(&summary);
@@ -72,7 +90,7 @@ pub fn sweep(
 
 /// Runs one seed exactly as [`sweep`] does, and keeps its trace.
 pub fn replay(case: Case) -> Outcome {
-    alone(|| run(case, true))
+    alone(|| run(case, Recording::Lines))
 }
 
 /// In a pool of one, the serial interpreter never hands work to another thread.

@@ -2,7 +2,7 @@
 
 use stepwise_protocol::coverage::Probe;
 use stepwise_simulator::Family::*;
-use stepwise_simulator::{Case, Family, Summary, replay, sweep};
+use stepwise_simulator::{Case, Family, Summary, replay, sweep, sweep_with_hashes};
 
 /// Runs the seeds, and fails if any of them breaks a promise.
 #[track_caller]
@@ -156,6 +156,14 @@ fn a_seed_replays_exactly() {
         let untraced = sweep(std::iter::once(case), 1, |_| {});
         assert_eq!((untraced.steps, untraced.simulated), (first.steps, first.simulated));
     }
+}
+
+#[test]
+fn a_trace_has_a_hash_that_is_its_own_and_repeats() {
+    let hashes = || sweep_with_hashes(Copies.cases(0..8), 2).trace_hashes;
+    let first = hashes();
+    assert_eq!(first.values().collect::<std::collections::BTreeSet<_>>().len(), 8);
+    assert_eq!(first, hashes());
 }
 
 #[test]

@@ -5,7 +5,11 @@ use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::fmt::Arguments;
+use std::hash::Hasher;
 use std::time::Duration;
+
+use serde::Serialize;
+use twox_hash::XxHash3_64;
 
 use super::log::Log;
 use super::network::{Network, Socket};
@@ -25,6 +29,16 @@ thread_local! {
 /// What workers time their traces and probes by.
 pub(super) fn clock() -> i64 {
     NOW.get().as_nanos() as i64
+}
+
+/// What is kept of everything that happens in a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Recording {
+    Nothing,
+    /// A line of text for each event.
+    Lines,
+    /// One hash of every event's time and node, and of the encoding of every message and record.
+    Hash,
 }
 
 /// A host. The masters come first.
@@ -93,10 +107,11 @@ pub struct Env {
     awaited: Option<Cue>,
     cued: bool,
     trace: Option<Vec<String>>,
+    hasher: Option<XxHash3_64>,
 }
 
 impl Env {
-    pub(super) fn new(pace: Pace, masters: usize, random: Random, traced: bool) -> Self {
+    pub(super) fn new(pace: Pace, masters: usize, random: Random, recording: Recording) -> Self {
         Self {
             random,
             pace,
@@ -113,7 +128,8 @@ impl Env {
             hosts: Vec::new(),
             awaited: None,
             cued: false,
-            trace: traced.then(Vec::new),
+            trace: (recording == Recording::Lines).then(Vec::new),
+            hasher: (recording == Recording::Hash).then(XxHash3_64::new),
         }
     }
 
@@ -215,6 +231,7 @@ impl Env {
     /// Notes that a node is about to handle a signal.
     pub(super) fn witness(&mut self, node: Node, signal: &Signal) {
         signal.cue().into_iter().for_each(|cue| self.cue(cue));
+        self.hash(&node.0);
         if self.trace.is_some() && !signal.is_routine() {
             let from =
                 signal.socket().map(|socket| format!("from {} ", self.name(self.network.peer(socket))));
@@ -234,6 +251,17 @@ impl Env {
         if let Some(trace) = &mut self.trace {
             trace.push(format!("{:>11.6} {text}", self.now.as_secs_f64()));
         }
+    }
+
+    /// Adds the time and a value to the trace's hash. An encoding holds no names, so renaming a type changes no hash.
+    pub(super) fn hash(&mut self, value: &impl Serialize) {
+        if let Some(hasher) = &mut self.hasher {
+            hasher.write(&postcard::to_stdvec(&(self.now, value)).expect("it can be encoded"));
+        }
+    }
+
+    pub fn trace_hash(&self) -> Option<u64> {
+        self.hasher.as_ref().map(Hasher::finish)
     }
 
     pub fn take_trace(&mut self) -> Vec<String> {

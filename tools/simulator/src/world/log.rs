@@ -172,6 +172,7 @@ impl Env {
 
     pub(super) fn propose(&mut self, leader_term: LeaderTerm, record: Record) {
         self.cue(Cue::Propose);
+        self.hash(&record);
         if leader_term != self.log.leader_term {
             return;
         }

@@ -17,7 +17,7 @@ use stepwise_coordinator::Settings;
 
 use self::client::Client;
 use self::env::Event;
-pub use self::env::{Cue, Env, Node};
+pub use self::env::{Cue, Env, Node, Recording};
 pub use self::machine::Machine;
 use self::master::Master;
 use self::network::Socket;
@@ -64,8 +64,8 @@ pub struct World {
 }
 
 impl World {
-    pub fn new(scenario: &Scenario, random: Random, traced: bool) -> Self {
-        let env = Env::new(scenario.pace, scenario.masters, random, traced);
+    pub fn new(scenario: &Scenario, random: Random, recording: Recording) -> Self {
+        let env = Env::new(scenario.pace, scenario.masters, random, recording);
         let settings = scenario.settings.clone();
         let steadfast = if scenario.copies == Copies::Single { 1 } else { STEADFAST_MACHINES };
         let mut world =

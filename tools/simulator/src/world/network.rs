@@ -95,6 +95,7 @@ impl Env {
     }
 
     pub(super) fn send(&mut self, from: Socket, message: Message) {
+        self.hash(&(from.0, &message));
         let end = &mut self.network.ends[from.other().0];
         if !end.severed {
             end.incoming.push_back(message);

@@ -14,7 +14,7 @@ use super::log::LeaderTerm;
 use super::network::Socket;
 
 /// What connections carry.
-#[derive(Debug)]
+#[derive(Debug, serde::Serialize)]
 pub enum Message {
     Request(CallId, Request),
     Answer(CallId, Outcome),
