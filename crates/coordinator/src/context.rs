@@ -11,18 +11,18 @@ use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::control::Command;
 use stepwise_protocol::{ChangeCount, ChoreId, PlanId, StreamId, WorkspaceId};
 
-use super::delays::Delays;
-use super::demand::Demand;
-use super::durability::{Fence, Gate, Leases};
-use super::gauges::Gauges;
-use super::health::Health;
-use super::io::{Effect, StoreCall, StoreCallId};
-use super::members::Members;
-use super::outbox::Outbox;
-use super::precedence::Precedence;
-use super::roster::Roster;
-use super::settings::{Leadership, Settings};
-use super::tenants::Tenants;
+use crate::cluster::delays::Delays;
+use crate::cluster::demand::Demand;
+use crate::cluster::gauges::Gauges;
+use crate::cluster::members::Members;
+use crate::cluster::roster::Roster;
+use crate::durability::{Fence, Gate, Leases};
+use crate::health::Health;
+use crate::io::{Effect, StoreCall, StoreCallId};
+use crate::outbox::Outbox;
+use crate::settings::{Leadership, Settings};
+use crate::sharing::precedence::Precedence;
+use crate::sharing::tenants::Tenants;
 
 #[derive(Debug)]
 pub(super) struct Context {

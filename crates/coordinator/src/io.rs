@@ -1,4 +1,4 @@
-//! What goes into a [`Coordinator`](super::Coordinator), and what comes out.
+//! What goes into a [`Coordinator`](crate::Coordinator), and what comes out.
 
 use stepwise_ledger::{Applied, Record};
 use stepwise_protocol::client::{CallId, Error, Reply, Request};
@@ -6,7 +6,7 @@ use stepwise_protocol::control::{Command, Report};
 use stepwise_protocol::{Part, Piece, StoreId};
 use stepwise_tensor::id;
 
-use super::job::{PlanJob, Planned};
+use crate::planner::job::{PlanJob, Planned};
 
 id! {
     /// A client's or an agent's connection. The driver chooses it, and never uses one twice.
@@ -46,7 +46,7 @@ pub enum Input {
     Stored(StoreCallId, Result<StoreOutput, String>),
     /// The masters' addresses changed.
     Masters(Vec<String>),
-    /// Time passed. Due every [`TICK`](super::TICK).
+    /// Time passed. Due every [`TICK`](crate::TICK).
     Tick,
 }
 
@@ -78,7 +78,7 @@ pub enum Effect {
 #[derive(Clone, Debug, PartialEq)]
 pub enum StoreCall {
     /// Asks for the store's identity, and gives it this one if it has none. Every other call must fail unless the store
-    /// shows [`Coordinator::store_identity`](super::Coordinator::store_identity).
+    /// shows [`Coordinator::store_identity`](crate::Coordinator::store_identity).
     Identify(StoreId),
     /// Durably writes an object, only if there is none at the path.
     Create(String, Vec<u8>),

@@ -10,50 +10,48 @@
 //!
 //! The code that keeps each of the protocol's rules is marked with a comment that starts `Rule:`.
 
-mod absences;
-mod access;
-mod agents;
-mod allowances;
-mod clients;
+/// Logs an event of a workspace, with its name, its epoch and its last committed step.
+macro_rules! log_in {
+    ($level:ident, $state:expr, $($event:tt)+) => {{
+        let (metadata, epoch) = (&$state.metadata, $state.epoch.0);
+        tracing::$level!(workspace = metadata.name, epoch, step = metadata.head.0, $($event)+)
+    }};
+}
+
+mod cluster;
+mod connections;
 mod context;
-mod delays;
-mod demand;
 mod durability;
-mod gauges;
 mod health;
 mod io;
-mod job;
-mod members;
+mod monitoring;
 mod outbox;
-mod plan_limits;
-mod precedence;
-mod roster;
+mod planner;
+mod plans;
 mod settings;
-mod status;
-mod subsets;
-mod tenants;
+mod shards;
+mod sharing;
+mod snapshots;
+mod steps;
 #[cfg(test)]
 mod tests;
 mod wait;
-mod watchers;
 mod workspace;
-mod zones;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 pub use io::{ConnectionId, Effect, Input, StoreCall, StoreCallId, StoreOutput};
-pub use job::{PlanClaim, PlanJob, Planned};
+pub use planner::job::{PlanClaim, PlanJob, Planned};
 pub use settings::{Leadership, Settings};
 use stepwise_ledger::Ledger;
 use stepwise_ledger::change::Change;
 use stepwise_protocol::{ClusterId, StoreId, WorkspaceId};
 
-use self::clients::Client;
+use self::cluster::members::Machine;
+use self::connections::clients::Client;
 use self::context::Context;
 use self::durability::ClusterDurability;
-use self::job::Outcome;
-use self::members::Machine;
 use self::outbox::Caller;
 use self::workspace::Workspace;
 
@@ -139,16 +137,13 @@ impl Coordinator {
                         workspace.durability.note_durable_change_count(change_count)
                     });
                 }
-                let waiting = self.workspaces.iter().filter(|(_, workspace)| workspace.awaits_log());
+                let waiting = self.workspaces.iter().filter(|(_, workspace)| workspace.steps().awaits_log());
                 self.dirty.extend(waiting.map(|(id, _)| id));
             }
             Input::Confirmed => self.cx.out.confirmed(),
             Input::Planned(planned) if planned.token.is_cancelled() => {}
             Input::Planned(Planned { workspace, outcome, .. }) => {
-                self.visit(workspace, |workspace, cx| match *outcome {
-                    Outcome::Plan(job, plan, incumbent) => workspace.planned(cx, job, plan, incumbent),
-                    Outcome::Review(plan, findings) => workspace.reviewed(cx, plan, findings),
-                })
+                self.visit(workspace, |workspace, cx| workspace.on_planner_answer(cx, *outcome))
             }
             Input::Stored(call, outcome) => self.stored(call, outcome),
             Input::Masters(masters) => self.cx.leadership.masters = masters,
@@ -178,13 +173,13 @@ impl Coordinator {
         if !self.cx.is_resigning {
             let is_known = self.workspaces.keys().eq(self.cx.ledger.workspaces.keys());
             assert!(is_known, "the leader and its ledger have different workspaces");
-            self.workspaces.values().for_each(|workspace| workspace.assert_steps_are_counted(&self.cx));
+            self.workspaces.values().for_each(|workspace| workspace.steps().assert_invariants(&self.cx));
         }
     }
 
     /// Whether any step is queued or running.
     pub fn has_pending_steps(&self) -> bool {
-        self.workspaces.values().any(|workspace| workspace.pending_steps() > 0)
+        self.workspaces.values().any(|workspace| workspace.steps().pending_steps() > 0)
     }
 
     fn advance_workspaces(&mut self) {
@@ -217,7 +212,7 @@ impl Coordinator {
         }
         self.cx.store_error = self.cx.fence.error().or_else(|| outcome.as_ref().err().cloned());
         match self.cx.store_calls.remove(&call).flatten() {
-            Some(id) => self.visit(id, |workspace, cx| workspace.stored(cx, call, outcome)),
+            Some(id) => self.visit(id, |workspace, cx| workspace.on_store_answer(cx, call, outcome)),
             None => {
                 let (first_new, was_checked) = (self.cx.ledger.next_workspace, self.cx.fence.is_checked());
                 self.durability.on_store_answer(&mut self.cx, call, &outcome);

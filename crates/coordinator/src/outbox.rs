@@ -10,7 +10,7 @@ use stepwise_ledger::change::Change;
 use stepwise_ledger::{Applied, LogPosition, Record};
 use stepwise_protocol::client::{CallId, Error, Reply};
 
-use super::io::{ConnectionId, Effect};
+use crate::io::{ConnectionId, Effect};
 
 /// With this many records on their way, further changes gather into one.
 const RECORDS_IN_FLIGHT: u64 = 2;

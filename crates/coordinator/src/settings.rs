@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use stepwise_protocol::Term;
 
+/// The longest name of a workspace, a run or a user.
+pub(crate) const NAME_BYTES: usize = 255;
 /// The most of a client's tensors that the leader puts in one message, which is less than a message holds. One that could
 /// not be sent would cost its machine the connection, again at every attempt.
 pub(super) const PAYLOAD_BYTES: usize = 1000 << 20;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use stepwise_protocol::client::Error;
 
-use super::context::Context;
+use crate::context::Context;
 
 #[derive(Clone, Debug)]
 pub(super) enum Wait {
@@ -46,7 +46,7 @@ impl Patience {
     }
 
     /// The error to give up with, if it is time to.
-    pub fn bear(&mut self, wait: Wait, cx: &Context) -> Option<Error> {
+    pub fn wait_or_fail(&mut self, wait: Wait, cx: &Context) -> Option<Error> {
         match wait {
             Wait::Busy => None,
             Wait::Hopeless(error) => Some(error),

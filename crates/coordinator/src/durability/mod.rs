@@ -34,7 +34,7 @@ pub(super) use self::leases::Leases;
 pub(super) use self::publisher::Unrecorded;
 pub(super) use self::recovery::blind_generation;
 pub(super) use self::workspace::{Verdict, WorkspaceDurability};
-use super::io::StoreOutput;
+use crate::io::StoreOutput;
 
 /// How soon a failed store is tried again.
 pub(super) const STORE_RETRY: Duration = Duration::from_secs(1);

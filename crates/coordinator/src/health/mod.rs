@@ -20,8 +20,8 @@ use self::outages::Outages;
 use self::pings::Pings;
 pub(super) use self::stragglers::{Finding, Symptom};
 use self::stragglers::{LEAST_LAG, Stragglers, outliers};
-use super::Coordinator;
-use super::members::shard_bytes;
+use crate::Coordinator;
+use crate::cluster::members::shard_bytes;
 
 /// How long a ping may go unanswered. Healthy virtual machines have been seen to stall for 0.4 s.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -125,7 +125,9 @@ impl Coordinator {
             return;
         }
         let mut watched = BTreeMap::from_iter(cx.health.stragglers().map(|finding| (finding.machine, None)));
-        for (machine, overdue_since) in self.workspaces.values().flat_map(|it| it.machines_at_work(cx.now)) {
+        for (machine, overdue_since) in
+            self.workspaces.values().flat_map(|it| it.steps().machines_at_work(it.plans(), cx.now))
+        {
             let latest = watched.entry(machine).or_default();
             *latest = overdue_since.max(*latest);
         }

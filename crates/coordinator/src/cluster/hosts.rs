@@ -1,0 +1,77 @@
+//! Which tasks may be given shards.
+
+use std::time::Duration;
+
+use stepwise_graph::{TaskKind, Variable};
+use stepwise_planner::{Cluster, Task};
+use stepwise_program::TaskId;
+
+use crate::context::Context;
+use crate::health::Symptom;
+use crate::wait::Wait;
+
+/// Until no machine has joined for this long, more are expected: no refusal is final, and no plan is redone.
+pub const SETTLING: Duration = Duration::from_secs(1);
+
+impl Context {
+    /// The tasks that may take a new copy.
+    pub fn hosts(&self) -> Cluster {
+        let mut cluster = self.cluster();
+        cluster.tasks.retain(|task| self.can_host(task.id));
+        cluster
+            .tasks
+            .iter_mut()
+            .for_each(|task| task.spare |= self.health.straggler(task.id.machine).is_some());
+        cluster
+    }
+
+    /// A compute task should hold nothing that matters, so it becomes a home only for want of any other.
+    pub fn is_for_shards(&self, task: TaskId) -> bool {
+        self.ledger.machines[task.machine.index()].tasks[usize::from(task.index)].kind == TaskKind::Parameter
+    }
+
+    /// Whether a task can take a copy, and there is no reason to prefer another.
+    pub fn is_good_host(&self, task: TaskId) -> bool {
+        self.can_host(task)
+            && self.health.straggler(task.machine).is_none_or(|it| it.symptom != Symptom::Flapping)
+    }
+
+    pub fn can_host(&self, task: TaskId) -> bool {
+        let is_cut = self.members.cut_from(task.machine).next().is_some();
+        self.outage(task).is_none() && !self.is_draining(task.machine) && !is_cut
+    }
+}
+
+/// Checks that shards of these variables may be placed now.
+///
+/// Rule: the planner puts shards on compute tasks if it is shown no parameter task, so it is not asked until one is up.
+/// The leader cannot tell a cluster that has no parameter tasks from one in which they are late, however long it waits.
+/// So only the user's constraint, or the operator's setting, lifts this.
+pub fn await_parameter_tasks<'a>(
+    cx: &Context,
+    variables: impl IntoIterator<Item = &'a Variable>,
+) -> Result<(), Wait> {
+    let is_pinned = |Variable { constraint, .. }: &Variable| {
+        !constraint.tasks.is_empty()
+            || constraint.kind == Some(TaskKind::Compute)
+            || constraint.near.is_some()
+    };
+    let Some(variable) = variables.into_iter().find(|variable| !is_pinned(variable)) else { return Ok(()) };
+    let is_parameter = |task: &&Task| task.spec.kind == TaskKind::Parameter;
+    let usable = cx.cluster().tasks;
+    if let Some(only_spares) = usable.iter().filter(is_parameter).map(|task| task.spare).min() {
+        // Ordinary machines may be about to join, and the spares should stay in reserve if so.
+        return if only_spares && cx.quiet() < SETTLING { Err(Wait::Busy) } else { Ok(()) };
+    }
+    let why = match cx.whole_cluster().tasks.iter().find(is_parameter) {
+        Some(task) => format!("{} cannot be used, nor any other parameter task", task.spec.name),
+        None if cx.settings.has_parameter_tasks => format!(
+            "no parameter task has joined to hold '{}'. Start an agent with --parameter-tasks, or the masters with \
+             --no-parameter-tasks",
+            variable.name
+        ),
+        None if cx.quiet() < SETTLING => return Err(Wait::Busy),
+        None => return Ok(()),
+    };
+    Err(Wait::Trouble(cx.now, why))
+}

@@ -1,0 +1,297 @@
+//! Which machines and tasks there are, and how they are.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use stepwise_ledger::workspace::Witness;
+use stepwise_ledger::{Ledger, MachineEntry, Presence};
+use stepwise_planner::{Cluster, Task};
+use stepwise_program::{MachineId, TaskId};
+use stepwise_protocol::control::{Health, Host};
+use stepwise_protocol::{Incarnation, Slack};
+
+use crate::cluster::absences::Absences;
+use crate::context::Context;
+use crate::io::ConnectionId;
+use crate::wait::Wait;
+
+/// The pause that ends a wave of losses, for each step of slack beyond the first.
+const WAVE_GAP: Duration = Duration::from_millis(250);
+
+/// Two heartbeats: more than machines that both hear their peers can differ by in saying so.
+const ECHO_MARGIN: Duration = Duration::from_secs(1);
+
+/// What the leader has heard in this term. The ledger has each machine's name and tasks.
+#[derive(Debug, Default)]
+pub(crate) struct Members {
+    /// By machine id.
+    pub machines: Vec<Machine>,
+    pub by_connection: BTreeMap<ConnectionId, MachineId>,
+    /// Those that are not retired.
+    pub by_name: BTreeMap<String, MachineId>,
+    /// Every life of an agent that has joined, by name.
+    pub met: BTreeSet<(String, Incarnation)>,
+    /// Pairs of machines that cannot reach each other, the lower first, and when that was last reported.
+    pub cuts: BTreeMap<(MachineId, MachineId), Duration>,
+    /// Grows whenever a task becomes usable.
+    pub growth: u64,
+    /// When one last did.
+    pub grew_at: Duration,
+    /// Whether each machine that was present in the last term has joined, or has had time to.
+    pub assembled: bool,
+    /// When a machine from an earlier term last found this leader for the first time.
+    pub found_at: Duration,
+    /// When the first and the last machine were lost, of those that are going together.
+    pub wave: Option<(Duration, Duration)>,
+    pub absences: Absences,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Machine {
+    pub connection: Option<ConnectionId>,
+    pub incarnation: Incarnation,
+    pub address: String,
+    pub upload_address: String,
+    pub host: Host,
+    /// The record that its welcome waits for.
+    pub welcomed: u64,
+    /// When it was last heard. It has not been in this term if there is none.
+    pub heard: Option<Duration>,
+    pub health: Health,
+    /// Whether steps have gone on without it, because it has not answered a ping.
+    pub is_suspected: bool,
+    /// Whether it has sent a heartbeat on this connection, and so any progress that it had to report.
+    pub has_testified: bool,
+    /// Whether this is its first connection, so that all it knows is from earlier terms.
+    pub is_new: bool,
+    /// Whether it knew the cluster before this connection, and has said how far that had come.
+    pub remembers: bool,
+    /// The cluster's count of steps when it last said how it was.
+    pub heard_at_step: u64,
+    /// When it last said that some other machine had answered it.
+    pub echoed_at: Duration,
+    /// The tasks that are frozen, and since when.
+    pub frozen: BTreeMap<u16, Duration>,
+    /// The lives that the leader has ordered ended, which are no step's fault.
+    pub condemned: BTreeMap<u16, Incarnation>,
+}
+
+/// Why a task cannot be used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Outage {
+    /// It is no longer part of the cluster.
+    Gone,
+    /// Its machine has not joined in this term.
+    Unseen,
+    /// It has not answered since this time.
+    Since(Duration),
+}
+
+impl Members {
+    pub fn connection(&self, machine: MachineId) -> Option<ConnectionId> {
+        self.machines.get(machine.index())?.connection
+    }
+
+    /// Whether a machine is connected, and not suspected.
+    pub fn is_responsive(&self, machine: MachineId) -> bool {
+        self.connection(machine).is_some() && !self.machines[machine.index()].is_suspected
+    }
+
+    /// The machines that are connected but suspected, and when each was last heard.
+    pub fn suspects(&self) -> impl Iterator<Item = (MachineId, Duration)> {
+        let suspects = self.by_connection.values().filter(|&&machine| !self.is_responsive(machine));
+        suspects.filter_map(|&machine| Some((machine, self.machines[machine.index()].heard?)))
+    }
+
+    /// The life of a machine's agent, if it is responsive.
+    pub fn witness(&self, machine: MachineId) -> Option<Witness> {
+        self.is_responsive(machine)
+            .then(|| Witness { machine, incarnation: self.machines[machine.index()].incarnation })
+    }
+
+    pub fn is_present(&self, witness: Witness) -> bool {
+        self.witness(witness.machine) == Some(witness)
+    }
+
+    pub fn cut_from(&self, machine: MachineId) -> impl Iterator<Item = MachineId> {
+        let ends = self.cuts.keys().flat_map(|&(one, other)| [(one, other), (other, one)]);
+        ends.filter(move |(near, _)| *near == machine).map(|(_, far)| far)
+    }
+
+    pub fn is_cut(&self, one: MachineId, other: MachineId) -> bool {
+        self.cuts.contains_key(&(one.min(other), one.max(other)))
+    }
+}
+
+impl Context {
+    pub fn outage(&self, task: TaskId) -> Option<Outage> {
+        let entry = self.ledger.machines.get(task.machine.index());
+        if entry.is_none_or(|entry| entry.presence == Presence::Retired) {
+            return Some(Outage::Gone);
+        }
+        let machine = &self.members.machines[task.machine.index()];
+        match (machine.connection, machine.heard) {
+            (Some(_), Some(heard)) if machine.is_suspected => Some(Outage::Since(heard)),
+            (Some(_), _) => machine.frozen.get(&task.index).copied().map(Outage::Since),
+            (None, Some(heard)) => Some(Outage::Since(heard)),
+            (None, None) => Some(Outage::Unseen),
+        }
+    }
+
+    /// Whether a task is up, or at worst only suspected.
+    pub fn is_usable_or_suspected(&self, task: TaskId) -> bool {
+        self.members.connection(task.machine).is_some()
+            && !self.members.machines[task.machine.index()].frozen.contains_key(&task.index)
+    }
+
+    /// Checks that the home of a variable's shard can be reached.
+    pub fn reach(&self, variable: &str, shard: u32, home: TaskId) -> Result<(), Wait> {
+        let (since, why) = match self.outage(home) {
+            None => return Ok(()),
+            Some(Outage::Gone) => (Duration::ZERO, "has no task to live on yet".into()),
+            Some(outage) => {
+                let since = if let Outage::Since(since) = outage { since } else { Duration::ZERO };
+                (since, format!("is on {}, which cannot be reached", self.task_name(home)))
+            }
+        };
+        Err(Wait::Trouble(since, format!("shard {shard} of '{variable}' {why}")))
+    }
+
+    /// Whether a machine seems to be cut off from all others. The first cut to be reported does not say which of its
+    /// ends that is, but only one of them has gone on hearing from other peers.
+    pub fn is_stranded(&self, machine: MachineId) -> bool {
+        let members = &self.members;
+        let echoed_at = |machine: MachineId| members.machines[machine.index()].echoed_at;
+        let margin = ECHO_MARGIN * self.slack().factor();
+        members.cut_from(machine).any(|other| echoed_at(other) >= echoed_at(machine) + margin)
+    }
+
+    pub fn is_draining(&self, machine: MachineId) -> bool {
+        self.ledger.machines.get(machine.index()).is_some_and(|entry| entry.draining)
+    }
+
+    pub fn task_name(&self, task: TaskId) -> &str {
+        let machine = self.ledger.machines.get(task.machine.index());
+        machine.and_then(|machine| machine.tasks.get(usize::from(task.index))).map_or("", |spec| &spec.name)
+    }
+
+    /// It never shrinks, so no agent is slower than the leader expects. Nor does it grow as machines come and go under
+    /// ever new names.
+    pub fn slack(&self) -> Slack {
+        Slack::of(self.ledger.most_present)
+    }
+
+    /// How long an agent may be silent.
+    pub fn silence(&self) -> Duration {
+        self.slack().patience(self.settings.silence)
+    }
+
+    /// Whether a machine has missed its heartbeats, and is likely to be given up soon.
+    pub fn is_overdue(&self, machine: MachineId) -> bool {
+        self.members.machines[machine.index()].heard < self.now.checked_sub(self.silence() / 2)
+    }
+
+    /// Notes that a machine is lost. In a large cluster it seldom goes alone, and a plan for each would be wasted.
+    pub fn join_wave(&mut self) {
+        if self.slack() != Slack::NONE {
+            self.members.wave.get_or_insert((self.now, self.now)).1 = self.now;
+        }
+    }
+
+    /// Ends the wave once no more machines seem about to follow, or it has gone on for too long.
+    pub fn watch_wave(&mut self) {
+        let Some((first, last)) = self.members.wave else { return };
+        let is_quiet = self.now - last >= WAVE_GAP * (self.slack().factor() - 1)
+            && !self.members.by_connection.values().any(|&machine| self.is_overdue(machine));
+        if is_quiet || self.now - first >= self.silence() / 2 {
+            self.members.wave = None;
+        }
+    }
+
+    /// How long it has been since a task last became usable.
+    pub fn quiet(&self) -> Duration {
+        self.now - self.members.grew_at
+    }
+
+    /// The tasks that can be used now.
+    pub fn cluster(&self) -> Cluster {
+        let mut cluster = self.whole_cluster();
+        let used = shard_bytes(&self.ledger);
+        let is_drained = |task: TaskId| self.is_draining(task.machine) && !used.contains_key(&task);
+        cluster.tasks.retain(|task| self.outage(task.id).is_none() && !is_drained(task.id));
+        cluster.tasks.iter_mut().for_each(|task| task.spare |= self.is_stranded(task.id.machine));
+        cluster.cuts = self.members.cuts.keys().copied().collect();
+        cluster
+    }
+
+    /// The cluster as it would be if every fault healed.
+    pub fn whole_cluster(&self) -> Cluster {
+        let (mut used, reserve) = (shard_bytes(&self.ledger), self.reserve());
+        self.incoming.values().for_each(|&(task, bytes)| *used.entry(task).or_default() += bytes);
+        let mut tasks = Vec::new();
+        for (machine, entry) in self.machines() {
+            for (index, spec) in (0..).zip(&entry.tasks) {
+                let id = TaskId { machine, index };
+                tasks.push(Task {
+                    id,
+                    spec: spec.clone(),
+                    used_bytes: used.get(&id).copied().unwrap_or(0),
+                    load: 0.0,
+                    spare: entry.draining || (reserve.contains(&machine) && !used.contains_key(&id)),
+                });
+            }
+        }
+        let labelled = self.machines().filter(|(_, entry)| !entry.zone.is_empty());
+        Cluster {
+            tasks,
+            cuts: Vec::new(),
+            zones: labelled.map(|(id, entry)| (id, entry.zone.clone())).collect(),
+        }
+    }
+
+    /// Adds each task's load, leaving out one plan on those that are `own`.
+    pub fn loaded(&self, mut cluster: Cluster, own: impl Fn(TaskId) -> bool) -> Cluster {
+        for task in &mut cluster.tasks {
+            // Plans take turns, so the others leave a new one an equal share.
+            let others =
+                f64::from(self.plans_on.get(&task.id).map_or(0, |plans| plans - u32::from(own(task.id))));
+            task.load = others / (others + 1.0);
+        }
+        cluster
+    }
+
+    /// The spares still held back. Each ordinary machine that is away, draining or slow calls up the one most like it.
+    pub fn reserve(&self) -> Vec<MachineId> {
+        let is_up = |id| {
+            self.members.is_responsive(id) && !self.is_draining(id) && self.health.straggler(id).is_none()
+        };
+        let mut spares: Vec<_> = self.machines().filter(|(id, entry)| entry.spare && is_up(*id)).collect();
+        for (_, lost) in self.machines().filter(|(id, entry)| !entry.spare && !is_up(*id)) {
+            let likeness = |spare: &MachineEntry| {
+                lost.tasks.iter().filter(|task| spare.tasks.iter().any(|spec| spec.kind == task.kind)).count()
+            };
+            let alike = (0..spares.len()).rev().filter(|&at| likeness(spares[at].1) > 0);
+            if let Some(best) = alike.max_by_key(|&at| likeness(spares[at].1)) {
+                spares.remove(best);
+            }
+        }
+        spares.into_iter().map(|(id, _)| id).collect()
+    }
+
+    /// Every machine that is not retired.
+    pub fn machines(&self) -> impl Iterator<Item = (MachineId, &MachineEntry)> {
+        let machines = (0..).map(MachineId).zip(&self.ledger.machines);
+        machines.filter(|(_, entry)| entry.presence != Presence::Retired)
+    }
+}
+
+/// The memory that shards take on each task that has any, in every workspace.
+pub(crate) fn shard_bytes(ledger: &Ledger) -> BTreeMap<TaskId, u64> {
+    let mut used = BTreeMap::new();
+    for entry in ledger.workspaces.values().flat_map(|state| state.metadata.catalog.values()) {
+        for (shard, home) in entry.holdings() {
+            *used.entry(home).or_default() += entry.declaration.shard_bytes(shard);
+        }
+    }
+    used
+}

@@ -1,0 +1,109 @@
+//! Who is let in: the limit on connections, revoked users, and workspaces that are somebody else's.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use stepwise_protocol::WorkspaceId;
+use stepwise_protocol::client::{Error, Open, Priority};
+use stepwise_protocol::limits::{Exceeded, Limit};
+
+use crate::Coordinator;
+use crate::connections::clients::{Binding, Client};
+use crate::context::Context;
+use crate::io::{ConnectionId, Effect};
+
+/// How long a connection beyond its user's limit is kept, so that it can be told why.
+const TIME_TO_BE_TOLD: Duration = Duration::from_secs(2);
+
+/// What the leader has settled about one connection.
+#[derive(Debug, Default)]
+pub(crate) struct Access {
+    /// If it came when its user had too many: what to tell it, and when to close it.
+    excess: Option<(Exceeded, Duration)>,
+    /// The owner of its session's workspace, if that is another user whom it did not name.
+    stranger: Option<String>,
+}
+
+impl Access {
+    pub fn check(&self, cx: &Context, user: Option<&str>) -> Result<(), Error> {
+        cx.check_standing(user)?;
+        self.excess.as_ref().map_or(Ok(()), |(exceeded, _)| Err(exceeded.clone().into()))
+    }
+
+    pub fn stranger(&self) -> Option<String> {
+        self.stranger.clone()
+    }
+}
+
+impl Coordinator {
+    /// The highest priority among each connected user's sessions.
+    pub fn priorities(&self) -> BTreeMap<&str, Priority> {
+        let mut priorities = BTreeMap::new();
+        for client in self.clients.values() {
+            if let (Some(user), Binding::Session(id, _)) = (&client.user, &client.binding)
+                && self.workspaces.contains_key(id)
+            {
+                let highest = priorities.entry(user.as_str()).or_insert(Priority::Low);
+                *highest = self.cx.priority(*id).max(*highest);
+            }
+        }
+        priorities
+    }
+
+    /// How much of something a user may have.
+    pub fn limit(&self, user: Option<&str>, limit: Limit) -> u64 {
+        self.cx.limit(user, limit)
+    }
+
+    pub(crate) fn client_connected(&mut self, connection: ConnectionId, user: Option<String>) {
+        let others = self.clients.values().filter(|it| it.user == user && it.access.excess.is_none());
+        // The masters' own dashboards connect as operators, and an operator must be able to undo any limit.
+        let most = if user.is_some() { self.cx.limit(user.as_deref(), Limit::Connections) } else { u64::MAX };
+        let exceeded = Limit::Connections.check(others.count() as u64 + 1, most).err();
+        let excess = exceeded.map(|exceeded| (exceeded, self.cx.now + TIME_TO_BE_TOLD));
+        self.clients.insert(connection, Client::new(user, Access { excess, stranger: None }));
+    }
+
+    /// Checks that a workspace is the one that an `Open` means, and notes if its owner may come as a surprise.
+    pub(crate) fn check_owner(
+        &mut self,
+        connection: ConnectionId,
+        id: WorkspaceId,
+        open: &Open,
+    ) -> Result<(), Error> {
+        let owner = &self.cx.metadata(id).owner;
+        if open.owner.is_some() && owner.is_some() && open.owner != *owner {
+            let (name, meant) = (&open.workspace, open.owner.as_deref().unwrap_or_default());
+            return Err(Error::Denied(format!(
+                "the workspace '{name}' does not belong to the user '{meant}'"
+            )));
+        }
+        let client = self.clients.get_mut(&connection).expect("it is opening a session");
+        client.access.stranger = owner.clone().filter(|_| open.is_by_stranger(&client.user, owner));
+        Ok(())
+    }
+
+    /// Ends the sessions of revoked users, with their running steps, and closes connections that were one too many.
+    pub(crate) fn expel_clients(&mut self) {
+        let revoked: Vec<_> = self.cx.revoked_users().collect();
+        let must_go = |client: &Client| {
+            let is_revoked = client.user.as_deref().is_some_and(|user| revoked.contains(&user));
+            // A connection with no session stays, so that it hears the reason and does not just try again.
+            (is_revoked && !matches!(client.binding, Binding::None))
+                || client.access.excess.as_ref().is_some_and(|(_, until)| self.cx.now >= *until)
+        };
+        let expelled: Vec<_> = self.clients.iter().filter(|(_, it)| must_go(it)).map(|(&id, _)| id).collect();
+        for connection in expelled {
+            self.cx.out.at_once(Effect::Close(connection));
+            self.client_left(connection);
+        }
+    }
+
+    pub(crate) fn count_usage(&mut self) {
+        let cx = &self.cx;
+        let usage =
+            self.workspaces.iter().map(|(&id, workspace)| ((cx.tenant_id(id), id), workspace.usage(cx)));
+        let usage = usage.collect();
+        self.cx.tenants.replace_usage(usage);
+    }
+}

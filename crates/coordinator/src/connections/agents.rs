@@ -1,0 +1,386 @@
+//! Takes in what agents report, and notices when they fall silent.
+
+use std::time::Duration;
+
+use stepwise_ledger::change::Change;
+use stepwise_ledger::{MachineEntry, Presence};
+use stepwise_program::{MachineId, TaskId};
+use stepwise_protocol::client::{Error, Reply};
+use stepwise_protocol::control::{Command, Health, Join, NewEpoch, Report, Welcome};
+use stepwise_protocol::{Epoch, WorkspaceId};
+
+use crate::Coordinator;
+use crate::cluster::faults::Fault;
+use crate::cluster::members::{Machine, shard_bytes};
+use crate::context::Context;
+use crate::io::{ConnectionId, Effect};
+
+/// Agents report a cut only while a plan crosses it, so it is forgotten, and may be tried again, after this.
+const CUT_MEMORY: Duration = Duration::from_secs(6);
+/// What an agent is given to find a new leader, beyond the time that it takes to miss the old one.
+const REJOIN: Duration = Duration::from_secs(1);
+/// A machine that is filling its memory with shards can stall for seconds, and to give it up would only start its loads again.
+const SILENCE_WHILE_LOADING: Duration = Duration::from_secs(8);
+
+impl Coordinator {
+    pub(crate) fn report(&mut self, connection: ConnectionId, report: Report) {
+        let Some(&machine) = self.cx.members.by_connection.get(&connection) else {
+            return match report {
+                Report::Join(join) => self.join(connection, join),
+                _ => self.cx.out.at_once(Effect::Close(connection)),
+            };
+        };
+        self.cx.members.machines[machine.index()].heard = Some(self.cx.now);
+        match report {
+            Report::Join(_) => self.lose(machine),
+            Report::Progress(progress, change_counts) => {
+                self.cx.members.machines[machine.index()].remembers = true;
+                self.durability.compare_progress(&mut self.cx, machine, &progress, &change_counts);
+            }
+            Report::Witnessed(id, change_count) => {
+                self.visit(id, |workspace, cx| workspace.durability.note_witnessed(cx, machine, change_count))
+            }
+            // A leader that really was deposed can commit nothing, so for it this comes to nothing.
+            Report::Superseded => self.durability.note_later_term(&mut self.cx),
+            Report::Heartbeat(health) => self.heartbeat(machine, health),
+            Report::SentAt(stamp) => self.cx.delays.time_report(machine, stamp, self.last_input, self.cx.now),
+            Report::Alive => self.ping_answered(machine),
+            Report::Busy => self.cx.pong(machine),
+            Report::LinkBroke(peer) => {
+                self.blame_link(machine, peer);
+                self.tell_all(Fault::LinkBroke(machine, peer));
+            }
+            Report::Entered(id, epoch) => {
+                self.visit(id, |workspace, cx| workspace.note_entered(cx, machine, epoch))
+            }
+            Report::Holding { task, incarnation, workspace, epoch, missing } => {
+                // The heartbeat that tells of any other life of the task ends this epoch.
+                let tasks = &self.cx.members.machines[machine.index()].health.tasks;
+                if tasks.get(usize::from(task)).is_some_and(|task| task.incarnation == incarnation) {
+                    let task = TaskId { machine, index: task };
+                    self.visit(workspace, |workspace, cx| {
+                        workspace.note_missing_shards(cx, task, epoch, &missing)
+                    });
+                }
+            }
+            Report::Installed(plan) => {
+                if let Some(&id) = self.cx.installs.get(&plan) {
+                    self.visit(id, |workspace, _| workspace.note_installed(machine, plan));
+                }
+            }
+            Report::Staged(key, fetches) => {
+                self.visit(key.workspace, |workspace, _| workspace.note_outcome(key, Ok(fetches)));
+            }
+            Report::Failed(key, failure) => {
+                self.visit(key.workspace, |workspace, _| workspace.note_outcome(key, Err(failure)));
+            }
+            Report::Timeline(id, trace, timeline) => {
+                self.visit(id, |workspace, cx| workspace.note_timeline(cx, trace, machine, timeline));
+            }
+            Report::Loading(chore, thousandths) => {
+                if let Some(&id) = self.cx.chores.get(&chore) {
+                    self.visit(id, |workspace, cx| workspace.note_load_progress(cx, chore, thousandths));
+                }
+            }
+            Report::Saving(chore, progress) => {
+                if let Some(&id) = self.cx.chores.get(&chore) {
+                    self.visit(id, |workspace, _| workspace.note_save_progress(chore, progress));
+                }
+            }
+            Report::Chore(chore, outcome) => {
+                if let Some(id) = self.cx.chores.remove(&chore) {
+                    self.visit(id, |workspace, cx| workspace.chore_ended(cx, chore, outcome));
+                }
+            }
+        }
+    }
+
+    pub(crate) fn report_arriving(&mut self, connection: ConnectionId) {
+        if let Some(&machine) = self.cx.members.by_connection.get(&connection) {
+            self.cx.members.machines[machine.index()].heard = Some(self.cx.now);
+            self.cx.health.note_bulk(machine);
+            self.cx.pong(machine);
+        }
+    }
+
+    /// Gives up on a machine's connection. The agent drops its plans, chores and steps when it notices.
+    pub(crate) fn lose(&mut self, id: MachineId) {
+        let members = &mut self.cx.members;
+        let Some(connection) = members.machines[id.index()].connection.take() else { return };
+        members.by_connection.remove(&connection);
+        self.cx.delays.forget_clock(id);
+        members.cuts.retain(|&(one, other), _| one != id && other != id);
+        self.cx.out.at_once(Effect::Close(connection));
+        tracing::warn!(machine = self.cx.ledger.machines[id.index()].name, "lost a machine");
+        self.set_presence(id, Presence::Away);
+        self.cx.health.note_lost(id, self.cx.now);
+        self.cx.join_wave();
+        self.tell_all(Fault::MachineLost(id));
+    }
+
+    pub(crate) fn watch_agents(&mut self) {
+        let (now, silence) = (self.cx.now, self.cx.silence());
+        let is_silent = |&id: &MachineId| {
+            let has_been_for = |time| self.cx.members.machines[id.index()].heard < now.checked_sub(time);
+            has_been_for(silence)
+                && (has_been_for(SILENCE_WHILE_LOADING)
+                    || !self.workspaces.values().any(|it| it.shards().is_loading_on(id)))
+        };
+        let silent: Vec<_> = self.cx.members.by_connection.values().copied().filter(is_silent).collect();
+        silent.into_iter().for_each(|id| self.lose(id));
+        self.cx.watch_wave();
+        self.cx.members.cuts.retain(|_, reported| now - *reported < CUT_MEMORY);
+        if !self.cx.members.assembled && self.has_waited_for_assembly() {
+            Vec::from_iter(self.awaited()).into_iter().for_each(|id| self.set_presence(id, Presence::Away));
+        }
+        self.check_assembly();
+    }
+
+    pub(crate) fn check_assembly(&mut self) {
+        if !self.cx.members.assembled && self.awaited().next().is_none() {
+            self.cx.members.assembled = true;
+            self.dirty.extend(self.workspaces.keys());
+        }
+    }
+
+    /// Agents look for a new leader all at once, so once most have come and no more are coming, the rest have probably failed.
+    /// After a restart of the masters it is worth waiting longer, for a witness.
+    fn has_waited_for_assembly(&self) -> bool {
+        let (cx, rejoin) = (&self.cx, REJOIN * self.cx.slack().factor());
+        let have_most_come = cx.members.by_connection.len() > self.awaited().count()
+            && cx.now - cx.members.found_at >= rejoin
+            && cx.ledger.workspaces.values().all(|state| !state.is_doubted);
+        have_most_come || cx.now >= cx.silence() + rejoin
+    }
+
+    fn awaited(&self) -> impl Iterator<Item = MachineId> {
+        let present = self.cx.machines().filter(|(_, entry)| entry.presence == Presence::Present);
+        present.map(|(id, _)| id).filter(|&id| self.cx.members.connection(id).is_none())
+    }
+
+    fn join(&mut self, connection: ConnectionId, join: Join) {
+        if let Some(flaw) = flaw_in(&join) {
+            self.cx.out.at_once(Effect::Command(connection, Command::Refuse(flaw.into())));
+            return self.cx.out.at_once(Effect::Close(connection));
+        }
+        let known = self.cx.members.by_name.get(&join.name).copied();
+        if let Some(id) = known {
+            let machine = &self.cx.members.machines[id.index()];
+            if machine.connection.is_some() && machine.incarnation != join.incarnation {
+                // Either may be the one that was replaced. The other gets its turn if this one falls silent.
+                return self.cx.out.at_once(Effect::Close(connection));
+            }
+            if machine.heard.is_none() {
+                self.cx.members.found_at = self.cx.now;
+            }
+            self.lose(id);
+        }
+        let slack = self.cx.slack();
+        let id = self.enrol(known, &join);
+        tracing::info!(machine = join.name, "a machine joined");
+        let cx = &mut self.cx;
+        cx.members.by_connection.insert(connection, id);
+        cx.members.machines[id.index()] = Machine {
+            connection: Some(connection),
+            incarnation: join.incarnation,
+            is_new: cx.members.met.insert((join.name.clone(), join.incarnation)),
+            address: join.address,
+            upload_address: join.upload_address,
+            host: join.host,
+            welcomed: cx.out.position(),
+            heard: Some(cx.now),
+            health: join.health.clone(),
+            ..Machine::default()
+        };
+        let (store, masters) = (cx.leadership.store.clone(), cx.leadership.masters.clone());
+        let (cluster, term, leader) = (cx.ledger.cluster, cx.leadership.term, cx.leadership.address.clone());
+        let welcome = Welcome { cluster, term, machine: id, store, leader, masters };
+        cx.command(id, Command::Welcome(welcome));
+        let told =
+            if cx.slack() == slack { vec![id] } else { cx.members.by_connection.values().copied().collect() };
+        told.into_iter().for_each(|machine| cx.command(machine, Command::Relax(cx.slack())));
+        self.note_growth();
+        self.review_tasks(id, join.health);
+        self.cx.end_absences();
+        self.reenter(id, &join.workspaces);
+        self.check_assembly();
+    }
+
+    /// A machine keeps its id, and so its shards, for as long as it offers the same tasks.
+    fn enrol(&mut self, known: Option<MachineId>, join: &Join) -> MachineId {
+        let (spare, presence) = (join.spare, Presence::Present);
+        if let Some(id) = known {
+            let entry = &self.cx.ledger.machines[id.index()];
+            if entry.tasks == join.tasks {
+                let has_moved = entry.zone != join.zone;
+                if (entry.spare, entry.presence) != (spare, presence) {
+                    self.cx.record(Change::Machine { id, spare, presence });
+                }
+                if has_moved {
+                    self.cx.record(Change::Zone(id, join.zone.clone()));
+                }
+                return id;
+            }
+            self.set_presence(id, Presence::Retired);
+        }
+        let entry = MachineEntry {
+            name: join.name.clone(),
+            tasks: join.tasks.clone(),
+            spare,
+            zone: join.zone.clone(),
+            draining: false,
+            presence,
+        };
+        self.cx.record(Change::AddMachine(entry));
+        let id = MachineId(self.cx.members.machines.len() as u32);
+        self.cx.members.machines.push(Machine::default());
+        self.cx.members.by_name.insert(join.name.clone(), id);
+        id
+    }
+
+    /// Has a machine that just joined check its shards, and clear those that are no longer its own.
+    fn reenter(&mut self, machine: MachineId, entered: &[WorkspaceId]) {
+        for (id, workspace) in &mut self.workspaces {
+            let is_lagging = self.cx.state(*id).lagging.iter().any(|(_, copy)| copy.task.machine == machine);
+            if entered.contains(id) || is_lagging || self.cx.roster(*id).machines.contains(&machine) {
+                workspace.enter(&mut self.cx, machine);
+            }
+        }
+        for &workspace in entered {
+            if workspace < self.cx.ledger.next_workspace && !self.workspaces.contains_key(&workspace) {
+                let last = NewEpoch { workspace, epoch: Epoch(u64::MAX), shards: Vec::new() };
+                self.cx.command(machine, Command::Enter(last));
+            }
+        }
+    }
+
+    fn heartbeat(&mut self, id: MachineId, health: Health) {
+        let cx = &mut self.cx;
+        let machine = &cx.members.machines[id.index()];
+        if health.tasks.len() != machine.health.tasks.len() {
+            return self.lose(id);
+        }
+        cx.pong(id);
+        cx.delays.hear(id, &health.delays, cx.now);
+        cx.gauges.hear(&health.round_trips);
+        cx.members.machines[id.index()].has_testified = true;
+        cx.members.machines[id.index()].heard_at_step = cx.gauges.steps;
+        if !health.round_trips.is_empty() {
+            cx.members.machines[id.index()].echoed_at = cx.now;
+        }
+        for &peer in &health.unreachable {
+            // One that the leader misses too has more likely died. If not, the next heartbeat says the same again.
+            let is_up = peer != id && self.cx.members.connection(peer).is_some() && !self.cx.is_overdue(peer);
+            if is_up && self.cx.members.cuts.insert((id.min(peer), id.max(peer)), self.cx.now).is_none() {
+                tracing::warn!(%id, %peer, "two machines cannot reach each other");
+                self.blame_link(id, peer);
+                self.tell_all(Fault::Cut(id, peer));
+            }
+        }
+        self.review_tasks(id, health);
+    }
+
+    fn review_tasks(&mut self, id: MachineId, health: Health) {
+        for (index, now) in (0..).zip(&health.tasks) {
+            let task = TaskId { machine: id, index };
+            let machine = &mut self.cx.members.machines[id.index()];
+            let before = machine.health.tasks[usize::from(index)].incarnation;
+            let restarted = before != now.incarnation;
+            let thawed = (restarted || !now.frozen) && machine.frozen.remove(&index).is_some();
+            let froze = now.frozen && !machine.frozen.contains_key(&index);
+            if froze {
+                machine.frozen.insert(index, self.cx.now);
+            }
+            if restarted {
+                let crashed = machine.condemned.remove(&index) != Some(before);
+                tracing::warn!(task = self.cx.task_name(task), crashed, "a task restarted");
+                self.tell_all(if crashed { Fault::TaskCrashed(task) } else { Fault::TaskStopped(task) });
+            }
+            if froze {
+                tracing::warn!(task = self.cx.task_name(task), "a task froze");
+                self.tell_all(Fault::TaskStopped(task));
+            }
+            if thawed {
+                self.note_growth();
+                self.cx.end_absences();
+            }
+        }
+        self.cx.members.machines[id.index()].health = health;
+        self.restart_frozen_tasks(id);
+    }
+
+    /// A frozen task that holds no shard is not worth waiting for.
+    fn restart_frozen_tasks(&mut self, id: MachineId) {
+        let machine = &mut self.cx.members.machines[id.index()];
+        let mut frozen: Vec<_> = machine.frozen.keys().copied().collect();
+        frozen.retain(|index| !machine.condemned.contains_key(index));
+        if !frozen.is_empty() {
+            let used = shard_bytes(&self.cx.ledger);
+            for index in
+                frozen.into_iter().filter(|&index| !used.contains_key(&TaskId { machine: id, index }))
+            {
+                let machine = &mut self.cx.members.machines[id.index()];
+                let incarnation = machine.health.tasks[usize::from(index)].incarnation;
+                machine.condemned.insert(index, incarnation);
+                self.cx.command(id, Command::Restart(index, incarnation));
+            }
+        }
+    }
+
+    /// Each workspace moves its own shards and plans off a machine that is draining.
+    pub(crate) fn drain(&mut self, name: &str, draining: bool) -> Result<Reply, Error> {
+        let Some(&id) = self.cx.members.by_name.get(name) else {
+            return Err(Error::Invalid(format!("there is no machine '{name}'")));
+        };
+        if self.cx.is_draining(id) != draining {
+            self.cx.record(Change::Drain(id, draining));
+            self.note_growth();
+        }
+        Ok(Reply::Done)
+    }
+
+    fn set_presence(&mut self, id: MachineId, presence: Presence) {
+        let spare = self.cx.ledger.machines[id.index()].spare;
+        self.cx.record(Change::Machine { id, spare, presence });
+    }
+
+    pub(crate) fn note_growth(&mut self) {
+        self.cx.members.growth += 1;
+        self.cx.members.grew_at = self.cx.now;
+        self.dirty.extend(self.workspaces.keys());
+    }
+
+    fn tell_all(&mut self, fault: Fault) {
+        self.cx.delays.note_fault(fault, self.cx.now);
+        let is_shared =
+            self.workspaces.values().filter(|workspace| workspace.steps().is_hit_by(fault)).count() > 1;
+        self.workspaces
+            .values_mut()
+            .for_each(|workspace| workspace.note_fault(&mut self.cx, fault, is_shared));
+        self.dirty.extend(self.workspaces.keys());
+    }
+}
+
+impl Context {
+    /// A leader that has lost its quorum keeps quiet, so that its agents look for another.
+    fn pong(&mut self, id: MachineId) {
+        let is_welcomed = self.out.is_durable(self.members.machines[id.index()].welcomed);
+        if is_welcomed && self.out.doubt(self.now) < self.settings.silence {
+            self.command_at_once(id, Command::Pong);
+        }
+    }
+}
+
+fn flaw_in(join: &Join) -> Option<&'static str> {
+    if join.name.is_empty() || join.name.len() > 255 {
+        Some("a machine's name must have 1 to 255 bytes")
+    } else if join.zone.len() > 255 {
+        Some("a zone's name must have at most 255 bytes")
+    } else if join.tasks.len() >= usize::from(u16::MAX) || join.tasks.len() != join.health.tasks.len() {
+        Some("the machine has too many tasks, or does not say how each is")
+    } else if !join.tasks.iter().all(|task| task.speed.is_finite() && task.speed > 0.0) {
+        Some("a task's speed must be a positive number")
+    } else {
+        None
+    }
+}

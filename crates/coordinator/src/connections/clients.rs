@@ -1,0 +1,307 @@
+//! Clients' connections, and the opening of sessions.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use stepwise_ledger::change::Change;
+use stepwise_ledger::manifest::{new_folder, stem_of_folder, stem_of_name};
+use stepwise_ledger::workspace::Metadata;
+use stepwise_protocol::WorkspaceId;
+use stepwise_protocol::client::{
+    Allowance, CallId, Error, Open, Reply, Request, SessionId, Subject, UNNAMED_RUN,
+};
+
+use crate::Coordinator;
+use crate::connections::access::Access;
+use crate::io::{ConnectionId, Effect};
+use crate::outbox::Caller;
+use crate::settings::NAME_BYTES;
+use crate::workspace::Workspace;
+
+/// How long a new leader keeps new sessions waiting while it compares its log with the store.
+const FENCE_WAIT: Duration = Duration::from_secs(1);
+/// How long a new session waits to learn whether its workspace is about to roll back.
+const INVENTORY_WAIT: Duration = Duration::from_secs(5);
+
+#[derive(Debug)]
+pub(crate) struct Client {
+    pub user: Option<String>,
+    pub access: Access,
+    pub binding: Binding,
+    /// Its unanswered calls that are about the cluster, and so need no witness.
+    pub asides: BTreeSet<CallId>,
+}
+
+impl Client {
+    pub fn new(user: Option<String>, access: Access) -> Self {
+        Self { user, access, binding: Binding::None, asides: BTreeSet::new() }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) enum Binding {
+    None,
+    /// Its `Open`, which arrived at this time, has to wait.
+    Opening(Caller, Open, Duration),
+    Session(WorkspaceId, SessionId),
+}
+
+impl Coordinator {
+    pub(crate) fn request(&mut self, caller: Caller, request: Request) {
+        let Some(client) = self.clients.get_mut(&caller.connection) else { return };
+        if matches!(
+            request,
+            Request::Ping
+                | Request::Status
+                | Request::Stranger
+                | Request::Drain(..)
+                | Request::Allow(..)
+                | Request::Revoke(_)
+        ) {
+            client.asides.insert(caller.call);
+        }
+        if let Err(error) = client.access.check(&self.cx, client.user.as_deref()) {
+            return self.cx.out.refuse(caller, error);
+        }
+        match (request, &client.binding) {
+            (Request::Stranger, _) => {
+                self.cx.out.reply(caller, Ok(Reply::Stranger(client.access.stranger())))
+            }
+            (Request::Ping, Binding::Session(id, _))
+                if self
+                    .workspaces
+                    .get(id)
+                    .is_some_and(|workspace| workspace.monitor().is_troubled(self.cx.now)) =>
+            {
+                self.cx.out.reply(caller, Ok(Reply::Troubled))
+            }
+            // A wait for the store is no honest work, and must not renew the client's patience.
+            (Request::Ping, _) if self.durability.holds_request(&self.cx, caller.connection) => {
+                self.cx.out.reply(caller, Ok(Reply::Troubled))
+            }
+            (Request::Ping, _) => self.cx.out.reply(caller, Ok(Reply::Done)),
+            (Request::Status, _) => {
+                let user = client.user.clone();
+                self.cx.out.reply(caller, Ok(Reply::Status(self.status(user.as_deref()))));
+            }
+            (Request::Drain(..), _) if client.user.is_some() => {
+                self.cx
+                    .out
+                    .refuse(caller, Error::Denied("draining a machine takes a node's credentials".into()));
+            }
+            (Request::Drain(name, draining), _) => {
+                let outcome = self.drain(&name, draining);
+                self.cx.out.reply(caller, outcome);
+            }
+            (Request::Allow(..) | Request::Revoke(_), _) if client.user.is_some() => {
+                let why = "quotas, priorities and revocations are set with the nodes' credentials";
+                self.cx.out.refuse(caller, Error::Denied(why.into()));
+            }
+            (Request::Allow(subject, allowance), _) => {
+                self.durability.allow(&mut self.cx, caller, subject, allowance)
+            }
+            (Request::Revoke(user), _) => {
+                let revocation = Allowance { is_revoked: true, ..Allowance::default() };
+                self.request(caller, Request::Allow(Subject::User(user), revocation));
+                self.expel_clients();
+            }
+            (Request::Watch(watch, on_behalf_of), _) => {
+                let user = client.user.clone().or(on_behalf_of);
+                if let Err(error) = self.watch(caller, watch, user.as_deref()) {
+                    self.cx.out.refuse(caller, error);
+                }
+            }
+            (Request::Open(open), Binding::None) => {
+                client.binding = Binding::Opening(caller, open, self.cx.now);
+                self.opening.insert(caller.connection);
+            }
+            (Request::Open(_), _) => self.refuse_as_invalid(caller, "the connection already has a session"),
+            (request, &Binding::Session(id, session)) if self.workspaces.contains_key(&id) => {
+                self.visit(id, |workspace, cx| workspace.request(cx, session, caller, request));
+            }
+            (_, Binding::Session(..)) => self.refuse_as_invalid(caller, "the workspace has been dropped"),
+            _ => self.refuse_as_invalid(caller, "a session must be open first"),
+        }
+    }
+
+    pub(crate) fn backlogged(&mut self, connection: ConnectionId, is_behind: bool) {
+        if let Some(&Client { binding: Binding::Session(id, session), .. }) = self.clients.get(&connection) {
+            self.visit(id, |workspace, _| workspace.note_backlog(session, connection, is_behind));
+        }
+    }
+
+    pub(crate) fn client_left(&mut self, connection: ConnectionId) {
+        self.opening.remove(&connection);
+        if let Some(Client { binding: Binding::Session(id, session), .. }) = self.clients.remove(&connection)
+        {
+            self.visit(id, |workspace, cx| workspace.close(cx, session, connection));
+        }
+    }
+
+    /// Hands every reply to a session to the gate, and adds those that the gate now lets through.
+    pub(crate) fn withhold_replies(&mut self, mut effects: Vec<Effect>) -> Vec<Effect> {
+        let replies = effects.extract_if(.., |effect| {
+            let Effect::Reply(connection, call, _) = effect else { return false };
+            let Some(client) = self.clients.get_mut(connection) else { return true };
+            !client.asides.remove(call)
+                && matches!(client.binding, Binding::Session(id, _) if self.workspaces.contains_key(&id))
+        });
+        for reply in replies.collect::<Vec<_>>() {
+            if let Effect::Reply(connection, ..) = reply
+                && let Some(&Client { binding: Binding::Session(id, _), .. }) = self.clients.get(&connection)
+            {
+                self.workspaces[&id].durability.reply_when_witnessed(&mut self.cx, reply);
+            }
+        }
+        let (ledger, now, patience) = (&self.cx.ledger, self.cx.now, self.cx.settings.patience);
+        let proven = |id| self.workspaces[&id].durability.proven_change_count(&ledger.workspaces[&id]);
+        let overdue =
+            self.cx.gate.release_witnessed(proven, |since| now - since >= 2 * patience, &mut effects);
+        // As when a leader dies, the client will ask again for whatever it still wants.
+        for connection in overdue {
+            effects.push(Effect::Close(connection));
+            self.client_left(connection);
+        }
+        effects
+    }
+
+    /// Answers each `Open` that need wait no longer.
+    pub(crate) fn open_sessions(&mut self) {
+        for connection in std::mem::take(&mut self.opening) {
+            let client = self.clients.get_mut(&connection).expect("a client that leaves stops opening");
+            let user = client.user.clone();
+            let Binding::Opening(caller, open, arrived) =
+                std::mem::replace(&mut client.binding, Binding::None)
+            else {
+                continue;
+            };
+            let binding = match self.open(caller, &open, user, self.cx.now - arrived) {
+                Ok(Some(id)) => Binding::Session(id, open.session),
+                Ok(None) => {
+                    self.opening.insert(connection);
+                    Binding::Opening(caller, open, arrived)
+                }
+                Err(error) => {
+                    self.cx.out.refuse(caller, error);
+                    Binding::None
+                }
+            };
+            self.clients.entry(connection).and_modify(|client| client.binding = binding);
+        }
+    }
+
+    /// Gives the session's workspace, or none if it is too soon to say.
+    fn open(
+        &mut self,
+        caller: Caller,
+        open: &Open,
+        user: Option<String>,
+        waited: Duration,
+    ) -> Result<Option<WorkspaceId>, Error> {
+        if [&open.workspace, &open.run].iter().any(|name| name.is_empty() || name.len() > NAME_BYTES) {
+            return Err(Error::Invalid(format!("workspaces and runs have names of 1 to {NAME_BYTES} bytes")));
+        }
+        let (cx, stem) = (&self.cx, stem_of_name(&open.workspace));
+        let named = cx.ledger.workspace_named(&open.workspace);
+        let mut dropped = cx.ledger.dropped.iter();
+        let awaits_tombstone = dropped.any(|(folder, it)| stem_of_folder(folder) == stem && it.is_none());
+        // After an ordinary election the log is whole, so a session that was already open carries on at once.
+        let carries_on = open.generation.is_some() && named.is_some_and(|id| !cx.state(id).is_doubted);
+        let awaits_fence = !cx.fence.is_checked() && !carries_on && (cx.now < FENCE_WAIT || named.is_none());
+        if !cx.ledger.recovered || awaits_tombstone || awaits_fence {
+            return self.await_store(waited);
+        }
+        // After old disks, the revocation is known before the workspace has the new manifest that is awaited below.
+        cx.check_standing(user.as_deref())?;
+        let id = match named {
+            Some(id) => id,
+            None => self.create_workspace(open, user.clone())?,
+        };
+        if !self.cx.metadata(id).admits(user.as_deref()) {
+            return Err(Error::Denied(format!("the workspace '{}' is not shared with you", open.workspace)));
+        }
+        self.check_owner(caller.connection, id, open)?;
+        if !self.cx.metadata(id).runs.contains_key(&open.run) && !open.run.starts_with(UNNAMED_RUN) {
+            self.workspaces[&id].budget().check_records(&self.cx, 0)?;
+        }
+        if self.cx.state(id).is_doubted {
+            return self.await_witness(waited);
+        }
+        let workspace = self.workspaces.get_mut(&id).expect("each workspace in the ledger is running");
+        // Rule: after the masters restart, a workspace opens only once it has a new manifest, which outranks any that
+        // is still on its way.
+        if self.cx.state(id).published.is_none() {
+            self.dirty.insert(id);
+            return self.await_store(waited);
+        }
+        // Its answer would be withheld, and the client would never learn why.
+        if self.cx.store_error.is_some() && workspace.durability.needs_store_as_witness(&self.cx) {
+            return Err(Error::Unavailable(self.cx.store_trouble()));
+        }
+        if open.generation.is_none()
+            && waited < INVENTORY_WAIT
+            && workspace.shards().is_taking_inventory(&self.cx)
+        {
+            return Ok(None);
+        }
+        self.dirty.insert(id);
+        if !workspace.durability.enrol_run(&mut self.cx, &open.run) {
+            return self.await_store(waited);
+        }
+        if let Some(silenced) = workspace.open(&mut self.cx, caller, open, user)? {
+            self.clients.remove(&silenced);
+            self.cx.out.at_once(Effect::Close(silenced));
+        }
+        Ok(Some(id))
+    }
+
+    fn await_store(&self, waited: Duration) -> Result<Option<WorkspaceId>, Error> {
+        let given_up = waited >= self.cx.settings.patience;
+        if given_up { Err(Error::Unavailable(self.cx.store_trouble())) } else { Ok(None) }
+    }
+
+    fn await_witness(&self, waited: Duration) -> Result<Option<WorkspaceId>, Error> {
+        if self.cx.fence.is_checked() && waited >= self.cx.settings.patience {
+            let why = "the masters have restarted, and are waiting for the machines that held the workspace";
+            return Err(Error::Unavailable(why.into()));
+        }
+        self.await_store(waited)
+    }
+
+    fn create_workspace(&mut self, open: &Open, owner: Option<String>) -> Result<WorkspaceId, Error> {
+        let (ledger, name) = (&self.cx.ledger, open.workspace.clone());
+        let stem = stem_of_name(&name);
+        // Earlier versions of the format had longer stems.
+        if let Some((_, reason)) = ledger.damaged.iter().find(|(other, _)| other.starts_with(&stem)) {
+            return Err(Error::Checkpoint(format!("the workspace '{name}' cannot be recovered: {reason}")));
+        }
+        if open.generation.is_some() {
+            // To go on in an empty workspace of the same name would drop the session's steps in silence.
+            return Err(Error::workspace_is_gone(&name));
+        }
+        if ledger.workspaces.values().any(|state| stem_of_folder(&state.metadata.folder) == stem) {
+            return Err(Error::Invalid(format!(
+                "the store cannot tell '{name}' from another workspace's name"
+            )));
+        }
+        if let Some(meant) =
+            open.owner.as_ref().filter(|&meant| owner.as_ref().is_some_and(|user| user != meant))
+        {
+            return Err(Error::Denied(format!(
+                "the user '{meant}' has shared no workspace '{name}' with you"
+            )));
+        }
+        self.cx.check_new_workspace(&name, owner.as_deref())?;
+        self.cx.record(Change::Serial);
+        let (id, serial) = (self.cx.ledger.next_workspace, self.cx.ledger.serial);
+        let metadata =
+            Metadata { folder: new_folder(&name, serial), name, owner, serial, ..Metadata::default() };
+        self.cx.record(Change::AddWorkspace(Box::new(metadata)));
+        self.workspaces.insert(id, Workspace::new(&self.cx, id));
+        Ok(id)
+    }
+
+    fn refuse_as_invalid(&mut self, caller: Caller, why: &str) {
+        self.cx.out.refuse(caller, Error::Invalid(why.into()));
+    }
+}

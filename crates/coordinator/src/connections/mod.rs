@@ -1,0 +1,10 @@
+//! Takes in what arrives from clients and agents, and passes most of it on to a workspace.
+//!
+//! `access` decides who is let in. `clients` opens sessions and routes their requests, and `status` and `watchers` answer
+//! those that are about the whole cluster. `agents` does the same for machines' reports.
+
+mod access;
+mod agents;
+pub mod clients;
+mod status;
+mod watchers;

@@ -1,0 +1,97 @@
+//! The cluster as its leader sees it.
+
+use stepwise_program::TaskId;
+use stepwise_protocol::client::{LeaderLoad, MachineStatus, Status, Subject, TaskStatus, WorkspaceStatus};
+
+use crate::Coordinator;
+use crate::cluster::members::shard_bytes;
+
+impl Coordinator {
+    pub(crate) fn status(&self, user: Option<&str>) -> Status {
+        let workspaces = self.workspace_statuses(user);
+        let concerns = |subject: &Subject| match subject {
+            Subject::EachUser => true,
+            Subject::User(name) => user.is_none_or(|user| user == name),
+            Subject::Workspace(name) => user.is_none() || workspaces.iter().any(|open| open.name == *name),
+        };
+        let allowances = self.cx.ledger.allowances.iter().filter(|(subject, _)| concerns(subject));
+        Status {
+            leader: self.cx.leadership.address.clone(),
+            masters: self.cx.leadership.masters.clone(),
+            // Only the driver can tell the times.
+            load: LeaderLoad {
+                term: self.cx.leadership.term,
+                plans: self.cx.plans_installed,
+                ..LeaderLoad::default()
+            },
+            machines: self.machine_statuses(),
+            allowances: allowances.map(|(subject, allowance)| (subject.clone(), allowance.clone())).collect(),
+            workspaces,
+        }
+    }
+
+    fn machine_statuses(&self) -> Vec<MachineStatus> {
+        let cx = &self.cx;
+        let (used, reserve) = (shard_bytes(&cx.ledger), cx.reserve());
+        let is_in_use =
+            |task| used.contains_key(&task) || cx.plans_on.get(&task).is_some_and(|&plans| plans > 0);
+        let statuses = cx.machines().map(|(id, entry)| {
+            let machine = &cx.members.machines[id.index()];
+            let tasks = (0..).zip(&entry.tasks).map(|(index, spec)| {
+                let task = TaskId { machine: id, index };
+                let health = machine.health.tasks.get(usize::from(index)).cloned().unwrap_or_default();
+                TaskStatus {
+                    name: spec.name.clone(),
+                    kind: spec.kind,
+                    speed: spec.speed,
+                    up: cx.outage(task).is_none(),
+                    pid: health.pid,
+                    shard_bytes: used.get(&task).copied().unwrap_or(0),
+                    busy_seconds: health.busy_seconds,
+                }
+            });
+            MachineStatus {
+                name: entry.name.clone(),
+                address: machine.address.clone(),
+                zone: entry.zone.clone(),
+                up: machine.connection.is_some(),
+                spare: reserve.contains(&id),
+                draining: entry.draining,
+                avoided: cx.health.straggler(id).map(ToString::to_string),
+                in_use: (0..entry.tasks.len() as u16).any(|index| is_in_use(TaskId { machine: id, index })),
+                pid: machine.health.pid,
+                sent_bytes: machine.health.sent_bytes,
+                received_bytes: machine.health.received_bytes,
+                tasks: tasks.collect(),
+            }
+        });
+        statuses.collect()
+    }
+
+    pub(crate) fn workspace_statuses(&self, user: Option<&str>) -> Vec<WorkspaceStatus> {
+        let open = self.cx.ledger.workspaces.iter().filter(|(_, state)| state.metadata.admits(user));
+        let statuses = open.map(|(id, state)| {
+            let metadata = &state.metadata;
+            WorkspaceStatus {
+                name: metadata.name.clone(),
+                owner: metadata.owner.clone().unwrap_or_default(),
+                step: metadata.head,
+                epoch: state.epoch,
+                priority: self.cx.priority(*id),
+                plans: self.cx.installs.values().filter(|owner| *owner == id).count() as u32,
+                pending: self.workspaces[id].steps().pending_steps() as u32,
+                checkpoint: metadata.base().map(|base| base.summary()),
+                lost_steps: state.lost_steps(),
+                bytes: metadata.bytes(),
+                loading_bytes: self.workspaces[id].shards().loading_bytes(&self.cx),
+                saving: self.workspaces[id].snapshots().save_progress(),
+                damaged_parts: state.saving.damaged().len() as u32,
+                is_checkpoint_damaged: metadata
+                    .base()
+                    .is_some_and(|base| state.saving.damage_in(base).is_some()),
+                missing_copies: metadata.catalog.values().map(|entry| self.cx.missing_copies(entry)).sum(),
+            }
+        });
+        statuses.collect()
+    }
+}

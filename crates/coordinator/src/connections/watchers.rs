@@ -1,0 +1,64 @@
+//! Answers those who watch.
+
+use std::time::Duration;
+
+use stepwise_protocol::WorkspaceId;
+use stepwise_protocol::client::{Error, Reply};
+use stepwise_protocol::watch::{VitalsReport, Watch};
+
+use crate::Coordinator;
+use crate::outbox::Caller;
+
+impl Coordinator {
+    pub(crate) fn watch(&mut self, caller: Caller, watch: Watch, user: Option<&str>) -> Result<(), Error> {
+        self.cx.check_standing(user)?;
+        let reply = match watch {
+            Watch::VitalsReport => Reply::VitalsReport(self.vitals_report(user)),
+            Watch::Plans(name) => {
+                Reply::Plans(self.workspaces[&self.find(&name, user)?].plans().plan_views(&self.cx))
+            }
+            Watch::SlowSteps { workspace, seconds, count } => {
+                let monitor = self.workspaces[&self.find(&workspace, user)?].monitor();
+                Reply::SlowSteps(monitor.slowest_steps(
+                    &self.cx,
+                    Duration::from_secs(seconds.into()),
+                    count as usize,
+                ))
+            }
+            Watch::Trace(name, steps) => {
+                let id = self.find(&name, user)?;
+                let workspace =
+                    self.workspaces.get_mut(&id).expect("each workspace in the ledger is running");
+                return workspace.trace(&mut self.cx, caller, steps);
+            }
+        };
+        self.cx.out.reply(caller, Ok(reply));
+        Ok(())
+    }
+
+    fn vitals_report(&self, user: Option<&str>) -> VitalsReport {
+        let open = self.workspaces.iter().filter(|&(&id, _)| self.cx.metadata(id).admits(user));
+        let workspaces = open.zip(self.workspace_statuses(user));
+        let slow = self.cx.machines().filter(|&(id, _)| self.cx.health.straggler(id).is_some());
+        VitalsReport {
+            term: self.cx.leadership.term,
+            leader: self.cx.leadership.address.clone(),
+            masters: self.cx.leadership.masters.clone(),
+            slow_machines: slow.map(|(_, entry)| entry.name.clone()).collect(),
+            store_error: self.cx.store_error.clone(),
+            revoked: self.cx.revoked_users().filter(|_| user.is_none()).map(String::from).collect(),
+            workspaces: workspaces
+                .map(|((_, workspace), status)| {
+                    let plans = workspace.plans().installed().map(|plan| plan.route.plan).collect();
+                    workspace.monitor().vitals(&self.cx, status, workspace.snapshots().saved_at(), plans)
+                })
+                .collect(),
+        }
+    }
+
+    fn find(&self, name: &str, user: Option<&str>) -> Result<WorkspaceId, Error> {
+        let found = self.cx.ledger.workspace_named(name).filter(|&id| self.cx.metadata(id).admits(user));
+        let denied = || Error::Denied(format!("there is no workspace '{name}' that you may open"));
+        found.ok_or_else(denied)
+    }
+}

@@ -1,0 +1,95 @@
+//! What can be seen of a workspace: its `vitals`, its `slow_steps`, and `traces` of its next steps.
+
+mod outcomes;
+mod slow_steps;
+mod traces;
+mod vitals;
+
+use std::time::Duration;
+
+use stepwise_graph::{GraphError, Step};
+use stepwise_protocol::WorkspaceId;
+use stepwise_protocol::client::STEADY;
+use stepwise_protocol::watch::SlowStep;
+use stepwise_tensor::Tensor;
+
+use self::slow_steps::SlowSteps;
+pub use self::slow_steps::StepTimes;
+pub use self::traces::ReviewTrace;
+use self::traces::Tracing;
+use self::vitals::Meter;
+use crate::context::Context;
+use crate::wait::Wait;
+
+/// What has been seen of one workspace in this term. It is told what happens, and changes nothing in the ledger.
+#[derive(Debug)]
+pub struct Monitor {
+    id: WorkspaceId,
+    meter: Meter,
+    slow_steps: SlowSteps,
+    tracing: Option<Tracing>,
+    /// When a fault last ended an epoch or held a request up.
+    troubled_at: Option<Duration>,
+}
+
+impl Monitor {
+    pub fn new(id: WorkspaceId) -> Self {
+        Self {
+            id,
+            meter: Meter::default(),
+            slow_steps: SlowSteps::default(),
+            tracing: None,
+            troubled_at: None,
+        }
+    }
+
+    pub fn tick(&mut self, cx: &Context, has_pending_steps: bool) {
+        self.meter.tick(cx.now);
+        self.slow_steps.tick(cx, &cx.metadata(self.id).name, has_pending_steps);
+    }
+
+    pub fn note_trouble(&mut self, now: Duration) {
+        self.troubled_at = Some(now);
+    }
+
+    /// Whether there has been trouble so lately that a client's wait should count against its patience.
+    pub fn is_troubled(&self, now: Duration) -> bool {
+        self.troubled_at.is_some_and(|at| now - at < STEADY)
+    }
+
+    /// Notes why a request cannot go on yet, and whether any shard is loading meanwhile.
+    pub fn note_wait(&mut self, wait: &Wait, is_loading: bool, now: Duration) {
+        self.slow_steps.note_wait(wait, is_loading, now);
+        if matches!(wait, Wait::Trouble(..)) {
+            self.note_trouble(now);
+        }
+    }
+
+    /// Notes a step whose commit is the latest change to the ledger.
+    pub fn note_commit(
+        &mut self,
+        cx: &Context,
+        times: StepTimes,
+        key: &str,
+        step: &Step,
+        fetches: &[Tensor],
+    ) {
+        self.meter.outcomes.note_commit(cx.now, key, step, fetches);
+        self.meter.latency.record(cx.now - times.arrived);
+        self.slow_steps.note_recorded(cx.out.position(), times);
+    }
+
+    pub fn note_failure(&mut self, error: &GraphError) {
+        self.meter.outcomes.note_failure(error);
+    }
+
+    /// Times the steps whose commits have become durable.
+    pub fn note_durable(&mut self, cx: &Context) {
+        self.slow_steps.note_durable(cx);
+    }
+
+    /// The slowest steps that committed within `period`, slowest first.
+    pub fn slowest_steps(&self, cx: &Context, period: Duration, count: usize) -> Vec<SlowStep> {
+        self.slow_steps.slowest(cx, period, count)
+    }
+}

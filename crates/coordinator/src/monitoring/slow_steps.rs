@@ -1,0 +1,227 @@
+//! Keeps a workspace's slowest steps of the last hour, each with the reasons why it was slow.
+//!
+//! With many steps in flight, one stall adds to the latency of all of them. So a step is charged only its *own time*:
+//! from the later of its arrival and the commit before it, until its own commit is durable. After a fault it is also
+//! charged the time of the steps that failed before it, or a rollback would not show at all.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use stepwise_program::MachineId;
+use stepwise_protocol::StepId;
+use stepwise_protocol::control::Delay;
+use stepwise_protocol::watch::{Cause, CauseKind, SlowStep};
+
+use crate::TICK;
+use crate::cluster::delays::overlap;
+use crate::context::Context;
+use crate::wait::Wait;
+
+const KEPT_FOR: Duration = Duration::from_secs(3600);
+/// The slowest few of each minute are kept, so that one bad minute does not push the rest of the hour out.
+const KEPT_A_MINUTE: usize = 20;
+/// Delays come with heartbeats, so a step's causes are settled only this long after it, times the cluster's slack.
+const REPORTS_DUE: Duration = Duration::from_secs(2);
+/// A client that has no step pending for longer than this is not waiting for one.
+const IDLE: Duration = Duration::from_secs(1);
+const MOST_WAITS: usize = 16;
+/// The usual time is a moving average over about this many steps.
+const AVERAGED_STEPS: u32 = 256;
+/// A cause is shown only if it covers at least one part in this many of the step's own time.
+const LEAST_SHARE_DIVISOR: f64 = 8.0;
+/// A step that is slower than this, and than ten usual steps, is logged too, since logs outlast a leader.
+const LOGGED_SECONDS: f64 = 1.0;
+
+/// When a committed step passed each stage at the leader.
+#[derive(Clone, Copy, Debug)]
+pub struct StepTimes {
+    pub number: StepId,
+    /// The machine that told the leader that it was staged.
+    pub root: MachineId,
+    pub arrived: Duration,
+    /// Of the attempt that succeeded.
+    pub launched: Duration,
+    pub recorded: Duration,
+}
+
+#[derive(Debug)]
+struct Entry {
+    times: StepTimes,
+    window: Range<Duration>,
+    /// The window's length, and any pause of the leader's that its clock left out.
+    own_time: Duration,
+    usual: Duration,
+    /// What the leader's queue waited for longest within the window.
+    waited_for: Option<String>,
+    /// The name and description of a fault that came before its launch.
+    fault: Option<(String, String)>,
+    /// `None` until the machines' reports are due.
+    causes: Option<Vec<Cause>>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct SlowSteps {
+    /// Commits that are on their way to the log, each with its record's position.
+    undurable: VecDeque<(u64, StepTimes)>,
+    last_durable: Duration,
+    /// The latest stretch in which steps were pending, with no long break.
+    busy: Range<Duration>,
+    usual: Duration,
+    averaged: u32,
+    /// What the queue has waited for lately, and when.
+    waits: VecDeque<(Range<Duration>, String)>,
+    /// In order of commit.
+    entries: VecDeque<Entry>,
+}
+
+impl SlowSteps {
+    /// Notes why a request cannot start yet.
+    pub fn note_wait(&mut self, wait: &Wait, is_loading: bool, now: Duration) {
+        let reason = match wait {
+            Wait::Busy if is_loading => "shards were loading",
+            Wait::Busy => "its plan was being made or installed",
+            Wait::Trouble(_, why) => why,
+            Wait::Hopeless(_) => return,
+        };
+        match self.waits.back_mut() {
+            Some((times, last)) if last == reason && now - times.end <= 2 * TICK => times.end = now,
+            _ => self.waits.push_back((now..now, reason.into())),
+        }
+        if self.waits.len() > MOST_WAITS {
+            self.waits.pop_front();
+        }
+    }
+
+    /// Notes a step whose commit will be durable with the record at this position.
+    pub fn note_recorded(&mut self, position: u64, times: StepTimes) {
+        self.undurable.push_back((position, times));
+    }
+
+    /// Times the steps whose commits have become durable.
+    pub fn note_durable(&mut self, cx: &Context) {
+        while let Some((_, times)) = self.undurable.pop_front_if(|(position, _)| cx.out.is_durable(*position))
+        {
+            let was_busy = times.arrived.saturating_sub(self.busy.end) <= IDLE;
+            let busy_since = if was_busy { self.busy.start.min(times.arrived) } else { times.arrived };
+            let before_launch = busy_since.saturating_sub(IDLE).max(self.last_durable)..times.launched;
+            let fault = cx.delays.first_fault(&before_launch, &cx.ledger);
+            let start = if fault.is_some() { busy_since } else { times.arrived };
+            let window = start.max(self.last_durable)..cx.now;
+            let own_time = window.end - window.start + cx.delays.leader_pause(&window).1;
+            self.last_durable = cx.now;
+            if own_time >= Delay::SHORTEST && self.make_room(own_time, cx.now) {
+                let wait = self
+                    .waits
+                    .iter()
+                    .filter(|(times, _)| times.end >= window.start)
+                    .max_by_key(|(times, _)| overlap(times, &window));
+                let waited_for = wait.map(|(_, reason)| reason.clone());
+                let usual = if self.averaged == 0 { own_time } else { self.usual };
+                self.entries.push_back(Entry {
+                    times,
+                    window,
+                    own_time,
+                    usual,
+                    waited_for,
+                    fault,
+                    causes: None,
+                });
+            }
+            self.averaged = AVERAGED_STEPS.min(self.averaged + 1);
+            self.usual = (self.usual * (self.averaged - 1) + own_time) / self.averaged;
+        }
+    }
+
+    /// Whether a step is among the slowest of this minute. If so, the one that it displaces is dropped.
+    fn make_room(&mut self, own_time: Duration, now: Duration) -> bool {
+        let minute = |time: Duration| time.as_secs() / 60;
+        let first = self.entries.partition_point(|entry| minute(entry.window.end) < minute(now));
+        if self.entries.len() - first < KEPT_A_MINUTE {
+            return true;
+        }
+        let quickest = (first..self.entries.len()).min_by_key(|&at| self.entries[at].own_time);
+        quickest
+            .filter(|&at| self.entries[at].own_time < own_time)
+            .and_then(|at| self.entries.remove(at))
+            .is_some()
+    }
+
+    /// Settles the causes that are due, and forgets old steps.
+    pub fn tick(&mut self, cx: &Context, workspace: &str, has_pending_steps: bool) {
+        if has_pending_steps {
+            self.busy = if cx.now - self.busy.end <= IDLE { self.busy.start } else { cx.now }..cx.now;
+        }
+        while self.entries.pop_front_if(|entry| cx.now - entry.window.end > KEPT_FOR).is_some() {}
+        let due = REPORTS_DUE * cx.slack().factor();
+        let unsettled = self.entries.iter_mut().rev().take_while(|entry| entry.causes.is_none());
+        for entry in unsettled.filter(|entry| cx.now - entry.window.end >= due) {
+            let (causes, seconds) = (entry.find_causes(cx), entry.own_time.as_secs_f64());
+            if seconds >= LOGGED_SECONDS && entry.own_time >= 10 * entry.usual {
+                let cause = causes.first().map(|cause| &cause.description);
+                tracing::info!(workspace, step = entry.times.number.0, seconds, cause, "a step was slow");
+            }
+            entry.causes = Some(causes);
+        }
+    }
+
+    /// The slowest steps that committed within `period`, slowest first.
+    pub fn slowest(&self, cx: &Context, period: Duration, count: usize) -> Vec<SlowStep> {
+        let mut entries = Vec::from_iter(self.entries.iter().filter(|it| cx.now - it.window.end <= period));
+        entries.sort_by_key(|entry| std::cmp::Reverse(entry.own_time));
+        let view = |entry: &Entry| SlowStep {
+            step: entry.times.number,
+            seconds: entry.own_time.as_secs_f64(),
+            usual_seconds: entry.usual.as_secs_f64(),
+            seconds_ago: (cx.now - entry.window.end).as_secs_f64(),
+            causes: entry.causes.clone().unwrap_or_else(|| entry.find_causes(cx)),
+        };
+        entries.into_iter().take(count).map(view).collect()
+    }
+}
+
+impl Entry {
+    fn find_causes(&self, cx: &Context) -> Vec<Cause> {
+        let Range { start, end } = self.window;
+        let (launched, recorded) = (self.times.launched.max(start), self.times.recorded.max(start));
+        let (paused, uncounted) = cx.delays.leader_pause(&self.window);
+        let leader = || cx.leadership.address.clone();
+        let mut causes = vec![
+            Cause::new(
+                CauseKind::Leader,
+                leader(),
+                format!("the leader, {}, was paused or busy", leader()),
+                paused,
+            ),
+            self.cause_of_queueing(launched - start),
+            Cause::new(
+                CauseKind::Log,
+                leader(),
+                "its commit waited for the masters' disks, or the links between them".into(),
+                end - recorded,
+            ),
+        ];
+        causes.extend(cx.delays.causes(&(launched..recorded), &cx.ledger));
+        // Reports are late too while the leader is not reading them.
+        let late_report = cx.delays.late_report(self.times.root, &(launched..recorded), &cx.ledger);
+        causes.extend(Some(late_report).filter(|late| late.seconds > 2.0 * paused.as_secs_f64()));
+        let least_seconds = (end - start + uncounted).as_secs_f64() / LEAST_SHARE_DIVISOR;
+        causes.retain(|cause| cause.seconds >= least_seconds);
+        causes.sort_by(|a, b| b.seconds.total_cmp(&a.seconds));
+        causes
+    }
+
+    /// Why the attempt that succeeded was launched so long after the window began.
+    fn cause_of_queueing(&self, length: Duration) -> Cause {
+        if let Some((name, description)) = &self.fault {
+            return Cause::new(CauseKind::Fault, name.into(), description.into(), length);
+        }
+        let reason = self.waited_for.as_deref().unwrap_or("other steps had the turn");
+        Cause::new(
+            CauseKind::Queue,
+            "leader".into(),
+            format!("it waited in the leader's queue: {reason}"),
+            length,
+        )
+    }
+}

@@ -1,0 +1,189 @@
+//! Traces: marks the next few launches, and once those steps are over gathers every process's timeline.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use stepwise_graph::{GraphError, Step};
+use stepwise_program::{MachineId, Place};
+use stepwise_protocol::client::{Error, Reply};
+use stepwise_protocol::control::Command;
+use stepwise_protocol::{PlanId, StepKey, TraceId};
+use stepwise_trace::{Timeline, Trace};
+
+use super::Monitor;
+use crate::context::Context;
+use crate::outbox::Caller;
+use crate::planner::Fingerprint;
+
+const MOST_STEPS: u32 = 32;
+const UNFINISHED: &str = "did not commit during the trace: it was cancelled, interrupted or still running.";
+/// How long a trace waits for its steps, and then for its timelines. After that it makes do with what it has.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// No one waits for a review, and steps that are only half over would understate the very load that is delaying them.
+const REVIEW_PATIENCE: Duration = Duration::from_secs(60);
+
+/// The steps in a review. With three, the median leaves out an interruption.
+const REVIEWED_STEPS: u32 = 3;
+/// About the most instructions that a review gathers. Of a larger plan it takes a different sample of machines each
+/// time, and what the others recorded is soon pushed out.
+const REVIEWED_SPANS: usize = 250_000;
+
+#[derive(Clone, Copy, Debug)]
+enum Purpose {
+    Request(Caller),
+    /// Of one installation of a plan, on one in so many of its machines.
+    Review(Fingerprint, PlanId, u64),
+}
+
+/// The trace that is being taken.
+#[derive(Debug)]
+pub(super) struct Tracing {
+    id: TraceId,
+    purpose: Purpose,
+    /// How many more launches to mark.
+    launches: u32,
+    /// The launches that have been marked.
+    attempts: Vec<StepKey>,
+    /// The processes that ran any of the steps, until each has answered.
+    places: BTreeSet<Place>,
+    gathering: bool,
+    since: Duration,
+    trace: Trace,
+}
+
+impl Tracing {
+    fn new(cx: &mut Context, purpose: Purpose, launches: u32) -> Self {
+        let (id, places, trace) = (TraceId(cx.fresh_id()), BTreeSet::new(), Trace::default());
+        Self { id, purpose, launches, attempts: Vec::new(), places, gathering: false, since: cx.now, trace }
+    }
+
+    fn caller(&self) -> Option<Caller> {
+        if let Purpose::Request(caller) = self.purpose { Some(caller) } else { None }
+    }
+}
+
+/// A finished trace that the leader took for itself, of one installation of a step's plan.
+#[derive(Debug)]
+pub struct ReviewTrace {
+    pub step: Fingerprint,
+    pub plan: PlanId,
+    pub trace: Trace,
+}
+
+impl Monitor {
+    pub fn is_tracing(&self) -> bool {
+        self.tracing.is_some()
+    }
+
+    /// The client that is waiting for a trace.
+    pub fn caller(&self) -> Option<Caller> {
+        self.tracing.as_ref()?.caller()
+    }
+
+    /// Starts a trace for a client. It takes the place of any that the leader was taking for itself.
+    pub fn trace_for_client(&mut self, cx: &mut Context, caller: Caller, steps: u32) -> Result<(), Error> {
+        if !(1..=MOST_STEPS).contains(&steps) {
+            return Err(Error::Invalid(format!("a trace is of 1 to {MOST_STEPS} steps")));
+        }
+        if self.caller().is_some() {
+            return Err(Error::Overloaded("the workspace is being traced already".into()));
+        }
+        self.tracing = Some(Tracing::new(cx, Purpose::Request(caller), steps));
+        Ok(())
+    }
+
+    pub fn trace_for_review(
+        &mut self,
+        cx: &mut Context,
+        step: Fingerprint,
+        plan: PlanId,
+        instructions: usize,
+    ) {
+        let stride = (instructions * REVIEWED_STEPS as usize).div_ceil(REVIEWED_SPANS).max(1) as u64;
+        self.tracing = Some(Tracing::new(cx, Purpose::Review(step, plan, stride), REVIEWED_STEPS));
+    }
+
+    /// The trace that a launch belongs to, if any.
+    pub fn mark_for_trace(
+        &mut self,
+        key: StepKey,
+        step: &Step,
+        plan: PlanId,
+        places: impl Iterator<Item = Place>,
+    ) -> Option<TraceId> {
+        let tracing = self.tracing.as_mut().filter(|tracing| tracing.launches > 0 && !tracing.gathering)?;
+        // The next epoch gives out the tickets of aborted attempts again, and a trace tells steps apart by ticket.
+        if tracing.attempts.iter().any(|other| other.ticket == key.ticket) {
+            return None;
+        }
+        let (origins, stride) = match tracing.purpose {
+            Purpose::Request(_) => (step.graph.nodes().iter().map(|node| node.origin.clone()).collect(), 1),
+            Purpose::Review(_, reviewed, stride) if reviewed == plan => (Vec::new(), stride),
+            Purpose::Review(..) => return None,
+        };
+        tracing.launches -= 1;
+        let is_sampled = |place: &Place| (u64::from(place.machine().0) + tracing.id.0).is_multiple_of(stride);
+        tracing.places.extend(places.filter(is_sampled));
+        tracing.trace.steps.insert(key.ticket.0, origins);
+        tracing.attempts.push(key);
+        tracing.trace.uncommitted.insert(key.ticket.0, UNFINISHED.into());
+        Some(tracing.id)
+    }
+
+    /// Records how an attempt ended, if it is being traced.
+    pub fn note_traced_outcome(&mut self, key: StepKey, outcome: Result<(), &GraphError>) {
+        let Some(Tracing { trace, attempts, .. }) = &mut self.tracing else { return };
+        if attempts.contains(&key) {
+            match outcome {
+                Ok(()) => trace.uncommitted.remove(&key.ticket.0),
+                Err(error) => trace.uncommitted.insert(key.ticket.0, format!("failed: {error}")),
+            };
+        }
+    }
+
+    pub fn timeline_arrived(&mut self, cx: &Context, id: TraceId, machine: MachineId, timeline: Timeline) {
+        let Some(tracing) = self.tracing.as_mut().filter(|tracing| tracing.id == id) else { return };
+        if timeline.place.machine() == machine && tracing.places.remove(&timeline.place) {
+            let entry = &cx.ledger.machines[machine.index()];
+            let task = match timeline.place {
+                Place::Task(task) => entry.tasks.get(usize::from(task.index)),
+                Place::Agent(_) => None,
+            };
+            tracing.trace.timelines.push((task.map_or(&entry.name, |task| &task.name).clone(), timeline));
+        }
+    }
+
+    /// Gathers the timelines once the traced attempts are over, and then answers the client or gives the trace for review.
+    pub fn advance_trace(
+        &mut self,
+        cx: &mut Context,
+        is_installed: impl Fn(Fingerprint, PlanId) -> bool,
+        is_running: impl Fn(StepKey) -> bool,
+    ) -> Option<ReviewTrace> {
+        let tracing = self.tracing.as_mut()?;
+        if let Purpose::Review(step, plan, _) = tracing.purpose
+            && !is_installed(step, plan)
+        {
+            self.tracing = None;
+            return None;
+        }
+        let is_review_running = tracing.caller().is_none() && tracing.launches == 0 && !tracing.gathering;
+        let overdue = cx.now - tracing.since >= if is_review_running { REVIEW_PATIENCE } else { PATIENCE };
+        let all_over = tracing.launches == 0 && !tracing.attempts.iter().copied().any(is_running);
+        if !tracing.gathering && (all_over || overdue) {
+            (tracing.gathering, tracing.since) = (true, cx.now);
+            let machines: BTreeSet<_> = tracing.places.iter().map(|place| place.machine()).collect();
+            machines
+                .into_iter()
+                .for_each(|machine| cx.command(machine, Command::SendTrace(self.id, tracing.id)));
+        } else if tracing.gathering && (tracing.places.is_empty() || overdue) {
+            let Tracing { purpose, mut trace, .. } = self.tracing.take().expect("it was there");
+            trace.timelines.sort_by_key(|(_, timeline)| (timeline.place.machine(), timeline.place));
+            match purpose {
+                Purpose::Request(caller) => cx.out.reply(caller, Ok(Reply::Traced(Box::new(trace)))),
+                Purpose::Review(step, plan, _) => return Some(ReviewTrace { step, plan, trace }),
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,66 @@
+//! What a workspace shows of itself: its pace, its outcomes and its checkpoints.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use stepwise_protocol::PlanId;
+use stepwise_protocol::client::WorkspaceStatus;
+use stepwise_protocol::watch::{Histogram, Vitals};
+
+use super::Monitor;
+use super::outcomes::OutcomeMeter;
+use crate::context::Context;
+
+const MARK_EVERY: Duration = Duration::from_secs(1);
+const MARKS: usize = 10;
+
+/// What has been counted in this term.
+#[derive(Debug, Default)]
+pub(super) struct Meter {
+    pub latency: Histogram,
+    pub outcomes: OutcomeMeter,
+    /// How many steps had committed at each of a few recent times.
+    marks: VecDeque<(Duration, u64)>,
+}
+
+impl Meter {
+    pub fn tick(&mut self, now: Duration) {
+        if self.marks.back().is_none_or(|&(at, _)| now - at >= MARK_EVERY) {
+            self.marks.push_back((now, self.latency.count()));
+        }
+        if self.marks.len() > MARKS {
+            self.marks.pop_front();
+        }
+    }
+
+    fn steps_per_minute(&self, now: Duration) -> f64 {
+        let (since, before) = self.marks.front().copied().unwrap_or_default();
+        (self.latency.count() - before) as f64 * 60.0 / (now - since).max(MARK_EVERY).as_secs_f64()
+    }
+}
+
+impl Monitor {
+    pub fn vitals(
+        &self,
+        cx: &Context,
+        status: WorkspaceStatus,
+        saved_at: Option<Duration>,
+        plans: Vec<PlanId>,
+    ) -> Vitals {
+        let metadata = cx.metadata(self.id);
+        let users = metadata.owner.iter().chain(&metadata.shared).cloned().collect();
+        Vitals {
+            status,
+            identity: metadata.folder.clone(),
+            users: metadata.owner.is_some().then_some(users),
+            steps_per_minute: self.meter.steps_per_minute(cx.now),
+            latency: self.meter.latency.clone(),
+            outcomes: self.meter.outcomes.outcomes(cx.now),
+            saved_seconds_ago: saved_at.map(|at| (cx.now - at).as_secs_f64()),
+            checkpoints: metadata.checkpoints.iter().map(|state| state.summary()).collect(),
+            rollbacks: metadata.losses.len() as u32,
+            last_rollback: metadata.losses.last().map(|loss| loss.reason.clone()),
+            plans,
+        }
+    }
+}

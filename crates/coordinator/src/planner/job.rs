@@ -1,0 +1,341 @@
+//! The planner's work, which is too slow for the coordinator's own thread.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use stepwise_graph::{Cuts, GraphError, Origin, Step, TaskKind, VariableRef};
+use stepwise_ledger::shard_versions::ShardSubset;
+use stepwise_planner::{
+    Calibration, Cluster, Costs, Forecast, Model, Observation, Plan, Precedent, Request, Spent,
+};
+use stepwise_program::{Homes, MachineId, Placer, Standbys};
+use stepwise_protocol::client::Priority;
+use stepwise_protocol::coverage::Probe;
+use stepwise_protocol::{PlanId, WorkspaceId};
+use stepwise_tensor::cancel::CancelToken;
+use stepwise_trace::Trace;
+
+use crate::context::Context;
+use crate::planner::plan_limits::PlanLimits;
+use crate::planner::subsets::Reduction;
+
+/// A call to the planner, with everything that it needs.
+#[derive(Debug)]
+pub struct PlanJob {
+    workspace: WorkspaceId,
+    claim: PlanClaim,
+    token: CancelToken,
+    work: Work,
+}
+
+/// What decides when a [`PlanJob`] has its turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PlanClaim {
+    /// The user whom it is for.
+    pub tenant: u32,
+    /// Its workspace's priority.
+    pub priority: Priority,
+    /// Whether a workspace of higher priority is busy.
+    pub is_outranked: bool,
+    /// False if the step has a plan that works, and this can only make it faster.
+    pub is_needed: bool,
+    /// Whether submitted steps are waiting for it.
+    pub is_awaited: bool,
+    /// About the memory that it will take.
+    pub bytes: u64,
+}
+
+/// Cancels a job when the coordinator forgets that it asked for it.
+#[derive(Debug)]
+pub(crate) struct CancelOnDrop(CancelToken);
+
+impl Drop for CancelOnDrop {
+    fn drop(&mut self) {
+        self.0.cancel();
+    }
+}
+
+#[derive(Debug)]
+enum Work {
+    Search(Search),
+    Review(Review),
+}
+
+/// Finds a plan for a step.
+#[derive(Debug)]
+pub(crate) struct Search {
+    /// Comes back with the outcome.
+    pub job: u64,
+    pub step: Arc<Step>,
+    pub limits: PlanLimits,
+    /// Those that each of its variables really has.
+    pub cuts: Vec<Cuts>,
+    /// For each variable, the only shards that the plan may use, unless it may use all.
+    pub subsets: Vec<Option<ShardSubset>>,
+    pub placer: Placer,
+    pub homes: Vec<Option<Homes>>,
+    pub standbys: Vec<Standbys>,
+    pub cluster: Cluster,
+    /// The cluster as it would be if every fault healed.
+    pub whole: Cluster,
+    pub costs: Costs,
+    /// The plan to beat, if the step has one that would do.
+    pub incumbent: Option<Arc<Model>>,
+    /// The decisions behind the step's last plan, if that is to be repaired.
+    pub precedent: Option<Arc<Precedent>>,
+}
+
+/// Fits the costs to what a plan was seen to do.
+#[derive(Debug)]
+pub(crate) struct Review {
+    pub plan: PlanId,
+    pub model: Arc<Model>,
+    pub trace: Trace,
+    pub spent: BTreeMap<MachineId, Spent>,
+    pub cluster: Cluster,
+    pub costs: Costs,
+}
+
+/// What came of a [`PlanJob`].
+#[derive(Debug)]
+pub struct Planned {
+    pub(crate) workspace: WorkspaceId,
+    /// The result of a job that was cancelled is ignored, even if it was ready by then.
+    pub(crate) token: CancelToken,
+    pub(crate) outcome: Box<Outcome>,
+}
+
+#[derive(Debug)]
+pub(crate) enum Outcome {
+    /// With the job, and the forecast for the plan to beat, by the same costs.
+    Plan(u64, Result<(Plan, Vec<Homes>), Unplanned>, Option<Forecast>),
+    Review(PlanId, Option<(Calibration, Forecast)>),
+}
+
+/// Why a step has no plan.
+#[derive(Clone, Debug)]
+pub(crate) struct Unplanned {
+    pub error: GraphError,
+    /// Whether it would have one if every fault healed.
+    pub for_now: bool,
+}
+
+impl PlanJob {
+    pub(crate) fn search(
+        cx: &Context,
+        workspace: WorkspaceId,
+        search: Search,
+        bytes: u64,
+        is_needed: bool,
+        has_steps: bool,
+    ) -> Self {
+        let (tenant, priority) = (cx.tenant_id(workspace), cx.priority(workspace));
+        let claim = PlanClaim {
+            tenant,
+            priority,
+            is_outranked: cx.precedence.is_any_above(priority),
+            is_needed,
+            is_awaited: is_needed && has_steps,
+            bytes,
+        };
+        Self { workspace, claim, token: CancelToken::default(), work: Work::Search(search) }
+    }
+
+    pub(crate) fn review(cx: &Context, workspace: WorkspaceId, review: Review) -> Self {
+        let (tenant, priority) = (cx.tenant_id(workspace), cx.priority(workspace));
+        let claim = PlanClaim {
+            tenant,
+            priority,
+            is_outranked: cx.precedence.is_any_above(priority),
+            is_needed: false,
+            is_awaited: false,
+            bytes: 0,
+        };
+        Self { workspace, claim, token: CancelToken::default(), work: Work::Review(review) }
+    }
+
+    pub(crate) fn cancel_on_drop(&self) -> CancelOnDrop {
+        CancelOnDrop(self.token.clone())
+    }
+
+    /// Its standing in the queue.
+    pub fn claim(&self) -> PlanClaim {
+        self.claim
+    }
+
+    /// The coordinator cancels this once it no longer wants the result. Work that runs under it then stops.
+    pub fn token(&self) -> CancelToken {
+        self.token.clone()
+    }
+
+    /// Does the work: a pure function, which may take seconds and does not panic.
+    pub fn run(self) -> Planned {
+        let outcome = match self.work {
+            Work::Search(mut search) => {
+                search.apply_cuts();
+                let reduction = Reduction::apply(&mut search);
+                let forecast = |model: &Arc<Model>| guarded(|| model.forecast(&search.whole, &search.costs));
+                Outcome::Plan(
+                    search.job,
+                    search.run().map(|planned| reduction.undo(planned)),
+                    search.incumbent.as_ref().and_then(forecast),
+                )
+            }
+            Work::Review(review) => Outcome::Review(review.plan, guarded(|| review.run())),
+        };
+        Planned { workspace: self.workspace, token: self.token, outcome: Box::new(outcome) }
+    }
+}
+
+/// One user's graph must not take the leader down, even by finding a bug.
+fn guarded<T>(work: impl FnOnce() -> T) -> Option<T> {
+    catch_unwind(AssertUnwindSafe(work)).ok()
+}
+
+impl Review {
+    fn run(self) -> (Calibration, Forecast) {
+        let seen = Observation { spent: self.spent, ..Observation::of(&self.trace) };
+        let calibration = self.model.calibrate(&seen, &self.cluster, &self.costs);
+        let forecast = self.model.forecast(&self.cluster, &calibration.costs);
+        (calibration, forecast)
+    }
+}
+
+impl Search {
+    fn apply_cuts(&mut self) {
+        for (id, cuts) in (0..).map(VariableRef).zip(&self.cuts) {
+            if self.step.graph.variable(id).cuts != *cuts {
+                Arc::make_mut(&mut self.step).graph.set_cuts(id, cuts.clone());
+            }
+        }
+    }
+
+    fn run(&self) -> Result<(Plan, Vec<Homes>), Unplanned> {
+        self.plan_on(&self.cluster).or_else(|error| {
+            if !self.cluster.cuts.is_empty()
+                && let reduced = self.without_cut_machines()
+                && self.keeps_a_parameter_task(&reduced)
+                && let Ok(planned) = self.plan_on(&reduced)
+            {
+                return Ok(planned);
+            }
+            let for_now = self.whole.tasks.is_empty()
+                || self.whole != self.cluster && self.plan_on(&self.whole).is_ok();
+            Err(Unplanned { error, for_now })
+        })
+    }
+
+    fn plan_on(&self, cluster: &Cluster) -> Result<(Plan, Vec<Homes>), GraphError> {
+        let refusal = |message: &str| GraphError {
+            operation: "the step".into(),
+            origin: self.step.graph.nodes().last().map_or_else(Origin::default, |node| node.origin.clone()),
+            message: message.into(),
+        };
+        if cluster.tasks.is_empty() {
+            return Err(refusal("no machine with any tasks is up"));
+        }
+        let (step, homes, costs) = (&*self.step, &self.homes, &self.costs);
+        let request = Request { step, cluster, homes, standbys: &self.standbys, placer: self.placer, costs };
+        let planned = guarded(|| {
+            let repaired =
+                self.precedent.as_ref().and_then(|precedent| stepwise_planner::repair(&request, precedent));
+            Probe::PlanWasRepaired.hit_if(repaired.is_some());
+            repaired.map_or_else(|| stepwise_planner::plan(&request), Ok)
+        });
+        let (plan, homes) =
+            planned.unwrap_or_else(|| Err(refusal("the planner failed on it, which is a bug")))?;
+        let crosses = |(one, other): &(MachineId, MachineId)| {
+            plan.machines.get(one).is_some_and(|part| part.peers.contains(other))
+        };
+        if cluster.cuts.iter().any(crosses) {
+            return Err(refusal("it needs two machines that cannot reach each other"));
+        }
+        plan.machines.values().try_for_each(|part| self.limits.check(part)).map_err(|why| refusal(&why))?;
+        Ok((plan, homes))
+    }
+
+    /// Whether new variables would still find a parameter task in a part of the cluster, if they do in all of it.
+    fn keeps_a_parameter_task(&self, part: &Cluster) -> bool {
+        let has_one =
+            |cluster: &Cluster| cluster.tasks.iter().any(|task| task.spec.kind == TaskKind::Parameter);
+        !self.homes.contains(&None) || has_one(part) || !has_one(&self.cluster)
+    }
+
+    /// Leaves out one end of each cut where it can: the end with the most cuts that holds none of the shards.
+    fn without_cut_machines(&self) -> Cluster {
+        let holders = self.homes.iter().flatten().chain(self.standbys.iter().flatten()).flatten();
+        let needed: BTreeSet<_> = holders.map(|task| task.machine).collect();
+        let mut cluster = self.cluster.clone();
+        loop {
+            let ends = || cluster.cuts.iter().flat_map(|&(one, other)| [one, other]);
+            let dispensable = ends().filter(|machine| !needed.contains(machine));
+            let Some(worst) = dispensable.max_by_key(|&machine| ends().filter(|&end| end == machine).count())
+            else {
+                return cluster;
+            };
+            cluster.tasks.retain(|task| task.id.machine != worst);
+            cluster.cuts.retain(|&(one, other)| one != worst && other != worst);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stepwise_graph::ops::Gather;
+    use stepwise_graph::{Graph, Op, Pure};
+    use stepwise_planner::Task;
+    use stepwise_program::{TaskId, TaskSpec};
+    use stepwise_tensor::{DType, Tensor};
+
+    use super::*;
+
+    /// Plans a step in which each of one machine's 16 tasks takes an element of the same constant.
+    fn plan_with_constant(bytes: usize) -> Result<(), Unplanned> {
+        let mut graph = Graph::default();
+        let mut add = |op, inputs: &[_]| graph.add(op, inputs, Default::default()).unwrap().into();
+        let table = add(Op::Pure(Pure::Constant(Tensor::zeros(DType::I64, &[bytes / 8]).unwrap())), &[]);
+        let replica = add(Op::ReplicaIndex { replicas: 16 }, &[]);
+        let element = add(Op::Pure(Gather { axis: 0 }.into()), &[table, replica]);
+        let sum = add(Op::ReplicaSum, &[element]);
+        let step = Arc::new(Step::prune(&graph, &[], &[sum], &[]).unwrap());
+        let task = |index| Task {
+            id: TaskId { machine: MachineId(0), index },
+            spec: TaskSpec {
+                name: String::new(),
+                kind: TaskKind::Compute,
+                speed: 1.0,
+                memory_bytes: 1 << 34,
+            },
+            used_bytes: 0,
+            load: 0.0,
+            spare: false,
+        };
+        let cluster = Cluster { tasks: (0..16).map(task).collect(), ..Cluster::default() };
+        let (whole, (cuts, homes, standbys, costs, incumbent)) = (cluster.clone(), Default::default());
+        Search {
+            job: 0,
+            limits: PlanLimits::new(|limit| limit.for_operators()),
+            precedent: None,
+            step,
+            cuts,
+            subsets: Vec::new(),
+            placer: Placer::Cost,
+            homes,
+            standbys,
+            cluster,
+            whole,
+            costs,
+            incumbent,
+        }
+        .run()
+        .map(drop)
+    }
+
+    #[test]
+    fn a_plan_that_is_too_large_to_send_is_refused() {
+        assert!(plan_with_constant(1 << 20).is_ok());
+        let refusal = plan_with_constant(64 << 20).unwrap_err();
+        assert!(refusal.error.message.contains("constants") && !refusal.for_now, "{refusal:?}");
+    }
+}

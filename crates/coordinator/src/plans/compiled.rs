@@ -1,0 +1,108 @@
+//! A step that has been checked, and the hashes that stand for it.
+
+use std::sync::Arc;
+
+use serde::Serialize;
+use stepwise_graph::{FedIds, GraphError, Op, Step, VariableRef};
+use stepwise_ledger::shard_versions::ShardSubset;
+use stepwise_program::Placer;
+use stepwise_tensor::Tensor;
+use twox_hash::XxHash3_128;
+
+use super::variants::{Subsets, TouchedRows};
+use crate::planner::Fingerprint;
+
+/// What the planner needs for each operation and edge of each replica.
+const PLANNED_BYTES: u64 = 200;
+
+#[derive(Clone, Debug)]
+pub struct Compiled {
+    pub step: Arc<Step>,
+    pub placer: Placer,
+    pub fingerprint: Fingerprint,
+    /// About what it and its plan take in the leader.
+    pub bytes: u64,
+    /// The variables that it updates.
+    pub writes: Vec<VariableRef>,
+    /// A hash of what it computes, which a request's key is bound to. It leaves out source lines, placement
+    /// and initializers, since none changes a result and a restarted job may well differ in them.
+    meaning: u128,
+    fed_ids: Arc<FedIds>,
+    /// If it is a variant of a step for just some of its shards: that step, and those shards.
+    variant_of: Option<(Fingerprint, Subsets)>,
+}
+
+impl Compiled {
+    pub fn new(step: Step, placer: Placer) -> Result<Self, GraphError> {
+        step.validate()?;
+        let (nodes, variables) = (step.graph.nodes(), step.graph.variables());
+        let updated = nodes.iter().filter_map(|node| match node.op {
+            Op::Update(variable, _) => Some(variable),
+            _ => None,
+        });
+        let mut writes: Vec<_> = updated.collect();
+        writes.sort_unstable();
+        writes.dedup();
+        let bare =
+            |op: &Op| if let Op::Pure(pure) = op { Op::Pure(pure.without_origins()) } else { op.clone() };
+        let nodes: Vec<_> = nodes.iter().map(|node| (bare(&node.op), &node.inputs, &node.after)).collect();
+        let variables: Vec<_> = variables.iter().map(|v| (&v.name, v.dtype, &v.shape)).collect();
+        let meaning = hash(&(nodes, variables, &step.feeds, &step.fetches));
+        let sent = postcard::to_stdvec(&(&step, placer)).expect("a graph always serializes");
+        let fingerprint = Fingerprint(XxHash3_128::oneshot(&sent));
+        let bytes = 2 * sent.len() as u64 + PLANNED_BYTES * step.expanded_size();
+        let fed_ids = Arc::new(FedIds::new(&step));
+        Ok(Self {
+            step: Arc::new(step),
+            placer,
+            fingerprint,
+            bytes,
+            writes,
+            meaning,
+            fed_ids,
+            variant_of: None,
+        })
+    }
+
+    /// The rows that it can touch with these feeds, which have been checked against it.
+    pub fn touched_rows(&self, feeds: &[Tensor]) -> TouchedRows {
+        TouchedRows::new(self.fed_ids.evaluate(feeds))
+    }
+
+    /// The fingerprint of [`Self::variant`].
+    pub(super) fn fingerprint_on(&self, subsets: &Subsets) -> Fingerprint {
+        Fingerprint(hash(&(self.fingerprint.0, subsets)))
+    }
+
+    /// The same step, to be planned on only some of its variables' shards.
+    pub(super) fn variant(&self, subsets: Subsets) -> Self {
+        let fingerprint = self.fingerprint_on(&subsets);
+        Self { fingerprint, variant_of: Some((self.fingerprint, subsets)), ..self.clone() }
+    }
+
+    /// The step that it is a variant of, if it is one.
+    pub(super) fn original(&self) -> Option<Fingerprint> {
+        self.variant_of.as_ref().map(|(original, _)| *original)
+    }
+
+    /// The shards that it runs on, of the variable at this position, unless that is all of them.
+    pub(super) fn subset(&self, variable: usize) -> Option<&ShardSubset> {
+        self.variant_of.as_ref()?.1[variable].as_ref()
+    }
+
+    /// A hash of running this step on these feeds, which have been checked against it.
+    pub fn work(&self, feeds: &[Tensor]) -> [u8; 16] {
+        let mut hasher = XxHash3_128::new();
+        hasher.write(&self.meaning.to_le_bytes());
+        for feed in feeds {
+            feed.shape().iter().for_each(|&length| hasher.write(&(length as u64).to_le_bytes()));
+            hasher.write(feed.bytes());
+        }
+        hasher.finish_128().to_le_bytes()
+    }
+}
+
+/// Hashes the serialized form, which unlike `std::hash::Hash` is the same in every build.
+fn hash(value: &impl Serialize) -> u128 {
+    XxHash3_128::oneshot(&postcard::to_stdvec(value).expect("a graph always serializes"))
+}

@@ -1,0 +1,166 @@
+//! Clients' requests to compile a step, and to explain its plan.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use stepwise_graph::{Initializer, Step, Variable};
+use stepwise_program::Placer;
+use stepwise_protocol::client::{CompiledId, Error, Reply, SessionId};
+use stepwise_protocol::limits::Limit;
+
+use super::Plans;
+use super::compiled::Compiled;
+use super::installs::PlanEntry;
+use crate::context::Context;
+use crate::durability::WorkspaceDurability;
+use crate::io::ConnectionId;
+use crate::outbox::Caller;
+use crate::shards::Shards;
+use crate::sharing::budget::Budget;
+use crate::wait::{Patience, Wait};
+
+const COMPILED_A_SESSION: usize = 4096;
+
+/// The steps that one open session has compiled, and with whose rights they may create variables.
+#[derive(Debug)]
+pub(super) struct SessionSteps {
+    pub user: Option<String>,
+    /// Whether the workspace is another user's, whom the session did not name.
+    pub is_stranger: bool,
+    pub compiled: BTreeMap<CompiledId, Arc<Compiled>>,
+}
+
+#[derive(Debug)]
+pub(super) struct Compiling {
+    caller: Caller,
+    compiled: Arc<Compiled>,
+    patience: Patience,
+}
+
+impl Plans {
+    /// Whether an earlier request on this connection may yet create variables.
+    pub fn is_compiling_before(&self, caller: Caller) -> bool {
+        let mut callers = self.compiles.iter().map(|compiling| compiling.caller);
+        callers.any(|other| other.connection == caller.connection && other.call < caller.call)
+    }
+
+    pub fn open_session(&mut self, id: SessionId, user: Option<String>, is_stranger: bool) {
+        self.sessions.insert(id, SessionSteps { user, is_stranger, compiled: BTreeMap::new() });
+    }
+
+    /// Lets go of a session's compiled steps, and forgets those that it was waiting for.
+    pub fn close_session(&mut self, id: SessionId, connection: ConnectionId) {
+        self.sessions.remove(&id);
+        self.compiles.retain(|compiling| compiling.caller.connection != connection);
+    }
+
+    /// The step that a session has compiled under this id, unless it has released it.
+    pub fn compiled(&self, session: SessionId, id: CompiledId) -> Option<Arc<Compiled>> {
+        self.sessions[&session].compiled.get(&id).cloned()
+    }
+
+    pub fn release(&mut self, session: SessionId, id: CompiledId) {
+        self.sessions.entry(session).and_modify(|session| drop(session.compiled.remove(&id)));
+    }
+
+    pub fn abandon_compiles(&mut self) -> Vec<Caller> {
+        self.compiles.drain(..).map(|compiling| compiling.caller).collect()
+    }
+
+    /// The step can be submitted from now on, even if it cannot be planned, so that a retry of a request
+    /// that has committed gets its outcome whatever state the workers are in.
+    pub fn compile(
+        &mut self,
+        cx: &mut Context,
+        session: SessionId,
+        caller: Caller,
+        id: CompiledId,
+        step: Step,
+        placer: Placer,
+    ) -> Result<(), Error> {
+        if self.sessions[&session].compiled.len().max(self.compiles.len()) >= COMPILED_A_SESSION {
+            return Err(Error::Overloaded("too many steps are compiled; release some".into()));
+        }
+        let operations = step.graph.nodes().len().max(step.graph.variables().len()).max(step.fetches.len());
+        Limit::Operations.check(operations as u64, cx.limit_in(self.id, Limit::Operations))?;
+        let compiled = Compiled::new(step, placer).map_err(Error::Graph)?;
+        if !self.entries.contains_key(&compiled.fingerprint) {
+            let wanted = self.compiled_bytes() + compiled.bytes;
+            cx.check_usage(self.id, Limit::CompiledBytes, |it| it.compiled_bytes, wanted)?;
+        }
+        self.first_values.admit(cx, &compiled)?;
+        let entry =
+            self.entries.entry(compiled.fingerprint).or_insert_with(|| PlanEntry::new(compiled, cx.now));
+        entry.refusal = None;
+        let compiled = entry.compiled.clone();
+        let session = self.sessions.get_mut(&session).expect("the session is open");
+        session.compiled.insert(id, compiled.clone());
+        self.compiles.push(Compiling { caller, compiled, patience: Patience::new(cx.now) });
+        Ok(())
+    }
+
+    /// Answers the requests to compile that are over, and says what the others are waiting for.
+    pub fn advance_compiles(
+        &mut self,
+        cx: &mut Context,
+        shards: &mut Shards,
+        durability: &mut WorkspaceDurability,
+        budget: Budget,
+    ) -> Vec<Wait> {
+        let mut waits = Vec::new();
+        for mut compiling in std::mem::take(&mut self.compiles) {
+            let fingerprint = compiling.compiled.fingerprint;
+            let progress = self.lay_out(cx, shards, budget, fingerprint);
+            waits.extend(progress.clone().err());
+            match progress.map_err(|wait| compiling.patience.wait_or_fail(wait, cx)) {
+                Ok(()) => {
+                    // Installing starts now, and its outcome is the first step's business.
+                    let _ = self.prepare(cx, shards, budget, fingerprint);
+                    let mut explanation = self.entry(fingerprint).explain().expect("it is laid out");
+                    explanation.unused_initializers = self.unused_initializers(cx, &compiling.compiled.step);
+                    if self.first_values.has_open_upload(cx, &compiling.compiled) {
+                        // The client will let its upload go, and could not make these variables a second time.
+                        durability.reply_when_published(cx, compiling.caller, Reply::Compiled(explanation));
+                    } else {
+                        cx.out.reply(compiling.caller, Ok(Reply::Compiled(explanation)));
+                    }
+                }
+                Err(Some(error)) => cx.out.refuse(compiling.caller, error),
+                Err(None) => self.compiles.push(compiling),
+            }
+        }
+        waits
+    }
+
+    /// The step's variables that were created with another initializer.
+    fn unused_initializers(&self, cx: &Context, step: &Step) -> Vec<String> {
+        let catalog = cx.metadata(self.id).catalog.values();
+        let declared: BTreeMap<_, _> = catalog.map(|entry| (entry.name(), &entry.declaration)).collect();
+        let is_unused = |variable: &&Variable| {
+            let Some(first) = declared.get(variable.name.as_str()) else { return false };
+            if let Some(import) = variable.import() {
+                // Sources are not recorded, so all that can be seen is a warm start of a variable that began cold.
+                return import.upload().is_none() && first.first_value.is_none();
+            }
+            // A large first value is in the store, so it cannot be compared with another array.
+            let is_array = matches!(&variable.init, Initializer::Value(value) if !value.shape().is_empty());
+            !(first.first_value.is_some() && is_array) && variable.init.conflicts_with(&first.variable.init)
+        };
+        step.graph.variables().iter().filter(is_unused).map(|variable| variable.name.clone()).collect()
+    }
+
+    pub fn explain(
+        &mut self,
+        cx: &mut Context,
+        session: SessionId,
+        caller: Caller,
+        id: CompiledId,
+    ) -> Result<(), Error> {
+        let compiled = self.sessions[&session].compiled.get(&id);
+        let explanation = compiled.and_then(|compiled| self.entries[&compiled.fingerprint].explain());
+        let explanation =
+            explanation.ok_or_else(|| Error::Invalid("the step has no plan just now".into()))?;
+        cx.out.reply(caller, Ok(Reply::Compiled(explanation)));
+        Ok(())
+    }
+}

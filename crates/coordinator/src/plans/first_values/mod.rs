@@ -1,0 +1,240 @@
+//! Puts a new variable's first value in the workspace's own folder, before the variable is created.
+//!
+//! A small array or a formula goes in the log. A larger array that the graph carries is written by the leader
+//! (`inline`). A very large one has been sent around the leader (`uploads`). A value from a checkpoint or a file is
+//! copied by tasks (`imports`, from its `sources`). Whichever way it came, the variable then has an initializer and some
+//! parts to lay over it, and nothing else knows the difference.
+
+mod imports;
+mod inline;
+mod sources;
+mod uploads;
+
+use std::time::Duration;
+
+use stepwise_graph::{Cuts, ImportSource, Initializer, Variable};
+use stepwise_ledger::catalog::Declaration;
+use stepwise_ledger::manifest::Serial;
+use stepwise_program::Homes;
+use stepwise_protocol::client::{Error, SessionId};
+use stepwise_protocol::control::{ChoreError, ChoreOutput};
+use stepwise_protocol::upload::{UploadId, UploadTargets};
+use stepwise_protocol::{ChoreId, Piece, WorkspaceId};
+use stepwise_tensor::Tensor;
+
+use self::imports::Imports;
+use self::inline::{InlineValues, LOGGED_BYTES};
+use self::uploads::Uploads;
+use super::Compiled;
+use crate::cluster::faults::Fault;
+use crate::context::Context;
+use crate::io::{StoreCallId, StoreOutput};
+use crate::outbox::Caller;
+use crate::planner::Fingerprint;
+use crate::wait::Wait;
+
+/// The first values that are on their way to one workspace's folder.
+#[derive(Debug)]
+pub struct FirstValues {
+    id: WorkspaceId,
+    inline: InlineValues,
+    uploads: Uploads,
+    imports: Imports,
+    /// Whether some parts have been let go since the last call of [`Self::tidy`].
+    has_garbage: bool,
+}
+
+impl FirstValues {
+    pub(super) fn new(id: WorkspaceId) -> Self {
+        let (inline, uploads, imports) = Default::default();
+        Self { id, inline, uploads, imports, has_garbage: false }
+    }
+
+    /// Checks a step that a client has sent to be compiled, and lets its import be tried again if that had failed.
+    pub(super) fn admit(&mut self, cx: &mut Context, compiled: &Compiled) -> Result<(), Error> {
+        self.has_garbage |= self.imports.forget_failure(cx, self.id, compiled.fingerprint);
+        uploads::check_ownership(cx.metadata(self.id), &compiled.step)
+    }
+
+    /// Whether any of a step's variables is declared with the whole of an upload that has not ended.
+    pub(super) fn has_open_upload(&self, cx: &Context, compiled: &Compiled) -> bool {
+        let mut uploaded = compiled.step.graph.variables().iter().filter(|it| it.upload().is_some());
+        uploaded.any(|variable| uploads::is_complete_and_kept(cx.state(self.id), variable))
+    }
+
+    /// Moves a step's import on, and passes once it has ended well or if it has not begun.
+    pub(super) fn await_import(&mut self, cx: &mut Context, step: Fingerprint) -> Result<(), Wait> {
+        self.imports.advance(cx, self.id, step)
+    }
+
+    /// What to plan one of a step's new variables with. If that is still an import, its source is sound and one of
+    /// `users` may read it, but it has not been copied.
+    pub(super) fn declare(
+        &mut self,
+        cx: &mut Context,
+        compiled: &Compiled,
+        index: usize,
+        cuts: Cuts,
+        users: &[Option<String>],
+    ) -> Result<Declaration, Wait> {
+        let mut variable = Variable { cuts, ..compiled.step.graph.variables()[index].clone() };
+        // It names a node, which means nothing outside this step.
+        variable.constraint.near = None;
+        match &variable.init {
+            Initializer::Value(value) if value.bytes().len() > LOGGED_BYTES => {
+                let parts =
+                    self.inline.write(cx, self.id, (compiled.fingerprint, index), &variable, value)?;
+                variable.init =
+                    Initializer::Value(Tensor::zeros(variable.dtype, &[]).expect("a scalar fits"));
+                Ok(Declaration { variable, first_value: Some(parts) })
+            }
+            _ => self.resolve(cx, compiled.fingerprint, variable, users).map_err(Wait::Hopeless),
+        }
+    }
+
+    /// Says whether a step's new variables can be created now, as they were planned. If so, the caller must create
+    /// them. If any has not been imported, this begins that, on the tasks that the plan has chosen for it.
+    pub(super) fn take_or_import(
+        &mut self,
+        cx: &mut Context,
+        compiled: &Compiled,
+        planned: &[(&Declaration, &Homes)],
+        users: &[Option<String>],
+    ) -> bool {
+        let (step, mut sources, mut is_ready) = (compiled.fingerprint, Vec::new(), true);
+        for declared in compiled.step.graph.variables().iter().filter(|it| it.import().is_some()) {
+            let Some(&(planned, homes)) = planned.iter().find(|(it, _)| it.variable.name == declared.name)
+            else {
+                continue;
+            };
+            // Rule: planning takes time, in which an upload may have ended, or a source gone. So it is looked at again.
+            let variable = Variable { init: declared.init.clone(), ..planned.variable.clone() };
+            if self.resolve(cx, step, variable.clone(), users).ok().as_ref() != Some(planned) {
+                return false;
+            }
+            is_ready &= planned.variable.import().is_none();
+            sources.extend(variable.upload().is_none().then_some((variable, homes)));
+        }
+        if is_ready {
+            self.imports.cancel(cx, self.id, step);
+        } else if sources
+            .iter()
+            .all(|(variable, _)| sources::check_source(&cx.ledger, variable, users).is_ok())
+        {
+            // They are all copied together, so that those from one workspace come from one checkpoint.
+            self.imports.begin(cx, (self.id, step), &sources);
+        } else {
+            self.imports.cancel(cx, self.id, step);
+        }
+        is_ready
+    }
+
+    pub fn grant_upload(
+        &mut self,
+        cx: &mut Context,
+        session: SessionId,
+        id: UploadId,
+        bytes: u64,
+    ) -> Result<UploadTargets, Error> {
+        self.uploads.grant(cx, (self.id, session), id, bytes)
+    }
+
+    pub fn relay_piece(
+        &mut self,
+        cx: &mut Context,
+        caller: Caller,
+        id: UploadId,
+        piece: Piece,
+    ) -> Result<(), Error> {
+        self.uploads.relay(cx, (self.id, caller), id, piece)
+    }
+
+    pub fn end_upload(&mut self, cx: &mut Context, id: UploadId) {
+        self.uploads.end(cx, self.id, id);
+        self.has_garbage = true;
+    }
+
+    /// Lets go of what nobody wants any more. Says whether that has left garbage in the store.
+    pub(super) fn tidy(
+        &mut self,
+        cx: &mut Context,
+        is_compiled: impl Fn(Fingerprint) -> bool,
+        is_open: impl Fn(SessionId) -> bool,
+    ) -> bool {
+        self.has_garbage |= self.inline.keep_only(is_compiled);
+        self.has_garbage |= self.imports.tidy(cx, self.id);
+        self.has_garbage |= self.uploads.end_abandoned(cx, self.id, is_open);
+        std::mem::take(&mut self.has_garbage)
+    }
+
+    /// Lets go of everything, as the workspace is dropped. Gives those who were waiting.
+    pub fn abandon(&mut self, cx: &mut Context) -> Vec<Caller> {
+        self.imports.cancel_all(cx, self.id);
+        self.uploads.end_all(cx, self.id)
+    }
+
+    pub fn inline_paths(&self) -> impl Iterator<Item = &String> {
+        self.inline.paths()
+    }
+
+    pub fn import_serials(&self) -> impl Iterator<Item = Serial> {
+        self.imports.serials()
+    }
+
+    pub fn awaits_store(&self, call: StoreCallId) -> bool {
+        self.inline.awaits(call) || self.uploads.awaits(call)
+    }
+
+    pub fn on_store_answer(
+        &mut self,
+        cx: &mut Context,
+        call: StoreCallId,
+        outcome: Result<StoreOutput, String>,
+    ) {
+        if self.uploads.awaits(call) {
+            self.uploads.on_store_answer(cx, call, outcome);
+        } else {
+            self.inline.heard(call, outcome, cx.now);
+        }
+    }
+
+    pub fn awaits_chore(&self, chore: ChoreId) -> bool {
+        self.imports.awaits(chore)
+    }
+
+    pub fn note_progress(&mut self, chore: ChoreId, now: Duration) {
+        self.imports.note_progress(chore, now);
+    }
+
+    pub fn chore_ended(&mut self, chore: ChoreId, outcome: Result<ChoreOutput, ChoreError>, now: Duration) {
+        self.imports.chore_ended(chore, outcome, now);
+    }
+
+    pub(super) fn interrupt(&mut self, cx: &mut Context, fault: Fault) {
+        self.imports.interrupt(cx, fault);
+    }
+
+    /// Replaces a variable's import by parts, if those are there.
+    fn resolve(
+        &self,
+        cx: &Context,
+        step: Fingerprint,
+        variable: Variable,
+        users: &[Option<String>],
+    ) -> Result<Declaration, Error> {
+        let Some(import) = variable.import() else { return Ok(Declaration { variable, first_value: None }) };
+        if let ImportSource::Upload(parts) = &import.source {
+            if !uploads::is_complete_and_kept(cx.state(self.id), &variable) {
+                let why = "it does not exist, and the cluster no longer has its first value: compile the step again";
+                return Err(Error::Graph(variable.blame(why)));
+            }
+            let (init, first_value) = (import.rest.clone(), Some(parts.clone()));
+            return Ok(Declaration { variable: Variable { init, ..variable }, first_value });
+        }
+        if let Some(declaration) = self.imports.declaration(step, &variable) {
+            return Ok(declaration);
+        }
+        sources::check_source(&cx.ledger, &variable, users)?;
+        Ok(Declaration { variable, first_value: None })
+    }
+}

@@ -1,0 +1,310 @@
+//! Keeps each compiled step's plan installed on the machines that run it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use stepwise_graph::Sharding;
+use stepwise_ledger::workspace::Metadata;
+use stepwise_planner::{Plan, Precedent};
+use stepwise_program::{Homes, MachineId, MachinePlan, TaskId};
+use stepwise_protocol::client::Explanation;
+use stepwise_protocol::control::{Command, Install};
+use stepwise_protocol::{PlanId, VariableId};
+
+use super::Plans;
+use super::compiled::Compiled;
+use super::planning::Refusal;
+use super::readiness::Blocker;
+use super::route::Route;
+use super::tuning::Tuning;
+use crate::cluster::faults::Fault;
+use crate::context::Context;
+use crate::planner::Fingerprint;
+use crate::shards::Shards;
+use crate::sharing::budget::Budget;
+
+/// How long a plan outlives its last user, who may only be reconnecting.
+const LINGER: Duration = Duration::from_secs(2);
+/// How long a variant outlives its last use, while the step that it is a variant of is compiled.
+const VARIANT_LINGER: Duration = Duration::from_secs(30);
+/// How long a plan runs one step at a time after it has run out of memory.
+const SINGLY_FOR: Duration = Duration::from_secs(60);
+
+#[derive(Debug)]
+pub(super) struct PlanEntry {
+    /// Sessions and their steps hold the other references.
+    pub compiled: Arc<Compiled>,
+    pub layout: Option<Layout>,
+    /// The decisions behind its last plan if that was a large one, and how far the cluster had grown when they were made.
+    pub precedent: Option<(Arc<Precedent>, u64)>,
+    pub refusal: Option<Refusal>,
+    pub tuning: Tuning,
+    pub(super) installation: Option<Installation>,
+    pub(super) blocker: Option<Blocker>,
+    pub(super) wanted_at: Duration,
+}
+
+/// A plan, and what it was made for.
+#[derive(Debug)]
+pub(super) struct Layout {
+    pub plan: Plan,
+    pub variables: Vec<VariableId>,
+    pub shardings: Vec<Sharding>,
+    pub homes: Vec<Homes>,
+    /// How far the cluster had grown.
+    pub growth: u64,
+}
+
+#[derive(Debug)]
+pub(super) struct Installation {
+    pub route: Arc<Route>,
+    pub unanswered: BTreeSet<MachineId>,
+    /// Whether its machines and shards are known to be ready in this epoch.
+    pub ready: bool,
+}
+
+impl Layout {
+    pub fn tasks(&self) -> impl Iterator<Item = TaskId> {
+        let machines = self.plan.machines.iter();
+        machines.flat_map(|(&machine, part)| part.tasks.keys().map(move |&index| TaskId { machine, index }))
+    }
+
+    fn matches(&self, metadata: &Metadata) -> bool {
+        let mut variables =
+            self.variables.iter().zip(&self.shardings).zip(self.homes.iter().zip(&self.plan.standbys));
+        variables.all(|((id, sharding), held)| {
+            metadata
+                .catalog
+                .get(id)
+                .is_some_and(|entry| (&entry.homes, &entry.standbys) == held && entry.sharding() == *sharding)
+        })
+    }
+
+    /// Whether everything that it uses is up and connected.
+    pub fn is_usable(&self, cx: &Context) -> bool {
+        let is_linked = |(&machine, part): (&MachineId, &MachinePlan)| {
+            cx.members.is_responsive(machine)
+                && !part.peers.iter().any(|&peer| cx.members.is_cut(machine, peer))
+        };
+        self.plan.machines.iter().all(is_linked) && self.tasks().all(|task| cx.outage(task).is_none())
+    }
+}
+
+impl PlanEntry {
+    pub fn new(compiled: Compiled, now: Duration) -> Self {
+        let tuning = Tuning::default();
+        Self {
+            compiled: Arc::new(compiled),
+            tuning,
+            layout: None,
+            precedent: None,
+            refusal: None,
+            installation: None,
+            blocker: None,
+            wanted_at: now,
+        }
+    }
+
+    pub fn route(&self) -> Option<&Arc<Route>> {
+        self.installation.as_ref().map(|installation| &installation.route)
+    }
+
+    /// Whether its steps can be launched.
+    pub fn is_ready(&self) -> bool {
+        self.installation.as_ref().is_some_and(|installation| installation.ready)
+    }
+
+    pub fn explain(&self) -> Option<Explanation> {
+        let layout = self.layout.as_ref()?;
+        let Plan { operations, machines, forecast, description, traffic, .. } = &layout.plan;
+        let (headline, details) = description.split_once('\n').unwrap_or((description, ""));
+        let predicted_seconds = forecast.seconds * self.tuning.correction();
+        let measured = self.tuning.pace.seconds.map(|seconds| {
+            let [measured, predicted] = [seconds, predicted_seconds].map(|seconds| seconds * 1e3);
+            format!("Measured lately: {measured:.3} ms a step. The cost below, corrected by past errors: {predicted:.3} ms.\n")
+        });
+        let is_current =
+            self.tuning.pace.plan.is_some_and(|plan| self.route().is_some_and(|route| route.plan == plan));
+        let traffic = traffic.describe(if is_current {
+            &self.tuning.pace.sent_bytes
+        } else {
+            const { &BTreeMap::new() }
+        });
+        Some(Explanation {
+            text: format!(
+                "{headline}\n{}{}\n{details}\n{traffic}",
+                measured.unwrap_or_default(),
+                forecast.text
+            )
+            .trim_end()
+            .into(),
+            operations: *operations,
+            tasks: layout.tasks().count() as u32,
+            machines: machines.len() as u32,
+            predicted_seconds,
+            modelled_seconds: forecast.seconds,
+            unused_initializers: Vec::new(),
+        })
+    }
+
+    /// Every installation has an id of its own, so no answer about an earlier one can be taken for its.
+    pub(super) fn install(&mut self, cx: &mut Context) -> &mut Installation {
+        let layout = self.layout.as_ref().expect("a step is laid out before it is installed");
+        let variables = layout.variables.iter().enumerate();
+        let subsets = variables.filter_map(|(at, &id)| Some((id, self.compiled.subset(at)?.clone())));
+        let route = Route {
+            subsets: Arc::new(subsets.collect()),
+            plan: PlanId(cx.fresh_id()),
+            root: layout.plan.root,
+            variables: layout.variables.clone(),
+            writes: self.compiled.writes.iter().map(|variable| layout.variables[variable.index()]).collect(),
+            most_in_flight: layout.plan.model.most_in_flight(),
+            overlap: layout.plan.forecast.overlap,
+            machines: layout.plan.machines.keys().copied().collect(),
+            tasks: layout.tasks().collect(),
+        };
+        for (&machine, part) in &layout.plan.machines {
+            let address = |&peer: &MachineId| (peer, cx.members.machines[peer.index()].address.clone());
+            let addresses = part.peers.iter().map(address).collect();
+            let install =
+                Install { id: route.plan, variables: route.variables.clone(), plan: part.clone(), addresses };
+            cx.command(machine, Command::Install(Box::new(install)));
+        }
+        route.tasks.iter().for_each(|&task| *cx.plans_on.entry(task).or_default() += 1);
+        cx.demand.add(route.plan, layout.plan.forecast.utilization.clone(), cx.now);
+        cx.plans_installed += 1;
+        let unanswered = route.machines.iter().copied().collect();
+        self.installation.insert(Installation { route: Arc::new(route), unanswered, ready: false })
+    }
+}
+
+impl Plans {
+    pub(super) fn entry(&mut self, fingerprint: Fingerprint) -> &mut PlanEntry {
+        self.entries.get_mut(&fingerprint).expect("a plan is kept while anything refers to it")
+    }
+
+    /// A step's entry, if this installation is still the one that runs it.
+    pub(super) fn running(&mut self, fingerprint: Fingerprint, plan: PlanId) -> Option<&mut PlanEntry> {
+        self.entries
+            .get_mut(&fingerprint)
+            .filter(|entry| entry.route().is_some_and(|route| route.plan == plan))
+    }
+
+    /// Whether a lag is at least a fifth of the time that some step takes, or was forecast to.
+    pub fn would_notice(&self, lag: Duration) -> bool {
+        let mut seconds = self.entries.values().filter_map(|entry| {
+            entry.tuning.pace.seconds.or(entry.layout.as_ref().map(|layout| layout.plan.forecast.seconds))
+        });
+        seconds.any(|seconds| 5.0 * lag.as_secs_f64() >= seconds)
+    }
+
+    pub fn compiled_bytes(&self) -> u64 {
+        self.entries.values().map(|entry| entry.compiled.bytes).sum()
+    }
+
+    /// Has a plan run one step at a time for a while. False if it already does.
+    pub fn run_singly(&mut self, plan: PlanId, now: Duration) -> bool {
+        self.single.insert(plan, now).is_none()
+    }
+
+    /// How many steps of a plan there is memory for just now.
+    pub fn most_in_flight(&self, route: &Route) -> usize {
+        if self.single.contains_key(&route.plan) { 1 } else { route.most_in_flight as usize }
+    }
+
+    pub(super) fn retire(&mut self, fingerprint: Fingerprint) {
+        let installation = self.entry(fingerprint).installation.take();
+        self.retired.extend(installation.map(|installation| installation.route));
+    }
+
+    pub fn note_epoch_ended(&mut self) {
+        let installations = self.entries.values_mut().filter_map(|entry| entry.installation.as_mut());
+        installations.for_each(|installation| installation.ready = false);
+    }
+
+    /// Retires the installations that a fault has spoilt. Their layouts may do again once it is over.
+    pub fn note_fault(&mut self, cx: &mut Context, fault: Fault) {
+        self.first_values.interrupt(cx, fault);
+        for entry in self.entries.values_mut() {
+            let (Some(layout), Some(route)) = (&entry.layout, entry.route()) else { continue };
+            let is_spoilt = match fault {
+                Fault::MachineLost(machine) | Fault::Suspected(machine) => route.has(machine),
+                Fault::TaskCrashed(task) | Fault::TaskStopped(task) => route.uses(task),
+                Fault::Cut(one, other) => {
+                    layout.plan.machines.get(&one).is_some_and(|p| p.peers.contains(&other))
+                }
+                Fault::LinkBroke(..) => false,
+            };
+            if is_spoilt {
+                self.retired.extend(entry.installation.take().map(|installation| installation.route));
+            }
+        }
+    }
+
+    /// Forgets the plans whose variables have been dropped or moved.
+    pub fn check_variables(&mut self, metadata: &Metadata) {
+        for entry in self.entries.values_mut() {
+            (entry.refusal, entry.tuning.trial) = (None, None);
+            if entry.layout.as_ref().is_some_and(|layout| !layout.matches(metadata)) {
+                entry.layout = None;
+                self.retired.extend(entry.installation.take().map(|installation| installation.route));
+            }
+        }
+    }
+
+    pub fn uninstall_all(&mut self, cx: &mut Context) {
+        let routes = self.entries.values().filter_map(PlanEntry::route).chain(&self.retired);
+        routes.for_each(|route| route.uninstall(cx));
+    }
+
+    /// Uninstalls the retired plans that no running step holds.
+    pub(super) fn uninstall_retired(&mut self, cx: &mut Context) {
+        self.retired
+            .extract_if(.., |route| Arc::strong_count(route) == 1)
+            .for_each(|route| route.uninstall(cx));
+    }
+
+    pub fn note_installed(&mut self, machine: MachineId, plan: PlanId) {
+        let mut installations = self.entries.values_mut().filter_map(|entry| entry.installation.as_mut());
+        if let Some(installation) = installations.find(|installation| installation.route.plan == plan) {
+            installation.unanswered.remove(&machine);
+        }
+    }
+
+    /// Plans again the steps that use a draining machine, even those that no one is running just now.
+    pub fn leave_draining_machines(&mut self, cx: &mut Context, shards: &Shards, budget: Budget) {
+        let lingers = |entry: &PlanEntry| {
+            entry.route().is_some_and(|route| route.machines.iter().any(|&machine| cx.is_draining(machine)))
+        };
+        let lingering: Vec<_> =
+            self.entries.iter().filter(|(_, entry)| lingers(entry)).map(|(&id, _)| id).collect();
+        lingering.into_iter().for_each(|fingerprint| self.improve(cx, shards, budget, fingerprint));
+    }
+
+    /// Forgets and uninstalls what is no longer wanted. `longest_run` is how long the oldest running step has run. Says
+    /// whether that has left anything in the store that nothing needs.
+    #[must_use]
+    pub fn tidy(&mut self, cx: &mut Context, longest_run: Duration) -> bool {
+        self.cancel_unwanted_planning(cx);
+        // A step that takes longer than that must not be restarted for ever.
+        let is_slow = longest_run >= SINGLY_FOR / 2;
+        self.single.retain(|_, since| is_slow || cx.now - *since < SINGLY_FOR);
+        let Self { entries, retired, .. } = self;
+        let in_use = entries.values().filter(|entry| Arc::strong_count(&entry.compiled) > 1);
+        let in_use: BTreeSet<_> = in_use.map(|entry| entry.compiled.fingerprint).collect();
+        entries.retain(|_, entry| {
+            if in_use.contains(&entry.compiled.fingerprint) {
+                entry.wanted_at = cx.now;
+            }
+            let is_live_variant =
+                entry.compiled.original().is_some_and(|original| in_use.contains(&original));
+            let is_wanted = cx.now - entry.wanted_at < if is_live_variant { VARIANT_LINGER } else { LINGER };
+            retired.extend(entry.installation.take_if(|_| !is_wanted).map(|installation| installation.route));
+            is_wanted
+        });
+        self.uninstall_retired(cx);
+        let is_compiled = |fingerprint| self.entries.contains_key(&fingerprint);
+        self.first_values.tidy(cx, is_compiled, |session| self.sessions.contains_key(&session))
+    }
+}

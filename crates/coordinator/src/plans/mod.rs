@@ -1,0 +1,117 @@
+//! From a client's graph to programs that are ready on the workers.
+//!
+//! `compiles` answers the client, and keeps its step as `compiled`. `planning` has it planned and creates its variables,
+//! once their `first_values` are in the store. `installs` hands the plan to the machines, which gives it a `route`,
+//! and `readiness` says when it can be launched. `pace` measures it
+//! as it runs, and `tuning` replaces it if it was wrong. `variants` gives a sparse step a plan for just the shards that it
+//! touches.
+
+mod compiled;
+mod compiles;
+mod feeds;
+mod first_values;
+mod installs;
+mod pace;
+mod placement;
+mod planning;
+mod readiness;
+mod route;
+mod tuning;
+mod variants;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use stepwise_protocol::client::SessionId;
+use stepwise_protocol::{PlanId, WorkspaceId};
+
+pub use self::compiled::Compiled;
+use self::compiles::{Compiling, SessionSteps};
+use self::first_values::FirstValues;
+use self::installs::PlanEntry;
+use self::planning::Planning;
+pub use self::route::Route;
+use self::tuning::Effort;
+use self::variants::RecentVariants;
+pub use self::variants::TouchedRows;
+use crate::planner::Fingerprint;
+
+/// One workspace's compiled steps and their plans, for one term. It knows nothing of the steps that are submitted.
+#[derive(Debug)]
+pub struct Plans {
+    id: WorkspaceId,
+    entries: BTreeMap<Fingerprint, PlanEntry>,
+    sessions: BTreeMap<SessionId, SessionSteps>,
+    /// Requests to compile that are not yet answered.
+    compiles: Vec<Compiling>,
+    first_values: FirstValues,
+    /// The planner works on one step at a time, so that each plan sees the load and variables of the last.
+    planning: Option<Planning>,
+    /// Whether a trace is being analysed.
+    is_reviewing: bool,
+    effort: Effort,
+    recent_variants: RecentVariants,
+    /// Installed, but not to be launched again.
+    retired: Vec<Arc<Route>>,
+    /// The plans that run one step at a time because a task ran out of memory, and since when.
+    single: BTreeMap<PlanId, Duration>,
+}
+
+/// How a plan that has been sent to its machines is doing.
+#[derive(Clone, Copy, Debug)]
+pub struct InstalledPlan<'a> {
+    pub route: &'a Route,
+    /// Whether its steps can be launched.
+    pub is_ready: bool,
+    /// The time that each of its steps has taken lately, once that has been measured.
+    pub step_seconds: Option<f64>,
+    pub last_commit: Duration,
+}
+
+impl Plans {
+    pub fn new(id: WorkspaceId) -> Self {
+        Self {
+            id,
+            entries: BTreeMap::new(),
+            sessions: BTreeMap::new(),
+            compiles: Vec::new(),
+            first_values: FirstValues::new(id),
+            planning: None,
+            is_reviewing: false,
+            effort: Effort::default(),
+            recent_variants: RecentVariants::default(),
+            retired: Vec::new(),
+            single: BTreeMap::new(),
+        }
+    }
+
+    pub fn is_compiled(&self, step: Fingerprint) -> bool {
+        self.entries.contains_key(&step)
+    }
+
+    /// Whether this installation is still the one that runs the step.
+    pub fn is_installed(&self, step: Fingerprint, plan: PlanId) -> bool {
+        self.entries.get(&step).and_then(PlanEntry::route).is_some_and(|route| route.plan == plan)
+    }
+
+    pub fn installed(&self) -> impl Iterator<Item = InstalledPlan<'_>> {
+        self.entries.values().filter_map(|entry| {
+            Some(InstalledPlan {
+                route: entry.route()?,
+                is_ready: entry.is_ready(),
+                step_seconds: entry.tuning.pace.seconds,
+                last_commit: entry.tuning.pace.last_commit,
+            })
+        })
+    }
+
+    /// The uploads, imports and large arrays from which new variables take their first values.
+    pub fn first_values(&self) -> &FirstValues {
+        &self.first_values
+    }
+
+    pub fn first_values_mut(&mut self) -> &mut FirstValues {
+        &mut self.first_values
+    }
+}

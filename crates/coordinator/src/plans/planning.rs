@@ -1,0 +1,545 @@
+//! Has a step planned: binds its variables to the catalog, calls the planner, and creates the new variables.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use stepwise_graph::{Cuts, Sharding, Variable};
+use stepwise_ledger::catalog::Declaration;
+use stepwise_ledger::change::Edit;
+use stepwise_ledger::workspace::Metadata;
+use stepwise_planner::{Forecast, Plan};
+use stepwise_program::{Homes, Standbys, TaskId};
+use stepwise_protocol::client::{Error, SessionId};
+use stepwise_protocol::coverage::Probe;
+use stepwise_protocol::{PlanId, ShardId, VariableId, WorkspaceId};
+
+use super::Plans;
+use super::compiled::Compiled;
+use super::compiles::SessionSteps;
+use super::installs::{Layout, PlanEntry};
+use crate::cluster::demand::break_ties;
+use crate::cluster::hosts::{SETTLING, await_parameter_tasks};
+use crate::cluster::members::shard_bytes;
+use crate::context::Context;
+use crate::io::Effect;
+use crate::planner::Fingerprint;
+use crate::planner::job::{CancelOnDrop, PlanJob, Search, Unplanned};
+use crate::planner::plan_limits::PlanLimits;
+use crate::shards::Shards;
+use crate::sharing::budget::{Budget, record_bytes_of};
+use crate::wait::Wait;
+
+/// How long the planner's refusal stands as the answer, unless the cluster grows.
+const REFUSAL_STANDS: Duration = Duration::from_secs(1);
+/// For this long a new leader repairs the last one's plans. A step that comes later was not running, and can wait for a search.
+const INHERITED_FOR: Duration = Duration::from_secs(15);
+
+/// Each of a step's variables that exists.
+type Bindings = Vec<Option<(VariableId, Homes, Standbys, Sharding)>>;
+
+/// What the planner is working on.
+#[derive(Debug)]
+pub(super) struct Planning {
+    /// Tells its outcome from that of a search which it has taken the place of.
+    job: u64,
+    /// False if the step has a plan that works, and this is only a search for a better one.
+    is_needed: bool,
+    compiled: Arc<Compiled>,
+    bindings: Bindings,
+    /// For the variables that do not exist.
+    declarations: Vec<Declaration>,
+    /// How far the cluster had grown, and how far it had at the last search if this is only a repair.
+    growth: u64,
+    searched_growth: u64,
+    /// The memory that shards took on each task.
+    used: BTreeMap<TaskId, u64>,
+    _cancel: CancelOnDrop,
+}
+
+impl Planning {
+    pub(super) fn is_of(&self, step: Fingerprint) -> bool {
+        self.compiled.fingerprint == step
+    }
+}
+
+/// Why a step is planned.
+#[derive(Clone, Copy, PartialEq)]
+enum Purpose {
+    /// It has no plan that works, or only one that a straggler holds up badly.
+    Needed,
+    /// There are tasks that its plan did not know of.
+    Grown,
+    /// There may be a faster plan, which is taken only if it promises enough.
+    Faster,
+}
+
+#[derive(Debug)]
+pub(super) struct Refusal {
+    why: Unplanned,
+    at: Duration,
+    growth: u64,
+}
+
+/// What has followed from a new plan.
+#[derive(Clone, Copy, Debug)]
+pub struct Adopted {
+    pub has_created_variables: bool,
+    /// The plan that it has replaced, if a straggler was holding that one up.
+    pub held_up: Option<PlanId>,
+}
+
+impl Plans {
+    /// Checks that a step has a plan that can be used now, and otherwise sees to getting one.
+    pub(super) fn lay_out(
+        &mut self,
+        cx: &mut Context,
+        shards: &Shards,
+        budget: Budget,
+        fingerprint: Fingerprint,
+    ) -> Result<(), Wait> {
+        let entry = self.entry(fingerprint);
+        if entry.route().is_some() || entry.layout.as_ref().is_some_and(|layout| layout.is_usable(cx)) {
+            return Ok(());
+        }
+        self.plan(cx, shards, budget, fingerprint, Purpose::Needed)?;
+        Err(Wait::Busy)
+    }
+
+    /// Plans a step again once the cluster or its feeds have grown, or more is known of it. Its old plan runs meanwhile.
+    pub(super) fn improve(
+        &mut self,
+        cx: &mut Context,
+        shards: &Shards,
+        budget: Budget,
+        fingerprint: Fingerprint,
+    ) {
+        let entry = self.entry(fingerprint);
+        if entry.precedent.is_some()
+            && entry.layout.as_ref().is_some_and(|it| entry.tuning.must_leave_straggler(cx, it))
+        {
+            let _ = self.plan(cx, shards, budget, fingerprint, Purpose::Needed);
+            return;
+        }
+        let (is_free, is_rested) = (self.planning.is_none(), self.effort.is_rested(cx.now));
+        let entry = self.entry(fingerprint);
+        let Some(layout) = entry.layout.as_ref().filter(|_| is_free && cx.quiet() >= SETTLING) else {
+            return;
+        };
+        let has_grown = layout.growth != cx.members.growth || entry.tuning.feeds.is_new();
+        if has_grown || entry.tuning.wants_search(cx, entry.compiled.placer, layout, is_rested) {
+            let _ = self.plan(
+                cx,
+                shards,
+                budget,
+                fingerprint,
+                if has_grown { Purpose::Grown } else { Purpose::Faster },
+            );
+        }
+    }
+
+    /// Takes in what the planner has found, and makes that the step's plan if it is still wanted.
+    #[must_use]
+    pub fn finish_search(
+        &mut self,
+        cx: &mut Context,
+        shards: &mut Shards,
+        budget: Budget,
+        job: u64,
+        outcome: Result<(Plan, Vec<Homes>), Unplanned>,
+        incumbent: Option<Forecast>,
+    ) -> Option<Adopted> {
+        let planning = self.planning.take_if(|planning| planning.job == job)?;
+        self.effort.end_search(cx);
+        // If the catalog has changed meanwhile, whoever still wants a plan asks again.
+        if self.bind(cx, &planning.compiled).ok().as_ref() != Some(&planning.bindings) {
+            return None;
+        }
+        let (compiled, growth, is_needed) =
+            (planning.compiled.clone(), planning.searched_growth, planning.is_needed);
+        let entry = self.entry(compiled.fingerprint);
+        let (mut plan, homes) = match outcome {
+            Ok(planned) => planned,
+            Err(why) => {
+                entry.refuse(Refusal { why, at: cx.now, growth: planning.growth });
+                return None;
+            }
+        };
+        let has_created_variables = !planning.declarations.is_empty();
+        if incumbent.as_ref().is_some_and(|forecast| entry.keeps_its_plan(cx, forecast, &plan.forecast))
+            || !self.create_variables(cx, shards, budget, planning, &homes, &plan.standbys)
+        {
+            return None;
+        }
+        for finding in cx.health.stragglers().filter(|it| !plan.machines.contains_key(&it.machine)) {
+            let name = &cx.ledger.machines[finding.machine.index()].name;
+            plan.description += &format!("\nIt leaves out {name}, because {finding}.");
+        }
+        let metadata = cx.metadata(self.id);
+        let id_of = |name| metadata.variable(name).expect("it was bound or created").0;
+        let variables: Vec<_> =
+            compiled.step.graph.variables().iter().map(|variable| id_of(&variable.name)).collect();
+        let shardings = variables.iter().map(|id| metadata.catalog[id].sharding()).collect();
+        if plan.model.instructions() >= cx.settings.least_repaired_instructions {
+            self.entry(compiled.fingerprint).precedent = Some((plan.precedent.clone(), growth));
+            if cx.state(self.id).precedents.would_keep(compiled.fingerprint.0, &plan.precedent) {
+                cx.edit(self.id, Edit::Precedent(compiled.fingerprint.0, plan.precedent.clone()));
+            }
+        }
+        let layout = Layout { plan, variables, shardings, homes, growth };
+        let held_up = self.entry(compiled.fingerprint).route().map(|route| route.plan).filter(|_| is_needed);
+        self.adopt(compiled.fingerprint, layout, incumbent.is_some());
+        let held_up = held_up.filter(|_| self.entry(compiled.fingerprint).route().is_none());
+        Some(Adopted { has_created_variables, held_up })
+    }
+
+    /// Creates a step's new variables where its plan has them. False if there is no longer room for them, or if their
+    /// first values have yet to be copied.
+    fn create_variables(
+        &mut self,
+        cx: &mut Context,
+        shards: &mut Shards,
+        budget: Budget,
+        Planning { compiled, bindings, declarations, used, .. }: Planning,
+        homes: &[Homes],
+        standbys: &[Standbys],
+    ) -> bool {
+        let is_within_quota = cx.check_quota(self.id, &declarations).is_ok()
+            && check_new_variables(cx, budget, declarations.iter().map(|it| &it.variable)).is_ok();
+        let held = bindings.iter().zip(homes.iter().zip(standbys)).filter(|(bound, _)| bound.is_none());
+        let new: Vec<_> = declarations.into_iter().zip(held.map(|(_, held)| held)).collect();
+        if !is_within_quota || !fit(cx, self.id, &used, &new) {
+            return false;
+        }
+        let placed: Vec<_> = new.iter().map(|(declaration, (homes, _))| (declaration, *homes)).collect();
+        let users = users_of(&self.sessions, compiled.fingerprint);
+        if !self.first_values.take_or_import(cx, &compiled, &placed, &users) {
+            return false;
+        }
+        for (declaration, (homes, standbys)) in new {
+            self.create_variable(cx, shards, declaration, homes, standbys);
+        }
+        for (variable, bound) in compiled.step.graph.variables().iter().zip(&bindings) {
+            if let Some((id, ..)) = *bound
+                && cx.metadata(self.id).catalog[&id].copies < variable.copies
+            {
+                cx.edit(self.id, Edit::Copies(id, variable.copies));
+            }
+        }
+        true
+    }
+
+    /// Makes this a step's plan. If it was chosen only for its speed, the old one is kept to fall back on.
+    fn adopt(&mut self, fingerprint: Fingerprint, layout: Layout, is_for_speed: bool) {
+        let entry = self.entry(fingerprint);
+        let is_same =
+            |old: &Layout| old.plan.root == layout.plan.root && old.plan.machines == layout.plan.machines;
+        let is_same = entry.layout.as_ref().is_some_and(is_same);
+        let old = entry.layout.take().filter(|_| is_for_speed && !is_same);
+        entry.tuning.begin_trial(old);
+        (entry.layout, entry.refusal) = (Some(layout), None);
+        if !is_same {
+            self.retire(fingerprint);
+        }
+    }
+
+    /// Sets the planner to work on a step, if it can be.
+    fn plan(
+        &mut self,
+        cx: &mut Context,
+        shards: &Shards,
+        budget: Budget,
+        fingerprint: Fingerprint,
+        purpose: Purpose,
+    ) -> Result<(), Wait> {
+        let compiled = self.entry(fingerprint).compiled.clone();
+        let bindings = self.bind(cx, &compiled)?;
+        if let Some(refusal) = &self.entry(fingerprint).refusal {
+            refusal.check(cx)?;
+        }
+        self.first_values.await_import(cx, fingerprint)?;
+        if !self.can_plan(cx, shards) {
+            return Err(Wait::Busy);
+        }
+        // Variants are chosen by the catalog as it is, so one that no longer fits it is only being tidied away.
+        let fits = |(at, bound): (usize, &Option<(_, Homes, _, _)>)| {
+            compiled
+                .subset(at)
+                .is_none_or(|subset| bound.as_ref().is_some_and(|it| it.1.len() == subset.of as usize))
+        };
+        if !bindings.iter().enumerate().all(fits) {
+            return Err(Wait::Busy);
+        }
+        let variables = compiled.step.graph.variables().iter().zip(&bindings);
+        await_parameter_tasks(
+            cx,
+            variables.filter(|(_, bound)| bound.is_none()).map(|(variable, _)| variable),
+        )?;
+        let unbound =
+            compiled.step.graph.variables().iter().zip(&bindings).filter(|(_, bound)| bound.is_none());
+        if let Some((variable, _)) = unbound.clone().next() {
+            check_not_for_stranger(&self.sessions, cx.metadata(self.id), &compiled, variable)
+                .map_err(Wait::Hopeless)?;
+        }
+        check_new_variables(cx, budget, unbound.map(|(variable, _)| variable)).map_err(Wait::Hopeless)?;
+        let new = (0..).zip(&bindings).filter(|(_, bound)| bound.is_none());
+        let cuts = cuts(compiled.step.graph.variables(), &bindings);
+        let users = users_of(&self.sessions, fingerprint);
+        let declare = |(index, _): (usize, _)| {
+            self.first_values.declare(cx, &compiled, index, cuts[index].clone(), &users)
+        };
+        let declarations: Vec<_> = new.map(declare).collect();
+        let declarations: Vec<_> = declarations.into_iter().collect::<Result<_, _>>()?;
+        cx.check_quota(self.id, &declarations).map_err(|error| Wait::Hopeless(Error::Placement(error)))?;
+        self.uninstall_retired(cx);
+        // A step's old plan is no rival to its new one.
+        let own = self.entry(fingerprint).route().cloned();
+        let is_own = |task| own.as_ref().is_some_and(|route| route.uses(task));
+        let new_bytes = declarations.iter().map(Declaration::bytes).fold(0, u64::saturating_add);
+        let (id, is_awaited) = (self.id, budget.queued_steps > 0);
+        let entry = self.entry(fingerprint);
+        entry.tuning.begin_search(cx);
+        let mut costs = entry.tuning.costs(cx, own.as_ref().map(|route| route.plan));
+        if cx.ledger.workspaces.len() > 1 {
+            let seed = cx.fresh_id();
+            break_ties(&mut costs.contention, cx.cluster().tasks.iter().map(|task| task.id), seed);
+        }
+        // Most steps that are compiled run only a few times, and the others are soon planned again. But variables stay.
+        costs.is_hasty = entry.tuning.pace.plan.is_none() && !bindings.contains(&None);
+        let (job, is_needed) = (cx.fresh_id(), purpose == Purpose::Needed);
+        let inherited = || Some((cx.state(id).precedents.get(fingerprint.0)?, cx.members.growth));
+        let precedent = entry.precedent.clone().or_else(|| inherited().filter(|_| cx.now < INHERITED_FOR));
+        let precedent = precedent.filter(|_| is_needed);
+        // A repair uses no task that the last search did not know of, unless it has to.
+        let searched_growth = precedent.as_ref().map_or(cx.members.growth, |&(_, growth)| growth);
+        let offered =
+            |cluster| if new_bytes == 0 { cluster } else { cx.leaving_room(cluster, id, new_bytes) };
+        let search = Search {
+            limits: PlanLimits::new(|limit| cx.limit_in(id, limit)),
+            precedent: precedent.map(|(precedent, _)| precedent),
+            job,
+            costs,
+            incumbent: entry
+                .layout
+                .as_ref()
+                .filter(|_| purpose == Purpose::Faster)
+                .map(|layout| layout.plan.model.clone()),
+            step: compiled.step.clone(),
+            cuts,
+            subsets: (0..bindings.len()).map(|at| compiled.subset(at).cloned()).collect(),
+            placer: compiled.placer,
+            homes: bindings.iter().map(|bound| bound.as_ref().map(|it| it.1.clone())).collect(),
+            standbys: bindings
+                .iter()
+                .map(|bound| bound.as_ref().map_or_else(Vec::new, |it| it.2.clone()))
+                .collect(),
+            cluster: cx.loaded(offered(cx.cluster()), is_own),
+            whole: cx.loaded(offered(cx.whole_cluster()), is_own),
+        };
+        let work = PlanJob::search(cx, self.id, search, compiled.bytes, is_needed, is_awaited);
+        let _cancel = work.cancel_on_drop();
+        cx.out.at_once(Effect::Plan(Box::new(work)));
+        let (growth, used) = (cx.members.growth, shard_bytes(&cx.ledger));
+        self.effort.begin(cx.now);
+        Probe::NeededPlanReplacedSearch.hit_if(self.planning.is_some());
+        self.planning = Some(Planning {
+            job,
+            is_needed,
+            compiled,
+            bindings,
+            declarations,
+            growth,
+            searched_growth,
+            used,
+            _cancel,
+        });
+        Ok(())
+    }
+
+    /// Stops the planner if no session, compile or step holds what it is working on any more.
+    pub(super) fn cancel_unwanted_planning(&mut self, cx: &mut Context) {
+        let entries = &self.entries;
+        let is_unwanted = |planning: &mut Planning| match planning.compiled.original() {
+            // Steps hold the original, and not its variant.
+            Some(original) => {
+                entries.get(&original).is_none_or(|entry| Arc::strong_count(&entry.compiled) == 1)
+            }
+            // The plan's entry and the planning itself are two.
+            None => Arc::strong_count(&planning.compiled) <= 2,
+        };
+        if self.planning.take_if(is_unwanted).is_some() {
+            self.effort.end_search(cx);
+        }
+    }
+
+    /// Whether a plan that is needed could be begun now. It takes the place of a search for a better one.
+    pub(super) fn can_plan(&self, cx: &Context, shards: &Shards) -> bool {
+        let is_settled = cx.members.assembled && cx.members.wave.is_none() && shards.are_holders_settled();
+        is_settled && self.planning.as_ref().is_none_or(|planning| !planning.is_needed)
+    }
+
+    fn bind(&self, cx: &Context, compiled: &Compiled) -> Result<Bindings, Wait> {
+        let catalog = cx.metadata(self.id).catalog.iter();
+        let by_name: BTreeMap<_, _> = catalog.map(|(&id, entry)| (entry.name(), (id, entry))).collect();
+        let variables = compiled.step.graph.variables();
+        let found: Vec<_> = variables.iter().map(|variable| by_name.get(variable.name.as_str())).collect();
+        Wait::gravest(variables.iter().zip(&found).enumerate().map(|(at, (variable, found))| {
+            let Some((_, entry)) = found else { return Ok(()) };
+            let existing = &entry.declaration.variable;
+            if !variable.same_declaration(existing) {
+                return Err(Wait::Hopeless(Error::Graph(variable.redeclared(existing))));
+            }
+            let needed = entry
+                .holdings()
+                .filter(|&(shard, _)| compiled.subset(at).is_none_or(|it| it.contains(shard)));
+            Wait::gravest(needed.map(|(shard, task)| cx.reach(entry.name(), shard, task)))
+        }))?;
+        Ok(found
+            .into_iter()
+            .map(|found| {
+                found.map(|(id, entry)| (*id, entry.homes.clone(), entry.standbys.clone(), entry.sharding()))
+            })
+            .collect())
+    }
+
+    fn create_variable(
+        &self,
+        cx: &mut Context,
+        shards: &mut Shards,
+        declaration: Declaration,
+        homes: &Homes,
+        standbys: &Standbys,
+    ) {
+        let variable = cx.metadata(self.id).next_variable;
+        cx.edit(self.id, Edit::CreateVariable(Arc::new(declaration), homes.clone()));
+        for (index, (&home, standbys)) in (0..).zip(homes.iter().zip(standbys)) {
+            let (shard, holders) = (ShardId { variable, index }, [&[home], &standbys[..]].concat());
+            holders.iter().for_each(|&task| shards.request_load(shard, task));
+            if !standbys.is_empty() {
+                cx.edit(self.id, Edit::Holders(shard, holders));
+            }
+        }
+    }
+}
+
+impl PlanEntry {
+    /// Any old plan will have to do.
+    fn refuse(&mut self, refusal: Refusal) {
+        if let Some(layout) = &mut self.layout {
+            layout.growth = refusal.growth;
+            self.tuning.end_search(&layout.plan.forecast);
+        }
+        self.refusal = Some(refusal);
+    }
+
+    /// Whether the plan that it has still works, and a new one promises too little over it.
+    fn keeps_its_plan(&mut self, cx: &Context, old: &Forecast, new: &Forecast) -> bool {
+        let Some(layout) = self.layout.as_mut().filter(|layout| layout.is_usable(cx)) else { return false };
+        let changes = self.tuning.is_worth_a_change(cx, old, new);
+        tracing::info!(old = old.seconds, new = new.seconds, changes, "planned a step again");
+        layout.plan.forecast = old.clone();
+        self.tuning.end_search(if changes { new } else { old });
+        !changes
+    }
+}
+
+impl Refusal {
+    /// Passes if the planner should be asked again.
+    fn check(&self, cx: &Context) -> Result<(), Wait> {
+        if self.growth != cx.members.growth || cx.now - self.at >= REFUSAL_STANDS {
+            Ok(())
+        } else if self.why.for_now {
+            Err(Wait::Trouble(
+                self.at,
+                format!("the step cannot run on the machines that are up: {}", self.why.error),
+            ))
+        } else if cx.quiet() < SETTLING {
+            Err(Wait::Busy)
+        } else {
+            Err(Wait::Hopeless(Error::Placement(self.why.error.clone())))
+        }
+    }
+}
+
+/// Rule: a user makes no variable in another's workspace without having named its owner, since anyone can make a workspace
+/// with a tempting name and share it. That is checked here, and not as the step arrives, because the owner can drop a
+/// variable afterwards and so have the step make it again.
+fn check_not_for_stranger(
+    sessions: &BTreeMap<SessionId, SessionSteps>,
+    metadata: &Metadata,
+    compiled: &Compiled,
+    variable: &Variable,
+) -> Result<(), Error> {
+    // A step may still be queued after its session has released it, and then it could be any session's.
+    let is_vouched_for = !users_of(sessions, compiled.original().unwrap_or(compiled.fingerprint)).is_empty();
+    match &metadata.owner {
+        Some(owner) if !is_vouched_for && sessions.values().any(|session| session.is_stranger) => {
+            Err(Error::Denied(format!(
+                "the workspace '{}' belongs to the user '{owner}', who could read and change '{}' if it were made there. \
+                 Connect with owner='{owner}' if you mean that, or choose another name",
+                metadata.name, variable.name
+            )))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// The users of the sessions that have compiled a step, and with whose rights it may create variables.
+fn users_of(sessions: &BTreeMap<SessionId, SessionSteps>, step: Fingerprint) -> Vec<Option<String>> {
+    let has_step = |session: &&SessionSteps| session.compiled.values().any(|it| it.fingerprint == step);
+    sessions
+        .values()
+        .filter(|session| !session.is_stranger)
+        .filter(has_step)
+        .map(|session| session.user.clone())
+        .collect()
+}
+
+/// The cuts of each of a step's variables. A new one takes those of one like it, so that an optimizer's state can lie
+/// beside its table.
+fn cuts(variables: &[Variable], bindings: &Bindings) -> Vec<Cuts> {
+    let cut = bindings.iter().flatten().map(|bound| &bound.3).filter(|sharding| !sharding.cuts().is_empty());
+    let cut: BTreeMap<_, _> = cut.map(|sharding| (sharding.uncut(), sharding)).collect();
+    let cuts = |(variable, bound): (&Variable, &Option<(_, _, _, Sharding)>)| {
+        let like = bound.as_ref().map(|bound| &bound.3).or(cut.get(&variable.sharding().uncut()).copied());
+        like.map(Sharding::cuts).cloned().unwrap_or_default()
+    };
+    variables.iter().zip(bindings).map(cuts).collect()
+}
+
+/// Whether new variables' homes are still up, and still have room if other workspaces have taken any of it.
+fn fit(
+    cx: &Context,
+    id: WorkspaceId,
+    used: &BTreeMap<TaskId, u64>,
+    new: &[(Declaration, (&Homes, &Standbys))],
+) -> bool {
+    let mut needed = BTreeMap::<TaskId, u64>::new();
+    for (declaration, (homes, standbys)) in new {
+        for (shard, (home, standbys)) in (0..).zip(homes.iter().zip(*standbys)) {
+            for task in standbys.iter().chain([home]) {
+                *needed.entry(*task).or_default() += declaration.shard_bytes(shard);
+            }
+        }
+    }
+    let (now, new_bytes) = (cx.whole_cluster(), new.iter().map(|(declaration, _)| declaration.bytes()).sum());
+    needed.keys().all(|&home| cx.outage(home).is_none())
+        && now.tasks.iter().zip(cx.leaving_room(now.clone(), id, new_bytes).tasks).all(|(bare, task)| {
+            let is_as_planned = bare.used_bytes <= used.get(&task.id).copied().unwrap_or(0);
+            needed
+                .get(&task.id)
+                .is_none_or(|bytes| is_as_planned || task.used_bytes + bytes <= task.spec.memory_bytes)
+        })
+}
+
+fn check_new_variables<'a>(
+    cx: &Context,
+    budget: Budget,
+    new: impl Iterator<Item = &'a Variable> + Clone,
+) -> Result<(), Error> {
+    cx.check_new_shards(budget.workspace, new.clone().map(|variable| u64::from(variable.shards)).sum())?;
+    match new.map(record_bytes_of).sum() {
+        0 => Ok(()),
+        bytes => Ok(budget.check_records(cx, bytes)?),
+    }
+}

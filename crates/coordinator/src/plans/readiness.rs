@@ -1,0 +1,110 @@
+//! Brings a step to where it can be launched: planned, installed, its machines in the epoch and its shards held.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stepwise_program::MachineId;
+
+use super::Plans;
+use super::installs::Installation;
+use super::route::Route;
+use crate::TICK;
+use crate::context::Context;
+use crate::planner::Fingerprint;
+use crate::shards::Shards;
+use crate::sharing::budget::Budget;
+use crate::wait::Wait;
+
+/// One thing that a step was found to be waiting for, and when.
+///
+/// Every machine's every answer dirties the workspace, and a full look goes through all machines and shards. So until
+/// this one thing has come, the next look waits for a tick.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Blocker(Awaited, Duration);
+
+#[derive(Clone, Copy, Debug)]
+enum Awaited {
+    Planner,
+    Machine(MachineId),
+}
+
+impl Plans {
+    /// Does whatever is next towards being able to launch a step, and says how to once it can be.
+    pub fn prepare(
+        &mut self,
+        cx: &mut Context,
+        shards: &mut Shards,
+        budget: Budget,
+        fingerprint: Fingerprint,
+    ) -> Result<Arc<Route>, Wait> {
+        let entry = self.entry(fingerprint);
+        if let Some(Installation { route, ready: true, .. }) = &entry.installation {
+            let route = route.clone();
+            self.improve(cx, shards, budget, fingerprint);
+            return Ok(route);
+        }
+        if let Some(Blocker(awaited, at)) = entry.blocker
+            && cx.now - at < TICK
+            && self.awaits(cx, shards, fingerprint, awaited)
+        {
+            return Err(Wait::Busy);
+        }
+        let outcome = self
+            .lay_out(cx, shards, budget, fingerprint)
+            .and_then(|()| self.install(cx, shards, fingerprint));
+        let awaited = matches!(outcome, Err(Wait::Busy)).then(|| self.last_awaited(cx, shards, fingerprint));
+        self.entry(fingerprint).blocker = awaited.flatten().map(|awaited| Blocker(awaited, cx.now));
+        outcome
+    }
+
+    fn install(
+        &mut self,
+        cx: &mut Context,
+        shards: &mut Shards,
+        fingerprint: Fingerprint,
+    ) -> Result<Arc<Route>, Wait> {
+        let entry = self.entry(fingerprint);
+        let installation = match &mut entry.installation {
+            Some(installation) => installation,
+            None => entry.install(cx),
+        };
+        let (route, is_installed) = (installation.route.clone(), installation.unanswered.is_empty());
+        if cx.installs.insert(route.plan, self.id).is_none() {
+            cx.reserve_for_plan(route.plan, |task| route.uses(task), route.most_in_flight);
+        }
+        route.machines.iter().for_each(|&machine| shards.enter(cx, machine));
+        Wait::gravest(
+            route
+                .variables
+                .iter()
+                .map(|id| shards.check_variable(cx, *id, route.subsets.get(id), route.writes.contains(id))),
+        )?;
+        if !is_installed || !route.machines.iter().all(|&machine| shards.has_entered(machine)) {
+            return Err(Wait::Busy);
+        }
+        self.entry(fingerprint).installation.as_mut().expect("it was just installed").ready = true;
+        Ok(route)
+    }
+
+    /// Machines answer roughly in the order in which they were asked.
+    fn last_awaited(&self, cx: &mut Context, shards: &Shards, fingerprint: Fingerprint) -> Option<Awaited> {
+        let machines = self.entries[&fingerprint].route().into_iter().flat_map(|route| &route.machines);
+        let mut all = machines.rev().copied().map(Awaited::Machine).chain([Awaited::Planner]);
+        all.find(|&awaited| self.awaits(cx, shards, fingerprint, awaited))
+    }
+
+    fn awaits(&self, cx: &mut Context, shards: &Shards, fingerprint: Fingerprint, awaited: Awaited) -> bool {
+        let entry = &self.entries[&fingerprint];
+        match (awaited, &entry.installation) {
+            (Awaited::Planner, None) => !self.can_plan(cx, shards),
+            (Awaited::Machine(machine), Some(Installation { route, unanswered, .. })) => {
+                let roster = cx.roster(self.id);
+                let mut needed = roster.on(machine).filter(|(_, shard)| route.uses_shard(*shard));
+                unanswered.contains(&machine)
+                    || shards.was_told(machine) && !shards.has_entered(machine)
+                    || needed.any(|(task, shard)| shards.is_coming(shard, task))
+            }
+            _ => false,
+        }
+    }
+}

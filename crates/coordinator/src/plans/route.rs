@@ -1,0 +1,67 @@
+//! What the rest of the leader needs to know of an installed plan.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use stepwise_ledger::shard_versions::ShardSubset;
+use stepwise_program::{MachineId, Place, TaskId};
+use stepwise_protocol::control::Command;
+use stepwise_protocol::{PlanId, ShardId, VariableId};
+
+use crate::context::Context;
+use crate::sharing::precedence::Footprint;
+
+/// Where an installed plan runs and what it uses. It never changes, and each running step holds its own.
+#[derive(Debug)]
+pub struct Route {
+    pub plan: PlanId,
+    pub root: MachineId,
+    pub variables: Vec<VariableId>,
+    pub writes: Arc<[VariableId]>,
+    /// The shards that it runs on, for the variables of which it leaves any out.
+    pub subsets: Arc<BTreeMap<VariableId, ShardSubset>>,
+    /// How many of its steps there is memory for.
+    pub most_in_flight: u32,
+    /// How many must be in flight for their full pace.
+    pub overlap: f64,
+    /// Both ascend.
+    pub(super) machines: Vec<MachineId>,
+    pub(super) tasks: Vec<TaskId>,
+}
+
+impl Route {
+    pub fn has(&self, machine: MachineId) -> bool {
+        self.machines.binary_search(&machine).is_ok()
+    }
+
+    pub fn machines(&self) -> impl Iterator<Item = MachineId> {
+        self.machines.iter().copied()
+    }
+
+    pub fn uses(&self, task: TaskId) -> bool {
+        self.tasks.binary_search(&task).is_ok()
+    }
+
+    pub fn uses_shard(&self, ShardId { variable, index }: ShardId) -> bool {
+        self.subsets
+            .get(&variable)
+            .map_or_else(|| self.variables.contains(&variable), |it| it.contains(index))
+    }
+
+    pub fn footprint(&self) -> Footprint<'_> {
+        Footprint { plan: self.plan, machines: &self.machines, tasks: self.tasks.len() }
+    }
+
+    pub fn places(&self) -> impl Iterator<Item = Place> {
+        self.machines.iter().copied().map(Place::Agent).chain(self.tasks.iter().copied().map(Place::Task))
+    }
+
+    pub(super) fn uninstall(&self, cx: &mut Context) {
+        cx.installs.remove(&self.plan);
+        cx.demand.remove(self.plan);
+        self.machines.iter().for_each(|&machine| cx.command(machine, Command::Uninstall(self.plan)));
+        for task in &self.tasks {
+            cx.plans_on.entry(*task).and_modify(|plans| *plans -= 1);
+        }
+    }
+}

@@ -1,0 +1,311 @@
+//! Notices when a plan was wrong.
+//!
+//! Each plan's pace is measured in windows of steps. Now and then, and whenever the pace drops, a few steps are
+//! traced and the costs are fitted to them: a review. If that or a slow machine changes the outlook, the step is
+//! planned again. The new plan takes over between two steps if it promises a real gain, and gives way to the old one
+//! again if it proves slower. No plan changes a result.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stepwise_planner::{Calibration, Costs, Forecast, Timings};
+use stepwise_program::Placer;
+use stepwise_protocol::PlanId;
+use stepwise_trace::Trace;
+
+use super::Plans;
+use super::feeds::FeedShapes;
+use super::installs::Layout;
+use super::pace::{DRIFT, Pace, Slowdown};
+use crate::context::Context;
+use crate::health::Symptom;
+use crate::io::Effect;
+use crate::planner::Fingerprint;
+use crate::planner::job::{PlanJob, Review};
+
+/// A plan's first review sees it warming up.
+const REVIEWS_BEFORE_SEARCH: u32 = 2;
+/// A machine is slow if it is late in this many of those.
+const DETECTIONS: usize = 3;
+/// A new plan is judged by its best window out of this many, and stays unless that is slower by this factor.
+const TRIAL_WINDOWS: u32 = 4;
+const TRIAL_MARGIN: f64 = 1.05;
+
+/// Owners are no use to a step if more than this share of about this many launches start a new succession.
+const MOST_SUCCESSION_STARTS: f64 = 0.2;
+const LAUNCHES_REMEMBERED: f64 = 64.0;
+
+/// After a search or a review, none that could wait is begun for this many times as long as it took.
+const REST: u32 = 5;
+/// In a large cluster a change of plan stops training for a second or more, so each step of slack adds this to the
+/// rest after a search.
+const REST_FOR_SLACK: Duration = Duration::from_secs(15);
+
+/// Keeps tuning to a small share of the leader's time. With a thousand machines a search takes seconds, and there is
+/// always news of one of them.
+#[derive(Debug, Default)]
+pub struct Effort {
+    began: Duration,
+    rested_at: Duration,
+}
+
+impl Effort {
+    pub fn begin(&mut self, now: Duration) {
+        self.began = now;
+    }
+
+    pub fn end(&mut self, now: Duration) {
+        self.rested_at = self.rested_at.max(now + (now - self.began) * REST);
+    }
+
+    pub fn end_search(&mut self, cx: &Context) {
+        self.end(cx.now);
+        self.rested_at = self.rested_at.max(cx.now + REST_FOR_SLACK * (cx.slack().factor() - 1));
+    }
+
+    pub fn is_rested(&self, now: Duration) -> bool {
+        now >= self.rested_at
+    }
+}
+
+/// What has been learnt of one compiled step.
+#[derive(Debug, Default)]
+pub(super) struct Tuning {
+    timings: Arc<Timings>,
+    /// How many steps its clients keep in flight.
+    in_flight: Option<u32>,
+    /// The share of its recent launches that had no predecessor.
+    succession_starts: f64,
+    /// The forecast after the last search for a better plan, if that knew the measured costs.
+    searched_seconds: Option<f64>,
+    /// How many verdicts on stragglers the last search knew of.
+    verdicts: u64,
+    /// The logarithm of the measured pace over the forecast, as the reviews have found it. Plans are compared without it.
+    log_correction: f64,
+    /// How many new plans have proved slower. Each doubles the gain that the next must promise.
+    regrets: u32,
+    /// The plan before the present one, and its pace.
+    pub trial: Option<(Layout, f64)>,
+    pub pace: Pace,
+    pub feeds: FeedShapes,
+}
+
+impl Tuning {
+    /// `own` is the step's installed plan, which is no rival to itself.
+    pub fn costs(&self, cx: &Context, own: Option<PlanId>) -> Costs {
+        let steps_in_flight = self.in_flight.unwrap_or(cx.settings.in_flight as u32);
+        let runs_in_succession = self.succession_starts < MOST_SUCCESSION_STARTS;
+        let feed_shapes = self.feeds.shapes().to_vec();
+        Costs {
+            timings: self.timings.clone(),
+            feed_shapes,
+            contention: cx.demand.of_others(own, cx.now),
+            steps_in_flight,
+            runs_in_succession,
+            ..cx.costs()
+        }
+    }
+
+    pub fn note_launch(&mut self, has_predecessor: bool) {
+        self.succession_starts +=
+            (f64::from(u8::from(!has_predecessor)) - self.succession_starts) / LAUNCHES_REMEMBERED;
+    }
+
+    /// What a forecast has to be multiplied by, for all that the model leaves out.
+    pub fn correction(&self) -> f64 {
+        self.log_correction.exp()
+    }
+
+    /// Notes that the planner is starting from all that is known now.
+    pub fn begin_search(&mut self, cx: &Context) {
+        self.verdicts = cx.health.verdicts();
+        if self.feeds.is_new() {
+            // These were measured against estimates for other shapes.
+            (self.timings, self.log_correction, self.pace) = Default::default();
+            self.feeds.mark_planned();
+        }
+    }
+
+    pub fn end_search(&mut self, forecast: &Forecast) {
+        self.searched_seconds = (self.pace.reviews >= REVIEWS_BEFORE_SEARCH).then_some(forecast.seconds);
+    }
+
+    /// Whether a new straggler so clearly holds a plan up that no forecast is needed. Traces are too noisy to show that.
+    pub fn must_leave_straggler(&self, cx: &Context, layout: &Layout) -> bool {
+        let usual_seconds = self.pace.best_seconds.unwrap_or(layout.plan.forecast.seconds);
+        self.verdicts != cx.health.verdicts()
+            && cx.health.stragglers().any(|it| {
+                it.symptom != Symptom::LateTasks
+                    && layout.plan.machines.contains_key(&it.machine)
+                    && 2.0 * it.lag.as_secs_f64() >= usual_seconds
+            })
+    }
+
+    /// Whether a plan uses a straggler that has been found since it was made, or is due a search for another reason.
+    pub fn wants_search(&self, cx: &Context, placer: Placer, layout: &Layout, is_rested: bool) -> bool {
+        let forecast = &layout.plan.forecast;
+        let has_new_straggler = self.verdicts != cx.health.verdicts() && slow_machines(cx, layout) > 0;
+        let has_drifted = |then: f64| forecast.seconds > DRIFT * then || then > DRIFT * forecast.seconds;
+        let knows_better =
+            self.pace.reviews >= REVIEWS_BEFORE_SEARCH && self.searched_seconds.is_none_or(has_drifted);
+        // The placers that are kept for comparison stay as they are.
+        !matches!(placer, Placer::Greedy | Placer::RoundRobin)
+            && (has_new_straggler || is_rested && knows_better && self.trial.is_none())
+    }
+
+    pub fn is_worth_a_change(&self, cx: &Context, old: &Forecast, new: &Forecast) -> bool {
+        let gain = f64::from(cx.settings.least_gain_percent) / 100.0 * f64::from(1 << self.regrets.min(4));
+        new.seconds * (1.0 + gain) < old.seconds
+    }
+
+    /// Notes a new plan. If it was chosen only for its speed, the `old` one is kept to fall back on.
+    pub fn begin_trial(&mut self, old: Option<Layout>) {
+        let paces = self.pace.seconds.into_iter().chain(self.pace.window.seconds());
+        self.trial = old.zip(paces.reduce(f64::max));
+    }
+}
+
+fn slow_machines(cx: &Context, layout: &Layout) -> usize {
+    cx.health.stragglers().filter(|it| layout.plan.machines.contains_key(&it.machine)).count()
+}
+
+impl Plans {
+    /// Notes whether a step that has just been launched continues a succession.
+    pub fn note_launch(&mut self, fingerprint: Fingerprint, has_predecessor: bool) {
+        self.entry(fingerprint).tuning.note_launch(has_predecessor);
+    }
+
+    /// Counts a step that has just committed. If its plan is now to be reviewed, gives the number of its instructions, and
+    /// the caller has it traced.
+    #[must_use]
+    pub fn time_step(
+        &mut self,
+        cx: &mut Context,
+        fingerprint: Fingerprint,
+        plan: PlanId,
+        launched: Duration,
+        can_trace: bool,
+        is_review_wanted: bool,
+    ) -> Option<usize> {
+        cx.gauges.steps += 1;
+        cx.demand.note_step(plan, launched, cx.now);
+        let (is_free, is_rested) = (can_trace && !self.is_reviewing, self.effort.is_rested(cx.now));
+        let entry = self.entry(fingerprint);
+        let route = entry.route().filter(|route| route.plan == plan)?;
+        let (most_in_flight, tuning) = (route.most_in_flight, &mut entry.tuning);
+        if tuning.pace.plan != Some(plan) {
+            tuning.pace = Pace::of(plan);
+        }
+        let window = tuning.pace.count(cx, launched)?;
+        let in_flight = (window.flown.as_secs_f64() / window.busy.as_secs_f64()).round().max(1.0) as u32;
+        // If memory is what holds steps back, the clients may well be offering more.
+        tuning.in_flight = (in_flight < most_in_flight).then_some(in_flight);
+        // Unless the cluster is so large that reviews are dear, a plan's first ones do not wait for its search's rest.
+        let is_new = tuning.pace.reviews < REVIEWS_BEFORE_SEARCH && cx.slack().factor() == 1;
+        let can_review = is_free && (is_rested || is_new);
+        if tuning.pace.windows >= TRIAL_WINDOWS
+            && let Some((old, old_seconds)) = tuning.trial.take()
+            && tuning.pace.best_seconds.is_some_and(|seconds| seconds > TRIAL_MARGIN * old_seconds)
+            && old.is_usable(cx)
+            // A machine that stops now and then can show a good window, and nothing would move the work off it again.
+            && slow_machines(cx, &old) <= entry.layout.as_ref().map_or(0, |new| slow_machines(cx, new))
+        {
+            tracing::info!(
+                old_seconds,
+                seconds = tuning.pace.best_seconds,
+                "went back to a step's earlier plan"
+            );
+            tuning.regrets += 1;
+            tuning.searched_seconds = Some(old.plan.forecast.seconds);
+            entry.precedent = entry.precedent.take().map(|_| (old.plan.precedent.clone(), old.growth));
+            entry.layout = Some(old);
+            self.retire(fingerprint);
+        } else if can_review && (tuning.pace.is_review_due() || is_review_wanted) {
+            (tuning.pace.reviewed_at, tuning.pace.reviewed_seconds) =
+                (tuning.pace.windows, tuning.pace.seconds);
+            return Some(entry.layout.as_ref().map_or(0, |layout| layout.plan.model.instructions()));
+        }
+        None
+    }
+
+    /// Has a trace analysed, on another thread.
+    pub fn begin_review(&mut self, cx: &mut Context, fingerprint: Fingerprint, plan: PlanId, trace: Trace) {
+        let Some(entry) = self.running(fingerprint, plan) else { return };
+        let Some(layout) = &entry.layout else { return };
+        let spent = entry.tuning.pace.spent(cx, layout.plan.machines.keys().copied());
+        let (model, costs) = (layout.plan.model.clone(), entry.tuning.costs(cx, Some(plan)));
+        let review = Review { plan, model, trace, spent, cluster: cx.whole_cluster(), costs };
+        let job = PlanJob::review(cx, self.id, review);
+        cx.out.at_once(Effect::Plan(Box::new(job)));
+        self.is_reviewing = true;
+        self.effort.begin(cx.now);
+    }
+
+    /// Takes in the costs that were fitted to a trace, and the machines that it showed to be late.
+    pub fn finish_review(
+        &mut self,
+        cx: &mut Context,
+        plan: PlanId,
+        findings: Option<(Calibration, Forecast)>,
+    ) {
+        self.is_reviewing = false;
+        self.effort.end(cx.now);
+        let mut entries = self.entries.values_mut();
+        let Some(entry) = entries.find(|entry| entry.route().is_some_and(|route| route.plan == plan)) else {
+            return;
+        };
+        let (Some((Calibration { costs, late, sent_bytes }, forecast)), Some(layout)) =
+            (findings, &mut entry.layout)
+        else {
+            return;
+        };
+        let Tuning { timings, pace, log_correction, .. } = &mut entry.tuning;
+        tracing::debug!(
+            predicted = forecast.seconds,
+            measured = pace.seconds,
+            ?late,
+            ?costs,
+            "reviewed a plan"
+        );
+        let Costs {
+            message_seconds,
+            message_latency_seconds,
+            wake_jitter_seconds,
+            frame_seconds,
+            socket_bytes_per_second,
+            ..
+        } = costs;
+        cx.gauges.fitted = Costs {
+            message_seconds,
+            message_latency_seconds,
+            wake_jitter_seconds,
+            frame_seconds,
+            socket_bytes_per_second,
+            ..Costs::default()
+        };
+        // A slow machine's lag is only a guess, and the next plan will be rid of it.
+        if let Some(seconds) = pace.seconds.filter(|_| late.is_empty() && slow_machines(cx, layout) == 0)
+            && let error = (seconds / forecast.seconds).ln()
+            && error.is_finite()
+        {
+            *log_correction = log_correction.midpoint(error);
+        }
+        cx.demand.revise(plan, &forecast.utilization);
+        (*timings, layout.plan.forecast) = (costs.timings, forecast);
+        pace.reviews += 1;
+        pace.sent_bytes.extend(sent_bytes);
+        // A machine that has been slow from the start shows in no change of pace.
+        if !late.is_empty() && pace.reviews <= REVIEWS_BEFORE_SEARCH {
+            pace.slowdown.get_or_insert(Slowdown { seconds: 0.0, looks: 0, late: Vec::new() });
+        }
+        let Some(slowdown) = &mut pace.slowdown else { return };
+        slowdown.looks += 1;
+        for (machine, lag_seconds) in late {
+            slowdown.late.push(machine);
+            if slowdown.late.iter().filter(|&&other| other == machine).count() >= DETECTIONS {
+                cx.health
+                    .note_late_tasks(machine, Duration::try_from_secs_f64(lag_seconds).unwrap_or_default());
+            }
+        }
+    }
+}

@@ -1,0 +1,342 @@
+//! Decides which tasks hold each shard: fails over, asks for new copies, hands over, and drops what is surplus.
+//!
+//! A shard's *holders* are its home, which steps read, and its standbys, which repeat every write. Each change to
+//! them is a record in the log, made while no step that uses the shard can commit.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use stepwise_ledger::catalog::Entry;
+use stepwise_ledger::change::Edit;
+use stepwise_ledger::workspace::Metadata;
+use stepwise_planner::{MissingCopy, place_copies, standby_beside};
+use stepwise_program::{MachineId, TaskId};
+use stepwise_protocol::coverage::Probe;
+use stepwise_protocol::{ShardId, StepId, VariableId};
+
+use super::lagging::LaggingInventory;
+use super::{Interruption, Shards};
+use crate::cluster::members::Outage;
+use crate::context::Context;
+use crate::health::Symptom;
+
+const REVIEW_EVERY: Duration = Duration::from_millis(100);
+/// How long a machine may be out of touch before its copies are left behind, if there are others. While steps
+/// are waiting it has a quarter of this, which is enough to connect again.
+const FAILOVER_GRACE: Duration = Duration::from_secs(1);
+/// How long the reports of one fault take to come in, at most.
+const REPORTS_TAKE: Duration = Duration::from_millis(500);
+/// No copy is placed while machines are still arriving.
+const QUIET: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub(super) struct Copies {
+    reviewed_at: Duration,
+    /// When holders changed, if more changes may follow from the inventory. Planning waits for those.
+    unsettled_since: Option<Duration>,
+    /// The shards that failed over, onto tasks that have work of their own, and the home that each had before.
+    displaced: BTreeMap<ShardId, TaskId>,
+    pub(super) lagging: LaggingInventory,
+}
+
+impl Copies {
+    pub fn are_settled(&self) -> bool {
+        self.unsettled_since.is_none()
+    }
+
+    /// Has the holders reviewed as soon as the coming inventory is over.
+    pub fn unsettle(&mut self, now: Duration) {
+        self.unsettled_since.get_or_insert(now);
+    }
+
+    /// Forgets what it knew by the numbers of a variable's shards.
+    pub(super) fn renumber(&mut self, variable: VariableId) {
+        self.displaced.retain(|shard, _| shard.variable != variable);
+    }
+}
+
+/// What the choice of holders depends on, beside the shards themselves.
+pub struct Needs<'a> {
+    /// Whether steps are pending, and none that is running uses this machine.
+    pub are_steps_waiting_on: &'a dyn Fn(MachineId) -> bool,
+    /// Whether a machine that lags by this much would slow some step noticeably.
+    pub would_notice: &'a dyn Fn(Duration) -> bool,
+    /// Whether a save or a read needs the shards as of an earlier ticket than this.
+    pub is_pinned_before: &'a dyn Fn(StepId) -> bool,
+}
+
+impl Shards {
+    /// Whether no further change of holders is expected to follow from the last.
+    pub fn are_holders_settled(&self) -> bool {
+        self.copies.are_settled()
+    }
+
+    /// Changes the holders that should change, and opens streams for the copies that are missing.
+    #[must_use]
+    pub fn review_copies(&mut self, cx: &mut Context, needs: &Needs) -> Option<Interruption> {
+        let is_due = match self.copies.unsettled_since {
+            Some(since) => cx.now - since >= REPORTS_TAKE || self.states.has_heard_all(cx),
+            None => cx.now - self.copies.reviewed_at >= REVIEW_EVERY,
+        };
+        if !is_due {
+            return None;
+        }
+        (self.copies.reviewed_at, self.copies.unsettled_since) = (cx.now, None);
+        self.forget_hopeless_destinations(cx);
+        self.copies.displaced.retain(|shard, _| cx.metadata(self.id).catalog.contains_key(&shard.variable));
+        if cx.members.assembled && cx.quiet() >= QUIET && self.streams.can_open(cx.now) {
+            self.recruit(cx);
+        }
+        let mut changes = self.reinstatements(cx);
+        for (shard, entry) in shards(cx.metadata(self.id)).filter(|(at, it)| it.holders(at.index).count() > 1)
+        {
+            let holders: Vec<_> = entry.holders(shard.index).collect();
+            let better = self
+                .survivors(cx, needs, shard, &holders)
+                .or_else(|| self.tidied(cx, needs, shard, entry, &holders));
+            changes.extend(better.filter(|better| *better != holders).map(|better| (shard, better)));
+        }
+        if changes.is_empty() {
+            return None;
+        }
+        tracing::info!(
+            workspace = cx.metadata(self.id).name,
+            shards = changes.len(),
+            "changing shards' holders"
+        );
+        changes.into_iter().for_each(|(shard, holders)| self.set_holders(cx, shard, holders));
+        self.note_new_holders(cx.now);
+        Some(Interruption::NewHolders)
+    }
+
+    /// New holders for the shards that have a lagging copy which has missed no step.
+    fn reinstatements(&self, cx: &Context) -> Vec<(ShardId, Vec<TaskId>)> {
+        let state = cx.state(self.id);
+        let short: BTreeSet<_> = state.lagging.iter().map(|(shard, _)| shard).collect();
+        let reinstate = |shard: ShardId| {
+            let (entry, copy) =
+                (&state.metadata.catalog[&shard.variable], self.copies.lagging.found(cx, state, shard)?);
+            let is_needed = self.copies.lagging.is_last_hope(shard)
+                || cx.outage(entry.homes[shard.index as usize]).is_some();
+            let is_welcome = is_needed || cx.is_good_host(copy.task);
+            Probe::CopyReinstated
+                .hit_if(copy.version == entry.version_of(shard.index) && is_welcome)
+                .then(|| (shard, entry.holders(shard.index).chain([copy.task]).collect()))
+        };
+        short.into_iter().filter_map(reinstate).collect()
+    }
+
+    /// Records a shard's holders, the home first. [`Self::note_new_holders`] must come next.
+    pub(super) fn set_holders(&mut self, cx: &mut Context, shard: ShardId, holders: Vec<TaskId>) {
+        let before: Vec<_> = cx.metadata(self.id).catalog[&shard.variable].holders(shard.index).collect();
+        for &dropped in before.iter().filter(|task| !holders.contains(task)) {
+            self.states.forget(shard, dropped);
+            self.copies.lagging.forget(shard, dropped);
+            if cx.is_draining(dropped.machine) {
+                // Plans that still compute there need not any longer.
+                cx.members.growth += 1;
+            }
+        }
+        if self.moves.destinations.get(&shard) == Some(&holders[0]) {
+            self.moves.destinations.remove(&shard);
+            self.copies.displaced.remove(&shard);
+        } else if self.copies.displaced.get(&shard) == Some(&holders[0]) {
+            self.copies.displaced.remove(&shard);
+        } else if holders[0] != before[0] {
+            self.copies.displaced.entry(shard).or_insert(before[0]);
+        }
+        cx.edit(self.id, Edit::Holders(shard, holders));
+    }
+
+    /// Has the holders reviewed again once the next epoch's tasks have answered.
+    pub(super) fn note_new_holders(&mut self, now: Duration) {
+        self.copies.unsettled_since = Some(now);
+    }
+
+    /// The holders that are left, if some are dead. None is given up unless one that stays is known to be sound.
+    fn survivors(
+        &self,
+        cx: &Context,
+        needs: &Needs,
+        shard: ShardId,
+        holders: &[TaskId],
+    ) -> Option<Vec<TaskId>> {
+        let sound = holders.iter().filter(|&&task| self.is_sound(cx, shard, task));
+        let best = sound.map(|task| task.machine).min_by_key(|&machine| cx.is_stranded(machine))?;
+        let is_cut_off = |machine| {
+            (cx.is_stranded(machine) && !cx.is_stranded(best))
+                || (cx.members.is_cut(machine, best) && !has_relay(cx, machine, best))
+        };
+        let is_dead = |task: TaskId| {
+            is_cut_off(task.machine) || has_lapsed(cx, needs, task) || self.states.has_failed(shard, task)
+        };
+        let left: Vec<_> = holders.iter().copied().filter(|&task| !is_dead(task)).collect();
+        (left.len() < holders.len()).then_some(left)
+    }
+
+    /// The holders as they should be once a new copy is in place: with the right one at home, and none to spare.
+    fn tidied(
+        &self,
+        cx: &Context,
+        needs: &Needs,
+        shard: ShardId,
+        entry: &Entry,
+        holders: &[TaskId],
+    ) -> Option<Vec<TaskId>> {
+        if self.streams.has(shard) || !holders.iter().all(|&task| self.is_sound(cx, shard, task)) {
+            return None;
+        }
+        let home = match self.moves.destinations.get(&shard) {
+            Some(destination) => *holders.iter().find(|&task| task == destination)?,
+            None if !cx.is_draining(holders[0].machine) => self.best_home(cx, needs, shard, holders),
+            None => {
+                let lasting = holders.iter().filter(|task| !cx.is_draining(task.machine));
+                *lasting.min_by_key(|&&task| !cx.is_for_shards(task))?
+            }
+        };
+        // The old home is the first to go, after those that are being drained and those in the new home's zone.
+        let mut others: Vec<_> = holders.iter().copied().filter(|&task| task != home).collect();
+        let chosen = self.moves.standbys.get(&shard).copied();
+        others.sort_by_key(|&task| {
+            let shares_zone = cx.zone(task.machine) == cx.zone(home.machine);
+            (cx.is_draining(task.machine), shares_zone, Some(task) != chosen, task == holders[0])
+        });
+        let mut kept = vec![home];
+        if (needs.is_pinned_before)(self.streams.sealed_at) {
+            // A save or a read may need a version that only the older copies have.
+            return Some([kept, others].concat());
+        }
+        for task in others {
+            if kept.len() < entry.copies as usize && kept.iter().all(|other| other.machine != task.machine) {
+                kept.push(task);
+            }
+        }
+        Some(kept)
+    }
+
+    /// Which of its holders a shard should have as its home. That is the one that it had before it failed over, or else the
+    /// present one, unless that is a straggler whose lag matters to the steps.
+    fn best_home(&self, cx: &Context, needs: &Needs, shard: ShardId, holders: &[TaskId]) -> TaskId {
+        let is_fit = |task: &TaskId| {
+            cx.can_host(*task) && cx.is_for_shards(*task) && cx.health.straggler(task.machine).is_none()
+        };
+        let former = self.copies.displaced.get(&shard).copied().filter(|task| holders.contains(task));
+        // Traces often name healthy machines on a noisy host, and no forecast or trial checks a hand-over.
+        let is_slow = cx
+            .health
+            .straggler(holders[0].machine)
+            .is_some_and(|it| it.symptom != Symptom::LateTasks && (needs.would_notice)(it.lag));
+        let standby = holders[1..]
+            .iter()
+            .copied()
+            .find(|task| Probe::StragglerHandedOver.hit_if(is_slow && is_fit(task)));
+        former.filter(is_fit).or(standby).unwrap_or(holders[0])
+    }
+
+    /// Opens a stream for each shard that has too few copies, has them all in one zone, or is to go where it has none.
+    fn recruit(&mut self, cx: &mut Context) {
+        let (state, metadata, has_zones) = (cx.state(self.id), cx.metadata(self.id), cx.has_zones());
+        let (mut streams, mut short, mut in_one_zone) = (Vec::new(), Vec::new(), BTreeSet::new());
+        for (shard, entry) in shards(metadata) {
+            let destination =
+                self.moves.destinations.get(&shard).or(self.moves.standbys.get(&shard)).copied();
+            let destination =
+                destination.filter(|&task| entry.holders(shard.index).all(|holder| holder != task));
+            let is_short = lasting_copies(cx, entry, shard.index) < entry.copies as usize;
+            let home = entry.homes[shard.index as usize];
+            let lagging =
+                self.copies.lagging.found(cx, state, shard).filter(|copy| cx.is_good_host(copy.task));
+            if let Some(copy) = lagging.filter(|_| destination.is_none()) {
+                // It has far less to fetch than a new copy, unless that is about to be sealed. Then no stream can open.
+                self.streams.cancel_unless_to(shard, copy.task);
+            }
+            let is_exposed = !is_short && has_zones && cx.are_in_one_zone(entry, shard.index);
+            in_one_zone.extend(is_exposed.then_some(shard));
+            if (is_short || is_exposed || destination.is_some())
+                && !self.streams.has(shard)
+                && self.is_sound(cx, shard, home)
+            {
+                match (destination, lagging) {
+                    (Some(task), _) => streams.push((shard, task)),
+                    // It is about to be reinstated.
+                    (None, Some(copy)) if copy.version == entry.version_of(shard.index) => {}
+                    (None, Some(copy)) => streams.push((shard, copy.task)),
+                    // A lagging copy's machine is about to answer, or to be given up.
+                    (None, None)
+                        if state.lagging.of(shard).iter().any(|copy| is_suspected(cx, copy.task)) => {}
+                    (None, None) => short.push(shard),
+                }
+            }
+        }
+        if !short.is_empty() {
+            let homes: BTreeSet<_> = metadata.catalog.values().flat_map(|entry| &entry.homes).collect();
+            let missing_copies: Vec<_> = short.iter().map(|&shard| missing_copy(metadata, shard)).collect();
+            let tasks = place_copies(&missing_copies, &cx.leaving_room(cx.hosts(), self.id, 0));
+            for ((shard, missing_copy), task) in short.into_iter().zip(&missing_copies).zip(tasks) {
+                let Some(task) = task else { continue };
+                let is_apart = cx.zone(task.machine) != cx.zone(missing_copy.holders[0].machine);
+                if in_one_zone.contains(&shard) && !Probe::CopyMovedToAnotherZone.hit_if(is_apart) {
+                    continue;
+                }
+                let relieves = self.copies.displaced.contains_key(&shard) && !homes.contains(&task);
+                if cx.is_for_shards(task) && (relieves || cx.is_draining(missing_copy.holders[0].machine)) {
+                    self.moves.destinations.entry(shard).or_insert(task);
+                }
+                streams.push((shard, task));
+            }
+        }
+        streams.into_iter().for_each(|(shard, task)| self.open_stream(cx, shard, task));
+    }
+
+    fn is_sound(&self, cx: &Context, shard: ShardId, task: TaskId) -> bool {
+        self.states.is_held(shard, task) && cx.outage(task).is_none()
+    }
+}
+
+pub(super) fn missing_copy(metadata: &Metadata, shard: ShardId) -> MissingCopy<'_> {
+    let entry = &metadata.catalog[&shard.variable];
+    let holders: Vec<_> = entry.holders(shard.index).collect();
+    let others = metadata.catalog.values().map(|other| (&other.homes, &other.standbys));
+    let beside = (holders.len() == 1).then(|| standby_beside(&entry.homes, shard.index, others)).flatten();
+    MissingCopy { variable: &entry.declaration.variable, shard: shard.index, holders, beside }
+}
+
+fn shards(metadata: &Metadata) -> impl Iterator<Item = (ShardId, &Entry)> {
+    let catalog = metadata.catalog.iter();
+    catalog.flat_map(|(&variable, entry)| {
+        entry.shards().map(move |(index, _)| (ShardId { variable, index }, entry))
+    })
+}
+
+/// On how many machines that are not being drained a shard has a copy.
+fn lasting_copies(cx: &Context, entry: &Entry, shard: u32) -> usize {
+    let machines: BTreeSet<MachineId> = entry.holders(shard).map(|task| task.machine).collect();
+    machines.into_iter().filter(|&machine| !cx.is_draining(machine)).count()
+}
+
+/// Whether a plan could go round a cut by way of a third machine.
+fn has_relay(cx: &Context, one: MachineId, other: MachineId) -> bool {
+    let joins = |relay| [one, other].iter().all(|&end| end != relay && !cx.members.is_cut(end, relay));
+    cx.cluster().tasks.iter().any(|task| joins(task.id.machine))
+}
+
+pub(super) fn is_suspected(cx: &Context, task: TaskId) -> bool {
+    cx.members.connection(task.machine).is_some() && !cx.members.is_responsive(task.machine)
+}
+
+/// Whether a task has been away for too long to wait for, when another has a copy.
+fn has_lapsed(cx: &Context, needs: &Needs, task: TaskId) -> bool {
+    let are_steps_waiting = (needs.are_steps_waiting_on)(task.machine);
+    let grace = FAILOVER_GRACE * cx.slack().factor();
+    match cx.outage(task) {
+        None => false,
+        Some(Outage::Gone) => true,
+        // Machines that an old leader has held on to come late and together. To give up the copies of all but the
+        // first would leave none to spare.
+        Some(Outage::Unseen) => cx.members.assembled && cx.now - cx.members.found_at >= grace,
+        Some(Outage::Since(_)) if is_suspected(cx, task) => are_steps_waiting,
+        // A task that its agent calls frozen has been so for seconds already.
+        Some(Outage::Since(_)) if cx.members.connection(task.machine).is_some() => true,
+        Some(Outage::Since(since)) => cx.now - since >= if are_steps_waiting { grace / 4 } else { grace },
+    }
+}

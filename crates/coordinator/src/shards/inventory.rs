@@ -1,0 +1,126 @@
+//! Tells the machines of each epoch, and hears which shards their tasks still hold.
+
+use stepwise_program::{MachineId, TaskId};
+use stepwise_protocol::control::{Charge, Command, NewEpoch};
+use stepwise_protocol::{ShardId, Version};
+
+use super::Shards;
+use super::states::State;
+use crate::context::Context;
+
+/// What a task's answer means for the rest of the workspace.
+#[must_use]
+#[derive(Debug, Default)]
+pub struct Findings {
+    /// Whether the epoch must end, so that the tasks are asked again.
+    pub must_ask_again: bool,
+    /// Whether any shard has failed over to its other holders.
+    pub has_failed_over: bool,
+    /// Which shard has lost its last copy, if any has, in words for clients.
+    pub loss: Option<String>,
+}
+
+impl Shards {
+    /// The machines that have been told of this epoch.
+    pub fn machines(&self) -> Vec<MachineId> {
+        self.entered.keys().copied().collect()
+    }
+
+    pub fn holders(&self) -> impl Iterator<Item = MachineId> {
+        self.holders.iter().copied()
+    }
+
+    pub fn was_told(&self, machine: MachineId) -> bool {
+        self.entered.contains_key(&machine)
+    }
+
+    pub fn has_entered(&self, machine: MachineId) -> bool {
+        self.entered.get(&machine) == Some(&true)
+    }
+
+    /// Tells a machine of the epoch, unless it has been told or cannot be.
+    ///
+    /// Rule: a shard that slept through epochs learns where each one ended. Its last committed version says
+    /// so, because a version names the epoch that wrote it.
+    pub fn enter(&mut self, cx: &mut Context, machine: MachineId) {
+        if self.was_told(machine) || cx.members.connection(machine).is_none() {
+            return;
+        }
+        let (roster, state) = (cx.roster(self.id), cx.state(self.id));
+        let charge = |task: TaskId, shard: ShardId, lagging_at: Option<Version>| {
+            let entry = &state.metadata.catalog[&shard.variable];
+            let (rows, version) =
+                (entry.sharding().range(shard.index), lagging_at.unwrap_or(entry.version_of(shard.index)));
+            let restored_from = state.saving.restored_from(shard, version);
+            let saving = state.saving.under_way().and_then(|(_, cut)| {
+                cut.versions.contains_key(&shard.variable).then(|| cut.version_of(shard))
+            });
+            (
+                task.index,
+                Charge { shard, rows, version, restored_from, saving, is_lagging: lagging_at.is_some() },
+            )
+        };
+        let mut shards: Vec<_> = roster.on(machine).map(|(task, shard)| charge(task, shard, None)).collect();
+        let lagging = state.lagging.iter().filter(|(_, copy)| copy.task.machine == machine);
+        shards.extend(lagging.map(|(shard, copy)| charge(copy.task, shard, Some(copy.version))));
+        if !shards.is_empty() {
+            self.holders.insert(machine);
+        }
+        cx.command(machine, Command::Enter(NewEpoch { workspace: self.id, epoch: state.epoch, shards }));
+        self.entered.insert(machine, false);
+    }
+
+    pub fn announce_epoch(&mut self, cx: &mut Context) {
+        let metadata = cx.metadata(self.id);
+        self.states.follow(metadata);
+        self.holders.clear();
+        let mut machines: Vec<_> = std::mem::take(&mut self.entered).into_keys().collect();
+        machines.extend(metadata.machines());
+        machines.into_iter().for_each(|machine| self.enter(cx, machine));
+    }
+
+    /// Notes that a machine has entered the present epoch.
+    pub fn note_entered(&mut self, machine: MachineId) {
+        self.entered.entry(machine).and_modify(|answered| *answered = true);
+    }
+
+    /// Takes in which of its shards a task lacks in the present epoch.
+    pub fn note_missing(&mut self, cx: &mut Context, task: TaskId, missing: &[ShardId]) -> Findings {
+        let (roster, state) = (cx.roster(self.id), cx.state(self.id));
+        let must_ask_again = self.copies.lagging.hear(state, task, missing);
+        let (mut loss, mut failovers) = (None, Vec::new());
+        for (_, shard) in roster.on(task.machine).filter(|&(holder, _)| holder == task) {
+            let (entry, index) = (&state.metadata.catalog[&shard.variable], shard.index);
+            if self.states.by_copy[&(shard, task)] != State::Unknown {
+            } else if !missing.contains(&shard) {
+                self.states.by_copy.insert((shard, task), State::Held);
+            } else if entry.is_pristine() {
+                self.states.want(shard, task);
+            } else if entry.holders(index).count() > 1 {
+                // If the others turn out to have lost theirs too, the last to say so causes the rollback.
+                failovers.push((shard, entry.holders(index).filter(|&holder| holder != task).collect()));
+            } else if !self.copies.lagging.may_replace(cx, state, shard) {
+                loss =
+                    Some(format!("{} no longer has shard {index} of '{}'", cx.task_name(task), entry.name()));
+            }
+        }
+        let has_failed_over = !failovers.is_empty();
+        if has_failed_over {
+            // No step that uses these shards is running, since they were never vouched for in this epoch.
+            failovers.into_iter().for_each(|(shard, holders)| self.set_holders(cx, shard, holders));
+            self.note_new_holders(cx.now);
+            // The ledger now has them as lagging, and this is all that the task will say of them in this epoch.
+            self.copies.lagging.hear(cx.state(self.id), task, missing);
+        }
+        Findings { must_ask_again, has_failed_over, loss }
+    }
+
+    /// Whether tasks that will soon answer have yet to say if they still hold their shards.
+    pub fn is_taking_inventory(&self, cx: &Context) -> bool {
+        let catalog = &cx.metadata(self.id).catalog;
+        let mut unknown = self.states.by_copy.iter().filter(|(_, state)| **state == State::Unknown);
+        unknown.any(|((shard, task), _)| {
+            !catalog[&shard.variable].is_pristine() && (!cx.members.assembled || cx.outage(*task).is_none())
+        })
+    }
+}

@@ -1,0 +1,242 @@
+//! Loads the shards that are missing, and says when a step or a chore can use them.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use stepwise_ledger::shard_versions::ShardSubset;
+use stepwise_ledger::workspace::Metadata;
+use stepwise_program::{MachineId, TaskId};
+use stepwise_protocol::client::Error;
+use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder, Command};
+use stepwise_protocol::coverage::Probe;
+use stepwise_protocol::{ChoreId, ShardId, VariableId, Version};
+
+use super::Shards;
+use super::Successors;
+use super::states::{Holding, State};
+use crate::TICK;
+use crate::context::Context;
+use crate::wait::Wait;
+
+/// How long a failed load stands as the answer before it is tried again.
+const RELOAD_AFTER: Duration = Duration::from_secs(1);
+/// For this long after the store has failed a load, any other that gets further shows that it was only swamped.
+const BENEFIT_OF_DOUBT: Duration = Duration::from_secs(5);
+
+impl Shards {
+    pub fn is_loading(&self) -> bool {
+        !self.states.loads.is_empty()
+    }
+
+    /// Whether any of a machine's tasks is making or loading a shard.
+    pub fn is_loading_on(&self, machine: MachineId) -> bool {
+        self.states.loads.values().any(|(_, task)| task.machine == machine)
+    }
+
+    /// Notes that a task is to load a shard of a variable that has just been created.
+    pub fn request_load(&mut self, shard: ShardId, task: TaskId) {
+        self.states.want(shard, task);
+    }
+
+    /// Whether a task has yet to say if it holds its copy, or is loading it.
+    pub fn is_coming(&self, shard: ShardId, task: TaskId) -> bool {
+        matches!(self.states.by_copy.get(&(shard, task)), Some(State::Unknown | State::Loading(_)))
+    }
+
+    pub fn note_load_progress(&mut self, chore: ChoreId, thousandths: u16) {
+        if let Some(copy) = self.states.loads.get(&chore)
+            && let Some(State::Loading(done)) = self.states.by_copy.get_mut(copy)
+        {
+            (*done, self.states.stall) = (thousandths.min(999), None);
+        }
+        self.successors.iter_mut().for_each(|successors| successors.load_progressed(chore, thousandths));
+    }
+
+    /// What is left of the loads that can go ahead. One that has failed for good, or whose task or store is away, is
+    /// not counted.
+    pub fn loading_bytes(&self, cx: &Context) -> u64 {
+        let left = |(&(shard, task), state): (&Holding, &State)| {
+            let entry =
+                cx.metadata(self.id).catalog.get(&shard.variable).filter(|entry| entry.is_pristine())?;
+            let done = match state {
+                _ if task != entry.homes[shard.index as usize] || cx.outage(task).is_some() => return None,
+                _ if self.stall_of(cx, shard).is_some() => return None,
+                State::Unknown | State::Missing | State::Failed(ChoreError::Store(_), _) => 0,
+                State::Loading(done) => u64::from(*done),
+                _ => return None,
+            };
+            Some(entry.declaration.shard_bytes(shard.index).saturating_mul(1000 - done).div_ceil(1000))
+        };
+        let successors = self.successors.as_ref().map(Successors::loading_bytes);
+        self.states.by_copy.iter().filter_map(left).chain(successors).sum()
+    }
+
+    /// Begins the loads that are due, and takes up again those that the store has failed.
+    pub fn load_shards(&mut self, cx: &mut Context) {
+        if self.states.load_at.take_if(|at| *at <= cx.now).is_none() {
+            return;
+        }
+        let wanted = self.states.by_copy.iter().filter_map(|(&copy, state)| match state {
+            State::Missing => Some((copy, true)),
+            State::Failed(ChoreError::Store(_), at) => Some((copy, cx.now - *at >= RELOAD_AFTER)),
+            _ => None,
+        });
+        // A task paces its own reads, however many shards they are for, but always has one in flight.
+        let mut loading: BTreeSet<_> = self.states.loads.values().map(|&(_, task)| task).collect();
+        for (copy @ (shard, task), is_due) in wanted.collect::<Vec<_>>() {
+            let has_turn = loading.len() < cx.settings.chores_at_once
+                || loading.contains(&task)
+                || !is_in_store(cx.metadata(self.id), shard.variable);
+            if is_due && has_turn && cx.outage(task).is_none() {
+                loading.insert(task);
+                self.load(cx, copy);
+            } else {
+                self.states.load_at = Some(cx.now + TICK);
+            }
+        }
+        if self.states.load_at.is_none() && self.states.loads.is_empty() {
+            self.states.stall = None;
+        }
+    }
+
+    /// A load that is queued or being tried again is no honest work while the store fails every one.
+    fn stall_of(&self, cx: &Context, shard: ShardId) -> Option<&(Duration, ChoreError)> {
+        let stall = self.states.stall.as_ref().filter(|(since, _)| cx.now - *since >= BENEFIT_OF_DOUBT);
+        stall.filter(|_| is_in_store(cx.metadata(self.id), shard.variable))
+    }
+
+    /// Checks that every copy of each shard of a variable that a step needs is held.
+    ///
+    /// Rule: a variable's first write needs all its shards, since none can be loaded once it has been written.
+    pub fn check_variable(
+        &mut self,
+        cx: &mut Context,
+        variable: VariableId,
+        subset: Option<&ShardSubset>,
+        is_written: bool,
+    ) -> Result<(), Wait> {
+        let entry = &cx.metadata(self.id).catalog[&variable];
+        let is_first_write = entry.is_pristine() && is_written;
+        let shards = match subset {
+            Some(subset) if !is_first_write => subset.shards.clone(),
+            _ => (0..entry.homes.len() as u32).collect(),
+        };
+        let shards = shards.into_iter().map(|index| ShardId { variable, index });
+        Wait::gravest(
+            shards.flat_map(|shard| [self.check_shard(cx, shard).map(drop), self.check_standbys(cx, shard)]),
+        )
+    }
+
+    /// A standby that is not held soon will be, or will be declared dead.
+    pub(super) fn check_standbys(&self, cx: &Context, shard: ShardId) -> Result<(), Wait> {
+        let entry = &cx.metadata(self.id).catalog[&shard.variable];
+        Wait::gravest(entry.holders(shard.index).skip(1).map(|task| {
+            cx.reach(entry.name(), shard.index, task)?;
+            if self.states.is_held(shard, task) { Ok(()) } else { Err(Wait::Busy) }
+        }))
+    }
+
+    /// The task that holds a shard, if one does.
+    pub(super) fn check_shard(&mut self, cx: &mut Context, shard: ShardId) -> Result<TaskId, Wait> {
+        let Some(entry) = cx.metadata(self.id).catalog.get(&shard.variable) else {
+            return Err(Wait::Hopeless(Error::Invalid("the variable has been dropped".into())));
+        };
+        let home = entry.homes[shard.index as usize];
+        cx.reach(entry.name(), shard.index, home)?;
+        let failure = match &self.states.by_copy[&(shard, home)] {
+            State::Held => return Ok(home),
+            State::Unknown => None,
+            State::Missing | State::Loading(_) | State::Failed(ChoreError::Store(_), _) => {
+                self.stall_of(cx, shard).map(|(since, error)| (since, error))
+            }
+            State::Failed(error, at) if cx.now - *at < RELOAD_AFTER => Some((at, error)),
+            State::Failed(..) => {
+                self.states.want(shard, home);
+                return Err(Wait::Busy);
+            }
+        };
+        let Some((&since, error)) = failure else { return Err(Wait::Busy) };
+        let why = format!("shard {} of '{}' cannot be loaded: {error}", shard.index, entry.name());
+        Err(match error {
+            ChoreError::Damaged(_) => Wait::Hopeless(Error::Checkpoint(why)),
+            ChoreError::Invalid(_) => Wait::Hopeless(Error::Placement(entry.declaration.variable.blame(why))),
+            ChoreError::Store(_) | ChoreError::Gone | ChoreError::Spent => Wait::Trouble(since, why),
+        })
+    }
+
+    /// Loads a standby again if its load has failed and its home is away. Until it has loaded it cannot take over,
+    /// and yet it keeps the shard from being given a new home.
+    pub fn reload_failed_standbys(&mut self, cx: &Context) {
+        let catalog = &cx.metadata(self.id).catalog;
+        let is_due = |&(&(shard, task), state): &(&Holding, &State)| {
+            matches!(state, State::Failed(_, at) if cx.now - *at >= RELOAD_AFTER)
+                && catalog.get(&shard.variable).is_some_and(|entry| {
+                    let home = entry.homes[shard.index as usize];
+                    task != home && cx.outage(home).is_some()
+                })
+        };
+        let due: Vec<Holding> = self.states.by_copy.iter().filter(is_due).map(|(&copy, _)| copy).collect();
+        for (shard, task) in due {
+            Probe::StandbyReloadedWithoutHome.hit();
+            self.states.want(shard, task);
+        }
+    }
+
+    /// The task to ask for a pinned version: the home, unless its copy is younger than that.
+    pub fn find_version(
+        &mut self,
+        cx: &mut Context,
+        shard: ShardId,
+        version: Version,
+    ) -> Result<TaskId, Wait> {
+        let home = self.check_shard(cx, shard)?;
+        let is_old_enough = |&task: &TaskId| self.states.made_at.get(&(shard, task)) <= Some(&version);
+        let task = cx.metadata(self.id).catalog[&shard.variable].holders(shard.index).find(is_old_enough);
+        match task {
+            Some(task) if task != home => self.check_standbys(cx, shard).map(|()| task),
+            _ => Ok(home),
+        }
+    }
+
+    pub fn give_chore(
+        &mut self,
+        cx: &mut Context,
+        home: TaskId,
+        (shard, version): (ShardId, Version),
+        chore: impl FnOnce(ChoreId) -> Chore,
+    ) -> ChoreId {
+        self.enter(cx, home.machine);
+        self.holders.insert(home.machine);
+        let (id, workspace) = (ChoreId(cx.fresh_id()), self.id);
+        cx.chores.insert(id, workspace);
+        let order = ChoreOrder {
+            id,
+            task: home.index,
+            workspace,
+            shard,
+            version,
+            store: cx.ledger.store,
+            chore: chore(id),
+        };
+        cx.command(home.machine, Command::Chore(order));
+        id
+    }
+
+    fn load(&mut self, cx: &mut Context, (shard, task): Holding) {
+        let metadata = cx.metadata(self.id);
+        let entry = &metadata.catalog[&shard.variable];
+        assert!(entry.is_pristine(), "loading a variable that has been written would undo steps in silence");
+        let saved = metadata.base().and_then(|base| base.variables.get(&shard.variable));
+        let load = Chore::Load(entry.declaration.recipe(saved, shard.index));
+        let chore = self.give_chore(cx, task, (shard, entry.version), |_| load);
+        self.states.loads.insert(chore, (shard, task));
+        self.states.by_copy.insert((shard, task), State::Loading(0));
+    }
+}
+
+/// Whether loading a variable reads parts.
+fn is_in_store(metadata: &Metadata, variable: VariableId) -> bool {
+    let saved = metadata.base().and_then(|base| base.variables.get(&variable));
+    saved.is_some_and(|saved| !saved.layers.is_empty())
+        || metadata.catalog[&variable].declaration.first_value.is_some()
+}

@@ -1,0 +1,148 @@
+//! Where the variables are, and whether they are really there.
+//!
+//! The ledger says which tasks should hold each shard, and `states` what the leader knows of each copy: from the
+//! `inventory` that starts every epoch, and from the `loads` of those that were missing. `copies` changes the holders,
+//! `streams` makes new copies or brings `lagging` ones up to date, and `moves` answers requests for them. `rehoming` places the shards that have no holder
+//! left, and `reshard` changes how many there are, as `divisions` lays them out. `heat` cuts and spreads a shard
+//! that gets far more than its share of the work.
+
+mod copies;
+mod divisions;
+mod heat;
+mod inventory;
+mod lagging;
+mod loads;
+mod moves;
+mod rehoming;
+mod reshard;
+mod states;
+mod streams;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use stepwise_program::MachineId;
+use stepwise_protocol::control::ChoreError;
+use stepwise_protocol::{ChoreId, WorkspaceId};
+
+use self::copies::Copies;
+pub use self::copies::Needs;
+use self::heat::Heat;
+use self::moves::Moves;
+pub use self::rehoming::Rehoming;
+pub use self::reshard::ReshardStage;
+use self::reshard::Successors;
+use self::states::CopyStates;
+use self::streams::Streams;
+use crate::cluster::faults::Fault;
+use crate::context::Context;
+use crate::outbox::Caller;
+
+/// One workspace's shards, for one term. It knows nothing of steps, plans or saves.
+#[derive(Debug)]
+pub struct Shards {
+    id: WorkspaceId,
+    /// The machines that have been told of this epoch, and whether each has answered.
+    entered: BTreeMap<MachineId, bool>,
+    /// The machines that hold any shard, or have been asked to.
+    holders: BTreeSet<MachineId>,
+    states: CopyStates,
+    copies: Copies,
+    streams: Streams,
+    moves: Moves,
+    heat: Heat,
+    /// The new shards that are loading from the first save, if it is for a reshard.
+    successors: Option<Successors>,
+    /// When the homes were last checked for tasks that are not coming back.
+    watched_at: Duration,
+}
+
+/// Why the shards need the epoch to end at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Interruption {
+    /// The ledger has other holders for some shards.
+    NewHolders,
+    /// The ledger has cut or joined some shards.
+    NewCuts,
+    /// New copies have waited too long for the running steps to stop writing.
+    SlowWriters,
+}
+
+impl Shards {
+    pub fn new(cx: &Context, id: WorkspaceId) -> Self {
+        Self {
+            id,
+            entered: BTreeMap::new(),
+            holders: BTreeSet::new(),
+            states: CopyStates::new(cx.metadata(id)),
+            copies: Copies::default(),
+            streams: Streams::default(),
+            moves: Moves::default(),
+            heat: Heat::default(),
+            successors: None,
+            watched_at: Duration::ZERO,
+        }
+    }
+
+    /// Whether every shard on a machine has a copy on another that can be reached.
+    pub fn has_copies_elsewhere(&self, cx: &Context, machine: MachineId) -> bool {
+        cx.metadata(self.id).catalog.values().all(|entry| {
+            entry.holdings().filter(|(_, task)| task.machine == machine).all(|(shard, _)| {
+                entry.holders(shard).any(|task| task.machine != machine && cx.outage(task).is_none())
+            })
+        })
+    }
+
+    /// Whether a chore is one of its loads, or a pass of one of its streams.
+    pub fn awaits_chore(&self, chore: ChoreId) -> bool {
+        self.successors.as_ref().is_some_and(|successors| successors.awaits(chore))
+            || self.states.loads.contains_key(&chore)
+            || self.streams.awaits(chore)
+    }
+
+    pub fn chore_ended(&mut self, chore: ChoreId, failure: Option<ChoreError>, now: Duration) {
+        if let Some(successors) = self.successors.as_mut().filter(|successors| successors.awaits(chore)) {
+            successors.load_ended(chore, failure);
+        } else if let Some(copy) = self.states.loads.remove(&chore) {
+            self.states.load_ended(copy, failure, now);
+        } else {
+            self.streams.pass_ended(chore, failure);
+        }
+    }
+
+    /// Takes back the loads and streams that a fault has ended. Says whether it may have taken a shard with it.
+    pub fn note_fault(&mut self, cx: &mut Context, fault: Fault) -> bool {
+        self.states.interrupt(cx, fault);
+        self.streams.interrupt(fault);
+        match fault {
+            Fault::MachineLost(machine) => {
+                self.entered.remove(&machine);
+                self.holders.remove(&machine)
+            }
+            Fault::Suspected(machine) => {
+                if self.holders.contains(&machine) {
+                    self.copies.unsettle(cx.now);
+                }
+                false
+            }
+            Fault::TaskCrashed(task) | Fault::TaskStopped(task) => self.holders.contains(&task.machine),
+            Fault::LinkBroke(..) | Fault::Cut(..) => false,
+        }
+    }
+
+    /// Forgets all that was known of the copies, whose versions a rollback has changed.
+    pub fn note_rollback(&mut self) {
+        self.states.start_over();
+    }
+
+    /// Gives up every copy in the making, whether for a stream or for a reshard.
+    pub fn abandon_new_copies(&mut self, cx: &mut Context) {
+        self.close_streams(cx);
+        self.dismiss_successors(cx);
+    }
+
+    /// Those who are waiting for shards to move.
+    pub fn callers(&self) -> impl Iterator<Item = Caller> {
+        self.moves.callers()
+    }
+}

@@ -1,0 +1,173 @@
+//! Requests to move shards. A move is a new copy, a hand-over to it, and the end of the old one.
+
+use std::collections::BTreeMap;
+
+use stepwise_graph::TaskKind;
+use stepwise_ledger::catalog::Entry;
+use stepwise_planner::place_copies;
+use stepwise_program::TaskId;
+use stepwise_protocol::client::{Error, Move, Reply};
+use stepwise_protocol::limits::Limit;
+use stepwise_protocol::{ShardId, WorkspaceId};
+
+use super::Shards;
+use super::copies::{is_suspected, missing_copy};
+use crate::context::Context;
+use crate::outbox::Caller;
+use crate::wait::{Patience, Wait};
+
+const MOVES_WAITING: usize = 1024;
+
+#[derive(Debug, Default)]
+pub(super) struct Moves {
+    /// The task that is to become each shard's home. A new leader knows none, and is asked again.
+    pub destinations: BTreeMap<ShardId, TaskId>,
+    /// The task that is to become each shard's standby. A move of its home cancels that.
+    pub standbys: BTreeMap<ShardId, TaskId>,
+    waiting: Vec<Waiting>,
+}
+
+#[derive(Debug)]
+struct Waiting {
+    caller: Caller,
+    shards: Vec<(ShardId, TaskId)>,
+    patience: Patience,
+}
+
+impl Moves {
+    pub fn is_empty(&self) -> bool {
+        self.destinations.is_empty() && self.standbys.is_empty() && self.waiting.is_empty()
+    }
+
+    pub fn callers(&self) -> impl Iterator<Item = Caller> {
+        self.waiting.iter().map(|waiting| waiting.caller)
+    }
+}
+
+impl Shards {
+    pub fn begin_move(&mut self, cx: &Context, caller: Caller, request: &Move) -> Result<(), Error> {
+        if self.moves.waiting.len() >= MOVES_WAITING {
+            return Err(Error::Overloaded("too many moves are under way".into()));
+        }
+        Limit::Shards.check(request.shards.len() as u64, cx.limit_in(self.id, Limit::Shards))?;
+        let metadata = cx.metadata(self.id);
+        let find = |(name, index): &(String, u32)| match metadata.variable(name) {
+            Some((variable, entry)) if (*index as usize) < entry.homes.len() => {
+                Ok(ShardId { variable, index: *index })
+            }
+            Some(_) => Err(Error::Invalid(format!("'{name}' has no shard {index}"))),
+            None => Err(Error::Invalid(format!("there is no variable '{name}'"))),
+        };
+        let shards = request.shards.iter().map(find).collect::<Result<Vec<_>, _>>()?;
+        let tasks = match &request.to {
+            Some(name) => vec![named_task(cx, self.id, &shards, name)?; shards.len()],
+            None => {
+                let mut hosts = cx.leaving_room(cx.hosts(), self.id, 0);
+                hosts.tasks.retain(|task| task.spec.kind == TaskKind::Parameter);
+                place_copies(
+                    &Vec::from_iter(shards.iter().map(|&shard| missing_copy(metadata, shard))),
+                    &hosts,
+                )
+            }
+        };
+        let no_room = |shard: ShardId| {
+            let variable = &metadata.catalog[&shard.variable].declaration.variable;
+            Error::Placement(
+                variable.blame(format!("no parameter task there has room for its shard {}", shard.index)),
+            )
+        };
+        let pair =
+            |(shard, task): (ShardId, Option<TaskId>)| Ok((shard, task.ok_or_else(|| no_room(shard))?));
+        let shards = shards.into_iter().zip(tasks).map(pair).collect::<Result<Vec<_>, Error>>()?;
+        self.moves.destinations.extend(shards.iter().copied());
+        self.moves.waiting.push(Waiting { caller, shards, patience: Patience::new(cx.now) });
+        Ok(())
+    }
+
+    /// Forgets the destinations that have been reached, and those that cannot be.
+    pub(super) fn forget_hopeless_destinations(&mut self, cx: &Context) {
+        let catalog = &cx.metadata(self.id).catalog;
+        self.moves.destinations.retain(|shard, task| {
+            let home =
+                catalog.get(&shard.variable).and_then(|entry| entry.homes.get(shard.index as usize).copied());
+            home.is_some_and(|home| home != *task && !cx.members.is_cut(home.machine, task.machine))
+                && (cx.can_host(*task) || is_suspected(cx, *task))
+        });
+        self.moves.standbys.retain(|shard, task| {
+            let entry =
+                catalog.get(&shard.variable).filter(|entry| (shard.index as usize) < entry.homes.len());
+            let is_due = |entry: &Entry| {
+                entry.homes[shard.index as usize].machine != task.machine
+                    && entry.standbys[shard.index as usize] != [*task]
+            };
+            entry.is_some_and(is_due) && cx.can_host(*task) && !self.moves.destinations.contains_key(shard)
+        });
+    }
+
+    /// Answers the moves that are over, and says what the others are waiting for.
+    pub fn answer_moves(&mut self, cx: &mut Context) -> Vec<Wait> {
+        let mut waits = Vec::new();
+        for mut waiting in std::mem::take(&mut self.moves.waiting) {
+            let progress =
+                Wait::gravest(waiting.shards.iter().map(|&(shard, to)| self.check_move(cx, shard, to)));
+            waits.extend(progress.clone().err());
+            match progress.map_err(|wait| waiting.patience.wait_or_fail(wait, cx)) {
+                Ok(()) => cx.out.reply(waiting.caller, Ok(Reply::Done)),
+                Err(None) => self.moves.waiting.push(waiting),
+                Err(Some(error)) => {
+                    self.moves.destinations.retain(|&shard, task| !waiting.shards.contains(&(shard, *task)));
+                    // Others of its shards may have moved already.
+                    cx.out.refuse(waiting.caller, Error::Unconfirmed(error.to_string()));
+                }
+            }
+        }
+        waits
+    }
+
+    fn check_move(&mut self, cx: &mut Context, shard: ShardId, to: TaskId) -> Result<(), Wait> {
+        if cx
+            .metadata(self.id)
+            .catalog
+            .get(&shard.variable)
+            .is_none_or(|entry| entry.homes.len() <= shard.index as usize)
+        {
+            Err(Wait::Hopeless(Error::Invalid(
+                "there is no variable to move any more: it was dropped or resharded".into(),
+            )))
+        } else if self.check_shard(cx, shard)? == to {
+            Ok(())
+        } else if self.moves.destinations.get(&shard) == Some(&to) {
+            self.check_standbys(cx, shard).and(Err(Wait::Busy))
+        } else {
+            let why = format!("{} could not take the shard, or it has been sent elsewhere", cx.task_name(to));
+            Err(Wait::Hopeless(Error::Unavailable(why)))
+        }
+    }
+}
+
+/// The task of this name, or the best parameter task on the machine of this name. None if there is no room for the shards.
+fn named_task(
+    cx: &Context,
+    id: WorkspaceId,
+    shards: &[ShardId],
+    name: &str,
+) -> Result<Option<TaskId>, Error> {
+    let (metadata, mut tasks) = (cx.metadata(id), cx.leaving_room(cx.whole_cluster(), id, 0).tasks);
+    tasks.retain(|task| task.spec.name == name || cx.ledger.machines[task.id.machine.index()].name == name);
+    if tasks.is_empty() {
+        return Err(Error::Invalid(format!("there is no task or machine '{name}'")));
+    }
+    tasks.retain(|task| cx.can_host(task.id));
+    if tasks.is_empty() {
+        return Err(Error::Unavailable(format!("{name} cannot be reached, or is being drained")));
+    }
+    let needed = |task: TaskId| -> u64 {
+        let entries = shards.iter().map(|shard| (&metadata.catalog[&shard.variable], shard.index));
+        let lacking = entries.filter(|(entry, index)| entry.holders(*index).all(|holder| holder != task));
+        lacking.map(|(entry, index)| entry.declaration.shard_bytes(index)).sum()
+    };
+    tasks.retain(|task| task.spec.name == name || task.spec.kind == TaskKind::Parameter);
+    tasks.retain(|task| task.used_bytes.saturating_add(needed(task.id)) <= task.spec.memory_bytes);
+    let best = tasks.iter().min_by_key(|task| (needed(task.id), task.used_bytes));
+    Ok(best.map(|task| task.id))
+}

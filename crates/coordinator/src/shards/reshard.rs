@@ -1,0 +1,253 @@
+//! Changes how many shards a variable has.
+//!
+//! Parts are named by their rows, so a save loads onto any number of shards. A reshard saves, has tasks load the new
+//! shards from that save beside the old ones, and only then records both the checkpoint and the change. Until that
+//! record the log knows nothing of it, so whatever goes wrong leaves the old shards as they were.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stepwise_graph::Variable;
+use stepwise_ledger::catalog::{Division, SavedState};
+use stepwise_ledger::change::Edit;
+use stepwise_program::TaskId;
+use stepwise_protocol::client::Error;
+use stepwise_protocol::control::{Chore, ChoreError, Recipe};
+use stepwise_protocol::{ChoreId, Epoch, ShardId, StreamId, VariableId, Version};
+
+use super::Shards;
+use super::divisions::{OldShards, changes, divide};
+use crate::cluster::hosts::await_parameter_tasks;
+use crate::context::Context;
+use crate::wait::Wait;
+
+/// The new shards of a reshard, before they take the old ones' place. Tasks keep them for one epoch.
+#[derive(Debug)]
+pub(super) struct Successors {
+    epoch: Epoch,
+    divisions: Vec<Division>,
+    /// Those that have not begun, and those that have not ended.
+    queue: BTreeMap<TaskId, Vec<Load>>,
+    loads: BTreeMap<ChoreId, Load>,
+    /// Their entries in [`Context::incoming`].
+    reservations: Vec<StreamId>,
+    failure: Option<ChoreError>,
+}
+
+#[derive(Debug)]
+struct Load {
+    task: TaskId,
+    shard: (ShardId, Version),
+    recipe: Recipe,
+    bytes: u64,
+    thousandths: u16,
+}
+
+/// How far a reshard has come, once its save is written.
+#[derive(Debug)]
+pub enum ReshardStage {
+    /// The new shards have holders. [`Shards::load_successors`] must follow, in a new epoch.
+    Placed(Vec<Division>),
+    /// Every copy of every new shard holds its variable's present value.
+    Loaded,
+}
+
+impl Successors {
+    pub fn awaits(&self, chore: ChoreId) -> bool {
+        self.loads.contains_key(&chore)
+    }
+
+    pub fn load_progressed(&mut self, chore: ChoreId, thousandths: u16) {
+        self.loads.entry(chore).and_modify(|load| load.thousandths = thousandths.min(999));
+    }
+
+    pub fn load_ended(&mut self, chore: ChoreId, failure: Option<ChoreError>) {
+        self.loads.remove(&chore);
+        self.failure = self.failure.take().or(failure);
+    }
+
+    pub fn loading_bytes(&self) -> u64 {
+        let left = |load: &Load| load.bytes.saturating_mul(u64::from(1000 - load.thousandths)).div_ceil(1000);
+        self.unfinished().map(left).sum()
+    }
+
+    fn unfinished(&self) -> impl Iterator<Item = &Load> {
+        self.loads.values().chain(self.queue.values().flatten())
+    }
+
+    /// Only steps write later tickets in this epoch, and no rollback began it, so the version names nothing else.
+    /// It keeps the old ticket, by which saves and reads have pinned the value.
+    fn version(&self, old: Version) -> Version {
+        Version { epoch: self.epoch, ..old }
+    }
+}
+
+impl Shards {
+    /// Checks a request to reshard, so that what cannot fit is refused before anything is written. Says whether it would
+    /// change anything.
+    pub fn check_reshard(&self, cx: &Context, counts: &[(String, u32)]) -> Result<bool, Error> {
+        let changed = changes(cx.metadata(self.id), counts)?;
+        self.lay_out_shards(cx, &changed, OldShards::Kept)?;
+        Ok(!changed.is_empty())
+    }
+
+    /// Changes the counts at once. The rollback to `checkpoint` must come next: it gives up the old shards anyway.
+    pub fn divide_for_restore(
+        &mut self,
+        cx: &mut Context,
+        checkpoint: &SavedState,
+        counts: &[(String, u32)],
+    ) -> Result<(), Error> {
+        for (id, saved) in &checkpoint.variables {
+            let name = &saved.declaration.variable.name;
+            if counts.iter().any(|(asked, _)| asked == name) && !cx.metadata(self.id).catalog.contains_key(id)
+            {
+                let why =
+                    format!("'{name}' has been dropped since that checkpoint; restore first, then reshard");
+                return Err(Error::Invalid(why));
+            }
+        }
+        let changed = changes(cx.metadata(self.id), counts)?;
+        for division in self.lay_out_shards(cx, &changed, OldShards::Dropped)? {
+            cx.edit(self.id, Edit::Reshard(division, Version::default()));
+        }
+        Ok(())
+    }
+
+    /// Stops waiting for the new shards. Their tasks let them go when the epoch ends. Says whether there were any.
+    pub fn dismiss_successors(&mut self, cx: &mut Context) -> bool {
+        self.take_successors(cx).is_some()
+    }
+
+    fn take_successors(&mut self, cx: &mut Context) -> Option<Successors> {
+        let successors = self.successors.take()?;
+        successors.loads.keys().for_each(|chore| _ = cx.chores.remove(chore));
+        successors.reservations.iter().for_each(|id| _ = cx.incoming.remove(id));
+        Some(successors)
+    }
+
+    /// Goes on with the reshard that a save was `written` for.
+    ///
+    /// Rule: the old shards are given up only when the new ones have loaded.
+    pub fn advance_reshard(
+        &mut self,
+        cx: &mut Context,
+        written: &SavedState,
+        counts: &[(String, u32)],
+    ) -> Result<ReshardStage, Wait> {
+        let state = cx.state(self.id);
+        let changed = changes(&state.metadata, counts).map_err(Wait::Hopeless)?;
+        for (id, variable) in &changed {
+            if written
+                .variables
+                .get(id)
+                .is_none_or(|saved| saved.version != state.metadata.catalog[id].version)
+            {
+                let why = format!("a step wrote '{}' while it was being resharded", variable.name);
+                return Err(Wait::Hopeless(Error::Checkpoint(why)));
+            }
+        }
+        let Some(successors) = &self.successors else {
+            let divisions = self.lay_out_shards(cx, &changed, OldShards::Kept).map_err(Wait::Hopeless)?;
+            return Ok(ReshardStage::Placed(divisions));
+        };
+        if successors.epoch != state.epoch {
+            self.dismiss_successors(cx);
+            Err(Wait::Trouble(cx.now, "the reshard was interrupted by one failure after another".into()))
+        } else if let Some(error) = &successors.failure {
+            let why = format!("the new shards could not be loaded, so the old ones stay: {error}");
+            Err(Wait::Hopeless(Error::Checkpoint(why)))
+        } else if let Some(load) = successors.unfinished().find(|load| cx.outage(load.task).is_some()) {
+            Err(Wait::Trouble(cx.now, format!("{} cannot be reached", cx.task_name(load.task))))
+        } else if successors.unfinished().next().is_none() {
+            Ok(ReshardStage::Loaded)
+        } else {
+            self.load_more_successors(cx);
+            Err(Wait::Busy)
+        }
+    }
+
+    fn lay_out_shards(
+        &self,
+        cx: &Context,
+        changed: &[(VariableId, Variable)],
+        old_shards: OldShards,
+    ) -> Result<Vec<Division>, Error> {
+        if changed.is_empty() {
+            return Ok(Vec::new());
+        }
+        if let Err(Wait::Trouble(_, why)) =
+            await_parameter_tasks(cx, changed.iter().map(|(_, variable)| variable))
+        {
+            return Err(Error::Unavailable(why));
+        }
+        divide(cx, self.id, changed, old_shards).map_err(|error| match error {
+            Error::Placement(_) if divide(cx, self.id, changed, OldShards::Dropped).is_ok() => {
+                Error::Placement(changed[0].1.blame(
+                    "there is no room for its new shards beside the old ones. Add tasks, or give up the old ones \
+                     first with `session.restore(session.save(), shards=...)`",
+                ))
+            }
+            error => error,
+        })
+    }
+
+    /// Has tasks begin to load the new shards beside the old ones.
+    pub fn load_successors(&mut self, cx: &mut Context, written: &SavedState, divisions: Vec<Division>) {
+        let written = written.stacked_on(cx.metadata(self.id).base());
+        let (epoch, (queue, loads, reservations, failure)) = (cx.state(self.id).epoch, Default::default());
+        let mut successors =
+            Successors { epoch, divisions: divisions.clone(), queue, loads, reservations, failure };
+        for division in &divisions {
+            let (variable, mut entry) =
+                (division.variable, cx.metadata(self.id).catalog[&division.variable].clone());
+            entry.divide(division);
+            for (index, task) in entry.holdings() {
+                let recipe = entry.declaration.recipe(written.variables.get(&variable), index);
+                let shard = (ShardId { variable, index }, successors.version(entry.version));
+                let bytes = entry.declaration.shard_bytes(index);
+                let id = StreamId(cx.leadership.seed.wrapping_add(cx.fresh_id()));
+                successors.queue.entry(task).or_default().push(Load {
+                    task,
+                    shard,
+                    recipe,
+                    bytes,
+                    thousandths: 0,
+                });
+                successors.reservations.push(id);
+                cx.incoming.insert(id, (task, bytes));
+            }
+        }
+        self.successors = Some(successors);
+        self.load_more_successors(cx);
+    }
+
+    fn load_more_successors(&mut self, cx: &mut Context) {
+        let Some(mut successors) = self.successors.take() else { return };
+        let loading: BTreeSet<_> = successors.loads.values().map(|load| load.task).collect();
+        let room = cx.settings.chores_at_once.saturating_sub(loading.len());
+        for load in
+            std::iter::from_fn(|| successors.queue.pop_first()).take(room).flat_map(|(_, loads)| loads)
+        {
+            let chore =
+                self.give_chore(cx, load.task, load.shard, |_| Chore::LoadSuccessor(load.recipe.clone()));
+            successors.loads.insert(chore, load);
+        }
+        self.successors = Some(successors);
+    }
+
+    /// The next epoch names the new shards and not the old. One whose task has lost it meanwhile is loaded again.
+    /// Gives each variable that has changed, with the old and the new version of its value.
+    pub fn promote_successors(&mut self, cx: &mut Context) -> Vec<(VariableId, Version, Version)> {
+        let successors = self.take_successors(cx).expect("they have loaded");
+        let mut changed = Vec::new();
+        self.close_streams(cx);
+        for division in &successors.divisions {
+            let (variable, entry) = (division.variable, &cx.metadata(self.id).catalog[&division.variable]);
+            let (old, new) = (entry.version, successors.version(entry.version));
+            entry.holdings().for_each(|(index, task)| self.states.forget(ShardId { variable, index }, task));
+            cx.edit(self.id, Edit::Reshard(division.clone(), new));
+            changed.push((variable, old, new));
+        }
+        changed
+    }
+}

@@ -1,0 +1,138 @@
+//! What the leader knows of each copy of each shard, in this epoch.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use stepwise_ledger::workspace::Metadata;
+use stepwise_program::TaskId;
+use stepwise_protocol::control::ChoreError;
+use stepwise_protocol::{ChoreId, ShardId, VariableId, Version};
+
+use crate::cluster::faults::Fault;
+use crate::context::Context;
+
+/// One copy of a shard.
+pub(super) type Holding = (ShardId, TaskId);
+
+#[derive(Debug, Default)]
+pub(super) struct CopyStates {
+    /// Each live copy in the catalog.
+    pub(super) by_copy: BTreeMap<Holding, State>,
+    /// The first version of each copy that was made from another in this term.
+    pub(super) made_at: BTreeMap<Holding, Version>,
+    /// When to look for those that are `Missing`, or that the store has failed, if there might be any.
+    pub(super) load_at: Option<Duration>,
+    pub(super) loads: BTreeMap<ChoreId, Holding>,
+    /// When the store first failed a load and how, unless some load has got further since.
+    pub(super) stall: Option<(Duration, ChoreError)>,
+}
+
+/// What the leader knows of one copy.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) enum State {
+    /// Its task has not said yet, in this epoch.
+    Unknown,
+    /// It is not there, and no step has written its variable since that was loaded.
+    Missing,
+    /// This many thousandths are in.
+    Loading(u16),
+    /// The load failed, at this time.
+    Failed(ChoreError, Duration),
+    Held,
+}
+
+impl CopyStates {
+    pub fn new(metadata: &Metadata) -> Self {
+        let mut states = Self::default();
+        states.follow(metadata);
+        states
+    }
+
+    /// Notes that a task is to load a pristine variable's shard.
+    pub fn want(&mut self, shard: ShardId, task: TaskId) {
+        self.forget(shard, task);
+        self.by_copy.insert((shard, task), State::Missing);
+        self.load_at = Some(Duration::ZERO);
+    }
+
+    /// Forgets a copy that is no longer live.
+    pub fn forget(&mut self, shard: ShardId, task: TaskId) {
+        self.loads.retain(|_, loading| *loading != (shard, task));
+        self.by_copy.remove(&(shard, task));
+        self.made_at.remove(&(shard, task));
+    }
+
+    /// Whether a task has vouched for its copy in this epoch.
+    pub fn is_held(&self, shard: ShardId, task: TaskId) -> bool {
+        self.by_copy.get(&(shard, task)) == Some(&State::Held)
+    }
+
+    pub fn has_failed(&self, shard: ShardId, task: TaskId) -> bool {
+        matches!(self.by_copy.get(&(shard, task)), Some(State::Failed(..)))
+    }
+
+    /// Whether every task that can be reached has answered this epoch's inventory.
+    pub fn has_heard_all(&self, cx: &Context) -> bool {
+        self.by_copy.iter().all(|((_, task), state)| *state != State::Unknown || cx.outage(*task).is_some())
+    }
+
+    /// Whether every copy has been vouched for, and can still be reached.
+    pub fn are_all_held(&self, cx: &Context) -> bool {
+        self.by_copy.iter().all(|((_, task), state)| *state == State::Held && cx.outage(*task).is_none())
+    }
+
+    /// Forgets what it knew by the numbers of a variable's shards. The next epoch asks again.
+    pub fn renumber(&mut self, variable: VariableId) {
+        self.by_copy.retain(|(shard, _), _| shard.variable != variable);
+        self.made_at.retain(|(shard, _), _| shard.variable != variable);
+    }
+
+    /// Forgets all that was known of the shards, whose versions have changed.
+    pub fn start_over(&mut self) {
+        self.by_copy.clear();
+        self.made_at.clear();
+        self.loads.clear();
+        self.stall = None;
+    }
+
+    pub fn interrupt(&mut self, cx: &mut Context, fault: Fault) {
+        let stopped: Vec<_> = self.loads.extract_if(.., |_, (_, task)| fault.stops(*task)).collect();
+        for (chore, (shard, task)) in stopped {
+            cx.chores.remove(&chore);
+            self.want(shard, task);
+        }
+    }
+
+    pub fn load_ended(&mut self, copy: Holding, error: Option<ChoreError>, now: Duration) {
+        match &error {
+            None => self.stall = None,
+            Some(error @ ChoreError::Store(_)) => {
+                if self.stall.is_none() {
+                    tracing::warn!(%error, "a load failed, and will go on");
+                    self.stall = Some((now, error.clone()));
+                }
+                self.load_at.get_or_insert(now);
+            }
+            Some(_) => {}
+        }
+        if let Some(state) = self.by_copy.get_mut(&copy) {
+            *state = error.map_or(State::Held, |error| State::Failed(error, now));
+        }
+    }
+
+    /// Starts an epoch: every shard that was held must be vouched for again.
+    pub fn follow(&mut self, metadata: &Metadata) {
+        self.made_at.retain(|(shard, _), _| metadata.catalog.contains_key(&shard.variable));
+        self.by_copy.retain(|(shard, task), state| {
+            let entry = metadata.catalog.get(&shard.variable);
+            *state != State::Held
+                && entry.is_some_and(|entry| entry.holders(shard.index).any(|it| it == *task))
+        });
+        self.loads.retain(|_, copy| self.by_copy.contains_key(copy));
+        for (&variable, entry) in &metadata.catalog {
+            for (index, task) in entry.holdings() {
+                self.by_copy.entry((ShardId { variable, index }, task)).or_insert(State::Unknown);
+            }
+        }
+    }
+}

@@ -1,0 +1,251 @@
+//! Makes new copies of shards while training goes on, from task to task.
+//!
+//! Each pass of a stream sends the rows that changed during the one before, so passes get shorter. Once they are
+//! short, no more steps are launched, a last pass makes the copies exact, and the log makes them standbys. All of
+//! a workspace's streams finish together, so that there is one pause and one new plan.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use stepwise_program::{MachinePlan, TaskId};
+use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder, Command, Install, Pass};
+use stepwise_protocol::{ChoreId, PlanId, ShardId, StepId, StreamId, Version};
+
+use super::{Interruption, Shards};
+use crate::cluster::faults::Fault;
+use crate::context::Context;
+
+/// After a round of passes as short as this, the next is the last.
+const SHORT_ROUND: Duration = Duration::from_millis(200);
+/// How long running writers are left to commit before the last pass. One that takes longer may never end.
+const LONGEST_SETTLING: Duration = Duration::from_secs(5);
+/// After a stream fails, no other starts for this long.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub(super) struct Streams {
+    open: BTreeMap<ShardId, Stream>,
+    phase: Phase,
+    retry_at: Duration,
+    /// The last ticket before the newest copies were made. They cannot answer for an earlier pin.
+    pub sealed_at: StepId,
+}
+
+#[derive(Debug)]
+struct Stream {
+    id: StreamId,
+    from: TaskId,
+    to: TaskId,
+    /// A plan with no instructions, for which the two agents keep a link and watch over it.
+    link: PlanId,
+    pass: Option<ChoreId>,
+    failure: Option<ChoreError>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+enum Phase {
+    #[default]
+    Idle,
+    /// When this round began, and how long the one before took.
+    Copying(Duration, Option<Duration>),
+    /// Since this time, running writers have been left to commit. Readers start again, as do slow writers.
+    Settling(Duration),
+    Sealing,
+}
+
+impl Streams {
+    /// Whether no step may be launched.
+    pub fn hold_steps(&self) -> bool {
+        matches!(self.phase, Phase::Settling(_) | Phase::Sealing)
+    }
+
+    pub fn can_open(&self, now: Duration) -> bool {
+        !self.hold_steps() && now >= self.retry_at
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.phase == Phase::Idle
+    }
+
+    pub fn has(&self, shard: ShardId) -> bool {
+        self.open.contains_key(&shard)
+    }
+
+    /// Gives up a shard's stream if it goes to any other task than this.
+    pub fn cancel_unless_to(&mut self, shard: ShardId, to: TaskId) {
+        if let Some(stream) = self.open.get_mut(&shard).filter(|stream| stream.to != to) {
+            stream.failure = Some(ChoreError::Gone);
+        }
+    }
+
+    pub fn awaits(&self, chore: ChoreId) -> bool {
+        self.open.values().any(|stream| stream.pass == Some(chore))
+    }
+
+    pub fn pass_ended(&mut self, chore: ChoreId, failure: Option<ChoreError>) {
+        if let Some(stream) = self.open.values_mut().find(|stream| stream.pass == Some(chore)) {
+            (stream.pass, stream.failure) = (None, failure);
+        }
+    }
+
+    pub fn interrupt(&mut self, fault: Fault) {
+        for Stream { from, to, failure, .. } in self.open.values_mut() {
+            let ends = [from.machine, to.machine];
+            let is_severed = match fault {
+                Fault::LinkBroke(one, other) | Fault::Cut(one, other) => {
+                    ends == [one, other] || ends == [other, one]
+                }
+                _ => fault.stops(*from) || fault.stops(*to),
+            };
+            if is_severed {
+                *failure = Some(ChoreError::Gone);
+            }
+        }
+    }
+}
+
+impl Shards {
+    /// Whether new copies are being made exact, so that no step may be launched.
+    pub fn holds_steps_back(&self) -> bool {
+        self.streams.hold_steps()
+    }
+
+    pub(super) fn open_stream(&mut self, cx: &mut Context, shard: ShardId, to: TaskId) {
+        let entry = &cx.metadata(self.id).catalog[&shard.variable];
+        let (from, bytes) = (entry.homes[shard.index as usize], entry.declaration.shard_bytes(shard.index));
+        tracing::debug!(variable = entry.name(), shard.index, to = cx.task_name(to), "copying a shard");
+        let link = PlanId(cx.fresh_id());
+        // The seed keeps it apart from an earlier leader's, whose pieces may still be on their way.
+        let id = StreamId(cx.leadership.seed.wrapping_add(link.0));
+        for (machine, peer) in [(from.machine, to.machine), (to.machine, from.machine)] {
+            if machine != peer {
+                let plan = MachinePlan { peers: vec![peer], ..MachinePlan::default() };
+                let addresses = vec![(peer, cx.members.machines[peer.index()].address.clone())];
+                let install = Install { id: link, variables: Vec::new(), plan, addresses };
+                cx.command(machine, Command::Install(Box::new(install)));
+            }
+        }
+        cx.incoming.insert(id, (to, bytes));
+        self.streams.open.insert(shard, Stream { id, from, to, link, pass: None, failure: None });
+        self.streams.phase = Phase::Copying(cx.now, None);
+        self.begin_pass(cx, shard);
+    }
+
+    /// Begins the next round of passes once the last is over. `has_writers` says whether any running step writes.
+    #[must_use]
+    pub fn advance_streams(&mut self, cx: &mut Context, has_writers: bool) -> Option<Interruption> {
+        if self.streams.phase == Phase::Idle {
+            return None;
+        }
+        self.drop_failed_streams(cx);
+        if self.streams.open.values().any(|stream| stream.pass.is_some()) {
+            return None;
+        }
+        if let Phase::Copying(began, before) = self.streams.phase {
+            let took = cx.now - began;
+            // If rounds have stopped shrinking, the pause will never be shorter than now.
+            if took > SHORT_ROUND && before.is_none_or(|before| 4 * took < 3 * before) {
+                self.begin_round(cx, Phase::Copying(cx.now, Some(took)));
+                return None;
+            }
+            self.streams.phase = Phase::Settling(cx.now);
+        }
+        let are_sources_sure =
+            self.streams.open.iter().all(|(&shard, at)| self.states.is_held(shard, at.from));
+        match self.streams.phase {
+            Phase::Sealing => {
+                self.record_new_copies(cx);
+                return Some(Interruption::NewHolders);
+            }
+            _ if self.streams.open.is_empty() => self.streams.phase = Phase::Idle,
+            _ if !has_writers && are_sources_sure => self.begin_round(cx, Phase::Sealing),
+            Phase::Settling(since) if has_writers && cx.now - since >= LONGEST_SETTLING => {
+                return Some(Interruption::SlowWriters);
+            }
+            _ => {}
+        }
+        None
+    }
+
+    /// Gives up every stream. The caller starts a new epoch.
+    pub(super) fn close_streams(&mut self, cx: &mut Context) {
+        self.streams.phase = Phase::Idle;
+        for (shard, stream) in std::mem::take(&mut self.streams.open) {
+            self.close_stream(cx, shard, &stream);
+        }
+    }
+
+    pub fn drop_failed_streams(&mut self, cx: &mut Context) {
+        let catalog = &cx.metadata(self.id).catalog;
+        let has_failed = |shard: &ShardId, stream: &mut Stream| {
+            let holds = |task| {
+                catalog.get(&shard.variable).is_some_and(|it| it.holders(shard.index).any(|at| at == task))
+            };
+            stream.failure.is_some() || !holds(stream.from) || holds(stream.to)
+        };
+        for (shard, stream) in self.streams.open.extract_if(.., has_failed).collect::<Vec<_>>() {
+            self.streams.retry_at = cx.now + RETRY_AFTER;
+            self.close_stream(cx, shard, &stream);
+            if let Some(ChoreError::Invalid(why)) = stream.failure {
+                tracing::warn!(task = cx.task_name(stream.to), why, "a task cannot take a copy");
+                self.moves.destinations.remove(&shard);
+                self.moves.standbys.remove(&shard);
+            }
+        }
+    }
+
+    fn close_stream(&self, cx: &mut Context, shard: ShardId, stream: &Stream) {
+        cx.incoming.remove(&stream.id);
+        stream.pass.inspect(|chore| _ = cx.chores.remove(chore));
+        for end in [stream.from, stream.to] {
+            let (id, chore) = (ChoreId(cx.fresh_id()), Chore::CloseStream(stream.id));
+            let (workspace, version) = (self.id, Version::default());
+            let order = ChoreOrder { id, task: end.index, workspace, shard, version, store: None, chore };
+            cx.command(end.machine, Command::Chore(order));
+            cx.command(end.machine, Command::Uninstall(stream.link));
+        }
+    }
+
+    fn begin_round(&mut self, cx: &mut Context, phase: Phase) {
+        self.streams.phase = phase;
+        for shard in self.streams.open.keys().copied().collect::<Vec<_>>() {
+            self.begin_pass(cx, shard);
+        }
+    }
+
+    fn begin_pass(&mut self, cx: &mut Context, shard: ShardId) {
+        let (entry, stream) = (&cx.metadata(self.id).catalog[&shard.variable], &self.streams.open[&shard]);
+        let variable = &entry.declaration.variable;
+        let (rows, mut shape) = (variable.sharding().range(shard.index), variable.shape.clone());
+        shape.first_mut().into_iter().for_each(|length| *length = rows.len());
+        let pass = Pass {
+            stream: stream.id,
+            from: stream.from,
+            dtype: variable.dtype,
+            shape,
+            first_row: rows.start,
+            is_last: self.streams.phase == Phase::Sealing,
+        };
+        let chore =
+            self.give_chore(cx, stream.to, (shard, entry.version_of(shard.index)), |_| Chore::Copy(pass));
+        self.streams.open.entry(shard).and_modify(|stream| stream.pass = Some(chore));
+    }
+
+    /// No step has run since the last passes began. Nothing is entrusted to the new copies until the next epoch's
+    /// inventory has found them.
+    fn record_new_copies(&mut self, cx: &mut Context) {
+        let sealed: Vec<_> = self.streams.open.iter().map(|(&shard, stream)| (shard, stream.to)).collect();
+        self.close_streams(cx);
+        self.streams.sealed_at = cx.state(self.id).ticket;
+        tracing::info!(workspace = cx.metadata(self.id).name, shards = sealed.len(), "made new copies");
+        for (shard, to) in sealed {
+            let holders =
+                cx.metadata(self.id).catalog[&shard.variable].holders(shard.index).chain([to]).collect();
+            self.set_holders(cx, shard, holders);
+            self.states
+                .made_at
+                .insert((shard, to), cx.metadata(self.id).catalog[&shard.variable].version_of(shard.index));
+        }
+        self.note_new_holders(cx.now);
+    }
+}

@@ -1,0 +1,120 @@
+//! Quotas and priorities: what an operator has set, and what that means for a workspace.
+
+use stepwise_graph::GraphError;
+use stepwise_ledger::catalog::Declaration;
+use stepwise_ledger::change::Change;
+use stepwise_ledger::workspace::Metadata;
+use stepwise_protocol::WorkspaceId;
+use stepwise_protocol::client::{Allowance, Error, Priority, Subject};
+
+use crate::context::Context;
+use crate::settings::NAME_BYTES;
+
+const ALLOWANCES: usize = 16_384;
+
+impl Context {
+    /// A revocation keeps the rest of its user's allowance, and any other allowance keeps a revocation.
+    pub fn allow(&mut self, subject: Subject, asked: Allowance) -> Result<(), Error> {
+        let before = self.ledger.allowances.get(&subject).cloned().unwrap_or_default();
+        let is_revoked = asked.is_revoked || before.is_revoked;
+        let allowance = Allowance { is_revoked, ..if asked.is_revoked { before } else { asked } };
+        let is_misplaced = match subject {
+            Subject::Workspace(_) => is_revoked || !allowance.limits.is_empty(),
+            Subject::User(_) => allowance.owner.is_some(),
+            Subject::EachUser => is_revoked || allowance.owner.is_some(),
+        };
+        if is_misplaced {
+            return Err(Error::Invalid(
+                "limits and revocations are for users, and an owner is for a workspace".into(),
+            ));
+        }
+        let is_too_long =
+            matches!(&subject, Subject::User(name) | Subject::Workspace(name) if name.len() > NAME_BYTES);
+        let is_one_more = allowance != Allowance::default() && !self.ledger.allowances.contains_key(&subject);
+        if is_too_long || (is_one_more && self.ledger.allowances.len() >= ALLOWANCES) {
+            return Err(Error::Invalid("the name is too long, or there are too many allowances".into()));
+        }
+        self.record(Change::Allow(subject, allowance));
+        Ok(())
+    }
+
+    /// A workspace's own, or else its owner's.
+    pub fn priority(&self, id: WorkspaceId) -> Priority {
+        if self.ledger.allowances.is_empty() {
+            return Priority::default();
+        }
+        let metadata = self.metadata(id);
+        let own = self.allowance_of(metadata);
+        own.into_iter()
+            .chain(self.allowances_of(metadata.owner.as_deref()))
+            .find_map(|it| it.priority)
+            .unwrap_or_default()
+    }
+
+    /// Checks that these new variables would leave a workspace and its owner within their quotas.
+    pub fn check_quota(&self, id: WorkspaceId, new: &[Declaration]) -> Result<(), GraphError> {
+        let Some(largest) = new.iter().max_by_key(|declaration| declaration.bytes()) else { return Ok(()) };
+        let (metadata, wanted) =
+            (self.metadata(id), new.iter().map(Declaration::bytes).fold(0, u64::saturating_add));
+        let check = |whose: String, quota: Option<u64>, used: u64| {
+            match quota {
+            Some(quota) if used.saturating_add(wanted) > quota => Err(largest.variable.blame(format!(
+                "it does not fit in the memory quota of {whose}: new variables need {wanted} bytes, and {used} of \
+                 {quota} are in use"
+            ))),
+            _ => Ok(()),
+        }
+        };
+        let own = self.allowance_of(metadata);
+        check(
+            format!("the workspace '{}'", metadata.name),
+            own.and_then(|it| it.memory_bytes),
+            metadata.bytes(),
+        )?;
+        let owned = self.ledger.workspaces.values().filter(|state| state.metadata.owner == metadata.owner);
+        check(
+            metadata
+                .owner
+                .as_ref()
+                .map_or("the cluster's users".into(), |owner| format!("the user '{owner}'")),
+            self.allowances_of(metadata.owner.as_deref()).find_map(|it| it.memory_bytes),
+            owned.map(|state| state.metadata.bytes()).sum(),
+        )
+    }
+
+    /// The one that names the user comes first.
+    pub fn allowances_of(&self, user: Option<&str>) -> impl Iterator<Item = &Allowance> {
+        let named =
+            user.filter(|_| !self.ledger.allowances.is_empty()).map(|user| Subject::User(user.into()));
+        named
+            .into_iter()
+            .chain([Subject::EachUser])
+            .filter_map(|subject| self.ledger.allowances.get(&subject))
+    }
+
+    /// The user for whom an operator has reserved a workspace's name.
+    pub fn reserved_for(&self, name: &str) -> Option<&str> {
+        self.ledger.allowances.get(&Subject::Workspace(name.into()))?.owner.as_deref()
+    }
+
+    pub fn revoked_users(&self) -> impl Iterator<Item = &str> {
+        self.ledger.allowances.iter().filter_map(|(subject, allowance)| match subject {
+            Subject::User(name) if allowance.is_revoked => Some(name.as_str()),
+            _ => None,
+        })
+    }
+
+    /// Checks that a user has not been revoked.
+    pub fn check_standing(&self, user: Option<&str>) -> Result<(), Error> {
+        match user.filter(|_| self.allowances_of(user).any(|allowance| allowance.is_revoked)) {
+            Some(user) => Err(Error::Denied(format!("the user '{user}' has been revoked"))),
+            None => Ok(()),
+        }
+    }
+
+    /// A workspace's own, unless that was meant for another user's workspace of the same name.
+    fn allowance_of(&self, metadata: &Metadata) -> Option<&Allowance> {
+        let named = self.ledger.allowances.get(&Subject::Workspace(metadata.name.clone()));
+        named.filter(|allowance| allowance.owner.is_none() || metadata.is_owner(allowance.owner.as_deref()))
+    }
+}

@@ -1,0 +1,142 @@
+//! Holds back the steps of a workspace while one of higher priority is busy on the same machines.
+//!
+//! Executors already run the higher step first, but tasks also share cores, agents and links, where only doing
+//! less helps. So few outranked steps run at once, and a large one is followed by a rest. None waits for long.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use stepwise_program::MachineId;
+use stepwise_protocol::client::Priority;
+use stepwise_protocol::{PlanId, StepKey, WorkspaceId};
+
+use crate::TICK;
+
+/// How many outranked steps run at once, in the whole cluster.
+const OUTRANKED_STEPS: usize = 4;
+/// A workspace that has waited this long goes anyway, and a step that has run this long no longer counts.
+const LONGEST_WAIT: Duration = Duration::from_millis(100);
+/// A step as wide as the one that outranks it rests for this many times as long as it ran.
+const REST: f64 = 5.0;
+const LONGEST_REST: Duration = Duration::from_secs(1);
+/// A workspace counts as busy for this long after it last had a step running.
+const BUSY_FOR: Duration = Duration::from_millis(200);
+
+/// Where a plan runs.
+#[derive(Clone, Copy)]
+pub(crate) struct Footprint<'a> {
+    pub plan: PlanId,
+    /// Ascending.
+    pub machines: &'a [MachineId],
+    pub tasks: usize,
+}
+
+#[derive(Debug)]
+struct Busy {
+    plan: PlanId,
+    machines: Vec<MachineId>,
+    tasks: usize,
+    at: Duration,
+}
+
+/// An outranked step that is running.
+#[derive(Debug)]
+struct OutrankedStep {
+    launched: Duration,
+    /// Its tasks over those of the step that outranks it.
+    width: f64,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Precedence {
+    /// For each priority, so that the usual case of no one above costs nothing.
+    busy: [BTreeMap<WorkspaceId, Busy>; Priority::ALL.len()],
+    outranked_steps: BTreeMap<StepKey, OutrankedStep>,
+    /// The workspaces that want to launch one, and since when.
+    waiting: VecDeque<(WorkspaceId, Duration)>,
+    /// The one that has been told that it may go.
+    called: Option<WorkspaceId>,
+    rested_at: BTreeMap<WorkspaceId, Duration>,
+}
+
+impl Precedence {
+    /// Notes that a workspace has a step running.
+    pub fn note_busy(&mut self, id: WorkspaceId, priority: Priority, footprint: Footprint, now: Duration) {
+        let Footprint { plan, machines, tasks } = footprint;
+        let peers = &mut self.busy[priority as usize];
+        match peers
+            .get_mut(&id)
+            .filter(|busy| busy.plan == plan || (busy.tasks > tasks && now - busy.at < BUSY_FOR))
+        {
+            Some(busy) if busy.plan == plan => busy.at = now,
+            Some(_) => {}
+            None => drop(peers.insert(id, Busy { plan, machines: machines.to_vec(), tasks, at: now })),
+        }
+    }
+
+    /// Whether a workspace of higher priority is busy anywhere.
+    pub fn is_any_above(&self, priority: Priority) -> bool {
+        self.busy[priority as usize + 1..].iter().any(|above| !above.is_empty())
+    }
+
+    /// If a step of this priority is outranked, how wide it is beside the widest step that outranks it.
+    pub fn outranked(&self, priority: Priority, footprint: Footprint) -> Option<f64> {
+        let above = self.busy[priority as usize + 1..].iter().flat_map(BTreeMap::values);
+        let shares = |busy: &&Busy| {
+            footprint.machines.iter().any(|machine| busy.machines.binary_search(machine).is_ok())
+        };
+        let widest = above.filter(shares).map(|busy| busy.tasks).max()?;
+        Some((footprint.tasks as f64 / widest.max(1) as f64).min(1.0))
+    }
+
+    /// Whether an outranked step may be launched now. If not, its workspace is called or ticked when it may.
+    pub fn admits(&mut self, id: WorkspaceId, now: Duration) -> bool {
+        // Nothing would wake it from a shorter rest, so those add up.
+        if self.rested_at.get(&id).is_some_and(|&rested_at| rested_at > now + TICK) {
+            return false;
+        }
+        if self.called.take_if(|called| *called == id).is_some()
+            || (self.waiting.is_empty() && self.has_room(now))
+        {
+            return true;
+        }
+        if !self.waiting.iter().any(|&(waiting, _)| waiting == id) {
+            self.waiting.push_back((id, now));
+        }
+        false
+    }
+
+    /// The next waiting workspace that may go.
+    pub fn call_next(&mut self, now: Duration) -> Option<WorkspaceId> {
+        let has_room = self.has_room(now);
+        let next = self.waiting.pop_front_if(|(_, since)| has_room || now - *since >= LONGEST_WAIT);
+        self.called = next.map(|(id, _)| id);
+        self.called
+    }
+
+    pub fn launched(&mut self, key: StepKey, width: f64, now: Duration) {
+        self.outranked_steps.insert(key, OutrankedStep { launched: now, width });
+    }
+
+    /// Notes the end of any step.
+    pub fn landed(&mut self, key: StepKey, now: Duration) {
+        if let Some(OutrankedStep { launched, width }) = self.outranked_steps.remove(&key) {
+            let rested_at = self.rested_at.entry(key.workspace).or_default();
+            *rested_at =
+                (now.max(*rested_at) + (now - launched).mul_f64(REST * width)).min(now + LONGEST_REST);
+        }
+    }
+
+    pub fn tick(&mut self, now: Duration) {
+        self.busy.iter_mut().for_each(|peers| peers.retain(|_, busy| now - busy.at < BUSY_FOR));
+        self.rested_at.retain(|_, rested_at| *rested_at > now);
+    }
+
+    fn has_room(&self, now: Duration) -> bool {
+        self.outranked_steps
+            .values()
+            .filter(|outranked_step| outranked_step.launched + LONGEST_WAIT > now)
+            .count()
+            < OUTRANKED_STEPS
+    }
+}

@@ -1,0 +1,278 @@
+//! Runs a chore on each of some shards, at versions that are committed and pinned, and gathers the outputs.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use stepwise_program::TaskId;
+use stepwise_protocol::client::{Error, SaveProgress};
+use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder, ChoreOutput, Command};
+use stepwise_protocol::{ChoreId, ShardId, VariableId, Version, WorkspaceId};
+
+use super::store_watch::StoreWatch;
+use crate::cluster::faults::Fault;
+use crate::context::Context;
+use crate::shards::Shards;
+use crate::wait::{Patience, Wait};
+
+stepwise_tensor::id! {
+    /// A save's or a read's work on the shards.
+    ChoreBatchId(u64)
+}
+
+/// How soon a task that lacked its shard is asked again. By then the leader has usually learnt why.
+const RETRY_AFTER: Duration = Duration::from_millis(250);
+
+/// A chore batch's business with one shard.
+#[derive(Debug)]
+pub struct Leg {
+    pub shard: ShardId,
+    pub version: Version,
+    /// With none, the shard need only be there.
+    pub chore: Option<Chore>,
+    pub output: Option<ChoreOutput>,
+}
+
+#[derive(Debug)]
+struct ChoreBatch {
+    legs: Vec<Leg>,
+    unsent: Vec<usize>,
+    outstanding: usize,
+    patience: Patience,
+    /// When all the unsent legs' shards were last looked for.
+    looked_at: Duration,
+    /// The last chore that failed, and when.
+    failure: Option<(ChoreError, Duration)>,
+    /// The legs that the store has failed. They are sent again when [`ChoreBatches::pass_news_of_store`] says so.
+    stalled: Vec<usize>,
+    /// What has happened at the store since that was last called: the bytes of each success, or a failure.
+    store_news: Vec<Result<u64, String>>,
+    /// How far each leg of a save has come.
+    progress: BTreeMap<usize, SaveProgress>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct ChoreBatches {
+    chore_batches: BTreeMap<ChoreBatchId, ChoreBatch>,
+    chores: BTreeMap<ChoreId, (TaskId, ChoreBatchId, usize)>,
+    /// What chore batches have been found waiting for, since [`Self::take_waits`] was last called.
+    waits: Vec<Wait>,
+}
+
+impl ChoreBatch {
+    fn note_progress(&mut self, leg: usize, progress: SaveProgress) {
+        let before = self.progress.insert(leg, progress).unwrap_or_default();
+        if progress.written_bytes > before.written_bytes {
+            self.store_news.push(Ok(progress.written_bytes - before.written_bytes));
+        }
+    }
+
+    fn is_full(&self, cx: &Context) -> bool {
+        self.outstanding >= cx.settings.chores_at_once
+    }
+}
+
+impl ChoreBatches {
+    pub fn start(&mut self, cx: &mut Context, legs: Vec<Leg>, patience: Patience) -> ChoreBatchId {
+        let id = ChoreBatchId(cx.fresh_id());
+        let unsent = (0..legs.len()).collect();
+        let (failure, stalled, store_news, progress) = Default::default();
+        let looked_at = cx.now;
+        let chore_batch = ChoreBatch {
+            legs,
+            unsent,
+            outstanding: 0,
+            patience,
+            looked_at,
+            failure,
+            stalled,
+            store_news,
+            progress,
+        };
+        self.chore_batches.insert(id, chore_batch);
+        id
+    }
+
+    pub fn cancel(&mut self, cx: &mut Context, id: ChoreBatchId) {
+        self.chore_batches.remove(&id);
+        for (chore, _) in self.chores.extract_if(.., |_, (_, chore_batch, _)| *chore_batch == id) {
+            cx.chores.remove(&chore);
+        }
+    }
+
+    pub fn has_found_spent(&self, id: ChoreBatchId) -> bool {
+        self.chore_batches
+            .get(&id)
+            .is_some_and(|chore_batch| matches!(chore_batch.failure, Some((ChoreError::Spent, _))))
+    }
+
+    /// Tells `watch` how the store has treated a save's chores, and lets those that it failed go again if it is time.
+    pub fn pass_news_of_store(&mut self, id: ChoreBatchId, watch: &mut StoreWatch, now: Duration) {
+        let chore_batch = self.chore_batches.get_mut(&id).expect("a chore batch is run until it ends");
+        for news in chore_batch.store_news.drain(..) {
+            match news {
+                Ok(bytes) => watch.note_success(bytes, now),
+                Err(why) => watch.note_failure(why, now),
+            }
+        }
+        if chore_batch.outstanding == 0 {
+            watch.note_idle(now);
+        }
+        if watch.may_retry(now) {
+            chore_batch.unsent.splice(..0, chore_batch.stalled.drain(..));
+        }
+    }
+
+    pub fn progress(&self, id: ChoreBatchId) -> SaveProgress {
+        let legs =
+            || self.chore_batches.get(&id).into_iter().flat_map(|chore_batch| chore_batch.progress.values());
+        let written_bytes = legs().map(|leg| leg.written_bytes).sum();
+        SaveProgress { written_bytes, left_bytes: legs().map(|leg| leg.left_bytes).sum() }
+    }
+
+    pub fn save_progressed(&mut self, chore: ChoreId, progress: SaveProgress) {
+        if let Some((_, id, leg)) = self.chores.get(&chore)
+            && let Some(chore_batch) = self.chore_batches.get_mut(id)
+        {
+            chore_batch.note_progress(*leg, progress);
+        }
+    }
+
+    pub fn take_waits(&mut self) -> Vec<Wait> {
+        std::mem::take(&mut self.waits)
+    }
+
+    pub fn clear(&mut self, cx: &mut Context) {
+        self.chore_batches.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.cancel(cx, id));
+    }
+
+    /// Takes back the chores that a fault has ended, to give them again when their shards are back.
+    pub fn interrupt(&mut self, cx: &mut Context, fault: Fault) {
+        for (chore, (_, id, leg)) in self.chores.extract_if(.., |_, (task, ..)| fault.stops(*task)) {
+            cx.chores.remove(&chore);
+            let chore_batch =
+                self.chore_batches.get_mut(&id).expect("cancelling a chore batch forgets its chores");
+            chore_batch.outstanding -= 1;
+            chore_batch.unsent.push(leg);
+        }
+    }
+
+    pub fn chore_ended(&mut self, chore: ChoreId, outcome: Result<ChoreOutput, ChoreError>, now: Duration) {
+        let Some((_, id, leg)) = self.chores.remove(&chore) else { return };
+        let chore_batch =
+            self.chore_batches.get_mut(&id).expect("cancelling a chore batch forgets its chores");
+        chore_batch.outstanding -= 1;
+        match outcome {
+            Ok(output) => {
+                if let ChoreOutput::Saved { parts, .. } = &output {
+                    let written_bytes = parts.iter().map(|part| part.bytes).sum();
+                    chore_batch.note_progress(leg, SaveProgress { written_bytes, left_bytes: 0 });
+                }
+                chore_batch.legs[leg].output = Some(output);
+                chore_batch.patience = Patience::new(now);
+            }
+            Err(ChoreError::Store(why)) => {
+                chore_batch.stalled.push(leg);
+                chore_batch.store_news.push(Err(why));
+            }
+            Err(error) => {
+                chore_batch.unsent.push(leg);
+                chore_batch.failure = Some((error, now));
+            }
+        }
+    }
+
+    /// Sends the chores that can be sent. Once the chore batch is over, forgets it and gives its outcome.
+    pub fn run(
+        &mut self,
+        cx: &mut Context,
+        shards: &mut Shards,
+        id: ChoreBatchId,
+    ) -> Option<Result<Vec<Leg>, Error>> {
+        let mut chore_batch = self.chore_batches.remove(&id).expect("a chore batch is run until it ends");
+        let progress = match &chore_batch.failure {
+            Some((error @ ChoreError::Gone, at)) if cx.now - *at < RETRY_AFTER => {
+                Err(Wait::Trouble(*at, error.to_string()))
+            }
+            Some((ChoreError::Gone, _)) | None => self.send_legs(cx, shards, id, &mut chore_batch),
+            Some((ChoreError::Invalid(why), _)) => Err(Wait::Hopeless(Error::Invalid(why.clone()))),
+            Some((error, _)) => Err(Wait::Hopeless(Error::Checkpoint(error.to_string()))),
+        };
+        self.waits.extend(progress.clone().err());
+        if let Some(error) = progress.err().and_then(|wait| chore_batch.patience.wait_or_fail(wait, cx)) {
+            self.cancel(cx, id);
+            Some(Err(error))
+        } else if chore_batch.unsent.is_empty()
+            && chore_batch.stalled.is_empty()
+            && chore_batch.outstanding == 0
+        {
+            Some(Ok(chore_batch.legs))
+        } else {
+            self.chore_batches.insert(id, chore_batch);
+            None
+        }
+    }
+
+    /// Those that there is no room for are looked at only now and then, and not each time that a chore ends.
+    fn send_legs(
+        &mut self,
+        cx: &mut Context,
+        shards: &mut Shards,
+        id: ChoreBatchId,
+        chore_batch: &mut ChoreBatch,
+    ) -> Result<(), Wait> {
+        let is_thorough = cx.now - chore_batch.looked_at >= RETRY_AFTER;
+        if is_thorough {
+            chore_batch.looked_at = cx.now;
+        }
+        let (mut unsent, mut waits) = (std::mem::take(&mut chore_batch.unsent).into_iter(), Vec::new());
+        while (is_thorough || !chore_batch.is_full(cx))
+            && let Some(leg) = unsent.next()
+        {
+            waits.push(self.send_leg(cx, shards, id, chore_batch, leg));
+        }
+        chore_batch.unsent.extend(unsent);
+        Wait::gravest(waits)
+    }
+
+    fn send_leg(
+        &mut self,
+        cx: &mut Context,
+        shards: &mut Shards,
+        id: ChoreBatchId,
+        chore_batch: &mut ChoreBatch,
+        index: usize,
+    ) -> Result<(), Wait> {
+        let leg = &chore_batch.legs[index];
+        let home = shards
+            .find_version(cx, leg.shard, leg.version)
+            .inspect_err(|_| chore_batch.unsent.push(index))?;
+        if leg.chore.is_some() && chore_batch.is_full(cx) {
+            chore_batch.unsent.push(index);
+        } else if let Some(mut chore) = leg.chore.clone() {
+            let term = cx.leadership.term;
+            let chore = shards.give_chore(cx, home, (leg.shard, leg.version), |id| {
+                // An earlier try that was given up may still be writing, so each has names of its own.
+                if let Chore::Save(order) = &mut chore {
+                    order.prefix = format!("{}{term}.{id}-", order.prefix);
+                }
+                chore
+            });
+            self.chores.insert(chore, (home, id, index));
+            chore_batch.outstanding += 1;
+        }
+        Ok(())
+    }
+}
+
+/// Tells every task that may be working on the workspace's save, or waiting to go on with it, to drop it.
+pub(super) fn cancel_saves_on_tasks(cx: &mut Context, workspace: WorkspaceId) {
+    let (store, version) = (cx.ledger.store, Version::default());
+    let tasks: BTreeSet<_> =
+        cx.metadata(workspace).catalog.values().flat_map(|it| it.holdings()).map(|it| it.1).collect();
+    for task in tasks {
+        let (id, shard) = (ChoreId(cx.fresh_id()), ShardId { variable: VariableId(0), index: 0 });
+        let order =
+            ChoreOrder { id, task: task.index, workspace, shard, version, store, chore: Chore::CancelSave };
+        cx.command(task.machine, Command::Chore(order));
+    }
+}

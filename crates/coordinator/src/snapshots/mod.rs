@@ -1,0 +1,156 @@
+//! The workspace as it was between two commits, while steps go on.
+//!
+//! `reads` and `saves` pin such a cut, and run as `chore_batches` to its shards. `scrub` reads checkpoints back.
+//!
+//! Whatever takes a new cut is given the `present`: the pins that keep every variable's last committed version.
+
+mod chore_batches;
+mod reads;
+mod save_orders;
+mod save_queue;
+mod saves;
+mod scrub;
+mod store_watch;
+
+use std::time::Duration;
+
+use stepwise_protocol::client::{Error, SaveProgress, SessionId};
+use stepwise_protocol::control::{ChoreError, ChoreOutput};
+use stepwise_protocol::{ChoreId, StepId, VariableId, Version, WorkspaceId};
+
+use self::chore_batches::ChoreBatches;
+use self::reads::Reads;
+pub use self::reads::describe_variables;
+pub use self::save_queue::Purpose;
+use self::save_queue::Saves;
+pub use self::saves::WrittenReshard;
+use self::scrub::Scrubber;
+use crate::cluster::faults::Fault;
+use crate::context::Context;
+use crate::durability::WorkspaceDurability;
+use crate::io::{StoreCallId, StoreOutput};
+use crate::outbox::Caller;
+use crate::wait::Wait;
+
+/// One workspace's snapshots, reads, saves and scrubs, for one term. It knows nothing of steps, sessions or plans.
+#[derive(Debug)]
+pub struct Snapshots {
+    id: WorkspaceId,
+    chore_batches: ChoreBatches,
+    reads: Reads,
+    saves: Saves,
+    scrubber: Scrubber,
+    /// When the workspace was last saved, if that was in this term.
+    saved_at: Option<Duration>,
+}
+
+/// A save or a read that a rollback has ended. Its caller is owed an answer.
+#[derive(Debug)]
+pub struct Voided {
+    pub session: SessionId,
+    pub caller: Caller,
+    /// What to answer, unless the session has a loss to hear of.
+    pub error: Error,
+}
+
+impl Snapshots {
+    pub fn new(cx: &Context, id: WorkspaceId) -> Self {
+        Self {
+            id,
+            chore_batches: ChoreBatches::default(),
+            reads: Reads::default(),
+            saves: Saves::new(&cx.state(id).saving, cx.now),
+            scrubber: Scrubber::new(id, cx.now),
+            saved_at: None,
+        }
+    }
+
+    pub fn saved_at(&self) -> Option<Duration> {
+        self.saved_at
+    }
+
+    /// The tickets as of which a save or a read needs the shards.
+    pub fn pins(&self) -> impl Iterator<Item = StepId> {
+        self.reads.pins().chain(self.saves.pins())
+    }
+
+    /// The pins whose rows shards may forget as they save them, and the rest.
+    pub fn pins_by_kind(&self) -> (Vec<StepId>, impl Iterator<Item = StepId>) {
+        let (saving, others) = self.saves.pins_by_kind();
+        (saving, self.reads.pins().chain(others))
+    }
+
+    /// What saves and reads have been found waiting for since the last call.
+    pub fn take_waits(&mut self) -> Vec<Wait> {
+        self.chore_batches.take_waits()
+    }
+
+    /// Everyone who is waiting for a save, a scrub or a read.
+    pub fn callers(&self) -> impl Iterator<Item = Caller> {
+        self.saves.callers().chain(self.scrubber.callers()).chain(self.reads.callers())
+    }
+
+    pub fn request_scrub(&mut self, caller: Caller, now: Duration) {
+        self.scrubber.request(caller, now);
+    }
+
+    /// Reads back more of the checkpoints. Says whether a client is waiting for a store that is failing or silent.
+    pub fn advance_scrub(&mut self, cx: &mut Context, durability: &mut WorkspaceDurability) -> bool {
+        self.scrubber.advance(cx, durability, self.saved_at);
+        self.scrubber.is_troubled(cx)
+    }
+
+    pub fn note_save_progress(&mut self, chore: ChoreId, progress: SaveProgress) {
+        self.chore_batches.save_progressed(chore, progress);
+    }
+
+    pub fn chore_ended(&mut self, cx: &Context, chore: ChoreId, outcome: Result<ChoreOutput, ChoreError>) {
+        if self.scrubber.awaits(chore) {
+            self.scrubber.chore_ended(cx, chore, outcome);
+        } else {
+            self.chore_batches.chore_ended(chore, outcome, cx.now);
+        }
+    }
+
+    pub fn awaits_store(&self, call: StoreCallId) -> bool {
+        self.saves.awaits_store(call) || self.scrubber.awaits_store(call)
+    }
+
+    pub fn on_store_answer(
+        &mut self,
+        cx: &mut Context,
+        durability: &mut WorkspaceDurability,
+        call: StoreCallId,
+        outcome: Result<StoreOutput, String>,
+    ) {
+        if self.saves.awaits_store(call) {
+            self.saves.heard_from_store(outcome, cx.now);
+        } else if let Some(path) = self.scrubber.heard_from_store(call, outcome, cx.now) {
+            durability.rewrite_history(cx, &path);
+        }
+    }
+
+    /// Takes back the chores that a fault has ended.
+    pub fn note_fault(&mut self, cx: &mut Context, fault: Fault) {
+        self.chore_batches.interrupt(cx, fault);
+        self.scrubber.interrupt(cx, fault);
+    }
+
+    /// Follows a reshard, which gave a variable's present value a new version.
+    pub fn follow_reshard(&mut self, cx: &mut Context, variable: VariableId, old: Version, new: Version) {
+        self.redirect_reads(cx, variable, old, new);
+        // The saves behind the reshard's own are of the same value, since nothing has written it.
+        self.saves.follow(variable, old, new);
+    }
+
+    /// Follows a rollback. Only what was about the very state that it brought back goes on.
+    ///
+    /// Rule: a rollback voids the checkpoints under way.
+    #[must_use]
+    pub fn follow_rollback(&mut self, cx: &mut Context, is_loss: bool, present: &[StepId]) -> Vec<Voided> {
+        self.chore_batches.clear(cx);
+        let mut voided = self.void_saves(cx, is_loss, present);
+        voided.extend(self.void_reads(cx, is_loss, present));
+        voided
+    }
+}

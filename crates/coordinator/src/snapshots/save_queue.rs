@@ -1,0 +1,180 @@
+//! The saves that a workspace has been asked for. They go one at a time, so the base checkpoint is a save's parent from
+//! its start to its end.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use stepwise_ledger::catalog::SavedState;
+use stepwise_ledger::manifest::Serial;
+use stepwise_ledger::saving::{Cut, Saving};
+use stepwise_protocol::client::SessionId;
+use stepwise_protocol::{StepId, VariableId, Version};
+
+use super::Snapshots;
+use super::chore_batches::ChoreBatchId;
+use super::store_watch::StoreWatch;
+use crate::io::{StoreCallId, StoreOutput};
+use crate::outbox::Caller;
+use crate::wait::Patience;
+
+#[derive(Debug)]
+pub enum Purpose {
+    /// It writes what the base checkpoint lacks.
+    Checkpoint,
+    /// It goes on in stages until every row has been rewritten densely by a save that is newer than this.
+    Full(Serial),
+    /// The named variables are to have that many shards. It rewrites everything, and so rests on no older save.
+    Reshard(Vec<(String, u32)>),
+}
+
+#[derive(Debug)]
+pub(super) struct Save {
+    /// There is none if the store was away for too long, or if an earlier leader began the save.
+    pub caller: Option<(SessionId, Caller)>,
+    pub purpose: Purpose,
+    pub cut: Cut,
+    /// Whether shards may forget each row of the cut as soon as they have copied it.
+    pub spends_its_cut: bool,
+    pub patience: Patience,
+    pub stage: Stage,
+    /// When the stage began to be written.
+    pub began_at: Duration,
+    /// How often it has found that the store lacked something, and has begun again.
+    pub repairs: u32,
+    /// The files of history that were in the store when it was last asked for a listing.
+    pub history: Vec<String>,
+    /// What its earlier stages wrote, if it is a full save.
+    pub earlier_bytes: u64,
+}
+
+#[derive(Debug)]
+pub(super) enum Stage {
+    Waiting,
+    /// An earlier leader began it under this serial number, and the shards may have kept their work.
+    Inherited(Serial),
+    Writing(Serial, ChoreBatchId),
+    /// The parts are durable, and the store is being asked whether it has all that the checkpoint needs.
+    Checking(Arc<SavedState>, Listing),
+    /// It is sound. Only a reshard stays at this stage, while its new shards load.
+    Checked(Arc<SavedState>),
+}
+
+#[derive(Debug)]
+pub(super) enum Listing {
+    Due,
+    Asked(StoreCallId),
+    Heard(Vec<String>),
+}
+
+#[derive(Debug)]
+pub(super) struct Saves {
+    pub(super) queue: VecDeque<Save>,
+    /// How the store is doing for the first.
+    pub(super) store: StoreWatch,
+    /// What each task is asked for in the next stage of a full save, once a stage has shown how long it takes.
+    pub(super) stage_bytes: Option<u64>,
+    /// What the full save under way has yet to rewrite.
+    pub(super) lacking_bytes: u64,
+    /// When a full save was last in the queue.
+    pub(super) full_seen_at: Duration,
+}
+
+impl Save {
+    pub fn new(caller: Option<(SessionId, Caller)>, purpose: Purpose, cut: Cut, now: Duration) -> Self {
+        Self {
+            caller,
+            spends_its_cut: !matches!(purpose, Purpose::Reshard(_)),
+            purpose,
+            cut,
+            patience: Patience::new(now),
+            stage: Stage::Waiting,
+            began_at: now,
+            repairs: 0,
+            history: Vec::new(),
+            earlier_bytes: 0,
+        }
+    }
+}
+
+impl Saves {
+    /// Takes up the save that the last leader left.
+    pub fn new(saving: &Saving, now: Duration) -> Self {
+        let inherited = saving.under_way().map(|(serial, cut)| Save {
+            stage: Stage::Inherited(*serial),
+            ..Save::new(None, Purpose::Checkpoint, Cut::clone(cut), now)
+        });
+        let (queue, store) = (inherited.into_iter().collect(), StoreWatch::new(now));
+        Self { queue, store, stage_bytes: None, lacking_bytes: 0, full_seen_at: now }
+    }
+
+    pub fn callers(&self) -> impl Iterator<Item = Caller> {
+        self.queue.iter().filter_map(|save| Some(save.caller?.1))
+    }
+
+    pub fn pins(&self) -> impl Iterator<Item = StepId> {
+        self.queue.iter().flat_map(|save| save.cut.pins.iter().copied())
+    }
+
+    /// The pins whose rows shards may forget as they save them, and the rest.
+    pub fn pins_by_kind(&self) -> (Vec<StepId>, impl Iterator<Item = StepId>) {
+        let spending = self.queue.front().filter(|save| save.spends_its_cut);
+        let others = self.queue.iter().skip(spending.iter().len()).flat_map(|save| &save.cut.pins);
+        (spending.map(|save| save.cut.pins.clone()).unwrap_or_default(), others.copied())
+    }
+
+    /// Follows a reshard, which gave a value a new version.
+    pub fn follow(&mut self, variable: VariableId, old: Version, new: Version) {
+        self.queue.iter_mut().for_each(|save| _ = save.cut.follow(variable, old, new));
+    }
+
+    pub(super) fn uses_store(&self) -> bool {
+        matches!(self.queue.front(), Some(Save { stage: Stage::Writing(..) | Stage::Checking(..), .. }))
+    }
+
+    pub fn awaits_store(&self, call: StoreCallId) -> bool {
+        matches!(self.queue.front(), Some(Save { stage: Stage::Checking(_, Listing::Asked(asked)), .. }) if *asked == call)
+    }
+
+    pub fn heard_from_store(&mut self, outcome: Result<StoreOutput, String>, now: Duration) {
+        let Some(Save { stage: Stage::Checking(_, listing), .. }) = self.queue.front_mut() else { return };
+        *listing = match outcome {
+            Ok(StoreOutput::Listed(paths)) => {
+                self.store.note_success(0, now);
+                Listing::Heard(paths)
+            }
+            Ok(other) => unreachable!("a listing gave {other:?}"),
+            Err(why) => {
+                self.store.note_failure(why, now);
+                Listing::Due
+            }
+        };
+    }
+}
+
+impl Snapshots {
+    /// Has the answer to this call go to its new connection. Says whether it is among the saves.
+    pub fn redirect_save(&mut self, session: SessionId, caller: Caller) -> bool {
+        let mut callers = self.saves.queue.iter_mut().filter_map(|save| save.caller.as_mut());
+        callers
+            .find(|(own, old)| *own == session && old.call == caller.call)
+            .map(|it| it.1 = caller)
+            .is_some()
+    }
+
+    /// The serial number that names the parts of the save under way.
+    pub fn serial_under_way(&self) -> Option<Serial> {
+        match &self.saves.queue.front()?.stage {
+            Stage::Waiting => None,
+            Stage::Inherited(serial) | Stage::Writing(serial, _) => Some(*serial),
+            Stage::Checking(state, _) | Stage::Checked(state) => Some(state.serial),
+        }
+    }
+
+    /// Whether a client is waiting for a save that must include this variable. The later stages of a full save need not.
+    pub fn is_saving(&self, variable: VariableId) -> bool {
+        let mut awaited =
+            self.saves.queue.iter().filter(|save| save.caller.is_some() && save.earlier_bytes == 0);
+        awaited.any(|save| save.cut.versions.contains_key(&variable))
+    }
+}

@@ -1,0 +1,305 @@
+//! Reads back all that the kept checkpoints need, so that damage is found while the shards and the log can still replace
+//! what is lost. It goes on slowly in the background, and at full speed while a client waits for it.
+//!
+//! Tasks read the parts, and the leader reads the files of history.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use stepwise_ledger::change::Edit;
+use stepwise_ledger::format::verify_history;
+use stepwise_ledger::manifest::history_paths;
+use stepwise_ledger::saving::SavingEdit;
+use stepwise_program::TaskId;
+use stepwise_protocol::client::{DamagedPart, Error, Reply};
+use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder, ChoreOutput, Command};
+use stepwise_protocol::coverage::Probe;
+use stepwise_protocol::{ChoreId, Part, ShardId, VariableId, Version, WorkspaceId};
+
+use super::store_watch::StoreWatch;
+use crate::cluster::faults::Fault;
+use crate::context::Context;
+use crate::durability::WorkspaceDurability;
+use crate::io::{StoreCall, StoreCallId, StoreOutput};
+use crate::outbox::Caller;
+
+/// In the background it reads this fast, or else fast enough to finish in [`LONGEST_PASS`].
+const LEAST_BYTES_A_SECOND: f64 = 4e6;
+const LONGEST_PASS: Duration = Duration::from_secs(12 * 3600);
+/// In the background a file counts for at least this much, which bounds the requests a second.
+const LEAST_FILE_BYTES: u64 = 256 << 10;
+/// The pause after a pass is as long as the workspace has gone without a save, within these limits.
+const SHORTEST_PAUSE: Duration = Duration::from_secs(20);
+const LONGEST_PAUSE: Duration = Duration::from_secs(6 * 3600);
+/// A background pass after this long without a save writes a new manifest too, in case the last has decayed.
+const MANIFEST_AGE: Duration = Duration::from_secs(3600);
+/// While a client waits, this many files are read at once for each machine that holds a shard.
+const READS_A_MACHINE: usize = 4;
+/// Findings are gathered for this long, since each record of them has every master go through the checkpoints.
+const GATHER: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+pub(super) struct Scrubber {
+    workspace: WorkspaceId,
+    pass: Option<Pass>,
+    /// Those who wait for a pass that has not begun, and since when.
+    callers: Vec<(Caller, Duration)>,
+    /// When the background's next read is due.
+    due_at: Duration,
+    /// What has been found since the last record, and when that was. Each damaged part is kept with its variable's id.
+    damaged: Vec<(VariableId, Part, String)>,
+    intact: Vec<String>,
+    recorded_at: Duration,
+}
+
+#[derive(Debug)]
+struct Pass {
+    callers: Vec<(Caller, Duration)>,
+    /// The last of each is next.
+    unread_parts: Vec<(VariableId, Part)>,
+    unread_history: Vec<String>,
+    reading_parts: BTreeMap<ChoreId, (TaskId, VariableId, Part)>,
+    reading_history: BTreeMap<StoreCallId, String>,
+    bytes_a_second: f64,
+    store: StoreWatch,
+}
+
+impl Scrubber {
+    pub fn new(workspace: WorkspaceId, now: Duration) -> Self {
+        let (pass, callers, damaged, intact) = Default::default();
+        Self { workspace, pass, callers, due_at: now + SHORTEST_PAUSE, damaged, intact, recorded_at: now }
+    }
+
+    /// The caller is answered after a whole pass that begins no sooner than now.
+    pub fn request(&mut self, caller: Caller, now: Duration) {
+        self.callers.push((caller, now));
+    }
+
+    pub fn callers(&self) -> impl Iterator<Item = Caller> {
+        self.callers.iter().chain(self.pass.iter().flat_map(|pass| &pass.callers)).map(|&(caller, _)| caller)
+    }
+
+    pub fn awaits(&self, chore: ChoreId) -> bool {
+        self.pass.as_ref().is_some_and(|pass| pass.reading_parts.contains_key(&chore))
+    }
+
+    pub fn awaits_store(&self, call: StoreCallId) -> bool {
+        self.pass.as_ref().is_some_and(|pass| pass.reading_history.contains_key(&call))
+    }
+
+    /// `saved_at` is when the workspace was last saved, if that was in this term.
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        durability: &mut WorkspaceDurability,
+        saved_at: Option<Duration>,
+    ) {
+        let is_awaited = self.pass.as_ref().is_some_and(|pass| !pass.callers.is_empty());
+        if !is_awaited && !self.callers.is_empty() || self.pass.is_none() && cx.now >= self.due_at {
+            self.begin_pass(cx);
+        }
+        self.read_more(cx);
+        self.report_outage(cx);
+        let finished = self.pass.take_if(|pass| pass.is_finished());
+        if finished.is_some() || cx.now - self.recorded_at >= GATHER {
+            self.record_findings(cx);
+        }
+        let Some(Pass { callers, .. }) = finished else { return };
+        let unsaved_for = cx.now - saved_at.unwrap_or_default();
+        if !callers.is_empty() || unsaved_for >= MANIFEST_AGE {
+            durability.note_change();
+        }
+        for (caller, _) in callers {
+            let damaged = cx.state(self.workspace).saving.damaged().values().cloned().collect();
+            cx.out.reply(caller, Ok(Reply::Scrubbed(damaged)));
+        }
+        self.due_at = cx.now + unsaved_for.clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+    }
+
+    /// Whether a client waits for a store that is failing or silent.
+    pub fn is_troubled(&self, cx: &Context) -> bool {
+        let awaited = self.pass.as_ref().filter(|pass| !pass.callers.is_empty());
+        awaited.is_some_and(|pass| pass.store.is_troubled(cx.metadata(self.workspace).bytes(), cx.now))
+    }
+
+    /// A save shortens a long pause.
+    pub fn note_checkpoint(&mut self, now: Duration) {
+        if self.pass.is_none() {
+            self.due_at = self.due_at.min(now + SHORTEST_PAUSE);
+        }
+    }
+
+    pub fn chore_ended(&mut self, cx: &Context, chore: ChoreId, outcome: Result<ChoreOutput, ChoreError>) {
+        let Some(pass) = &mut self.pass else { return };
+        let Some((_, variable, part)) = pass.reading_parts.remove(&chore) else { return };
+        let (was_damaged, bytes) =
+            (cx.state(self.workspace).saving.damaged().contains_key(&part.path), part.bytes);
+        match outcome {
+            Ok(_) => self.intact.extend(was_damaged.then_some(part.path)),
+            Err(ChoreError::Damaged(reason)) => {
+                self.damaged.extend((!was_damaged).then_some((variable, part, reason)))
+            }
+            Err(error) => {
+                pass.store.note_failure(error.to_string(), cx.now);
+                return pass.unread_parts.push((variable, part));
+            }
+        }
+        pass.store.note_success(bytes, cx.now);
+    }
+
+    /// Gives the path of the file of history that was read, if it is missing or damaged.
+    pub fn heard_from_store(
+        &mut self,
+        call: StoreCallId,
+        outcome: Result<StoreOutput, String>,
+        now: Duration,
+    ) -> Option<String> {
+        let pass = self.pass.as_mut()?;
+        let path = pass.reading_history.remove(&call)?;
+        match outcome {
+            Ok(StoreOutput::Got(bytes)) => {
+                pass.store.note_success(bytes.as_ref().map_or(0, Vec::len) as u64, now);
+                bytes.is_none_or(|bytes| verify_history(&bytes).is_err()).then_some(path)
+            }
+            Ok(other) => unreachable!("a read gave {other:?}"),
+            Err(why) => {
+                pass.store.note_failure(why, now);
+                pass.unread_history.push(path);
+                None
+            }
+        }
+    }
+
+    /// Takes back the reads that a fault has ended.
+    pub fn interrupt(&mut self, cx: &mut Context, fault: Fault) {
+        let Some(pass) = &mut self.pass else { return };
+        for (chore, (_, variable, part)) in
+            pass.reading_parts.extract_if(.., |_, (task, ..)| fault.stops(*task))
+        {
+            cx.chores.remove(&chore);
+            pass.unread_parts.push((variable, part));
+            pass.store.note_failure("the task that was reading a part stopped".into(), cx.now);
+        }
+    }
+
+    fn begin_pass(&mut self, cx: &mut Context) {
+        for chore in self.pass.take().iter().flat_map(|pass| pass.reading_parts.keys()) {
+            cx.chores.remove(chore);
+        }
+        let metadata = cx.metadata(self.workspace);
+        // The newest come last, and so are read first: they have never been read, and later saves will build on them.
+        let mut unread_parts: Vec<_> = metadata.needed_parts().map(|(id, part)| (id, part.clone())).collect();
+        unread_parts.sort_unstable_by(|(_, one), (_, other)| one.path.cmp(&other.path));
+        let bytes: u64 = unread_parts.iter().map(|(_, part)| part.bytes).sum();
+        self.pass = Some(Pass {
+            callers: std::mem::take(&mut self.callers),
+            unread_parts,
+            unread_history: history_paths(metadata),
+            reading_parts: BTreeMap::new(),
+            reading_history: BTreeMap::new(),
+            bytes_a_second: LEAST_BYTES_A_SECOND.max(bytes as f64 / LONGEST_PASS.as_secs_f64()),
+            store: StoreWatch::new(cx.now),
+        });
+    }
+
+    fn read_more(&mut self, cx: &mut Context) {
+        let Some(pass) = &mut self.pass else { return };
+        let room = if pass.callers.is_empty() {
+            usize::from(cx.now >= self.due_at)
+        } else {
+            cx.settings
+                .chores_at_once
+                .min(READS_A_MACHINE * cx.metadata(self.workspace).machines().len().max(1))
+        };
+        while pass.reading_parts.len() + pass.reading_history.len() < room
+            && pass.store.may_retry(cx.now)
+            && let Some(bytes) = pass.read_next(cx, self.workspace)
+        {
+            self.due_at =
+                cx.now + Duration::from_secs_f64(bytes.max(LEAST_FILE_BYTES) as f64 / pass.bytes_a_second);
+        }
+    }
+
+    /// Answers the callers that a failing store has kept waiting for long enough.
+    fn report_outage(&mut self, cx: &mut Context) {
+        let Some(pass) = &mut self.pass else { return };
+        let Some((since, why)) = pass.store.outage() else { return };
+        let (now, patience) = (cx.now, cx.settings.patience);
+        for callers in [&mut pass.callers, &mut self.callers] {
+            for (caller, _) in callers.extract_if(.., |(_, asked_at)| now - since.max(*asked_at) >= patience)
+            {
+                cx.out
+                    .refuse(caller, Error::Checkpoint(format!("the checkpoints cannot be read back: {why}")));
+            }
+        }
+    }
+
+    fn record_findings(&mut self, cx: &mut Context) {
+        self.recorded_at = cx.now;
+        let state = cx.state(self.workspace);
+        let mut damaged = Vec::new();
+        for (variable, part, reason) in self.damaged.drain(..) {
+            // Retention may have removed it since the read began.
+            let Some(saved) = state.metadata.user_of(variable, &part) else { continue };
+            Probe::ScrubFoundDamage.hit();
+            log_in!(error, state, reason, "a checkpoint is damaged");
+            let variable = saved.declaration.variable.name.clone();
+            damaged.push(DamagedPart { path: part.path, variable, rows: part.span, reason });
+        }
+        if !damaged.is_empty() {
+            cx.edit(self.workspace, Edit::Saving(SavingEdit::Damaged(damaged)));
+        }
+        if !self.intact.is_empty() {
+            cx.edit(self.workspace, Edit::Saving(SavingEdit::Intact(std::mem::take(&mut self.intact))));
+        }
+    }
+}
+
+impl Pass {
+    fn is_finished(&self) -> bool {
+        self.unread_parts.is_empty()
+            && self.unread_history.is_empty()
+            && self.reading_parts.is_empty()
+            && self.reading_history.is_empty()
+    }
+
+    /// Sends the next read, and gives its size if that is known.
+    fn read_next(&mut self, cx: &mut Context, workspace: WorkspaceId) -> Option<u64> {
+        let metadata = cx.metadata(workspace);
+        while self
+            .unread_parts
+            .pop_if(|(variable, part)| metadata.user_of(*variable, part).is_none())
+            .is_some()
+        {}
+        let Some((variable, part)) = self.unread_parts.last() else {
+            let path = self.unread_history.pop()?;
+            self.reading_history.insert(cx.store(Some(workspace), StoreCall::Get(path.clone())), path);
+            return Some(0);
+        };
+        let Some(task) = reader(cx, workspace, *variable, part) else {
+            self.store.note_failure("no task can be reached".into(), cx.now);
+            return None;
+        };
+        let (variable, part) = self.unread_parts.pop()?;
+        let (id, bytes) = (ChoreId(cx.fresh_id()), part.bytes);
+        cx.chores.insert(id, workspace);
+        let (shard, version) = (ShardId { variable, index: 0 }, Version::default());
+        let (store, chore) = (cx.ledger.store, Chore::Verify(part.clone()));
+        let order = ChoreOrder { id, task: task.index, workspace, shard, version, store, chore };
+        cx.command(task.machine, Command::Chore(order));
+        self.reading_parts.insert(id, (task, variable, part));
+        Some(bytes)
+    }
+}
+
+/// A task that holds the part's rows, since that is the one that would load it. Otherwise any that holds a shard of the
+/// workspace, and so must see the store, and failing that any that can be reached.
+fn reader(cx: &Context, workspace: WorkspaceId, variable: VariableId, part: &Part) -> Option<TaskId> {
+    let catalog = &cx.metadata(workspace).catalog;
+    let own =
+        catalog.get(&variable).into_iter().flat_map(|it| it.holders(it.sharding().shard_of(part.span.start)));
+    let holders = catalog.values().flat_map(|entry| entry.holdings()).map(|(_, task)| task);
+    let machines = cx.machines().filter(|(_, machine)| !machine.tasks.is_empty());
+    let others = machines.map(|(machine, _)| TaskId { machine, index: 0 });
+    own.chain(holders).chain(others).find(|&task| cx.outage(task).is_none())
+}

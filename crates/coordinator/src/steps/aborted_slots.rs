@@ -1,0 +1,82 @@
+//! Keeps failed and cancelled steps from starving a long one.
+//!
+//! Such a step leaves an *aborted slot* in the order: a slot that never commits, and holds up its session and whatever uses its
+//! writes. Only the end of the epoch clears it, and that restarts every running step. So it is put off while a step
+//! that has been restarted again and again is running ahead of the aborted slot.
+//!
+//! That step may never end. Its *protection* therefore lasts only twice as long as its longest attempt, and aborted slots are
+//! then cleared at once for as long as they were kept waiting. No fault ever waits for it.
+
+use std::time::Duration;
+
+use super::Steps;
+use super::order::Slot;
+use super::sessions::{Item, Job};
+use crate::context::Context;
+use crate::wait::Patience;
+
+/// A step that has been restarted this often is protected.
+const RESTARTS_TO_PROTECT: u32 = 2;
+/// How long other sessions wait for it to be launched first, since an aborted slot ahead of it cannot wait for it.
+const HEAD_START: Duration = Duration::from_secs(1);
+
+/// What the ends of epochs have cost one step.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RestartCosts {
+    restarts: u32,
+    longest_attempt: Duration,
+    restarted_at: Duration,
+}
+
+#[derive(Debug, Default)]
+pub struct AbortedSlots {
+    /// When the first was left, if there are any.
+    since: Option<Duration>,
+    /// No step is protected before this.
+    rested_at: Duration,
+}
+
+impl RestartCosts {
+    /// One that was next to be launched has been set back too, since its machines must enter the new epoch first.
+    pub fn note_restart(&mut self, ran_for: Duration, now: Duration) {
+        self.restarts = self.restarts.saturating_add(1);
+        (self.longest_attempt, self.restarted_at) = (self.longest_attempt.max(ran_for), now);
+    }
+
+    pub fn has_head_start(&self, now: Duration) -> bool {
+        self.restarts >= RESTARTS_TO_PROTECT && now - self.restarted_at < HEAD_START
+    }
+
+    fn protection(&self) -> Duration {
+        if self.restarts >= RESTARTS_TO_PROTECT { 2 * self.longest_attempt } else { Duration::ZERO }
+    }
+}
+
+impl AbortedSlots {
+    pub fn note_cleared(&mut self, now: Duration) {
+        if let Some(since) = self.since.take() {
+            self.rested_at = self.rested_at.max(now + (now - since));
+        }
+    }
+}
+
+impl Steps {
+    /// Takes the step out of a slot, so that its attempt can never commit.
+    pub(super) fn abort_slot(&mut self, cx: &Context, at: usize) -> Item {
+        self.aborted_slots.since.get_or_insert(cx.now);
+        let item = &mut self.order.slots[at].item;
+        let (session, caller, patience) = (item.session, item.caller, Patience::new(cx.now));
+        std::mem::replace(item, Item { session, caller, patience, job: Job::AbortedSlot, _permit: None })
+    }
+
+    /// Whether the epoch should end now, because it has aborted slots that need not wait for a protected step.
+    pub fn must_clear_aborted_slots(&self, cx: &Context) -> bool {
+        let AbortedSlots { since: Some(_), rested_at } = self.aborted_slots else { return false };
+        let is_protected = |Slot { item, flight }: &Slot| {
+            let attempt = item.step().zip(flight.as_ref());
+            attempt.is_some_and(|(step, flight)| cx.now - flight.launched < step.restart_costs.protection())
+        };
+        let ahead = || self.order.slots.iter().take_while(|slot| !slot.item.is_aborted_slot());
+        cx.now < rested_at || !ahead().any(is_protected)
+    }
+}

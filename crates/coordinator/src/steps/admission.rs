@@ -1,0 +1,219 @@
+//! Lets steps in, and turns them away without ever saying "not applied" of one that may be.
+
+use std::sync::Arc;
+
+use stepwise_ledger::change::{Edit, SessionEdit};
+use stepwise_ledger::history::Request;
+use stepwise_ledger::workspace::weight;
+use stepwise_protocol::StepId;
+use stepwise_protocol::client::{CallId, Error, Reply, SessionId, Submit};
+use stepwise_protocol::limits::Limit;
+
+use super::Steps;
+use super::keys::KeyHash;
+use super::sessions::{Item, Job, Submitted};
+use crate::context::Context;
+use crate::outbox::Caller;
+use crate::plans::Compiled;
+use crate::settings::PAYLOAD_BYTES;
+use crate::sharing::budget::Budget;
+use crate::wait::Patience;
+
+const KEY_BYTES: usize = 1024;
+const STREAK_IS_BROKEN: &str = "an earlier step of the session could not be run";
+
+impl Steps {
+    /// Queues a step or answers it at once. `compiled` is what its session has compiled under the id that it names.
+    pub fn submit(
+        &mut self,
+        cx: &mut Context,
+        budget: Budget,
+        session: SessionId,
+        caller: Caller,
+        submit: Submit,
+        compiled: Option<Arc<Compiled>>,
+    ) {
+        let (metadata, acknowledged) = (cx.metadata(self.id), self.sessions[&session].acknowledged);
+        let is_forgotten = metadata.losses.iter().any(|loss| loss.generation > acknowledged && !loss.exact);
+        let (may_have_run, is_doomed) = (submit.resent && is_forgotten, submit.doomed);
+        let step = match self.examine(cx, session, submit, compiled) {
+            Ok(step) => step,
+            Err(error) => return cx.out.refuse(caller, error),
+        };
+        let trace = cx.state(self.id).sessions.get(session);
+        let is_resent = trace.is_some_and(|trace| trace.has_passed(caller.call));
+        let losses = self.check_losses(cx, session);
+        let answer = match (self.first_outcome(cx, &step), losses) {
+            (Some(outcome), Ok(())) => outcome,
+            (Some(outcome), _) if is_resent && self.committed_before_loss(cx, session, &step) => outcome,
+            // Whether this call is the one that committed went with the log. Its retry hears of the loss.
+            (Some(_), _) if may_have_run => Err(Error::OutcomeUnknown(step.request.key.to_string())),
+            (_, Err(lost)) => Err(lost),
+            _ if is_doomed => self.verdict(cx, &step, Error::Unavailable(STREAK_IS_BROKEN.into())),
+            _ if self.take_withdrawal(session, step.key) => {
+                self.break_streak(cx, session, caller.call, step.streak);
+                let why = "a newer session of the run has cancelled this key; submit it again to run it";
+                self.verdict(cx, &step, Error::Unavailable(why.into()))
+            }
+            _ => match self.check_turn(cx, budget, session, caller.call, &step) {
+                Ok(()) => {
+                    self.keys.begin_attempt(step.key);
+                    self.pending_steps += 1;
+                    self.pending_bytes += weight(&step.feeds);
+                    let (patience, job) = (Patience::new(cx.now), Job::Step(step));
+                    return self.enqueue(Item { session, caller, patience, job, _permit: None });
+                }
+                Err(error) => {
+                    if matches!(error, Error::Overloaded(_) | Error::Limit(_)) {
+                        self.break_streak(cx, session, caller.call, step.streak);
+                    }
+                    self.verdict(cx, &step, error)
+                }
+            },
+        };
+        cx.out.reply(caller, answer);
+    }
+
+    /// What a request gave, if its key is used up.
+    ///
+    /// Rule: a committed request is not run again.
+    pub(super) fn first_outcome(&self, cx: &Context, retry: &Submitted) -> Option<Result<Reply, Error>> {
+        let state = cx.state(self.id);
+        let (step, request) = self.keys.committed(state, retry.key, &retry.request)?;
+        Some(if request != retry.request {
+            Err(Error::KeyConflict(retry.request.key.to_string()))
+        } else if state.is_unpublished(step) {
+            Err(Error::OutcomeUnknown(retry.request.key.to_string()))
+        } else if retry.compiled.step.fetches.is_empty() {
+            Ok(Reply::Committed(step, Vec::new()))
+        } else {
+            let kept = state.fetches.get(step).ok_or(Error::ResultExpired(step));
+            kept.map(|fetches| Reply::Committed(step, fetches))
+        })
+    }
+
+    /// Stops counting a request that is no longer queued or running.
+    pub(super) fn discharge(&mut self, item: &Item) {
+        if let Some(step) = item.step() {
+            self.keys.end_attempt(step.key);
+            self.pending_steps -= 1;
+            self.pending_bytes -= weight(&step.feeds);
+        }
+    }
+
+    /// Fails all of a session's queued steps for the cluster's reasons, and any still on their way.
+    pub fn fail_queued_steps(&mut self, cx: &mut Context, id: SessionId, error: &Error) {
+        let Some(session) = self.sessions.get_mut(&id) else { return };
+        let (steps, barriers) = session.queue.drain(..).partition(|item| item.step().is_some());
+        session.queue = barriers;
+        steps.iter().for_each(|item| self.discharge(item));
+        for item in &steps {
+            let step = item.step().expect("the barriers stayed");
+            self.break_streak(cx, id, item.caller.call, step.streak);
+            let verdict = self.verdict(cx, step, error.clone());
+            cx.out.reply(item.caller, verdict);
+        }
+    }
+
+    /// Refuses the queued steps of each session that has a loss to hear of.
+    /// Barriers stay, since each looks for losses when its turn comes.
+    pub fn refuse_steps_after_loss(&mut self, cx: &mut Context) {
+        for id in self.turns.clone() {
+            let Err(error) = self.check_losses(cx, id) else { continue };
+            let session = self.sessions.get_mut(&id).expect("it has a turn");
+            let (steps, barriers) =
+                session.queue.drain(..).partition(|item| matches!(item.job, Job::Step(_)));
+            session.queue = barriers;
+            for item in steps {
+                self.discharge(&item);
+                cx.out.refuse(item.caller, error.clone());
+            }
+        }
+        self.turns.retain(|id| !self.sessions[id].queue.is_empty());
+    }
+
+    /// What to tell an attempt that will not commit, given that another with its key has or still might.
+    pub(super) fn verdict(&self, cx: &Context, step: &Submitted, error: Error) -> Result<Reply, Error> {
+        self.first_outcome(cx, step).unwrap_or_else(|| match self.keys.attempts(step.key) {
+            0 => Err(error),
+            _ => Err(Error::OutcomeUnknown(step.request.key.to_string())),
+        })
+    }
+
+    fn examine(
+        &self,
+        cx: &Context,
+        id: SessionId,
+        submit: Submit,
+        compiled: Option<Arc<Compiled>>,
+    ) -> Result<Submitted, Error> {
+        self.check_access(cx, id)?;
+        let (session, Submit { key, feeds, streak, .. }) = (&self.sessions[&id], submit);
+        let Some(compiled) = compiled else {
+            return Err(Error::Invalid("the step is not compiled on this connection".into()));
+        };
+        if key.len() > KEY_BYTES {
+            return Err(Error::Invalid(format!("a key may have at most {KEY_BYTES} bytes")));
+        }
+        if weight(&feeds) > PAYLOAD_BYTES {
+            return Err(Error::Invalid(format!("a step may be fed at most {} MiB", PAYLOAD_BYTES >> 20)));
+        }
+        compiled.step.check_feeds(&feeds).map_err(Error::StepFailed)?;
+        let run = cx.metadata(self.id).run_id(&session.run);
+        let request = Request { run, key: key.into(), work: compiled.work(&feeds) };
+        let (key, restart_costs) = (KeyHash::of(&request), Default::default());
+        let (planned, rows) = (compiled.clone(), compiled.touched_rows(&feeds));
+        Ok(Submitted { key, compiled, planned, rows, request, feeds, streak, arrived: cx.now, restart_costs })
+    }
+
+    /// Whether a request's step stood before the first loss that its session has yet to hear of. If not, a restore
+    /// has brought back some other use of its key.
+    fn committed_before_loss(&self, cx: &Context, session: SessionId, retry: &Submitted) -> bool {
+        let (state, acknowledged) = (cx.state(self.id), self.sessions[&session].acknowledged);
+        let loss = state.metadata.losses.iter().find(|loss| loss.generation > acknowledged);
+        self.keys.committed(state, retry.key, &retry.request).zip(loss).is_some_and(|((step, _), loss)| {
+            state.history.steps(StepId(step.0 - 1), loss.from).next().is_some_and(|(next, _)| next == step)
+        })
+    }
+
+    /// Checks that a step would commit in its session's order, and that there is room for it.
+    fn check_turn(
+        &self,
+        cx: &Context,
+        budget: Budget,
+        session: SessionId,
+        call: CallId,
+        step: &Submitted,
+    ) -> Result<(), Error> {
+        if let Some(trace) = cx.state(self.id).sessions.get(session) {
+            if let Some(failure) = trace.failure(call) {
+                return Err(Error::StepFailed(failure.clone()));
+            }
+            if trace.has_passed(call) {
+                return Err(Error::Unavailable(
+                    "the step failed, and later ones have gone ahead of it".into(),
+                ));
+            }
+            if trace.is_broken(step.streak, call) {
+                return Err(Error::Unavailable(STREAK_IS_BROKEN.into()));
+            }
+        }
+        let (steps, bytes) = (self.pending_steps, self.pending_bytes);
+        if steps >= cx.settings.queued_steps
+            || (steps > 0 && bytes + weight(&step.feeds) > cx.settings.queued_bytes)
+        {
+            return Err(Error::Overloaded(format!(
+                "{steps} steps with {bytes} bytes of feeds are already waiting"
+            )));
+        }
+        cx.check_usage(self.id, Limit::QueuedSteps, |it| it.queued_steps, steps as u64 + 1)?;
+        budget.check_queued_bytes(cx, weight(&step.feeds) as u64)?;
+        Ok(budget.check_records(cx, 0)?)
+    }
+
+    fn break_streak(&self, cx: &mut Context, session: SessionId, call: CallId, streak: u64) {
+        if !cx.state(self.id).sessions.get(session).is_some_and(|trace| trace.is_broken(streak, call)) {
+            cx.edit(self.id, Edit::Session(session, SessionEdit::BrokeStreak { streak, call }));
+        }
+    }
+}

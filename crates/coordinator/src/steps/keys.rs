@@ -1,0 +1,167 @@
+//! Finds requests by their keys. The ledger's history is the record; this is only an index over it.
+//!
+//! Keys that count upwards share one entry for each stretch of history, so the index hardly grows with the steps.
+
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, HashMap};
+
+use stepwise_ledger::history::Request;
+use stepwise_ledger::packed::split_key;
+use stepwise_ledger::workspace::WorkspaceState;
+use stepwise_protocol::StepId;
+use twox_hash::XxHash3_128;
+
+use crate::sharing::budget::RECORD_COPIES;
+
+/// What an entry in the index takes, and one step in a report of a loss.
+const ENTRY_BYTES: u64 = 100;
+
+/// A key and its run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct KeyHash {
+    /// A hash of all but its number.
+    stem: [u8; 16],
+    number: u64,
+}
+
+/// Keys with consecutive numbers, whose steps are in one stretch and in the same order.
+#[derive(Debug)]
+struct Series {
+    last_number: u64,
+    first_step: StepId,
+    last_step: StepId,
+}
+
+#[derive(Debug, Default)]
+pub struct Keys {
+    /// The steps that stand, by the first key of each series.
+    committed: BTreeMap<KeyHash, Series>,
+    /// How many attempts at each request are queued or running. It is never walked, so nothing depends on its order.
+    pending: HashMap<KeyHash, u32>,
+    /// What the history and this index take in a master. A key that follows the one before counts as one byte.
+    record_bytes: u64,
+}
+
+impl KeyHash {
+    pub fn of(request: &Request) -> Self {
+        let (stem, number) = split_key(&request.key);
+        let stem = XxHash3_128::oneshot(&[&request.run.0.to_le_bytes(), stem.as_bytes()].concat());
+        Self { stem: stem.to_le_bytes(), number }
+    }
+}
+
+impl Keys {
+    pub fn new(state: &WorkspaceState) -> Self {
+        let mut keys = Self::default();
+        keys.reindex(state);
+        keys
+    }
+
+    /// Follows a rollback, which frees the keys of the steps that it undid.
+    pub fn reindex(&mut self, state: &WorkspaceState) {
+        self.committed.clear();
+        self.record_bytes = 0;
+        for (step, request) in state.steps(StepId(0)) {
+            self.commit(state, (KeyHash::of(&request), request.key.len()), step);
+        }
+        // Steps that were undone stay in the history.
+        let whole_history = RECORD_COPIES * state.history.irregular_bytes() as u64;
+        self.record_bytes = self.record_bytes.max(whole_history) + ENTRY_BYTES * state.lost_steps();
+    }
+
+    pub fn record_bytes(&self) -> u64 {
+        self.record_bytes
+    }
+
+    /// Counts something else that a request has left in the ledger.
+    pub fn charge(&mut self, bytes: usize) {
+        self.record_bytes += RECORD_COPIES * bytes as u64;
+    }
+
+    /// Whether a step that stands has used up a key.
+    pub fn is_used(&self, key: KeyHash) -> bool {
+        self.series_of(key).is_some()
+    }
+
+    fn series_of(&self, key: KeyHash) -> Option<(&KeyHash, &Series)> {
+        let nearest = self.committed.range(..=key).next_back();
+        nearest.filter(|(first, series)| first.stem == key.stem && key.number <= series.last_number)
+    }
+
+    /// The step that has used up a request's key, and what it was asked for as.
+    pub fn committed(
+        &self,
+        state: &WorkspaceState,
+        key: KeyHash,
+        retry: &Request,
+    ) -> Option<(StepId, Request)> {
+        let (first, series) = self.series_of(key)?;
+        // The series' other keys take a step each. If no one else's came between, that leaves just one to look at.
+        let earliest = StepId(series.first_step.0 + (key.number - first.number));
+        let latest = StepId(series.last_step.0 - (series.last_number - key.number));
+        let is_it = |(step, it): &(StepId, Request)| {
+            (it.run, &it.key) == (retry.run, &retry.key) && state.is_step(*step)
+        };
+        // A key can be made to have another's hash. It is then taken for a misuse of that key.
+        let duplicate = || Some(series.first_step).zip(state.history.get(series.first_step));
+        let found = state.history.between(earliest, latest).find(is_it).or_else(duplicate);
+        Some(found.expect("the index follows the history"))
+    }
+
+    /// Notes a step that is in the history by now.
+    pub fn commit(&mut self, state: &WorkspaceState, (key, key_bytes): (KeyHash, usize), step: StepId) {
+        if let Some((first, series)) = self.committed.range_mut(..key).next_back()
+            && (first.stem, series.last_number + 1) == (key.stem, key.number)
+            && series.last_step < step
+            && state.history.start_of(step) <= Some(series.first_step)
+        {
+            (series.last_number, series.last_step) = (key.number, step);
+            self.record_bytes += 1;
+        } else {
+            self.record_bytes += ENTRY_BYTES + RECORD_COPIES * key_bytes as u64;
+            self.committed.insert(key, Series { last_number: key.number, first_step: step, last_step: step });
+        }
+    }
+
+    pub fn attempts(&self, key: KeyHash) -> u32 {
+        self.pending.get(&key).copied().unwrap_or(0)
+    }
+
+    pub fn begin_attempt(&mut self, key: KeyHash) {
+        *self.pending.entry(key).or_default() += 1;
+    }
+
+    pub fn end_attempt(&mut self, key: KeyHash) {
+        if let Entry::Occupied(mut attempts) = self.pending.entry(key) {
+            *attempts.get_mut() -= 1;
+            if *attempts.get() == 0 {
+                attempts.remove();
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stepwise_ledger::history::{History, RunId};
+    use stepwise_ledger::workspace::Metadata;
+
+    use super::*;
+
+    #[test]
+    fn keys_that_count_share_entries_and_are_each_found() {
+        let request = |step: u64| {
+            let key = format!("client-{}/batch-{}.parquet", step % 7, step / 7).into();
+            Request { run: RunId(0), key, work: [step as u8; 16] }
+        };
+        let mut history = History::default();
+        (1..=20_000).for_each(|step| history.push(StepId(step), StepId(step - 1), request(step)));
+        let state = WorkspaceState::new(Metadata { head: StepId(20_000), ..Metadata::default() }, history);
+        let keys = Keys::new(&state);
+        assert!(keys.committed.len() < 100, "{}", keys.committed.len());
+        for step in (0..20_100).step_by(13) {
+            let found = keys.committed(&state, KeyHash::of(&request(step)), &request(step));
+            assert_eq!(found, (1..=20_000).contains(&step).then(|| (StepId(step), request(step))));
+        }
+    }
+}

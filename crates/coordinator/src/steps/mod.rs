@@ -1,0 +1,147 @@
+//! The way of a step, from its arrival to its commit.
+//!
+//! A request comes in by its session (`sessions`). A step passes `admission`, which looks it up in `keys`, and waits in
+//! the session's queue. The `sequencer` gives it a ticket and launches it. It is then in the `order`, which says when it
+//! is due, and `commits` puts it in the log. A *barrier* is any other request that needs a place among the steps.
+//!
+//! `cancel` takes one step back, and the end of an epoch takes back all that are running (`epochs`). `aborted_slots` says when a
+//! failed or cancelled step ends the epoch, `suspects` finds the steps that kill their tasks, and `stalls` says which
+//! machines the steps are waiting for.
+
+mod aborted_slots;
+mod admission;
+mod barrier_room;
+mod cancel;
+mod commits;
+mod epochs;
+mod invariants;
+mod keys;
+mod order;
+mod sequencer;
+mod sessions;
+mod stalls;
+mod suspects;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use stepwise_program::MachineId;
+use stepwise_protocol::client::{Request, SessionId};
+use stepwise_protocol::step::Watermark;
+use stepwise_protocol::{PlanId, StepId, StepKey, WorkspaceId};
+
+use self::aborted_slots::AbortedSlots;
+use self::barrier_room::BarrierRoom;
+pub use self::commits::{Committed, Failed, Settled};
+use self::keys::Keys;
+use self::order::Order;
+pub use self::sequencer::Turn;
+pub use self::sessions::Barrier;
+use self::sessions::Session;
+use self::suspects::Suspects;
+use crate::context::Context;
+use crate::outbox::Caller;
+
+/// One workspace's sessions and their queued and running steps, for one term. It changes no other part of the workspace.
+#[derive(Debug)]
+pub struct Steps {
+    id: WorkspaceId,
+    sessions: BTreeMap<SessionId, Session>,
+    /// The sessions with anything in their queues, in the order of their turns.
+    turns: VecDeque<SessionId>,
+    keys: Keys,
+    order: Order,
+    /// The steps that are queued or running, and their feeds.
+    pending_steps: usize,
+    pending_bytes: usize,
+    barrier_room: BarrierRoom,
+    /// Whether something has happened that ends the epoch.
+    is_epoch_broken: bool,
+    suspects: Suspects,
+    aborted_slots: AbortedSlots,
+    /// When a step last committed.
+    committed_at: Duration,
+    /// The watermark that every shard was last sent, and when any was.
+    spread: Watermark,
+    spread_at: Duration,
+}
+
+impl Steps {
+    pub fn new(cx: &Context, id: WorkspaceId) -> Self {
+        Self {
+            id,
+            sessions: BTreeMap::new(),
+            turns: VecDeque::new(),
+            keys: Keys::new(cx.state(id)),
+            order: Order::new(cx.state(id)),
+            pending_steps: 0,
+            pending_bytes: 0,
+            barrier_room: BarrierRoom::default(),
+            is_epoch_broken: false,
+            suspects: Suspects::default(),
+            aborted_slots: AbortedSlots::default(),
+            committed_at: Duration::ZERO,
+            spread: Watermark::default(),
+            spread_at: Duration::ZERO,
+        }
+    }
+
+    /// How many steps are queued or running.
+    pub fn pending_steps(&self) -> usize {
+        self.pending_steps
+    }
+
+    /// The size of their feeds.
+    pub fn pending_bytes(&self) -> usize {
+        self.pending_bytes
+    }
+
+    /// What the history and its index take in a master.
+    pub fn record_bytes(&self) -> u64 {
+        self.keys.record_bytes()
+    }
+
+    /// Everyone whose request is in a session's queue.
+    pub fn queued_callers(&self) -> impl Iterator<Item = Caller> {
+        self.sessions.values().flat_map(|session| &session.queue).map(|item| item.caller)
+    }
+
+    /// How long the oldest running step has run, or zero if none is running.
+    pub fn longest_run(&self, now: Duration) -> Duration {
+        self.order.flights().next().map_or(Duration::ZERO, |flight| now - flight.launched)
+    }
+
+    /// Whether any running step writes anything.
+    pub fn has_writers(&self) -> bool {
+        self.order.flights().any(|flight| !flight.route.writes.is_empty())
+    }
+
+    pub fn is_in_flight(&self, attempt: StepKey) -> bool {
+        self.order.flights().any(|flight| flight.key == attempt)
+    }
+
+    /// Whether some step is running, and all that are running are of this plan.
+    pub fn runs_only(&self, plan: PlanId) -> bool {
+        self.order.running > 0 && self.order.flights().all(|flight| flight.route.plan == plan)
+    }
+
+    /// Whether steps are pending, and none that is running uses this machine.
+    pub fn are_waiting_on(&self, machine: MachineId) -> bool {
+        self.pending_steps > 0 && !self.order.flights().any(|flight| flight.route.has(machine))
+    }
+
+    /// Whether a session has any step or barrier in the order.
+    pub fn has_slots_of(&self, session: SessionId) -> bool {
+        self.order.has_any_of(session)
+    }
+
+    /// Whether such a barrier is in the order, and waits for no other slot.
+    pub fn is_barrier_waiting(&self, is_it: impl Fn(&Request) -> bool) -> bool {
+        self.order.is_waiting(is_it)
+    }
+
+    /// The pins that keep every variable's last committed version.
+    pub fn pins_of_present(&self, cx: &Context) -> Vec<StepId> {
+        self.order.pins_of_present(cx.state(self.id))
+    }
+}

@@ -1,0 +1,329 @@
+//! The steps that are running, and which of them may commit next.
+//!
+//! A step gets a *ticket* when it is launched, which names its attempt and the versions that it writes. It gets its
+//! *number*, its place in the order that clients are told, only when it commits. The two are equal until one step
+//! overtakes another, which it may do if they belong to different sessions and neither writes what the other uses:
+//! running them serially gives the same bits either way round.
+//!
+//! A step that writes nothing may be overtaken even by writers of what it reads. It must then come before them, so it
+//! is given a *reserved number*: its number, set aside at once and filled if it succeeds. Shards keep its versions pinned
+//! meanwhile. If the epoch ends first the number is never used, and the step runs again with a later one.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashSet;
+use stepwise_graph::VariableRef;
+use stepwise_ledger::shard_versions::ShardVersions;
+use stepwise_ledger::workspace::WorkspaceState;
+use stepwise_program::ShardRef;
+use stepwise_protocol::client::{Request, SessionId};
+use stepwise_protocol::coverage::Probe;
+use stepwise_protocol::step::{Failure, Watermark};
+use stepwise_protocol::succession::Successions;
+use stepwise_protocol::{Epoch, ShardId, StepId, StepKey, VariableId, Version};
+use stepwise_tensor::Tensor;
+
+use super::sessions::{Item, Job};
+use crate::plans::Route;
+
+/// The part of the order that has not committed.
+#[derive(Debug, Default)]
+pub struct Order {
+    /// In order of launch.
+    pub slots: VecDeque<Slot>,
+    /// How many of the slots are steps.
+    pub running: usize,
+    /// Whether a step has just been launched. A full window is refilled several at a time, so that the work
+    /// which those steps can do ahead shares its frames and wake-ups.
+    pub filling: bool,
+    /// How many are each session's steps, for the sessions that have any.
+    flying: BTreeMap<SessionId, usize>,
+    /// The versions left by the last running step that writes each variable.
+    tentative: BTreeMap<VariableId, (Version, ShardVersions)>,
+    pub successions: Successions,
+    /// The last ticket given in this epoch.
+    launched: StepId,
+    /// The highest ticket whose commit is durable. For each commit since, its record's position and its ticket.
+    durable: StepId,
+    recorded: VecDeque<(u64, StepId)>,
+}
+
+#[derive(Debug)]
+pub struct Slot {
+    pub item: Item,
+    /// A barrier has none.
+    pub flight: Option<Flight>,
+}
+
+/// One attempt at a step.
+#[derive(Debug)]
+pub struct Flight {
+    pub key: StepKey,
+    pub route: Arc<Route>,
+    pub launched: Duration,
+    pub outcome: Option<Result<Vec<Tensor>, Failure>>,
+    /// The number set aside for it, if it only reads and a writer has overtaken it.
+    pub reserved_number: Option<StepId>,
+}
+
+/// A slot that can be settled now.
+pub struct Due {
+    pub(super) at: usize,
+    /// The slots of the readers that must be seated first, in order.
+    pub(super) readers: Vec<usize>,
+}
+
+/// What the slots that must wait forbid to those behind them.
+#[derive(Default)]
+struct Ahead {
+    sessions: FxHashSet<SessionId>,
+    /// The sessions with a slot that cannot be given a number yet.
+    unnumbered: FxHashSet<SessionId>,
+    /// The variables of those slots.
+    written: FxHashSet<VariableId>,
+    used: FxHashSet<VariableId>,
+    /// The readers that could be seated.
+    readers: Vec<usize>,
+}
+
+impl Order {
+    pub fn new(state: &WorkspaceState) -> Self {
+        Self { durable: state.ticket, ..Self::default() }
+    }
+
+    /// Panics unless the running steps are counted rightly, belong to this epoch, and have ascending tickets.
+    pub fn assert_invariants(&self, epoch: Epoch) {
+        assert_eq!(self.running, self.flights().count(), "the count of running steps is wrong");
+        assert_eq!(self.running, self.flying.values().sum::<usize>(), "the sessions' counts are wrong");
+        assert!(self.flights().all(|flight| flight.key.epoch == epoch), "a step has outlived its epoch");
+        assert!(self.flights().is_sorted_by(|a, b| a.key.ticket < b.key.ticket), "tickets must ascend");
+    }
+
+    pub fn flights(&self) -> impl Iterator<Item = &Flight> {
+        self.slots.iter().filter_map(|slot| slot.flight.as_ref())
+    }
+
+    pub fn has_any_of(&self, session: SessionId) -> bool {
+        self.slots.iter().any(|slot| slot.item.session == session)
+    }
+
+    /// Whether there is such a barrier with nothing of its own session's ahead of it. It then waits for no other slot, so
+    /// they may safely wait for it.
+    pub fn is_waiting(&self, is_it: impl Fn(&Request) -> bool) -> bool {
+        self.slots.iter().enumerate().any(|(at, Slot { item, .. })| {
+            matches!(&item.job, Job::Barrier(request) if is_it(request))
+                && self.slots.range(..at).all(|earlier| earlier.item.session != item.session)
+        })
+    }
+
+    /// How many of a session's steps are running.
+    pub fn running_of(&self, session: SessionId) -> usize {
+        self.flying.get(&session).copied().unwrap_or(0)
+    }
+
+    /// How many sessions have a step running.
+    pub fn sessions_running(&self) -> usize {
+        self.flying.len()
+    }
+
+    /// How many commits are on their way to the log.
+    pub fn undurable(&self) -> usize {
+        self.recorded.len()
+    }
+
+    /// Tickets ascend across epochs too, apart from those of aborted steps, so a variable's versions do.
+    pub fn take_ticket(&mut self, state: &WorkspaceState) -> StepId {
+        self.launched = self.launched.max(state.ticket).next();
+        self.launched
+    }
+
+    /// The versions that a step must read: each variable's, and those of the shards that differ from it. Later steps will
+    /// read what this one writes.
+    ///
+    /// Rule: a read names the version it needs.
+    pub fn take_versions(
+        &mut self,
+        state: &WorkspaceState,
+        route: &Route,
+        written: Version,
+    ) -> (Vec<Version>, Vec<(ShardRef, Version)>) {
+        let (mut versions, mut differing) = (Vec::new(), Vec::new());
+        let latest = |tentative: &BTreeMap<_, (Version, ShardVersions)>, id| {
+            let committed = &state.metadata.catalog[id];
+            tentative
+                .get(id)
+                .cloned()
+                .unwrap_or_else(|| (committed.version, committed.shard_versions.clone()))
+        };
+        for (id, variable) in route.variables.iter().zip((0..).map(VariableRef)) {
+            let (version, of_shards) = latest(&self.tentative, id);
+            versions.push(version);
+            for (index, &own) in (0..).zip(of_shards.as_of(version).unwrap_or_default()) {
+                if own != version && route.uses_shard(ShardId { variable: *id, index }) {
+                    Probe::UsedShardLeftOutOfWrite.hit();
+                    differing.push((ShardRef { variable, index }, own));
+                }
+            }
+        }
+        for id in route.writes.iter() {
+            let of_shards = route.subsets.get(id).map(|subset| {
+                let (before, of_shards) = latest(&self.tentative, id);
+                of_shards.after_write(before, written, subset)
+            });
+            self.tentative.insert(*id, (written, of_shards.unwrap_or_default()));
+        }
+        (versions, differing)
+    }
+
+    pub fn push(&mut self, slot: Slot) {
+        if slot.flight.is_some() {
+            (self.running, self.filling) = (self.running + 1, true);
+            *self.flying.entry(slot.item.session).or_default() += 1;
+        }
+        self.slots.push_back(slot);
+    }
+
+    pub fn remove(&mut self, at: usize) -> Slot {
+        let slot = self.slots.remove(at).expect("the slot is there");
+        if slot.flight.is_some() {
+            self.running -= 1;
+            match self.running_of(slot.item.session) - 1 {
+                0 => self.flying.remove(&slot.item.session),
+                left => self.flying.insert(slot.item.session, left),
+            };
+        }
+        slot
+    }
+
+    /// Takes back every slot, for the end of the epoch.
+    pub fn abort(&mut self) -> VecDeque<Slot> {
+        self.running = 0;
+        self.launched = StepId(0);
+        self.flying.clear();
+        self.tentative.clear();
+        self.successions = Successions::default();
+        std::mem::take(&mut self.slots)
+    }
+
+    /// Notes that this ticket's commit will be durable with the record at this position.
+    pub fn note_recorded(&mut self, position: u64, ticket: StepId) {
+        self.recorded.push_back((position, ticket));
+    }
+
+    pub fn note_durable(&mut self, is_durable: impl Fn(u64) -> bool) {
+        while let Some((_, ticket)) = self.recorded.pop_front_if(|(at, _)| is_durable(*at)) {
+            self.durable = self.durable.max(ticket);
+        }
+    }
+
+    /// What shards may forget, given the other pins that are held.
+    pub fn watermark(&self, pins: impl Iterator<Item = StepId>, saving: Vec<StepId>) -> Watermark {
+        let running =
+            self.flights().map(|flight| flight.key.ticket).take_while(|&ticket| ticket <= self.durable);
+        let recorded =
+            self.recorded.iter().map(|&(_, ticket)| ticket).filter(|&ticket| ticket < self.durable);
+        // Rule: a reader that has been overtaken still reads the versions that it was launched with.
+        let seated = self.slots.iter().filter(|slot| slot.is_out_of_the_way());
+        let seated = seated.filter_map(|slot| Some(slot.flight.as_ref()?.key.ticket));
+        let mut pins: Vec<_> = pins.chain(seated).collect();
+        pins.sort_unstable();
+        pins.dedup();
+        Watermark {
+            committed: self.durable,
+            open: running.chain(recorded).collect(),
+            pins,
+            saving,
+            restore_point: None,
+        }
+    }
+
+    /// The pins that keep every variable's last committed version: a variable that an overtaken step writes is
+    /// still as it was before that step.
+    pub fn pins_of_present(&self, state: &WorkspaceState) -> Vec<StepId> {
+        let writers = self.flights().filter(|flight| !flight.route.writes.is_empty());
+        let overtaken = writers.map(|flight| flight.key.ticket).filter(|&ticket| ticket < state.ticket);
+        overtaken.map(|ticket| StepId(ticket.0 - 1)).chain([state.ticket]).collect()
+    }
+
+    /// The first slot whose outcome is known and final.
+    ///
+    /// Rule: a step commits only when every live copy of every shard has staged it, its fetches are in hand, and
+    /// the steps that must come before it have their numbers. The root's report of `Staged` speaks for every
+    /// machine of the plan.
+    pub fn next_due(&self, can_perform: impl Fn(&Item) -> bool) -> Option<Due> {
+        let is_over = |slot: &Slot| {
+            let has_outcome = |flight: &Flight| flight.outcome.is_some() && !slot.item.is_aborted_slot();
+            slot.flight.as_ref().map_or_else(|| can_perform(&slot.item), has_outcome)
+        };
+        let first = self.slots.front()?;
+        if is_over(first) {
+            return Some(Due { at: 0, readers: Vec::new() });
+        }
+        let last =
+            self.slots.iter().rposition(|slot| slot.item.session != first.item.session && is_over(slot))?;
+        let mut ahead = Ahead::default();
+        for (at, slot) in self.slots.range(..=last).enumerate() {
+            let is_clear = slot.flight.as_ref().is_none_or(|flight| ahead.allows(&flight.route));
+            if is_clear && is_over(slot) && !ahead.sessions.contains(&slot.item.session) {
+                return Some(Due { at, readers: self.readers_before(slot, ahead.readers) });
+            }
+            ahead.add(at, slot, is_clear);
+        }
+        None
+    }
+
+    /// Those of `readers` that read what the slot writes, and any before them in their sessions.
+    fn readers_before(&self, slot: &Slot, mut readers: Vec<usize>) -> Vec<usize> {
+        let Some(Flight { route, outcome: Some(Ok(_)), .. }) = &slot.flight else { return Vec::new() };
+        let mut sessions = FxHashSet::default();
+        readers.reverse();
+        readers.retain(|&at| {
+            let Slot { item, flight } = &self.slots[at];
+            let mut reads = flight.iter().flat_map(|flight| &flight.route.variables);
+            if reads.any(|variable| route.writes.contains(variable)) {
+                sessions.insert(item.session);
+            }
+            sessions.contains(&item.session)
+        });
+        readers.reverse();
+        readers
+    }
+}
+
+impl Slot {
+    /// Whether it is a reader that needs no number before a writer takes one: it has a reserved number, or will never commit.
+    fn is_out_of_the_way(&self) -> bool {
+        let flight = self.flight.as_ref();
+        flight.is_some_and(|flight| {
+            flight.reserved_number.is_some()
+                || (self.item.is_aborted_slot() && flight.route.writes.is_empty())
+        })
+    }
+}
+
+impl Ahead {
+    /// Rule: a step overtakes another only if neither writes what the other uses.
+    fn allows(&self, route: &Route) -> bool {
+        !route.variables.iter().any(|variable| self.written.contains(variable))
+            && !route.writes.iter().any(|variable| self.used.contains(variable))
+    }
+
+    fn add(&mut self, at: usize, slot @ Slot { item, flight }: &Slot, is_clear: bool) {
+        self.sessions.insert(item.session);
+        match flight {
+            _ if slot.is_out_of_the_way() => {}
+            Some(Flight { route, .. })
+                if route.writes.is_empty() && is_clear && !self.unnumbered.contains(&item.session) =>
+            {
+                self.readers.push(at)
+            }
+            _ => {
+                self.unnumbered.insert(item.session);
+                self.written.extend(flight.iter().flat_map(|flight| flight.route.writes.iter()));
+                self.used.extend(flight.iter().flat_map(|flight| &flight.route.variables));
+            }
+        }
+    }
+}

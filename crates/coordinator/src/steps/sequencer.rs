@@ -1,0 +1,285 @@
+//! Gives sessions their turns, and launches their steps.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stepwise_graph::Step;
+use stepwise_protocol::client::{Error, Request, SessionId};
+use stepwise_protocol::control::Command;
+use stepwise_protocol::step::{Launch, Watermark};
+use stepwise_protocol::{StepId, StepKey, TraceId};
+use stepwise_tensor::Tensor;
+
+use super::Steps;
+use super::keys::KeyHash;
+use super::order::{Flight, Slot};
+use super::sessions::{Barrier, Item, Job, Submitted};
+use crate::context::Context;
+use crate::outbox::Caller;
+use crate::planner::Fingerprint;
+use crate::plans::{Compiled, Route, TouchedRows};
+use crate::shards::Shards;
+use crate::snapshots::Snapshots;
+use crate::wait::Wait;
+
+/// How many windows of commits may be on their way to the log, for each session. Shards keep them all, to undo.
+const WINDOWS_AHEAD_OF_LOG: usize = 3;
+/// However many sessions there are, neither those nor the running steps take more windows than this.
+const MOST_WINDOWS: usize = 32;
+/// How often the watermark goes to every shard, for those that no launch reaches.
+const SPREAD_EVERY: Duration = Duration::from_secs(1);
+/// Feeds of this size can hold up a ping that follows them.
+const BULK_BYTES: usize = 128 << 10;
+
+/// What came of a session's turn.
+pub enum Turn {
+    Taken,
+    Passed,
+    /// Its step must run alone or go first, so no other may start.
+    Held,
+}
+
+impl Steps {
+    /// Has workspaces of lower priority give way, for as long as this one is busy.
+    pub fn claim_precedence(&self, cx: &mut Context) {
+        if let Some(flight) = self.order.slots.back().and_then(|slot| slot.flight.as_ref()) {
+            cx.precedence.note_busy(self.id, cx.priority(self.id), flight.route.footprint(), cx.now);
+        }
+    }
+
+    /// How many sessions have anything in their queues.
+    pub fn sessions_waiting(&self) -> usize {
+        self.turns.len()
+    }
+
+    /// The session at this place in the order of turns.
+    pub fn session_at(&self, place: usize) -> Option<SessionId> {
+        self.turns.get(place).copied()
+    }
+
+    /// Sends a session that has taken its turn to the back.
+    pub fn end_turn(&mut self, id: SessionId) {
+        self.turns.retain(|&session| session != id);
+        if !self.sessions[&id].queue.is_empty() {
+            self.turns.push_back(id);
+        }
+    }
+
+    /// Tells every shard what it may forget, when that has changed.
+    pub fn spread_watermark(&mut self, cx: &mut Context, shards: &Shards, snapshots: &Snapshots) {
+        let watermark = self.watermark(cx, snapshots);
+        if watermark != self.spread && cx.now - self.spread_at >= SPREAD_EVERY {
+            let epoch = cx.state(self.id).epoch;
+            let mut reached_all = true;
+            // Launches carry it, so while steps flow this costs the leader no message.
+            let lately = self.order.flights().last().filter(|flight| cx.now - flight.launched < SPREAD_EVERY);
+            for machine in shards.holders() {
+                if shards.has_entered(machine) && !lately.is_some_and(|flight| flight.route.has(machine)) {
+                    cx.command_at_once(machine, Command::Advance(self.id, epoch, watermark.clone()));
+                } else {
+                    reached_all = false;
+                }
+            }
+            self.spread_at = cx.now;
+            if reached_all {
+                self.spread = watermark;
+            }
+        }
+    }
+
+    /// Notes that some machine may have missed the last watermark.
+    pub fn spread_again(&mut self) {
+        self.spread = Watermark::default();
+    }
+
+    /// A pin is taken when its step is the last to have committed, so no watermark passes it before.
+    fn watermark(&self, cx: &Context, snapshots: &Snapshots) -> Watermark {
+        let (saving, others) = snapshots.pins_by_kind();
+        let restore_point = Some(cx.state(self.id).saving.restore_point());
+        Watermark { restore_point, ..self.order.watermark(others, saving) }
+    }
+
+    /// The barrier at the front of a session's queue, if that is what is there.
+    pub fn next_barrier(&self, id: SessionId) -> Option<(Caller, &Request)> {
+        let item = self.sessions[&id].queue.front()?;
+        Some((item.caller, item.barrier()?))
+    }
+
+    /// Moves a session's next barrier into the order. But one that is ready, and has nothing of its own session's to wait for,
+    /// goes ahead of the steps that are running: it is given to the caller to perform.
+    pub fn place_barrier(&mut self, id: SessionId, is_ready: bool) -> Option<Barrier> {
+        let item = self.next_of(id);
+        if self.order.has_any_of(id) || !is_ready {
+            self.order.push(Slot { item, flight: None });
+            return None;
+        }
+        self.awaited_barrier(item)
+    }
+
+    /// Ends a session's turn early if it has no step, is behind with its replies, or is retrying a step that has committed.
+    pub fn skip_turn(&mut self, cx: &mut Context, id: SessionId) -> Option<Turn> {
+        let Some(step) = self.sessions[&id].queue.front().and_then(Item::step) else {
+            return Some(Turn::Taken);
+        };
+        if self.sessions[&id].is_behind {
+            return Some(Turn::Passed);
+        }
+        let outcome = self.first_outcome(cx, step)?;
+        let item = self.next_of(id);
+        self.discharge(&item);
+        cx.out.reply(item.caller, outcome);
+        Some(Turn::Taken)
+    }
+
+    /// Has `choose` pick the plan for a session's next step, from its graph, its rows and its feeds.
+    pub fn choose_plan(
+        &mut self,
+        id: SessionId,
+        choose: impl FnOnce(&Arc<Compiled>, &mut TouchedRows, &[Tensor]) -> Arc<Compiled>,
+    ) -> Fingerprint {
+        let next = self.sessions.get_mut(&id).and_then(|session| session.queue.front_mut());
+        let Some(Item { job: Job::Step(step), .. }) = next else { unreachable!("a step has its turn") };
+        step.planned = choose(&step.compiled, &mut step.rows, &step.feeds);
+        step.planned.fingerprint
+    }
+
+    /// Whether a session's next step has been restarted so often that others must wait for it to be launched first.
+    pub fn goes_first(&self, id: SessionId, now: Duration) -> bool {
+        self.front_step(id).restart_costs.has_head_start(now)
+    }
+
+    /// Launches a session's next step on a plan that is ready, and says whether it continues a succession. If it cannot be
+    /// launched yet, gives what has come of the turn instead. `trace` gives the trace that an attempt belongs to.
+    pub fn launch_next(
+        &mut self,
+        cx: &mut Context,
+        id: SessionId,
+        route: &Arc<Route>,
+        most_in_flight: usize,
+        snapshots: &Snapshots,
+        trace: impl FnOnce(StepKey, &Step) -> Option<TraceId>,
+    ) -> Result<bool, Turn> {
+        let key = self.front_step(id).key;
+        let of_plan = || self.order.flights().filter(|flight| flight.route.plan == route.plan).count();
+        if !self.has_room(cx, id, route) || of_plan() >= most_in_flight || self.is_running(key) {
+            return Err(Turn::Passed);
+        }
+        let outranked = cx.precedence.outranked(cx.priority(self.id), route.footprint());
+        if outranked.is_some() && (self.order.running_of(id) > 0 || !cx.precedence.admits(self.id, cx.now)) {
+            return Err(Turn::Passed);
+        }
+        if self.needs_trial(cx, key) {
+            if self.order.running > 0 || cx.trial.is_some() {
+                return Err(Turn::Held);
+            }
+            cx.trial = Some(self.id);
+        }
+        let item = self.next_of(id);
+        let (flight, has_predecessor) =
+            self.launch(cx, item.step().expect("it was a step"), route.clone(), snapshots, trace);
+        outranked.inspect(|&width| cx.precedence.launched(flight.key, width, cx.now));
+        self.suspects.note_launch(key);
+        self.order.push(Slot { item, flight: Some(flight) });
+        Ok(has_predecessor)
+    }
+
+    /// Notes that no session can take another turn just now, so that a full window is next refilled several steps at a time.
+    pub fn stop_filling(&mut self) {
+        self.order.filling = false;
+    }
+
+    /// Has a session's next step wait, or fails it if waiting will not help or has gone on for too long.
+    pub fn wait_or_fail(&mut self, cx: &mut Context, id: SessionId, wait: Wait) -> Turn {
+        let item = self.sessions.get_mut(&id).and_then(|session| session.queue.front_mut());
+        match item.expect("a step is waiting").patience.wait_or_fail(wait, cx) {
+            None => return Turn::Passed,
+            // A machine may join, and make room for the next step, just after this one has found none.
+            Some(
+                error
+                @ (Error::Unavailable(_) | Error::Checkpoint(_) | Error::Placement(_) | Error::Limit(_)),
+            ) => self.fail_queued_steps(cx, id, &error),
+            Some(error) => {
+                let item = self.next_of(id);
+                self.discharge(&item);
+                let verdict = self.verdict(cx, item.step().expect("it was a step"), error);
+                cx.out.reply(item.caller, verdict);
+            }
+        }
+        Turn::Taken
+    }
+
+    fn front_step(&self, id: SessionId) -> &Submitted {
+        self.sessions[&id].queue.front().and_then(Item::step).expect("a step has its turn")
+    }
+
+    fn next_of(&mut self, id: SessionId) -> Item {
+        self.sessions.get_mut(&id).and_then(|session| session.queue.pop_front()).expect("it has its turn")
+    }
+
+    /// The highest number that the running steps and one more could take.
+    pub fn highest_next_number(&self, cx: &Context) -> StepId {
+        StepId(cx.metadata(self.id).committed.0 + self.order.running as u64 + 1)
+    }
+
+    /// A retry waits for the attempt in flight, and then finds its outcome.
+    fn is_running(&self, key: KeyHash) -> bool {
+        let mut running = self.order.slots.iter().filter_map(|slot| slot.item.step());
+        self.keys.attempts(key) > 1 && running.any(|step| step.key == key)
+    }
+
+    /// Each session has a share of its own, so that another's long steps cannot keep it waiting.
+    fn has_room(&self, cx: &Context, session: SessionId, route: &Route) -> bool {
+        let (order, window) = (&self.order, cx.settings.in_flight);
+        let own = order.running_of(session);
+        let share = (2 * window / (order.sessions_running() + usize::from(own == 0))).max(1);
+        let slack = if order.filling { 1 } else { burst(window, route) };
+        cx.trial != Some(self.id)
+            // It waits for the answers to all that has committed, and would never catch up with a busy session.
+            && !order.is_waiting(|request| matches!(request, Request::DropWorkspace))
+            && own + slack <= window
+            && (own < share || order.running + slack <= 2 * window)
+            && order.running < MOST_WINDOWS * window
+            && order.undurable() < window * MOST_WINDOWS.min(WINDOWS_AHEAD_OF_LOG * self.sessions.len())
+    }
+
+    /// A launch need not wait for the log: its machines have acknowledged the epoch, which they heard of only
+    /// once it was durable, and so is its watermark.
+    fn launch(
+        &mut self,
+        cx: &mut Context,
+        step: &Submitted,
+        route: Arc<Route>,
+        snapshots: &Snapshots,
+        trace: impl FnOnce(StepKey, &Step) -> Option<TraceId>,
+    ) -> (Flight, bool) {
+        let state = cx.state(self.id);
+        let key = StepKey { workspace: self.id, epoch: state.epoch, ticket: self.order.take_ticket(state) };
+        let (versions, shard_versions) = self.order.take_versions(state, &route, key.version());
+        let is_written = |variable: &_| route.writes.contains(variable);
+        let predecessors =
+            self.order.successions.extend(key, route.plan, &route.variables, &versions, is_written);
+        let has_predecessor = !predecessors.is_empty();
+        let trace = trace(key, &step.compiled.step);
+        let launch = Launch {
+            key,
+            plan: route.plan,
+            versions,
+            shard_versions,
+            predecessors,
+            watermark: self.watermark(cx, snapshots),
+            priority: cx.priority(self.id),
+            tenant: cx.tenancy(self.id),
+            trace,
+        };
+        if step.feeds.iter().map(|feed| feed.bytes().len()).sum::<usize>() >= BULK_BYTES {
+            cx.health.note_bulk(route.root);
+        }
+        cx.command_at_once(route.root, Command::Launch(launch, step.feeds.clone()));
+        (Flight { key, route, launched: cx.now, outcome: None, reserved_number: None }, has_predecessor)
+    }
+}
+
+/// How many steps refill a full window at a time: half of it, if the rest is twice what keeps the workers busy.
+fn burst(window: usize, route: &Route) -> usize {
+    window.div_ceil(if 4.0 * route.overlap <= window as f64 { 2 } else { 4 })
+}

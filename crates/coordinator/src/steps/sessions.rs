@@ -1,0 +1,270 @@
+//! Open sessions, and the requests that wait in them for a place in the order.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use stepwise_ledger::change::{Edit, SessionEdit};
+use stepwise_ledger::history;
+use stepwise_protocol::Generation;
+use stepwise_protocol::client::{Error, Loss, Open, Reply, Request, SessionId};
+use stepwise_tensor::Tensor;
+
+use super::Steps;
+use super::aborted_slots::RestartCosts;
+use super::barrier_room::BarrierPermit;
+use super::keys::KeyHash;
+use crate::context::Context;
+use crate::io::ConnectionId;
+use crate::outbox::Caller;
+use crate::plans::{Compiled, TouchedRows};
+use crate::wait::Patience;
+
+/// A session on its newest connection.
+#[derive(Debug)]
+pub struct Session {
+    pub connection: ConnectionId,
+    pub user: Option<String>,
+    pub run: String,
+    pub acknowledged: Generation,
+    pub queue: VecDeque<Item>,
+    /// Whether replies are piling up for it. More steps would only add their fetches to the pile.
+    pub is_behind: bool,
+    /// Whether anything has been queued on this connection.
+    has_queued: bool,
+    /// The keys that a newer session of its run has cancelled, and that it has not asked for since.
+    pub(super) withdrawn: VecDeque<KeyHash>,
+}
+
+/// A request that takes a place in the order.
+#[derive(Debug)]
+pub struct Item {
+    pub session: SessionId,
+    pub caller: Caller,
+    pub patience: Patience,
+    pub job: Job,
+    /// A barrier's room in the workspace, which it holds for as long as it waits.
+    pub _permit: Option<BarrierPermit>,
+}
+
+#[derive(Debug)]
+pub enum Job {
+    Step(Submitted),
+    /// Anything else. It has no number, and happens between two commits.
+    Barrier(Request),
+    /// What a failed or cancelled step leaves in its slot, until the epoch ends. It is never queued.
+    AbortedSlot,
+}
+
+#[derive(Debug)]
+pub struct Submitted {
+    pub compiled: Arc<Compiled>,
+    /// The same, or the variant for just the shards that it touches. Its last attempt ran on the plan of this.
+    pub planned: Arc<Compiled>,
+    pub rows: TouchedRows,
+    pub request: history::Request,
+    pub key: KeyHash,
+    /// Kept until it commits, in case it has to be launched again.
+    pub feeds: Vec<Tensor>,
+    pub streak: u64,
+    pub arrived: Duration,
+    pub restart_costs: RestartCosts,
+}
+
+/// A request other than a step, whose place in the order has come.
+#[derive(Debug)]
+pub struct Barrier {
+    pub session: SessionId,
+    pub caller: Caller,
+    pub request: Request,
+}
+
+impl Item {
+    pub fn step(&self) -> Option<&Submitted> {
+        match &self.job {
+            Job::Step(step) => Some(step),
+            Job::Barrier(_) | Job::AbortedSlot => None,
+        }
+    }
+
+    pub fn barrier(&self) -> Option<&Request> {
+        if let Job::Barrier(request) = &self.job { Some(request) } else { None }
+    }
+
+    pub fn is_aborted_slot(&self) -> bool {
+        matches!(self.job, Job::AbortedSlot)
+    }
+}
+
+impl Steps {
+    /// Checks that this is a session's newest attempt to connect.
+    pub fn check_attempt(&self, cx: &Context, open: &Open) -> Result<(), Error> {
+        // The log has the attempt, so a connection that its client gave up cannot come alive at a later leader.
+        if cx.state(self.id).sessions.get(open.session).is_some_and(|trace| trace.attempt > open.attempt) {
+            return Err(Error::Invalid("the session has a newer connection".into()));
+        }
+        Ok(())
+    }
+
+    pub fn check_run(&self, cx: &Context, run: &str) -> Result<(), Error> {
+        if cx.metadata(self.id).has_ended(run) {
+            return Err(Error::Invalid(format!(
+                "the run '{run}' has ended, and its keys are no longer good"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Opens a session that has no connection and nothing in the order, and answers its client.
+    pub fn open(&mut self, cx: &mut Context, caller: Caller, open: &Open, user: Option<String>) {
+        let metadata = cx.metadata(self.id);
+        let runs = metadata.runs.get(&open.run).map_or(metadata.last_loss(), |run| run.acknowledged);
+        let acknowledged = open.generation.unwrap_or(runs).min(metadata.last_loss());
+        cx.edit(self.id, Edit::Session(open.session, SessionEdit::Opened { attempt: open.attempt }));
+        let (connection, run) = (caller.connection, open.run.clone());
+        let (queue, is_behind, has_queued, withdrawn) = Default::default();
+        let session =
+            Session { connection, user, run, acknowledged, queue, is_behind, has_queued, withdrawn };
+        self.sessions.insert(open.session, session);
+        let masters = cx.leadership.masters.clone();
+        cx.out.reply_after_log(caller, Ok(Reply::Opened { generation: acknowledged, masters }));
+    }
+
+    /// Forgets what waits in a session, and takes back its running steps.
+    pub fn close(&mut self, cx: &Context, id: SessionId) {
+        let queue = self.sessions.remove(&id).into_iter().flat_map(|session| session.queue);
+        queue.for_each(|item| self.discharge(&item));
+        self.turns.retain(|&session| session != id);
+        self.cancel_orphans(cx, id);
+    }
+
+    pub fn note_backlog(&mut self, id: SessionId, connection: ConnectionId, is_behind: bool) {
+        if let Some(session) = self.sessions.get_mut(&id).filter(|session| session.connection == connection) {
+            session.is_behind = is_behind;
+        }
+    }
+
+    /// A session's connection, if it is open.
+    pub fn connection_of(&self, id: SessionId) -> Option<ConnectionId> {
+        self.sessions.get(&id).map(|session| session.connection)
+    }
+
+    pub fn is_open_on(&self, id: SessionId, connection: ConnectionId) -> bool {
+        self.connection_of(id) == Some(connection)
+    }
+
+    pub fn run_of(&self, id: SessionId) -> &str {
+        &self.sessions[&id].run
+    }
+
+    /// Whether a session has queued anything on its present connection.
+    pub fn has_queued(&self, id: SessionId) -> bool {
+        self.sessions[&id].has_queued
+    }
+
+    /// Queues a request that must happen between two commits.
+    pub fn queue_barrier(
+        &mut self,
+        cx: &Context,
+        session: SessionId,
+        caller: Caller,
+        request: Request,
+    ) -> Result<(), Error> {
+        let permit = self.barrier_room.admit(&request)?;
+        let (patience, job) = (Patience::new(cx.now), Job::Barrier(request));
+        self.enqueue(Item { session, caller, patience, job, _permit: Some(permit) });
+        Ok(())
+    }
+
+    /// The barrier in an item, unless its connection has closed.
+    pub(super) fn awaited_barrier(&self, Item { session, caller, job, .. }: Item) -> Option<Barrier> {
+        let Job::Barrier(request) = job else { return None };
+        self.is_open_on(session, caller.connection).then_some(Barrier { session, caller, request })
+    }
+
+    pub(super) fn enqueue(&mut self, item: Item) {
+        let Session { queue, has_queued, .. } =
+            self.sessions.get_mut(&item.session).expect("only an open session queues");
+        *has_queued = true;
+        if queue.is_empty() {
+            self.turns.push_back(item.session);
+        }
+        queue.push_back(item);
+    }
+
+    /// Checks that a session may still use the workspace.
+    pub fn check_access(&self, cx: &Context, id: SessionId) -> Result<(), Error> {
+        let (metadata, session) = (cx.metadata(self.id), &self.sessions[&id]);
+        if !metadata.admits(session.user.as_deref()) {
+            Err(Error::Denied(format!("the workspace '{}' is no longer shared with you", metadata.name)))
+        } else {
+            self.check_run(cx, &session.run)
+        }
+    }
+
+    /// Checks that a session knows of every loss.
+    pub fn check_losses(&self, cx: &Context, id: SessionId) -> Result<(), Error> {
+        let (state, acknowledged) = (cx.state(self.id), self.sessions[&id].acknowledged);
+        if state.metadata.is_stale(acknowledged) {
+            Err(Error::StepsLost(self.losses_for(cx, id, acknowledged)))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// The losses after a generation, as they concern a session's run now.
+    pub fn losses_for(&self, cx: &Context, id: SessionId, after: Generation) -> Vec<Loss> {
+        let state = cx.state(self.id);
+        let run = state.metadata.run_id(&self.sessions[&id].run);
+        state.losses_since(after, |request| request.run == run && !self.keys.is_used(KeyHash::of(request)))
+    }
+
+    /// Notes that a session has heard of the losses up to a generation. Says whether that is new for its run.
+    #[must_use]
+    pub fn acknowledge(
+        &mut self,
+        cx: &mut Context,
+        id: SessionId,
+        caller: Caller,
+        generation: Generation,
+    ) -> bool {
+        let session = self.sessions.get_mut(&id).expect("the session is open");
+        let generation = generation.min(cx.metadata(self.id).last_loss());
+        if cx.metadata(self.id).is_stale(session.acknowledged) {
+            // An earlier step whose `StepsLost` went astray must not run when it is sent again.
+            cx.edit(self.id, Edit::Session(id, SessionEdit::Passed(caller.call)));
+        }
+        session.acknowledged = session.acknowledged.max(generation);
+        let is_new =
+            cx.metadata(self.id).runs.get(&session.run).is_some_and(|run| run.acknowledged < generation);
+        if is_new {
+            cx.edit(self.id, Edit::Acknowledge(session.run.clone(), generation));
+        }
+        is_new
+    }
+
+    /// For a request that must not be repeated: the generation that it left, if it has been sent before.
+    pub fn already_did(
+        &self,
+        cx: &Context,
+        session: SessionId,
+        caller: Caller,
+    ) -> Result<Option<Generation>, Error> {
+        let trace = cx.state(self.id).sessions.get(session);
+        if let Some((_, generation)) =
+            trace.and_then(|trace| trace.did).filter(|(call, _)| *call == caller.call)
+        {
+            return Ok(Some(generation));
+        }
+        self.check_losses(cx, session)?;
+        if trace.is_some_and(|trace| trace.has_passed(caller.call)) {
+            return Err(Error::Unavailable("later requests have gone ahead of this one".into()));
+        }
+        Ok(None)
+    }
+
+    pub fn check_owner(&self, cx: &Context, session: SessionId) -> Result<(), Error> {
+        let is_owner = cx.metadata(self.id).is_owner(self.sessions[&session].user.as_deref());
+        if is_owner { Ok(()) } else { Err(Error::Denied("only the workspace's owner may do that".into())) }
+    }
+}

@@ -1,0 +1,197 @@
+//! The requests that happen between two commits.
+
+use stepwise_ledger::change::{Edit, SessionEdit};
+use stepwise_protocol::client::{Error, Reply, Request, SessionId};
+use stepwise_protocol::coverage::Probe;
+use stepwise_protocol::{Generation, StepId};
+
+use super::Workspace;
+use crate::context::Context;
+use crate::outbox::Caller;
+use crate::settings::NAME_BYTES;
+use crate::snapshots::{Purpose, describe_variables};
+use crate::steps::Barrier;
+
+const HISTORY_PAGE: usize = 16_384;
+const USERS_SHARED_WITH: usize = 4096;
+
+/// An answer, or none if it will be given later.
+type Outcome = Result<Option<Reply>, Error>;
+
+impl Workspace {
+    /// A variable cannot be dropped from under a save, nor the workspace from under the answers to its steps.
+    ///
+    /// Rule: no save begins while a variable's drop is waiting, or saves that overlap would starve it.
+    pub(super) fn can_perform(&self, cx: &Context, request: &Request) -> bool {
+        match request {
+            Request::DropVariable(name) => {
+                !cx.metadata(self.id).variable(name).is_some_and(|(id, _)| self.snapshots.is_saving(id))
+            }
+            Request::Save | Request::SaveFull | Request::Reshard(_) => {
+                !self.steps.is_barrier_waiting(|request| matches!(request, Request::DropVariable(_)))
+            }
+            Request::DropWorkspace => self.durability.is_all_told(cx),
+            _ => true,
+        }
+    }
+
+    pub(super) fn perform(&mut self, cx: &mut Context, Barrier { session, caller, request }: Barrier) {
+        if let Some(reply) = self.outcome_of(cx, session, caller, request).transpose() {
+            cx.out.reply(caller, reply);
+        }
+    }
+
+    fn outcome_of(
+        &mut self,
+        cx: &mut Context,
+        session: SessionId,
+        caller: Caller,
+        request: Request,
+    ) -> Outcome {
+        self.steps.check_access(cx, session)?;
+        let state = cx.state(self.id);
+        Ok(Some(match request {
+            // Rule: the history lists no reader that a lost log would take out of it again.
+            Request::History(after) if state.has_unpublished_reader() => {
+                Probe::HistoryAwaitedManifest.hit();
+                let page = Reply::History(self.history_page(cx, after));
+                self.durability.reply_when_published(cx, caller, page);
+                return Ok(None);
+            }
+            Request::History(after) => Reply::History(self.history_page(cx, after)),
+            Request::Losses => Reply::Losses(self.steps.losses_for(cx, session, Generation(0))),
+            Request::Checkpoints => {
+                Reply::Checkpoints(state.metadata.checkpoints.iter().map(|c| c.summary()).collect())
+            }
+            Request::Variables => Reply::Variables(describe_variables(cx, self.id)),
+            Request::Pin => {
+                self.steps.check_losses(cx, session)?;
+                self.snapshots.pin(cx, caller, &self.steps.pins_of_present(cx))?
+            }
+            Request::Save => return self.save(cx, session, caller, Purpose::Checkpoint),
+            Request::SaveFull => {
+                self.steps.check_losses(cx, session)?;
+                self.snapshots.save_in_full(cx, session, caller, &self.steps.pins_of_present(cx))?;
+                return Ok(None);
+            }
+            Request::Scrub => {
+                self.snapshots.request_scrub(caller, cx.now);
+                return Ok(None);
+            }
+            Request::Restore(checkpoint) => return self.restore(cx, session, caller, &checkpoint, &[]),
+            Request::RestoreOnto(id, counts) => return self.restore(cx, session, caller, &id, &counts),
+            Request::Reshard(counts) => return self.reshard(cx, session, caller, counts),
+            Request::DropVariable(name) => return self.drop_variable(cx, session, caller, &name),
+            Request::Share(users) => return self.share(cx, session, caller, users),
+            Request::EndRun => {
+                let run = self.steps.run_of(session);
+                if !cx.metadata(self.id).runs.contains_key(run) {
+                    cx.edit(self.id, Edit::BeginRun(run.into()));
+                }
+                cx.edit(self.id, Edit::EndRun(run.into()));
+                self.durability.note_change();
+                Reply::Done
+            }
+            Request::DropWorkspace => {
+                self.steps.check_owner(cx, session)?;
+                self.dropped_by = Some(caller);
+                return Ok(None);
+            }
+            _ => unreachable!("no other request is queued as a barrier"),
+        }))
+    }
+
+    fn history_page(&self, cx: &Context, after: StepId) -> Vec<(StepId, String)> {
+        let steps = cx.state(self.id).steps(after).take(HISTORY_PAGE);
+        steps.map(|(step, request)| (step, request.key.into())).collect()
+    }
+
+    fn save(&mut self, cx: &mut Context, session: SessionId, caller: Caller, purpose: Purpose) -> Outcome {
+        self.steps.check_losses(cx, session)?;
+        self.snapshots.save(cx, session, caller, purpose, &self.steps.pins_of_present(cx))?;
+        Ok(None)
+    }
+
+    /// Repeating it changes nothing, so it need not be remembered.
+    fn reshard(
+        &mut self,
+        cx: &mut Context,
+        session: SessionId,
+        caller: Caller,
+        counts: Vec<(String, u32)>,
+    ) -> Outcome {
+        self.steps.check_losses(cx, session)?;
+        if self.shards.check_reshard(cx, &counts)? {
+            return self.save(cx, session, caller, Purpose::Reshard(counts));
+        }
+        self.durability.reply_when_published(cx, caller, Reply::Done);
+        Ok(None)
+    }
+
+    fn restore(
+        &mut self,
+        cx: &mut Context,
+        session: SessionId,
+        caller: Caller,
+        id: &str,
+        counts: &[(String, u32)],
+    ) -> Outcome {
+        let generation = match self.steps.already_did(cx, session, caller)? {
+            Some(generation) => generation,
+            None => {
+                let Some(state) =
+                    cx.metadata(self.id).checkpoints.iter().find(|state| state.summary().id == id)
+                else {
+                    return Err(Error::Checkpoint(format!(
+                        "there is no checkpoint '{id}', or it is no longer kept"
+                    )));
+                };
+                if let Some(part) = cx.state(self.id).saving.damage_in(state) {
+                    let why = format!(
+                        "the checkpoint '{id}' cannot be restored, so nothing has changed: {}",
+                        part.reason
+                    );
+                    return Err(Error::Checkpoint(why));
+                }
+                let state = state.clone();
+                self.budget().check_records(cx, 0)?;
+                self.shards.divide_for_restore(cx, &state, counts)?;
+                self.roll_back(cx, Some(state.serial), Some(format!("the checkpoint '{id}' was restored")));
+                cx.edit(self.id, Edit::Session(session, SessionEdit::Did(caller.call)));
+                cx.metadata(self.id).generation()
+            }
+        };
+        let mut losses = self.steps.losses_for(cx, session, Generation(generation.0.saturating_sub(1)));
+        losses.truncate(1);
+        self.durability.reply_when_published(cx, caller, Reply::Losses(losses));
+        Ok(None)
+    }
+
+    fn drop_variable(&mut self, cx: &mut Context, session: SessionId, caller: Caller, name: &str) -> Outcome {
+        if self.steps.already_did(cx, session, caller)?.is_none() {
+            let Some((variable, _)) = cx.metadata(self.id).variable(name) else {
+                return Err(Error::Invalid(format!("there is no variable '{name}'")));
+            };
+            let present = self.steps.pins_of_present(cx);
+            self.snapshots.release_variable(cx, &mut self.durability, variable, &present);
+            cx.edit(self.id, Edit::DropVariable(variable));
+            cx.edit(self.id, Edit::Session(session, SessionEdit::Did(caller.call)));
+            self.plans.check_variables(cx.metadata(self.id));
+            self.durability.note_change();
+            self.durability.note_garbage();
+            self.end_epoch(cx);
+        }
+        Ok(Some(Reply::Done))
+    }
+
+    /// The store hears first, so that recovery from it lets no one back in.
+    fn share(&mut self, cx: &mut Context, session: SessionId, caller: Caller, users: Vec<String>) -> Outcome {
+        self.steps.check_owner(cx, session)?;
+        if users.len() > USERS_SHARED_WITH || users.iter().any(|user| user.len() > NAME_BYTES) {
+            return Err(Error::Invalid("there are too many users, or a name is too long".into()));
+        }
+        cx.edit(self.id, Edit::Share(users));
+        self.durability.reply_when_published(cx, caller, Reply::Done);
+        Ok(None)
+    }
+}

@@ -1,0 +1,249 @@
+//! Passes what clients, agents, the planner and the store say to the part of a workspace that it concerns.
+
+use stepwise_program::{MachineId, TaskId};
+use stepwise_protocol::client::{Error, Open, Reply, Request, SaveProgress, SessionId};
+use stepwise_protocol::control::{ChoreError, ChoreOutput};
+use stepwise_protocol::step::Failure;
+use stepwise_protocol::{ChoreId, Epoch, Piece, PlanId, ShardId, StepKey, TraceId};
+use stepwise_tensor::Tensor;
+use stepwise_trace::Timeline;
+
+use super::Workspace;
+use crate::context::Context;
+use crate::io::{ConnectionId, StoreCallId, StoreOutput};
+use crate::outbox::Caller;
+use crate::planner::job::Outcome;
+
+/// From clients.
+impl Workspace {
+    /// Opens a session, and gives the earlier connection that this silences, if there is one.
+    pub fn open(
+        &mut self,
+        cx: &mut Context,
+        caller: Caller,
+        open: &Open,
+        user: Option<String>,
+    ) -> Result<Option<ConnectionId>, Error> {
+        self.steps.check_attempt(cx, open)?;
+        self.compare_memory(cx, open)?;
+        self.steps.check_run(cx, &open.run)?;
+        let silenced = self.steps.connection_of(open.session);
+        if let Some(connection) = silenced {
+            self.close(cx, open.session, connection);
+        }
+        if self.steps.has_slots_of(open.session) {
+            // The client sends again whatever it still wants, and nothing else of its may commit later.
+            self.end_epoch(cx);
+        }
+        let is_stranger = open.is_by_stranger(&user, &cx.metadata(self.id).owner);
+        self.plans.open_session(open.session, user.clone(), is_stranger);
+        self.steps.open(cx, caller, open, user);
+        Ok(silenced)
+    }
+
+    /// Forgets what waits on a connection, and takes back its running steps.
+    pub fn close(&mut self, cx: &mut Context, session: SessionId, connection: ConnectionId) {
+        if self.steps.is_open_on(session, connection) {
+            self.steps.close(cx, session);
+            self.plans.close_session(session, connection);
+            self.snapshots.forget_reads(cx, connection);
+        }
+    }
+
+    pub fn note_backlog(&mut self, session: SessionId, connection: ConnectionId, is_behind: bool) {
+        self.steps.note_backlog(session, connection, is_behind);
+    }
+
+    pub fn request(&mut self, cx: &mut Context, session: SessionId, caller: Caller, request: Request) {
+        if self.steps.is_open_on(session, caller.connection)
+            && let Err(error) = self.route_request(cx, session, caller, request)
+        {
+            cx.out.refuse(caller, error);
+        }
+    }
+
+    fn route_request(
+        &mut self,
+        cx: &mut Context,
+        session: SessionId,
+        caller: Caller,
+        request: Request,
+    ) -> Result<(), Error> {
+        // A session that has lost its access may still let go of what it holds. Steps and barriers are checked in their turn.
+        let (access, budget) = (self.steps.check_access(cx, session), self.budget());
+        match request {
+            Request::Submit(submit) => {
+                let compiled = self.plans.compiled(session, submit.compiled);
+                self.steps.submit(cx, budget, session, caller, submit, compiled);
+            }
+            Request::Cancel(call) => {
+                self.steps.cancel(cx, session, call);
+                // It follows the step's own answer, or the client might send the step again and not the cancel.
+                cx.out.reply(caller, Ok(Reply::Done));
+            }
+            Request::Acknowledge(generation) => {
+                access?;
+                if self.steps.acknowledge(cx, session, caller, generation) {
+                    self.durability.note_change();
+                }
+                cx.out.reply(caller, Ok(Reply::Done));
+            }
+            Request::Compile(id, step, placer) => {
+                access?;
+                self.plans.compile(cx, session, caller, id, *step, placer)?;
+            }
+            Request::Explain(id) => access.and_then(|()| self.plans.explain(cx, session, caller, id))?,
+            Request::Placement(id) => {
+                access.and_then(|()| self.plans.report_placement(cx, session, caller, id))?
+            }
+            Request::Release(id) => {
+                self.plans.release(session, id);
+                cx.out.reply_after_log(caller, Ok(Reply::Done));
+            }
+            Request::Upload(upload, bytes) => {
+                access?;
+                let targets = self.plans.first_values_mut().grant_upload(cx, session, upload, bytes)?;
+                cx.out.reply(caller, Ok(Reply::Upload(targets)));
+            }
+            Request::UploadPiece(upload, rows, values) => {
+                access?;
+                self.plans.first_values_mut().relay_piece(cx, caller, upload, Piece { rows, values })?;
+            }
+            Request::EndUpload(upload) => {
+                self.plans.first_values_mut().end_upload(cx, upload);
+                cx.out.reply_after_log(caller, Ok(Reply::Done));
+            }
+            Request::Read(snapshot, name, rows) => {
+                access?;
+                self.steps.check_losses(cx, session)?;
+                self.snapshots.read(cx, budget, (session, caller), snapshot, &name, rows)?;
+            }
+            Request::Unpin(snapshot) => {
+                self.snapshots.unpin(snapshot, caller.connection);
+                cx.out.reply_after_log(caller, Ok(Reply::Done));
+            }
+            Request::Trace(steps) => access.and_then(|()| self.trace(cx, caller, steps))?,
+            Request::Move(request) => access.and_then(|()| self.shards.begin_move(cx, caller, &request))?,
+            // A save that is sent again keeps its place and its work. Not if an earlier call is being made again too,
+            // since the save would miss what that does.
+            Request::Save | Request::SaveFull | Request::Reshard(_)
+                if access.is_ok()
+                    && !self.steps.has_queued(session)
+                    && self.snapshots.redirect_save(session, caller) => {}
+            request => self.steps.queue_barrier(cx, session, caller, request)?,
+        }
+        Ok(())
+    }
+
+    pub fn trace(&mut self, cx: &mut Context, caller: Caller, steps: u32) -> Result<(), Error> {
+        self.monitor.trace_for_client(cx, caller, steps)
+    }
+}
+
+/// From agents.
+impl Workspace {
+    /// Tells a machine of the epoch, unless it has been told or cannot be.
+    pub fn enter(&mut self, cx: &mut Context, machine: MachineId) {
+        // A broken epoch may have reached this machine before it was lost, so it must hear of the next.
+        self.end_broken_epoch(cx);
+        self.shards.enter(cx, machine);
+    }
+
+    pub fn note_entered(&mut self, cx: &Context, machine: MachineId, epoch: Epoch) {
+        if epoch == cx.state(self.id).epoch {
+            self.shards.note_entered(machine);
+            self.steps.spread_again();
+        }
+    }
+
+    /// Takes in which of its shards a task lacks.
+    pub fn note_missing_shards(&mut self, cx: &mut Context, task: TaskId, epoch: Epoch, missing: &[ShardId]) {
+        if epoch != cx.state(self.id).epoch {
+            return;
+        }
+        let findings = self.shards.note_missing(cx, task, missing);
+        if findings.must_ask_again {
+            self.steps.break_epoch();
+        }
+        if findings.has_failed_over {
+            self.plans.check_variables(cx.metadata(self.id));
+        }
+        match findings.loss {
+            Some(_) if cx.state(self.id).is_doubted => self.durability.note_missing_shard(),
+            Some(reason) => self.lose_shard(cx, reason),
+            None => {}
+        }
+    }
+
+    pub fn note_installed(&mut self, machine: MachineId, plan: PlanId) {
+        self.plans.note_installed(machine, plan);
+    }
+
+    pub fn note_outcome(&mut self, attempt: StepKey, outcome: Result<Vec<Tensor>, Failure>) {
+        self.steps.note_outcome(attempt, outcome);
+    }
+
+    pub fn note_timeline(&mut self, cx: &Context, id: TraceId, machine: MachineId, timeline: Timeline) {
+        self.monitor.timeline_arrived(cx, id, machine, timeline);
+    }
+
+    pub fn note_load_progress(&mut self, cx: &Context, chore: ChoreId, thousandths: u16) {
+        self.plans.first_values_mut().note_progress(chore, cx.now);
+        self.shards.note_load_progress(chore, thousandths);
+    }
+
+    pub fn note_save_progress(&mut self, chore: ChoreId, progress: SaveProgress) {
+        self.snapshots.note_save_progress(chore, progress);
+    }
+
+    pub fn chore_ended(
+        &mut self,
+        cx: &mut Context,
+        chore: ChoreId,
+        outcome: Result<ChoreOutput, ChoreError>,
+    ) {
+        if self.shards.awaits_chore(chore) {
+            self.shards.chore_ended(chore, outcome.err(), cx.now);
+        } else if self.plans.first_values().awaits_chore(chore) {
+            self.plans.first_values_mut().chore_ended(chore, outcome, cx.now);
+        } else {
+            self.snapshots.chore_ended(cx, chore, outcome);
+        }
+    }
+}
+
+/// From the planner and the store.
+impl Workspace {
+    pub(crate) fn on_planner_answer(&mut self, cx: &mut Context, outcome: Outcome) {
+        match outcome {
+            Outcome::Review(plan, findings) => self.plans.finish_review(cx, plan, findings),
+            Outcome::Plan(job, plan, incumbent) => {
+                let budget = self.budget();
+                let adopted = self.plans.finish_search(cx, &mut self.shards, budget, job, plan, incumbent);
+                let Some(adopted) = adopted else { return };
+                if adopted.has_created_variables {
+                    self.durability.note_change();
+                }
+                // Those steps are short and wait for a straggler, so they end sooner if they start again on the new plan.
+                if adopted.held_up.is_some_and(|old| self.steps.runs_only(old)) {
+                    self.steps.break_epoch();
+                }
+            }
+        }
+    }
+
+    pub fn on_store_answer(
+        &mut self,
+        cx: &mut Context,
+        call: StoreCallId,
+        outcome: Result<StoreOutput, String>,
+    ) {
+        if self.plans.first_values().awaits_store(call) {
+            self.plans.first_values_mut().on_store_answer(cx, call, outcome);
+        } else if self.snapshots.awaits_store(call) {
+            self.snapshots.on_store_answer(cx, &mut self.durability, call, outcome);
+        } else {
+            self.durability.on_store_answer(cx, call, &outcome);
+        }
+    }
+}

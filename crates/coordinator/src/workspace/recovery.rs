@@ -1,0 +1,199 @@
+//! What a failure undoes, in every part of a workspace.
+//!
+//! Any fault ends the epoch, which drops only uncommitted work. The loss of a shard's last copy is a rollback to a
+//! checkpoint, and so is a client's restore.
+
+use std::time::Duration;
+
+use stepwise_ledger::change::{Edit, RollBack};
+use stepwise_ledger::manifest::Serial;
+use stepwise_program::MachineId;
+use stepwise_protocol::client::{Error, Open};
+use stepwise_protocol::coverage::Probe;
+
+use super::Workspace;
+use crate::cluster::faults::Fault;
+use crate::context::Context;
+use crate::durability::{Verdict, blind_generation};
+use crate::shards::{Interruption, Rehoming};
+use crate::snapshots::Voided;
+
+impl Workspace {
+    /// Tells every part of a fault. `is_shared` says whether it hit several workspaces.
+    pub fn note_fault(&mut self, cx: &mut Context, fault: Fault, is_shared: bool) {
+        if fault.machine().is_some_and(|machine| self.shards.was_told(machine)) {
+            self.monitor.note_trouble(cx.now);
+        }
+        // What held no shard and ran no step takes nothing with it. So of many such losses, only the first costs an epoch.
+        if self.shards.note_fault(cx, fault) {
+            self.steps.break_epoch();
+        }
+        self.steps.note_fault(fault, is_shared);
+        self.snapshots.note_fault(cx, fault);
+        self.plans.note_fault(cx, fault);
+    }
+
+    /// Whether steps are waiting for a machine that has been silent for this long, and could go on without it.
+    pub fn is_held_up_by(&self, cx: &Context, machine: MachineId, silence: Duration) -> bool {
+        self.steps.is_held_up_by(cx, &self.plans, machine, silence)
+            && !self.shards.is_loading_on(machine)
+            && self.shards.has_copies_elsewhere(cx, machine)
+    }
+
+    /// Breaks the epoch, and retires the plans, that a suspected machine is holding up.
+    pub(super) fn leave_suspects(&mut self, cx: &mut Context) {
+        let suspects: Vec<_> =
+            cx.members.suspects().map(|(machine, heard)| (machine, cx.now - heard)).collect();
+        for (machine, silence) in suspects {
+            if Probe::SuspectWasLeft.hit_if(self.is_held_up_by(cx, machine, silence)) {
+                self.note_fault(cx, Fault::Suspected(machine), false);
+            }
+        }
+    }
+
+    /// Ends the epoch if a fault has broken it, and fails the steps that faults have interrupted too often.
+    pub(super) fn end_broken_epoch(&mut self, cx: &mut Context) {
+        if !self.steps.is_epoch_broken() {
+            return;
+        }
+        self.monitor.note_trouble(cx.now);
+        if let Some(error) = self.steps.charge_crash(cx) {
+            self.monitor.note_failure(&error);
+        }
+        let worn_out = self.steps.charge_interruption(cx);
+        self.end_epoch(cx);
+        let error = Error::Unavailable("the step was interrupted by one failure after another".into());
+        worn_out.into_iter().for_each(|session| self.steps.fail_queued_steps(cx, session, &error));
+    }
+
+    /// Drops all uncommitted work. The steps go back to their queues, and their clients notice nothing.
+    pub(super) fn end_epoch(&mut self, cx: &mut Context) {
+        self.abort_steps(cx);
+        cx.edit(self.id, Edit::Epoch);
+        log_in!(info, cx.state(self.id), "began an epoch");
+        self.shards.announce_epoch(cx);
+    }
+
+    fn abort_steps(&mut self, cx: &mut Context) {
+        self.steps.abort(cx);
+        self.plans.note_epoch_ended();
+    }
+
+    /// Ends the epoch for the shards, if they have asked.
+    pub(super) fn interrupt_for_shards(&mut self, cx: &mut Context, interruption: Option<Interruption>) {
+        let Some(interruption) = interruption else { return };
+        if interruption != Interruption::SlowWriters {
+            self.plans.check_variables(cx.metadata(self.id));
+        }
+        self.end_epoch(cx);
+        if interruption == Interruption::NewHolders {
+            // In the same record, or a new copy's zone could count as safe while both witnesses are in the other.
+            self.appoint_witnesses(cx);
+        }
+    }
+
+    /// Gives new homes to the shards whose holders have all been away for too long.
+    pub(super) fn rehome_shards(&mut self, cx: &mut Context) {
+        let Rehoming { homes, loss } = self.shards.find_new_homes(cx);
+        if let Some(reason) = loss {
+            self.lose_shard(cx, reason);
+        }
+        for (variable, homes) in homes {
+            if self.shards.move_variable(cx, variable, homes) {
+                self.plans.check_variables(cx.metadata(self.id));
+                // The next epoch tells the old home to let go, should it only have been frozen.
+                self.steps.break_epoch();
+            }
+        }
+    }
+
+    /// Goes on or rolls back, once it is known whether the masters' disks lack anything.
+    pub(super) fn resolve_doubt(&mut self, cx: &mut Context) {
+        match self.durability.resolve_doubt(cx) {
+            // The next inventory finds the shard missing again, and then the loss is exact.
+            Some(Verdict::LogIsWhole { misses_shard: true }) => self.steps.break_epoch(),
+            Some(Verdict::Unknowable) => self.roll_back_unvouched(cx),
+            Some(Verdict::LogIsWhole { misses_shard: false }) | None => {}
+        }
+    }
+
+    /// Rolls back because the last copy of a shard is gone.
+    pub(super) fn lose_shard(&mut self, cx: &mut Context, reason: String) {
+        if cx.state(self.id).is_doubted {
+            return self.roll_back_unvouched(cx);
+        }
+        // A step that killed the task is charged with it first.
+        self.end_broken_epoch(cx);
+        let metadata = cx.metadata(self.id);
+        log_in!(warn, cx.state(self.id), to = metadata.saved_step().0, reason, "rolling back");
+        self.roll_back(cx, metadata.base, (metadata.head != metadata.saved_step()).then_some(reason));
+    }
+
+    /// Starts a new generation from a checkpoint. Clients are told if there is a `reason`.
+    pub(super) fn roll_back(&mut self, cx: &mut Context, checkpoint: Option<Serial>, reason: Option<String>) {
+        let generation = cx.metadata(self.id).generation().next();
+        self.begin_generation(cx, RollBack { checkpoint, generation, reason, exact: true });
+    }
+
+    /// Rolls back if a returning session knows more than the ledger does. It can only if the masters have come
+    /// back on old disks, and its last steps are then gone.
+    pub(super) fn compare_memory(&mut self, cx: &mut Context, open: &Open) -> Result<(), Error> {
+        let state = cx.state(self.id);
+        let metadata = &state.metadata;
+        if open.seen <= metadata.committed && open.generation <= Some(metadata.generation()) {
+            return Ok(());
+        }
+        if !cx.fence.is_checked() {
+            return Err(Error::Unavailable(cx.store_trouble()));
+        }
+        // Its workspace may have been dropped, and this one made under the same name.
+        if state.sessions.get(open.session).is_none() {
+            let name = &metadata.name;
+            return Err(Error::Invalid(format!(
+                "'{name}' is not the workspace that ran this session's steps"
+            )));
+        }
+        log_in!(error, cx.state(self.id), "a session is ahead of the masters' log");
+        self.roll_back_blindly(cx, "the masters' log had lost its last records");
+        Ok(())
+    }
+
+    /// Rolls back because the masters have resumed, and no witness can say that their disks lack nothing.
+    fn roll_back_unvouched(&mut self, cx: &mut Context) {
+        let reason =
+            "the cluster stopped while steps were running, and the masters' disks may lack the last of them";
+        self.roll_back_blindly(cx, reason);
+    }
+
+    /// Rolls back without knowing what is undone, and so past any step number or generation that was seen.
+    fn roll_back_blindly(&mut self, cx: &mut Context, reason: &str) {
+        let metadata = cx.metadata(self.id);
+        log_in!(warn, cx.state(self.id), to = metadata.saved_step().0, reason, "rolling back");
+        let generation = blind_generation(cx, metadata);
+        let rollback =
+            RollBack { checkpoint: metadata.base, generation, reason: Some(reason.into()), exact: false };
+        self.begin_generation(cx, rollback);
+    }
+
+    fn begin_generation(&mut self, cx: &mut Context, rollback: RollBack) {
+        let is_loss = rollback.reason.is_some();
+        self.abort_steps(cx);
+        cx.edit(self.id, Edit::RollBack(rollback));
+        // This comes before any caller is told, since the keys to redo are looked up in the steps' index.
+        self.steps.follow_rollback(cx, is_loss);
+        self.shards.note_rollback();
+        self.shards.announce_epoch(cx);
+        self.shards.abandon_new_copies(cx);
+        self.plans.check_variables(cx.metadata(self.id));
+        self.durability.note_rollback(cx.now);
+        let voided = self.snapshots.follow_rollback(cx, is_loss, &self.steps.pins_of_present(cx));
+        for Voided { session, caller, error } in voided {
+            if self.steps.is_open_on(session, caller.connection) {
+                cx.out.refuse(caller, self.steps.check_losses(cx, session).err().unwrap_or(error));
+            }
+        }
+        if is_loss {
+            self.steps.refuse_steps_after_loss(cx);
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! Launches the sessions' steps and commits them, which takes something of every part of a workspace.
+
+use std::sync::Arc;
+
+use stepwise_protocol::client::{Reply, SessionId};
+
+use super::Workspace;
+use crate::context::Context;
+use crate::monitoring::StepTimes;
+use crate::planner::Fingerprint;
+use crate::plans::Route;
+use crate::steps::{Committed, Failed, Settled, Turn};
+use crate::wait::Wait;
+
+impl Workspace {
+    /// Gives each waiting session a turn. Says whether any took it.
+    pub(super) fn take_turns(&mut self, cx: &mut Context) -> bool {
+        let mut taken = false;
+        // Those that pass keep their places, so the first of them gets the next free slot.
+        let mut place = 0;
+        for _ in 0..self.steps.sessions_waiting() {
+            let Some(session) = self.steps.session_at(place).filter(|_| self.dropped_by.is_none()) else {
+                break;
+            };
+            match self.take_turn(cx, session) {
+                Turn::Passed => place += 1,
+                Turn::Held => break,
+                Turn::Taken => {
+                    taken = true;
+                    self.steps.end_turn(session);
+                }
+            }
+        }
+        taken
+    }
+
+    fn take_turn(&mut self, cx: &mut Context, session: SessionId) -> Turn {
+        if let Some((caller, request)) = self.steps.next_barrier(session) {
+            if self.plans.is_compiling_before(caller) {
+                return Turn::Passed;
+            }
+            let is_ready = self.can_perform(cx, request);
+            if let Some(barrier) = self.steps.place_barrier(session, is_ready) {
+                self.perform(cx, barrier);
+            }
+            return Turn::Taken;
+        }
+        if let Some(turn) = self.steps.skip_turn(cx, session) {
+            return turn;
+        }
+        match self.prepare_step(cx, session) {
+            Ok(_) if self.shards.holds_steps_back() => Turn::Passed,
+            Ok((step, route)) => self.launch_step(cx, session, step, &route),
+            Err(Wait::Busy) if self.steps.goes_first(session, cx.now) => Turn::Held,
+            Err(wait) => {
+                self.note_waits(cx, [&wait]);
+                self.steps.wait_or_fail(cx, session, wait)
+            }
+        }
+    }
+
+    /// Does whatever is next towards being able to launch a session's next step, and gives its plan once it can be.
+    fn prepare_step(
+        &mut self,
+        cx: &mut Context,
+        session: SessionId,
+    ) -> Result<(Fingerprint, Arc<Route>), Wait> {
+        self.durability.check_store(cx, self.steps.highest_next_number(cx))?;
+        let step =
+            self.steps.choose_plan(session, |full, rows, feeds| self.plans.choose(cx, full, rows, feeds));
+        let budget = self.budget();
+        let route = self.plans.prepare(cx, &mut self.shards, budget, step)?;
+        // A step may run only if it could be proved to have committed.
+        if self.durability.end_rest(cx) {
+            self.appoint_witnesses(cx);
+        }
+        self.durability.check_witnesses(cx)?;
+        Ok((step, route))
+    }
+
+    fn launch_step(
+        &mut self,
+        cx: &mut Context,
+        session: SessionId,
+        step: Fingerprint,
+        route: &Arc<Route>,
+    ) -> Turn {
+        let most_in_flight = self.plans.most_in_flight(route);
+        let trace = |key, graph: &_| self.monitor.mark_for_trace(key, graph, route.plan, route.places());
+        match self.steps.launch_next(cx, session, route, most_in_flight, &self.snapshots, trace) {
+            Ok(has_predecessor) => {
+                self.plans.note_launch(step, has_predecessor);
+                Turn::Taken
+            }
+            Err(turn) => turn,
+        }
+    }
+
+    /// Settles every slot of the order that is due.
+    pub(super) fn settle_due_slots(&mut self, cx: &mut Context) {
+        while self.dropped_by.is_none()
+            && let Some(due) = self.steps.next_due(|request| self.can_perform(cx, request))
+        {
+            match self.steps.settle(cx, due) {
+                Some(Settled::Committed(committed)) => self.answer_commit(cx, committed),
+                Some(Settled::Failed(failed)) => self.fail_step(cx, failed),
+                Some(Settled::Barrier(barrier)) => self.perform(cx, barrier),
+                None => {}
+            }
+        }
+        if self.steps.must_clear_aborted_slots(cx) {
+            self.end_epoch(cx);
+        }
+        self.steps.note_durable(cx);
+        self.monitor.note_durable(cx);
+    }
+
+    fn answer_commit(&mut self, cx: &mut Context, committed: Committed) {
+        let Committed { key, number, caller, request_key, planned, route, arrived, launched, fetches } =
+            committed;
+        let times = StepTimes { number, root: route.root, arrived, launched, recorded: cx.now };
+        self.monitor.note_traced_outcome(key, Ok(()));
+        self.monitor.note_commit(cx, times, &request_key, &planned.step, &fetches);
+        let (step, plan) = (planned.fingerprint, route.plan);
+        let (can_trace, is_review_wanted) = (!self.monitor.is_tracing(), self.shards.wants_review(step));
+        if let Some(instructions) =
+            self.plans.time_step(cx, step, plan, launched, can_trace, is_review_wanted)
+        {
+            self.monitor.trace_for_review(cx, step, plan, instructions);
+        }
+        let reply = Reply::Committed(number, fetches);
+        if cx.state(self.id).is_unpublished(number) {
+            self.durability.reply_when_published(cx, caller, reply);
+        } else {
+            cx.out.reply_after_log(caller, Ok(reply));
+        }
+    }
+
+    fn fail_step(&mut self, cx: &mut Context, failed: Failed) {
+        if failed.failure.is_transient {
+            // It failed for the cluster's reasons, and so its session's later steps fail too.
+            let (session, error) = self.steps.put_back(failed);
+            self.monitor.note_trouble(cx.now);
+            self.end_epoch(cx);
+            self.steps.fail_queued_steps(cx, session, &error);
+        } else if failed.failure.is_out_of_memory && self.plans.run_singly(failed.plan, cx.now) {
+            // It may have run out only because of the steps in flight behind it.
+            self.end_epoch(cx);
+        } else {
+            let key = failed.key;
+            let error = self.steps.fail(cx, failed);
+            self.monitor.note_traced_outcome(key, Err(&error));
+            self.monitor.note_failure(&error);
+        }
+    }
+}
