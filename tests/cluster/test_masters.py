@@ -145,6 +145,20 @@ def test_a_frozen_leader_wakes_to_find_itself_replaced() -> None:
         await_three_voters(cluster)
 
 
+def test_followers_find_a_frozen_leader_without_waiting_for_an_election_timeout() -> None:
+    with sw.local(2, 2, machines=2, masters=3) as cluster, Load(cluster) as load:
+        await_three_voters(cluster)
+        load.await_progress()
+        frozen, masters = cluster.leader(), cluster.nodes("master")
+        os.kill(frozen.pid, signal.SIGSTOP)
+        try:
+            load.await_progress()
+        finally:
+            os.kill(frozen.pid, signal.SIGCONT)
+        found = f'the leader is gone leader="{frozen.address}"'
+        assert any(found in Path(master.log).read_text() for master in masters)
+
+
 @pytest.mark.parametrize("count", [1, 3])
 def test_all_masters_restart_together_and_lose_nothing(count: int) -> None:
     with sw.local(2, 2, machines=2, masters=count) as cluster, Load(cluster):

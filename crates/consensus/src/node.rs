@@ -87,7 +87,7 @@ impl<M: Machine> Node<M> {
     pub fn leader(&self) -> Option<String> {
         let metrics = self.incarnation().ok()?.metrics();
         let is_heard =
-            leads(&metrics) || failover::silence(&metrics).is_some_and(|it| it < 2 * failover::DIAL_AFTER);
+            leads(&metrics) || failover::silence(&metrics).is_some_and(|it| it < 2 * failover::LEAST_SILENCE);
         let leader = metrics.current_leader.filter(|_| is_heard)?;
         Some(metrics.membership_config.get_node(&leader)?.address.clone())
     }

@@ -37,6 +37,8 @@ pub(crate) enum Request {
     RemoveMemberSlot(String),
     /// The operator's word: go on with the masters that are there. Answered by [`Reply::Resumed`].
     Resume,
+    /// Asks this incarnation to reply again and again, for as long as its process runs. No other request may follow.
+    Keepalives(IncarnationId),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -166,7 +168,7 @@ impl Request {
     /// TCP's backoff would wake the old.
     fn patience(&self) -> Duration {
         Duration::from_secs(match self {
-            Self::PeerStatus => 1,
+            Self::PeerStatus | Self::Keepalives(_) => 1,
             Self::Raft(_, _, RaftCall::Install(..)) | Self::Found(..) | Self::Resume => 120,
             Self::Chunk(..) | Self::AddMemberSlot(_) | Self::RemoveMemberSlot(_) | Self::Retire(_) => 20,
             Self::Raft(..) | Self::Join(..) => 3,
@@ -234,7 +236,7 @@ mod tests {
         #[test]
         fn no_bytes_crash_the_decoders(
             runs in prop::collection::vec((prop_oneof![12 => 0..3u8, 2 => 0..10u8, 1 => Just(0xff)], 1..6usize), 0..40),
-            start in (0..10u8, 0..3u8, 0..3u8, 0..3u8, 0..6u8),
+            start in (0..11u8, 0..3u8, 0..3u8, 0..3u8, 0..6u8),
         ) {
             let rest = runs.into_iter().flat_map(|(byte, count)| std::iter::repeat_n(byte, count));
             let bytes: Vec<u8> = <[u8; 5]>::from(start).into_iter().chain(rest).collect();

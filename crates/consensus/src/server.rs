@@ -6,12 +6,16 @@ use stepwise_transport::Connection;
 use crate::incarnation::{JoinMode, has_leader};
 use crate::raft::{Raft, Snapshot};
 use crate::rpc::{RaftCall, Reply, Request};
-use crate::{Error, Machine, Node, Result, member_slots, rejoin};
+use crate::{Error, Machine, Node, Result, failover, member_slots, rejoin};
 
 pub(crate) async fn serve<M: Machine>(node: &Node<M>, connection: Connection) {
     let (mut sender, mut receiver) = connection.split::<Result<Reply, String>, Request>();
     let mut chunks = Vec::new();
     while let Ok(request) = receiver.recv().await {
+        if matches!(request, Request::Keepalives(id) if node.incarnation().is_ok_and(|incarnation| incarnation.id == id))
+        {
+            return failover::send_keepalives(sender, receiver).await;
+        }
         let reply = answer(node, request, &mut chunks).await.map_err(|error| error.to_string());
         if sender.send(&reply).await.is_err() {
             return;
@@ -28,6 +32,7 @@ async fn answer<M: Machine>(node: &Node<M>, request: Request, chunks: &mut Vec<u
             }
             return answer_raft(&incarnation.raft, call, std::mem::take(chunks).into()).await;
         }
+        Request::Keepalives(_) => return Err(Error::refused("that incarnation has ended")),
         Request::PeerStatus => return Ok(Reply::PeerStatus(node.peer_status())),
         Request::Join(id, address) => {
             return member_slots::admit(&*node.incarnation()?, id, address).await.map(Reply::Admitted);

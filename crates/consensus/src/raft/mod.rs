@@ -102,7 +102,7 @@ fn entry_bytes(entry: &Entry) -> usize {
 }
 
 /// A follower waits out the leader's lease, which is the longest timeout, and then a random timeout: 1.6 to
-/// 2.2 s of silence in all, or more than twenty heartbeats. `failover` cuts that short when the leader is gone.
+/// 2.2 s of silence in all, or more than twenty heartbeats. `failover` cuts that short when the leader is gone or frozen.
 pub(crate) fn config() -> openraft::Config {
     let longest_ms = 1100;
     openraft::Config {

@@ -99,6 +99,19 @@ fn a_leader_without_a_quorum_steps_down_and_a_frozen_one_is_replaced() {
 }
 
 #[test]
+fn a_leader_whose_thread_is_busy_for_a_while_keeps_its_term() {
+    let cluster = Cluster::start(3);
+    let leaderships = || cluster.book.lock().unwrap().leaderships.len();
+    let before = leaderships();
+    // This blocks one thread, and not the process. It is long enough for a frozen leader to be replaced.
+    let ice = cluster.freeze(cluster.leader());
+    std::thread::sleep(std::time::Duration::from_millis(850));
+    drop(ice);
+    cluster.await_progress();
+    assert_eq!(leaderships(), before);
+}
+
+#[test]
 fn after_a_full_stop_they_wait_for_everyone_even_at_new_addresses() {
     let mut cluster = Cluster::start(3);
     (0..3).for_each(|member| cluster.kill(member));
