@@ -16,3 +16,11 @@ def test_the_promises_hold_when_shards_are_loaded_from_a_store_that_misbehaves()
     report = chaos(f"{FLAGS} --only {','.join(store_faults)},kill_agent")
     assert report["violations"] == 0 and report["steps"] > 0
     assert set(store_faults) <= set(report["faults_by_kind"])
+
+
+def test_the_promises_hold_when_owners_have_slow_and_lossy_links():
+    flags = "--seed 1 --faults 6 --longest-fault 4 --machines 7 --workspaces 1 --clients 4 --placer flat"
+    report = chaos(f"{flags} --only slow_link,lossy_link")
+    assert report["violations"] == 0 and report["steps"] > 0
+    assert {"slow_link", "lossy_link"} <= set(report["faults_by_kind"])
+    assert {"KeptValueRecalled", "RowServedByItsOwner"} <= set(report["probes"])

@@ -12,6 +12,8 @@ from probes import state, task_status
 from trainer import Trainer, state_after
 
 import stepwise as sw
+from stepwise.bench import Options
+from stepwise.bench.larkspur import Ranker
 
 PATIENCE_SECONDS = 90
 
@@ -105,3 +107,44 @@ def test_a_slow_parameter_machine_hands_over_to_its_standbys_and_is_taken_back()
             )
         run.until(lambda _: victim.name in homes())
         run.check(session)
+
+
+def test_a_machine_that_keeps_stalling_soon_stops_holding_steps_up():
+    def status():
+        return next(it for it in cluster.status()["machines"] if it["name"] == victim.machine)
+
+    with sw.local(3, 3, machines=6) as cluster, cluster.session() as session:
+        run = Run(session)
+        run.until(lambda text: "compute-1" in text and run.batches > 100)
+        victim = next(node for node in cluster.nodes() if node.name == "compute-1")
+        agent = next(node for node in cluster.nodes("agent") if node.name == victim.machine)
+        for _ in range(3):
+            run.until(lambda text: "compute-1" in text or status()["avoided"])
+            os.killpg(agent.pid, signal.SIGSTOP)
+            try:
+                end = time.monotonic() + 1.2
+                run.until(lambda _, end=end: time.monotonic() > end)
+            finally:
+                os.killpg(agent.pid, signal.SIGCONT)
+        run.until(lambda text: f"It leaves out {victim.machine}, because it or one of its links kept" in text)
+        assert "compute-1" not in run.trainer.step.explain()
+        run.check(session)
+
+
+def test_a_new_leader_takes_back_a_machine_that_the_last_one_left_out():
+    def train_until(condition):
+        deadline = time.monotonic() + PATIENCE_SECONDS
+        while not condition(step.explain()):
+            assert time.monotonic() < deadline, step.explain()
+            step.run()
+
+    # A plan of this size is repaired by the next leader, which does not know why a machine is idle.
+    with sw.local(2, 47, machines=7, masters=3) as cluster, cluster.session() as session:
+        job = Ranker(Options(shard_mb=1), shards=2).client(towers=47)
+        step, nodes = session.compile(job.fetch, job.updates), cluster.nodes()
+        train_until(lambda text: "47 replicas on 47 tasks" in text)
+        victim = next(node for node in nodes if node.name == "compute-46")
+        with slowed([node for node in nodes if node.machine == victim.machine]):
+            train_until(lambda text: f"It leaves out {victim.machine}" in text)
+        os.kill(cluster.leader().pid, signal.SIGKILL)
+        train_until(lambda text: "47 replicas on 47 tasks" in text)

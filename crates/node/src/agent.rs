@@ -338,7 +338,8 @@ impl AgentProcess {
         self.join
             .send_modify(|join| (join.health, join.workspaces) = (health.clone(), self.agent.workspaces()));
         let delays = self.delays.take(Instant::now());
-        self.report(Report::Heartbeat(Health { round_trips, delays, ..health }));
+        let stalled = self.mesh.take_stalled().into_iter().map(MachineId).collect();
+        self.report(Report::Heartbeat(Health { stalled, round_trips, delays, ..health }));
     }
 }
 
@@ -363,6 +364,8 @@ fn health(children: &Children, mesh: &Mesh<PeerMessage>) -> Health {
         pid,
         agent_nanos,
         task_nanos,
+        task_lag: children.lag(),
+        stalled: Vec::new(),
         round_trips: Vec::new(),
         delays: Vec::new(),
     }

@@ -6,6 +6,7 @@ use std::io::{
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use mio::unix::pipe;
 use mio::{Interest, Registry, Token};
@@ -209,6 +210,12 @@ impl Children {
             child.channel.is_borrowing()
         });
         changed
+    }
+
+    /// The worst lag of any task's beats.
+    pub(super) fn lag(&self) -> Duration {
+        let lag = |child: &Child| self.pool.segment().heartbeat(child.region).lag_nanoseconds.load(Relaxed);
+        Duration::from_nanos(self.living.iter().flatten().map(lag).max().unwrap_or(0))
     }
 
     pub(super) fn health(&self) -> Vec<TaskHealth> {

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde::{Deserialize, Serialize};
 use stepwise_fabric::local::{Channel, Layout, RegionPool, Segment};
+use stepwise_trace::lag::RecentDelays;
 use stepwise_transport::frame;
 use stepwise_worker::{FromTask, Task, TaskOutput};
 
@@ -19,7 +20,7 @@ use super::data::DataReader;
 use super::fd_waker::FdWaker;
 use super::pace::Pace;
 use super::store::{Outcome, StoreThreads};
-use super::{TICK, WorkerError};
+use super::{TICK, WorkerError, luck};
 
 /// The first frame that an agent writes to a new task.
 #[derive(Serialize, Deserialize)]
@@ -36,7 +37,6 @@ pub fn run_task() -> Result<(), WorkerError> {
     // The end of the input would be noticed only between kernels.
     rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))
         .map_err(io::Error::from)?;
-    never_preempt();
     // Otherwise every task is listed as `exe`.
     let _ = rustix::thread::set_name(c"stepwise-task");
     let mut input = File::from(io::stdin().as_fd().try_clone_to_owned()?);
@@ -47,6 +47,8 @@ pub fn run_task() -> Result<(), WorkerError> {
     stepwise_tensor::use_pool(Box::new(pool.clone()));
     stepwise_tensor::limit_tensor_bytes(usize::try_from(setup.memory_bytes).unwrap_or(usize::MAX));
     keep_beating(segment, setup.region)?;
+    // Threads inherit this, and the one that beats must not wait behind the machine's own work.
+    never_preempt();
     let error = TaskProcess::new(setup, pool, input, output)?.run();
     match error.kind() {
         io::ErrorKind::UnexpectedEof | io::ErrorKind::BrokenPipe => Ok(()),
@@ -85,12 +87,19 @@ fn read_setup(input: &mut File) -> Result<Setup, WorkerError> {
     }
 }
 
-/// On a thread of its own, so that a long kernel is not mistaken for a freeze.
+/// On a thread of its own, so that a long kernel is not mistaken for a freeze. How late that thread wakes shows whether the
+/// process keeps being stopped or starved, whatever work it has.
 fn keep_beating(segment: Arc<Segment>, region: usize) -> io::Result<()> {
     let beat = move || {
+        let (heartbeat, mut delays) = (segment.heartbeat(region), RecentDelays::default());
         loop {
-            segment.heartbeat(region).beats.fetch_add(1, Relaxed);
-            std::thread::sleep(4 * TICK);
+            heartbeat.beats.fetch_add(1, Relaxed);
+            // The sleeps vary, so as not to keep in step with whatever stops the process.
+            let sleep = if delays.was_late() { TICK } else { 4 * TICK }.mul_f64(0.5 + luck());
+            let began = Instant::now();
+            std::thread::sleep(sleep);
+            delays.push(began.elapsed().saturating_sub(sleep));
+            heartbeat.lag_nanoseconds.store(delays.lag().unwrap_or_default().as_nanos() as u64, Relaxed);
         }
     };
     std::thread::Builder::new().name("heartbeat".into()).stack_size(64 << 10).spawn(beat).map(drop)

@@ -15,7 +15,7 @@ fn seconds(from: i64, to: i64) -> f64 {
 impl Observation {
     /// Reduces a trace to what the planner can learn from.
     pub fn of(trace: &Trace) -> Self {
-        let mut seen = Self { steps: trace.steps.len() as u32, ..Self::default() };
+        let mut seen = Self::default();
         trace.timelines.iter().for_each(|(_, timeline)| seen.timings.extend(timings(timeline)));
         for (id, span) in trace.spans() {
             let (Some((to, _)), from) = (span.sent, trace.place(id)) else { continue };
@@ -24,14 +24,13 @@ impl Observation {
         }
         seen.sent_bytes.values_mut().for_each(|bytes| *bytes /= trace.steps.len().max(1) as u64);
         for (receive, send) in BTreeMap::from_iter(trace.senders()) {
-            let Place::Task(task) = trace.place(receive) else { continue };
+            let Place::Task(_) = trace.place(receive) else { continue };
             let (sent, received) = (trace.span(send).end, trace.span(receive).start);
             let idle_since =
                 receive.1.checked_sub(1).map_or(sent, |before| trace.span((receive.0, before)).end);
             if idle_since <= sent {
                 seen.wake_seconds.push(seconds(sent, received));
             }
-            seen.stalls.entry(task).or_default().push(seconds(sent.max(idle_since), received));
         }
         seen
     }
@@ -49,7 +48,6 @@ fn timings(timeline: &Timeline) -> impl Iterator<Item = Timing> {
             place: timeline.place,
             node,
             name: timeline.labels.get(label as usize)?.clone(),
-            mean_seconds: by_step.values().sum::<f64>() / by_step.len() as f64,
             usual_seconds: quantile(by_step.into_values().collect(), 0.5)?,
         })
     })

@@ -178,6 +178,8 @@ pub struct Health {
     pub tasks: Vec<TaskHealth>,
     /// Peers in its plans that it has not heard from for some seconds.
     pub unreachable: Vec<MachineId>,
+    /// Peers that were silent for most of a second or more, and have been heard again since the last heartbeat.
+    pub stalled: Vec<MachineId>,
     /// Bytes written to other agents' sockets in this life.
     pub sent_bytes: u64,
     /// Bytes read from them.
@@ -188,6 +190,8 @@ pub struct Health {
     pub agent_nanos: u64,
     /// The same for all its living tasks.
     pub task_nanos: u64,
+    /// How late the worst of them has mostly been in waking from a sleep, lately.
+    pub task_lag: Duration,
     /// The probes that have come back since the last heartbeat.
     pub round_trips: Vec<RoundTrip>,
     /// The longest delays that the agent has seen since then.

@@ -274,9 +274,11 @@ impl Coordinator {
             if is_up && self.cx.members.cuts.insert((id.min(peer), id.max(peer)), self.cx.now).is_none() {
                 tracing::warn!(%id, %peer, "two machines cannot reach each other");
                 self.blame_link(id, peer);
+                self.cx.health.note_cut(self.cx.now);
                 self.tell_all(Fault::Cut(id, peer));
             }
         }
+        self.note_stalled_links(id, &health.stalled);
         self.review_tasks(id, health);
     }
 

@@ -2,14 +2,15 @@
 //!
 //! The leader `pings` every machine that has work. One that does not answer, while a step waits for it and could go on without
 //! it, is *suspected*. It keeps its connection, its chores and its copies, and the suspicion ends with its answer, so a false
-//! alarm costs only a change of plan. One that answers late, whose tasks are late, or that has too many `outages`, is judged by
+//! alarm costs only a change of plan. One that answers late, whose tasks stall or work slowly, or that has too many `outages`, is judged by
 //! the policy in `stragglers`.
 
 mod outages;
+mod penalty;
 mod pings;
 mod stragglers;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stepwise_program::MachineId;
@@ -17,11 +18,13 @@ use stepwise_protocol::control::Command;
 use stepwise_protocol::coverage::Probe;
 
 use self::outages::Outages;
+use self::penalty::Penalty;
 use self::pings::Pings;
-pub(super) use self::stragglers::{Finding, Symptom};
-use self::stragglers::{LEAST_LAG, Stragglers, outliers};
+use self::stragglers::Stragglers;
+pub(super) use self::stragglers::{Finding, Symptom, outliers};
 use crate::Coordinator;
 use crate::cluster::members::shard_bytes;
+use crate::context::Context;
 
 /// How long a ping may go unanswered. Healthy virtual machines have been seen to stall for 0.4 s.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -33,16 +36,23 @@ const HEARTBEAT: Duration = Duration::from_millis(500);
 /// A machine flaps once it has had this many recent outages. Each then counts as a lag of `LAG_OF_AN_OUTAGE`.
 const FLAPS: u32 = 3;
 const LAG_OF_AN_OUTAGE: Duration = Duration::from_millis(100);
+/// If more links than this flap, it is the whole network that does.
+const MOST_AVOIDED_LINKS: usize = 8;
+const IDLE_MACHINES_LISTED: usize = 24;
 
 #[derive(Debug, Default)]
 pub(super) struct Health {
     pings: Pings,
     outages: Outages,
     stragglers: Stragglers,
+    flapping_links: BTreeSet<(MachineId, MachineId)>,
     /// What traces have shown since the last review.
     traced: Vec<Finding>,
     /// When all the false alarms so far will have worn off.
     wary_until: Duration,
+    /// Plans go round a cut, so nothing shows that it has healed. This is when they next try the links again.
+    retry_links_at: Option<Duration>,
+    cut_penalty: Penalty,
 }
 
 impl Health {
@@ -55,14 +65,19 @@ impl Health {
         self.stragglers.iter()
     }
 
+    /// The links that plans go round if they can, each with its lower end first.
+    pub fn flapping_links(&self) -> Vec<(MachineId, MachineId)> {
+        self.flapping_links.iter().copied().collect()
+    }
+
     /// Grows whenever a machine becomes a straggler.
     pub fn verdicts(&self) -> u64 {
         self.stragglers.verdicts()
     }
 
-    /// Notes that traces have shown a machine's tasks to be late, beside those of the plan's other machines.
-    pub fn note_late_tasks(&mut self, machine: MachineId, lag: Duration) {
-        self.traced.push(Finding { machine, symptom: Symptom::LateTasks, lag });
+    /// Notes what several traces running have shown.
+    pub fn note_traced(&mut self, finding: Finding) {
+        self.traced.push(finding);
     }
 
     /// Notes that a long message is going to a machine or coming from it.
@@ -70,13 +85,51 @@ impl Health {
         self.pings.note_bulk(machine);
     }
 
+    /// Notes that two machines cannot reach each other.
+    pub fn note_cut(&mut self, now: Duration) {
+        self.retry_links_at.get_or_insert_with(|| self.cut_penalty.impose(now));
+    }
+
     pub fn note_lost(&mut self, machine: MachineId, now: Duration) {
         self.pings.forget(machine);
         self.outages.note_machine(machine, now);
     }
 
+    /// Returns whether plans should be made again, for other links.
+    fn review_links(&mut self, now: Duration) -> bool {
+        let flapping = Some(self.outages.links_with(FLAPS)).filter(|links| links.len() <= MOST_AVOIDED_LINKS);
+        let before = std::mem::replace(&mut self.flapping_links, flapping.unwrap_or_default());
+        for (one, other) in self.flapping_links.difference(&before) {
+            tracing::warn!(%one, %other, "a link keeps failing");
+        }
+        self.retry_links_at.take_if(|at| *at <= now).is_some() || before != self.flapping_links
+    }
+
     fn patience(&self, now: Duration) -> Duration {
         PATIENCE + PATIENCE_FOR_AN_ALARM.mul_f64(self.wary_until.saturating_sub(now).div_duration_f64(CALM))
+    }
+}
+
+impl Context {
+    /// A line for each machine that a new plan does not use, and that it could not or should not have used.
+    pub(super) fn explain_idle_machines(&self, is_used: impl Fn(MachineId) -> bool) -> String {
+        let name = |machine: MachineId| &self.ledger.machines[machine.index()].name;
+        let reason = |machine| match (self.health.straggler(machine), self.members.cut_from(machine).next()) {
+            _ if !self.members.is_responsive(machine) => Some("it was not answering".to_string()),
+            _ if self.is_draining(machine) => Some("it was being drained".to_string()),
+            (Some(finding), _) => Some(finding.to_string()),
+            (None, peer) => peer.map(|peer| format!("it could not reach {}", name(peer))),
+        };
+        let idle = self.machines().map(|(machine, _)| machine).filter(|&machine| !is_used(machine));
+        let mut lines =
+            idle.filter_map(|it| Some(format!("\nIt leaves out {}, because {}.", name(it), reason(it)?)));
+        let listed: String = lines.by_ref().take(IDLE_MACHINES_LISTED).collect();
+        match lines.count() {
+            0 => listed,
+            rest => format!(
+                "{listed}\nIt leaves out {rest} more for such reasons, which `stepwise status` shows."
+            ),
+        }
     }
 }
 
@@ -118,6 +171,15 @@ impl Coordinator {
         }
     }
 
+    /// Takes in the peers that a machine has heard again after a silence.
+    pub(super) fn note_stalled_links(&mut self, machine: MachineId, peers: &[MachineId]) {
+        if !peers.is_empty() {
+            for peer in self.cx.health.outages.note_stalls(machine, peers, self.cx.now) {
+                self.blame_link(machine, peer);
+            }
+        }
+    }
+
     fn send_pings(&mut self) {
         let cx = &mut self.cx;
         // A leader that may have lost its quorum keeps quiet, so that its agents look for another.
@@ -135,7 +197,7 @@ impl Coordinator {
         watched.retain(|&id, _| {
             cx.members.connection(id).is_some() && cx.members.machines[id.index()].has_testified
         });
-        for machine in cx.health.pings.choose(&watched, LEAST_LAG, cx.now) {
+        for machine in cx.health.pings.choose(&watched, cx.now) {
             cx.command_at_once(machine, Command::Ping);
         }
     }
@@ -183,10 +245,14 @@ impl Coordinator {
             (machine, if outages >= FLAPS { LAG_OF_AN_OUTAGE * outages } else { Duration::ZERO })
         };
         let mut findings = outliers(Symptom::Flapping, connected.values().map(flapping).collect());
-        findings.extend(outliers(Symptom::LateAnswers, health.pings.lags()));
+        let ping_lags = health.pings.lags();
+        let task_lag = |&(id, _): &(MachineId, _)| (id, self.cx.members.machines[id.index()].health.task_lag);
+        findings.extend(outliers(Symptom::StalledTasks, ping_lags.iter().map(task_lag).collect()));
+        findings.extend(outliers(Symptom::LateAnswers, ping_lags));
         findings.append(&mut health.traced);
-        if health.stragglers.review(findings, connected.len(), now) {
-            // Unlike a machine that joins, this one is no sign that more are about to.
+        let have_links_changed = health.review_links(now);
+        if health.stragglers.review(findings, connected.len(), now) || have_links_changed {
+            // Unlike a machine that joins, these are no sign that more are about to.
             self.cx.members.growth += 1;
         }
     }

@@ -1,6 +1,7 @@
-//! Counts each machine's recent outages, to find those that flap.
+//! Counts each machine's recent outages, to find the machines and the links that flap.
 
-use std::collections::BTreeMap;
+use std::cmp::Ordering;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stepwise_program::MachineId;
@@ -8,12 +9,16 @@ use stepwise_program::MachineId;
 const REMEMBERED_FOR: Duration = Duration::from_secs(300);
 /// The reports of one outage all come within this long.
 const ONE_OUTAGE: Duration = Duration::from_secs(1);
+/// The two ends of a link that has stalled hear each other again within this long, whatever TCP's backoff.
+const ONE_STALL: Duration = Duration::from_secs(2);
 const MOST_KEPT: usize = 32;
 
 #[derive(Debug, Default)]
 pub struct Outages {
     /// When each began, and the other end if it was a link's.
     by_machine: BTreeMap<MachineId, Vec<(Duration, Option<MachineId>)>>,
+    /// Each machine's latest report of silent peers, and when it came.
+    stalls: BTreeMap<MachineId, (Duration, Vec<MachineId>)>,
 }
 
 impl Outages {
@@ -25,9 +30,46 @@ impl Outages {
         self.note(machine, None, now);
     }
 
-    /// Counts the failure of a link against one of its ends.
+    /// Counts the failure of a link against one of its ends, unless the other end's own outage explains it.
     pub fn note_link(&mut self, machine: MachineId, peer: MachineId, now: Duration) {
-        self.note(machine, Some(peer), now);
+        let last = self.by_machine.get(&peer).and_then(|outages| outages.last());
+        if last.is_none_or(|&(at, other_end)| other_end.is_some() || now - at > ONE_OUTAGE) {
+            self.note(machine, Some(peer), now);
+        }
+    }
+
+    /// Takes in the peers that a machine has missed for a while, and returns those whose link to it was at fault.
+    ///
+    /// An agent that was busy or paused misses nobody, so only a silence that both ends report is the network's. If one end has
+    /// missed more peers than the other, the outage was that machine's.
+    pub fn note_stalls(&mut self, machine: MachineId, peers: &[MachineId], now: Duration) -> Vec<MachineId> {
+        let mut links = Vec::new();
+        for &peer in peers {
+            let theirs = self
+                .stalls
+                .get(&peer)
+                .filter(|(at, missed)| now - *at <= ONE_STALL && missed.contains(&machine));
+            match theirs.map(|(_, missed)| peers.len().cmp(&missed.len())) {
+                Some(Ordering::Equal) => links.push(peer),
+                Some(Ordering::Greater) => self.note(machine, None, now),
+                Some(Ordering::Less) => self.note(peer, None, now),
+                None => {}
+            }
+        }
+        self.stalls.insert(machine, (now, peers.to_vec()));
+        links
+    }
+
+    /// The links that have failed at least so many times, each with its lower end first.
+    pub fn links_with(&self, failures: u32) -> BTreeSet<(MachineId, MachineId)> {
+        let mut links = BTreeSet::new();
+        for (&machine, outages) in self.by_machine.iter().filter(|(_, it)| it.len() >= failures as usize) {
+            let peers = || outages.iter().filter_map(|&(_, peer)| peer);
+            let often =
+                peers().filter(|&peer| peers().filter(|&other| other == peer).count() >= failures as usize);
+            links.extend(often.map(|peer| (machine.min(peer), machine.max(peer))));
+        }
+        links
     }
 
     pub fn count(&self, machine: MachineId) -> u32 {
@@ -35,6 +77,7 @@ impl Outages {
     }
 
     pub fn forget_old(&mut self, now: Duration) {
+        self.stalls.retain(|_, (at, _)| now - *at <= ONE_STALL);
         self.by_machine.retain(|_, outages| {
             outages.retain(|&(at, _)| now - at < REMEMBERED_FOR);
             !outages.is_empty()

@@ -3,19 +3,17 @@
 //! An agent answers on the thread that holds its connection, so a round trip shows the machine and its network, and not how much
 //! work its plan gives it. The leader sends a bounded number a second, however large the cluster is.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stepwise_program::MachineId;
+use stepwise_trace::lag::RecentDelays;
 
 use crate::TICK;
 
 /// The time between two pings of one machine, unless there are too many machines for that.
 const INTERVAL: Duration = Duration::from_millis(100);
 const PINGS_A_SECOND: u32 = 800;
-/// A machine's lag is what `LATE_TRIPS` of its last `TRIPS_KEPT` round trips have reached. One stall delays only one of them.
-const TRIPS_KEPT: usize = 10;
-const LATE_TRIPS: usize = 6;
 /// Round trips say nothing of a machine that has not been pinged for this long.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
 
@@ -30,9 +28,7 @@ struct Record {
     is_unanswered: bool,
     /// Whether a long message shares the connection with the ping, so that its round trip shows nothing.
     is_behind_bulk: bool,
-    round_trips: VecDeque<Duration>,
-    /// None until it has answered often enough.
-    lag: Option<Duration>,
+    round_trips: RecentDelays,
 }
 
 impl Pings {
@@ -40,7 +36,6 @@ impl Pings {
     pub fn choose(
         &mut self,
         watched: &BTreeMap<MachineId, Option<Duration>>,
-        least_lag: Duration,
         now: Duration,
     ) -> Vec<MachineId> {
         self.machines.retain(|_, record| record.is_unanswered || now - record.pinged_at < FORGOTTEN_AFTER);
@@ -53,7 +48,7 @@ impl Pings {
             let waited = now - record.pinged_at + TICK / 2;
             let is_due =
                 waited >= usual_interval || overdue_since.is_some_and(|since| record.pinged_at < since);
-            let was_late = record.round_trips.back().is_some_and(|&trip| trip >= least_lag);
+            let was_late = record.round_trips.was_late();
             let follows_up = !is_due && was_late && waited >= INTERVAL && follow_ups > 0;
             if !record.is_unanswered && (is_due || follows_up) {
                 follow_ups -= usize::from(follows_up);
@@ -72,13 +67,7 @@ impl Pings {
         if std::mem::take(&mut record.is_behind_bulk) {
             return None;
         }
-        if record.round_trips.len() == TRIPS_KEPT {
-            record.round_trips.pop_front();
-        }
-        record.round_trips.push_back(now - record.pinged_at);
-        let mut trips = Vec::from(record.round_trips.clone());
-        trips.sort_unstable();
-        record.lag = trips.into_iter().rev().nth(LATE_TRIPS - 1);
+        record.round_trips.push(now - record.pinged_at);
         Some(now - record.pinged_at)
     }
 
@@ -100,6 +89,9 @@ impl Pings {
 
     /// The lag of each machine that has answered often enough to have one.
     pub fn lags(&self) -> Vec<(MachineId, Duration)> {
-        self.machines.iter().filter_map(|(&machine, record)| Some((machine, record.lag?))).collect()
+        self.machines
+            .iter()
+            .filter_map(|(&machine, record)| Some((machine, record.round_trips.lag()?)))
+            .collect()
     }
 }

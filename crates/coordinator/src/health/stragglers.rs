@@ -8,26 +8,25 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stepwise_program::MachineId;
+use stepwise_trace::lag::LEAST_LAG;
 
-/// No lag below this matters.
-pub const LEAST_LAG: Duration = Duration::from_millis(10);
+use super::penalty::Penalty;
+
 /// A straggler lags this many times as much as the worst machine that stays, and `LEAST_LAG` more.
 const STANDS_OUT: u32 = 2;
 /// At most one machine in this many is a straggler, though `LEAST_ALLOWED` always may be.
 const MACHINES_FOR_EACH: usize = 20;
 const LEAST_ALLOWED: usize = 2;
-const FIRST_PENALTY: Duration = Duration::from_secs(15);
-const MOST_DOUBLINGS: u32 = 6;
-/// A machine that has behaved for this long starts again from the first penalty.
-const FORGIVEN_AFTER: Duration = Duration::from_secs(1800);
 
 /// How a machine was seen to lag.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Symptom {
     /// It answers the leader's pings late.
     LateAnswers,
-    /// Traces show that its tasks take longer than their work explains.
-    LateTasks,
+    /// One of its tasks' processes keeps being stopped, or waiting for a core.
+    StalledTasks,
+    /// Traces show that its tasks take far longer than others over the same work.
+    SlowWork,
     /// It, or one of its links, keeps failing.
     Flapping,
 }
@@ -44,7 +43,10 @@ impl std::fmt::Display for Finding {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self.symptom {
             Symptom::LateAnswers => write!(f, "it answered {} ms late", self.lag.as_millis()),
-            Symptom::LateTasks => write!(f, "its tasks held each step up by {} ms", self.lag.as_millis()),
+            Symptom::StalledTasks => write!(f, "its tasks ran {} ms late", self.lag.as_millis()),
+            Symptom::SlowWork => {
+                write!(f, "its work took {} ms a step longer than others'", self.lag.as_millis())
+            }
             Symptom::Flapping => write!(f, "it or one of its links kept failing"),
         }
     }
@@ -54,8 +56,7 @@ impl std::fmt::Display for Finding {
 pub struct Stragglers {
     /// Each with the end of its penalty.
     current: BTreeMap<MachineId, (Finding, Duration)>,
-    /// How many penalties each machine has had, and when the last one ends.
-    penalties: BTreeMap<MachineId, (u32, Duration)>,
+    penalties: BTreeMap<MachineId, Penalty>,
     verdicts: u64,
 }
 
@@ -93,26 +94,22 @@ impl Stragglers {
         let has_recovered = |machine: &MachineId| findings.iter().all(|finding| finding.machine != *machine);
         let mut taken_back =
             self.current.extract_if(.., |it, (_, until)| *until <= now && has_recovered(it)).count();
-        self.penalties.retain(|_, (_, until)| now < *until + FORGIVEN_AFTER);
+        self.penalties.retain(|_, penalty| !penalty.is_forgiven(now));
         for &finding in &findings {
             if self.current.contains_key(&finding.machine) {
                 continue;
             }
             if self.current.len() >= allowed(machines) {
-                // It takes the place of a far milder one, so that noise which moves about does not keep changing plans. Traces
-                // are the noisiest measurement, and must never keep out a machine that is late in another way.
-                let rank = |it: &Finding| (it.symptom != Symptom::LateTasks, it.lag);
-                let mildest = self.iter().min_by_key(|it| rank(it));
-                let mildest = mildest.filter(|it| rank(&finding) > (rank(it).0, STANDS_OUT * it.lag));
+                // It takes the place of a far milder one, so that noise which moves about does not keep changing plans.
+                let mildest =
+                    self.iter().min_by_key(|it| it.lag).filter(|it| finding.lag > STANDS_OUT * it.lag);
                 let Some(&Finding { machine, .. }) = mildest else { continue };
                 self.current.remove(&machine);
                 taken_back += 1;
             }
             tracing::warn!(machine = %finding.machine, why = %finding, "a machine is slow");
-            let (earlier, until) = self.penalties.entry(finding.machine).or_default();
-            *until = now + FIRST_PENALTY * (1 << MOST_DOUBLINGS.min(*earlier));
-            *earlier += 1;
-            self.current.insert(finding.machine, (finding, *until));
+            let until = self.penalties.entry(finding.machine).or_default().impose(now);
+            self.current.insert(finding.machine, (finding, until));
             self.verdicts += 1;
         }
         taken_back > 0
@@ -154,19 +151,6 @@ mod tests {
             out.extend(stragglers.get(MachineId(3)).map(|_| second));
         }
         assert_eq!(out, Vec::from_iter((10..40).chain(100..130)));
-    }
-
-    #[test]
-    fn machines_that_only_traces_have_named_make_room_for_one_that_answers_late() {
-        let mut stragglers = Stragglers::default();
-        let traced = |id| Finding {
-            machine: MachineId(id),
-            symptom: Symptom::LateTasks,
-            lag: Duration::from_millis(34),
-        };
-        stragglers.review(vec![traced(0), traced(1)], 10, Duration::ZERO);
-        stragglers.review(among(10, |machine| if machine == 5 { 44 } else { 0 }), 10, Duration::ZERO);
-        assert_eq!(ids(stragglers.iter()), [1, 5]);
     }
 
     #[test]

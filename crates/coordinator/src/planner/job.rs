@@ -71,6 +71,8 @@ pub(crate) struct Search {
     pub limits: PlanLimits,
     /// Those that each of its variables really has.
     pub cuts: Vec<Cuts>,
+    /// Links that work, but so badly that a plan should go round them if it can.
+    pub avoided_links: Vec<(MachineId, MachineId)>,
     /// For each variable, the only shards that the plan may use, unless it may use all.
     pub subsets: Vec<Option<ShardSubset>>,
     pub placer: Placer,
@@ -212,6 +214,18 @@ impl Search {
     }
 
     fn run(&self) -> Result<(Plan, Vec<Homes>), Unplanned> {
+        if !self.avoided_links.is_empty() {
+            let mut cluster = self.cluster.clone();
+            cluster.cuts.extend(&self.avoided_links);
+            let can_relay = |task: &stepwise_planner::Task| {
+                cluster.cuts.iter().all(|&(one, other)| ![one, other].contains(&task.id.machine))
+            };
+            if cluster.tasks.iter().any(can_relay)
+                && let Ok(planned) = self.plan_on(&cluster)
+            {
+                return Ok(planned);
+            }
+        }
         self.plan_on(&self.cluster).or_else(|error| {
             if !self.cluster.cuts.is_empty()
                 && let reduced = self.without_cut_machines()
@@ -319,6 +333,7 @@ mod tests {
             precedent: None,
             step,
             cuts,
+            avoided_links: Vec::new(),
             subsets: Vec::new(),
             placer: Placer::Cost,
             homes,

@@ -13,9 +13,10 @@ use crate::context::Context;
 const MOST_WINDOWS_BETWEEN_REVIEWS: u32 = 128;
 /// A pace or a forecast that is off by this factor calls for another look.
 pub(super) const DRIFT: f64 = 1.4;
-/// When the pace drops, each window is reviewed until it recovers, up to this many. A trace is short, and easily misses
-/// a machine that only stalls now and then.
+/// When the pace drops, each window is reviewed until it recovers, up to this many.
 const LOOKS_AT_A_SLOWDOWN: u32 = 10;
+/// A machine's work is slow if it stands out in this many reviews running.
+pub(super) const DETECTIONS: u32 = 3;
 /// A pace this many times slower than the plan's best never becomes the norm: if the looks find nothing, they begin
 /// again.
 const COLLAPSE: f64 = 4.0;
@@ -35,6 +36,8 @@ pub struct Pace {
     /// The count of windows at the last review.
     pub(super) reviewed_at: u32,
     pub(super) slowdown: Option<Slowdown>,
+    /// The machines whose work stood out in the last review, and in how many running it has.
+    pub(super) detections: BTreeMap<MachineId, u32>,
     since: Option<Reading>,
     /// What its reviews have seen the processes send.
     pub(super) sent_bytes: stepwise_planner::SentBytes,
@@ -45,8 +48,6 @@ pub(super) struct Slowdown {
     /// The time per step before it.
     pub(super) seconds: f64,
     pub(super) looks: u32,
-    /// The machines that each of its reviews found late.
-    pub(super) late: Vec<MachineId>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -102,14 +103,15 @@ impl Pace {
         let dropped = self.reviewed_seconds.filter(|&then| is_slower(then));
         let collapsed = self.best_seconds.filter(|&best| self.seconds > Some(COLLAPSE * best));
         if let (None, Some(seconds)) = (&self.slowdown, dropped.or(collapsed)) {
-            self.slowdown = Some(Slowdown { seconds, looks: 0, late: Vec::new() });
+            self.slowdown = Some(Slowdown { seconds, looks: 0 });
         }
         Some(std::mem::take(&mut self.window))
     }
 
     pub(super) fn is_review_due(&self) -> bool {
         let wait = MOST_WINDOWS_BETWEEN_REVIEWS.min(1 << self.reviews.min(16));
-        self.windows - self.reviewed_at >= wait || self.slowdown.is_some()
+        let is_in_doubt = self.detections.values().any(|&detections| detections < DETECTIONS);
+        self.windows - self.reviewed_at >= wait || self.slowdown.is_some() || is_in_doubt
     }
 
     /// Each machine's processor time for a step since the last call, if this plan had the cluster to itself and kept

@@ -8,7 +8,7 @@ use stepwise_graph::{Cuts, Sharding, Variable};
 use stepwise_ledger::catalog::Declaration;
 use stepwise_ledger::change::Edit;
 use stepwise_ledger::workspace::Metadata;
-use stepwise_planner::{Forecast, Plan};
+use stepwise_planner::{Forecast, Plan, Task};
 use stepwise_program::{Homes, Standbys, TaskId};
 use stepwise_protocol::client::{Error, SessionId};
 use stepwise_protocol::coverage::Probe;
@@ -45,6 +45,8 @@ pub(super) struct Planning {
     job: u64,
     /// False if the step has a plan that works, and this is only a search for a better one.
     is_needed: bool,
+    /// Whether it repairs a plan of the last leader's.
+    is_inherited: bool,
     compiled: Arc<Compiled>,
     bindings: Bindings,
     /// For the variables that do not exist.
@@ -157,6 +159,7 @@ impl Plans {
         }
         let (compiled, growth, is_needed) =
             (planning.compiled.clone(), planning.searched_growth, planning.is_needed);
+        let is_inherited = planning.is_inherited;
         let entry = self.entry(compiled.fingerprint);
         let (mut plan, homes) = match outcome {
             Ok(planned) => planned,
@@ -171,10 +174,12 @@ impl Plans {
         {
             return None;
         }
-        for finding in cx.health.stragglers().filter(|it| !plan.machines.contains_key(&it.machine)) {
-            let name = &cx.ledger.machines[finding.machine.index()].name;
-            plan.description += &format!("\nIt leaves out {name}, because {finding}.");
-        }
+        let is_used = |machine| plan.machines.contains_key(&machine);
+        let idle_machines = cx.explain_idle_machines(is_used);
+        // The last leader may have left a machine out for a reason that has passed. Only a search would take it back.
+        let is_idle = |task: &Task| !task.spare && !is_used(task.id.machine);
+        let growth = if is_inherited && cx.cluster().tasks.iter().any(is_idle) { 0 } else { growth };
+        plan.description += &idle_machines;
         let metadata = cx.metadata(self.id);
         let id_of = |name| metadata.variable(name).expect("it was bound or created").0;
         let variables: Vec<_> =
@@ -310,6 +315,7 @@ impl Plans {
         let inherited = || Some((cx.state(id).precedents.get(fingerprint.0)?, cx.members.growth));
         let precedent = entry.precedent.clone().or_else(|| inherited().filter(|_| cx.now < INHERITED_FOR));
         let precedent = precedent.filter(|_| is_needed);
+        let is_inherited = precedent.is_some() && entry.precedent.is_none();
         // A repair uses no task that the last search did not know of, unless it has to.
         let searched_growth = precedent.as_ref().map_or(cx.members.growth, |&(_, growth)| growth);
         let offered =
@@ -326,6 +332,7 @@ impl Plans {
                 .map(|layout| layout.plan.model.clone()),
             step: compiled.step.clone(),
             cuts,
+            avoided_links: cx.health.flapping_links(),
             subsets: (0..bindings.len()).map(|at| compiled.subset(at).cloned()).collect(),
             placer: compiled.placer,
             homes: bindings.iter().map(|bound| bound.as_ref().map(|it| it.1.clone())).collect(),
@@ -345,6 +352,7 @@ impl Plans {
         self.planning = Some(Planning {
             job,
             is_needed,
+            is_inherited,
             compiled,
             bindings,
             declarations,

@@ -16,17 +16,15 @@ use stepwise_trace::Trace;
 use super::Plans;
 use super::feeds::FeedShapes;
 use super::installs::Layout;
-use super::pace::{DRIFT, Pace, Slowdown};
+use super::pace::{DETECTIONS, DRIFT, Pace};
 use crate::context::Context;
-use crate::health::Symptom;
+use crate::health::{Symptom, outliers};
 use crate::io::Effect;
 use crate::planner::Fingerprint;
 use crate::planner::job::{PlanJob, Review};
 
 /// A plan's first review sees it warming up.
 const REVIEWS_BEFORE_SEARCH: u32 = 2;
-/// A machine is slow if it is late in this many of those.
-const DETECTIONS: usize = 3;
 /// A new plan is judged by its best window out of this many, and stays unless that is slower by this factor.
 const TRIAL_WINDOWS: u32 = 4;
 const TRIAL_MARGIN: f64 = 1.05;
@@ -130,14 +128,12 @@ impl Tuning {
         self.searched_seconds = (self.pace.reviews >= REVIEWS_BEFORE_SEARCH).then_some(forecast.seconds);
     }
 
-    /// Whether a new straggler so clearly holds a plan up that no forecast is needed. Traces are too noisy to show that.
+    /// Whether a new straggler so clearly holds a plan up that no forecast is needed.
     pub fn must_leave_straggler(&self, cx: &Context, layout: &Layout) -> bool {
         let usual_seconds = self.pace.best_seconds.unwrap_or(layout.plan.forecast.seconds);
         self.verdicts != cx.health.verdicts()
             && cx.health.stragglers().any(|it| {
-                it.symptom != Symptom::LateTasks
-                    && layout.plan.machines.contains_key(&it.machine)
-                    && 2.0 * it.lag.as_secs_f64() >= usual_seconds
+                layout.plan.machines.contains_key(&it.machine) && 2.0 * it.lag.as_secs_f64() >= usual_seconds
             })
     }
 
@@ -254,12 +250,13 @@ impl Plans {
         let Some(entry) = entries.find(|entry| entry.route().is_some_and(|route| route.plan == plan)) else {
             return;
         };
-        let (Some((Calibration { costs, late, sent_bytes }, forecast)), Some(layout)) =
+        let (Some((Calibration { costs, lags, sent_bytes }, forecast)), Some(layout)) =
             (findings, &mut entry.layout)
         else {
             return;
         };
         let Tuning { timings, pace, log_correction, .. } = &mut entry.tuning;
+        let late = outliers(Symptom::SlowWork, lags);
         tracing::debug!(
             predicted = forecast.seconds,
             measured = pace.seconds,
@@ -294,17 +291,13 @@ impl Plans {
         (*timings, layout.plan.forecast) = (costs.timings, forecast);
         pace.reviews += 1;
         pace.sent_bytes.extend(sent_bytes);
-        // A machine that has been slow from the start shows in no change of pace.
-        if !late.is_empty() && pace.reviews <= REVIEWS_BEFORE_SEARCH {
-            pace.slowdown.get_or_insert(Slowdown { seconds: 0.0, looks: 0, late: Vec::new() });
-        }
-        let Some(slowdown) = &mut pace.slowdown else { return };
-        slowdown.looks += 1;
-        for (machine, lag_seconds) in late {
-            slowdown.late.push(machine);
-            if slowdown.late.iter().filter(|&&other| other == machine).count() >= DETECTIONS {
-                cx.health
-                    .note_late_tasks(machine, Duration::try_from_secs_f64(lag_seconds).unwrap_or_default());
+        pace.slowdown.iter_mut().for_each(|slowdown| slowdown.looks += 1);
+        let mut earlier = std::mem::take(&mut pace.detections);
+        for finding in late {
+            let detections = 1 + earlier.remove(&finding.machine).unwrap_or(0);
+            pace.detections.insert(finding.machine, detections);
+            if detections >= DETECTIONS {
+                cx.health.note_traced(finding);
             }
         }
     }

@@ -18,7 +18,6 @@ use super::lagging::LaggingInventory;
 use super::{Interruption, Shards};
 use crate::cluster::members::Outage;
 use crate::context::Context;
-use crate::health::Symptom;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
 /// How long a machine may be out of touch before its copies are left behind, if there are others. While steps
@@ -221,11 +220,7 @@ impl Shards {
             cx.can_host(*task) && cx.is_for_shards(*task) && cx.health.straggler(task.machine).is_none()
         };
         let former = self.copies.displaced.get(&shard).copied().filter(|task| holders.contains(task));
-        // Traces often name healthy machines on a noisy host, and no forecast or trial checks a hand-over.
-        let is_slow = cx
-            .health
-            .straggler(holders[0].machine)
-            .is_some_and(|it| it.symptom != Symptom::LateTasks && (needs.would_notice)(it.lag));
+        let is_slow = cx.health.straggler(holders[0].machine).is_some_and(|it| (needs.would_notice)(it.lag));
         let standby = holders[1..]
             .iter()
             .copied()

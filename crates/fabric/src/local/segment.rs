@@ -37,6 +37,8 @@ pub struct Layout {
 pub struct Heartbeat {
     /// Grows for as long as the process runs at all, even inside a long kernel.
     pub beats: AtomicU64,
+    /// How late most of its recent beats have been.
+    pub lag_nanoseconds: AtomicU64,
     /// The time that it has spent running instructions.
     pub busy_nanoseconds: AtomicU64,
 }

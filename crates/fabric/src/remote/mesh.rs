@@ -27,6 +27,8 @@ pub type PeerId = u32;
 pub type Address = SocketAddr;
 
 const PING_TICKS: u32 = 5;
+/// A link that brings nothing for this long has missed a ping.
+const STALL_TICKS: u32 = 8;
 const SILENCE_TICKS: u32 = 30;
 /// A peer that no plan needs is still dialled for this long, to learn when a cut has healed.
 const PROBE_TICKS: u32 = 6000;
@@ -82,6 +84,7 @@ pub struct Mesh<M> {
     unflushed: Vec<Token>,
     events: Vec<MeshEvent<M>>,
     delays: Vec<LinkDelay>,
+    stalled: BTreeSet<PeerId>,
     /// The zero of its frames' stamps.
     origin: Instant,
     traffic: Traffic,
@@ -112,6 +115,7 @@ impl<M: Payload> Mesh<M> {
             unflushed: Vec::new(),
             events: Vec::new(),
             delays: Vec::new(),
+            stalled: BTreeSet::new(),
             origin: Instant::now(),
             traffic: Traffic::default(),
             slack: 1,
@@ -251,6 +255,11 @@ impl<M: Payload> Mesh<M> {
         self.write(token);
     }
 
+    /// The peers that have been heard again since the last call, after a silence too short to end their links.
+    pub fn take_stalled(&mut self) -> BTreeSet<PeerId> {
+        std::mem::take(&mut self.stalled)
+    }
+
     /// Pings, redials, and gives up on the silent.
     pub fn tick(&mut self) {
         let (checksum, stamp) = (self.checksums(), self.stamp());
@@ -367,8 +376,10 @@ impl<M: Payload> Mesh<M> {
     fn read(&mut self, token: Token) -> io::Result<()> {
         let mut packets = Vec::new();
         while let Some(link) = self.links.get_mut(&token) {
+            let was_stalled = link.ticks_since_read >= STALL_TICKS * self.slack;
             let more = link.read(&mut self.traffic, &mut packets)?;
             let mut from = link.peer.filter(|_| link.greeted);
+            self.stalled.extend(from.filter(|_| was_stalled && link.ticks_since_read == 0));
             let now = lateness::stamp(self.origin, Instant::now());
             let lateness = |packet: &Packet<M>| match *packet {
                 Packet::Message(sent, _) | Packet::Ping(sent) => link.lateness.measure(sent, now),

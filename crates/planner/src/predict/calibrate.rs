@@ -1,12 +1,12 @@
 //! Fits the costs to what a plan was seen to do.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use stepwise_graph::NodeId;
-use stepwise_program::{MachineId, Place, TaskId};
+use stepwise_program::{MachineId, Place};
 
-use super::lateness::late_machines;
 use super::{Kind, Model, Priced, steady};
 use crate::costs::Timings;
 use crate::{Cluster, Costs, SentBytes};
@@ -17,6 +17,8 @@ const FITTING_ROUNDS: usize = 12;
 const LONGEST_WAKE_SECONDS: f64 = 5e-3;
 /// More comes only from bursts that take every core, and the rest of a step is free of those.
 const MOST_JITTER_SECONDS: f64 = 150e-6;
+/// Work that takes less than this many times as long as is usual has no lag, since processors differ.
+const SLOW_WORK_FACTOR: f64 = 2.0;
 
 /// What was measured while a plan ran. It may cover only some of the plan's machines.
 #[derive(Clone, Debug, Default)]
@@ -25,10 +27,6 @@ pub struct Observation {
     pub timings: Vec<Timing>,
     /// The time from send to receive of each message between an agent and an idle task.
     pub wake_seconds: Vec<f64>,
-    /// For each task, how long each of its messages waited while it ran nothing that was traced.
-    pub stalls: BTreeMap<TaskId, Vec<f64>>,
-    /// The steps that were traced.
-    pub steps: u32,
     /// The processor time that each machine spent on a step. Empty if other work had a part in that.
     pub spent: BTreeMap<MachineId, Spent>,
     /// What the processes sent.
@@ -46,8 +44,6 @@ pub struct Timing {
     pub name: String,
     /// In the median step, which leaves out most interruptions.
     pub usual_seconds: f64,
-    /// With them.
-    pub mean_seconds: f64,
 }
 
 /// One machine's processor time.
@@ -64,14 +60,14 @@ pub struct Spent {
 pub struct Calibration {
     /// The costs as before, but for those that were measured.
     pub costs: Costs,
-    /// The machines whose tasks were far behind the others', and by how much a step.
-    pub late: Vec<(MachineId, f64)>,
+    /// For each machine that was traced, how much longer its work took in a step than such work usually does.
+    pub lags: Vec<(MachineId, Duration)>,
     /// What the processes sent.
     pub sent_bytes: SentBytes,
 }
 
 /// A timing, and its estimate.
-pub(super) type Sample<'a> = (&'a Timing, f64);
+type Sample<'a> = (&'a Timing, f64);
 
 impl Model {
     /// Fits the costs of instructions, messages and frames.
@@ -90,8 +86,8 @@ impl Model {
         let mut costs = Costs { timings: fit_timings(&samples, &costs.timings).into(), ..costs.clone() };
         self.fit_overheads(&seen.spent, cluster, &mut costs);
         self.fit_wakes(&seen.wake_seconds, cluster, &mut costs);
-        let late = late_machines(&samples, seen, cluster, &costs.timings);
-        Calibration { costs, late, sent_bytes: seen.sent_bytes.clone() }
+        let lags = lags(&samples, &costs.timings);
+        Calibration { costs, lags, sent_bytes: seen.sent_bytes.clone() }
     }
 
     /// The quick wake-ups give the latency. The others waited for a core, which a forecast works out for itself, or
@@ -184,6 +180,24 @@ fn fit_timings(samples: &[Sample], before: &Timings) -> Timings {
     timings
 }
 
+/// Each machine's lag is that of its slowest process.
+fn lags(samples: &[Sample], timings: &Timings) -> Vec<(MachineId, Duration)> {
+    let mut processes: BTreeMap<Place, (f64, f64)> = BTreeMap::new();
+    for (timing, estimate) in samples {
+        let (took, expected) = processes.entry(timing.place).or_default();
+        *took += timing.usual_seconds;
+        *expected += estimate * timings.factor(&timing.name, timing.node);
+    }
+    let mut machines: BTreeMap<MachineId, Duration> = BTreeMap::new();
+    for (place, (took, expected)) in processes {
+        let lag = machines.entry(place.machine()).or_default();
+        if took >= SLOW_WORK_FACTOR * expected {
+            *lag = Duration::try_from_secs_f64(took - expected).unwrap_or_default().max(*lag);
+        }
+    }
+    machines.into_iter().collect()
+}
+
 /// The value that this share of the others lie below.
 pub fn quantile(mut values: Vec<f64>, share: f64) -> Option<f64> {
     let position = (values.len().checked_sub(1)? as f64 * share) as usize;
@@ -193,6 +207,20 @@ pub fn quantile(mut values: Vec<f64>, share: f64) -> Option<f64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_machine_that_takes_twice_as_long_over_the_same_work_lags() {
+        let timing = |(machine, usual_seconds)| Timing {
+            place: Place::Agent(MachineId(machine)),
+            node: NodeId(0),
+            name: "matmul".into(),
+            usual_seconds,
+        };
+        let timings: Vec<_> = (0..).zip([1.0, 1.0, 1.0, 1.5, 4.0]).map(timing).collect();
+        let samples: Vec<_> = timings.iter().map(|timing| (timing, 0.01)).collect();
+        let lags = lags(&samples, &fit_timings(&samples, &Timings::default()));
+        assert_eq!(Vec::from_iter(lags.into_iter().map(|(_, lag)| lag.as_secs())), [0, 0, 0, 0, 2]);
+    }
 
     #[test]
     fn scales_are_found_for_the_parts_that_occur() {

@@ -2,12 +2,10 @@
 //! priced again whenever more is known of the cluster.
 
 mod calibrate;
-mod lateness;
 mod model;
 mod steady;
 
 pub use calibrate::{Calibration, Observation, Spent, Timing, quantile};
-pub use lateness::is_late;
 pub use model::Model;
 use model::{Job, Kind};
 use stepwise_program::{Place, REACH, TaskId};

@@ -1,0 +1,41 @@
+//! Tells a delay that keeps coming back from a single stall.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// No lag below this matters.
+pub const LEAST_LAG: Duration = Duration::from_millis(10);
+/// The lag is what `LATE` of the last `KEPT` delays have reached.
+const KEPT: usize = 10;
+const LATE: usize = 6;
+
+/// The last few delays of something that is timed again and again. Each must begin after the last has ended, so that one stall
+/// lengthens only one of them.
+#[derive(Debug, Default)]
+pub struct RecentDelays {
+    delays: VecDeque<Duration>,
+    lag: Option<Duration>,
+}
+
+impl RecentDelays {
+    /// Adds the newest delay.
+    pub fn push(&mut self, delay: Duration) {
+        if self.delays.len() == KEPT {
+            self.delays.pop_front();
+        }
+        self.delays.push_back(delay);
+        let mut sorted = Vec::from(self.delays.clone());
+        sorted.sort_unstable();
+        self.lag = sorted.into_iter().rev().nth(LATE - 1);
+    }
+
+    /// The delay that most of them have reached. There is none until there have been enough.
+    pub fn lag(&self) -> Option<Duration> {
+        self.lag
+    }
+
+    /// Whether the newest was long enough to matter, so that the next should be timed soon.
+    pub fn was_late(&self) -> bool {
+        self.delays.back().is_some_and(|&delay| delay >= LEAST_LAG)
+    }
+}
