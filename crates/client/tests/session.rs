@@ -9,7 +9,7 @@ use stepwise_program::Placer;
 use stepwise_protocol::client::{
     Allowance, CallId, CompiledId, Error, Move, Reply, Request, SessionId, SnapshotId, Subject,
 };
-use stepwise_protocol::{Generation, Rows, StepId};
+use stepwise_protocol::{Generation, Rows, StepNumber};
 use stepwise_tensor::Tensor;
 
 /// Three masters. The leader answers what needs no work by itself, and leaves the rest to the test.
@@ -137,7 +137,7 @@ impl World {
 }
 
 fn committed() -> Outcome {
-    Ok(Reply::Committed(StepId(1), vec![]))
+    Ok(Reply::Committed(StepNumber(1), vec![]))
 }
 
 fn unavailable() -> Outcome {

@@ -10,7 +10,7 @@ use stepwise_program::{Homes, Standbys, TaskId};
 use stepwise_protocol::client::Checkpoint;
 use stepwise_protocol::control::{Recipe, Source};
 use stepwise_protocol::ranges::overlap;
-use stepwise_protocol::{Part, StepId, VariableId, Version};
+use stepwise_protocol::{Part, StepNumber, VariableId, Version};
 
 use super::layers::Layers;
 use super::manifest::Serial;
@@ -55,7 +55,7 @@ pub struct Division {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SavedState {
     pub serial: Serial,
-    pub step: StepId,
+    pub step: StepNumber,
     /// Written for it, not counting its parents'.
     pub bytes: u64,
     /// Whether no client was told of it: it is a stage of a full save, or its caller had stopped waiting.

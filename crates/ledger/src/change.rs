@@ -11,7 +11,8 @@ use stepwise_program::{Homes, MachineId, TaskId};
 use stepwise_protocol::client::{Allowance, CallId, SessionId, Subject};
 use stepwise_protocol::upload::UploadId;
 use stepwise_protocol::{
-    ChangeCount, ClusterId, Generation, ShardId, StepId, StoreId, VariableId, Version, WorkspaceId,
+    ChangeCount, ClusterId, Generation, ShardId, StepNumber, StoreId, Ticket, VariableId, Version,
+    WorkspaceId,
 };
 use stepwise_tensor::Tensor;
 
@@ -127,7 +128,7 @@ pub enum Edit {
     Published {
         serial: Serial,
         generation: Generation,
-        reserved: StepId,
+        reserved: StepNumber,
         change_count: ChangeCount,
     },
     RollBack(RollBack),
@@ -178,9 +179,9 @@ impl Edit {
 pub struct Commit {
     pub session: SessionId,
     pub call: CallId,
-    pub ticket: StepId,
+    pub ticket: Ticket,
     /// Its number, unless it takes the next.
-    pub reserved_number: Option<StepId>,
+    pub reserved_number: Option<StepNumber>,
     pub request: Request,
     pub writes: Arc<[VariableId]>,
     /// The shards that it ran on, for the variables of which it left any out.

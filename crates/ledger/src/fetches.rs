@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use stepwise_protocol::StepId;
+use stepwise_protocol::StepNumber;
 use stepwise_tensor::Tensor;
 
 use super::workspace::weight;
@@ -21,19 +21,19 @@ pub struct KeptFetches {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Kept {
-    step: StepId,
+    step: StepNumber,
     weight: usize,
     /// Serialized, since a tensor takes many times the size of the one number that it usually holds.
     tensors: Arc<[u8]>,
 }
 
 impl KeptFetches {
-    pub fn get(&self, step: StepId) -> Option<Vec<Tensor>> {
+    pub fn get(&self, step: StepNumber) -> Option<Vec<Tensor>> {
         let found = self.kept.binary_search_by_key(&step, |kept| kept.step).ok()?;
         Some(postcard::from_bytes(&self.kept[found].tensors).expect("they were serialized here"))
     }
 
-    pub fn keep(&mut self, step: StepId, fetches: &[Tensor]) {
+    pub fn keep(&mut self, step: StepNumber, fetches: &[Tensor]) {
         let tensors = postcard::to_stdvec(fetches).expect("tensors always serialize").into();
         let at = self.kept.partition_point(|kept| kept.step < step);
         self.kept.insert(at, Kept { step, weight: weight(fetches), tensors });

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use stepwise_protocol::StepId;
+use stepwise_protocol::StepNumber;
 
 use super::packed::Packed;
 
@@ -40,16 +40,16 @@ pub struct Request {
 /// Steps with consecutive numbers, each following the one before.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stretch {
-    pub first: StepId,
+    pub first: StepNumber,
     /// The step that the first follows, or 0.
-    pub previous: StepId,
+    pub previous: StepNumber,
     pub requests: Vec<Request>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
     /// By first step.
-    packed: BTreeMap<StepId, Arc<Packed>>,
+    packed: BTreeMap<StepNumber, Arc<Packed>>,
     /// The one that steps are being added to. It comes after all the others.
     open: Option<Arc<Stretch>>,
 }
@@ -58,8 +58,8 @@ pub struct History {
 #[derive(Clone)]
 struct Span<'a> {
     /// The stretch's.
-    first: StepId,
-    previous: StepId,
+    first: StepNumber,
+    previous: StepNumber,
     form: Form<'a>,
     offsets: Range<usize>,
 }
@@ -76,8 +76,8 @@ impl Stretch {
         self.first.0 + self.requests.len() as u64
     }
 
-    pub fn last(&self) -> StepId {
-        StepId(self.end() - 1)
+    pub fn last(&self) -> StepNumber {
+        StepNumber(self.end() - 1)
     }
 
     /// Whether one from the store can be walked.
@@ -102,8 +102,8 @@ impl<'a> Span<'a> {
     }
 
     /// Those of its steps that are numbered in `after + 1..=last`, if there are any.
-    fn within(self, after: StepId, last: StepId) -> Option<Self> {
-        let count_to = |step: StepId| step.0.saturating_add(1).saturating_sub(self.first.0) as usize;
+    fn within(self, after: StepNumber, last: StepNumber) -> Option<Self> {
+        let count_to = |step: StepNumber| step.0.saturating_add(1).saturating_sub(self.first.0) as usize;
         let offsets = self.offsets.start.max(count_to(after))..self.offsets.end.min(count_to(last));
         (!offsets.is_empty()).then_some(Self { offsets, ..self })
     }
@@ -112,8 +112,8 @@ impl<'a> Span<'a> {
         self.first.0 + self.offsets.start as u64..self.first.0 + self.offsets.end as u64
     }
 
-    fn steps(self) -> impl Iterator<Item = (StepId, Request)> + use<'a> {
-        let numbers = self.numbers().map(StepId);
+    fn steps(self) -> impl Iterator<Item = (StepNumber, Request)> + use<'a> {
+        let numbers = self.numbers().map(StepNumber);
         let requests: Box<dyn Iterator<Item = Request>> = match self.form {
             Form::Packed(packed) => Box::new(packed.requests(self.offsets)),
             Form::Open(requests) => Box::new(requests[self.offsets].iter().cloned()),
@@ -123,7 +123,7 @@ impl<'a> Span<'a> {
 }
 
 impl History {
-    pub fn push(&mut self, step: StepId, previous: StepId, request: Request) {
+    pub fn push(&mut self, step: StepNumber, previous: StepNumber, request: Request) {
         match &mut self.open {
             Some(open)
                 if open.end() == step.0 && previous.next() == step && open.requests.len() < STRETCH_STEPS =>
@@ -148,23 +148,27 @@ impl History {
         self.packed.values().map(|stretch| stretch.irregular_bytes()).sum()
     }
 
-    pub fn get(&self, step: StepId) -> Option<Request> {
+    pub fn get(&self, step: StepNumber) -> Option<Request> {
         self.between(step, step).next().map(|(_, request)| request)
     }
 
     /// The first step of the stretch that holds this one. Within a stretch, each step leads to the next.
-    pub fn start_of(&self, step: StepId) -> Option<StepId> {
+    pub fn start_of(&self, step: StepNumber) -> Option<StepNumber> {
         self.stretch_of(step).map(|stretch| stretch.first)
     }
 
     /// The steps numbered in `first..=last`, which are in one stretch.
-    pub fn between(&self, first: StepId, last: StepId) -> impl Iterator<Item = (StepId, Request)> {
-        let span = self.stretch_of(first).and_then(|stretch| stretch.within(StepId(first.0 - 1), last));
+    pub fn between(
+        &self,
+        first: StepNumber,
+        last: StepNumber,
+    ) -> impl Iterator<Item = (StepNumber, Request)> {
+        let span = self.stretch_of(first).and_then(|stretch| stretch.within(StepNumber(first.0 - 1), last));
         span.into_iter().flat_map(Span::steps)
     }
 
     /// The steps that lead to `head` and are numbered above `after`, in order.
-    pub fn steps(&self, after: StepId, head: StepId) -> impl Iterator<Item = (StepId, Request)> {
+    pub fn steps(&self, after: StepNumber, head: StepNumber) -> impl Iterator<Item = (StepNumber, Request)> {
         self.history_id(head)
             .into_iter()
             .filter_map(move |span| span.within(after, head))
@@ -172,27 +176,27 @@ impl History {
     }
 
     /// The steps that lead to `from` but not to `to`, in order.
-    pub fn undone(&self, from: StepId, to: StepId) -> impl Iterator<Item = (StepId, Request)> {
+    pub fn undone(&self, from: StepNumber, to: StepNumber) -> impl Iterator<Item = (StepNumber, Request)> {
         self.undone_spans(from, to).flat_map(Span::steps)
     }
 
     /// Their numbers, without the work of unpacking them.
-    pub fn undone_numbers(&self, from: StepId, to: StepId) -> impl Iterator<Item = StepId> {
-        self.undone_spans(from, to).flat_map(|span| span.numbers().map(StepId))
+    pub fn undone_numbers(&self, from: StepNumber, to: StepNumber) -> impl Iterator<Item = StepNumber> {
+        self.undone_spans(from, to).flat_map(|span| span.numbers().map(StepNumber))
     }
 
     /// Copies of all the steps numbered in `after + 1..=last`, whether or not they still stand.
-    pub fn extract(&self, after: StepId, last: StepId) -> impl Iterator<Item = Stretch> {
+    pub fn extract(&self, after: StepNumber, last: StepNumber) -> impl Iterator<Item = Stretch> {
         let stretches = self.packed.values().map(Span::of_packed).chain(self.open.iter().map(Span::of_open));
         stretches.filter_map(move |stretch| stretch.within(after, last)).map(move |span| {
-            let first = StepId(span.numbers().start);
+            let first = StepNumber(span.numbers().start);
             let previous = if first == span.first { span.previous } else { after };
             Stretch { first, previous, requests: span.steps().map(|(_, request)| request).collect() }
         })
     }
 
-    fn undone_spans(&self, from: StepId, to: StepId) -> impl Iterator<Item = Span<'_>> {
-        let last_of = |span: &Span| (span.first, StepId(span.numbers().end - 1));
+    fn undone_spans(&self, from: StepNumber, to: StepNumber) -> impl Iterator<Item = Span<'_>> {
+        let last_of = |span: &Span| (span.first, StepNumber(span.numbers().end - 1));
         let kept: BTreeMap<_, _> = self.history_id(to).iter().map(last_of).collect();
         self.history_id(from).into_iter().filter_map(move |span| {
             let after = kept.get(&span.first).copied().unwrap_or_default();
@@ -200,16 +204,16 @@ impl History {
         })
     }
 
-    fn stretch_of(&self, step: StepId) -> Option<Span<'_>> {
+    fn stretch_of(&self, step: StepNumber) -> Option<Span<'_>> {
         let open = self.open.as_ref().filter(|open| open.first <= step).map(Span::of_open);
         let stretch =
             open.or_else(|| self.packed.range(..=step).next_back().map(|(_, it)| Span::of_packed(it)));
         stretch.filter(|stretch| stretch.numbers().contains(&step.0))
     }
 
-    fn history_id(&self, mut head: StepId) -> Vec<Span<'_>> {
+    fn history_id(&self, mut head: StepNumber) -> Vec<Span<'_>> {
         let mut spans = Vec::new();
-        while let Some(span) = self.stretch_of(head).and_then(|stretch| stretch.within(StepId(0), head)) {
+        while let Some(span) = self.stretch_of(head).and_then(|stretch| stretch.within(StepNumber(0), head)) {
             head = span.previous;
             spans.push(span);
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use stepwise_protocol::StepId;
+use stepwise_protocol::StepNumber;
 
 use super::workspace::WorkspaceState;
 use super::{Ledger, Presence};
@@ -13,7 +13,7 @@ pub struct Branch {
     /// The workspace's name.
     pub workspace: String,
     /// The steps.
-    pub steps: Vec<(StepId, String)>,
+    pub steps: Vec<(StepNumber, String)>,
 }
 
 impl Ledger {
@@ -35,7 +35,7 @@ impl Ledger {
         self.workspaces.values().flat_map(|state| {
             let heads = state.metadata.losses.iter().map(|loss| loss.from).chain([state.metadata.head]);
             heads.map(move |head| {
-                let steps = state.history.steps(StepId(0), head).filter(|(step, _)| state.is_step(*step));
+                let steps = state.history.steps(StepNumber(0), head).filter(|(step, _)| state.is_step(*step));
                 let steps = steps.map(|(step, request)| (step, request.key.into())).collect();
                 Branch { workspace: state.metadata.name.clone(), steps }
             })

@@ -18,7 +18,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
-use stepwise_protocol::StepId;
+use stepwise_protocol::StepNumber;
 use twox_hash::XxHash3_64;
 
 use super::workspace::{Archive, Metadata};
@@ -133,12 +133,12 @@ pub fn history_of(folder: &str) -> String {
     format!("{}history/", data_of(folder))
 }
 
-pub fn history_path(folder: &str, after: StepId, Archive { serial, last }: Archive) -> String {
+pub fn history_path(folder: &str, after: StepNumber, Archive { serial, last }: Archive) -> String {
     format!("{}{serial}.{:012}-{:012}", history_of(folder), after.0.saturating_add(1), last.0)
 }
 
 /// The path of each file of a workspace's history, in order.
 pub fn history_paths(Metadata { folder, archives, .. }: &Metadata) -> Vec<String> {
-    let starts = std::iter::once(StepId(0)).chain(archives.iter().map(|archive| archive.last));
+    let starts = std::iter::once(StepNumber(0)).chain(archives.iter().map(|archive| archive.last));
     starts.zip(archives).map(|(after, &archive)| history_path(folder, after, archive)).collect()
 }

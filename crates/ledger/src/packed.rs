@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use stepwise_protocol::StepId;
+use stepwise_protocol::StepNumber;
 
 use super::history::{Request, RunId, Stretch};
 
@@ -17,9 +17,9 @@ const MOST_DIGITS: usize = 19;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Packed {
-    pub first: StepId,
+    pub first: StepNumber,
     /// The step that the first follows, or 0.
-    pub previous: StepId,
+    pub previous: StepNumber,
     pub steps: usize,
     /// A [`Line`] for each step.
     lines: Box<[u8]>,
@@ -130,7 +130,7 @@ mod tests {
         ) {
             let request = |(run, key, work): (_, String, _)| Request { run: RunId(run), key: key.into(), work: [work; 16] };
             let requests: Vec<_> = drawn.into_iter().map(request).collect();
-            let stretch = Stretch { first: StepId(1), previous: StepId(0), requests };
+            let stretch = Stretch { first: StepNumber(1), previous: StepNumber(0), requests };
             let offsets = skipped % stretch.requests.len()..stretch.requests.len();
             let unpacked: Vec<_> = Packed::new(&stretch).requests(offsets.clone()).collect();
             prop_assert_eq!(&unpacked[..], &stretch.requests[offsets]);

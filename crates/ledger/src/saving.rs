@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use stepwise_protocol::client::DamagedPart;
-use stepwise_protocol::{ShardId, StepId, VariableId, Version};
+use stepwise_protocol::{ShardId, StepNumber, Ticket, VariableId, Version};
 
 use super::catalog::SavedState;
 use super::change::RollBack;
@@ -18,15 +18,15 @@ use crate::workspace::WorkspaceState;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Cut {
     /// The tickets to pin.
-    pub pins: Vec<StepId>,
+    pub pins: Vec<Ticket>,
     /// The last step in it, which is an earlier one just after a rollback.
-    pub head: StepId,
+    pub head: StepNumber,
     pub versions: BTreeMap<VariableId, Version>,
     pub shard_versions: BTreeMap<VariableId, ShardVersions>,
 }
 
 impl Cut {
-    pub fn of(state: &WorkspaceState, pins: Vec<StepId>) -> Self {
+    pub fn of(state: &WorkspaceState, pins: Vec<Ticket>) -> Self {
         let metadata = &state.metadata;
         let versions = metadata.catalog.iter().map(|(&id, entry)| (id, entry.version)).collect();
         let shard_versions =
@@ -40,7 +40,7 @@ impl Cut {
     }
 
     /// Follows a rollback that lost nothing. Says whether the state that this cut names is still there.
-    pub fn renew(&mut self, state: &WorkspaceState, pins: Vec<StepId>) -> bool {
+    pub fn renew(&mut self, state: &WorkspaceState, pins: Vec<Ticket>) -> bool {
         let mut renewed = Self::of(state, pins);
         renewed.versions.retain(|id, _| self.versions.contains_key(id));
         std::mem::replace(self, renewed).head == state.metadata.head
@@ -59,7 +59,7 @@ pub struct Saving {
     damaged: BTreeMap<String, DamagedPart>,
     /// For each kept checkpoint that needs a damaged part, the path of one.
     damaged_checkpoints: BTreeMap<Serial, String>,
-    restore_point: StepId,
+    restore_point: Ticket,
     /// The version that the last rollback gave every variable, and the older versions that had the same values.
     restored: (Version, BTreeMap<VariableId, Version>),
     /// The base checkpoint's cut, which has each shard's own version, unless shards have been numbered anew since.
@@ -101,7 +101,7 @@ impl Saving {
     }
 
     /// The ticket as of which the shards had the values that a rollback would bring back.
-    pub fn restore_point(&self) -> StepId {
+    pub fn restore_point(&self) -> Ticket {
         self.restore_point
     }
 

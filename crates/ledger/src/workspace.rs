@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 use stepwise_program::MachineId;
 use stepwise_protocol::client::{Loss, SessionId, UNNAMED_RUN};
 use stepwise_protocol::upload::UploadId;
-use stepwise_protocol::{ChangeCount, Epoch, Generation, Incarnation, StepId, VariableId, Version};
+use stepwise_protocol::{
+    ChangeCount, Epoch, Generation, Incarnation, StepNumber, Ticket, VariableId, Version,
+};
 use stepwise_tensor::Tensor;
 
 use super::catalog::{Entry, SavedState};
@@ -30,15 +32,15 @@ pub struct WorkspaceState {
     pub sessions: Sessions,
     pub epoch: Epoch,
     /// The highest ticket that has committed. It is never below the highest number.
-    pub ticket: StepId,
+    pub ticket: Ticket,
     /// The reserved numbers that were filled after a checkpoint had passed them, until a manifest newer than this says so.
-    filled_late: BTreeMap<StepId, Serial>,
+    filled_late: BTreeMap<StepNumber, Serial>,
     /// The newest manifest that has been written since the masters last started from their disks, or from the store.
     pub published: Option<Serial>,
     /// The generation that it has.
     pub published_generation: Generation,
     /// No step may take a number above this, since recovery from the store would use it again.
-    pub reserved: StepId,
+    pub reserved: StepNumber,
     pub activity: Activity,
     /// Whether the masters have resumed, and it is not yet known if their disks lacked any of its steps.
     pub is_doubted: bool,
@@ -98,12 +100,12 @@ pub struct Metadata {
     pub serial: Serial,
     pub generation: Generation,
     /// The highest step number used.
-    pub committed: StepId,
+    pub committed: StepNumber,
     /// The last step that stands. It is `committed`, except just after a rollback.
-    pub head: StepId,
+    pub head: StepNumber,
     /// The numbers that were set aside for readers and not filled, or not yet. The history has their requests,
     /// but they are no steps.
-    pub unfilled_numbers: BTreeSet<StepId>,
+    pub unfilled_numbers: BTreeSet<StepNumber>,
     pub catalog: BTreeMap<VariableId, Entry>,
     pub next_variable: VariableId,
     /// An unnamed run is here only if it has been ended.
@@ -122,7 +124,7 @@ pub struct Metadata {
 pub struct Archive {
     /// It names the file, and no other.
     pub serial: Serial,
-    pub last: StepId,
+    pub last: StepNumber,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -138,8 +140,8 @@ pub struct Run {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LossEntry {
     pub generation: Generation,
-    pub from: StepId,
-    pub to: StepId,
+    pub from: StepNumber,
+    pub to: StepNumber,
     pub exact: bool,
     pub reason: String,
 }
@@ -193,12 +195,12 @@ impl Metadata {
     }
 
     /// The step that a rollback would go back to.
-    pub fn saved_step(&self) -> StepId {
-        self.base().map_or(StepId(0), |base| base.step)
+    pub fn saved_step(&self) -> StepNumber {
+        self.base().map_or(StepNumber(0), |base| base.step)
     }
 
-    pub fn archived(&self) -> StepId {
-        self.archives.last().map_or(StepId(0), |archive| archive.last)
+    pub fn archived(&self) -> StepNumber {
+        self.archives.last().map_or(StepNumber(0), |archive| archive.last)
     }
 
     /// The newest generation that sessions hear of. Any later one lost nothing, so an old disk may lack it unnoticed
@@ -216,7 +218,7 @@ impl Metadata {
 impl WorkspaceState {
     pub fn new(metadata: Metadata, history: History) -> Self {
         Self {
-            ticket: metadata.committed,
+            ticket: Ticket(metadata.committed.0),
             filled_late: BTreeMap::new(),
             metadata,
             history,
@@ -224,7 +226,7 @@ impl WorkspaceState {
             epoch: Epoch(1),
             published: None,
             published_generation: Generation(0),
-            reserved: StepId(0),
+            reserved: StepNumber(0),
             activity: Activity::Resting,
             is_doubted: false,
             change_count: ChangeCount(0),
@@ -241,12 +243,12 @@ impl WorkspaceState {
     }
 
     /// The steps that stand and are numbered above `after`, in order.
-    pub fn steps(&self, after: StepId) -> impl Iterator<Item = (StepId, Request)> {
+    pub fn steps(&self, after: StepNumber) -> impl Iterator<Item = (StepNumber, Request)> {
         self.history.steps(after, self.metadata.head).filter(|(step, _)| self.is_step(*step))
     }
 
     /// Whether a number in the history is more than an empty reserved number.
-    pub fn is_step(&self, number: StepId) -> bool {
+    pub fn is_step(&self, number: StepNumber) -> bool {
         !self.metadata.unfilled_numbers.contains(&number)
     }
 
@@ -262,7 +264,7 @@ impl WorkspaceState {
     ///
     /// Rule: no step is heard of while its run's last could be forgotten with no loss to cover it. It would seem to
     /// have gone ahead of a step that never committed.
-    pub fn is_unpublished(&self, step: StepId) -> bool {
+    pub fn is_unpublished(&self, step: StepNumber) -> bool {
         let run_of = |step| self.history.get(step).map(|request| request.run);
         self.filled_late.range(..=step).any(|(&late, _)| run_of(late) == run_of(step))
     }
@@ -409,7 +411,7 @@ impl WorkspaceState {
         Version { epoch: self.epoch, ticket: self.ticket }
     }
 
-    fn append(&mut self, request: &Request) -> StepId {
+    fn append(&mut self, request: &Request) -> StepNumber {
         let step = self.metadata.committed.next();
         self.history.push(step, self.metadata.head, request.clone());
         (self.metadata.committed, self.metadata.head) = (step, step);
@@ -446,7 +448,7 @@ impl WorkspaceState {
             }
             // Clients may have seen any number that was reserved.
             self.metadata.committed = self.metadata.committed.max(self.reserved);
-            self.ticket = self.ticket.max(self.metadata.committed);
+            self.ticket = self.ticket.max(Ticket(self.metadata.committed.0));
         }
         self.begin_epoch();
         let version = self.load_version();

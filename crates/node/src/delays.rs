@@ -128,12 +128,12 @@ fn processor_time() -> Duration {
 mod tests {
     use stepwise_program::EdgeId;
     use stepwise_protocol::step::Transfer;
-    use stepwise_protocol::{Epoch, StepId, WorkspaceId};
+    use stepwise_protocol::{Epoch, Ticket, WorkspaceId};
 
     use super::*;
 
     fn transfer(ticket: u64) -> Transfer {
-        let key = StepKey { workspace: WorkspaceId(0), epoch: Epoch(1), ticket: StepId(ticket) };
+        let key = StepKey { workspace: WorkspaceId(0), epoch: Epoch(1), ticket: Ticket(ticket) };
         Transfer { key, edge: EdgeId(0), tensors: Vec::new() }
     }
 

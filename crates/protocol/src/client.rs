@@ -14,7 +14,7 @@ use stepwise_tensor::{Tensor, id};
 use crate::limits::{Exceeded, Limit};
 use crate::upload::{UploadId, UploadTargets};
 use crate::watch::{PlanView, SlowStep, VitalsReport, Watch};
-use crate::{Generation, Rows, StepId};
+use crate::{Generation, Rows, StepNumber};
 
 id! {
     /// Matches a reply to its request. It grows through a session's life and is kept when a request is sent
@@ -86,7 +86,7 @@ pub enum Request {
     /// Sets the users, besides its owner, who may open the workspace.
     Share(Vec<String>),
     /// The next page of committed steps after this one. Answered by [`Reply::History`]; empty at the end.
-    History(StepId),
+    History(StepNumber),
     /// Answered by [`Reply::Losses`].
     Losses,
     /// Answered by [`Reply::Checkpoints`].
@@ -251,7 +251,7 @@ pub struct Open {
     /// What the session has acknowledged, unless it is new and takes its run's word.
     pub generation: Option<Generation>,
     /// The highest step number that the session has been told, or 0. A log that lacks it has been rewound.
-    pub seen: StepId,
+    pub seen: StepNumber,
 }
 
 impl Open {
@@ -296,7 +296,7 @@ pub enum Reply {
     /// Where a step's variables and operations are.
     Placement(Placement),
     /// The step committed, with these fetches.
-    Committed(StepId, Vec<Tensor>),
+    Committed(StepNumber, Vec<Tensor>),
     /// The snapshot, and the variables in it.
     Pinned(SnapshotId, Vec<VariableInfo>),
     /// The rows asked for, in order.
@@ -306,7 +306,7 @@ pub enum Reply {
     /// The parts that are damaged.
     Scrubbed(Vec<DamagedPart>),
     /// Committed steps and their keys, in order.
-    History(Vec<(StepId, String)>),
+    History(Vec<(StepNumber, String)>),
     /// Losses, oldest first.
     Losses(Vec<Loss>),
     /// The checkpoints that are kept, oldest first.
@@ -359,7 +359,7 @@ pub enum Error {
     KeyConflict(String),
     /// The request did commit, as this step, but its fetches are no longer kept.
     #[error("the request committed as step {0}, but its fetches are no longer kept")]
-    ResultExpired(StepId),
+    ResultExpired(StepNumber),
     /// The request with this key may or may not have been applied.
     #[error("the outcome of '{0}' is unknown; retry with the same key")]
     OutcomeUnknown(String),
@@ -444,7 +444,7 @@ pub struct Checkpoint {
     /// Its name in the workspace.
     pub id: String,
     /// The last step in it.
-    pub step: StepId,
+    pub step: StepNumber,
     /// The bytes written for it, not counting its parents'.
     pub bytes: u64,
 }
@@ -477,9 +477,9 @@ pub struct Loss {
     /// The generation that it began.
     pub generation: Generation,
     /// The last step that stands.
-    pub restored_step: StepId,
+    pub restored_step: StepNumber,
     /// The steps undone, with their keys, whichever runs they belong to.
-    pub steps: Vec<(StepId, String)>,
+    pub steps: Vec<(StepNumber, String)>,
     /// Those of the keys that belong to the caller's run, and that no step holds at the time of the answer.
     pub keys_to_redo: Vec<String>,
     /// False if the masters' log was lost too, so that `steps` may lack some of those after `restored_step`.
@@ -595,7 +595,7 @@ pub struct WorkspaceStatus {
     /// The user who made it.
     pub owner: String,
     /// Its last committed step.
-    pub step: StepId,
+    pub step: StepNumber,
     /// Its epoch, which grows with every failure.
     pub epoch: crate::Epoch,
     /// The priority of its steps.

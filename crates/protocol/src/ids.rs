@@ -39,9 +39,13 @@ id! {
     Generation(u64)
 }
 id! {
-    /// A step's place in its workspace's order, from 1. Workers know a step by its ticket instead: its place in the
-    /// order of launch, which differs only once a step has overtaken another.
-    StepId(u64)
+    /// A step's place in its workspace's order, from 1. A step gets it when it commits, and clients know it by this.
+    StepNumber(u64)
+}
+id! {
+    /// An attempt's place in its workspace's order of launch. Workers know a step only by this. It differs from the
+    /// step's [`StepNumber`] once one step has overtaken another.
+    Ticket(u64)
 }
 id! {
     /// A plan on the workers. Never reused within a term, and a new term forgets all plans.
@@ -71,7 +75,7 @@ pub struct Version {
     /// The epoch in which it was written or loaded.
     pub epoch: Epoch,
     /// The ticket of the step that wrote it. For a load, the highest that had committed.
-    pub ticket: StepId,
+    pub ticket: Ticket,
 }
 
 /// One attempt at a step. Every launch and transfer carries it.
@@ -82,7 +86,7 @@ pub struct StepKey {
     /// The epoch that launched it.
     pub epoch: Epoch,
     /// Its place in the order of launch.
-    pub ticket: StepId,
+    pub ticket: Ticket,
 }
 
 impl StepKey {

@@ -6,7 +6,7 @@ use stepwise_program::{EdgeId, ShardRef};
 use stepwise_tensor::Tensor;
 
 use crate::client::Priority;
-use crate::{PlanId, StepId, StepKey, TraceId, Version};
+use crate::{PlanId, StepKey, Ticket, TraceId, Version};
 
 /// Starts one attempt at a step.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,7 +20,7 @@ pub struct Launch {
     /// The shards that that step left out, in order, each with the version of the last step that did write it.
     pub shard_versions: Vec<(ShardRef, Version)>,
     /// The steps just before it in its [succession](crate::succession), the latest first.
-    pub predecessors: Vec<StepId>,
+    pub predecessors: Vec<Ticket>,
     /// What shards may forget.
     pub watermark: Watermark,
     /// Its workspace's priority.
@@ -50,31 +50,31 @@ impl Default for Tenancy {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Watermark {
     /// Every ticket up to this one has committed, apart from those that are open.
-    pub committed: StepId,
+    pub committed: Ticket,
     /// The tickets of steps that later ones have overtaken.
-    pub open: Vec<StepId>,
+    pub open: Vec<Ticket>,
     /// Shards keep their state as of each of these tickets, for a save, a read or a seat. A pin must be in every
     /// watermark that passes it, until it is no longer needed.
-    pub pins: Vec<StepId>,
+    pub pins: Vec<Ticket>,
     /// The pins of the checkpoint that is being written. They are like the others, except that they keep only the rows
     /// that have yet to be saved.
-    pub saving: Vec<StepId>,
+    pub saving: Vec<Ticket>,
     /// The ticket as of which the shards had the values that a rollback would bring back. A shard keeps that version
     /// too, for as long as doing so takes little memory.
-    pub restore_point: Option<StepId>,
+    pub restore_point: Option<Ticket>,
 }
 
 impl Watermark {
     /// Whether the step with this ticket has committed.
     ///
     /// Rule: a write that has been overtaken can still be undone.
-    pub fn has_passed(&self, ticket: StepId) -> bool {
+    pub fn has_passed(&self, ticket: Ticket) -> bool {
         ticket <= self.committed && !self.open.contains(&ticket)
     }
 
     /// No step up to this ticket is running.
-    pub fn floor(&self) -> StepId {
-        self.open.iter().map(|ticket| StepId(ticket.0.saturating_sub(1))).fold(self.committed, StepId::min)
+    pub fn floor(&self) -> Ticket {
+        self.open.iter().map(|ticket| Ticket(ticket.0.saturating_sub(1))).fold(self.committed, Ticket::min)
     }
 }
 

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use stepwise_program::REACH;
 
 use crate::coverage::Probe;
-use crate::{Epoch, PlanId, StepId, StepKey, VariableId, Version};
+use crate::{Epoch, PlanId, StepKey, Ticket, VariableId, Version};
 
 /// A step recalls what [`REACH`] predecessors kept, and may read its other rows as the one before those left them.
 const MOST_PREDECESSORS: usize = REACH + 1;
@@ -22,7 +22,7 @@ struct Succession {
     plan: PlanId,
     epoch: Epoch,
     /// Its last steps, the latest first.
-    tickets: Vec<StepId>,
+    tickets: Vec<Ticket>,
     /// The version of each of the plan's variables after the latest step.
     versions: Vec<Version>,
 }
@@ -39,7 +39,7 @@ impl Successions {
         variables: &[VariableId],
         versions: &[Version],
         is_written: impl Fn(&VariableId) -> bool,
-    ) -> Vec<StepId> {
+    ) -> Vec<Ticket> {
         let Some(&first_written) = variables.iter().find(|variable| is_written(variable)) else {
             return Vec::new();
         };
@@ -69,7 +69,7 @@ mod tests {
     const VARIABLES: [VariableId; 2] = [VariableId(0), VariableId(1)];
 
     fn key(epoch: u64, ticket: u64) -> StepKey {
-        StepKey { workspace: WorkspaceId(0), epoch: Epoch(epoch), ticket: StepId(ticket) }
+        StepKey { workspace: WorkspaceId(0), epoch: Epoch(epoch), ticket: Ticket(ticket) }
     }
 
     /// Launches a step of a plan that writes the first variable and reads the second, as these steps left them.

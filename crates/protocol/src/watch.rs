@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::client::{Checkpoint, WorkspaceStatus};
-use crate::{PlanId, StepId, Term};
+use crate::{PlanId, StepNumber, Term};
 
 /// A question for the leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,7 +31,7 @@ pub enum Watch {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SlowStep {
     /// Its number.
-    pub step: StepId,
+    pub step: StepNumber,
     /// The time from its arrival, or from the commit before it if that is later, until its own commit was durable.
     pub seconds: f64,
     /// The mean of that time over the steps before it.

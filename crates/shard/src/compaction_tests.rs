@@ -6,7 +6,7 @@ use std::sync::Arc;
 use proptest::prelude::*;
 use stepwise_ledger::layers::{Layer, Layers};
 use stepwise_ledger::manifest::Serial;
-use stepwise_protocol::{Epoch, Part, StepId};
+use stepwise_protocol::{Epoch, Part, Ticket};
 
 use super::*;
 
@@ -30,7 +30,7 @@ impl Saved {
     /// Adds one to these rows and saves. Gives the bytes written.
     fn step_and_save(&mut self, ids: &[i64]) -> u64 {
         let since = self.shard.head();
-        let version = Version { epoch: Epoch(1), ticket: StepId(since.ticket.0 + 1) };
+        let version = Version { epoch: Epoch(1), ticket: Ticket(since.ticket.0 + 1) };
         let ones = Tensor::from_slice(&[ids.len(), self.width], &vec![1i64; ids.len() * self.width]).unwrap();
         let mut inputs = [Tensor::from_slice(&[ids.len()], ids).unwrap(), ones];
         self.shard.stage(version, &[UpdateKind::ScatterAdd], &mut inputs).unwrap();

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use stepwise_protocol::step::Watermark;
-use stepwise_protocol::{StepId, Version};
+use stepwise_protocol::{Ticket, Version};
 use stepwise_tensor::{Tensor, prefetch, prefetch_end};
 
 use super::changes::Bitmap;
@@ -23,7 +23,7 @@ const FETCHED_BLOCKS: usize = 4;
 pub(super) struct Snapshot {
     pub(super) version: Version,
     /// The tickets as of which the shard was at this version.
-    pub(super) tickets: Range<StepId>,
+    pub(super) tickets: Range<Ticket>,
     /// The rows before this one have been forgotten.
     pub(super) first_row: usize,
     pub(super) whole: Option<Tensor>,

@@ -1,7 +1,7 @@
 //! A shard against a model that simply keeps a copy of every version.
 
 use proptest::prelude::*;
-use stepwise_protocol::{Epoch, Rewrite, StepId, StreamId};
+use stepwise_protocol::{Epoch, Rewrite, StreamId, Ticket};
 
 use super::*;
 
@@ -79,7 +79,7 @@ proptest! {
         let (mut copy, mut cursor) = (vec![-1; ROWS], 0);
         shard.open_stream(StreamId(1), None);
         for step in moves {
-            let next = Version { epoch, ticket: StepId(versions.len() as u64) };
+            let next = Version { epoch, ticket: Ticket(versions.len() as u64) };
             let committed = mark.committed.index();
             match step {
                 Move::Write(updates) => {
@@ -158,9 +158,9 @@ proptest! {
         let mut start = 0;
         for (ticket, (rows, count)) in (1..).zip(turns) {
             let mut inputs = [ids(rows.clone()), vector(&vec![7; rows.len()])];
-            let version = Version { epoch: Epoch(1), ticket: StepId(ticket) };
+            let version = Version { epoch: Epoch(1), ticket: Ticket(ticket) };
             shard.stage(version, &[UpdateKind::ScatterAdd], &mut inputs).unwrap();
-            mark.committed = StepId(ticket - 1);
+            mark.committed = Ticket(ticket - 1);
             shard.fold(&mark);
 
             let end = saved.len().min(start + count);
@@ -191,9 +191,9 @@ proptest! {
         let mut mark = Watermark { restore_point: Some(old.ticket), ..Watermark::default() };
         for (ticket, rows) in (1..).zip(&steps) {
             let mut inputs = [ids(rows.clone()), vector(&vec![7; rows.len()])];
-            let version = Version { epoch: Epoch(1), ticket: StepId(ticket) };
+            let version = Version { epoch: Epoch(1), ticket: Ticket(ticket) };
             shard.stage(version, &[UpdateKind::ScatterAdd], &mut inputs).unwrap();
-            mark.committed = StepId(ticket - 1);
+            mark.committed = Ticket(ticket - 1);
             shard.fold(&mark);
         }
         let folded: std::collections::BTreeSet<_> = steps[..steps.len() - 1].iter().flatten().collect();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use stepwise_client::session::Outcome;
 use stepwise_protocol::client::{Checkpoint, Error, Move, Reply};
-use stepwise_protocol::{Generation, StepId};
+use stepwise_protocol::{Generation, StepNumber};
 
 use crate::programs::Work;
 
@@ -56,7 +56,7 @@ pub enum Ask {
     Reshard(Vec<(String, u32)>),
     Variables,
     Acknowledge(Generation),
-    History(StepId),
+    History(StepNumber),
     Losses,
     Checkpoints,
 }
@@ -105,7 +105,7 @@ impl Call {
     }
 
     /// The step that it was told it committed as.
-    pub fn step(&self) -> Option<StepId> {
+    pub fn step(&self) -> Option<StepNumber> {
         match self.outcome {
             Some(Ok(Reply::Committed(step, _)) | Err(Error::ResultExpired(step))) => Some(step),
             _ => None,

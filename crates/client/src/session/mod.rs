@@ -17,7 +17,7 @@ use search::Search;
 use stepwise_graph::Step;
 use stepwise_program::Placer;
 use stepwise_protocol::client::{CallId, CompiledId, Error, Open, Reply, Request, STEADY, SnapshotId};
-use stepwise_protocol::{Generation, StepId};
+use stepwise_protocol::{Generation, StepNumber};
 use stepwise_tensor::Tensor;
 
 /// How often a session with unanswered calls wants a [`Session::tick`].
@@ -61,7 +61,7 @@ pub struct Session {
     attempt: u64,
     generation: Option<Generation>,
     /// The highest step number that the leader has given.
-    seen: StepId,
+    seen: StepNumber,
     search: Search,
     link: Option<Link>,
     calls: Calls,
@@ -83,7 +83,7 @@ impl Session {
             limits,
             attempt: 0,
             generation: None,
-            seen: StepId(0),
+            seen: StepNumber(0),
             search: Search::new(masters),
             link: None,
             calls: Calls::new(),

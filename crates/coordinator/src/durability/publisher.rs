@@ -8,7 +8,7 @@ use stepwise_ledger::manifest::{
     ManifestName, RESERVED_STEPS, Serial, {self},
 };
 use stepwise_ledger::workspace::{Activity, Archive, WorkspaceState};
-use stepwise_protocol::{StepId, WorkspaceId};
+use stepwise_protocol::{StepNumber, WorkspaceId};
 
 use super::fence::FencedWrite;
 use super::gate::{
@@ -176,7 +176,7 @@ impl Publisher {
             .chain(metadata.losses.iter().map(|loss| loss.from));
         let needed = named.max().filter(|&needed| needed > metadata.archived())?;
         let end_of =
-            |files: usize| metadata.archives[..files].last().map_or(StepId(0), |archive| archive.last);
+            |files: usize| metadata.archives[..files].last().map_or(StepNumber(0), |archive| archive.last);
         let files = metadata.archives.len();
         let recent = (0..files).rev().take_while(|&kept| needed.0 - end_of(kept).0 <= MERGED_STEPS).count();
         let (kept, most_stretches) =
@@ -195,7 +195,7 @@ impl Publisher {
     fn write_manifest(&mut self, cx: &mut Context, unrecorded: impl FnOnce() -> Unrecorded) -> Writing {
         cx.edit(self.id, Edit::Serial);
         let WorkspaceState { metadata, change_count, uploads, .. } = cx.state(self.id);
-        let (serial, reserved) = (metadata.serial, StepId(metadata.committed.0 + RESERVED_STEPS));
+        let (serial, reserved) = (metadata.serial, StepNumber(metadata.committed.0 + RESERVED_STEPS));
         let name = ManifestName { stem: manifest::stem_of_name(&metadata.name), serial, is_tombstone: false };
         let mut garbage = vec![Garbage::manifests_before(&name)];
         if std::mem::take(&mut self.has_garbage) {

@@ -12,7 +12,7 @@ use stepwise_ledger::change::Edit;
 use stepwise_ledger::workspace::{Activity, Witness, WorkspaceState};
 use stepwise_program::MachineId;
 use stepwise_protocol::client::{Reply, UNNAMED_RUN};
-use stepwise_protocol::{ChangeCount, StepId, WorkspaceId};
+use stepwise_protocol::{ChangeCount, StepNumber, WorkspaceId};
 
 use super::gate::{
     Awaited, {self},
@@ -151,7 +151,7 @@ impl WorkspaceDurability {
     }
 
     /// Checks that recovery from the store would know of this generation, and skip the next step's number.
-    pub fn check_store(&self, cx: &Context, next_step: StepId) -> Result<(), Wait> {
+    pub fn check_store(&self, cx: &Context, next_step: StepNumber) -> Result<(), Wait> {
         let state = cx.state(self.id);
         if is_generation_published(state) && next_step <= state.reserved {
             Ok(())

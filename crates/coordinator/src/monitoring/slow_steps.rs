@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use stepwise_program::MachineId;
-use stepwise_protocol::StepId;
+use stepwise_protocol::StepNumber;
 use stepwise_protocol::control::Delay;
 use stepwise_protocol::watch::{Cause, CauseKind, SlowStep};
 
@@ -36,7 +36,7 @@ const LOGGED_SECONDS: f64 = 1.0;
 /// When a committed step passed each stage at the leader.
 #[derive(Clone, Copy, Debug)]
 pub struct StepTimes {
-    pub number: StepId,
+    pub number: StepNumber,
     /// The machine that told the leader that it was staged.
     pub root: MachineId,
     pub arrived: Duration,

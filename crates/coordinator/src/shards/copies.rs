@@ -12,7 +12,7 @@ use stepwise_ledger::workspace::Metadata;
 use stepwise_planner::{MissingCopy, place_copies, standby_beside};
 use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::coverage::Probe;
-use stepwise_protocol::{ShardId, StepId, VariableId};
+use stepwise_protocol::{ShardId, Ticket, VariableId};
 
 use super::lagging::LaggingInventory;
 use super::{Interruption, Shards};
@@ -61,7 +61,7 @@ pub struct Needs<'a> {
     /// Whether a machine that lags by this much would slow some step noticeably.
     pub would_notice: &'a dyn Fn(Duration) -> bool,
     /// Whether a save or a read needs the shards as of an earlier ticket than this.
-    pub is_pinned_before: &'a dyn Fn(StepId) -> bool,
+    pub is_pinned_before: &'a dyn Fn(Ticket) -> bool,
 }
 
 impl Shards {

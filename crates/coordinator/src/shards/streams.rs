@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use stepwise_program::{MachinePlan, TaskId};
 use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder, Command, Install, Pass};
-use stepwise_protocol::{ChoreId, PlanId, ShardId, StepId, StreamId, Version};
+use stepwise_protocol::{ChoreId, PlanId, ShardId, StreamId, Ticket, Version};
 
 use super::{Interruption, Shards};
 use crate::cluster::faults::Fault;
@@ -28,7 +28,7 @@ pub(super) struct Streams {
     phase: Phase,
     retry_at: Duration,
     /// The last ticket before the newest copies were made. They cannot answer for an earlier pin.
-    pub sealed_at: StepId,
+    pub sealed_at: Ticket,
 }
 
 #[derive(Debug)]

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use stepwise_protocol::client::{Error, SaveProgress, SessionId};
 use stepwise_protocol::control::{ChoreError, ChoreOutput};
-use stepwise_protocol::{ChoreId, StepId, VariableId, Version, WorkspaceId};
+use stepwise_protocol::{ChoreId, Ticket, VariableId, Version, WorkspaceId};
 
 use self::chore_batches::ChoreBatches;
 use self::reads::Reads;
@@ -70,12 +70,12 @@ impl Snapshots {
     }
 
     /// The tickets as of which a save or a read needs the shards.
-    pub fn pins(&self) -> impl Iterator<Item = StepId> {
+    pub fn pins(&self) -> impl Iterator<Item = Ticket> {
         self.reads.pins().chain(self.saves.pins())
     }
 
     /// The pins whose rows shards may forget as they save them, and the rest.
-    pub fn pins_by_kind(&self) -> (Vec<StepId>, impl Iterator<Item = StepId>) {
+    pub fn pins_by_kind(&self) -> (Vec<Ticket>, impl Iterator<Item = Ticket>) {
         let (saving, others) = self.saves.pins_by_kind();
         (saving, self.reads.pins().chain(others))
     }
@@ -147,7 +147,7 @@ impl Snapshots {
     ///
     /// Rule: a rollback voids the checkpoints under way.
     #[must_use]
-    pub fn follow_rollback(&mut self, cx: &mut Context, is_loss: bool, present: &[StepId]) -> Vec<Voided> {
+    pub fn follow_rollback(&mut self, cx: &mut Context, is_loss: bool, present: &[Ticket]) -> Vec<Voided> {
         self.chore_batches.clear(cx);
         let mut voided = self.void_saves(cx, is_loss, present);
         voided.extend(self.void_reads(cx, is_loss, present));

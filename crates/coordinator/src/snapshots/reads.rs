@@ -9,7 +9,7 @@ use stepwise_ledger::saving::Cut;
 use stepwise_protocol::client::{Error, Reply, SessionId, SnapshotId, VariableInfo};
 use stepwise_protocol::control::{Chore, ChoreOutput};
 use stepwise_protocol::limits::Limit;
-use stepwise_protocol::{Rows, ShardId, StepId, VariableId, Version, WorkspaceId};
+use stepwise_protocol::{Rows, ShardId, Ticket, VariableId, Version, WorkspaceId};
 use stepwise_tensor::{DType, Tensor};
 
 use super::chore_batches::{ChoreBatchId, Leg};
@@ -50,7 +50,7 @@ struct Read {
 }
 
 impl Reads {
-    pub fn pins(&self) -> impl Iterator<Item = StepId> {
+    pub fn pins(&self) -> impl Iterator<Item = Ticket> {
         let cuts = self.snapshots.values().map(|snapshot| &snapshot.cut);
         cuts.chain(self.under_way.iter().map(|read| &read.cut)).flat_map(|cut| cut.pins.iter().copied())
     }
@@ -77,7 +77,7 @@ impl Snapshots {
         }
     }
 
-    pub fn pin(&mut self, cx: &mut Context, caller: Caller, present: &[StepId]) -> Result<Reply, Error> {
+    pub fn pin(&mut self, cx: &mut Context, caller: Caller, present: &[Ticket]) -> Result<Reply, Error> {
         cx.check_usage(self.id, Limit::Snapshots, |it| it.snapshots, self.count() as u64 + 1)?;
         // The seed keeps it apart from any that the client had from an earlier leader.
         let id = SnapshotId(cx.leadership.seed.wrapping_add(cx.fresh_id()));
@@ -179,7 +179,7 @@ impl Snapshots {
     }
 
     /// Follows a rollback. Reads of the very state that it brought back go on.
-    pub(super) fn void_reads(&mut self, cx: &Context, is_loss: bool, present: &[StepId]) -> Vec<Voided> {
+    pub(super) fn void_reads(&mut self, cx: &Context, is_loss: bool, present: &[Ticket]) -> Vec<Voided> {
         let mut voided = Vec::new();
         self.reads
             .snapshots

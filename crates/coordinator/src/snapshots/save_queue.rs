@@ -9,7 +9,7 @@ use stepwise_ledger::catalog::SavedState;
 use stepwise_ledger::manifest::Serial;
 use stepwise_ledger::saving::{Cut, Saving};
 use stepwise_protocol::client::SessionId;
-use stepwise_protocol::{StepId, VariableId, Version};
+use stepwise_protocol::{Ticket, VariableId, Version};
 
 use super::Snapshots;
 use super::chore_batches::ChoreBatchId;
@@ -112,12 +112,12 @@ impl Saves {
         self.queue.iter().filter_map(|save| Some(save.caller?.1))
     }
 
-    pub fn pins(&self) -> impl Iterator<Item = StepId> {
+    pub fn pins(&self) -> impl Iterator<Item = Ticket> {
         self.queue.iter().flat_map(|save| save.cut.pins.iter().copied())
     }
 
     /// The pins whose rows shards may forget as they save them, and the rest.
-    pub fn pins_by_kind(&self) -> (Vec<StepId>, impl Iterator<Item = StepId>) {
+    pub fn pins_by_kind(&self) -> (Vec<Ticket>, impl Iterator<Item = Ticket>) {
         let spending = self.queue.front().filter(|save| save.spends_its_cut);
         let others = self.queue.iter().skip(spending.iter().len()).flat_map(|save| &save.cut.pins);
         (spending.map(|save| save.cut.pins.clone()).unwrap_or_default(), others.copied())

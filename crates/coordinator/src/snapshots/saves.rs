@@ -14,7 +14,7 @@ use stepwise_ledger::manifest::{Serial, data_of, history_paths};
 use stepwise_ledger::saving::{Cut, SavingEdit};
 use stepwise_protocol::client::{Checkpoint, DamagedPart, Error, Reply, SaveProgress, SessionId};
 use stepwise_protocol::coverage::Probe;
-use stepwise_protocol::{StepId, VariableId};
+use stepwise_protocol::{Ticket, VariableId};
 
 use super::chore_batches::cancel_saves_on_tasks;
 use super::save_orders::{self, Demand, Orders};
@@ -66,7 +66,7 @@ impl Snapshots {
         session: SessionId,
         caller: Caller,
         purpose: Purpose,
-        present: &[StepId],
+        present: &[Ticket],
     ) -> Result<(), Error> {
         if self.saves.queue.len() >= SAVES_WAITING {
             return Err(Error::Overloaded("too many saves are waiting".into()));
@@ -85,7 +85,7 @@ impl Snapshots {
         cx: &mut Context,
         session: SessionId,
         caller: Caller,
-        present: &[StepId],
+        present: &[Ticket],
     ) -> Result<(), Error> {
         let state = cx.state(self.id);
         let unfinished = state.saving.full_since();
@@ -106,7 +106,7 @@ impl Snapshots {
         cx: &mut Context,
         shards: &mut Shards,
         durability: &mut WorkspaceDurability,
-        present: &[StepId],
+        present: &[Ticket],
     ) -> Option<WrittenReshard> {
         loop {
             let outcome = match self.write_and_check(cx, shards, durability, present)? {
@@ -230,7 +230,7 @@ impl Snapshots {
         cx: &mut Context,
         shards: &mut Shards,
         durability: &mut WorkspaceDurability,
-        present: &[StepId],
+        present: &[Ticket],
     ) -> Option<Result<Arc<SavedState>, Error>> {
         loop {
             let save = self.saves.queue.front_mut()?;
@@ -376,7 +376,7 @@ impl Snapshots {
         &mut self,
         cx: &mut Context,
         durability: &mut WorkspaceDurability,
-        present: &[StepId],
+        present: &[Ticket],
     ) -> Stage {
         let stage = std::mem::replace(&mut self.saves.queue[0].stage, Stage::Waiting);
         self.abandon_stage(cx, durability, stage);
@@ -387,7 +387,7 @@ impl Snapshots {
 
     /// A full save goes to the back of the queue between its stages, so that other saves have their turns. But a stage
     /// that was far shorter than it should be has not used its turn, and the next follows at once.
-    fn queue_next_stage(&mut self, cx: &Context, save: Save, present: &[StepId]) {
+    fn queue_next_stage(&mut self, cx: &Context, save: Save, present: &[Ticket]) {
         Probe::FullSaveStaged.hit();
         let speedup = STAGE.as_secs_f64() / (cx.now - save.began_at).as_secs_f64();
         let bytes = self.saves.stage_bytes.unwrap_or(cx.settings.first_stage_bytes);
@@ -447,7 +447,7 @@ impl Snapshots {
         cx: &mut Context,
         durability: &mut WorkspaceDurability,
         variable: VariableId,
-        present: &[StepId],
+        present: &[Ticket],
     ) {
         if let Some(first) = self.saves.queue.front()
             && !matches!(first.stage, Stage::Waiting)
@@ -485,7 +485,7 @@ impl Snapshots {
     }
 
     /// Follows a rollback. A save of the very state that it brought back starts again.
-    pub(super) fn void_saves(&mut self, cx: &mut Context, is_loss: bool, present: &[StepId]) -> Vec<Voided> {
+    pub(super) fn void_saves(&mut self, cx: &mut Context, is_loss: bool, present: &[Ticket]) -> Vec<Voided> {
         let mut voided = Vec::new();
         if !self.saves.queue.is_empty() {
             cancel_saves_on_tasks(cx, self.id);

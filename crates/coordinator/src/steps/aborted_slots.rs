@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use super::Steps;
 use super::order::Slot;
-use super::sessions::{Item, Job};
+use super::sessions::{PendingRequest, RequestKind};
 use crate::context::Context;
 use crate::wait::Patience;
 
@@ -62,21 +62,24 @@ impl AbortedSlots {
 
 impl Steps {
     /// Takes the step out of a slot, so that its attempt can never commit.
-    pub(super) fn abort_slot(&mut self, cx: &Context, at: usize) -> Item {
+    pub(super) fn abort_slot(&mut self, cx: &Context, at: usize) -> PendingRequest {
         self.aborted_slots.since.get_or_insert(cx.now);
-        let item = &mut self.order.slots[at].item;
-        let (session, caller, patience) = (item.session, item.caller, Patience::new(cx.now));
-        std::mem::replace(item, Item { session, caller, patience, job: Job::AbortedSlot, _permit: None })
+        let pending = &mut self.order.slots[at].pending;
+        let (session, caller, patience) = (pending.session, pending.caller, Patience::new(cx.now));
+        std::mem::replace(
+            pending,
+            PendingRequest { session, caller, patience, kind: RequestKind::AbortedSlot, _permit: None },
+        )
     }
 
     /// Whether the epoch should end now, because it has aborted slots that need not wait for a protected step.
     pub fn must_clear_aborted_slots(&self, cx: &Context) -> bool {
         let AbortedSlots { since: Some(_), rested_at } = self.aborted_slots else { return false };
-        let is_protected = |Slot { item, flight }: &Slot| {
-            let attempt = item.step().zip(flight.as_ref());
-            attempt.is_some_and(|(step, flight)| cx.now - flight.launched < step.restart_costs.protection())
+        let is_protected = |Slot { pending, attempt }: &Slot| {
+            let attempt = pending.step().zip(attempt.as_ref());
+            attempt.is_some_and(|(step, attempt)| cx.now - attempt.launched < step.restart_costs.protection())
         };
-        let ahead = || self.order.slots.iter().take_while(|slot| !slot.item.is_aborted_slot());
+        let ahead = || self.order.slots.iter().take_while(|slot| !slot.pending.is_aborted_slot());
         cx.now < rested_at || !ahead().any(is_protected)
     }
 }

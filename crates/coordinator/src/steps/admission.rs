@@ -5,13 +5,13 @@ use std::sync::Arc;
 use stepwise_ledger::change::{Edit, SessionEdit};
 use stepwise_ledger::history::Request;
 use stepwise_ledger::workspace::weight;
-use stepwise_protocol::StepId;
+use stepwise_protocol::StepNumber;
 use stepwise_protocol::client::{CallId, Error, Reply, SessionId, Submit};
 use stepwise_protocol::limits::Limit;
 
 use super::Steps;
 use super::keys::KeyHash;
-use super::sessions::{Item, Job, Submitted};
+use super::sessions::{PendingRequest, RequestKind, SubmittedStep};
 use crate::context::Context;
 use crate::outbox::Caller;
 use crate::plans::Compiled;
@@ -60,8 +60,8 @@ impl Steps {
                     self.keys.begin_attempt(step.key);
                     self.pending_steps += 1;
                     self.pending_bytes += weight(&step.feeds);
-                    let (patience, job) = (Patience::new(cx.now), Job::Step(step));
-                    return self.enqueue(Item { session, caller, patience, job, _permit: None });
+                    let (patience, kind) = (Patience::new(cx.now), RequestKind::Step(step));
+                    return self.enqueue(PendingRequest { session, caller, patience, kind, _permit: None });
                 }
                 Err(error) => {
                     if matches!(error, Error::Overloaded(_) | Error::Limit(_)) {
@@ -77,7 +77,7 @@ impl Steps {
     /// What a request gave, if its key is used up.
     ///
     /// Rule: a committed request is not run again.
-    pub(super) fn first_outcome(&self, cx: &Context, retry: &Submitted) -> Option<Result<Reply, Error>> {
+    pub(super) fn first_outcome(&self, cx: &Context, retry: &SubmittedStep) -> Option<Result<Reply, Error>> {
         let state = cx.state(self.id);
         let (step, request) = self.keys.committed(state, retry.key, &retry.request)?;
         Some(if request != retry.request {
@@ -93,8 +93,8 @@ impl Steps {
     }
 
     /// Stops counting a request that is no longer queued or running.
-    pub(super) fn discharge(&mut self, item: &Item) {
-        if let Some(step) = item.step() {
+    pub(super) fn discharge(&mut self, pending: &PendingRequest) {
+        if let Some(step) = pending.step() {
             self.keys.end_attempt(step.key);
             self.pending_steps -= 1;
             self.pending_bytes -= weight(&step.feeds);
@@ -104,14 +104,14 @@ impl Steps {
     /// Fails all of a session's queued steps for the cluster's reasons, and any still on their way.
     pub fn fail_queued_steps(&mut self, cx: &mut Context, id: SessionId, error: &Error) {
         let Some(session) = self.sessions.get_mut(&id) else { return };
-        let (steps, barriers) = session.queue.drain(..).partition(|item| item.step().is_some());
+        let (steps, barriers) = session.queue.drain(..).partition(|pending| pending.step().is_some());
         session.queue = barriers;
-        steps.iter().for_each(|item| self.discharge(item));
-        for item in &steps {
-            let step = item.step().expect("the barriers stayed");
-            self.break_streak(cx, id, item.caller.call, step.streak);
+        steps.iter().for_each(|pending| self.discharge(pending));
+        for pending in &steps {
+            let step = pending.step().expect("the barriers stayed");
+            self.break_streak(cx, id, pending.caller.call, step.streak);
             let verdict = self.verdict(cx, step, error.clone());
-            cx.out.reply(item.caller, verdict);
+            cx.out.reply(pending.caller, verdict);
         }
     }
 
@@ -122,18 +122,18 @@ impl Steps {
             let Err(error) = self.check_losses(cx, id) else { continue };
             let session = self.sessions.get_mut(&id).expect("it has a turn");
             let (steps, barriers) =
-                session.queue.drain(..).partition(|item| matches!(item.job, Job::Step(_)));
+                session.queue.drain(..).partition(|pending| matches!(pending.kind, RequestKind::Step(_)));
             session.queue = barriers;
-            for item in steps {
-                self.discharge(&item);
-                cx.out.refuse(item.caller, error.clone());
+            for pending in steps {
+                self.discharge(&pending);
+                cx.out.refuse(pending.caller, error.clone());
             }
         }
         self.turns.retain(|id| !self.sessions[id].queue.is_empty());
     }
 
     /// What to tell an attempt that will not commit, given that another with its key has or still might.
-    pub(super) fn verdict(&self, cx: &Context, step: &Submitted, error: Error) -> Result<Reply, Error> {
+    pub(super) fn verdict(&self, cx: &Context, step: &SubmittedStep, error: Error) -> Result<Reply, Error> {
         self.first_outcome(cx, step).unwrap_or_else(|| match self.keys.attempts(step.key) {
             0 => Err(error),
             _ => Err(Error::OutcomeUnknown(step.request.key.to_string())),
@@ -146,7 +146,7 @@ impl Steps {
         id: SessionId,
         submit: Submit,
         compiled: Option<Arc<Compiled>>,
-    ) -> Result<Submitted, Error> {
+    ) -> Result<SubmittedStep, Error> {
         self.check_access(cx, id)?;
         let (session, Submit { key, feeds, streak, .. }) = (&self.sessions[&id], submit);
         let Some(compiled) = compiled else {
@@ -163,16 +163,30 @@ impl Steps {
         let request = Request { run, key: key.into(), work: compiled.work(&feeds) };
         let (key, restart_costs) = (KeyHash::of(&request), Default::default());
         let (planned, rows) = (compiled.clone(), compiled.touched_rows(&feeds));
-        Ok(Submitted { key, compiled, planned, rows, request, feeds, streak, arrived: cx.now, restart_costs })
+        Ok(SubmittedStep {
+            key,
+            compiled,
+            planned,
+            rows,
+            request,
+            feeds,
+            streak,
+            arrived: cx.now,
+            restart_costs,
+        })
     }
 
     /// Whether a request's step stood before the first loss that its session has yet to hear of. If not, a restore
     /// has brought back some other use of its key.
-    fn committed_before_loss(&self, cx: &Context, session: SessionId, retry: &Submitted) -> bool {
+    fn committed_before_loss(&self, cx: &Context, session: SessionId, retry: &SubmittedStep) -> bool {
         let (state, acknowledged) = (cx.state(self.id), self.sessions[&session].acknowledged);
         let loss = state.metadata.losses.iter().find(|loss| loss.generation > acknowledged);
         self.keys.committed(state, retry.key, &retry.request).zip(loss).is_some_and(|((step, _), loss)| {
-            state.history.steps(StepId(step.0 - 1), loss.from).next().is_some_and(|(next, _)| next == step)
+            state
+                .history
+                .steps(StepNumber(step.0 - 1), loss.from)
+                .next()
+                .is_some_and(|(next, _)| next == step)
         })
     }
 
@@ -183,7 +197,7 @@ impl Steps {
         budget: Budget,
         session: SessionId,
         call: CallId,
-        step: &Submitted,
+        step: &SubmittedStep,
     ) -> Result<(), Error> {
         if let Some(trace) = cx.state(self.id).sessions.get(session) {
             if let Some(failure) = trace.failure(call) {

@@ -4,7 +4,7 @@ use stepwise_protocol::client::{CallId, Error, SessionId};
 
 use super::Steps;
 use super::keys::KeyHash;
-use super::sessions::{Item, Submitted};
+use super::sessions::{PendingRequest, SubmittedStep};
 use crate::context::Context;
 
 /// How many of other sessions' cancels each session remembers.
@@ -16,26 +16,29 @@ impl Steps {
     /// Rule: "not applied" is said only once the attempt can no longer commit. This leader never commits an aborted slot, and
     /// the next begins a new epoch. If the reply is lost, the client sends the step again, and the cancel after it.
     pub fn cancel(&mut self, cx: &mut Context, id: SessionId, call: CallId) {
-        let is_it = |item: &Item| item.session == id && item.caller.call == call && item.step().is_some();
-        let Some(item) = self.take_back(cx, is_it) else { return };
-        let step = item.step().expect("it was a step");
+        let is_it = |pending: &PendingRequest| {
+            pending.session == id && pending.caller.call == call && pending.step().is_some()
+        };
+        let Some(pending) = self.take_back(cx, is_it) else { return };
+        let step = pending.step().expect("it was a step");
         self.cancel_duplicates(cx, step);
         self.withdraw(id, step.key);
-        cx.out.reply(item.caller, self.verdict(cx, step, Error::Cancelled));
+        cx.out.reply(pending.caller, self.verdict(cx, step, Error::Cancelled));
     }
 
     /// Drops a closed session's running steps. No one is left to cancel one that never ends, and the others could
     /// commit behind the steps of the session that takes up its run.
     pub(super) fn cancel_orphans(&mut self, cx: &Context, id: SessionId) {
-        while self.take_back(cx, |item| item.session == id && item.step().is_some()).is_some() {}
+        while self.take_back(cx, |pending| pending.session == id && pending.step().is_some()).is_some() {}
     }
 
     /// Rule: a cancel takes back every attempt at its request. One may belong to a crashed session that is not yet
     /// known to be dead, and would commit behind the steps that now go ahead.
     ///
     /// A failure is not shared in this way: it depends on the state, and so on the attempt's place in its own session.
-    fn cancel_duplicates(&mut self, cx: &mut Context, step: &Submitted) {
-        let is_duplicate = |other: &Item| other.step().is_some_and(|other| other.request == step.request);
+    fn cancel_duplicates(&mut self, cx: &mut Context, step: &SubmittedStep) {
+        let is_duplicate =
+            |other: &PendingRequest| other.step().is_some_and(|other| other.request == step.request);
         while let Some(duplicate) = self.take_back(cx, is_duplicate) {
             cx.out.reply(duplicate.caller, self.first_outcome(cx, step).unwrap_or(Err(Error::Cancelled)));
         }
@@ -59,22 +62,22 @@ impl Steps {
     }
 
     /// Takes a step out of the order or out of its queue, and discharges it.
-    fn take_back(&mut self, cx: &Context, is_it: impl Fn(&Item) -> bool) -> Option<Item> {
-        let item = match self.order.slots.iter().position(|slot| is_it(&slot.item)) {
+    fn take_back(&mut self, cx: &Context, is_it: impl Fn(&PendingRequest) -> bool) -> Option<PendingRequest> {
+        let pending = match self.order.slots.iter().position(|slot| is_it(&slot.pending)) {
             Some(at) => self.abort_slot(cx, at),
             None => self.unqueue(is_it)?,
         };
-        self.discharge(&item);
-        Some(item)
+        self.discharge(&pending);
+        Some(pending)
     }
 
-    fn unqueue(&mut self, is_it: impl Fn(&Item) -> bool) -> Option<Item> {
+    fn unqueue(&mut self, is_it: impl Fn(&PendingRequest) -> bool) -> Option<PendingRequest> {
         self.sessions.iter_mut().find_map(|(id, session)| {
-            let item = session.queue.remove(session.queue.iter().position(&is_it)?);
+            let pending = session.queue.remove(session.queue.iter().position(&is_it)?);
             if session.queue.is_empty() {
                 self.turns.retain(|session| session != id);
             }
-            item
+            pending
         })
     }
 }

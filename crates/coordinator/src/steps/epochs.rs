@@ -5,8 +5,8 @@ use std::time::Duration;
 use stepwise_protocol::client::SessionId;
 
 use super::Steps;
-use super::order::{Flight, Slot};
-use super::sessions::{Item, Job};
+use super::order::{Attempt, Slot};
+use super::sessions::{PendingRequest, RequestKind};
 use crate::cluster::faults::Fault;
 use crate::context::Context;
 use crate::wait::Patience;
@@ -14,12 +14,12 @@ use crate::wait::Patience;
 impl Steps {
     /// Whether the fault is the crash of a task that one of its steps was using.
     pub fn is_hit_by(&self, fault: Fault) -> bool {
-        matches!(fault, Fault::TaskCrashed(task) if self.order.flights().any(|flight| flight.route.uses(task)))
+        matches!(fault, Fault::TaskCrashed(task) if self.order.attempts().any(|attempt| attempt.route.uses(task)))
     }
 
     /// Breaks the epoch if the fault touches a running step. `is_shared` says whether it hit several workspaces.
     pub fn note_fault(&mut self, fault: Fault, is_shared: bool) {
-        self.is_epoch_broken |= self.order.flights().any(|Flight { route, .. }| match fault {
+        self.is_epoch_broken |= self.order.attempts().any(|Attempt { route, .. }| match fault {
             Fault::MachineLost(machine) | Fault::Suspected(machine) => route.has(machine),
             Fault::TaskCrashed(task) | Fault::TaskStopped(task) => route.uses(task),
             Fault::LinkBroke(one, other) | Fault::Cut(one, other) => route.has(one) && route.has(other),
@@ -41,14 +41,14 @@ impl Steps {
     /// Counts an interruption against each running step. Gives the sessions of those that have had nothing else for too long.
     pub fn charge_interruption(&mut self, cx: &Context) -> Vec<SessionId> {
         let mut worn_out = Vec::new();
-        for Slot { item, flight } in &mut self.order.slots {
-            let Some(flight) = flight else { continue };
-            if cx.now - flight.launched >= cx.settings.patience {
+        for Slot { pending, attempt } in &mut self.order.slots {
+            let Some(attempt) = attempt else { continue };
+            if cx.now - attempt.launched >= cx.settings.patience {
                 // Whatever troubled it before was over long ago.
-                item.patience = Patience::new(cx.now);
+                pending.patience = Patience::new(cx.now);
             }
-            if item.patience.troubled_for(cx.now, cx.now) >= 2 * cx.settings.patience {
-                worn_out.push(item.session);
+            if pending.patience.troubled_for(cx.now, cx.now) >= 2 * cx.settings.patience {
+                worn_out.push(pending.session);
             }
         }
         worn_out
@@ -57,23 +57,23 @@ impl Steps {
     /// Takes back what is in the order. The caller records the end of the epoch.
     pub fn abort(&mut self, cx: &mut Context) {
         for session in self.sessions.values_mut() {
-            if let Some(Item { job: Job::Step(step), .. }) = session.queue.front_mut() {
+            if let Some(PendingRequest { kind: RequestKind::Step(step), .. }) = session.queue.front_mut() {
                 step.restart_costs.note_restart(Duration::ZERO, cx.now);
             }
         }
-        for Slot { mut item, flight } in self.order.abort().into_iter().rev() {
-            if let Some(flight) = flight {
-                cx.precedence.landed(flight.key, cx.now);
-                let Job::Step(step) = &mut item.job else { continue };
-                step.restart_costs.note_restart(cx.now - flight.launched, cx.now);
+        for Slot { mut pending, attempt } in self.order.abort().into_iter().rev() {
+            if let Some(attempt) = attempt {
+                cx.precedence.landed(attempt.key, cx.now);
+                let RequestKind::Step(step) = &mut pending.kind else { continue };
+                step.restart_costs.note_restart(cx.now - attempt.launched, cx.now);
             }
-            match self.sessions.get_mut(&item.session) {
-                Some(session) if session.connection == item.caller.connection => {
-                    self.turns.retain(|&session| session != item.session);
-                    self.turns.push_front(item.session);
-                    session.queue.push_front(item);
+            match self.sessions.get_mut(&pending.session) {
+                Some(session) if session.connection == pending.caller.connection => {
+                    self.turns.retain(|&session| session != pending.session);
+                    self.turns.push_front(pending.session);
+                    session.queue.push_front(pending);
                 }
-                _ => self.discharge(&item),
+                _ => self.discharge(&pending),
             }
         }
         self.is_epoch_broken = false;

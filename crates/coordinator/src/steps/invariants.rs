@@ -12,9 +12,9 @@ impl Steps {
     pub fn assert_invariants(&self, cx: &Context) {
         self.order.assert_invariants(cx.state(self.id).epoch);
         let queued = self.sessions.values().flat_map(|session| &session.queue);
-        let running = self.order.slots.iter().map(|slot| &slot.item);
+        let running = self.order.slots.iter().map(|slot| &slot.pending);
         let (mut attempts, mut bytes) = (BTreeMap::<_, u32>::new(), 0);
-        for step in queued.chain(running).filter_map(|item| item.step()) {
+        for step in queued.chain(running).filter_map(|pending| pending.step()) {
             *attempts.entry(step.key).or_default() += 1;
             bytes += weight(&step.feeds);
         }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashMap};
 use stepwise_ledger::history::Request;
 use stepwise_ledger::packed::split_key;
 use stepwise_ledger::workspace::WorkspaceState;
-use stepwise_protocol::StepId;
+use stepwise_protocol::StepNumber;
 use twox_hash::XxHash3_128;
 
 use crate::sharing::budget::RECORD_COPIES;
@@ -28,8 +28,8 @@ pub struct KeyHash {
 #[derive(Debug)]
 struct Series {
     last_number: u64,
-    first_step: StepId,
-    last_step: StepId,
+    first_step: StepNumber,
+    last_step: StepNumber,
 }
 
 #[derive(Debug, Default)]
@@ -61,7 +61,7 @@ impl Keys {
     pub fn reindex(&mut self, state: &WorkspaceState) {
         self.committed.clear();
         self.record_bytes = 0;
-        for (step, request) in state.steps(StepId(0)) {
+        for (step, request) in state.steps(StepNumber(0)) {
             self.commit(state, (KeyHash::of(&request), request.key.len()), step);
         }
         // Steps that were undone stay in the history.
@@ -94,12 +94,12 @@ impl Keys {
         state: &WorkspaceState,
         key: KeyHash,
         retry: &Request,
-    ) -> Option<(StepId, Request)> {
+    ) -> Option<(StepNumber, Request)> {
         let (first, series) = self.series_of(key)?;
         // The series' other keys take a step each. If no one else's came between, that leaves just one to look at.
-        let earliest = StepId(series.first_step.0 + (key.number - first.number));
-        let latest = StepId(series.last_step.0 - (series.last_number - key.number));
-        let is_it = |(step, it): &(StepId, Request)| {
+        let earliest = StepNumber(series.first_step.0 + (key.number - first.number));
+        let latest = StepNumber(series.last_step.0 - (series.last_number - key.number));
+        let is_it = |(step, it): &(StepNumber, Request)| {
             (it.run, &it.key) == (retry.run, &retry.key) && state.is_step(*step)
         };
         // A key can be made to have another's hash. It is then taken for a misuse of that key.
@@ -109,7 +109,7 @@ impl Keys {
     }
 
     /// Notes a step that is in the history by now.
-    pub fn commit(&mut self, state: &WorkspaceState, (key, key_bytes): (KeyHash, usize), step: StepId) {
+    pub fn commit(&mut self, state: &WorkspaceState, (key, key_bytes): (KeyHash, usize), step: StepNumber) {
         if let Some((first, series)) = self.committed.range_mut(..key).next_back()
             && (first.stem, series.last_number + 1) == (key.stem, key.number)
             && series.last_step < step
@@ -155,13 +155,14 @@ mod tests {
             Request { run: RunId(0), key, work: [step as u8; 16] }
         };
         let mut history = History::default();
-        (1..=20_000).for_each(|step| history.push(StepId(step), StepId(step - 1), request(step)));
-        let state = WorkspaceState::new(Metadata { head: StepId(20_000), ..Metadata::default() }, history);
+        (1..=20_000).for_each(|step| history.push(StepNumber(step), StepNumber(step - 1), request(step)));
+        let state =
+            WorkspaceState::new(Metadata { head: StepNumber(20_000), ..Metadata::default() }, history);
         let keys = Keys::new(&state);
         assert!(keys.committed.len() < 100, "{}", keys.committed.len());
         for step in (0..20_100).step_by(13) {
             let found = keys.committed(&state, KeyHash::of(&request(step)), &request(step));
-            assert_eq!(found, (1..=20_000).contains(&step).then(|| (StepId(step), request(step))));
+            assert_eq!(found, (1..=20_000).contains(&step).then(|| (StepNumber(step), request(step))));
         }
     }
 }

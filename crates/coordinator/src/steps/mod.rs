@@ -28,11 +28,11 @@ use std::time::Duration;
 use stepwise_program::MachineId;
 use stepwise_protocol::client::{Request, SessionId};
 use stepwise_protocol::step::Watermark;
-use stepwise_protocol::{PlanId, StepId, StepKey, WorkspaceId};
+use stepwise_protocol::{PlanId, StepKey, Ticket, WorkspaceId};
 
 use self::aborted_slots::AbortedSlots;
 use self::barrier_room::BarrierRoom;
-pub use self::commits::{Committed, Failed, Settled};
+pub use self::commits::{CommittedStep, FailedAttempt, Settled};
 use self::keys::Keys;
 use self::order::Order;
 pub use self::sequencer::Turn;
@@ -103,31 +103,31 @@ impl Steps {
 
     /// Everyone whose request is in a session's queue.
     pub fn queued_callers(&self) -> impl Iterator<Item = Caller> {
-        self.sessions.values().flat_map(|session| &session.queue).map(|item| item.caller)
+        self.sessions.values().flat_map(|session| &session.queue).map(|pending| pending.caller)
     }
 
     /// How long the oldest running step has run, or zero if none is running.
     pub fn longest_run(&self, now: Duration) -> Duration {
-        self.order.flights().next().map_or(Duration::ZERO, |flight| now - flight.launched)
+        self.order.attempts().next().map_or(Duration::ZERO, |attempt| now - attempt.launched)
     }
 
     /// Whether any running step writes anything.
     pub fn has_writers(&self) -> bool {
-        self.order.flights().any(|flight| !flight.route.writes.is_empty())
+        self.order.attempts().any(|attempt| !attempt.route.writes.is_empty())
     }
 
-    pub fn is_in_flight(&self, attempt: StepKey) -> bool {
-        self.order.flights().any(|flight| flight.key == attempt)
+    pub fn is_in_flight(&self, key: StepKey) -> bool {
+        self.order.attempts().any(|attempt| attempt.key == key)
     }
 
     /// Whether some step is running, and all that are running are of this plan.
     pub fn runs_only(&self, plan: PlanId) -> bool {
-        self.order.running > 0 && self.order.flights().all(|flight| flight.route.plan == plan)
+        self.order.running > 0 && self.order.attempts().all(|attempt| attempt.route.plan == plan)
     }
 
     /// Whether steps are pending, and none that is running uses this machine.
     pub fn are_waiting_on(&self, machine: MachineId) -> bool {
-        self.pending_steps > 0 && !self.order.flights().any(|flight| flight.route.has(machine))
+        self.pending_steps > 0 && !self.order.attempts().any(|attempt| attempt.route.has(machine))
     }
 
     /// Whether a session has any step or barrier in the order.
@@ -141,7 +141,7 @@ impl Steps {
     }
 
     /// The pins that keep every variable's last committed version.
-    pub fn pins_of_present(&self, cx: &Context) -> Vec<StepId> {
+    pub fn pins_of_present(&self, cx: &Context) -> Vec<Ticket> {
         self.order.pins_of_present(cx.state(self.id))
     }
 }

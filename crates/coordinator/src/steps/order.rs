@@ -22,10 +22,10 @@ use stepwise_protocol::client::{Request, SessionId};
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::step::{Failure, Watermark};
 use stepwise_protocol::succession::Successions;
-use stepwise_protocol::{Epoch, ShardId, StepId, StepKey, VariableId, Version};
+use stepwise_protocol::{Epoch, ShardId, StepKey, StepNumber, Ticket, VariableId, Version};
 use stepwise_tensor::Tensor;
 
-use super::sessions::{Item, Job};
+use super::sessions::{PendingRequest, RequestKind};
 use crate::plans::Route;
 
 /// The part of the order that has not committed.
@@ -39,33 +39,33 @@ pub struct Order {
     /// which those steps can do ahead shares its frames and wake-ups.
     pub filling: bool,
     /// How many are each session's steps, for the sessions that have any.
-    flying: BTreeMap<SessionId, usize>,
+    running_by_session: BTreeMap<SessionId, usize>,
     /// The versions left by the last running step that writes each variable.
     tentative: BTreeMap<VariableId, (Version, ShardVersions)>,
     pub successions: Successions,
     /// The last ticket given in this epoch.
-    launched: StepId,
+    launched: Ticket,
     /// The highest ticket whose commit is durable. For each commit since, its record's position and its ticket.
-    durable: StepId,
-    recorded: VecDeque<(u64, StepId)>,
+    durable: Ticket,
+    recorded: VecDeque<(u64, Ticket)>,
 }
 
 #[derive(Debug)]
 pub struct Slot {
-    pub item: Item,
+    pub pending: PendingRequest,
     /// A barrier has none.
-    pub flight: Option<Flight>,
+    pub attempt: Option<Attempt>,
 }
 
 /// One attempt at a step.
 #[derive(Debug)]
-pub struct Flight {
+pub struct Attempt {
     pub key: StepKey,
     pub route: Arc<Route>,
     pub launched: Duration,
     pub outcome: Option<Result<Vec<Tensor>, Failure>>,
     /// The number set aside for it, if it only reads and a writer has overtaken it.
-    pub reserved_number: Option<StepId>,
+    pub reserved_number: Option<StepNumber>,
 }
 
 /// A slot that can be settled now.
@@ -95,37 +95,41 @@ impl Order {
 
     /// Panics unless the running steps are counted rightly, belong to this epoch, and have ascending tickets.
     pub fn assert_invariants(&self, epoch: Epoch) {
-        assert_eq!(self.running, self.flights().count(), "the count of running steps is wrong");
-        assert_eq!(self.running, self.flying.values().sum::<usize>(), "the sessions' counts are wrong");
-        assert!(self.flights().all(|flight| flight.key.epoch == epoch), "a step has outlived its epoch");
-        assert!(self.flights().is_sorted_by(|a, b| a.key.ticket < b.key.ticket), "tickets must ascend");
+        assert_eq!(self.running, self.attempts().count(), "the count of running steps is wrong");
+        assert_eq!(
+            self.running,
+            self.running_by_session.values().sum::<usize>(),
+            "the sessions' counts are wrong"
+        );
+        assert!(self.attempts().all(|attempt| attempt.key.epoch == epoch), "a step has outlived its epoch");
+        assert!(self.attempts().is_sorted_by(|a, b| a.key.ticket < b.key.ticket), "tickets must ascend");
     }
 
-    pub fn flights(&self) -> impl Iterator<Item = &Flight> {
-        self.slots.iter().filter_map(|slot| slot.flight.as_ref())
+    pub fn attempts(&self) -> impl Iterator<Item = &Attempt> {
+        self.slots.iter().filter_map(|slot| slot.attempt.as_ref())
     }
 
     pub fn has_any_of(&self, session: SessionId) -> bool {
-        self.slots.iter().any(|slot| slot.item.session == session)
+        self.slots.iter().any(|slot| slot.pending.session == session)
     }
 
     /// Whether there is such a barrier with nothing of its own session's ahead of it. It then waits for no other slot, so
     /// they may safely wait for it.
     pub fn is_waiting(&self, is_it: impl Fn(&Request) -> bool) -> bool {
-        self.slots.iter().enumerate().any(|(at, Slot { item, .. })| {
-            matches!(&item.job, Job::Barrier(request) if is_it(request))
-                && self.slots.range(..at).all(|earlier| earlier.item.session != item.session)
+        self.slots.iter().enumerate().any(|(at, Slot { pending, .. })| {
+            matches!(&pending.kind, RequestKind::Barrier(request) if is_it(request))
+                && self.slots.range(..at).all(|earlier| earlier.pending.session != pending.session)
         })
     }
 
     /// How many of a session's steps are running.
     pub fn running_of(&self, session: SessionId) -> usize {
-        self.flying.get(&session).copied().unwrap_or(0)
+        self.running_by_session.get(&session).copied().unwrap_or(0)
     }
 
     /// How many sessions have a step running.
     pub fn sessions_running(&self) -> usize {
-        self.flying.len()
+        self.running_by_session.len()
     }
 
     /// How many commits are on their way to the log.
@@ -134,7 +138,7 @@ impl Order {
     }
 
     /// Tickets ascend across epochs too, apart from those of aborted steps, so a variable's versions do.
-    pub fn take_ticket(&mut self, state: &WorkspaceState) -> StepId {
+    pub fn take_ticket(&mut self, state: &WorkspaceState) -> Ticket {
         self.launched = self.launched.max(state.ticket).next();
         self.launched
     }
@@ -178,20 +182,20 @@ impl Order {
     }
 
     pub fn push(&mut self, slot: Slot) {
-        if slot.flight.is_some() {
+        if slot.attempt.is_some() {
             (self.running, self.filling) = (self.running + 1, true);
-            *self.flying.entry(slot.item.session).or_default() += 1;
+            *self.running_by_session.entry(slot.pending.session).or_default() += 1;
         }
         self.slots.push_back(slot);
     }
 
     pub fn remove(&mut self, at: usize) -> Slot {
         let slot = self.slots.remove(at).expect("the slot is there");
-        if slot.flight.is_some() {
+        if slot.attempt.is_some() {
             self.running -= 1;
-            match self.running_of(slot.item.session) - 1 {
-                0 => self.flying.remove(&slot.item.session),
-                left => self.flying.insert(slot.item.session, left),
+            match self.running_of(slot.pending.session) - 1 {
+                0 => self.running_by_session.remove(&slot.pending.session),
+                left => self.running_by_session.insert(slot.pending.session, left),
             };
         }
         slot
@@ -200,15 +204,15 @@ impl Order {
     /// Takes back every slot, for the end of the epoch.
     pub fn abort(&mut self) -> VecDeque<Slot> {
         self.running = 0;
-        self.launched = StepId(0);
-        self.flying.clear();
+        self.launched = Ticket(0);
+        self.running_by_session.clear();
         self.tentative.clear();
         self.successions = Successions::default();
         std::mem::take(&mut self.slots)
     }
 
     /// Notes that this ticket's commit will be durable with the record at this position.
-    pub fn note_recorded(&mut self, position: u64, ticket: StepId) {
+    pub fn note_recorded(&mut self, position: u64, ticket: Ticket) {
         self.recorded.push_back((position, ticket));
     }
 
@@ -219,14 +223,14 @@ impl Order {
     }
 
     /// What shards may forget, given the other pins that are held.
-    pub fn watermark(&self, pins: impl Iterator<Item = StepId>, saving: Vec<StepId>) -> Watermark {
+    pub fn watermark(&self, pins: impl Iterator<Item = Ticket>, saving: Vec<Ticket>) -> Watermark {
         let running =
-            self.flights().map(|flight| flight.key.ticket).take_while(|&ticket| ticket <= self.durable);
+            self.attempts().map(|attempt| attempt.key.ticket).take_while(|&ticket| ticket <= self.durable);
         let recorded =
             self.recorded.iter().map(|&(_, ticket)| ticket).filter(|&ticket| ticket < self.durable);
         // Rule: a reader that has been overtaken still reads the versions that it was launched with.
         let seated = self.slots.iter().filter(|slot| slot.is_out_of_the_way());
-        let seated = seated.filter_map(|slot| Some(slot.flight.as_ref()?.key.ticket));
+        let seated = seated.filter_map(|slot| Some(slot.attempt.as_ref()?.key.ticket));
         let mut pins: Vec<_> = pins.chain(seated).collect();
         pins.sort_unstable();
         pins.dedup();
@@ -241,10 +245,10 @@ impl Order {
 
     /// The pins that keep every variable's last committed version: a variable that an overtaken step writes is
     /// still as it was before that step.
-    pub fn pins_of_present(&self, state: &WorkspaceState) -> Vec<StepId> {
-        let writers = self.flights().filter(|flight| !flight.route.writes.is_empty());
-        let overtaken = writers.map(|flight| flight.key.ticket).filter(|&ticket| ticket < state.ticket);
-        overtaken.map(|ticket| StepId(ticket.0 - 1)).chain([state.ticket]).collect()
+    pub fn pins_of_present(&self, state: &WorkspaceState) -> Vec<Ticket> {
+        let writers = self.attempts().filter(|attempt| !attempt.route.writes.is_empty());
+        let overtaken = writers.map(|attempt| attempt.key.ticket).filter(|&ticket| ticket < state.ticket);
+        overtaken.map(|ticket| Ticket(ticket.0 - 1)).chain([state.ticket]).collect()
     }
 
     /// The first slot whose outcome is known and final.
@@ -252,21 +256,24 @@ impl Order {
     /// Rule: a step commits only when every live copy of every shard has staged it, its fetches are in hand, and
     /// the steps that must come before it have their numbers. The root's report of `Staged` speaks for every
     /// machine of the plan.
-    pub fn next_due(&self, can_perform: impl Fn(&Item) -> bool) -> Option<Due> {
+    pub fn next_due(&self, can_perform: impl Fn(&PendingRequest) -> bool) -> Option<Due> {
         let is_over = |slot: &Slot| {
-            let has_outcome = |flight: &Flight| flight.outcome.is_some() && !slot.item.is_aborted_slot();
-            slot.flight.as_ref().map_or_else(|| can_perform(&slot.item), has_outcome)
+            let has_outcome =
+                |attempt: &Attempt| attempt.outcome.is_some() && !slot.pending.is_aborted_slot();
+            slot.attempt.as_ref().map_or_else(|| can_perform(&slot.pending), has_outcome)
         };
         let first = self.slots.front()?;
         if is_over(first) {
             return Some(Due { at: 0, readers: Vec::new() });
         }
-        let last =
-            self.slots.iter().rposition(|slot| slot.item.session != first.item.session && is_over(slot))?;
+        let last = self
+            .slots
+            .iter()
+            .rposition(|slot| slot.pending.session != first.pending.session && is_over(slot))?;
         let mut ahead = Ahead::default();
         for (at, slot) in self.slots.range(..=last).enumerate() {
-            let is_clear = slot.flight.as_ref().is_none_or(|flight| ahead.allows(&flight.route));
-            if is_clear && is_over(slot) && !ahead.sessions.contains(&slot.item.session) {
+            let is_clear = slot.attempt.as_ref().is_none_or(|attempt| ahead.allows(&attempt.route));
+            if is_clear && is_over(slot) && !ahead.sessions.contains(&slot.pending.session) {
                 return Some(Due { at, readers: self.readers_before(slot, ahead.readers) });
             }
             ahead.add(at, slot, is_clear);
@@ -276,16 +283,16 @@ impl Order {
 
     /// Those of `readers` that read what the slot writes, and any before them in their sessions.
     fn readers_before(&self, slot: &Slot, mut readers: Vec<usize>) -> Vec<usize> {
-        let Some(Flight { route, outcome: Some(Ok(_)), .. }) = &slot.flight else { return Vec::new() };
+        let Some(Attempt { route, outcome: Some(Ok(_)), .. }) = &slot.attempt else { return Vec::new() };
         let mut sessions = FxHashSet::default();
         readers.reverse();
         readers.retain(|&at| {
-            let Slot { item, flight } = &self.slots[at];
-            let mut reads = flight.iter().flat_map(|flight| &flight.route.variables);
+            let Slot { pending, attempt } = &self.slots[at];
+            let mut reads = attempt.iter().flat_map(|attempt| &attempt.route.variables);
             if reads.any(|variable| route.writes.contains(variable)) {
-                sessions.insert(item.session);
+                sessions.insert(pending.session);
             }
-            sessions.contains(&item.session)
+            sessions.contains(&pending.session)
         });
         readers.reverse();
         readers
@@ -295,10 +302,10 @@ impl Order {
 impl Slot {
     /// Whether it is a reader that needs no number before a writer takes one: it has a reserved number, or will never commit.
     fn is_out_of_the_way(&self) -> bool {
-        let flight = self.flight.as_ref();
-        flight.is_some_and(|flight| {
-            flight.reserved_number.is_some()
-                || (self.item.is_aborted_slot() && flight.route.writes.is_empty())
+        let attempt = self.attempt.as_ref();
+        attempt.is_some_and(|attempt| {
+            attempt.reserved_number.is_some()
+                || (self.pending.is_aborted_slot() && attempt.route.writes.is_empty())
         })
     }
 }
@@ -310,19 +317,19 @@ impl Ahead {
             && !route.writes.iter().any(|variable| self.used.contains(variable))
     }
 
-    fn add(&mut self, at: usize, slot @ Slot { item, flight }: &Slot, is_clear: bool) {
-        self.sessions.insert(item.session);
-        match flight {
+    fn add(&mut self, at: usize, slot @ Slot { pending, attempt }: &Slot, is_clear: bool) {
+        self.sessions.insert(pending.session);
+        match attempt {
             _ if slot.is_out_of_the_way() => {}
-            Some(Flight { route, .. })
-                if route.writes.is_empty() && is_clear && !self.unnumbered.contains(&item.session) =>
+            Some(Attempt { route, .. })
+                if route.writes.is_empty() && is_clear && !self.unnumbered.contains(&pending.session) =>
             {
                 self.readers.push(at)
             }
             _ => {
-                self.unnumbered.insert(item.session);
-                self.written.extend(flight.iter().flat_map(|flight| flight.route.writes.iter()));
-                self.used.extend(flight.iter().flat_map(|flight| &flight.route.variables));
+                self.unnumbered.insert(pending.session);
+                self.written.extend(attempt.iter().flat_map(|attempt| attempt.route.writes.iter()));
+                self.used.extend(attempt.iter().flat_map(|attempt| &attempt.route.variables));
             }
         }
     }

@@ -7,13 +7,13 @@ use stepwise_graph::Step;
 use stepwise_protocol::client::{Error, Request, SessionId};
 use stepwise_protocol::control::Command;
 use stepwise_protocol::step::{Launch, Watermark};
-use stepwise_protocol::{StepId, StepKey, TraceId};
+use stepwise_protocol::{StepKey, StepNumber, TraceId};
 use stepwise_tensor::Tensor;
 
 use super::Steps;
 use super::keys::KeyHash;
-use super::order::{Flight, Slot};
-use super::sessions::{Barrier, Item, Job, Submitted};
+use super::order::{Attempt, Slot};
+use super::sessions::{Barrier, PendingRequest, RequestKind, SubmittedStep};
 use crate::context::Context;
 use crate::outbox::Caller;
 use crate::planner::Fingerprint;
@@ -42,8 +42,8 @@ pub enum Turn {
 impl Steps {
     /// Has workspaces of lower priority give way, for as long as this one is busy.
     pub fn claim_precedence(&self, cx: &mut Context) {
-        if let Some(flight) = self.order.slots.back().and_then(|slot| slot.flight.as_ref()) {
-            cx.precedence.note_busy(self.id, cx.priority(self.id), flight.route.footprint(), cx.now);
+        if let Some(attempt) = self.order.slots.back().and_then(|slot| slot.attempt.as_ref()) {
+            cx.precedence.note_busy(self.id, cx.priority(self.id), attempt.route.footprint(), cx.now);
         }
     }
 
@@ -72,9 +72,10 @@ impl Steps {
             let epoch = cx.state(self.id).epoch;
             let mut reached_all = true;
             // Launches carry it, so while steps flow this costs the leader no message.
-            let lately = self.order.flights().last().filter(|flight| cx.now - flight.launched < SPREAD_EVERY);
+            let lately =
+                self.order.attempts().last().filter(|attempt| cx.now - attempt.launched < SPREAD_EVERY);
             for machine in shards.holders() {
-                if shards.has_entered(machine) && !lately.is_some_and(|flight| flight.route.has(machine)) {
+                if shards.has_entered(machine) && !lately.is_some_and(|attempt| attempt.route.has(machine)) {
                     cx.command_at_once(machine, Command::Advance(self.id, epoch, watermark.clone()));
                 } else {
                     reached_all = false;
@@ -101,33 +102,33 @@ impl Steps {
 
     /// The barrier at the front of a session's queue, if that is what is there.
     pub fn next_barrier(&self, id: SessionId) -> Option<(Caller, &Request)> {
-        let item = self.sessions[&id].queue.front()?;
-        Some((item.caller, item.barrier()?))
+        let pending = self.sessions[&id].queue.front()?;
+        Some((pending.caller, pending.barrier()?))
     }
 
     /// Moves a session's next barrier into the order. But one that is ready, and has nothing of its own session's to wait for,
     /// goes ahead of the steps that are running: it is given to the caller to perform.
     pub fn place_barrier(&mut self, id: SessionId, is_ready: bool) -> Option<Barrier> {
-        let item = self.next_of(id);
+        let pending = self.next_of(id);
         if self.order.has_any_of(id) || !is_ready {
-            self.order.push(Slot { item, flight: None });
+            self.order.push(Slot { pending, attempt: None });
             return None;
         }
-        self.awaited_barrier(item)
+        self.awaited_barrier(pending)
     }
 
     /// Ends a session's turn early if it has no step, is behind with its replies, or is retrying a step that has committed.
     pub fn skip_turn(&mut self, cx: &mut Context, id: SessionId) -> Option<Turn> {
-        let Some(step) = self.sessions[&id].queue.front().and_then(Item::step) else {
+        let Some(step) = self.sessions[&id].queue.front().and_then(PendingRequest::step) else {
             return Some(Turn::Taken);
         };
         if self.sessions[&id].is_behind {
             return Some(Turn::Passed);
         }
         let outcome = self.first_outcome(cx, step)?;
-        let item = self.next_of(id);
-        self.discharge(&item);
-        cx.out.reply(item.caller, outcome);
+        let pending = self.next_of(id);
+        self.discharge(&pending);
+        cx.out.reply(pending.caller, outcome);
         Some(Turn::Taken)
     }
 
@@ -138,7 +139,9 @@ impl Steps {
         choose: impl FnOnce(&Arc<Compiled>, &mut TouchedRows, &[Tensor]) -> Arc<Compiled>,
     ) -> Fingerprint {
         let next = self.sessions.get_mut(&id).and_then(|session| session.queue.front_mut());
-        let Some(Item { job: Job::Step(step), .. }) = next else { unreachable!("a step has its turn") };
+        let Some(PendingRequest { kind: RequestKind::Step(step), .. }) = next else {
+            unreachable!("a step has its turn")
+        };
         step.planned = choose(&step.compiled, &mut step.rows, &step.feeds);
         step.planned.fingerprint
     }
@@ -160,7 +163,7 @@ impl Steps {
         trace: impl FnOnce(StepKey, &Step) -> Option<TraceId>,
     ) -> Result<bool, Turn> {
         let key = self.front_step(id).key;
-        let of_plan = || self.order.flights().filter(|flight| flight.route.plan == route.plan).count();
+        let of_plan = || self.order.attempts().filter(|attempt| attempt.route.plan == route.plan).count();
         if !self.has_room(cx, id, route) || of_plan() >= most_in_flight || self.is_running(key) {
             return Err(Turn::Passed);
         }
@@ -174,12 +177,12 @@ impl Steps {
             }
             cx.trial = Some(self.id);
         }
-        let item = self.next_of(id);
-        let (flight, has_predecessor) =
-            self.launch(cx, item.step().expect("it was a step"), route.clone(), snapshots, trace);
-        outranked.inspect(|&width| cx.precedence.launched(flight.key, width, cx.now));
+        let pending = self.next_of(id);
+        let (attempt, has_predecessor) =
+            self.launch(cx, pending.step().expect("it was a step"), route.clone(), snapshots, trace);
+        outranked.inspect(|&width| cx.precedence.launched(attempt.key, width, cx.now));
         self.suspects.note_launch(key);
-        self.order.push(Slot { item, flight: Some(flight) });
+        self.order.push(Slot { pending, attempt: Some(attempt) });
         Ok(has_predecessor)
     }
 
@@ -190,8 +193,8 @@ impl Steps {
 
     /// Has a session's next step wait, or fails it if waiting will not help or has gone on for too long.
     pub fn wait_or_fail(&mut self, cx: &mut Context, id: SessionId, wait: Wait) -> Turn {
-        let item = self.sessions.get_mut(&id).and_then(|session| session.queue.front_mut());
-        match item.expect("a step is waiting").patience.wait_or_fail(wait, cx) {
+        let pending = self.sessions.get_mut(&id).and_then(|session| session.queue.front_mut());
+        match pending.expect("a step is waiting").patience.wait_or_fail(wait, cx) {
             None => return Turn::Passed,
             // A machine may join, and make room for the next step, just after this one has found none.
             Some(
@@ -199,31 +202,31 @@ impl Steps {
                 @ (Error::Unavailable(_) | Error::Checkpoint(_) | Error::Placement(_) | Error::Limit(_)),
             ) => self.fail_queued_steps(cx, id, &error),
             Some(error) => {
-                let item = self.next_of(id);
-                self.discharge(&item);
-                let verdict = self.verdict(cx, item.step().expect("it was a step"), error);
-                cx.out.reply(item.caller, verdict);
+                let pending = self.next_of(id);
+                self.discharge(&pending);
+                let verdict = self.verdict(cx, pending.step().expect("it was a step"), error);
+                cx.out.reply(pending.caller, verdict);
             }
         }
         Turn::Taken
     }
 
-    fn front_step(&self, id: SessionId) -> &Submitted {
-        self.sessions[&id].queue.front().and_then(Item::step).expect("a step has its turn")
+    fn front_step(&self, id: SessionId) -> &SubmittedStep {
+        self.sessions[&id].queue.front().and_then(PendingRequest::step).expect("a step has its turn")
     }
 
-    fn next_of(&mut self, id: SessionId) -> Item {
+    fn next_of(&mut self, id: SessionId) -> PendingRequest {
         self.sessions.get_mut(&id).and_then(|session| session.queue.pop_front()).expect("it has its turn")
     }
 
     /// The highest number that the running steps and one more could take.
-    pub fn highest_next_number(&self, cx: &Context) -> StepId {
-        StepId(cx.metadata(self.id).committed.0 + self.order.running as u64 + 1)
+    pub fn highest_next_number(&self, cx: &Context) -> StepNumber {
+        StepNumber(cx.metadata(self.id).committed.0 + self.order.running as u64 + 1)
     }
 
     /// A retry waits for the attempt in flight, and then finds its outcome.
     fn is_running(&self, key: KeyHash) -> bool {
-        let mut running = self.order.slots.iter().filter_map(|slot| slot.item.step());
+        let mut running = self.order.slots.iter().filter_map(|slot| slot.pending.step());
         self.keys.attempts(key) > 1 && running.any(|step| step.key == key)
     }
 
@@ -247,11 +250,11 @@ impl Steps {
     fn launch(
         &mut self,
         cx: &mut Context,
-        step: &Submitted,
+        step: &SubmittedStep,
         route: Arc<Route>,
         snapshots: &Snapshots,
         trace: impl FnOnce(StepKey, &Step) -> Option<TraceId>,
-    ) -> (Flight, bool) {
+    ) -> (Attempt, bool) {
         let state = cx.state(self.id);
         let key = StepKey { workspace: self.id, epoch: state.epoch, ticket: self.order.take_ticket(state) };
         let (versions, shard_versions) = self.order.take_versions(state, &route, key.version());
@@ -275,7 +278,7 @@ impl Steps {
             cx.health.note_bulk(route.root);
         }
         cx.command_at_once(route.root, Command::Launch(launch, step.feeds.clone()));
-        (Flight { key, route, launched: cx.now, outcome: None, reserved_number: None }, has_predecessor)
+        (Attempt { key, route, launched: cx.now, outcome: None, reserved_number: None }, has_predecessor)
     }
 }
 

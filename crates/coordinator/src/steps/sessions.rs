@@ -27,7 +27,7 @@ pub struct Session {
     pub user: Option<String>,
     pub run: String,
     pub acknowledged: Generation,
-    pub queue: VecDeque<Item>,
+    pub queue: VecDeque<PendingRequest>,
     /// Whether replies are piling up for it. More steps would only add their fetches to the pile.
     pub is_behind: bool,
     /// Whether anything has been queued on this connection.
@@ -36,28 +36,29 @@ pub struct Session {
     pub(super) withdrawn: VecDeque<KeyHash>,
 }
 
-/// A request that takes a place in the order.
+/// A step or a barrier, from its arrival until it is settled. It waits in its session's queue, and then in a slot of the order.
 #[derive(Debug)]
-pub struct Item {
+pub struct PendingRequest {
     pub session: SessionId,
     pub caller: Caller,
     pub patience: Patience,
-    pub job: Job,
+    pub kind: RequestKind,
     /// A barrier's room in the workspace, which it holds for as long as it waits.
     pub _permit: Option<BarrierPermit>,
 }
 
 #[derive(Debug)]
-pub enum Job {
-    Step(Submitted),
+pub enum RequestKind {
+    Step(SubmittedStep),
     /// Anything else. It has no number, and happens between two commits.
     Barrier(Request),
     /// What a failed or cancelled step leaves in its slot, until the epoch ends. It is never queued.
     AbortedSlot,
 }
 
+/// A step from its submission to its commit, however many attempts that takes.
 #[derive(Debug)]
-pub struct Submitted {
+pub struct SubmittedStep {
     pub compiled: Arc<Compiled>,
     /// The same, or the variant for just the shards that it touches. Its last attempt ran on the plan of this.
     pub planned: Arc<Compiled>,
@@ -79,20 +80,20 @@ pub struct Barrier {
     pub request: Request,
 }
 
-impl Item {
-    pub fn step(&self) -> Option<&Submitted> {
-        match &self.job {
-            Job::Step(step) => Some(step),
-            Job::Barrier(_) | Job::AbortedSlot => None,
+impl PendingRequest {
+    pub fn step(&self) -> Option<&SubmittedStep> {
+        match &self.kind {
+            RequestKind::Step(step) => Some(step),
+            RequestKind::Barrier(_) | RequestKind::AbortedSlot => None,
         }
     }
 
     pub fn barrier(&self) -> Option<&Request> {
-        if let Job::Barrier(request) = &self.job { Some(request) } else { None }
+        if let RequestKind::Barrier(request) = &self.kind { Some(request) } else { None }
     }
 
     pub fn is_aborted_slot(&self) -> bool {
-        matches!(self.job, Job::AbortedSlot)
+        matches!(self.kind, RequestKind::AbortedSlot)
     }
 }
 
@@ -133,7 +134,7 @@ impl Steps {
     /// Forgets what waits in a session, and takes back its running steps.
     pub fn close(&mut self, cx: &Context, id: SessionId) {
         let queue = self.sessions.remove(&id).into_iter().flat_map(|session| session.queue);
-        queue.for_each(|item| self.discharge(&item));
+        queue.for_each(|pending| self.discharge(&pending));
         self.turns.retain(|&session| session != id);
         self.cancel_orphans(cx, id);
     }
@@ -171,25 +172,28 @@ impl Steps {
         request: Request,
     ) -> Result<(), Error> {
         let permit = self.barrier_room.admit(&request)?;
-        let (patience, job) = (Patience::new(cx.now), Job::Barrier(request));
-        self.enqueue(Item { session, caller, patience, job, _permit: Some(permit) });
+        let (patience, kind) = (Patience::new(cx.now), RequestKind::Barrier(request));
+        self.enqueue(PendingRequest { session, caller, patience, kind, _permit: Some(permit) });
         Ok(())
     }
 
-    /// The barrier in an item, unless its connection has closed.
-    pub(super) fn awaited_barrier(&self, Item { session, caller, job, .. }: Item) -> Option<Barrier> {
-        let Job::Barrier(request) = job else { return None };
+    /// The request as a barrier to perform, unless its connection has closed.
+    pub(super) fn awaited_barrier(
+        &self,
+        PendingRequest { session, caller, kind, .. }: PendingRequest,
+    ) -> Option<Barrier> {
+        let RequestKind::Barrier(request) = kind else { return None };
         self.is_open_on(session, caller.connection).then_some(Barrier { session, caller, request })
     }
 
-    pub(super) fn enqueue(&mut self, item: Item) {
+    pub(super) fn enqueue(&mut self, pending: PendingRequest) {
         let Session { queue, has_queued, .. } =
-            self.sessions.get_mut(&item.session).expect("only an open session queues");
+            self.sessions.get_mut(&pending.session).expect("only an open session queues");
         *has_queued = true;
         if queue.is_empty() {
-            self.turns.push_back(item.session);
+            self.turns.push_back(pending.session);
         }
-        queue.push_back(item);
+        queue.push_back(pending);
     }
 
     /// Checks that a session may still use the workspace.

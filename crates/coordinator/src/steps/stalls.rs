@@ -37,10 +37,10 @@ impl Steps {
             // Steps that have gone on committing show that the machine is there.
             waited.is_some_and(|waited| !plan.is_ready || 2 * waited >= silence)
         });
-        let mut flights =
-            self.order.flights().filter(|flight| flight.route.has(machine) && flight.outcome.is_none());
-        let is_cheap =
-            flights.all(|flight| cx.now - flight.launched.max(self.committed_at) <= SHARE_OF_WORK * silence);
+        let mut attempts =
+            self.order.attempts().filter(|attempt| attempt.route.has(machine) && attempt.outcome.is_none());
+        let is_cheap = attempts
+            .all(|attempt| cx.now - attempt.launched.max(self.committed_at) <= SHARE_OF_WORK * silence);
         is_stalled && is_cheap
     }
 
@@ -48,10 +48,10 @@ impl Steps {
     fn waiting_since(&self, plan: InstalledPlan, now: Duration) -> Option<Duration> {
         match self
             .order
-            .flights()
-            .find(|flight| flight.route.plan == plan.route.plan && flight.outcome.is_none())
+            .attempts()
+            .find(|attempt| attempt.route.plan == plan.route.plan && attempt.outcome.is_none())
         {
-            Some(flight) => Some(flight.launched.max(plan.last_commit)),
+            Some(attempt) => Some(attempt.launched.max(plan.last_commit)),
             None => (!plan.is_ready && self.pending_steps > self.order.running).then_some(now),
         }
     }

@@ -87,14 +87,14 @@ impl Steps {
     /// Whether a step should wait to run alone. Not if that means waiting for another that may never end.
     pub(super) fn needs_trial(&self, cx: &Context, key: KeyHash) -> bool {
         self.suspects.must_run_alone(key)
-            && self.order.flights().all(|flight| cx.now - flight.launched < cx.settings.patience)
+            && self.order.attempts().all(|attempt| cx.now - attempt.launched < cx.settings.patience)
     }
 
     /// Lets other steps run beside a suspect that has been alone for long enough, since it may never end.
     pub fn adjourn_trial(&self, cx: &mut Context) {
-        let is_overdue = |Slot { item, flight }: &Slot| {
-            item.step().zip(flight.as_ref()).is_some_and(|(step, flight)| {
-                cx.now - flight.launched >= self.suspects.longest_trial(step.key, cx.settings.patience)
+        let is_overdue = |Slot { pending, attempt }: &Slot| {
+            pending.step().zip(attempt.as_ref()).is_some_and(|(step, attempt)| {
+                cx.now - attempt.launched >= self.suspects.longest_trial(step.key, cx.settings.patience)
             })
         };
         if cx.trial == Some(self.id) && self.order.slots.iter().any(is_overdue) {
@@ -107,9 +107,9 @@ impl Steps {
     pub fn charge_crash(&mut self, cx: &mut Context) -> Option<GraphError> {
         let task = self.suspects.victim.take()?;
         let mut convicted = None;
-        for (at, Slot { item, flight }) in self.order.slots.iter().enumerate() {
-            if let (Some(step), Some(flight)) = (item.step(), flight)
-                && flight.route.uses(task)
+        for (at, Slot { pending, attempt }) in self.order.slots.iter().enumerate() {
+            if let (Some(step), Some(attempt)) = (pending.step(), attempt)
+                && attempt.route.uses(task)
                 && self.suspects.accuse(step.key) >= CRASHES_TO_CONVICT
                 && cx.trial == Some(self.id)
                 && self.suspects.victim_was_fresh
@@ -121,8 +121,8 @@ impl Steps {
         }
         let (at, error) = convicted?;
         let slot = self.order.remove(at);
-        slot.flight.inspect(|flight| cx.precedence.landed(flight.key, cx.now));
-        self.record_failure(cx, slot.item, error.clone());
+        slot.attempt.inspect(|attempt| cx.precedence.landed(attempt.key, cx.now));
+        self.record_failure(cx, slot.pending, error.clone());
         Some(error)
     }
 }

@@ -6,7 +6,7 @@ use stepwise_ledger::Ledger;
 use stepwise_program::Placer;
 use stepwise_protocol::client::{Checkpoint, CompiledId, Error, Loss, Reply, Request};
 use stepwise_protocol::control::{Chore, ChoreError, Recipe, Report, Source};
-use stepwise_protocol::{Epoch, StepId, StepKey, WorkspaceId};
+use stepwise_protocol::{Epoch, StepKey, StepNumber, Ticket, WorkspaceId};
 use stepwise_tensor::Tensor;
 
 use super::old_disks::still_on_their_way;
@@ -95,7 +95,7 @@ fn a_save_that_is_sent_again_keeps_its_place_and_its_work() {
     world.send_as(&client, call, Request::Save);
     world.release_saves();
     let outcome = world.wait(&client, call);
-    assert!(matches!(outcome, Ok(Reply::Saved(Checkpoint { step: StepId(2), .. }))), "{outcome:?}");
+    assert!(matches!(outcome, Ok(Reply::Saved(Checkpoint { step: StepNumber(2), .. }))), "{outcome:?}");
 }
 
 #[test]
@@ -113,7 +113,7 @@ fn a_save_that_is_sent_again_includes_an_earlier_step_that_commits_only_then() {
     world.send_as(&client, save, Request::Save);
     world.release_saves();
     let outcome = world.wait(&client, save);
-    assert!(matches!(outcome, Ok(Reply::Saved(Checkpoint { step: StepId(3), .. }))), "{outcome:?}");
+    assert!(matches!(outcome, Ok(Reply::Saved(Checkpoint { step: StepNumber(3), .. }))), "{outcome:?}");
 }
 
 #[test]
@@ -125,7 +125,7 @@ fn a_rollback_voids_the_save_under_way() {
     world.release_saves();
     assert!(matches!(world.wait(&client, call), Err(Error::StepsLost(_))));
     let Ok(Reply::Checkpoints(kept)) = world.call(&mut client, Request::Checkpoints) else { panic!() };
-    assert_eq!(kept.iter().map(|checkpoint| checkpoint.step).collect::<Vec<_>>(), [StepId(1)]);
+    assert_eq!(kept.iter().map(|checkpoint| checkpoint.step).collect::<Vec<_>>(), [StepNumber(1)]);
 }
 
 #[test]
@@ -140,10 +140,10 @@ fn a_save_that_finds_its_version_spent_moves_to_the_present_and_spends_no_more()
     world.take_launches();
     world.submit(&mut client, "d");
     let watermark = world.take_launches().remove(0).watermark;
-    assert_eq!((watermark.pins, watermark.saving), (vec![StepId(3)], vec![]));
+    assert_eq!((watermark.pins, watermark.saving), (vec![Ticket(3)], vec![]));
     world.release_saves();
     for call in calls {
-        assert!(matches!(world.wait(&client, call), Ok(Reply::Saved(saved)) if saved.step == StepId(3)));
+        assert!(matches!(world.wait(&client, call), Ok(Reply::Saved(saved)) if saved.step == StepNumber(3)));
     }
 }
 
@@ -178,8 +178,8 @@ fn the_store_alone_brings_back_keys_and_never_a_step_number() {
     assert_ne!(world.ledger.cluster, cluster);
     world.reconnect(&mut client);
     let loss = meet_loss(&mut world, &mut client);
-    assert_eq!((loss.restored_step, loss.exact), (StepId(1), false));
-    assert_eq!(world.run(&mut client, "a"), Err(Error::ResultExpired(StepId(1))));
+    assert_eq!((loss.restored_step, loss.exact), (StepNumber(1), false));
+    assert_eq!(world.run(&mut client, "a"), Err(Error::ResultExpired(StepNumber(1))));
     assert!(world.run(&mut client, "b").unwrap() > 2);
     assert_eq!(world.history(&mut client), ["a", "b"]);
 }
@@ -203,7 +203,7 @@ fn a_rewound_log_is_shown_up_by_the_store_or_a_machine_or_a_session() {
         world.ledger = old;
         world.elect();
         if witness == "machine" {
-            let progress = StepKey { workspace: WorkspaceId(0), epoch: Epoch(1), ticket: StepId(3) };
+            let progress = StepKey { workspace: WorkspaceId(0), epoch: Epoch(1), ticket: Ticket(3) };
             world.report(PARAMETER, Report::Progress(vec![progress], Vec::new()));
         }
         world.reconnect(&mut client);
@@ -253,7 +253,7 @@ fn a_restore_can_be_undone_by_another_and_is_not_repeated_when_sent_again() {
     world.run(&mut client, "c").unwrap();
     assert_eq!(world.history(&mut client), ["a", "c"]);
     world.call(&mut client, Request::Restore(later.id)).unwrap();
-    assert_eq!(meet_loss(&mut world, &mut client).steps, [(StepId(3), "c".into())]);
+    assert_eq!(meet_loss(&mut world, &mut client).steps, [(StepNumber(3), "c".into())]);
     assert_eq!(world.history(&mut client), ["a", "b"]);
 }
 

@@ -1,7 +1,7 @@
 //! Machines and tasks that fail.
 
 use stepwise_program::MachineId;
-use stepwise_protocol::StepId;
+use stepwise_protocol::StepNumber;
 use stepwise_protocol::client::{Error, Reply, Request};
 
 use super::world::{COMPUTE, Client, PARAMETER, World, number, seconds};
@@ -64,7 +64,7 @@ fn an_unreachable_shard_fails_its_steps_together_and_rolls_back_only_after_its_g
 
     world.pass(world.settings.shard_grace + seconds(1));
     let Err(Error::StepsLost(losses)) = world.run(&mut client, "b") else { panic!() };
-    assert_eq!(losses[0].steps, [(StepId(1), "a".into())]);
+    assert_eq!(losses[0].steps, [(StepNumber(1), "a".into())]);
     world.acknowledge(&mut client, losses[0].generation);
     assert_eq!(world.run(&mut client, "a"), Ok(2));
 }
@@ -80,7 +80,10 @@ fn a_shard_that_restarts_empty_rolls_back_at_once_and_every_run_is_told() {
 
     let mut restarted = world.client("run");
     let Err(Error::StepsLost(losses)) = world.call(&mut restarted, Request::Save) else { panic!() };
-    assert_eq!((losses[0].restored_step, &losses[0].steps[..]), (StepId(1), &[(StepId(2), "b".into())][..]));
+    assert_eq!(
+        (losses[0].restored_step, &losses[0].steps[..]),
+        (StepNumber(1), &[(StepNumber(2), "b".into())][..])
+    );
     world.acknowledge(&mut restarted, losses[0].generation);
     assert_eq!(["a", "b"].map(|key| world.run(&mut restarted, key)), [Ok(1), Ok(3)]);
     assert!(matches!(world.run(&mut client, "c"), Err(Error::StepsLost(_))));

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use stepwise_ledger::Ledger;
-use stepwise_protocol::StepId;
+use stepwise_protocol::StepNumber;
 use stepwise_protocol::client::{Allowance, Error, Reply, Request, Subject};
 
 use super::old_disks::{busy, expect_loss, resting, still_on_their_way};
@@ -177,7 +177,7 @@ fn a_session_is_told_of_a_loss_though_the_store_too_has_forgotten_the_last_that_
     lose_log(&mut world);
     world.reconnect(&mut client);
     let Err(Error::StepsLost(losses)) = world.run(&mut client, "d") else { panic!("no loss was told") };
-    assert_eq!(losses[0].restored_step, StepId(1));
+    assert_eq!(losses[0].restored_step, StepNumber(1));
 }
 
 #[test]

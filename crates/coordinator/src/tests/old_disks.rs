@@ -7,7 +7,7 @@ use stepwise_ledger::manifest::FENCES;
 use stepwise_program::Placer;
 use stepwise_protocol::client::{CompiledId, Error, Open, Reply, Request};
 use stepwise_protocol::control::Report;
-use stepwise_protocol::{StepId, StepKey, WorkspaceId};
+use stepwise_protocol::{StepKey, StepNumber, Ticket, WorkspaceId};
 use stepwise_tensor::Tensor;
 
 use super::world::{Client, PARAMETER, World, adding, number, seconds};
@@ -124,7 +124,7 @@ fn an_epoch_that_the_disks_lack_is_not_begun_a_second_time() {
     let (mut world, client) = busy();
     let workspace = WorkspaceId(0);
     let lost =
-        StepKey { workspace, epoch: world.ledger.workspaces[&workspace].epoch.next(), ticket: StepId(0) };
+        StepKey { workspace, epoch: world.ledger.workspaces[&workspace].epoch.next(), ticket: Ticket(0) };
     world.resume(world.ledger.clone());
     world.report(PARAMETER, Report::Progress(vec![lost], Vec::new()));
     expect_loss(&mut world, client.open.seen.0);
@@ -221,7 +221,7 @@ fn witnesses_do_not_stand_in_for_the_store_after_a_blind_rollback() {
     let mut onlooker = world.client("onlooker");
     world.store_is_full = true;
     // A session that is ahead of the log.
-    let open = Open { seen: StepId(3), attempt: 2, ..client.open.clone() };
+    let open = Open { seen: StepNumber(3), attempt: 2, ..client.open.clone() };
     client.connection.0 += 100;
     world.input(Input::ClientConnected(client.connection, None));
     world.send(&mut client, Request::Open(open));

@@ -5,7 +5,7 @@ use stepwise_program::Placer;
 use stepwise_protocol::client::{CompiledId, Error, Reply, Request, Submit};
 use stepwise_protocol::control::Report;
 use stepwise_protocol::step::{Failure, Launch};
-use stepwise_protocol::{Rows, StepId};
+use stepwise_protocol::{Rows, Ticket};
 use stepwise_tensor::{DType, Tensor};
 
 use super::world::{COMPUTE, World, adding, number, seconds, step};
@@ -43,7 +43,7 @@ fn nothing_is_answered_or_folded_before_its_record_is_durable() {
     world.stage(&launch);
     world.submit(&mut client, "b");
     assert_eq!(world.reply(&client, first), None);
-    assert_eq!(world.take_launches()[0].watermark.committed, StepId(0));
+    assert_eq!(world.take_launches()[0].watermark.committed, Ticket(0));
     world.release_log();
     assert_eq!(number(world.reply(&client, first).unwrap()), Ok(1));
 }
@@ -172,7 +172,7 @@ fn a_snapshot_holds_its_place_while_training_goes_on() {
     let Ok(Reply::Pinned(snapshot, _)) = world.wait(&client, pin) else { panic!() };
 
     world.submit(&mut client, "c");
-    assert_eq!(world.take_launches()[0].watermark.pins, [StepId(1)]);
+    assert_eq!(world.take_launches()[0].watermark.pins, [Ticket(1)]);
     let rows = Rows::Listed(Tensor::from_slice(&[4], &[3i64, 0, 3, 2]).unwrap());
     let read = world.call(&mut client, Request::Read(snapshot, "v".into(), rows));
     assert_eq!(read, Ok(Reply::Rows(Tensor::from_slice(&[4], &[103i64, 100, 103, 102]).unwrap())));

@@ -7,7 +7,7 @@ use stepwise_protocol::client::{
     Allowance, CompiledId, Error, Priority, Reply, Request, Subject, UNNAMED_RUN,
 };
 use stepwise_protocol::step::Launch;
-use stepwise_protocol::{Epoch, StepId};
+use stepwise_protocol::{Epoch, StepNumber};
 use stepwise_tensor::{DType, Tensor};
 
 use super::world::{COMPUTE, Client, World, adding, number, seconds};
@@ -119,7 +119,7 @@ fn no_step_is_heard_of_while_recovery_would_forget_the_one_before_it_in_its_run(
     assert_eq!(world.run(&mut reader, "second"), unknown("second"));
     assert_eq!(world.run(&mut reader, "second"), unknown("second"), "nor is its retry");
     assert_eq!(world.run(&mut trainer, "other"), Ok(4), "other runs go on");
-    let listed = world.call(&mut trainer, Request::History(StepId(0)));
+    let listed = world.call(&mut trainer, Request::History(StepNumber(0)));
     assert!(matches!(listed, Err(Error::Unavailable(_))), "a lost log would shorten {listed:?}");
 
     world.store_is_full = false;
@@ -145,8 +145,11 @@ fn a_reserved_number_that_an_epoch_ends_is_no_step() {
     compile(&mut world, &mut reader, reading_v()).unwrap();
     world.send_as(&reader, reading, super::world::step("read", 1, 0));
     assert_eq!(number(world.wait(&reader, reading)), Ok(3));
-    let history = world.call(&mut reader, Request::History(StepId(0)));
-    assert_eq!(history, Ok(Reply::History(vec![(StepId(2), "write".into()), (StepId(3), "read".into())])));
+    let history = world.call(&mut reader, Request::History(StepNumber(0)));
+    assert_eq!(
+        history,
+        Ok(Reply::History(vec![(StepNumber(2), "write".into()), (StepNumber(3), "read".into())]))
+    );
 }
 
 #[test]

@@ -16,7 +16,8 @@ use stepwise_protocol::control::{
 };
 use stepwise_protocol::step::Launch;
 use stepwise_protocol::{
-    ChangeCount, ClusterId, Generation, Incarnation, Part, Rows, ShardId, StepId, Term, Version, WorkspaceId,
+    ChangeCount, ClusterId, Generation, Incarnation, Part, Rows, ShardId, StepNumber, Term, Version,
+    WorkspaceId,
 };
 use stepwise_tensor::{DType, Tensor};
 
@@ -263,7 +264,7 @@ impl World {
             session,
             attempt: 0,
             generation: None,
-            seen: StepId(0),
+            seen: StepNumber(0),
         };
         Client {
             connection: ConnectionId(0),
@@ -329,7 +330,7 @@ impl World {
     /// Runs a step, and gives its number.
     pub fn run(&mut self, client: &mut Client, key: &str) -> Result<u64, Error> {
         let step = number(self.call(client, step(key, 1, client.streak)))?;
-        client.open.seen = client.open.seen.max(StepId(step));
+        client.open.seen = client.open.seen.max(StepNumber(step));
         Ok(step)
     }
 
@@ -339,7 +340,7 @@ impl World {
     }
 
     pub fn history(&mut self, client: &mut Client) -> Vec<String> {
-        let Ok(Reply::History(steps)) = self.call(client, Request::History(StepId(0))) else { panic!() };
+        let Ok(Reply::History(steps)) = self.call(client, Request::History(StepNumber(0))) else { panic!() };
         steps.into_iter().map(|(_, key)| key).collect()
     }
 

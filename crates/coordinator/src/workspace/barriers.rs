@@ -3,7 +3,7 @@
 use stepwise_ledger::change::{Edit, SessionEdit};
 use stepwise_protocol::client::{Error, Reply, Request, SessionId};
 use stepwise_protocol::coverage::Probe;
-use stepwise_protocol::{Generation, StepId};
+use stepwise_protocol::{Generation, StepNumber};
 
 use super::Workspace;
 use crate::context::Context;
@@ -101,7 +101,7 @@ impl Workspace {
         }))
     }
 
-    fn history_page(&self, cx: &Context, after: StepId) -> Vec<(StepId, String)> {
+    fn history_page(&self, cx: &Context, after: StepNumber) -> Vec<(StepNumber, String)> {
         let steps = cx.state(self.id).steps(after).take(HISTORY_PAGE);
         steps.map(|(step, request)| (step, request.key.into())).collect()
     }

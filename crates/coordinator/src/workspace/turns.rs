@@ -9,7 +9,7 @@ use crate::context::Context;
 use crate::monitoring::StepTimes;
 use crate::planner::Fingerprint;
 use crate::plans::Route;
-use crate::steps::{Committed, Failed, Settled, Turn};
+use crate::steps::{CommittedStep, FailedAttempt, Settled, Turn};
 use crate::wait::Wait;
 
 impl Workspace {
@@ -115,8 +115,8 @@ impl Workspace {
         self.monitor.note_durable(cx);
     }
 
-    fn answer_commit(&mut self, cx: &mut Context, committed: Committed) {
-        let Committed { key, number, caller, request_key, planned, route, arrived, launched, fetches } =
+    fn answer_commit(&mut self, cx: &mut Context, committed: CommittedStep) {
+        let CommittedStep { key, number, caller, request_key, planned, route, arrived, launched, fetches } =
             committed;
         let times = StepTimes { number, root: route.root, arrived, launched, recorded: cx.now };
         self.monitor.note_traced_outcome(key, Ok(()));
@@ -136,7 +136,7 @@ impl Workspace {
         }
     }
 
-    fn fail_step(&mut self, cx: &mut Context, failed: Failed) {
+    fn fail_step(&mut self, cx: &mut Context, failed: FailedAttempt) {
         if failed.failure.is_transient {
             // It failed for the cluster's reasons, and so its session's later steps fail too.
             let (session, error) = self.steps.put_back(failed);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use stepwise_protocol::{Part, Rewrite, StepId, VariableId, Version};
+use stepwise_protocol::{Part, Rewrite, StepNumber, VariableId, Version};
 
 use super::variable::{Declarations, StoredVariable};
 use super::{Flaw, decode_all};
@@ -85,7 +85,7 @@ impl StoredCheckpoint {
             let layers = decode_all(layers, |at| table.get(at).cloned().ok_or("a layer is missing".into()))?;
             Ok((id, SavedVariable { declaration, homes, version: Version::default(), layers }))
         })?;
-        let (serial, step) = (self.serial.parse()?, StepId(self.step));
+        let (serial, step) = (self.serial.parse()?, StepNumber(self.step));
         Ok(Arc::new(SavedState { serial, step, bytes: self.bytes, is_interim: self.interim, variables }))
     }
 }

@@ -1,7 +1,7 @@
 //! The stored form of committed steps and their keys.
 
 use serde::{Deserialize, Serialize};
-use stepwise_protocol::StepId;
+use stepwise_protocol::StepNumber;
 
 use super::{Flaw, decode, decode_all, encode};
 use crate::history::{Request, RunId, Stretch};
@@ -42,7 +42,7 @@ pub fn decode_history(bytes: &[u8]) -> Result<Vec<Stretch>, Flaw> {
     let stored: StoredHistory = decode("history", bytes)?;
     decode_all(stored.stretches, |StoredStretch { first, previous, steps }| {
         let requests = decode_all(steps, load_step)?;
-        let stretch = Stretch { first: StepId(first), previous: StepId(previous), requests };
+        let stretch = Stretch { first: StepNumber(first), previous: StepNumber(previous), requests };
         stretch.is_sound().then_some(stretch).ok_or_else(|| "its steps are out of order".into())
     })
 }

@@ -8,7 +8,7 @@ use stepwise_graph::{Constraint, Initializer, Origin, TaskKind, Variable};
 use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::client::{Allowance, Priority, Subject};
 use stepwise_protocol::limits::Limit;
-use stepwise_protocol::{Generation, Part, StepId, Term, VariableId, Version};
+use stepwise_protocol::{Generation, Part, StepNumber, Term, VariableId, Version};
 use stepwise_tensor::{DType, Tensor};
 
 use super::*;
@@ -80,7 +80,7 @@ fn checkpoint(catalog: &BTreeMap<VariableId, Entry>) -> SavedState {
     let saved = SavedVariable { declaration, homes, version: Version::default(), layers };
     SavedState {
         serial: serial(2, 5),
-        step: StepId(8),
+        step: StepNumber(8),
         bytes: 4096,
         is_interim: false,
         variables: [(VariableId(0), saved)].into(),
@@ -103,15 +103,15 @@ fn metadata() -> Metadata {
         shared: vec!["grace".into()],
         serial: serial(2, 6),
         generation: Generation(1),
-        committed: StepId(10_000_009),
-        head: StepId(9),
-        unfilled_numbers: [StepId(7)].into(),
+        committed: StepNumber(10_000_009),
+        head: StepNumber(9),
+        unfilled_numbers: [StepNumber(7)].into(),
         next_variable: VariableId(6),
         runs: [("night".into(), run)].into(),
         losses: vec![LossEntry {
             generation: Generation(1),
-            from: StepId(4),
-            to: StepId(0),
+            from: StepNumber(4),
+            to: StepNumber(0),
             exact: true,
             reason,
         }],
@@ -119,8 +119,8 @@ fn metadata() -> Metadata {
         catalog,
         base: Some(serial(2, 5)),
         archives: vec![
-            Archive { serial: serial(1, 3), last: StepId(4) },
-            Archive { serial: serial(2, 6), last: StepId(8) },
+            Archive { serial: serial(1, 3), last: StepNumber(4) },
+            Archive { serial: serial(2, 6), last: StepNumber(8) },
         ],
     }
 }
@@ -138,7 +138,7 @@ fn a_manifest_matches_its_golden_file() {
 fn history_matches_its_golden_file() {
     let request = |run, key: &str| Request { run, key: key.into(), work: std::array::from_fn(|at| at as u8) };
     let requests = vec![request(RunId(0), "batch-1"), request(RunId::unlisted("unnamed"), "\"quoted\"\n")];
-    let stretches = vec![Stretch { first: StepId(5), previous: StepId(2), requests }];
+    let stretches = vec![Stretch { first: StepNumber(5), previous: StepNumber(2), requests }];
     assert_eq!(decode_history(&golden("history", &encode_history(stretches.clone()))), Ok(stretches));
 }
 
@@ -179,7 +179,7 @@ fn names_match_their_golden_file() {
 
 #[test]
 fn any_flipped_bit_or_lost_end_is_noticed() {
-    let bytes = encode_manifest(&metadata(), StepId(10));
+    let bytes = encode_manifest(&metadata(), StepNumber(10));
     for at in 0..bytes.len() {
         let mut flipped = bytes.clone();
         flipped[at] ^= 1 << (at % 8);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use stepwise_protocol::{Generation, StepId, VariableId, Version};
+use stepwise_protocol::{Generation, StepNumber, VariableId, Version};
 
 use super::checkpoint::{LayerTable, StoredCheckpoint, StoredLayer};
 use super::variable::{Declarations, StoredDeclaration, StoredVariable};
@@ -81,7 +81,7 @@ struct StoredEntry {
     copies: u32,
 }
 
-pub fn encode_manifest(metadata: &Metadata, reserved: StepId) -> Vec<u8> {
+pub fn encode_manifest(metadata: &Metadata, reserved: StepNumber) -> Vec<u8> {
     let mut declarations = Declarations::default();
     let store_entry = |(&id, entry): (&VariableId, &Entry)| StoredEntry {
         variable: declarations.store(id, &entry.declaration, &entry.homes),
@@ -148,13 +148,13 @@ pub fn decode_manifest(bytes: &[u8]) -> Result<Metadata, Flaw> {
     };
     let load_loss = |StoredLoss { generation, from, to, exact, reason }| LossEntry {
         generation: Generation(generation),
-        from: StepId(from),
-        to: StepId(to),
+        from: StepNumber(from),
+        to: StepNumber(to),
         exact,
         reason,
     };
     let load_archive =
-        |StoredArchive { serial, last }| Ok(Archive { serial: serial.parse()?, last: StepId(last) });
+        |StoredArchive { serial, last }| Ok(Archive { serial: serial.parse()?, last: StepNumber(last) });
     let metadata = Metadata {
         name: stored.name,
         folder: stored.folder,
@@ -162,9 +162,9 @@ pub fn decode_manifest(bytes: &[u8]) -> Result<Metadata, Flaw> {
         shared: stored.shared_with,
         serial: stored.serial.parse()?,
         generation: Generation(stored.generation),
-        committed: StepId(stored.reserved),
-        head: StepId(stored.head),
-        unfilled_numbers: stored.unfilled_numbers.into_iter().map(StepId).collect(),
+        committed: StepNumber(stored.reserved),
+        head: StepNumber(stored.head),
+        unfilled_numbers: stored.unfilled_numbers.into_iter().map(StepNumber).collect(),
         catalog: decode_all(stored.catalog, load_entry)?,
         next_variable: VariableId(stored.next_variable),
         runs: stored.runs.into_iter().map(load_run).collect(),

@@ -11,7 +11,7 @@ use stepwise_planner::Plan;
 use stepwise_program::{Homes, Place};
 use stepwise_protocol::step::{Launch, Transfer, Watermark};
 use stepwise_protocol::succession::Successions;
-use stepwise_protocol::{Epoch, PlanId, StepId, StepKey, VariableId, Version};
+use stepwise_protocol::{Epoch, PlanId, StepKey, Ticket, VariableId, Version};
 use stepwise_tensor::Tensor;
 use stepwise_worker::{Event, Executor, Shards};
 
@@ -115,9 +115,9 @@ impl<'a> Pipeline<'a> {
 
     fn launch(&mut self, (position, feeds): &Request) {
         let plan = &self.plans[*position];
-        let ticket = StepId((self.fetched.len() + self.flights.len()) as u64 + 1);
+        let ticket = Ticket((self.fetched.len() + self.flights.len()) as u64 + 1);
         let key = StepKey { workspace: WORKSPACE, epoch: self.epoch, ticket };
-        let watermark = Watermark { committed: StepId(self.fetched.len() as u64), ..Watermark::default() };
+        let watermark = Watermark { committed: Ticket(self.fetched.len() as u64), ..Watermark::default() };
         let (id, versions) = (PlanId(*position as u64), self.tentative.clone());
         note_writes(self.step, key, &mut self.tentative);
         let variables: Vec<_> = (0..versions.len() as u32).map(VariableId).collect();

@@ -7,7 +7,7 @@ use stepwise_graph::{Op, Step, Variable, VariableRef};
 use stepwise_planner::Plan;
 use stepwise_program::{Homes, MachineId, Place, ShardRef};
 use stepwise_protocol::step::{Launch, Watermark};
-use stepwise_protocol::{Epoch, PlanId, ShardId, StepId, StepKey, VariableId, Version, WorkspaceId};
+use stepwise_protocol::{Epoch, PlanId, ShardId, StepKey, Ticket, VariableId, Version, WorkspaceId};
 use stepwise_shard::Shard;
 use stepwise_tensor::Tensor;
 use stepwise_worker::{Event, Executor, Shards};
@@ -126,7 +126,7 @@ impl<'a> Runner<'a> {
 
     fn launch(&mut self, feeds: &[Tensor]) {
         self.launched += 1;
-        let key = StepKey { workspace: WORKSPACE, epoch: EPOCH, ticket: StepId(self.launched) };
+        let key = StepKey { workspace: WORKSPACE, epoch: EPOCH, ticket: Ticket(self.launched) };
         let launch = launch_of(key, PlanId(0), self.versions.clone());
         for (&place, (executor, _)) in &mut self.processes {
             executor.launch(

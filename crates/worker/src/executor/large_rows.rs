@@ -6,7 +6,7 @@
 use stepwise_graph::UpdateKind;
 use stepwise_graph::ops::{Outputs, Progress};
 use stepwise_program::Action;
-use stepwise_protocol::{StepId, Version};
+use stepwise_protocol::{Ticket, Version};
 use stepwise_shard::Shard;
 use stepwise_tensor::{Result, Tensor};
 
@@ -55,7 +55,7 @@ pub(super) fn new_value(
     updates: &[UpdateKind],
     inputs: &mut [Tensor],
 ) -> Result<Tensor> {
-    stand_in.stage(Version { ticket: StepId(1), ..Version::default() }, updates, inputs)?;
+    stand_in.stage(Version { ticket: Ticket(1), ..Version::default() }, updates, inputs)?;
     Ok(stand_in.into_value())
 }
 

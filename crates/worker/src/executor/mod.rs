@@ -21,7 +21,7 @@ use std::sync::Arc;
 use stepwise_graph::NodeId;
 use stepwise_program::{Place, Program};
 use stepwise_protocol::step::{Failure, Launch, Transfer, Watermark};
-use stepwise_protocol::{Epoch, PlanId, ShardId, StepId, StepKey, TraceId, VariableId, Version, WorkspaceId};
+use stepwise_protocol::{Epoch, PlanId, ShardId, StepKey, Ticket, TraceId, VariableId, Version, WorkspaceId};
 use stepwise_shard::Shard;
 use stepwise_tensor::Tensor;
 use stepwise_tensor::account::Charging;
@@ -67,9 +67,9 @@ type RunId = u64;
 #[derive(Clone, Copy)]
 struct Standing {
     epoch: Epoch,
-    committed: StepId,
+    committed: Ticket,
     /// No step up to this ticket is running. Steps that were overtaken lie between it and `committed`.
-    floor: StepId,
+    floor: Ticket,
     /// False from losing the leader until a leader names the epoch again.
     open: bool,
 }

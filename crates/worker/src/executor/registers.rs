@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use stepwise_program::{Action, REACH, Register};
 use stepwise_protocol::coverage::Probe;
-use stepwise_protocol::{PlanId, StepId, StepKey};
+use stepwise_protocol::{PlanId, StepKey, Ticket};
 use stepwise_tensor::{DType, Result, Tensor};
 
 use super::RunId;
@@ -39,7 +39,7 @@ struct Record {
 pub(super) struct Position<'a> {
     pub plan: PlanId,
     pub key: StepKey,
-    pub predecessors: &'a [StepId],
+    pub predecessors: &'a [Ticket],
 }
 
 impl Registers {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use stepwise_program::{Action, Instruction, Slot};
 use stepwise_protocol::client::Priority;
 use stepwise_protocol::step::{Launch, Tenancy, Transfer};
-use stepwise_protocol::{StepId, StepKey, TraceId, Version};
+use stepwise_protocol::{StepKey, Ticket, TraceId, Version};
 use stepwise_tensor::{Form, Tensor};
 
 use super::fusion::Observation;
@@ -27,7 +27,7 @@ pub(super) struct Run {
     /// The version of each variable that this step reads and builds on.
     pub(super) versions: Vec<Version>,
     pub(super) shard_versions: Vec<(stepwise_program::ShardRef, Version)>,
-    pub(super) predecessors: Vec<StepId>,
+    pub(super) predecessors: Vec<Ticket>,
     pub(super) feeds: Vec<Tensor>,
     pub(super) fetches: Vec<(u32, Tensor)>,
     pub(super) fetch_bytes: usize,

@@ -1,14 +1,14 @@
 //! A load that is interrupted.
 
 use stepwise_protocol::control::{ChoreOutput, Recipe, Source};
-use stepwise_protocol::{ChoreId, Rows, StepId, Version};
+use stepwise_protocol::{ChoreId, Rows, Ticket, Version};
 use stepwise_tensor::{DType, Tensor};
 
 use super::*;
 
 const WORKSPACE: WorkspaceId = WorkspaceId(0);
 const SHARD: ShardId = ShardId { variable: VariableId(0), index: 0 };
-const VERSION: Version = Version { epoch: Epoch(1), ticket: StepId(0) };
+const VERSION: Version = Version { epoch: Epoch(1), ticket: Ticket(0) };
 const ROWS: usize = 20;
 
 /// Each row is a part, and holds its id plus the number of the save.

@@ -104,7 +104,7 @@ fn out_of_reach<'a>(world: &'a World, workspace: &Workspace) -> BTreeSet<Need<'a
 
 #[cfg(test)]
 mod tests {
-    use stepwise_protocol::StepId;
+    use stepwise_protocol::StepNumber;
     use stepwise_protocol::client::{Error, Reply};
 
     use super::*;
@@ -124,7 +124,7 @@ mod tests {
         fn new() -> Self {
             Self {
                 at: 20,
-                outcome: Ok(Reply::Committed(StepId(1), Vec::new())),
+                outcome: Ok(Reply::Committed(StepNumber(1), Vec::new())),
                 session: 0,
                 out_of_reach: Vec::new(),
             }

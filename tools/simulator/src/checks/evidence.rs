@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stepwise_graph::serial::Interpreter;
 use stepwise_ledger::Branch;
-use stepwise_protocol::StepId;
+use stepwise_protocol::StepNumber;
 use stepwise_protocol::client::{Loss, Reply};
 use stepwise_tensor::Tensor;
 
@@ -28,12 +28,12 @@ pub struct Evidence<'a> {
     pub attempts: BTreeMap<&'a str, Vec<&'a Call>>,
     /// What the audit was told.
     pub losses: &'a [Loss],
-    pub standing: &'a [(StepId, String)],
+    pub standing: &'a [(StepNumber, String)],
     pub tree: Tree<'a>,
     /// The state after each step of the tree, and its fetches.
-    pub replayed: BTreeMap<StepId, (Interpreter, Vec<Tensor>)>,
+    pub replayed: BTreeMap<StepNumber, (Interpreter, Vec<Tensor>)>,
     /// The orders in which the masters' log had this workspace's steps, including any that no client saw.
-    branches: Vec<&'a [(StepId, String)]>,
+    branches: Vec<&'a [(StepNumber, String)]>,
 }
 
 impl<'a> Evidence<'a> {
@@ -96,8 +96,8 @@ impl<'a> Evidence<'a> {
     }
 
     /// The work of each step that stood at the end of an era, with those that a lost log had between them.
-    pub fn works(&self, era: usize) -> Vec<(StepId, &'a Work)> {
-        let with_unseen = |&step: &StepId| {
+    pub fn works(&self, era: usize) -> Vec<(StepNumber, &'a Work)> {
+        let with_unseen = |&step: &StepNumber| {
             let node = &self.tree.nodes[&step];
             let may_have_gap = !node.follows_directly || node.era == era && !self.is_exact(era);
             let unseen = self.logged_before(step).filter(|_| may_have_gap).unwrap_or_default();
@@ -116,7 +116,7 @@ impl<'a> Evidence<'a> {
 
     /// The last step that a call must come after: one that anybody had seen
     /// commit before it began, or one that its own session had submitted.
-    pub fn floor(&self, call: &Call) -> StepId {
+    pub fn floor(&self, call: &Call) -> StepNumber {
         let earlier = self.calls.iter().take_while(|other| !std::ptr::eq(**other, call));
         let binding = earlier.filter(|other| other.session == call.session || other.precedes(call));
         let era = self.era(call);
@@ -128,10 +128,11 @@ impl<'a> Evidence<'a> {
     }
 
     /// The steps just after which a call may have taken effect.
-    pub fn moments(&self, call: &Call) -> impl Iterator<Item = StepId> {
+    pub fn moments(&self, call: &Call) -> impl Iterator<Item = StepNumber> {
         let (floor, era) = (self.floor(call), self.era(call));
-        let was_asked_for =
-            move |step: &StepId| self.attempts[self.tree.nodes[step].key].iter().any(|it| !call.precedes(it));
+        let was_asked_for = move |step: &StepNumber| {
+            self.attempts[self.tree.nodes[step].key].iter().any(|it| !call.precedes(it))
+        };
         let steps = self.tree.history_ids[era].iter().copied().take_while(was_asked_for);
         // What came before the checkpoint that the era started from was over before it.
         let start = era.checked_sub(1).map_or(ROOT, |loss| self.losses[loss].restored_step);
@@ -141,7 +142,7 @@ impl<'a> Evidence<'a> {
     /// Whether the workspace was in a state that passes the test at one of the call's moments.
     pub fn may_have_seen(&self, call: &Call, test: impl Fn(&Interpreter) -> bool) -> bool {
         // In an era whose log was lost, the call may also have followed steps that no client saw.
-        let passes_after_unseen_steps = |moment: StepId| {
+        let passes_after_unseen_steps = |moment: StepNumber| {
             self.logged_after(moment).any(|steps| {
                 let mut state = self.replayed[&moment].0.clone();
                 let mut unseen = steps.iter().take_while(|(step, _)| !self.tree.nodes.contains_key(step));
@@ -153,27 +154,27 @@ impl<'a> Evidence<'a> {
     }
 
     /// Each series of steps that the log has had after this one.
-    fn logged_after(&self, step: StepId) -> impl Iterator<Item = &'a [(StepId, String)]> {
+    fn logged_after(&self, step: StepNumber) -> impl Iterator<Item = &'a [(StepNumber, String)]> {
         self.branches.iter().filter_map(move |&branch| match step {
             ROOT => Some(branch),
             _ => Some(&branch[self.position(branch, step)? + 1..]),
         })
     }
 
-    fn position(&self, branch: &[(StepId, String)], step: StepId) -> Option<usize> {
+    fn position(&self, branch: &[(StepNumber, String)], step: StepNumber) -> Option<usize> {
         let key = self.tree.nodes[&step].key;
         branch.iter().position(|(number, logged)| (*number, logged.as_str()) == (step, key))
     }
 
     /// The steps that the log had between one of the tree and its parent.
-    fn logged_before(&self, step: StepId) -> Option<&'a [(StepId, String)]> {
+    fn logged_before(&self, step: StepNumber) -> Option<&'a [(StepNumber, String)]> {
         let after_parent = self.logged_after(self.tree.nodes[&step].parent);
         let between = after_parent.filter_map(|steps| Some(&steps[..self.position(steps, step)?]));
         // An earlier state of the log lacks any overtaken reader that had yet to commit.
         between.max_by_key(|steps| steps.len())
     }
 
-    fn run(&self, state: &mut Interpreter, step: StepId, key: &str) -> Result<Vec<Tensor>, Violation> {
+    fn run(&self, state: &mut Interpreter, step: StepNumber, key: &str) -> Result<Vec<Tensor>, Violation> {
         super::require!(self.attempts.contains_key(key), "once", "nobody submitted '{key}'");
         let work = self.work(key);
         state.run(&self.workspace.programs[work.program].0.step, &work.feeds).map_err(|error| {

@@ -1,7 +1,7 @@
 //! No step goes in silence: each loss names exactly what it undid, everybody is told the same, and nobody
 //! carries on without having acknowledged it.
 
-use stepwise_protocol::StepId;
+use stepwise_protocol::StepNumber;
 use stepwise_protocol::client::{Error, Loss, Reply};
 
 use super::{Evidence, Verdict, require};
@@ -26,7 +26,7 @@ pub fn check(evidence: &Evidence) -> Verdict {
 }
 
 fn check_lists(Evidence { tree, losses, standing, .. }: &Evidence) -> Verdict {
-    let numbers = |steps: &[(StepId, String)]| steps.iter().map(|(step, _)| step.0).collect::<Vec<_>>();
+    let numbers = |steps: &[(StepNumber, String)]| steps.iter().map(|(step, _)| step.0).collect::<Vec<_>>();
     for (loss, history_id) in losses.iter().zip(&tree.history_ids) {
         let restored = tree.path_to(loss.restored_step);
         let undone = history_id.iter().filter(|step| restored.binary_search(step).is_err());

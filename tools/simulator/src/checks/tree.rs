@@ -6,34 +6,34 @@
 
 use std::collections::BTreeMap;
 
-use stepwise_protocol::StepId;
+use stepwise_protocol::StepNumber;
 use stepwise_protocol::client::Loss;
 
 use super::{Violation, require};
 
 /// The state before any step.
-pub const ROOT: StepId = StepId(0);
+pub const ROOT: StepNumber = StepNumber(0);
 
 pub struct Node<'a> {
     pub key: &'a str,
     pub era: usize,
-    pub parent: StepId,
+    pub parent: StepNumber,
     /// False if steps that nobody saw may lie between it and `parent`, because the log that named them is lost.
     pub follows_directly: bool,
 }
 
 /// A mention of a step.
 pub struct Mention<'a> {
-    pub step: StepId,
+    pub step: StepNumber,
     pub key: &'a str,
     /// The era of the client that saw it commit, or `None` if the history or a loss lists it.
     pub era: Option<usize>,
 }
 
 pub struct Tree<'a> {
-    pub nodes: BTreeMap<StepId, Node<'a>>,
+    pub nodes: BTreeMap<StepNumber, Node<'a>>,
     /// The steps that stood at the end of each era, in order.
-    pub history_ids: Vec<Vec<StepId>>,
+    pub history_ids: Vec<Vec<StepNumber>>,
 }
 
 impl<'a> Tree<'a> {
@@ -47,7 +47,7 @@ impl<'a> Tree<'a> {
         let mut tree = Self { nodes: BTreeMap::new(), history_ids: Vec::new() };
         let (mut steps, mut head) = (steps.into_iter().peekable(), ROOT);
         for era in 0..=losses.len() {
-            let last = losses.get(era).map_or(StepId(u64::MAX), |loss| last_before(loss, era, mentions));
+            let last = losses.get(era).map_or(StepNumber(u64::MAX), |loss| last_before(loss, era, mentions));
             while let Some((step, (key, is_listed))) = steps.next_if(|(step, _)| *step <= last) {
                 let follows_directly = is_listed || step == head.next();
                 tree.nodes.insert(step, Node { key, era, parent: head, follows_directly });
@@ -65,7 +65,7 @@ impl<'a> Tree<'a> {
     }
 
     /// The step and all that it follows, in order.
-    pub fn path_to(&self, mut step: StepId) -> Vec<StepId> {
+    pub fn path_to(&self, mut step: StepNumber) -> Vec<StepNumber> {
         let mut path = Vec::new();
         while let Some(node) = self.nodes.get(&step) {
             path.push(std::mem::replace(&mut step, node.parent));
@@ -74,13 +74,13 @@ impl<'a> Tree<'a> {
         path
     }
 
-    pub fn stands(&self, step: StepId, era: usize) -> bool {
+    pub fn stands(&self, step: StepNumber, era: usize) -> bool {
         step == ROOT || self.history_ids[era].binary_search(&step).is_ok()
     }
 }
 
 /// The highest step number known to have been used before a loss.
-fn last_before(loss: &Loss, era: usize, mentions: &[Mention]) -> StepId {
+fn last_before(loss: &Loss, era: usize, mentions: &[Mention]) -> StepNumber {
     let seen = mentions.iter().filter(|seen| !loss.exact && seen.era == Some(era)).map(|seen| seen.step);
-    seen.chain(loss.steps.iter().map(|(step, _)| *step)).fold(loss.restored_step, StepId::max)
+    seen.chain(loss.steps.iter().map(|(step, _)| *step)).fold(loss.restored_step, StepNumber::max)
 }

@@ -11,7 +11,7 @@ use stepwise_client::session::{Identity, Limits, LinkId, Outcome, Session};
 use stepwise_protocol::client::{
     Allowance, CallId, CompiledId, Error, Reply, Request, SessionId, Subject, VariableInfo,
 };
-use stepwise_protocol::{Generation, Rows, StepId};
+use stepwise_protocol::{Generation, Rows, StepNumber};
 
 use super::Script;
 use crate::history::{Ask, Call};
@@ -19,7 +19,7 @@ use crate::programs::{SCRATCH, vector};
 use crate::random::Random;
 
 /// A call's position in the history.
-pub type Ticket = usize;
+pub type CallIndex = usize;
 
 #[derive(Clone)]
 pub struct Caller {
@@ -41,9 +41,9 @@ pub struct Inbox {
     compiled: BTreeMap<usize, CompiledId>,
     /// As last listed. Steps declare the numbers of shards that these have.
     variables: Vec<VariableInfo>,
-    pending: BTreeMap<CallId, Ticket>,
+    pending: BTreeMap<CallId, CallIndex>,
     /// The steps that have failed without the workload's having looked yet.
-    unnoticed: BTreeMap<Ticket, CallId>,
+    unnoticed: BTreeMap<CallIndex, CallId>,
 }
 
 impl Inbox {
@@ -54,22 +54,22 @@ impl Inbox {
         self.session.received(self.now, link, call, outcome);
     }
 
-    pub fn finish(&mut self, id: CallId, outcome: Outcome) -> Ticket {
-        let ticket = self.pending.remove(&id).expect("a call has one outcome");
-        let call = &mut self.history.borrow_mut()[ticket];
+    pub fn finish(&mut self, id: CallId, outcome: Outcome) -> CallIndex {
+        let call_index = self.pending.remove(&id).expect("a call has one outcome");
+        let call = &mut self.history.borrow_mut()[call_index];
         match (&call.ask, &outcome) {
             (Ask::Open, Ok(_)) => call.generation = self.generation,
             (&Ask::Acknowledge(generation), Ok(_)) => self.generation = self.generation.max(Some(generation)),
             (&Ask::Compile(program), Ok(_)) => drop(self.compiled.insert(program, CompiledId(id.0))),
-            (Ask::Submit(_) | Ask::Misuse(_), Err(_)) => drop(self.unnoticed.insert(ticket, id)),
+            (Ask::Submit(_) | Ask::Misuse(_), Err(_)) => drop(self.unnoticed.insert(call_index, id)),
             _ => {}
         }
         (call.ended, call.outcome) = (Some(self.now), Some(outcome));
-        ticket
+        call_index
     }
 
     pub fn abandon(&mut self, now: Duration) {
-        self.pending.values().for_each(|&ticket| self.history.borrow_mut()[ticket].ended = Some(now));
+        self.pending.values().for_each(|&call_index| self.history.borrow_mut()[call_index].ended = Some(now));
     }
 
     fn request(&self, ask: &Ask) -> Request {
@@ -77,7 +77,10 @@ impl Inbox {
             Ask::Open => Request::Ping,
             // One that has ended is cancelled in vain, and so is a call that was never a step.
             Ask::Cancel(step, _) => Request::Cancel(
-                self.pending.iter().find(|(_, ticket)| *ticket == step).map_or(CallId(0), |(&id, _)| id),
+                self.pending
+                    .iter()
+                    .find(|(_, call_index)| *call_index == step)
+                    .map_or(CallId(0), |(&id, _)| id),
             ),
             Ask::Pin => Request::Pin,
             Ask::Read { pin, variable, rows } => match self.history.borrow()[*pin].reply() {
@@ -151,7 +154,7 @@ impl Caller {
         self.inbox().is_calm
     }
 
-    pub fn start(&self, ask: Ask) -> Ticket {
+    pub fn start(&self, ask: Ask) -> CallIndex {
         let (inbox, Script { workspace, run, .. }) = (&mut *self.inbox(), &self.script);
         let id = match &ask {
             &Ask::Compile(program) => {
@@ -182,11 +185,11 @@ impl Caller {
         history.len() - 1
     }
 
-    pub async fn wait(&self, ticket: Ticket) -> Outcome {
-        let outcome = || self.inbox().history.borrow()[ticket].outcome.clone();
+    pub async fn wait(&self, call_index: CallIndex) -> Outcome {
+        let outcome = || self.inbox().history.borrow()[call_index].outcome.clone();
         let outcome = poll_fn(|_| outcome().map_or(Poll::Pending, Poll::Ready)).await;
         let mut inbox = self.inbox();
-        inbox.unnoticed.remove(&ticket).into_iter().for_each(|failed| inbox.session.notice(failed));
+        inbox.unnoticed.remove(&call_index).into_iter().for_each(|failed| inbox.session.notice(failed));
         outcome
     }
 
@@ -212,8 +215,8 @@ impl Caller {
         while let Err(error) = work().await {
             let pending: Vec<_> = self.inbox().pending.values().copied().collect();
             let unnoticed: Vec<_> = self.inbox().unnoticed.keys().copied().collect();
-            for ticket in pending.into_iter().chain(unnoticed) {
-                let _ = self.wait(ticket).await;
+            for call_index in pending.into_iter().chain(unnoticed) {
+                let _ = self.wait(call_index).await;
             }
             if let Error::Graph(_) = error
                 && let Ok(Reply::Variables(variables)) = self.call(Ask::Variables).await
@@ -238,15 +241,15 @@ impl Caller {
         Ok(())
     }
 
-    pub async fn history(&self) -> Result<Vec<(StepId, String)>, Error> {
-        match self.call(Ask::History(StepId(0))).await? {
+    pub async fn history(&self) -> Result<Vec<(StepNumber, String)>, Error> {
+        match self.call(Ask::History(StepNumber(0))).await? {
             Reply::History(steps) => Ok(steps),
             other => unreachable!("asked for history, and got {other:?}"),
         }
     }
 
     /// Reads every variable from a snapshot, one after another, and lets it go.
-    pub async fn read(&self, pin: Ticket, whole: bool) -> Result<(), Error> {
+    pub async fn read(&self, pin: CallIndex, whole: bool) -> Result<(), Error> {
         let Reply::Pinned(snapshot, variables) = self.wait(pin).await? else { unreachable!("it was a pin") };
         let (mut random, mut outcome) = (self.random(), Ok(()));
         for VariableInfo { name, shape, .. } in variables.into_iter().filter(|info| info.name != SCRATCH) {

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use stepwise_protocol::client::Error;
 use stepwise_tensor::Tensor;
 
-use super::caller::Ticket;
+use super::caller::CallIndex;
 use super::{Caller, Workload};
 use crate::history::Ask;
 
@@ -28,7 +28,7 @@ struct Loop {
     done: Option<usize>,
     /// The last request that this session saw commit, unless there has been trouble since.
     committed: Option<usize>,
-    window: VecDeque<(Ticket, Waiting)>,
+    window: VecDeque<(CallIndex, Waiting)>,
 }
 
 async fn fit(caller: Caller) {
@@ -105,9 +105,9 @@ impl Loop {
 
     /// Cancels the call at this place in the window, if it is a step.
     fn cancel(&mut self, place: usize) {
-        let (ticket, Waiting::Step(index)) = self.window[place] else { return };
+        let (call_index, Waiting::Step(index)) = self.window[place] else { return };
         let key = self.caller.script.workspace.work(&self.caller.script.run, index).key;
-        self.start(Ask::Cancel(ticket, key), Waiting::Other);
+        self.start(Ask::Cancel(call_index, key), Waiting::Other);
     }
 
     /// Uses a key again, for the same work or for other work.
@@ -126,15 +126,15 @@ impl Loop {
     }
 
     async fn settle(&mut self) -> Result<(), Error> {
-        let Some((ticket, waiting)) = self.window.pop_front() else { return Ok(()) };
-        match (waiting, self.caller.wait(ticket).await) {
+        let Some((call_index, waiting)) = self.window.pop_front() else { return Ok(()) };
+        match (waiting, self.caller.wait(call_index).await) {
             (Waiting::Step(index), Ok(_) | Err(Error::ResultExpired(_))) => {
                 (self.done, self.committed) = (Some(index + 1), Some(index))
             }
             (Waiting::Step(index), Err(Error::StepFailed(_) | Error::Cancelled)) => {
                 self.done = Some(index + 1)
             }
-            (Waiting::Pin, _) => self.caller.read(ticket, false).await?,
+            (Waiting::Pin, _) => self.caller.read(call_index, false).await?,
             (_, Ok(_) | Err(Error::KeyConflict(_) | Error::ResultExpired(_))) => {}
             // A save that fails does not stop the training.
             (Waiting::Other, Err(Error::Checkpoint(_) | Error::SaveUnfinished(_))) => {}

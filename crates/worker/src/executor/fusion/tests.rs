@@ -4,7 +4,7 @@ use stepwise_graph::{NodeId, Pure};
 use stepwise_program::{Action, EdgeId, Instruction, Program, Slot};
 use stepwise_protocol::client::Priority;
 use stepwise_protocol::step::{Launch, Transfer, Watermark};
-use stepwise_protocol::{Epoch, PlanId, StepId, StepKey, WorkspaceId};
+use stepwise_protocol::{Epoch, PlanId, StepKey, Ticket, WorkspaceId};
 use stepwise_tensor::Tensor;
 
 use super::Stage;
@@ -56,7 +56,7 @@ impl Bench {
     }
 
     fn key(&self) -> StepKey {
-        StepKey { workspace: WorkspaceId(1), epoch: Epoch(1), ticket: StepId(self.ticket) }
+        StepKey { workspace: WorkspaceId(1), epoch: Epoch(1), ticket: Ticket(self.ticket) }
     }
 
     fn deliver(&mut self, edge: u32, x: &Tensor) -> Vec<Event> {
