@@ -1,6 +1,6 @@
 # An independent check of the promises
 
-`tests/independent/` was written from the design, the API and the docstrings, before reading the engine or its
+`tools/independent/` was written from the design, the API and the docstrings, before reading the engine or its
 other tests. Clients in separate processes record every call and answer. A checker then needs only the record.
 
 ```

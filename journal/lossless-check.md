@@ -1,7 +1,7 @@
 # A second independent check: what may cost no step
 
 **Problem.** [The first check](independent-check.md) allows any rollback that is reported, and is older than second
-copies, drains, overtaking, cancels, resharding, Parquet and quotas. `tests/independent/lossless` was written from the
+copies, drains, overtaking, cancels, resharding, Parquet and quotas. `tools/independent/lossless` was written from the
 guides and docstrings. It shares the first one's recorder and its ways of killing, but not its workload or its judge.
 
 **Design.** Every variable has two copies, and a holder is lost only once all copies are back, so *any* rollback is a

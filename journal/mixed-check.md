@@ -2,7 +2,7 @@
 
 The [first](independent-check.md) [two](lossless-check.md) checks run one kind of step on a store that keeps what it is given. Since then the engine
 has gained several ways to avoid work, and each could serve a stale value: owners cache rows, a sparse step leaves some shards at older
-versions, a save builds on earlier parts, and a surviving shard rewinds in memory. `tests/independent/mixed` runs them all on the same few rows.
+versions, a save builds on earlier parts, and a surviving shard rewinds in memory. `tools/independent/mixed` runs them all on the same few rows.
 It was written from the design and the guides, without reading the engine.
 
 ```text

@@ -20,8 +20,8 @@ import numpy as np
 
 import stepwise as sw
 
-sys.path.append(str(Path(__file__).parents[1] / "tests/cluster"))
-from seaweed import Seaweed
+sys.path.append(str(Path(__file__).parents[1] / "tools"))
+from harness.seaweed import Seaweed
 
 WIDTH = 16
 

@@ -4,7 +4,7 @@ import os
 import signal
 from pathlib import Path
 
-# The chaos harness is not installed, and the processes that tests start need to find it too.
+# The fault harness is not installed, and the processes that tests start need to find it too.
 TOOLS = str(Path(__file__).parents[1] / "tools")
 os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [TOOLS, os.environ.get("PYTHONPATH")]))
 

@@ -6,7 +6,7 @@ import sys
 
 from private_network import CANNOT_CUT
 
-from chaos.network import Impairment, enter_private_network, open_network
+from harness.network import Impairment, enter_private_network, open_network
 
 SENT = 1024
 SEND = f"""

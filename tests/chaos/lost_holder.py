@@ -7,7 +7,7 @@ import numpy as np
 from private_network import main
 
 import stepwise as sw
-from chaos.cluster import Cluster, Node
+from harness.cluster import Cluster, Node
 
 
 def run(cluster: Cluster) -> None:

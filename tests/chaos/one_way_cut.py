@@ -3,7 +3,7 @@
 from private_network import main
 
 import stepwise as sw
-from chaos.cluster import Cluster
+from harness.cluster import Cluster
 
 
 def run(cluster: Cluster) -> None:

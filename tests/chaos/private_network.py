@@ -5,8 +5,8 @@ import sys
 from collections.abc import Callable
 from pathlib import Path
 
-from chaos.cluster import Cluster
-from chaos.network import enter_private_network, open_network
+from harness.cluster import Cluster
+from harness.network import enter_private_network, open_network
 
 CANNOT_CUT = 77
 

@@ -23,7 +23,8 @@ class Records:
 
     def __init__(self, folder: Path) -> None:
         self.files = {
-            life: records.read_events(life) for life in records.lives(records.workspaces(folder)[0])
+            incarnation: records.read_events(incarnation)
+            for incarnation in records.incarnations(records.workspaces(folder)[0])
         }
         (self.audit,) = (outcome for _, outcome in self.calls("audit"))
         self.standing = {step for step, _ in self.audit["history"]}
@@ -55,8 +56,8 @@ class Records:
         self.audit["history"].append([max(self.standing) + 10_000, key])
 
     def write(self) -> None:
-        for life, events in self.files.items():
-            life.write_text("".join(f"{json.dumps(event)}\n" for event in events))
+        for incarnation, events in self.files.items():
+            incarnation.write_text("".join(f"{json.dumps(event)}\n" for event in events))
 
 
 @pytest.fixture(scope="module")
@@ -72,7 +73,9 @@ def recorded(tmp_path_factory) -> Path:
             while True:
                 load.tend()
                 calls = [
-                    call for life in records.lives(workspace, client) for call in records.read_calls(life)
+                    call
+                    for incarnation in records.incarnations(workspace, client)
+                    for call in records.read_calls(incarnation)
                 ]
                 if (
                     sum(call.what == what and call.succeeded and call.start > since for call in calls)
@@ -227,7 +230,7 @@ def test_a_killed_client_waits_until_it_is_killed_and_no_longer(tmp_path, waited
     now = time.monotonic()
     for client, at in [("killed", now - waited), (records.AUDITOR, now + 60)]:
         call = {"event": "call", "at": at, "id": 0, "what": "open"}
-        records.next_life(workspace, client).write_text(f'{json.dumps(call)}\n{{"event": "cut sh')
+        records.next_incarnation(workspace, client).write_text(f'{json.dumps(call)}\n{{"event": "cut sh')
     records.note_killed(workspace, "killed")
     report = check(tmp_path)
     assert ("bounded" in report["violations_by_rule"]) == is_late

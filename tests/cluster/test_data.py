@@ -15,10 +15,10 @@ import pyarrow.parquet as pq
 import pytest
 from examples_on_disk import BUCKETS, COLUMNS, ROWS, Counter, tags, write
 from probes import pids, send, state
-from seaweed import ACCESS_KEY, BUCKET, SECRET_KEY, Seaweed
 from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 
 import stepwise as sw
+from harness.seaweed import ACCESS_KEY, BUCKET, SECRET_KEY, Seaweed
 from stepwise.bench import Options, run, verify_record
 
 

@@ -10,11 +10,11 @@ from pathlib import Path
 import pytest
 from flaky_store import FAULTS, FlakyStore
 from probes import pids, reload_from_store, send, state
-from seaweed import Seaweed
 from trainer import Trainer, state_after
 from waiting import eventually
 
 import stepwise as sw
+from harness.seaweed import Seaweed
 
 
 @pytest.fixture(scope="module")

@@ -7,7 +7,7 @@ import time
 import pytest
 
 import stepwise as sw
-from chaos.network import UNSHARE
+from harness.network import UNSHARE
 
 FOREVER = 2**62
 # The kernel's own retransmissions would go on for a quarter of an hour.

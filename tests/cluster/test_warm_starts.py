@@ -9,10 +9,10 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 from probes import bits, send
-from seaweed import Seaweed
 from waiting import eventually
 
 import stepwise as sw
+from harness.seaweed import Seaweed
 
 RANDOM = sw.init.uniform(-1, 1, seed=3)
 

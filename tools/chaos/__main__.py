@@ -18,12 +18,12 @@ from typing import Any
 import stepwise as sw
 from chaos import records
 from chaos.check import check
-from chaos.cluster import Cluster, layout
 from chaos.faults import FAULTS, MOVES, ON_NO_MACHINE, ON_ONE_MACHINE
 from chaos.load import Load
-from chaos.network import enter_private_network, open_network
 from chaos.storms import Storms
 from chaos.workload import HOT_WIDTH, Shape
+from harness.cluster import Cluster, layout
+from harness.network import enter_private_network, open_network
 from stepwise._session.base import PLACERS
 from stepwise.bench.hostile import TASK_BYTES, Attackers
 
@@ -154,7 +154,7 @@ def storm_own_cluster(options: argparse.Namespace, folder: Path) -> None:
         load = Load(cluster.address, folder, shapes(options), options.clients, options.seed, wrap)
         stack.callback(load.close)
         if options.hostile:
-            attackers = Attackers(cluster.address, cluster.add_user, wrap=wrap)
+            attackers = Attackers(cluster.address, cluster.credentials_of, wrap=wrap)
             stack.callback(lambda: say(f"the hostile users got {attackers.stop()}"))
         recorder = records.Recorder(folder / records.FAULTS)
         storms = Storms(

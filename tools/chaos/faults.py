@@ -1,4 +1,4 @@
-"""Everything that can be done to a cluster.
+"""The faults that storms are made of.
 
 A fault is a generator: it strikes, yields the seconds that it wants to pass, and heals. Others strike
 meanwhile, so it must expect to find any node dead or frozen. To add one, write it and mark it with `@fault`.
@@ -6,18 +6,16 @@ meanwhile, so it must expect to find any node dead or frozen. To add one, write 
 
 from __future__ import annotations
 
-import contextlib
 import itertools
 import os
-import shutil
-import signal
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
-from typing import BinaryIO, NamedTuple
+from typing import NamedTuple
 
-from chaos.cluster import Node
-from chaos.network import Impairment
 from chaos.strike import Strike
+from harness import inject
+from harness.cluster import Node
+from harness.network import Impairment
 from stepwise._session.connection import Connection
 from stepwise.errors import Unavailable
 
@@ -41,41 +39,35 @@ def fault(
     return lambda course: FAULTS.update({course.__name__: Fault(course, weight, cuts, impairs)})
 
 
+def _for_a_while(strike: Strike, heal: inject.Heal) -> Course:
+    yield strike.seconds()
+    heal()
+
+
 def _kill(strike: Strike, nodes: Sequence[Node]) -> Course:
     masters = strike.cluster.masters
     strike.killed_masters = sum(node in masters for node in nodes) / len(masters)
-    for node in nodes:
-        node.kill()
-    yield strike.seconds()
-    for node in nodes:
-        node.start()
+    return _for_a_while(strike, inject.kill(nodes))
 
 
 def _freeze(strike: Strike, nodes: Sequence[Node]) -> Course:
-    for node in nodes:
-        node.signal(signal.SIGSTOP)
-    yield strike.seconds()
-    for node in nodes:
-        node.signal(signal.SIGCONT)
+    return _for_a_while(strike, inject.freeze(nodes))
 
 
 def _spoil(strike: Strike, masters: Sequence[Node], rewind: bool) -> Course:
     strike.spoiled_disks = len(masters)
     strike.may_lose_steps = True
-    for node in masters:
-        node.kill()
-    for node in masters:
-        node.swap_disk(strike.rng.choice(node.old_disks) if rewind and node.old_disks else None)
-    yield from _kill(strike, masters)
+    inject.swap_disks(
+        {node: strike.rng.choice(node.old_disks) if rewind and node.old_disks else None for node in masters}
+    )
+    return _kill(strike, masters)
 
 
 def _cut(strike: Strike, ours: Iterable[str], theirs: Iterable[str], one_way: bool) -> Course:
     links = [(a, b) for a, b in itertools.product(ours, theirs) if a != b]
     back = [(b, a) for a, b in links]
     links = strike.rng.choice((links, back)) if one_way else links + back
-    strike.cluster.network.cut(links)
-    yield strike.seconds()
-    strike.cluster.network.mend(links)
+    return _for_a_while(strike, inject.cut(strike.cluster.network, links))
 
 
 def _isolate(strike: Strike, nodes: Sequence[Node], one_way: bool) -> Course:
@@ -87,55 +79,34 @@ def _impair(strike: Strike, impairment: Impairment) -> Course:
     """Strikes the cable of one machine, of the leader, or of every node."""
     aims = (lambda: [strike.machine()], lambda: [strike.leader()], lambda: strike.aim(strike.cluster.nodes))
     hosts = _hosts(strike.rng.choices(aims, weights=(3, 1, 1))[0]())
-    for host in hosts:
-        strike.cluster.network.impair(host, impairment)
-    yield strike.seconds()
-    for host in hosts:
-        strike.cluster.network.repair(host, impairment)
+    return _for_a_while(strike, inject.impair(strike.cluster.network, hosts, impairment))
 
 
 def _hosts(nodes: Iterable[Node]) -> list[str]:
     return [node.host for node in nodes]
 
 
-@contextlib.contextmanager
-def _task_of(strike: Strike, machine: Node) -> Iterator[Callable[[int], None]]:
-    """Gives a way to signal one task, which cannot reach another process that later gets its id."""
-    tasks, draw, handle = machine.tasks(), strike.rng.random(), None
-    with contextlib.suppress(ProcessLookupError, IndexError):
-        handle = os.pidfd_open(tasks[int(draw * len(tasks))])
-
-    def send(number: int) -> None:
-        if handle is not None:
-            with contextlib.suppress(ProcessLookupError):
-                signal.pidfd_send_signal(handle, number)
-
-    yield send
-    if handle is not None:
-        os.close(handle)
+def _some_task(strike: Strike) -> tuple[Node, int | None]:
+    machine = strike.machine()
+    tasks, draw = machine.tasks(), strike.rng.random()
+    return machine, tasks[int(draw * len(tasks))] if tasks else None
 
 
 @fault(4)
 def kill_task(strike: Strike) -> Course:
-    with _task_of(strike, strike.machine()) as send:
-        send(signal.SIGKILL)
+    heal = inject.kill_task(*_some_task(strike))
     yield 0
+    heal()
 
 
 @fault(3)
 def freeze_task(strike: Strike) -> Course:
-    with _task_of(strike, strike.machine()) as send:
-        send(signal.SIGSTOP)
-        yield strike.seconds()
-        send(signal.SIGCONT)
+    return _for_a_while(strike, inject.freeze_task(*_some_task(strike)))
 
 
 @fault(1)
 def kill_agent(strike: Strike) -> Course:
-    machine = strike.machine()
-    machine.kill_agent()
-    yield strike.seconds()
-    machine.start()
+    return _for_a_while(strike, inject.kill_agent(strike.machine()))
 
 
 @fault(3)
@@ -153,9 +124,9 @@ def slow_machine(strike: Strike) -> Course:
     """It runs for a tenth of the time."""
     machine = strike.machine()
     for _ in range(1 + int(strike.seconds() / 0.2)):
-        machine.signal(signal.SIGSTOP)
+        thaw = inject.freeze([machine])
         yield 0.18
-        machine.signal(signal.SIGCONT)
+        thaw()
         yield 0.02
 
 
@@ -320,50 +291,19 @@ def drain_machine(strike: Strike) -> Course:
             return connection.close(wait=False)
 
 
-@contextlib.contextmanager
-def _store_replaced(strike: Strike) -> Iterator[Path | None]:
-    """Puts the store aside, and gives the empty folder that takes its place, unless it is aside already."""
-    store = strike.cluster.store
-    aside = store.with_name("real-store")
-    if aside.exists() or not (store / "identity").is_file():
-        yield None
-        return
-    store.rename(aside)
-    store.mkdir(exist_ok=True)
-    yield store
-    # A write that had already begun may make the folder again.
-    while aside.exists():
-        shutil.rmtree(store, ignore_errors=True)
-        with contextlib.suppress(OSError):
-            aside.rename(store)
-
-
 @fault(1.5)
 def unmount_store(strike: Strike) -> Course:
-    """The mount drops, and leaves an empty folder."""
-    with _store_replaced(strike):
-        yield strike.seconds()
+    return _for_a_while(strike, inject.unmount_store(strike.cluster.store))
 
 
 @fault(1)
 def swap_store(strike: Strike) -> Course:
-    """Another cluster's store is mounted in its place."""
-    with _store_replaced(strike) as folder:
-        if folder:
-            (folder / "identity").write_text("0123456789abcdef\n")
-        yield strike.seconds()
+    return _for_a_while(strike, inject.swap_store(strike.cluster.store))
 
 
 @fault(1)
 def hang_store(strike: Strike) -> Course:
-    """Every call opens the store's identity, and opening a pipe hangs until it has a writer."""
-    with _store_replaced(strike) as folder:
-        if folder:
-            os.mkfifo(folder / "identity")
-        yield strike.seconds()
-        writer = folder and os.open(folder / "identity", os.O_RDWR)
-    if writer:
-        os.close(writer)
+    return _for_a_while(strike, inject.hang_store(strike.cluster.store))
 
 
 @fault(1)
@@ -375,21 +315,11 @@ def flip_bits(strike: Strike) -> Course:
         for name in names
         if name.endswith(".safetensors")
     )
-    with contextlib.ExitStack() as flipped:
-        for part in strike.rng.sample(parts, min(3, len(parts))):
-            with contextlib.suppress(FileNotFoundError):
-                file = flipped.enter_context(part.open("r+b", buffering=0))
-                _flip_last_bit(file)
-                flipped.callback(_flip_last_bit, file)
-                strike.targets.append(part.name)
-        yield strike.seconds()
-
-
-def _flip_last_bit(file: BinaryIO) -> None:
-    file.seek(-1, os.SEEK_END)
-    byte = file.read(1)[0]
-    file.seek(-1, os.SEEK_END)
-    file.write(bytes([byte ^ 1]))
+    parts = strike.rng.sample(parts, min(3, len(parts)))
+    strike.targets += [part.name for part in parts]
+    return _for_a_while(
+        strike, inject.together(inject.flip_bit(part, lambda size: size - 1) for part in parts)
+    )
 
 
 MOVES = ("move_shard", "drain_machine")

@@ -8,11 +8,11 @@ import random
 import time
 from collections.abc import Callable, Sequence
 
-from chaos.cluster import Cluster
 from chaos.faults import FAULTS, MOVES, ON_NO_MACHINE, ON_ONE_MACHINE, Course
 from chaos.load import Load
 from chaos.records import Recorder
 from chaos.strike import Strike
+from harness.cluster import Cluster
 
 STORM_SIZES = (1, 2, 3, 4, 6, 8)
 MEAN_GAP_SECONDS = 1.2

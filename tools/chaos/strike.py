@@ -6,7 +6,7 @@ import random
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
-from chaos.cluster import Cluster, Node
+from harness.cluster import Cluster, Node
 
 
 @dataclass

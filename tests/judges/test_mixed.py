@@ -4,15 +4,16 @@ import json
 
 import pytest
 
-from ..record import load
-from .checker import check
-from .record import record
+from independent.mixed.checker import check
+from independent.mixed.record import record
+from independent.record import load
 
 
 @pytest.fixture(scope="module")
 def calls(tmp_path_factory):
     folder = tmp_path_factory.mktemp("mixed") / "record"
-    record(folder, seed=1, seconds=10, copies=1, placer="flat", kinds=["blink", "kill_zone", "flip_bits"])
+    kinds = ["blink", "kill_zone", "flip_bits"]
+    record(folder, seed=1, seconds=10, copies=1, placer="flat", kinds=kinds, until_loss=True)
     return load(folder)[1]
 
 

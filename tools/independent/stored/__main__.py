@@ -1,9 +1,10 @@
-"""PYTHONPATH=tests python -m independent.stored {run,check} FOLDER"""
+"""PYTHONPATH=tools python -m independent.stored {run,check} FOLDER"""
 
 import argparse
-import json
 import sys
 from pathlib import Path
+
+from harness.report import conclude
 
 from ..workload import Size
 from .record import judge, record
@@ -29,11 +30,7 @@ def main() -> int:
     if args.command == "run":
         size = Size(args.parameter_tasks, args.compute_tasks, args.clients)
         record(args.folder.resolve(), size, args.seed, args.seconds, args.machines)
-    violations, summary = judge(args.folder)
-    for rule, found in violations.items():
-        print(f"{rule}: {len(found)} violations", *(str(it)[:600] for it in found[:6]), sep="\n    ")
-    print(json.dumps({**summary, "violations": sum(map(len, violations.values()))}))
-    return 1 if violations else 0
+    return conclude(*judge(args.folder))
 
 
 if __name__ == "__main__":

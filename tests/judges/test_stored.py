@@ -4,11 +4,11 @@ import json
 
 import pytest
 
-from ..record import load
-from ..workload import Size
-from .checker import RULES, check, did
-from .clerks import Saver
-from .record import site, working
+from independent.record import load
+from independent.stored.checker import RULES, check, did
+from independent.stored.clerks import Saver
+from independent.stored.record import site, working
+from independent.workload import Size
 
 
 @pytest.fixture(scope="module")

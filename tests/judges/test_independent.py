@@ -4,9 +4,9 @@ import json
 
 import pytest
 
-from .checker import Checker, check
-from .record import load, record_locally
-from .workload import Size
+from independent.checker import Checker, check
+from independent.record import load, record_locally
+from independent.workload import Size
 
 
 @pytest.fixture(scope="module")

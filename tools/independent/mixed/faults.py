@@ -1,14 +1,13 @@
 """Faults of nodes, zones and the store. With two copies, only those that are promised to lose no step."""
 
 import contextlib
-import ctypes
 import functools
-import os
 import shutil
 import subprocess
 import time
 from collections.abc import Iterator
-from pathlib import Path
+
+from harness import inject
 
 from ..faults import Faults
 from .clients import WORKSPACE, Client, Site
@@ -30,33 +29,27 @@ HARMFUL += [
 ]
 
 
-def exchange(first: Path, second: Path) -> None:
-    """Swaps two paths in one step, as a mount does."""
-    working_folder, rename_exchange = -100, 2
-    libc = ctypes.CDLL(None, use_errno=True)
-    if libc.renameat2(working_folder, bytes(first), working_folder, bytes(second), rename_exchange):
-        raise OSError(ctypes.get_errno(), "renameat2")
-
-
 class MixedFaults(Faults):
     def __init__(self, site: Site, kinds: list[str] | None) -> None:
         kinds = kinds or [*OF_THE_STORE, *HARMLESS, *(HARMFUL if site.copies == 1 else [])]
         super().__init__(site.cluster, site.folder, site.seed, kinds)
         self.site, self.operator = site, Client(site, "operator", 0)
-        self.store, self.other = Path(site.cluster.store), site.folder / "other-store"
-        self.backup = site.folder / "backup"
+        self.store, self.backup = site.cluster.store, site.folder / "backup"
         self.back_up()
 
-    def run(self, seconds: float) -> None:
-        """Goes through the kinds in a shuffled order, and at least once through the first three."""
+    def run(self, seconds: float, until_loss: bool) -> None:
+        """Goes through the kinds in a shuffled order, and at least once through the first three.
+
+        A shard that is lost just after a save costs no step, so `until_loss` goes on until one has.
+        """
         deadline, turn = time.monotonic() + seconds, 0
         kinds = self.rng.sample(self.kinds, len(self.kinds))
-        while time.monotonic() < deadline or turn < 3:
+        while time.monotonic() < deadline or turn < 3 or (until_loss and not self.has_lost_steps()):
             kind, turn = kinds[turn % len(kinds)], turn + 1
             time.sleep(self.rng.choice([1, 2, 4]))
             if self.site.copies == 2 and not self.operator.insist(self.is_whole):
                 return
-            self.nodes = self.cluster.nodes()
+            self.find_tasks()
             if self.rng.random() < 0.3:
                 self.copy_disks()
             if self.rng.random() < 0.2:
@@ -66,9 +59,13 @@ class MixedFaults(Faults):
                 time.sleep(self.rng.choice([0.5, 2, 5]))
             self.heal()
 
+    def has_lost_steps(self) -> bool:
+        operator = self.operator
+        return bool(operator.ready() and operator.call("status", operator.session.losses))
+
     def is_whole(self) -> bool:
         time.sleep(0.2)
-        if not self.operator.look() or not (status := self.operator.call("status", self.cluster.status)):
+        if not self.operator.look() or not (status := self.operator.call("status", self.cluster.ask_status)):
             return False
         (workspace,) = (it for it in status["workspaces"] if it["name"] == WORKSPACE)
         machines = status["machines"]
@@ -77,8 +74,7 @@ class MixedFaults(Faults):
 
     def zone(self) -> list:
         zone = f"zone-{self.rng.randrange(ZONES)}"
-        names = {machine["name"] for machine in self.cluster.status()["machines"] if machine["zone"] == zone}
-        return [node for node in self.having("agent", "parameter", "compute") if node.machine in names]
+        return [machine for machine in self.cluster.machines if machine.zone == zone]
 
     def kill_zone(self) -> None:
         self.kill(self.zone())
@@ -117,7 +113,7 @@ class MixedFaults(Faults):
                 operator.call("move", functools.partial(operator.session.move, name, shard))
 
     def drain(self) -> None:
-        machine = self.machine()[0].machine
+        machine = self.machine()[0].name
         self.operator.call("drain", lambda: self.cluster.drain(machine, wait=10))
         # It returns whether the machine is empty, and only an error calls for another attempt.
         undo = functools.partial(self.cluster.drain, machine, undo=True)
@@ -135,49 +131,29 @@ class MixedFaults(Faults):
             getattr(self, kind)()
             time.sleep(self.rng.random() * 0.7)
             self.heal()
-            self.nodes = self.cluster.nodes()
+            self.find_tasks()
 
     def back_up(self) -> None:
         """Files come and go during the copy, as in any backup of a live folder."""
         shutil.rmtree(self.backup, ignore_errors=True)
         subprocess.run(["cp", "-a", self.store, self.backup], capture_output=True)
 
-    @contextlib.contextmanager
-    def replaced_store(self) -> Iterator[None]:
-        exchange(self.store, self.other)
-        try:
-            yield
-        finally:
-            exchange(self.store, self.other)
-            shutil.rmtree(self.other, ignore_errors=True)
-
-    def outlast(self) -> None:
+    def outlast(self, heal: inject.Heal) -> None:
         """The store is away, and a node may fail too."""
         time.sleep(2)
         self.rng.choice([lambda: None, self.kill_leader, self.kill_parameter])()
         time.sleep(self.rng.choice([2, 4, 14]))
+        heal()
 
     def empty_store(self) -> None:
-        self.other.mkdir()
-        with self.replaced_store():
-            self.outlast()
+        self.outlast(inject.unmount_store(self.store))
 
     def swap_store(self) -> None:
         """Another cluster's store, with files of the same names."""
-        subprocess.run(["cp", "-a", self.backup, self.other], check=True)
-        (self.other / "identity").write_text("0123456789abcdef\n")
-        with self.replaced_store():
-            self.outlast()
+        self.outlast(inject.swap_store(self.store, self.backup))
 
     def hang_store(self) -> None:
-        """Opening a pipe that nobody writes blocks, as opening a file on a hung mount does."""
-        self.other.mkdir()
-        os.mkfifo(self.other / "identity")
-        os.link(self.other / "identity", pipe := self.site.folder / "pipe")
-        with self.replaced_store():
-            self.outlast()
-        os.close(os.open(pipe, os.O_RDWR))
-        pipe.unlink()
+        self.outlast(inject.hang_store(self.store))
 
     @contextlib.contextmanager
     def damaging(self) -> Iterator[None]:
@@ -190,14 +166,14 @@ class MixedFaults(Faults):
 
     def put_back_store(self) -> None:
         with self.damaging():
-            self.operator.call("damage", lambda: exchange(self.store, self.backup), kind="put_back")
+            self.operator.call("damage", lambda: inject.exchange(self.store, self.backup), kind="put_back")
         self.back_up()
 
     def put_back_store_and_kill_leader(self) -> None:
         """The new leader finds a store that lacks the newest fences and manifests."""
         with self.damaging():
             self.kill_leader()
-            self.operator.call("damage", lambda: exchange(self.store, self.backup), kind="put_back")
+            self.operator.call("damage", lambda: inject.exchange(self.store, self.backup), kind="put_back")
         self.back_up()
 
     def put_back_store_and_wipe(self) -> None:
@@ -225,11 +201,7 @@ class MixedFaults(Faults):
     def flip_and_scrub(self) -> None:
         parts = sorted(self.store.glob(f"workspaces/{WORKSPACE}-*/parts/*/*.safetensors"))
         for part in self.rng.sample(parts, len(parts) // 4):
-            with contextlib.suppress(FileNotFoundError), part.open("r+b") as file:
-                data = bytearray(file.read())
-                data[self.rng.randrange(len(data))] ^= 1
-                file.seek(0)
-                file.write(data)
+            inject.flip_bit(part, self.rng.randrange)
         with self.site.saving:
             operator = self.operator
         operator.insist(

@@ -4,10 +4,10 @@ import json
 
 import pytest
 
-from ..record import load
-from ..workload import Size
-from .checker import RULES, Checker, check
-from .record import KINDS, record
+from independent.lossless.checker import RULES, Checker, check
+from independent.lossless.record import KINDS, record
+from independent.record import load
+from independent.workload import Size
 
 
 @pytest.fixture(scope="module")

@@ -10,9 +10,9 @@ import time
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
-from cluster.seaweed import Seaweed
-
-import stepwise as sw
+from harness.cluster import Cluster, layout, running
+from harness.gate import Gate
+from harness.seaweed import Seaweed
 
 from .. import checker as load_checker
 from ..clients import Job
@@ -22,12 +22,11 @@ from ..workload import Size
 from .checker import check
 from .clerks import CLERKS, Clerk, Saver
 from .faults import StoreFaults
-from .gate import Gate
 
 
 @dataclasses.dataclass
 class Site:
-    cluster: sw.LocalCluster
+    cluster: Cluster
     job: Job
     faults: StoreFaults
 
@@ -35,7 +34,7 @@ class Site:
         job = dataclasses.replace(self.job, folder=self.job.folder / "clerks")
         job.folder.mkdir(exist_ok=True)
         (job.folder / "size.json").write_text(json.dumps(dataclasses.asdict(job.size)))
-        others = self.cluster.data / "credentials" / "node", self.cluster.credentials_of("eve")
+        others = self.cluster.node_credentials, self.cluster.credentials_of("eve")
         return [kind(job, f"{team}{n}-{kind.__name__.lower()}", *others) for n, kind in enumerate(kinds)]
 
 
@@ -49,9 +48,10 @@ def site(folder: Path, size: Size, seed: int, machines: int) -> Iterator[Site]:
         server.start()
         gate = stack.enter_context(contextlib.closing(Gate(server.ports["s3.port"])))
         store = server.url("stored").replace(f":{gate.target}", f":{gate.port}")
-        options = {"tls": True, "spares": 1, "shard_grace": 6, "store": store}
-        cluster = sw.local(size.shards, size.replicas, machines, 3, folder / "cluster", **options)
-        stack.enter_context(cluster)
+        counts = layout(size.shards, size.replicas, machines)
+        cluster = stack.enter_context(
+            running(folder / "cluster", counts, spares=1, shard_grace=6, store=store)
+        )
         job = dataclasses.replace(
             job, addresses=cluster.address, credentials=str(cluster.credentials_of("ada"))
         )

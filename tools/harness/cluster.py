@@ -11,17 +11,20 @@ import signal
 import subprocess
 import time
 from collections import Counter
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Any
 
-from chaos.network import Loopback, Routed
+import stepwise as sw
+from harness.network import Loopback, Routed
 from stepwise._local import executable, run_command
 from stepwise._session.connection import Connection
 from stepwise.errors import Error, LaunchError
 
 PORT = 7400
 START_SECONDS = 180
-USER = "chaos"
+USER = "default"
 
 
 @dataclass(eq=False)
@@ -35,6 +38,7 @@ class Node:
     data: Path | None = None
     parameter_tasks: int = 0
     compute_tasks: int = 0
+    zone: str | None = None
     old_disks: list[Path] = field(default_factory=list)
     process: subprocess.Popen | None = None
     gone: bool = False
@@ -98,19 +102,25 @@ class Node:
         if len(self.old_disks) > 3:
             shutil.rmtree(self.old_disks.pop(0))
 
-    def swap_disk(self, backup: Path | None) -> None:
-        """Leaves it down, with that backup for a disk or else an empty one."""
-        self.kill()
-        shutil.rmtree(self.data, ignore_errors=True)
-        if backup:
-            shutil.copytree(backup, self.data)
-
 
 class Cluster:
     """It must be used from the main thread, with which its nodes end."""
 
-    def __init__(self, folder: Path, network: Loopback | Routed, masters: int, shard_grace: float) -> None:
-        self.network, self._folder = network, folder
+    def __init__(
+        self,
+        folder: Path,
+        network: Loopback | Routed,
+        masters: int,
+        shard_grace: float | None,
+        store: str | None = None,
+        build: Path | None = None,
+    ) -> None:
+        """`build` is the executable that its nodes run, if that is not this checkout's."""
+        self.network, self._folder, self._build = network, folder, build or executable()
+        self.store = folder / "store"
+        """The folder that holds its checkpoints, unless it was given a URL for them."""
+        self._master_flags = [f"--store={store or self.store}"]
+        self._master_flags += [] if shard_grace is None else [f"--shard-grace={shard_grace}"]
         (folder / "logs").mkdir(parents=True)
         secrets = folder / "credentials"
         run_command("credentials", secrets, f"--user={USER}")
@@ -119,7 +129,7 @@ class Cluster:
         self.client_host = network.add_host()
         hosts = [network.add_host() for _ in range(masters)]
         self.address = ",".join(f"{host}:{PORT}" for host in hosts)
-        self.masters = [self._master(f"master-{i}", host, shard_grace) for i, host in enumerate(hosts)]
+        self.masters = [self._master(f"master-{i}", host) for i, host in enumerate(hosts)]
         self.machines: list[Node] = []
         self.agent_flags: list[str] = []
         self._machines_made = 0
@@ -128,21 +138,35 @@ class Cluster:
     def nodes(self) -> list[Node]:
         return [*self.masters, *self.machines]
 
-    def add_user(self, name: str) -> Path:
-        """Makes credentials for one more user."""
-        run_command("credentials", self._folder / "credentials", f"--user={name}")
-        return self.credentials.with_name(name)
+    def credentials_of(self, user: str) -> Path:
+        """A user's credentials, which are made if need be."""
+        folder = self.credentials.with_name(user)
+        if not folder.exists():
+            run_command("credentials", self._folder / "credentials", f"--user={user}")
+        return folder
 
-    def add_machine(self, parameter_tasks: int, compute_tasks: int) -> Node:
+    def session(self, workspace: str, run: str | None = None, user: str = USER) -> sw.RemoteSession:
+        return sw.connect(self.address, workspace, run, credentials=self.credentials_of(user))
+
+    def allow(self, **allowance: Any) -> None:
+        sw.allow(self.address, credentials=self.node_credentials, **allowance)
+
+    def revoke(self, user: str) -> None:
+        sw.revoke(self.address, user, credentials=self.node_credentials)
+
+    def drain(self, machine: str, **how: Any) -> bool:
+        return sw.drain(self.address, machine, credentials=self.node_credentials, **how)
+
+    def add_machine(
+        self, parameter_tasks: int, compute_tasks: int, zone: str | None = None, spare: bool = False
+    ) -> Node:
         name, self._machines_made = f"machine-{self._machines_made}", self._machines_made + 1
-        counts = [
-            f"--parameter-tasks={parameter_tasks}",
-            f"--compute-tasks={compute_tasks}",
-            *self.agent_flags,
-        ]
+        flags = [f"--parameter-tasks={parameter_tasks}", f"--compute-tasks={compute_tasks}"]
+        flags += [f"--zone={zone}"] * bool(zone) + ["--spare"] * spare + self.agent_flags
         node = self._start(
-            name, self.network.add_host(), ["agent", f"--name={name}", f"--join={self.address}", *counts]
+            name, self.network.add_host(), ["agent", f"--name={name}", f"--join={self.address}", *flags]
         )
+        node.zone = zone
         node.parameter_tasks, node.compute_tasks = parameter_tasks, compute_tasks
         self.machines.append(node)
         return node
@@ -153,15 +177,19 @@ class Cluster:
         node.gone = True
         self.machines = [machine for machine in self.machines if machine is not node]
 
-    def status(self, seconds: float) -> dict | None:
-        """What the leader says, if one answers in time. Faults use it to aim; the checker never does."""
+    def ask_status(self, seconds: float | None = None) -> dict:
+        """What the leader says. It waits out an election, as any call does."""
         connection = Connection(self.address, None, self.credentials)
         try:
             return connection.start("Status").result(seconds)
-        except (Error, concurrent.futures.TimeoutError):
-            return None
         finally:
             connection.close(wait=False)
+
+    def status(self, seconds: float) -> dict | None:
+        """The same, or nothing if no leader answers in time. Faults use it to aim; no checker does."""
+        with contextlib.suppress(Error, concurrent.futures.TimeoutError):
+            return self.ask_status(seconds)
+        return None
 
     def is_whole(self) -> bool:
         """Whether every machine is up and every shard has all its copies, on none but those."""
@@ -175,8 +203,8 @@ class Cluster:
             and not any(workspace["missing_copies"] for workspace in status["workspaces"])
         )
 
-    def leader(self) -> Node | None:
-        status = self.status(0.3)
+    def leader(self, seconds: float = 0.3) -> Node | None:
+        status = self.status(seconds)
         return status and next(node for node in self.masters if status["leader"] == f"{node.host}:{PORT}")
 
     def wait_until_up(self) -> None:
@@ -212,23 +240,13 @@ class Cluster:
                 hits[probe] += int(count)
         return hits
 
-    @property
-    def store(self) -> Path:
-        """The folder that holds its checkpoints."""
-        return self._folder / "store"
-
     def close(self) -> None:
         for node in self.nodes:
             node.kill()
 
-    def _master(self, name: str, host: str, shard_grace: float) -> Node:
+    def _master(self, name: str, host: str) -> Node:
         data = self._folder / name
-        flags = [
-            f"--peers={self.address}",
-            f"--data={data}",
-            f"--store={self.store}",
-            f"--shard-grace={shard_grace}",
-        ]
+        flags = [f"--peers={self.address}", f"--data={data}", *self._master_flags]
         node = self._start(name, host, ["master", *flags])
         node.data = data
         return node
@@ -236,10 +254,34 @@ class Cluster:
     def _start(self, name: str, host: str, arguments: list[str]) -> Node:
         credentials = self.node_credentials
         common = [f"--listen={host}:{PORT}", f"--credentials={credentials}", f"--die-with={os.getpid()}"]
-        command = self.network.wrap(host, [str(executable()), *arguments, *common])
+        command = self.network.wrap(host, [str(self._build), *arguments, *common])
         node = Node(name, host, command, self._folder / "logs" / f"{name}.log")
         node.start()
         return node
+
+
+@contextlib.contextmanager
+def running(
+    folder: Path,
+    machines: Sequence[tuple[int, int]],
+    *,
+    spares: int = 0,
+    zones: int = 0,
+    shard_grace: float | None = None,
+    store: str | None = None,
+    agent_flags: Sequence[str] = (),
+) -> Iterator[Cluster]:
+    """Three masters and some machines on loopback, all up. It is an error if any of them panics."""
+    with contextlib.closing(Cluster(folder, Loopback(), 3, shard_grace, store)) as cluster:
+        cluster.agent_flags = list(agent_flags)
+        for index, counts in enumerate(machines):
+            cluster.add_machine(*counts, zone=f"zone-{index % zones}" if zones else None)
+        for _ in range(spares):
+            cluster.add_machine(*map(max, zip(*machines, strict=True)), spare=True)
+        cluster.wait_until_up()
+        yield cluster
+        if panics := cluster.panics():
+            raise RuntimeError(f"nodes panicked: {panics}")
 
 
 def layout(parameter_tasks: int, compute_tasks: int, machines: int) -> list[tuple[int, int]]:

@@ -6,7 +6,7 @@ import threading
 import time
 from pathlib import Path
 
-import stepwise as sw
+from harness.cluster import layout, running
 
 from ..record import PATIENCE
 from ..workload import Size
@@ -18,12 +18,18 @@ CAST = (Trainer, Meddler, Bystander, Bystander, Writer, Keeper, Heir, Neighbour)
 
 
 def record(
-    folder: Path, seed: int, seconds: float, copies: int, placer: str, kinds: list[str] | None = None
+    folder: Path,
+    seed: int,
+    seconds: float,
+    copies: int,
+    placer: str,
+    kinds: list[str] | None = None,
+    until_loss: bool = False,
 ) -> None:
     folder.mkdir(parents=True)
     (folder / "size.json").write_text(json.dumps(dataclasses.asdict(Size(SHARDS, REPLICAS, len(CAST)))))
-    options = {"zones": ZONES, "shard_grace": 6, "parameter_memory": "512MiB", "compute_memory": "512MiB"}
-    with sw.local(6, REPLICAS, 12, 3, folder / "cluster", tls=True, **options) as cluster:
+    counts, memory = layout(6, REPLICAS, 12), ["--parameter-memory=512MiB", "--compute-memory=512MiB"]
+    with running(folder / "cluster", counts, zones=ZONES, shard_grace=6, agent_flags=memory) as cluster:
         site = Site(cluster, folder, seed, copies, placer)
         closing = Client(site, "closing", 1)
         closing.call("begin", lambda: None, copies=copies)
@@ -35,7 +41,7 @@ def record(
         for thread in threads:
             thread.start()
         try:
-            MixedFaults(site, kinds).run(seconds)
+            MixedFaults(site, kinds).run(seconds, until_loss)
         finally:
             stop.set()
         deadline = time.monotonic() + PATIENCE

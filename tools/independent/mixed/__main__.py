@@ -1,9 +1,10 @@
-"""PYTHONPATH=tests python -m independent.mixed {run,check} FOLDER"""
+"""PYTHONPATH=tools python -m independent.mixed {run,check} FOLDER"""
 
 import argparse
-import json
 import sys
 from pathlib import Path
+
+from harness.report import conclude
 
 from ..record import load
 from .checker import check
@@ -28,11 +29,7 @@ def main() -> int:
     args = parse()
     if args.command == "run":
         record(args.folder.resolve(), args.seed, args.seconds, args.copies, args.placer, args.faults)
-    violations, summary = check(load(args.folder)[1])
-    for rule, found in violations.items():
-        print(f"{rule}: {len(found)} violations", *(it[:900] for it in found[:8]), sep="\n    ")
-    print(json.dumps({**summary, "violations": sum(map(len, violations.values()))}))
-    return 1 if violations else 0
+    return conclude(*check(load(args.folder)[1]))
 
 
 if __name__ == "__main__":

@@ -1,16 +1,29 @@
 """Corners of the promises that random faults seldom reach, each in the fewest calls."""
 
+import contextlib
+import os
 import shutil
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
 
 import stepwise as sw
 
-from .faults import await_death, send
+
+def send(node: sw.Node, number: signal.Signals) -> None:
+    with contextlib.suppress(ProcessLookupError):
+        if node.pid:
+            os.kill(node.pid, number)
+
+
+def await_death(node: sw.Node) -> None:
+    with contextlib.suppress(OSError):
+        while Path(f"/proc/{node.pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z":
+            time.sleep(0.01)
 
 
 def counting(session: sw.Session) -> sw.CompiledStep:

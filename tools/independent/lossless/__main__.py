@@ -1,4 +1,4 @@
-"""PYTHONPATH=tests python -m independent.lossless {run,files,record,whole,check} ..."""
+"""PYTHONPATH=tools python -m independent.lossless {run,files,record,whole,check} ..."""
 
 import argparse
 import json
@@ -6,6 +6,7 @@ import sys
 from pathlib import Path
 
 import stepwise as sw
+from harness.report import conclude
 
 from ..record import new_job
 from ..workload import Size
@@ -67,11 +68,7 @@ def judge(folder: Path, faults: Path | None) -> int:
     if faults:
         lines = filter(None, map(str.split, faults.read_text().splitlines()))
         calls = narrow(calls, [(float(start), float(end)) for start, end, *_ in lines])
-    violations, summary = check(size, calls)
-    for rule, found in violations.items():
-        print(f"{rule}: {len(found)} violations", *(str(it)[:600] for it in found[:4]), sep="\n    ")
-    print(json.dumps({**summary, "violations": sum(map(len, violations.values()))}))
-    return 1 if violations else 0
+    return conclude(*check(size, calls))
 
 
 def main() -> int:

@@ -4,14 +4,13 @@ import bz2
 import dataclasses
 import json
 import multiprocessing
-import subprocess
 import sys
 import time
 import uuid
 from collections.abc import Callable
 from pathlib import Path
 
-import stepwise as sw
+from harness.cluster import layout, running
 
 from . import clients
 from .clients import Job
@@ -41,15 +40,15 @@ def record(job: Job, meanwhile: Callable[[], None], intruder: str | None = None)
             raise RuntimeError("a client crashed")
 
     finish(start(clients.open_up))
-    running = [start(clients.work, index, stop) for index in range(job.size.clients)]
+    workers = [start(clients.work, index, stop) for index in range(job.size.clients)]
     if intruder:
-        running.append(start(clients.intrude, intruder, stop))
+        workers.append(start(clients.intrude, intruder, stop))
     print(f"recording in {job.folder}", file=sys.stderr)
     try:
         meanwhile()
     finally:
         stop.set()
-    finish(*running)
+    finish(*workers)
     finish(start(clients.close_up))
 
 
@@ -70,17 +69,11 @@ def record_locally(
     grace: float = 6,
     hold: float = 0,
 ) -> None:
-    data = folder / "cluster"
-    with sw.local(
-        size.shards, size.replicas, machines, 3, data, tls=True, spares=1, shard_grace=grace
-    ) as cluster:
-        secrets = data / "credentials"
-        command = [Path(sys.executable).with_name("stepwise"), "credentials", secrets]
-        subprocess.run([*command, "--user", "ada", "--user", "eve"], check=True, capture_output=True)
-        job = new_job(folder, cluster.address, str(secrets / "users/ada"), size, seed)
-        record(
-            job, lambda: Faults(cluster, folder, seed, kinds).run(seconds, hold), str(secrets / "users/eve")
-        )
+    counts = layout(size.shards, size.replicas, machines)
+    with running(folder / "cluster", counts, spares=1, shard_grace=grace) as cluster:
+        job = new_job(folder, cluster.address, str(cluster.credentials_of("ada")), size, seed)
+        intruder = str(cluster.credentials_of("eve"))
+        record(job, lambda: Faults(cluster, folder, seed, kinds).run(seconds, hold), intruder)
 
 
 def load(folder: Path) -> tuple[Size, list[dict]]:

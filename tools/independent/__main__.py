@@ -1,10 +1,11 @@
-"""PYTHONPATH=tests python -m independent {run,record,check} FOLDER"""
+"""PYTHONPATH=tools python -m independent {run,record,check} FOLDER"""
 
 import argparse
-import json
 import sys
 import time
 from pathlib import Path
+
+from harness.report import conclude
 
 from .checker import check
 from .faults import WEIGHTS
@@ -54,11 +55,7 @@ def main() -> int:
             args.shard_grace,
             args.hold,
         )
-    violations, summary = check(*load(args.folder))
-    for rule, found in violations.items():
-        print(f"{rule}: {len(found)} violations", *found[:4], sep="\n    ")
-    print(json.dumps({**summary, "violations": sum(map(len, violations.values()))}))
-    return 1 if violations else 0
+    return conclude(*check(*load(args.folder)))
 
 
 if __name__ == "__main__":

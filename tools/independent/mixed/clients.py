@@ -16,6 +16,7 @@ import numpy as np
 import safetensors.numpy
 
 import stepwise as sw
+from harness.cluster import Cluster
 
 from ..clients import SETTLE_SECONDS, TICKETS_EACH, Recorder
 from ..workload import digest
@@ -27,7 +28,7 @@ WORKSPACE = "mixed"
 
 @dataclasses.dataclass
 class Site:
-    cluster: sw.LocalCluster
+    cluster: Cluster
     folder: Path
     seed: int
     copies: int

@@ -2,7 +2,7 @@
 
 import time
 
-import stepwise as sw
+from harness.cluster import Cluster, Node
 
 from ..clients import Job
 from ..faults import Faults
@@ -12,7 +12,7 @@ PATIENCE = 120
 
 
 class Operator(Caller):
-    def __init__(self, job: Job, cluster: sw.LocalCluster) -> None:
+    def __init__(self, job: Job, cluster: Cluster) -> None:
         super().__init__(job, "operator")
         self.cluster, self.faults = cluster, Faults(cluster, job.folder, job.seed, None)
         self.session = self.connect(job.workspace)
@@ -31,7 +31,7 @@ class Operator(Caller):
 
     def inflict(self, kind: str) -> None:
         self.await_health()
-        self.faults.nodes = self.cluster.nodes()
+        self.faults.find_tasks()
         try:
             (getattr(self, kind, None) or getattr(self.faults, kind))()
             time.sleep(self.rng.choice([0.5, 2, 5]))
@@ -41,7 +41,7 @@ class Operator(Caller):
 
     def holders(self) -> list[set[str]]:
         """For each shard, the machines that are up and hold it."""
-        machines = self.cluster.status()["machines"]
+        machines = self.cluster.ask_status()["machines"]
         up = {task["name"]: it["name"] for it in machines for task in it["tasks"] if it["up"] and task["up"]}
         return [
             {up[task] for task in (home, *standbys) if task in up}
@@ -66,8 +66,8 @@ class Operator(Caller):
     def a_holder(self) -> str:
         return self.rng.choice(sorted(set().union(*self.holders())))
 
-    def nodes_of(self, machine: str) -> list[sw.Node]:
-        return [node for node in self.faults.nodes if node.machine == machine]
+    def nodes_of(self, machine: str) -> list[Node]:
+        return [node for node in self.cluster.machines if node.name == machine]
 
     def kill_holder(self) -> None:
         self.faults.kill(self.nodes_of(self.a_holder()))

@@ -1,16 +1,16 @@
 """Storms, in which the store fails along with the nodes; and ambushes, just after a confirmation."""
 
 import itertools
-import signal
 import subprocess
 import time
 from pathlib import Path
 
-import stepwise as sw
+from harness import inject
+from harness.cluster import Cluster
+from harness.gate import Gate
 
 from ..faults import WEIGHTS, Faults
 from .clerks import Clerk
-from .gate import Gate
 
 OUTLASTING_THE_BOUND = 36
 STORE_FAULTS = ("freeze_store", "shut_store", "mute_store")
@@ -19,10 +19,11 @@ AMBUSHES = ("rewind_all_masters", "wipe_all_masters", "full_stop_and_rewind", "f
 
 class StoreFaults(Faults):
     def __init__(
-        self, cluster: sw.LocalCluster, folder: Path, seed: int, server: subprocess.Popen, gate: Gate
+        self, cluster: Cluster, folder: Path, seed: int, server: subprocess.Popen, gate: Gate
     ) -> None:
         super().__init__(cluster, folder, seed, None)
         self.server, self.gate = server, gate
+        self.heal_store: inject.Heal = inject.nothing
 
     def alternate(self, seconds: float, clerks: list[Clerk], storms: bool) -> None:
         """Each clerk is ambushed alone in its turn, since another's change could give the old disks away."""
@@ -43,7 +44,7 @@ class StoreFaults(Faults):
     def ambush(self, clerks: list[Clerk], kind: str) -> None:
         for clerk in clerks:
             clerk.insist(clerk.look)
-        self.nodes = self.cluster.nodes()
+        self.find_tasks()
         self.copy_disks()
         for clerk in clerks:
             clerk.insist(clerk.change)
@@ -61,7 +62,7 @@ class StoreFaults(Faults):
 
     def storm(self, hold: float) -> None:
         time.sleep(self.rng.uniform(2, 5))
-        self.nodes = self.cluster.nodes()
+        self.find_tasks()
         kinds = self.rng.choices(list(WEIGHTS), list(WEIGHTS.values()), k=self.rng.choice([1, 2]))
         kinds.insert(self.rng.randint(0, len(kinds)), self.rng.choice(STORE_FAULTS))
         for kind in kinds:
@@ -74,18 +75,17 @@ class StoreFaults(Faults):
         self.heal()
 
     def heal(self) -> None:
-        self.server.send_signal(signal.SIGCONT)
-        self.gate.state = "open"
+        self.heal_store()
         super().heal()
 
     def freeze_store(self) -> None:
-        self.server.send_signal(signal.SIGSTOP)
+        self.heal_store = inject.freeze_server(self.server)
 
     def shut_store(self) -> None:
-        self.gate.state = "shut"
+        self.heal_store = inject.close_gate(self.gate, "shut")
 
     def mute_store(self) -> None:
-        self.gate.state = "mute"
+        self.heal_store = inject.close_gate(self.gate, "mute")
 
     def full_stop_and_rewind(self) -> None:
         self.full_stop()

@@ -7,7 +7,7 @@ import threading
 from collections.abc import Iterator
 from pathlib import Path
 
-import stepwise as sw
+from harness.cluster import layout, running
 
 from ..clients import Job
 from ..record import PATIENCE, new_job
@@ -57,9 +57,8 @@ class Users:
 def record(folder: Path, size: Size, seed: int, seconds: float, machines: int) -> None:
     job = new_job(folder, "", None, size, seed)
     write_files(folder / "files", size)
-    with sw.local(
-        size.shards, size.replicas, machines, 3, folder / "cluster", tls=True, read_roots=folder / "files"
-    ) as cluster:
+    counts = layout(size.shards, size.replicas, machines)
+    with running(folder / "cluster", counts, agent_flags=[f"--read-root={folder / 'files'}"]) as cluster:
         ada, eve = (
             dataclasses.replace(job, addresses=cluster.address, credentials=str(cluster.credentials_of(user)))
             for user in ("ada", "eve")

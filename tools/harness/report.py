@@ -1,0 +1,16 @@
+"""Printing a verdict."""
+
+import json
+from collections.abc import Mapping, Sequence
+
+SHOWN_VIOLATIONS = 8
+SHOWN_CHARACTERS = 900
+
+
+def conclude(violations: Mapping[str, Sequence[object]], summary: Mapping[str, object]) -> int:
+    """Prints the first violations of each rule, and the summary as a line of JSON. Returns the exit code."""
+    for rule, found in violations.items():
+        shown = (str(violation)[:SHOWN_CHARACTERS] for violation in found[:SHOWN_VIOLATIONS])
+        print(f"{rule}: {len(found)} violations", *shown, sep="\n    ")
+    print(json.dumps({**summary, "violations": sum(map(len, violations.values()))}))
+    return 1 if violations else 0
