@@ -9,7 +9,7 @@ import numpy as np
 from private_network import main
 
 import stepwise as sw
-from chaos.cluster import Cluster, Node
+from harness.cluster import Cluster, Node
 
 FLAP_SECONDS = 1.2
 MOST_FLAPS = 8
