@@ -19,6 +19,7 @@ use super::shard_versions::ShardVersions;
 /// What a variable was created as.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Declaration {
+    /// Its name, type, shape, number of shards and initializer.
     pub variable: Variable,
     /// Parts that are laid over the variable's initializer, if its first value was imported or too large for the log.
     pub first_value: Option<Vec<Part>>,
@@ -27,7 +28,9 @@ pub struct Declaration {
 /// A variable that exists.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
+    /// What it was created as, with the shards that it has now.
     pub declaration: Arc<Declaration>,
+    /// For each shard, the task that steps read it from.
     pub homes: Homes,
     /// The other live copies. Every committed write is in each of them.
     pub standbys: Standbys,
@@ -46,27 +49,35 @@ pub struct Entry {
 /// The holders that a variable is to have, with another number of shards.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Division {
+    /// The variable that is divided anew.
     pub variable: VariableId,
+    /// The home of each new shard.
     pub homes: Homes,
+    /// The other copies of each new shard.
     pub standbys: Standbys,
 }
 
 /// A checkpoint.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SavedState {
+    /// The serial number of the save that made it, which no other checkpoint has.
     pub serial: Serial,
+    /// The last step whose writes it holds.
     pub step: StepNumber,
     /// Written for it, not counting its parents'.
     pub bytes: u64,
     /// Whether no client was told of it: it is a stage of a full save, or its caller had stopped waiting.
     pub is_interim: bool,
+    /// Every variable that existed at that step.
     pub variables: BTreeMap<VariableId, SavedVariable>,
 }
 
 /// A variable in a checkpoint.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SavedVariable {
+    /// What it was created as, so that a restore can bring it back after a drop.
     pub declaration: Arc<Declaration>,
+    /// Where its shards were, and where they go if a restore brings it back.
     pub homes: Homes,
     /// Its version when it was saved.
     pub version: Version,
@@ -75,14 +86,17 @@ pub struct SavedVariable {
 }
 
 impl Declaration {
+    /// The size of one row.
     pub fn row_bytes(&self) -> u64 {
         (self.variable.row_shape().iter().product::<usize>() * self.variable.dtype.size()) as u64
     }
 
+    /// The size of the whole variable.
     pub fn bytes(&self) -> u64 {
         self.variable.sharding().rows as u64 * self.row_bytes()
     }
 
+    /// The size of one copy of a shard.
     pub fn shard_bytes(&self, shard: u32) -> u64 {
         self.variable.sharding().range(shard).len() as u64 * self.row_bytes()
     }
@@ -92,6 +106,7 @@ impl Declaration {
         self.recipe_for_rows(saved, self.variable.sharding().range(shard))
     }
 
+    /// How to make any range of rows, given how the variable was last saved.
     pub fn recipe_for_rows(&self, saved: Option<&SavedVariable>, rows: Range<usize>) -> Recipe {
         let none = Layers::default();
         let composition = saved.map_or(&none, |saved| &saved.layers).composition(rows.clone());
@@ -117,6 +132,7 @@ impl Declaration {
 }
 
 impl Entry {
+    /// A variable that has just been loaded at this version, and has no standbys yet.
     pub fn new(declaration: Arc<Declaration>, homes: Homes, version: Version) -> Self {
         let (standbys, copies) = (vec![Vec::new(); homes.len()], declaration.variable.copies);
         let shard_versions = ShardVersions::default();
@@ -132,10 +148,12 @@ impl Entry {
         }
     }
 
+    /// The name by which graphs refer to it.
     pub fn name(&self) -> &str {
         &self.declaration.variable.name
     }
 
+    /// How its rows are divided among its shards now.
     pub fn sharding(&self) -> Sharding {
         self.declaration.variable.sharding()
     }
@@ -165,10 +183,12 @@ impl Entry {
         self.shards().flat_map(|(shard, _)| self.holders(shard).map(move |task| (shard, task)))
     }
 
+    /// How many more copies its shards should have, in all.
     pub fn missing_copies(&self) -> u32 {
         self.standbys.iter().map(|standbys| self.copies.saturating_sub(1 + standbys.len() as u32)).sum()
     }
 
+    /// Gives it even shards, with these holders.
     pub fn divide(&mut self, Division { homes, standbys, .. }: &Division) {
         let variable = &mut Arc::make_mut(&mut self.declaration).variable;
         (variable.shards, variable.cuts) = (homes.len() as u32, Cuts::default());
@@ -197,6 +217,7 @@ impl Entry {
 }
 
 impl SavedState {
+    /// The checkpoint as clients are shown it.
     pub fn summary(&self) -> Checkpoint {
         let Serial { token, count } = self.serial;
         let id = format!("step-{}.{token}.{count}", self.step);

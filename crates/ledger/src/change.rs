@@ -38,6 +38,7 @@ pub enum Change {
     Term,
     /// The masters have started again from disks that may be old, which puts every workspace in doubt.
     Resumed {
+        /// Tells this start of the masters from every other.
         bootstrap: u64,
     },
     /// Changes nothing. A leader commits it before it claims a token, which shows that it has not been deposed.
@@ -46,12 +47,18 @@ pub enum Change {
     Fenced(Token),
     /// Takes the next serial number, for something that belongs to no workspace in the ledger.
     Serial,
+    /// A machine has joined for the first time, and takes the next machine id.
     AddMachine(MachineEntry),
+    /// A machine that has joined before has come or gone.
     Machine {
+        /// Which machine it is.
         id: MachineId,
+        /// Whether it is now a spare.
         spare: bool,
+        /// Whether a new leader should now expect it.
         presence: Presence,
     },
+    /// An operator has begun to drain a machine, or has called that off.
     Drain(MachineId, bool),
     /// A machine has joined again with another label.
     Zone(MachineId, String),
@@ -61,12 +68,16 @@ pub enum Change {
     Returned(BTreeSet<TaskId>),
     /// Some history for the next workspace to be added.
     Incoming(Arc<Packed>),
+    /// A workspace is created or recovered. It takes the next id, and whatever history is incoming.
     AddWorkspace(Box<Metadata>),
     /// The workspace with this stem cannot be recovered.
     Damaged {
+        /// The part of its folder's name that comes from its own.
         stem: String,
+        /// What to tell a client that opens it.
         reason: String,
     },
+    /// A workspace is gone from the ledger, and its files are to be deleted.
     DropWorkspace(WorkspaceId),
     /// An earlier cluster began to drop the workspace with this folder, and this one will finish.
     ResumeDrop(String),
@@ -74,9 +85,11 @@ pub enum Change {
     TombstoneWritten(String, Serial),
     /// A dropped workspace's files are deleted. Only its tombstone remains.
     FilesDeleted(String),
+    /// An operator has set a user's or a workspace's allowance. The default one removes it.
     Allow(Subject, Allowance),
     /// The store has held the allowances under this serial number.
     AllowancesStored(Serial),
+    /// A decision about one workspace.
     In(WorkspaceId, Edit),
 }
 
@@ -85,38 +98,52 @@ pub enum Change {
 pub enum Edit {
     /// Ends the epoch: no step launched so far and not yet committed ever will be.
     Epoch,
+    /// A step takes effect.
     Commit(Commit),
     /// Sets the next number aside for a step that only reads, and is still running.
     ReservedNumber(Request),
+    /// A variable is created with these homes, and takes the next id.
     CreateVariable(Arc<Declaration>, Homes),
+    /// The shards whose copies are all gone get new homes, where they are loaded again.
     MoveVariable(VariableId, Homes),
     /// A shard's live copies, its home first. Any other is dead from now on.
     Holders(ShardId, Vec<TaskId>),
     /// How many copies a variable's shards should have.
     Copies(VariableId, u32),
+    /// The variable is gone from the catalog. Checkpoints keep it.
     DropVariable(VariableId),
     /// The variable is now divided among these tasks. Its value is the base checkpoint's, under this version.
     Reshard(Division, Version),
     /// The variable's shards now have these cuts. No row changes its holders or its version.
     Resplit(VariableId, Cuts),
+    /// A client may write parts to the upload's folder from now on.
     BeginUpload(UploadId, Upload),
+    /// The upload's parts are kept from now on only if a variable has them.
     EndUpload(UploadId),
     /// The decisions behind the plan of the step with this fingerprint.
     Precedent(u128, Arc<Precedent>),
+    /// Replaces the list of the users who may open the workspace, beside its owner.
     Share(Vec<String>),
+    /// A run with this name exists from now on, and need not hear of any earlier loss.
     BeginRun(String),
+    /// The run has heard of every loss up to this generation.
     Acknowledge(String, Generation),
+    /// No session of the run may be opened or used any more.
     EndRun(String),
+    /// A change to what is remembered of one session.
     Session(SessionId, SessionEdit),
     /// Forgets the oldest kept fetches, until the rest weigh no more than this.
     TrimFetches(usize),
     /// Takes the next serial number, for a save or a manifest.
     Serial,
+    /// A change to the save under way, or to what is known of damaged parts.
     Saving(SavingEdit),
     /// A checkpoint's parts are durable. `state` has only its own layers, which go over those of the base checkpoint.
     /// Only the newest `keep` checkpoints stay.
     Saved {
+        /// The new checkpoint.
         state: Arc<SavedState>,
+        /// How many checkpoints to keep.
         keep: usize,
     },
     /// The store holds the next file of history.
@@ -126,12 +153,18 @@ pub enum Edit {
     Unarchived(usize),
     /// The store holds this manifest, which reserves the step numbers up to `reserved`.
     Published {
+        /// The manifest's serial number.
         serial: Serial,
+        /// The generation that it has.
         generation: Generation,
+        /// The highest number that a step may take before there is another manifest.
         reserved: StepNumber,
+        /// The workspace's change count when the manifest was begun.
         change_count: ChangeCount,
     },
+    /// The workspace goes back to a checkpoint, in a new epoch and a new generation.
     RollBack(RollBack),
+    /// The workspace begins to rest, or begins to wake.
     Activity(Activity),
     /// These are the witnesses now, and any other is dismissed.
     Witnesses(BTreeSet<Witness>),
@@ -177,12 +210,17 @@ impl Edit {
 /// A step has committed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Commit {
+    /// The session that submitted it.
     pub session: SessionId,
+    /// The call that submitted it. No earlier call of the session may take effect after this.
     pub call: CallId,
+    /// The ticket of the attempt that succeeded, which names the versions that it wrote.
     pub ticket: Ticket,
     /// Its number, unless it takes the next.
     pub reserved_number: Option<StepNumber>,
+    /// What it was asked for as, for the history.
     pub request: Request,
+    /// The variables that it updates.
     pub writes: Arc<[VariableId]>,
     /// The shards that it ran on, for the variables of which it left any out.
     pub subsets: Arc<BTreeMap<VariableId, ShardSubset>>,
@@ -193,16 +231,22 @@ pub struct Commit {
 /// What a session's next connection must know, at whichever leader.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum SessionEdit {
+    /// The session has a new connection, and no earlier one may come back.
     Opened {
+        /// The client's count of its attempts to connect.
         attempt: u64,
     },
     /// No earlier call may take effect any more.
     Passed(CallId),
     /// A call that must not be repeated took effect.
     Did(CallId),
+    /// The call's step failed by its own fault. It is given the same error if it is sent again.
     Failed(CallId, GraphError),
+    /// A step failed for the cluster's reasons, so the later steps of its streak must fail too.
     BrokeStreak {
+        /// The streak that it was in.
         streak: u64,
+        /// The call that submitted it.
         call: CallId,
     },
 }
@@ -210,9 +254,12 @@ pub enum SessionEdit {
 /// Every variable goes back to a checkpoint, or to its initializer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RollBack {
+    /// The checkpoint to go back to. With none, every variable has its first value again.
     pub checkpoint: Option<Serial>,
+    /// The generation that begins.
     pub generation: Generation,
     /// What to tell clients, unless nothing is lost.
     pub reason: Option<String>,
+    /// False if the log may lack steps that clients have seen, so that what is undone cannot be listed in full.
     pub exact: bool,
 }

@@ -10,6 +10,7 @@ use super::catalog::{SavedState, SavedVariable};
 use super::workspace::Metadata;
 
 impl SavedVariable {
+    /// All of its rows.
     pub fn rows(&self) -> Range<usize> {
         0..self.declaration.variable.sharding().rows
     }

@@ -12,6 +12,7 @@ use super::workspace::weight;
 /// What a workspace's kept fetches may weigh in all. The oldest make room.
 const KEPT_BYTES: usize = 16 << 20;
 
+/// The fetches of recent steps, so that a retry of one that has committed gets the same answer.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct KeptFetches {
     /// In order of step.
@@ -28,11 +29,13 @@ struct Kept {
 }
 
 impl KeptFetches {
+    /// A step's fetches, if they are still kept.
     pub fn get(&self, step: StepNumber) -> Option<Vec<Tensor>> {
         let found = self.kept.binary_search_by_key(&step, |kept| kept.step).ok()?;
         Some(postcard::from_bytes(&self.kept[found].tensors).expect("they were serialized here"))
     }
 
+    /// Keeps a step's fetches, which may push out the oldest.
     pub fn keep(&mut self, step: StepNumber, fetches: &[Tensor]) {
         let tensors = postcard::to_stdvec(fetches).expect("tensors always serialize").into();
         let at = self.kept.partition_point(|kept| kept.step < step);
@@ -41,10 +44,12 @@ impl KeptFetches {
         self.trim(KEPT_BYTES);
     }
 
+    /// About the memory that they take.
     pub fn weight(&self) -> usize {
         self.weight
     }
 
+    /// Forgets the oldest, until the rest weigh no more than this.
     pub fn trim(&mut self, most: usize) {
         while self.weight > most
             && let Some(oldest) = self.kept.pop_front()

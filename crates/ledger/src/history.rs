@@ -31,7 +31,9 @@ const STRETCH_STEPS: usize = 4096;
 /// What a committed step was asked for as.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
+    /// The run that asked for it. Keys of different runs never clash.
     pub run: RunId,
+    /// The name that its client gave it.
     pub key: Box<str>,
     /// A hash of its graph and feeds.
     pub work: [u8; 16],
@@ -40,12 +42,15 @@ pub struct Request {
 /// Steps with consecutive numbers, each following the one before.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stretch {
+    /// The number of its first step.
     pub first: StepNumber,
     /// The step that the first follows, or 0.
     pub previous: StepNumber,
+    /// One for each step, in order.
     pub requests: Vec<Request>,
 }
 
+/// The request behind every step number that a workspace has used, including those that rollbacks have undone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
     /// By first step.
@@ -76,6 +81,7 @@ impl Stretch {
         self.first.0 + self.requests.len() as u64
     }
 
+    /// The number of its last step.
     pub fn last(&self) -> StepNumber {
         StepNumber(self.end() - 1)
     }
@@ -123,6 +129,7 @@ impl<'a> Span<'a> {
 }
 
 impl History {
+    /// Adds a step that ran on the state that the step `previous` left.
     pub fn push(&mut self, step: StepNumber, previous: StepNumber, request: Request) {
         match &mut self.open {
             Some(open)
@@ -139,6 +146,7 @@ impl History {
         }
     }
 
+    /// Adds a whole stretch, as when it is read back from the store.
     pub fn insert(&mut self, stretch: Arc<Packed>) {
         self.packed.insert(stretch.first, stretch);
     }
@@ -148,6 +156,7 @@ impl History {
         self.packed.values().map(|stretch| stretch.irregular_bytes()).sum()
     }
 
+    /// The request that took this number, whether or not its step stands.
     pub fn get(&self, step: StepNumber) -> Option<Request> {
         self.between(step, step).next().map(|(_, request)| request)
     }
@@ -169,7 +178,7 @@ impl History {
 
     /// The steps that lead to `head` and are numbered above `after`, in order.
     pub fn steps(&self, after: StepNumber, head: StepNumber) -> impl Iterator<Item = (StepNumber, Request)> {
-        self.history_id(head)
+        self.spans_leading_to(head)
             .into_iter()
             .filter_map(move |span| span.within(after, head))
             .flat_map(Span::steps)
@@ -197,8 +206,8 @@ impl History {
 
     fn undone_spans(&self, from: StepNumber, to: StepNumber) -> impl Iterator<Item = Span<'_>> {
         let last_of = |span: &Span| (span.first, StepNumber(span.numbers().end - 1));
-        let kept: BTreeMap<_, _> = self.history_id(to).iter().map(last_of).collect();
-        self.history_id(from).into_iter().filter_map(move |span| {
+        let kept: BTreeMap<_, _> = self.spans_leading_to(to).iter().map(last_of).collect();
+        self.spans_leading_to(from).into_iter().filter_map(move |span| {
             let after = kept.get(&span.first).copied().unwrap_or_default();
             span.within(after, from)
         })
@@ -211,7 +220,7 @@ impl History {
         stretch.filter(|stretch| stretch.numbers().contains(&step.0))
     }
 
-    fn history_id(&self, mut head: StepNumber) -> Vec<Span<'_>> {
+    fn spans_leading_to(&self, mut head: StepNumber) -> Vec<Span<'_>> {
         let mut spans = Vec::new();
         while let Some(span) = self.stretch_of(head).and_then(|stretch| stretch.within(StepNumber(0), head)) {
             head = span.previous;

@@ -17,6 +17,7 @@ use super::workspace::Metadata;
 /// One copy that has been left behind.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LaggingCopy {
+    /// The task that has it.
     pub task: TaskId,
     /// The last version that was committed while it counted.
     pub version: Version,
@@ -27,10 +28,12 @@ pub struct LaggingCopy {
 pub struct LaggingCopies(BTreeMap<ShardId, Vec<LaggingCopy>>);
 
 impl LaggingCopies {
+    /// The lagging copies of one shard.
     pub fn of(&self, shard: ShardId) -> &[LaggingCopy] {
         self.0.get(&shard).map_or(&[], Vec::as_slice)
     }
 
+    /// Every lagging copy, in order of shard.
     pub fn iter(&self) -> impl Iterator<Item = (ShardId, LaggingCopy)> {
         self.0.iter().flat_map(|(&shard, copies)| copies.iter().map(move |&copy| (shard, copy)))
     }

@@ -39,6 +39,7 @@ pub struct Composition<'a> {
 }
 
 impl Layer {
+    /// Whether its ranges and parts are in order, as they must be in anything that is read from the store.
     pub fn is_well_formed(&self) -> bool {
         fn ascend<'a>(mut ranges: impl Iterator<Item = &'a Range<usize>>) -> bool {
             let next =
@@ -56,14 +57,17 @@ impl FromIterator<Arc<Layer>> for Layers {
 }
 
 impl Layers {
+    /// Each layer, oldest first.
     pub fn iter(&self) -> impl Iterator<Item = &Arc<Layer>> {
         self.0.iter()
     }
 
+    /// How many layers there are.
     pub fn len(&self) -> usize {
         self.0.len()
     }
 
+    /// Whether no save has written any of the variable's rows.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

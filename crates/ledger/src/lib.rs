@@ -1,12 +1,7 @@
 //! What the masters replicate.
 //!
-//! The ledger decides nothing. The [`Coordinator`](stepwise_coordinator::Coordinator) describes each decision as a change,
+//! The ledger decides nothing. The coordinator describes each decision as a change,
 //! and every master makes the same changes in the same order.
-
-#![allow(
-    missing_docs,
-    reason = "this is the coordinator's data, and a field whose name says it all has no comment"
-)]
 
 pub mod catalog;
 pub mod change;
@@ -45,6 +40,7 @@ use self::workspace::WorkspaceState;
 pub struct Ledger {
     /// The last record that was accepted.
     pub log_position: LogPosition,
+    /// The cluster's identity, which tells its workers' state from that of any earlier cluster.
     pub cluster: ClusterId,
     /// The identity of the checkpoint store, once it is known. No other store is ever used.
     pub store: Option<StoreId>,
@@ -58,11 +54,15 @@ pub struct Ledger {
     pub machines: Vec<MachineEntry>,
     /// How many of them are present, and the most that ever were at once.
     present: usize,
+    /// The most machines that ever were present at once.
     pub most_present: usize,
     /// The tasks that hold shards and are out of reach, and for at least how long they have been.
     pub absences: BTreeMap<TaskId, Duration>,
+    /// Every workspace that has not been dropped.
     pub workspaces: BTreeMap<WorkspaceId, WorkspaceState>,
+    /// The id that the next workspace takes.
     pub next_workspace: WorkspaceId,
+    /// The quotas, priorities and revocations that an operator has set.
     pub allowances: BTreeMap<Subject, Allowance>,
     /// A store whose newest allowances are older than these has been put back from a backup.
     pub allowances_stored: Option<Serial>,
@@ -77,18 +77,26 @@ pub struct Ledger {
 /// A machine that has joined at some time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MachineEntry {
+    /// The name that its agent was started with.
     pub name: String,
+    /// By task index.
     pub tasks: Vec<TaskSpec>,
+    /// Whether it is kept in reserve, for when other machines fail.
     pub spare: bool,
+    /// The operator's label for the machines that may fail together with it.
     pub zone: String,
+    /// Whether an operator wants all shards and work moved off it.
     pub draining: bool,
+    /// Whether a new leader should expect it.
     pub presence: Presence,
 }
 
 /// Whether a new leader should expect a machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Presence {
+    /// It was connected when the log last heard of it.
     Present,
+    /// It has been lost, and may come back.
     Away,
     /// Its name now belongs to a machine with other tasks.
     Retired,
@@ -97,26 +105,34 @@ pub enum Presence {
 /// Names a record: its place among those accepted, and the coordinator that wrote it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogPosition {
+    /// How many records have been accepted, counting this one.
     pub position: u64,
+    /// A random number that tells its coordinator from every other.
     pub author: u64,
 }
 
 /// One entry in the masters' log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Record {
+    /// The last record that its author knew of. It is accepted only if that is still the last.
     pub follows: LogPosition,
+    /// The coordinator that wrote it.
     pub author: u64,
+    /// They take effect together and in this order, or not at all.
     pub changes: Vec<Change>,
 }
 
-/// What became of a record, for [`Input::Applied`](stepwise_coordinator::Input::Applied).
+/// What became of a record, which its author is told.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Applied {
+    /// Which record it was.
     pub record: LogPosition,
+    /// False if another record had taken its place, so that it changed nothing.
     pub accepted: bool,
 }
 
 impl Record {
+    /// Its place in the log, if it is accepted.
     pub fn log_position(&self) -> LogPosition {
         LogPosition { position: self.follows.position + 1, author: self.author }
     }
@@ -142,6 +158,7 @@ pub struct ShardCopies<'a> {
 }
 
 impl Ledger {
+    /// The workspace that has this name now.
     pub fn workspace_named(&self, name: &str) -> Option<WorkspaceId> {
         self.workspaces.iter().find(|(_, state)| state.metadata.name == name).map(|(&id, _)| id)
     }
@@ -192,6 +209,7 @@ impl Ledger {
         self.most_present = self.most_present.max(self.present);
     }
 
+    /// Makes one change. The leader calls this on its own copy as soon as it decides, ahead of the log.
     pub fn change(&mut self, change: &Change) {
         match change {
             Change::Found(cluster) => {

@@ -23,7 +23,9 @@ use twox_hash::XxHash3_64;
 
 use super::workspace::{Archive, Metadata};
 
+/// The folder of the objects by which leaders claim their fencing tokens.
 pub const FENCES: &str = "fences/";
+/// The folder of all workspaces' manifests and tombstones.
 pub const MANIFESTS: &str = "manifests/";
 /// Takes the place of a stem. It cannot be one, since it has no hash.
 pub const ALLOWANCES: &str = "allowances";
@@ -40,15 +42,20 @@ stepwise_tensor::id! {
 /// Orders everything that is written to the store, across leaders, old disks and lost logs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Serial {
+    /// The fencing token of the leader that took it.
     pub token: Token,
+    /// How many that leader had taken by then.
     pub count: u64,
 }
 
 /// The name of an object under [`MANIFESTS`]. Of those with one stem, the greatest is the newest.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ManifestName {
+    /// The stem of its workspace's name.
     pub stem: String,
+    /// Of all with the same stem, the one with the highest serial number is the truth.
     pub serial: Serial,
+    /// Whether it says that the workspace has been dropped.
     pub is_tombstone: bool,
 }
 
@@ -77,6 +84,7 @@ impl Serial {
 }
 
 impl ManifestName {
+    /// Reads a path that [`Self::path`] gave. Any other gives none.
     pub fn parse(path: &str) -> Option<Self> {
         let (stem, file) = path.strip_prefix(MANIFESTS)?.split_once('/')?;
         let serial = file.trim_end_matches(TOMBSTONE_SUFFIX).parse().ok()?;
@@ -84,16 +92,19 @@ impl ManifestName {
         (name.path() == path).then_some(name)
     }
 
+    /// Where it is in the store.
     pub fn path(&self) -> String {
         let suffix = if self.is_tombstone { TOMBSTONE_SUFFIX } else { "" };
         format!("{}{}{suffix}", manifests_of(&self.stem), self.serial)
     }
 }
 
+/// The object whose creation claims this token.
 pub fn fence_path(token: Token) -> String {
     format!("{FENCES}{:010}", token.0)
 }
 
+/// Reads a path that [`fence_path`] gave.
 pub fn fence_token(path: &str) -> Option<Token> {
     path.strip_prefix(FENCES)?.parse().ok().map(Token)
 }
@@ -105,34 +116,42 @@ pub fn stem_of_name(name: &str) -> String {
     format!("{readable}-{:016x}", XxHash3_64::oneshot(name.as_bytes()))
 }
 
+/// The folder of a new workspace. The serial number keeps it apart from any earlier one of the same name.
 pub fn new_folder(name: &str, created: Serial) -> String {
     format!("{}-{created}", stem_of_name(name))
 }
 
+/// The part of a folder's name that comes from its workspace's name.
 pub fn stem_of_folder(folder: &str) -> &str {
     folder.rsplitn(3, '-').last().unwrap_or(folder)
 }
 
+/// Where the manifests and tombstones of every workspace with this stem go.
 pub fn manifests_of(stem: &str) -> String {
     format!("{MANIFESTS}{stem}/")
 }
 
+/// Where all of a workspace's files go, apart from its manifests.
 pub fn data_of(folder: &str) -> String {
     format!("workspaces/{folder}/")
 }
 
+/// Where the parts of a workspace's checkpoints go.
 pub fn parts_of(folder: &str) -> String {
     format!("{}parts/", data_of(folder))
 }
 
+/// Where the parts of a workspace's first values go.
 pub fn initializers_of(folder: &str) -> String {
     format!("{}initializers/", data_of(folder))
 }
 
+/// Where a workspace's files of history go.
 pub fn history_of(folder: &str) -> String {
     format!("{}history/", data_of(folder))
 }
 
+/// The path of the file of history that starts just after this step.
 pub fn history_path(folder: &str, after: StepNumber, Archive { serial, last }: Archive) -> String {
     format!("{}{serial}.{:012}-{:012}", history_of(folder), after.0.saturating_add(1), last.0)
 }

@@ -15,11 +15,14 @@ use super::history::{Request, RunId, Stretch};
 /// Any number of this many digits fits in a `u64`.
 const MOST_DIGITS: usize = 19;
 
+/// A [`Stretch`] in a compact form, in which keys that count upwards take little room.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Packed {
+    /// The number of its first step.
     pub first: StepNumber,
     /// The step that the first follows, or 0.
     pub previous: StepNumber,
+    /// How many steps it has.
     pub steps: usize,
     /// A [`Line`] for each step.
     lines: Box<[u8]>,
@@ -69,6 +72,7 @@ fn last_digits(key: &str) -> Range<usize> {
 }
 
 impl Packed {
+    /// Packs a stretch.
     pub fn new(Stretch { first, previous, requests }: &Stretch) -> Self {
         let (mut stems, mut lines) = (BTreeMap::new(), Vec::new());
         for &Request { run, ref key, work } in requests {

@@ -21,11 +21,14 @@ pub struct Cut {
     pub pins: Vec<Ticket>,
     /// The last step in it, which is an earlier one just after a rollback.
     pub head: StepNumber,
+    /// Each variable's version.
     pub versions: BTreeMap<VariableId, Version>,
+    /// The versions of the shards that sparse steps have left out. Ask [`Self::version_of`].
     pub shard_versions: BTreeMap<VariableId, ShardVersions>,
 }
 
 impl Cut {
+    /// The workspace as it is now, which these pins keep on the shards.
     pub fn of(state: &WorkspaceState, pins: Vec<Ticket>) -> Self {
         let metadata = &state.metadata;
         let versions = metadata.catalog.iter().map(|(&id, entry)| (id, entry.version)).collect();
@@ -52,6 +55,7 @@ impl Cut {
     }
 }
 
+/// What the log knows of a workspace's saves, beside their checkpoints, so that a new leader can carry them on.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Saving {
     under_way: Option<(Serial, Arc<Cut>)>,
@@ -68,10 +72,12 @@ pub struct Saving {
     restored_cut: Option<Arc<Cut>>,
 }
 
+/// One change to a workspace's [`Saving`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum SavingEdit {
     /// Shards are writing this cut, as parts that are named by this serial number.
     Begun(Serial, Arc<Cut>),
+    /// The save under way has ended without a new checkpoint.
     Abandoned,
     /// A full save is rewriting every row that was last rewritten at or before this serial number, or none is.
     Full(Option<Serial>),
@@ -82,10 +88,12 @@ pub enum SavingEdit {
 }
 
 impl Saving {
+    /// The serial number and the cut of the save that shards are writing.
     pub fn under_way(&self) -> Option<&(Serial, Arc<Cut>)> {
         self.under_way.as_ref()
     }
 
+    /// If a full save is unfinished, the serial number at which it began.
     pub fn full_since(&self) -> Option<Serial> {
         self.full_since
     }

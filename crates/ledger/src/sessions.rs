@@ -14,6 +14,7 @@ const SESSIONS_KEPT: usize = 4096;
 /// A failure older than these is told again as `Unavailable`, which is as true but says less.
 const FAILURES_KEPT: usize = 32;
 
+/// What is remembered of a workspace's most recently active sessions.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sessions {
     traces: BTreeMap<SessionId, Trace>,
@@ -36,10 +37,12 @@ pub struct Trace {
 }
 
 impl Sessions {
+    /// What a session has left in the log, unless it is new or has been forgotten.
     pub fn get(&self, session: SessionId) -> Option<&Trace> {
         self.traces.get(&session)
     }
 
+    /// Makes a change to one session, in the workspace's present generation.
     pub fn edit(&mut self, session: SessionId, edit: &SessionEdit, generation: Generation) {
         self.edits += 1;
         let trace = self.traces.entry(session).or_default();
@@ -64,6 +67,7 @@ impl Trace {
         self.broken.is_some_and(|(broken, from)| streak < broken || (streak == broken && call >= from))
     }
 
+    /// The error of a call whose step failed by its own fault, if that is still remembered.
     pub fn failure(&self, call: CallId) -> Option<&GraphError> {
         self.failures.iter().find(|(failed, _)| *failed == call).map(|(_, error)| error)
     }

@@ -23,6 +23,7 @@ pub struct ShardSubset {
 }
 
 impl ShardSubset {
+    /// Whether the shard with this index is one of them.
     pub fn contains(&self, shard: u32) -> bool {
         self.shards.binary_search(&shard).is_ok()
     }

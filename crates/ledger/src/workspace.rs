@@ -25,11 +25,16 @@ use super::sessions::Sessions;
 /// The most that one step's fetches may weigh and still be kept with its key: 64 KiB, and their overhead.
 pub const KEPT_BYTES_A_STEP: usize = 68 << 10;
 
+/// All that the log holds of one workspace.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct WorkspaceState {
+    /// The part that a manifest holds too.
     pub metadata: Metadata,
+    /// The request behind each step number. The store has it in files of its own.
     pub history: History,
+    /// What keeps each session's calls in order when they are sent again.
     pub sessions: Sessions,
+    /// Only a step that was launched in this epoch may commit.
     pub epoch: Epoch,
     /// The highest ticket that has committed. It is never below the highest number.
     pub ticket: Ticket,
@@ -41,9 +46,11 @@ pub struct WorkspaceState {
     pub published_generation: Generation,
     /// No step may take a number above this, since recovery from the store would use it again.
     pub reserved: StepNumber,
+    /// Whether a step could commit without the store's showing it.
     pub activity: Activity,
     /// Whether the masters have resumed, and it is not yet known if their disks lacked any of its steps.
     pub is_doubted: bool,
+    /// How many [counted](Edit::is_counted) edits there have been.
     pub change_count: ChangeCount,
     /// The change count when the newest manifest was begun.
     pub published_change_count: ChangeCount,
@@ -53,10 +60,15 @@ pub struct WorkspaceState {
     pub witnesses: BTreeSet<Witness>,
     /// Those that an old disk could still take for witnesses, until there is a manifest newer than this.
     pub dismissed: BTreeMap<Witness, Serial>,
+    /// The results of recent steps, for retries.
     pub fetches: KeptFetches,
+    /// The save under way, and what is known of damaged parts.
     pub saving: Saving,
+    /// The uploads that have not ended.
     pub uploads: BTreeMap<UploadId, Upload>,
+    /// The copies that steps have gone on without, and that may yet catch up.
     pub lagging: LaggingCopies,
+    /// The decisions behind its large plans, from which a new leader repairs them without a search.
     pub precedents: Precedents,
 }
 
@@ -65,6 +77,7 @@ pub struct WorkspaceState {
 pub struct Upload {
     /// Names its folder.
     pub serial: Serial,
+    /// The session that began it.
     pub session: SessionId,
     /// Its size, as the client first gave it.
     pub bytes: u64,
@@ -73,7 +86,9 @@ pub struct Upload {
 /// One life of an agent, whose memory no old disk can undo.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Witness {
+    /// The agent's machine.
     pub machine: MachineId,
+    /// Which start of the agent it is. A later one remembers nothing.
     pub incarnation: Incarnation,
 }
 
@@ -84,20 +99,24 @@ pub enum Activity {
     Resting,
     /// A step is waiting for one newer than this.
     Waking(Serial),
+    /// Yes: steps commit without waiting for the store.
     Busy,
 }
 
 /// The part of a workspace that a manifest holds.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Metadata {
+    /// The name by which clients open it.
     pub name: String,
     /// Its name in the store, which no other workspace has ever had.
     pub folder: String,
     /// There is none when security is off.
     pub owner: Option<String>,
+    /// The users who may open it, beside its owner.
     pub shared: Vec<String>,
     /// The last of the cluster's serial numbers that it took.
     pub serial: Serial,
+    /// It grows with every rollback, whether or not that lost anything.
     pub generation: Generation,
     /// The highest step number used.
     pub committed: StepNumber,
@@ -106,10 +125,13 @@ pub struct Metadata {
     /// The numbers that were set aside for readers and not filled, or not yet. The history has their requests,
     /// but they are no steps.
     pub unfilled_numbers: BTreeSet<StepNumber>,
+    /// The variables that exist.
     pub catalog: BTreeMap<VariableId, Entry>,
+    /// The id that the next variable takes.
     pub next_variable: VariableId,
     /// An unnamed run is here only if it has been ended.
     pub runs: BTreeMap<String, Run>,
+    /// Every rollback that clients must be told of, oldest first.
     pub losses: Vec<LossEntry>,
     /// Oldest first.
     pub checkpoints: Vec<Arc<SavedState>>,
@@ -124,13 +146,18 @@ pub struct Metadata {
 pub struct Archive {
     /// It names the file, and no other.
     pub serial: Serial,
+    /// The last step that it holds.
     pub last: StepNumber,
 }
 
+/// A named series of sessions that share their keys and their acknowledgements of losses.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Run {
+    /// Stands for its name in the history.
     pub id: RunId,
+    /// It has heard of every loss up to this generation.
     pub acknowledged: Generation,
+    /// Whether a client has ended it, so that it can have no more sessions.
     pub ended: bool,
     /// Any later manifest knows of the run.
     pub began: Serial,
@@ -139,10 +166,15 @@ pub struct Run {
 /// A [`Loss`] without its list of steps, which the history gives.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LossEntry {
+    /// The generation that the rollback began.
     pub generation: Generation,
+    /// The last step that stood before the rollback.
     pub from: StepNumber,
+    /// The step that it went back to.
     pub to: StepNumber,
+    /// False if steps may have been undone that the history never had.
     pub exact: bool,
+    /// What clients are told of the cause.
     pub reason: String,
 }
 
@@ -152,18 +184,22 @@ pub fn weight(tensors: &[Tensor]) -> usize {
 }
 
 impl Metadata {
+    /// The generation that the last rollback began.
     pub fn generation(&self) -> Generation {
         self.generation
     }
 
+    /// Whether this user may open the workspace. There is no user when security is off.
     pub fn admits(&self, user: Option<&str>) -> bool {
         self.is_owner(user) || self.shared.iter().any(|name| Some(name.as_str()) == user)
     }
 
+    /// Whether this user has the owner's rights, as everyone does when the workspace has no owner.
     pub fn is_owner(&self, user: Option<&str>) -> bool {
         user.is_none() || self.owner.is_none() || self.owner.as_deref() == user
     }
 
+    /// The variable that has this name now.
     pub fn variable(&self, name: &str) -> Option<(VariableId, &Entry)> {
         self.catalog.iter().find(|(_, entry)| entry.name() == name).map(|(&id, entry)| (id, entry))
     }
@@ -178,18 +214,22 @@ impl Metadata {
         self.catalog.values().map(|entry| entry.declaration.bytes()).sum()
     }
 
+    /// What stands for a run in the history. A named run must have begun.
     pub fn run_id(&self, name: &str) -> RunId {
         if name.starts_with(UNNAMED_RUN) { RunId::unlisted(name) } else { self.runs[name].id }
     }
 
+    /// Whether a client has ended the run with this name.
     pub fn has_ended(&self, run: &str) -> bool {
         self.runs.get(run).is_some_and(|run| run.ended)
     }
 
+    /// The checkpoint with this serial number, if it is still kept.
     pub fn checkpoint(&self, serial: Option<Serial>) -> Option<&Arc<SavedState>> {
         self.checkpoints.iter().find(|state| Some(state.serial) == serial)
     }
 
+    /// The checkpoint that was last saved or restored.
     pub fn base(&self) -> Option<&Arc<SavedState>> {
         self.checkpoint(self.base)
     }
@@ -199,6 +239,7 @@ impl Metadata {
         self.base().map_or(StepNumber(0), |base| base.step)
     }
 
+    /// The last step that the store's files of history hold.
     pub fn archived(&self) -> StepNumber {
         self.archives.last().map_or(StepNumber(0), |archive| archive.last)
     }
@@ -216,6 +257,7 @@ impl Metadata {
 }
 
 impl WorkspaceState {
+    /// A workspace that has just been created, or recovered from the store.
     pub fn new(metadata: Metadata, history: History) -> Self {
         Self {
             ticket: Ticket(metadata.committed.0),

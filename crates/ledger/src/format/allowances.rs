@@ -45,6 +45,7 @@ enum StoredPriority {
     High,
 }
 
+/// The object that holds every allowance in the store.
 pub fn encode_allowances(allowances: &BTreeMap<Subject, Allowance>) -> Vec<u8> {
     let store = |(subject, allowance): (&Subject, &Allowance)| StoredAllowance {
         subject: match subject.clone() {
@@ -65,6 +66,7 @@ pub fn encode_allowances(allowances: &BTreeMap<Subject, Allowance>) -> Vec<u8> {
     encode("allowances", &StoredAllowances { allowances: allowances.iter().map(store).collect() })
 }
 
+/// Reads what [`encode_allowances`] wrote.
 pub fn decode_allowances(bytes: &[u8]) -> Result<BTreeMap<Subject, Allowance>, Flaw> {
     let load = |StoredAllowance { subject, memory_bytes, priority, limits, owner, revoked }| {
         let subject = match subject {

@@ -23,6 +23,7 @@ struct StoredStretch {
     steps: Vec<(u64, String, String)>,
 }
 
+/// A file of history that holds these stretches.
 pub fn encode_history(stretches: Vec<Stretch>) -> Vec<u8> {
     let store_step =
         |Request { run, key, work }| (run.0, key.into(), format!("{:032x}", u128::from_be_bytes(work)));
@@ -34,6 +35,7 @@ pub fn encode_history(stretches: Vec<Stretch>) -> Vec<u8> {
     encode("history", &StoredHistory { stretches: stretches.into_iter().map(store).collect() })
 }
 
+/// Reads what [`encode_history`] wrote.
 pub fn decode_history(bytes: &[u8]) -> Result<Vec<Stretch>, Flaw> {
     let load_step = |(run, key, work): (u64, String, String)| {
         let work = u128::from_str_radix(&work, 16).map_err(|_| "a step's hash is not hexadecimal")?;

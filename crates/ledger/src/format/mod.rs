@@ -48,10 +48,12 @@ struct StoredTombstone {
     folder: String,
 }
 
+/// The object by which a leader claims a fencing token.
 pub fn encode_fence(leader: &str, term: stepwise_protocol::Term) -> Vec<u8> {
     encode("fence", &StoredFence { leader, term: term.0 })
 }
 
+/// The object that takes the place of a manifest once the workspace with this folder is dropped.
 pub fn encode_tombstone(folder: &str) -> Vec<u8> {
     encode("tombstone", &StoredTombstone { folder: folder.into() })
 }

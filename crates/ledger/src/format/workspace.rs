@@ -81,6 +81,7 @@ struct StoredEntry {
     copies: u32,
 }
 
+/// A workspace's manifest. A workspace that is recovered from it numbers its steps from above `reserved`.
 pub fn encode_manifest(metadata: &Metadata, reserved: StepNumber) -> Vec<u8> {
     let mut declarations = Declarations::default();
     let store_entry = |(&id, entry): (&VariableId, &Entry)| StoredEntry {

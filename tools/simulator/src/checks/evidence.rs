@@ -103,7 +103,7 @@ impl<'a> Evidence<'a> {
             let unseen = self.logged_before(step).filter(|_| may_have_gap).unwrap_or_default();
             unseen.iter().map(|(step, key)| (*step, key.as_str())).chain([(step, node.key)])
         };
-        self.tree.history_ids[era]
+        self.tree.ancestries[era]
             .iter()
             .flat_map(with_unseen)
             .map(|(step, key)| (step, self.work(key)))
@@ -133,7 +133,7 @@ impl<'a> Evidence<'a> {
         let was_asked_for = move |step: &StepNumber| {
             self.attempts[self.tree.nodes[step].key].iter().any(|it| !call.precedes(it))
         };
-        let steps = self.tree.history_ids[era].iter().copied().take_while(was_asked_for);
+        let steps = self.tree.ancestries[era].iter().copied().take_while(was_asked_for);
         // What came before the checkpoint that the era started from was over before it.
         let start = era.checked_sub(1).map_or(ROOT, |loss| self.losses[loss].restored_step);
         std::iter::once(ROOT).chain(steps).filter(move |&step| step >= floor.max(start))

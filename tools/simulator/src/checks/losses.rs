@@ -27,15 +27,15 @@ pub fn check(evidence: &Evidence) -> Verdict {
 
 fn check_lists(Evidence { tree, losses, standing, .. }: &Evidence) -> Verdict {
     let numbers = |steps: &[(StepNumber, String)]| steps.iter().map(|(step, _)| step.0).collect::<Vec<_>>();
-    for (loss, history_id) in losses.iter().zip(&tree.history_ids) {
+    for (loss, ancestry) in losses.iter().zip(&tree.ancestries) {
         let restored = tree.path_to(loss.restored_step);
-        let undone = history_id.iter().filter(|step| restored.binary_search(step).is_err());
+        let undone = ancestry.iter().filter(|step| restored.binary_search(step).is_err());
         let (undone, named) = (undone.map(|step| step.0).collect::<Vec<_>>(), numbers(&loss.steps));
         let is_right =
             if loss.exact { named == undone } else { named.iter().all(|step| undone.contains(step)) };
         require!(is_right, "losses", "loss {} names {named:?}, but undid {undone:?}", loss.generation);
     }
-    let expected: Vec<_> = tree.history_ids[losses.len()].iter().map(|step| step.0).collect();
+    let expected: Vec<_> = tree.ancestries[losses.len()].iter().map(|step| step.0).collect();
     let history = numbers(standing);
     require!(history == expected, "losses", "the history is {history:?}, but {expected:?} were never lost");
     Ok(())
@@ -105,7 +105,7 @@ fn check_keys_to_redo(evidence: &Evidence, call: &Call) -> Verdict {
                 require!(is_own, "losses", "{call} was told to redo '{key}', which is another run's");
                 require!(!is_current || !attempts.iter().any(stands), "losses", "{call}: '{key}' stands");
             } else if is_own && is_current && evidence.is_exact(era) {
-                let stands = tree.history_ids[era].iter().any(|step| tree.nodes[step].key == key);
+                let stands = tree.ancestries[era].iter().any(|step| tree.nodes[step].key == key);
                 require!(stands, "losses", "{call} was not told to redo '{key}'");
             }
         }

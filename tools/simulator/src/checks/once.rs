@@ -9,9 +9,9 @@ use crate::history::{Ask, Call};
 
 pub fn check(evidence: &Evidence) -> Verdict {
     let tree = &evidence.tree;
-    for history_id in &tree.history_ids {
+    for ancestry in &tree.ancestries {
         let mut steps = BTreeMap::new();
-        for &step in history_id {
+        for &step in ancestry {
             let key = tree.nodes[&step].key;
             let first = *steps.entry(key).or_insert(step);
             require!(first == step, "once", "'{key}' was applied as step {first} and as step {step}");
@@ -23,9 +23,7 @@ pub fn check(evidence: &Evidence) -> Verdict {
             _ if call.outcome.is_none() || call.step() == Some(step) => true,
             Some(Error::OutcomeUnknown(_)) => true,
             // It was applied and undone before its caller could be told, and the report says as much.
-            Some(Error::StepsLost(_)) => {
-                (node.era..tree.history_ids.len()).any(|era| !tree.stands(step, era))
-            }
+            Some(Error::StepsLost(_)) => (node.era..tree.ancestries.len()).any(|era| !tree.stands(step, era)),
             _ => false,
         };
         let attempts = &evidence.attempts[node.key];

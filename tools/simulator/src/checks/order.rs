@@ -21,7 +21,7 @@ pub fn check(evidence: &Evidence) -> Verdict {
             }
         }
     }
-    (0..evidence.tree.history_ids.len()).try_for_each(|era| {
+    (0..evidence.tree.ancestries.len()).try_for_each(|era| {
         let mut next = BTreeMap::new();
         for (step, work) in evidence.works(era).into_iter().filter(|(_, work)| work.is_sound) {
             let run = &evidence.attempts[work.key.as_str()][0].run;

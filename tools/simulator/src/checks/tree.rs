@@ -33,7 +33,7 @@ pub struct Mention<'a> {
 pub struct Tree<'a> {
     pub nodes: BTreeMap<StepNumber, Node<'a>>,
     /// The steps that stood at the end of each era, in order.
-    pub history_ids: Vec<Vec<StepNumber>>,
+    pub ancestries: Vec<Vec<StepNumber>>,
 }
 
 impl<'a> Tree<'a> {
@@ -44,7 +44,7 @@ impl<'a> Tree<'a> {
             require!(*known == key, "step numbers", "step {step} was both '{known}' and '{key}'");
             *is_listed |= era.is_none();
         }
-        let mut tree = Self { nodes: BTreeMap::new(), history_ids: Vec::new() };
+        let mut tree = Self { nodes: BTreeMap::new(), ancestries: Vec::new() };
         let (mut steps, mut head) = (steps.into_iter().peekable(), ROOT);
         for era in 0..=losses.len() {
             let last = losses.get(era).map_or(StepNumber(u64::MAX), |loss| last_before(loss, era, mentions));
@@ -53,7 +53,7 @@ impl<'a> Tree<'a> {
                 tree.nodes.insert(step, Node { key, era, parent: head, follows_directly });
                 head = step;
             }
-            tree.history_ids.push(tree.path_to(head));
+            tree.ancestries.push(tree.path_to(head));
             head = losses.get(era).map_or(head, |loss| loss.restored_step);
             require!(
                 head == ROOT || tree.nodes.contains_key(&head),
@@ -75,7 +75,7 @@ impl<'a> Tree<'a> {
     }
 
     pub fn stands(&self, step: StepNumber, era: usize) -> bool {
-        step == ROOT || self.history_ids[era].binary_search(&step).is_ok()
+        step == ROOT || self.ancestries[era].binary_search(&step).is_ok()
     }
 }
 
