@@ -21,6 +21,7 @@ mod memory;
 mod net;
 mod observe;
 mod partition;
+mod patch;
 mod place;
 mod plan;
 mod precedent;
@@ -30,6 +31,7 @@ mod traffic;
 
 pub use cluster::{Cluster, Task};
 pub use costs::{Costs, Timings};
+pub use patch::Patch;
 pub use place::{MissingCopy, place_copies, place_shards, standby_beside};
 pub use plan::Plan;
 use precedent::Choices;

@@ -5,9 +5,11 @@
 mod place;
 mod plan;
 mod program;
+mod takeover;
 
 pub use place::{MachineId, Place, TaskId, TaskSpec};
 pub use plan::{ExchangeForm, Homes, MachinePlan, Placer, Standbys};
 pub use program::{
     Action, EdgeId, Instruction, OwnerRouting, Program, REACH, Register, Routing, ShardRef, Slot, UploadRead,
 };
+pub use takeover::Takeover;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stepwise_graph::Initializer;
-use stepwise_program::{MachineId, MachinePlan, TaskId, TaskSpec};
+use stepwise_program::{MachineId, MachinePlan, Takeover, TaskId, TaskSpec};
 use stepwise_tensor::{DType, Tensor};
 
 use crate::client::SaveProgress;
@@ -292,9 +292,18 @@ pub struct Install {
     /// The id of each of the step's variables.
     pub variables: Vec<VariableId>,
     /// The programs.
-    pub plan: MachinePlan,
-    /// The address of each of the plan's peers.
+    pub plan: InstalledPart,
+    /// The address of each of the plan's peers, unless the machine has it from the plan that this one is patched from.
     pub addresses: Vec<(MachineId, String)>,
+}
+
+/// Where a machine gets its part of a plan.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum InstalledPart {
+    /// This is it.
+    Whole(MachinePlan),
+    /// It is the machine's part of a plan that is still installed, readdressed for each of these takeovers in turn.
+    Patched(PlanId, Vec<Takeover>),
 }
 
 /// A chore, and the shard that it concerns.

@@ -51,6 +51,10 @@ pub enum Probe {
     PlannedAroundAbsentShard,
     /// A plan was made from the decisions behind the last one.
     PlanWasRepaired,
+    /// A lost machine's part of a plan went to a machine that had none.
+    IdleMachineTookOver,
+    /// It went to a machine that already had a part.
+    BusyMachineTookOver,
     /// A step needed a plan while the planner was searching for a better one.
     NeededPlanReplacedSearch,
     /// Steps went on without a machine that had not answered a ping.

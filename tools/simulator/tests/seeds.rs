@@ -201,6 +201,7 @@ fn no_step_is_lost_with_a_whole_zone() {
         Probe::CopyCaughtUpOnChangedRows,
         Probe::CopyReinstated,
         Probe::PlanWasRepaired,
+        Probe::IdleMachineTookOver,
         Probe::SuspectWasLeft,
         Probe::SuspicionWasWrong,
     ] {

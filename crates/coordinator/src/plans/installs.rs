@@ -9,17 +9,19 @@ use stepwise_ledger::workspace::Metadata;
 use stepwise_planner::{Plan, Precedent};
 use stepwise_program::{Homes, MachineId, MachinePlan, TaskId};
 use stepwise_protocol::client::Explanation;
-use stepwise_protocol::control::{Command, Install};
+use stepwise_protocol::control::{Command, Install, InstalledPart};
 use stepwise_protocol::{PlanId, VariableId};
 
 use super::Plans;
 use super::compiled::Compiled;
+use super::patching::Base;
 use super::planning::Refusal;
 use super::readiness::Blocker;
 use super::route::Route;
 use super::tuning::Tuning;
 use crate::cluster::faults::Fault;
 use crate::context::Context;
+use crate::io::ConnectionId;
 use crate::planner::Fingerprint;
 use crate::shards::Shards;
 use crate::sharing::budget::Budget;
@@ -41,6 +43,8 @@ pub(super) struct PlanEntry {
     pub refusal: Option<Refusal>,
     pub tuning: Tuning,
     pub(super) installation: Option<Installation>,
+    /// The installation that a fault has just spoilt, from which the next can be patched.
+    pub(super) base: Option<Base>,
     pub(super) blocker: Option<Blocker>,
     pub(super) wanted_at: Duration,
 }
@@ -54,11 +58,15 @@ pub(super) struct Layout {
     pub homes: Vec<Homes>,
     /// How far the cluster had grown.
     pub growth: u64,
+    /// Whether a patch has given some machine the work of two.
+    pub is_unbalanced: bool,
 }
 
 #[derive(Debug)]
 pub(super) struct Installation {
     pub route: Arc<Route>,
+    /// The connection on which each of the route's machines was sent its part. It drops the part when that ends.
+    pub connections: Vec<Option<ConnectionId>>,
     pub unanswered: BTreeSet<MachineId>,
     /// Whether its machines and shards are known to be ready in this epoch.
     pub ready: bool,
@@ -101,6 +109,7 @@ impl PlanEntry {
             precedent: None,
             refusal: None,
             installation: None,
+            base: None,
             blocker: None,
             wanted_at: now,
         }
@@ -164,18 +173,29 @@ impl PlanEntry {
             machines: layout.plan.machines.keys().copied().collect(),
             tasks: layout.tasks().collect(),
         };
+        let base = self.base.take();
+        let can_patch = |machine: &MachineId| base.as_ref().is_some_and(|base| base.serves(cx, *machine));
+        let patching: BTreeSet<_> = route.machines().filter(can_patch).collect();
         for (&machine, part) in &layout.plan.machines {
+            let base = base.as_ref().filter(|_| patching.contains(&machine));
+            let plan = base.map_or_else(|| InstalledPart::Whole(part.clone()), Base::patched_part);
+            let unknown = part.peers.iter().filter(|peer| base.is_none() || !patching.contains(peer));
             let address = |&peer: &MachineId| (peer, cx.members.machines[peer.index()].address.clone());
-            let addresses = part.peers.iter().map(address).collect();
-            let install =
-                Install { id: route.plan, variables: route.variables.clone(), plan: part.clone(), addresses };
+            let addresses = unknown.map(address).collect();
+            let install = Install { id: route.plan, variables: route.variables.clone(), plan, addresses };
             cx.command(machine, Command::Install(Box::new(install)));
         }
         route.tasks.iter().for_each(|&task| *cx.plans_on.entry(task).or_default() += 1);
         cx.demand.add(route.plan, layout.plan.forecast.utilization.clone(), cx.now);
         cx.plans_installed += 1;
         let unanswered = route.machines.iter().copied().collect();
-        self.installation.insert(Installation { route: Arc::new(route), unanswered, ready: false })
+        let connections = route.machines().map(|machine| cx.members.connection(machine)).collect();
+        self.installation.insert(Installation {
+            route: Arc::new(route),
+            connections,
+            unanswered,
+            ready: false,
+        })
     }
 }
 
@@ -214,7 +234,9 @@ impl Plans {
     }
 
     pub(super) fn retire(&mut self, fingerprint: Fingerprint) {
-        let installation = self.entry(fingerprint).installation.take();
+        let entry = self.entry(fingerprint);
+        entry.base = None;
+        let installation = entry.installation.take();
         self.retired.extend(installation.map(|installation| installation.route));
     }
 
@@ -236,8 +258,9 @@ impl Plans {
                 }
                 Fault::LinkBroke(..) => false,
             };
-            if is_spoilt {
-                self.retired.extend(entry.installation.take().map(|installation| installation.route));
+            if let Some(installation) = entry.installation.take_if(|_| is_spoilt) {
+                self.retired.push(installation.route.clone());
+                entry.base = Some(Base::new(installation, cx.now));
             }
         }
     }
@@ -248,6 +271,7 @@ impl Plans {
             (entry.refusal, entry.tuning.trial) = (None, None);
             if entry.layout.as_ref().is_some_and(|layout| !layout.matches(metadata)) {
                 entry.layout = None;
+                entry.base = None;
                 self.retired.extend(entry.installation.take().map(|installation| installation.route));
             }
         }
@@ -294,6 +318,7 @@ impl Plans {
         let in_use = entries.values().filter(|entry| Arc::strong_count(&entry.compiled) > 1);
         let in_use: BTreeSet<_> = in_use.map(|entry| entry.compiled.fingerprint).collect();
         entries.retain(|_, entry| {
+            entry.base.take_if(|base| base.has_expired(cx.now));
             if in_use.contains(&entry.compiled.fingerprint) {
                 entry.wanted_at = cx.now;
             }

@@ -2,7 +2,7 @@
 //!
 //! `compiles` answers the client, and keeps its step as `compiled`. `planning` has it planned and creates its variables,
 //! once their `first_values` are in the store. `installs` hands the plan to the machines, which gives it a `route`,
-//! and `readiness` says when it can be launched. `pace` measures it
+//! and `readiness` says when it can be launched. `patching` hands a lost machine's part of it to another. `pace` measures it
 //! as it runs, and `tuning` replaces it if it was wrong. `variants` gives a sparse step a plan for just the shards that it
 //! touches.
 
@@ -12,6 +12,7 @@ mod feeds;
 mod first_values;
 mod installs;
 mod pace;
+mod patching;
 mod placement;
 mod planning;
 mod readiness;

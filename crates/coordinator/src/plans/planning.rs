@@ -70,6 +70,8 @@ impl Planning {
 enum Purpose {
     /// It has no plan that works, or only one that a straggler holds up badly.
     Needed,
+    /// A patch has given some machine the work of two, which a repair shares out.
+    Unbalanced,
     /// There are tasks that its plan did not know of.
     Grown,
     /// There may be a faster plan, which is taken only if it promises enough.
@@ -104,6 +106,12 @@ impl Plans {
         if entry.route().is_some() || entry.layout.as_ref().is_some_and(|layout| layout.is_usable(cx)) {
             return Ok(());
         }
+        let id = self.id;
+        if self.can_plan(cx, shards) && self.entry(fingerprint).patch(cx, id) {
+            // Whatever the planner is making for this step would use the lost machines.
+            self.planning.take_if(|planning| planning.is_of(fingerprint));
+            return Ok(());
+        }
         self.plan(cx, shards, budget, fingerprint, Purpose::Needed)?;
         Err(Wait::Busy)
     }
@@ -125,6 +133,10 @@ impl Plans {
         }
         let (is_free, is_rested) = (self.planning.is_none(), self.effort.is_rested(cx.now));
         let entry = self.entry(fingerprint);
+        if is_free && entry.layout.as_ref().is_some_and(|layout| layout.is_unbalanced) {
+            let _ = self.plan(cx, shards, budget, fingerprint, Purpose::Unbalanced);
+            return;
+        }
         let Some(layout) = entry.layout.as_ref().filter(|_| is_free && cx.quiet() >= SETTLING) else {
             return;
         };
@@ -191,7 +203,7 @@ impl Plans {
                 cx.edit(self.id, Edit::Precedent(compiled.fingerprint.0, plan.precedent.clone()));
             }
         }
-        let layout = Layout { plan, variables, shardings, homes, growth };
+        let layout = Layout { plan, variables, shardings, homes, growth, is_unbalanced: false };
         let held_up = self.entry(compiled.fingerprint).route().map(|route| route.plan).filter(|_| is_needed);
         self.adopt(compiled.fingerprint, layout, incumbent.is_some());
         let held_up = held_up.filter(|_| self.entry(compiled.fingerprint).route().is_none());
@@ -296,6 +308,7 @@ impl Plans {
         let declarations: Vec<_> = new.map(declare).collect();
         let declarations: Vec<_> = declarations.into_iter().collect::<Result<_, _>>()?;
         cx.check_quota(self.id, &declarations).map_err(|error| Wait::Hopeless(Error::Placement(error)))?;
+        self.entry(fingerprint).base = None;
         self.uninstall_retired(cx);
         // A step's old plan is no rival to its new one.
         let own = self.entry(fingerprint).route().cloned();
@@ -314,7 +327,7 @@ impl Plans {
         let (job, is_needed) = (cx.fresh_id(), purpose == Purpose::Needed);
         let inherited = || Some((cx.state(id).precedents.get(fingerprint.0)?, cx.members.growth));
         let precedent = entry.precedent.clone().or_else(|| inherited().filter(|_| cx.now < INHERITED_FOR));
-        let precedent = precedent.filter(|_| is_needed);
+        let precedent = precedent.filter(|_| is_needed || purpose == Purpose::Unbalanced);
         let is_inherited = precedent.is_some() && entry.precedent.is_none();
         // A repair uses no task that the last search did not know of, unless it has to.
         let searched_growth = precedent.as_ref().map_or(cx.members.growth, |&(_, growth)| growth);
@@ -435,6 +448,7 @@ impl PlanEntry {
     fn refuse(&mut self, refusal: Refusal) {
         if let Some(layout) = &mut self.layout {
             layout.growth = refusal.growth;
+            layout.is_unbalanced = false;
             self.tuning.end_search(&layout.plan.forecast);
         }
         self.refusal = Some(refusal);

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stepwise_program::{MachinePlan, TaskId};
-use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder, Command, Install, Pass};
+use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder, Command, Install, InstalledPart, Pass};
 use stepwise_protocol::{ChoreId, PlanId, ShardId, StreamId, Ticket, Version};
 
 use super::{Interruption, Shards};
@@ -119,7 +119,7 @@ impl Shards {
         let id = StreamId(cx.leadership.seed.wrapping_add(link.0));
         for (machine, peer) in [(from.machine, to.machine), (to.machine, from.machine)] {
             if machine != peer {
-                let plan = MachinePlan { peers: vec![peer], ..MachinePlan::default() };
+                let plan = InstalledPart::Whole(MachinePlan { peers: vec![peer], ..MachinePlan::default() });
                 let addresses = vec![(peer, cx.members.machines[peer.index()].address.clone())];
                 let install = Install { id: link, variables: Vec::new(), plan, addresses };
                 cx.command(machine, Command::Install(Box::new(install)));

@@ -8,11 +8,11 @@ use std::time::Duration;
 use stepwise_graph::{Graph, Initializer, Op, Step, TaskKind, TensorType, UpdateKind, Variable};
 use stepwise_ledger::manifest::FENCES;
 use stepwise_ledger::{Ledger, Record};
-use stepwise_program::{MachineId, Placer, TaskSpec};
+use stepwise_program::{MachineId, MachinePlan, Placer, TaskSpec};
 use stepwise_protocol::client::{CallId, CompiledId, Error, Open, Reply, Request, SessionId, Submit};
 use stepwise_protocol::control::{
-    Chore, ChoreError, ChoreOrder, ChoreOutput, Command, Health, Join, NewEpoch, Recipe, Report, SaveOrder,
-    TaskHealth,
+    Chore, ChoreError, ChoreOrder, ChoreOutput, Command, Health, InstalledPart, Join, NewEpoch, Recipe,
+    Report, SaveOrder, TaskHealth,
 };
 use stepwise_protocol::step::Launch;
 use stepwise_protocol::{
@@ -518,7 +518,15 @@ impl World {
             Command::Buried(workspace) => drop(self.agents[machine].change_counts.remove(&workspace)),
             Command::Install(install) => {
                 self.queue_report(machine, Report::Installed(install.id));
-                self.agents[machine].peers = install.plan.peers;
+                let mut part =
+                    MachinePlan { peers: self.agents[machine].peers.clone(), ..MachinePlan::default() };
+                match install.plan {
+                    InstalledPart::Whole(whole) => part = whole,
+                    InstalledPart::Patched(_, takeovers) => {
+                        takeovers.iter().for_each(|it| it.readdress(&mut part))
+                    }
+                }
+                self.agents[machine].peers = part.peers;
             }
             Command::Launch(launch, _) => match &mut self.launches {
                 Some(launches) => launches.push_back(launch),

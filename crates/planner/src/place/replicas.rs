@@ -15,6 +15,9 @@ use super::constraints::{Allowed, Anchor, Constraints, NOT_NEAR};
 use crate::Precedent;
 use crate::flow::{Flow, Layout};
 
+/// A lost machine's replicas are divided among at most this many others.
+const MOST_BLOCKS_A_MACHINE: usize = 8;
+
 /// Nodes that have as many replicas and may use the same tasks. Replica `i` of each is on one task.
 struct Gang {
     replicas: u32,
@@ -136,17 +139,21 @@ fn spread(room: &mut Room, tasks: &[usize], replicas: usize, seconds: f64) -> Ve
 }
 
 /// Leaves each replica where it was, if that is one of `tasks`. The others go to idle tasks in order, so that a spare machine
-/// takes over a whole subtree. Failing that they go to different machines, since a step waits for its busiest.
+/// takes over a whole subtree. Failing that they go to several machines, since a step waits for its busiest. They go in
+/// blocks, because each block sends a partial sum of its own.
 fn respread(room: &Room, tasks: &[usize], before: &[TaskId]) -> Vec<usize> {
     let keep = |&task: &TaskId| room.position(task).filter(|task| tasks.binary_search(task).is_ok());
     let kept: Vec<_> = before.iter().map(keep).collect();
     let mut counts = vec![0u32; room.busy.len()];
     kept.iter().flatten().for_each(|&task| counts[task] += 1);
-    let mut ranks: FxHashMap<MachineId, u32> = FxHashMap::default();
+    let most_on_a_machine = before.chunk_by(|a, b| a.machine == b.machine).map(<[_]>::len).max().unwrap_or(0);
+    let block = most_on_a_machine.div_ceil(MOST_BLOCKS_A_MACHINE).next_power_of_two();
+    let mut ranks: FxHashMap<MachineId, usize> = FxHashMap::default();
     let entry = |&task: &usize| {
         let rank = ranks.entry(room.id(task).machine).or_default();
         *rank += 1;
-        Reverse((counts[task], room.busy[task].to_bits(), if counts[task] == 0 { 0 } else { *rank }, task))
+        let turn = if counts[task] == 0 { 0 } else { rank.div_ceil(block) };
+        Reverse((counts[task], room.busy[task].to_bits(), turn, task))
     };
     let mut least_loaded: BinaryHeap<_> = tasks.iter().map(entry).collect();
     let mut next = || {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use stepwise_graph::{NodeId, VariableRef};
-use stepwise_program::{Action, Place, REACH, Register, ShardRef};
+use stepwise_program::{Action, Place, REACH, Register, ShardRef, Takeover};
 
 use crate::net::{Net, WireId};
 use crate::partition::Message;
@@ -72,6 +72,12 @@ impl Model {
     /// About how many instructions a step runs.
     pub fn instructions(&self) -> usize {
         self.jobs.len()
+    }
+
+    /// Gives a lost machine's jobs to its heir, which has memory for `most_in_flight` steps.
+    pub(crate) fn follow(&mut self, takeover: Takeover, most_in_flight: u32) {
+        self.places.iter_mut().for_each(|place| *place = takeover.successor_of(*place));
+        self.most_in_flight = self.most_in_flight.min(most_in_flight);
     }
 
     pub(crate) fn places(&self) -> &[Place] {

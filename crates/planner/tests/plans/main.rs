@@ -2,6 +2,7 @@
 
 mod equivalence;
 mod models;
+mod patch;
 mod pipeline;
 mod placement;
 mod random_graph;

@@ -83,7 +83,7 @@ fn links_are_legal(plan: &Plan, cluster: &Cluster) {
     for (from, instruction) in instructions(plan) {
         match (&instruction.action, from) {
             (&Action::Send { to: Place::Agent(to), .. }, Place::Agent(from)) => {
-                assert!(plan.machines[&from].peers.contains(&to));
+                assert!(to == from || plan.machines[&from].peers.contains(&to));
             }
             (Action::Send { to: Place::Task(_), .. }, Place::Task(_)) => panic!("a task sends to a task"),
             (Action::Send { to, .. }, _) => assert_eq!(to.machine(), from.machine()),

@@ -128,7 +128,7 @@ impl Agent {
 
     /// The machines that its plans talk to.
     pub fn peers(&self) -> BTreeSet<MachineId> {
-        self.parts.values().flat_map(|part| part.peers.iter().copied()).collect()
+        self.parts.values().flat_map(|part| part.plan.peers.iter().copied()).collect()
     }
 
     /// A leader has accepted the machine. False if it seems a deposed one, which must be told

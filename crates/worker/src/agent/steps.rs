@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
-use stepwise_program::{EdgeId, MachineId, Place, TaskId};
-use stepwise_protocol::control::{Install, Report};
+use stepwise_program::{MachineId, MachinePlan, Place, TaskId};
+use stepwise_protocol::control::{Install, InstalledPart, Report};
 use stepwise_protocol::step::{Launch, Transfer};
 use stepwise_protocol::{PlanId, StepKey};
 use stepwise_tensor::{Tensor, TensorError};
@@ -13,12 +13,10 @@ use super::{Agent, AgentOutput, Hold};
 use crate::executor::{BatchRequest, Event, Shards, starts_by_itself};
 use crate::{PeerMessage, ToTask};
 
-/// What the agent keeps of a plan, besides its own program.
+/// The machine's part of an installed plan.
 pub(super) struct Part {
-    parent: Option<MachineId>,
-    children: Vec<MachineId>,
-    pub(super) peers: Vec<MachineId>,
-    mirrored: Vec<(Place, EdgeId)>,
+    /// The next plan may be patched from it.
+    pub(super) plan: MachinePlan,
     /// Each task with a program, and whether a launch should wake it.
     tasks: Vec<(u16, bool)>,
 }
@@ -34,21 +32,22 @@ pub(super) struct Staging {
 
 impl Agent {
     pub(super) fn install(&mut self, Install { id, variables, plan, .. }: Install) {
-        let tasks = plan.tasks.iter().map(|(&task, program)| (task, starts_by_itself(program))).collect();
-        self.parts.insert(
-            id,
-            Part {
-                parent: plan.parent,
-                children: plan.children,
-                peers: plan.peers,
-                mirrored: plan.mirrored,
-                tasks,
-            },
-        );
-        let install =
-            |(task, program)| AgentOutput::Task(task, ToTask::Install(id, program, variables.clone()));
-        self.outputs.extend(plan.tasks.into_iter().map(install));
-        self.executor.install(id, plan.agent, variables);
+        let plan = match plan {
+            InstalledPart::Whole(plan) => plan,
+            InstalledPart::Patched(base, takeovers) => {
+                let mut plan = self.parts[&base].plan.clone();
+                takeovers.into_iter().for_each(|takeover| takeover.readdress(&mut plan));
+                plan
+            }
+        };
+        let mut tasks = Vec::new();
+        for (&task, program) in &plan.tasks {
+            tasks.push((task, starts_by_itself(program)));
+            self.outputs
+                .push(AgentOutput::Task(task, ToTask::Install(id, program.clone(), variables.clone())));
+        }
+        self.executor.install(id, plan.agent.clone(), variables);
+        self.parts.insert(id, Part { plan, tasks });
         self.outputs.push(AgentOutput::Leader(Report::Installed(id)));
     }
 
@@ -64,7 +63,7 @@ impl Agent {
         }
         let (machine, part) = (self.id(), &self.parts[&launch.plan]);
         let mut awaited = vec![Place::Agent(machine)];
-        for &child in &part.children {
+        for &child in &part.plan.children {
             awaited.push(Place::Agent(child));
             self.outputs.push(AgentOutput::Peer(child, PeerMessage::Launch(launch.clone())));
         }
@@ -75,7 +74,7 @@ impl Agent {
         }
         self.staging.insert(
             launch.key,
-            Staging { plan: launch.plan, parent: part.parent, awaited, fetches: Vec::new() },
+            Staging { plan: launch.plan, parent: part.plan.parent, awaited, fetches: Vec::new() },
         );
     }
 
@@ -95,6 +94,8 @@ impl Agent {
                     let refusal = TensorError::Invalid("only a task can read data".into());
                     events.extend(self.executor.batch_read(id, Err(refusal.into())));
                 }
+                // A machine that has taken over another's part runs both ends of the transfers between the two.
+                Event::Send(to, transfer) if to == Place::Agent(self.id()) => self.executor.deliver(transfer),
                 Event::Send(to, transfer) => self.send(to, transfer),
                 Event::Failed(key, failure) => {
                     self.outputs.push(AgentOutput::Leader(Report::Failed(key, failure)))
@@ -131,7 +132,7 @@ impl Agent {
     /// The plan that a transfer is part of, if it is for a standby.
     fn mirroring_plan(&self, to: Place, Transfer { key, edge, .. }: &Transfer) -> Option<PlanId> {
         let plan = self.staging.get(key)?.plan;
-        self.parts.get(&plan)?.mirrored.contains(&(to, *edge)).then_some(plan)
+        self.parts.get(&plan)?.plan.mirrored.contains(&(to, *edge)).then_some(plan)
     }
 
     fn send(&mut self, to: Place, transfer: Transfer) {

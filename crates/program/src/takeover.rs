@@ -1,0 +1,119 @@
+//! Moves a lost machine's part of a plan to another machine, and leaves the rest of the plan as it is.
+//!
+//! The *heir* appends the lost machine's programs to its own. Every other machine only has to readdress what it sent to the
+//! lost one, which it can do for itself, so the leader sends programs to nobody but the heir.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Action, EdgeId, MachineId, MachinePlan, Place, Program, Slot, TaskId};
+
+/// One machine's taking over of another's part.
+///
+/// The heir also takes the lost machine's place in the launch tree, so it must have no children of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Takeover {
+    /// The machine that leaves the plan.
+    pub lost: MachineId,
+    /// The machine that does its work from now on.
+    pub heir: MachineId,
+    /// The position of the lost agent's first receive in the program of the heir's agent.
+    first_receive: u32,
+}
+
+impl Takeover {
+    /// `heirs` is the heir's part so far, which is empty if it is new to the plan.
+    pub fn new(lost: MachineId, heir: MachineId, heirs: &MachinePlan) -> Self {
+        assert!(heirs.children.is_empty(), "the heir is a leaf of the launch tree");
+        Self { lost, heir, first_receive: receives(&heirs.agent) }
+    }
+
+    /// The machine that has the part which `machine` had.
+    pub fn successor(self, machine: MachineId) -> MachineId {
+        if machine == self.lost { self.heir } else { machine }
+    }
+
+    /// The place that has the program which `place` had. Each task's goes to the heir's task with the same index.
+    pub fn successor_of(self, place: Place) -> Place {
+        match place {
+            Place::Agent(machine) => Place::Agent(self.successor(machine)),
+            Place::Task(task) => Place::Task(TaskId { machine: self.successor(task.machine), ..task }),
+        }
+    }
+
+    /// Changes the part of any machine to suit. The heir's and the lost machine's then go to [`Self::merge`].
+    pub fn readdress(self, part: &mut MachinePlan) {
+        for program in part.tasks.values_mut().chain([&mut part.agent]) {
+            for (to, edge) in sends(program) {
+                self.readdress_send(to, edge);
+            }
+        }
+        part.mirrored.iter_mut().for_each(|(to, edge)| self.readdress_send(to, edge));
+        part.parent = part.parent.map(|parent| self.successor(parent));
+        part.children.retain(|&child| child != self.heir);
+        part.children.iter_mut().for_each(|child| *child = self.successor(*child));
+        part.peers.iter_mut().for_each(|peer| *peer = self.successor(*peer));
+        part.peers.sort_unstable();
+        part.peers.dedup();
+        if let Some(bytes) = part.sent_bytes.remove(&self.lost) {
+            *part.sent_bytes.entry(self.heir).or_default() += bytes;
+        }
+    }
+
+    fn readdress_send(self, to: &mut Place, edge: &mut EdgeId) {
+        if *to == Place::Agent(self.lost) {
+            *to = Place::Agent(self.heir);
+            edge.0 += self.first_receive;
+        }
+    }
+
+    /// Adds the lost machine's part to the heir's. Both have been readdressed.
+    pub fn merge(self, heirs: &mut MachinePlan, mut lost: MachinePlan) {
+        for (to, edge) in sends(&mut lost.agent) {
+            if let Place::Task(task) = *to {
+                *to = self.successor_of(*to);
+                edge.0 += heirs.tasks.get(&task.index).map_or(0, receives);
+            }
+        }
+        append(&mut heirs.agent, lost.agent);
+        for (index, program) in lost.tasks {
+            append(heirs.tasks.entry(index).or_default(), program);
+        }
+        heirs.parent = lost.parent;
+        heirs.children = lost.children;
+        heirs.mirrored.extend(lost.mirrored);
+        heirs.peers.extend(lost.peers);
+        heirs.peers.retain(|&peer| peer != self.heir);
+        heirs.peers.sort_unstable();
+        heirs.peers.dedup();
+        for (peer, bytes) in lost.sent_bytes {
+            *heirs.sent_bytes.entry(peer).or_default() += bytes;
+        }
+        heirs.sent_bytes.remove(&self.heir);
+    }
+}
+
+fn sends(program: &mut Program) -> impl Iterator<Item = (&mut Place, &mut EdgeId)> {
+    program.instructions.iter_mut().filter_map(|instruction| match &mut instruction.action {
+        Action::Send { to, edge } => Some((to, edge)),
+        _ => None,
+    })
+}
+
+/// How many receives a program has. They all come before its other instructions.
+fn receives(program: &Program) -> u32 {
+    program.instructions.partition_point(|instruction| instruction.action == Action::Receive) as u32
+}
+
+/// The program's own receives keep their positions, and the other's follow them. Registers need no new numbers, because
+/// only machines that hold shards use the same ones.
+fn append(program: &mut Program, mut other: Program) {
+    for instruction in &mut other.instructions {
+        let slots =
+            instruction.inputs.iter_mut().chain(&mut instruction.after).chain(&mut instruction.outputs);
+        slots.for_each(|slot| *slot = Slot(slot.0 + program.slots));
+    }
+    let (end_of_receives, others_rest) = (receives(program) as usize, receives(&other) as usize);
+    program.instructions.extend(other.instructions.drain(others_rest..));
+    program.instructions.splice(end_of_receives..end_of_receives, other.instructions);
+    program.slots += other.slots;
+}
