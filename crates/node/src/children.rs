@@ -17,8 +17,8 @@ use stepwise_protocol::{Incarnation, Slack};
 use stepwise_transport::frame;
 use stepwise_worker::{FromTask, ToTask};
 
-use super::new_incarnation;
 use super::task::Setup;
+use super::{host, new_incarnation};
 
 const FROZEN_TICKS: u32 = 30;
 /// How long a task has for its first beat. It doubles for each that was killed before it: when thousands start at
@@ -192,6 +192,10 @@ impl Children {
             child.ticks_since_beat =
                 if beats == child.beats { child.ticks_since_beat.saturating_add(1) } else { 0 };
             child.beats = beats;
+            if child.is_frozen() && !was_frozen && host::is_runnable(child.process.id()) {
+                // It is only waiting for a core, as when thousands of tasks start or make their shards on one host.
+                child.ticks_since_beat = 0;
+            }
             if beats > 0 {
                 child.patience_ticks = slack.patience(FROZEN_TICKS);
             }

@@ -1,6 +1,6 @@
 //! What the system says of this host and its processes.
 
-use std::fs::read_to_string;
+use std::fs::{read_dir, read_to_string};
 use std::hash::BuildHasher;
 
 use stepwise_protocol::control::Host;
@@ -17,4 +17,33 @@ pub(super) fn identify() -> Host {
 pub(super) fn processor_nanos(pid: u32) -> u64 {
     let figures = read_to_string(format!("/proc/{pid}/schedstat")).unwrap_or_default();
     figures.split(' ').next().and_then(|nanos| nanos.parse().ok()).unwrap_or(0)
+}
+
+/// Whether any of a process's threads is running or waiting for a core. None of a stopped or frozen process's is.
+pub(super) fn is_runnable(pid: u32) -> bool {
+    let threads = read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    // The state follows the thread's name, which is in brackets and may hold anything.
+    let mut figures = threads.filter_map(|thread| read_to_string(thread.path().join("stat")).ok());
+    figures.any(|figures| figures.rsplit_once(") ").is_some_and(|(_, rest)| rest.starts_with('R')))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
+
+    use super::*;
+
+    #[test]
+    fn a_busy_process_is_runnable_until_it_is_stopped() {
+        let mut busy = Command::new("sh").args(["-c", "while :; do :; done"]).spawn().unwrap();
+        // It may still be waiting for its program to be read.
+        let was_runnable = (0..100_000).any(|_| is_runnable(busy.id()));
+        kill_process(Pid::from_child(&busy), Signal::STOP).unwrap();
+        waitpid(Some(Pid::from_child(&busy)), WaitOptions::UNTRACED).unwrap();
+        let found = (was_runnable, is_runnable(busy.id()));
+        busy.kill().and_then(|()| busy.wait()).unwrap();
+        assert_eq!(found, (true, false));
+    }
 }
