@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use stepwise_ledger::workspace::Metadata;
 use stepwise_program::TaskId;
 use stepwise_protocol::client::{Error, SaveProgress};
 use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder, ChoreOutput, Command};
@@ -58,6 +59,21 @@ pub(super) struct ChoreBatches {
     waits: Vec<Wait>,
 }
 
+/// The positions of the legs, taking one from each machine in turn. Neighbouring shards share a machine, so in their own order
+/// the few that may work at once would all be on a few machines, and would use only those machines' links.
+fn machine_by_machine(metadata: &Metadata, legs: &[Leg]) -> Vec<usize> {
+    let mut counts = BTreeMap::new();
+    let turn = |Leg { shard, .. }: &Leg| {
+        let homes = metadata.catalog.get(&shard.variable).map(|entry| &entry.homes);
+        let machine = homes.and_then(|homes| homes.get(shard.index as usize)).map(|home| home.machine);
+        *counts.entry(machine).and_modify(|count| *count += 1).or_insert(0)
+    };
+    let turns: Vec<usize> = legs.iter().map(turn).collect();
+    let mut positions = Vec::from_iter(0..legs.len());
+    positions.sort_by_key(|&position| turns[position]);
+    positions
+}
+
 impl ChoreBatch {
     fn note_progress(&mut self, leg: usize, progress: SaveProgress) {
         let before = self.progress.insert(leg, progress).unwrap_or_default();
@@ -72,9 +88,15 @@ impl ChoreBatch {
 }
 
 impl ChoreBatches {
-    pub fn start(&mut self, cx: &mut Context, legs: Vec<Leg>, patience: Patience) -> ChoreBatchId {
+    pub fn start(
+        &mut self,
+        cx: &mut Context,
+        workspace: WorkspaceId,
+        legs: Vec<Leg>,
+        patience: Patience,
+    ) -> ChoreBatchId {
         let id = ChoreBatchId(cx.fresh_id());
-        let unsent = (0..legs.len()).collect();
+        let unsent = machine_by_machine(cx.metadata(workspace), &legs);
         let (failure, stalled, store_news, progress) = Default::default();
         let looked_at = cx.now;
         let chore_batch = ChoreBatch {

@@ -131,7 +131,7 @@ impl Snapshots {
             let declaration = entry.declaration.clone();
             let chore_batch = read.chore_batch.unwrap_or_else(|| {
                 let legs = read.legs(declaration.variable.sharding());
-                self.chore_batches.start(cx, legs, Patience::new(cx.now))
+                self.chore_batches.start(cx, self.id, legs, Patience::new(cx.now))
             });
             read.chore_batch = Some(chore_batch);
             match self.chore_batches.run(cx, shards, chore_batch) {

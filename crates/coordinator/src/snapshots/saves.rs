@@ -319,7 +319,7 @@ impl Snapshots {
             least_compaction_bytes,
         };
         let legs = orders.legs(&save.cut);
-        Stage::Writing(serial, self.chore_batches.start(cx, legs, save.patience))
+        Stage::Writing(serial, self.chore_batches.start(cx, self.id, legs, save.patience))
     }
 
     /// Says why a checkpoint could not be restored from a store that holds these `paths`, and notes any part that the

@@ -86,6 +86,22 @@ fn only_so_many_shards_save_at_once() {
 }
 
 #[test]
+fn the_shards_that_save_at_once_are_on_different_machines() {
+    let mut world = World::new();
+    world.settings.chores_at_once = 2;
+    world.elect();
+    let mut client = world.client("run");
+    world.run(&mut client, "a").unwrap();
+    world.call(&mut client, Request::Reshard(vec![("v".into(), 4)])).unwrap();
+    let homes = world.ledger.copies().map(|copies| copies.holders[0].0);
+    assert_eq!(Vec::from_iter(homes), ["machine-0", "machine-0", "machine-1", "machine-1"]);
+    world.saves = Some(Vec::new());
+    world.send(&mut client, Request::SaveFull);
+    world.pass(seconds(1));
+    assert_eq!(Vec::from_iter(world.saves.iter().flatten().map(|(machine, _)| *machine)), [0, 1]);
+}
+
+#[test]
 fn a_save_that_is_sent_again_keeps_its_place_and_its_work() {
     let (mut world, mut client) = half_saved();
     world.saves = Some(Vec::new());
