@@ -57,6 +57,10 @@ pub(crate) struct Machine {
     pub welcomed: u64,
     /// When it was last heard. It has not been in this term if there is none.
     pub heard: Option<Duration>,
+    /// When its agent's loop was last heard. Other reports come from a thread that may run while the loop does not.
+    pub heartbeat_at: Duration,
+    /// If its heartbeats have had a gap, when its links will have had time to recover from that.
+    pub recovered_at: Duration,
     pub health: Health,
     /// Whether steps have gone on without it, because it has not answered a ping.
     pub is_suspected: bool,
@@ -189,6 +193,23 @@ impl Context {
     /// Whether a machine has missed its heartbeats, and is likely to be given up soon.
     pub fn is_overdue(&self, machine: MachineId) -> bool {
         self.members.machines[machine.index()].heard < self.now.checked_sub(self.silence() / 2)
+    }
+
+    pub fn note_heartbeat(&mut self, machine: MachineId) {
+        let (longest_gap, machine) = (self.silence() / 2, &mut self.members.machines[machine.index()]);
+        if self.now - machine.heartbeat_at > longest_gap {
+            machine.recovered_at = self.now + longest_gap;
+        }
+        machine.heartbeat_at = self.now;
+    }
+
+    /// Whether a machine's agent has been running without a long gap. If not, as when the machine is busy making shards, its
+    /// peers' not hearing from it says nothing of their links.
+    pub fn is_running_steadily(&self, id: MachineId) -> bool {
+        self.members.connection(id).is_some() && {
+            let machine = &self.members.machines[id.index()];
+            self.now - machine.heartbeat_at <= self.silence() / 2 && self.now >= machine.recovered_at
+        }
     }
 
     /// Notes that a machine is lost. In a large cluster it seldom goes alone, and a plan for each would be wasted.

@@ -189,6 +189,7 @@ impl Coordinator {
             host: join.host,
             welcomed: cx.out.position(),
             heard: Some(cx.now),
+            heartbeat_at: cx.now,
             health: join.health.clone(),
             ..Machine::default()
         };
@@ -263,14 +264,15 @@ impl Coordinator {
         cx.pong(id);
         cx.delays.hear(id, &health.delays, cx.now);
         cx.gauges.hear(&health.round_trips);
+        cx.note_heartbeat(id);
         cx.members.machines[id.index()].has_testified = true;
         cx.members.machines[id.index()].heard_at_step = cx.gauges.steps;
         if !health.round_trips.is_empty() {
             cx.members.machines[id.index()].echoed_at = cx.now;
         }
         for &peer in &health.unreachable {
-            // One that the leader misses too has more likely died. If not, the next heartbeat says the same again.
-            let is_up = peer != id && self.cx.members.connection(peer).is_some() && !self.cx.is_overdue(peer);
+            // One that the leader has missed too has more likely died or stalled. If not, a later heartbeat says the same again.
+            let is_up = peer != id && self.cx.is_running_steadily(peer);
             if is_up && self.cx.members.cuts.insert((id.min(peer), id.max(peer)), self.cx.now).is_none() {
                 tracing::warn!(%id, %peer, "two machines cannot reach each other");
                 self.blame_link(id, peer);

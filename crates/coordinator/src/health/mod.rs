@@ -160,7 +160,7 @@ impl Coordinator {
     /// Counts a link's failure against its ends. If only one of them holds shards, the other is the cheaper one to do without.
     pub(super) fn blame_link(&mut self, one: MachineId, other: MachineId) {
         let cx = &mut self.cx;
-        if cx.members.connection(one).is_some() && cx.members.connection(other).is_some() {
+        if cx.is_running_steadily(one) && cx.is_running_steadily(other) {
             let used = shard_bytes(&cx.ledger);
             let holds = |machine| used.keys().any(|task| task.machine == machine);
             for (end, peer) in [(one, other), (other, one)] {

@@ -157,3 +157,30 @@ fn a_machine_that_is_making_its_shards_may_be_silent_for_longer() {
     world.release_loads();
     assert!(world.wait(&client, call).is_ok());
 }
+
+#[test]
+fn a_machine_that_stalls_while_it_makes_its_shards_is_not_taken_to_be_cut_off_from_its_peers() {
+    let mut world = World::new();
+    world.loads = Some(Vec::new());
+    let mut client = world.client("run");
+    let call = world.submit(&mut client, "a");
+    world.pass(seconds(1));
+    let peers = world.agents[PARAMETER].peers.clone();
+    assert!(!peers.is_empty());
+    world.agents[PARAMETER].is_silent = true;
+    for second in 0..6 {
+        // Only the thread that holds its connection runs, and after three seconds its peers miss it.
+        world.report(PARAMETER, Report::Busy);
+        for peer in peers.iter().filter(|_| second >= 3) {
+            world.agents[peer.index()].unreachable = vec![MachineId(PARAMETER as u32)];
+        }
+        world.pass(seconds(1));
+    }
+    world.agents[PARAMETER].is_silent = false;
+    world.pass(seconds(1));
+    peers.iter().for_each(|peer| world.agents[peer.index()].unreachable.clear());
+    world.release_loads();
+    assert!(world.wait(&client, call).is_ok());
+    assert_eq!(world.agents[PARAMETER].peers, peers);
+    assert!(avoided(&mut world, &mut client).is_empty());
+}
