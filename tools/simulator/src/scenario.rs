@@ -9,8 +9,8 @@ use stepwise_graph::TaskKind;
 use stepwise_program::TaskSpec;
 
 use crate::faults::{
-    AMNESIA, CRASH_AND_SPOIL, DELAY_REPORTS, DEPOSE, FAULTS, Fault, Harm, LATE_WRITES, LATER_FAULTS, SPOILT,
-    STORE_LOSSES, STORE_OUTAGES, STRAND, SURVIVABLE, UNPUBLISHED_LOSSES, ZONE_FAULTS,
+    AMNESIA, CRASH_AND_SPOIL, DELAY_REPORTS, DEPOSE, FAULTS, FLAKY_STORE, Fault, Harm, LATE_WRITES,
+    LATER_FAULTS, SPOILT, STORE_LOSSES, STORE_OUTAGES, STRAND, SURVIVABLE, UNPUBLISHED_LOSSES, ZONE_FAULTS,
 };
 use crate::programs::Workspace;
 use crate::random::Random;
@@ -55,6 +55,8 @@ pub enum Family {
     Stores,
     /// Every shard has two copies, whole zones fail one at a time, and no step may be lost.
     Zones,
+    /// The store is slow, and hangs or fails on and off for a long time, while clients wait for saves, loads and first values.
+    FlakyStores,
 }
 
 impl std::fmt::Display for Family {
@@ -140,6 +142,7 @@ impl Scenario {
             Family::Training => Self::draw_with_training(random),
             Family::Stores => Self::draw_with_store_faults(random),
             Family::Zones => Self::draw_with_zones(random),
+            Family::FlakyStores => Self::draw_with_flaky_store(random),
         }
     }
 
@@ -181,6 +184,32 @@ impl Scenario {
             (scenario.workspaces[0].clone(), Habits::draw(scenario.storm, None, random));
         scenario.clients.push(Script { workload: KEEP, workspace, run: "keeper".into(), habits });
         scenario
+    }
+
+    /// A call overruns its bound only if the store is unwell for most of half a minute, yet never for long enough at once
+    /// that the leader gives up.
+    fn draw_with_flaky_store(random: &mut Random) -> Self {
+        let is_long = |it: &Self| it.storm >= Duration::from_secs(45);
+        let mut scenario =
+            std::iter::repeat_with(|| Self::draw_plain(0.0, random)).find(is_long).expect("there is no end");
+        if random.chance(0.6) {
+            scenario.clients.iter_mut().for_each(Script::save_often);
+        }
+        for (workload, run) in [(KEEP, "keeper"), (RESTORE, "restorer")] {
+            let (workspace, habits) =
+                (scenario.workspaces[0].clone(), Habits::draw(scenario.storm, None, random));
+            scenario.clients.extend(random.chance(0.5).then(|| Script {
+                workload,
+                workspace,
+                run: run.into(),
+                habits,
+            }));
+        }
+        scenario.faults = FLAKY_STORE.iter().copied().filter(|_| random.chance(0.6)).collect();
+        scenario.pace.store = Duration::from_millis(random.one_of([10, 100, 300]));
+        let (longest_gap_ms, longest_fault_ms) =
+            (random.one_of([4_000, 16_000]), random.one_of([8_000, 32_000]));
+        Self { longest_gap_ms, longest_fault_ms, ..scenario }
     }
 
     fn draw_with_zones(random: &mut Random) -> Self {

@@ -97,6 +97,22 @@ pub const UNPUBLISHED_LOSSES: &[Fault] = &[store::FULL_FOR_LONG, store::SLOW, ma
 pub const STORE_OUTAGES: &[Fault] =
     &[store::HUNG, store::UNMOUNTED, store::ABSENT, store::FULL, store::FORGETFUL, masters::CRASH];
 
+/// Those that make the store unwell, and a few that make shards load from it or take the leader away.
+pub const FLAKY_STORE: &[Fault] = &[
+    store::HUNG,
+    store::HUNG,
+    store::SLOW,
+    store::SLOW,
+    store::FORGETFUL,
+    store::FULL,
+    store::ABSENT,
+    store::UNMOUNTED,
+    tasks::CRASH_PARAMETER,
+    machines::FREEZE,
+    masters::CRASH,
+    masters::LOSE_LOG,
+];
+
 /// Those that destroy parts for good.
 pub const STORE_LOSSES: &[Fault] = &[store::UNSHARED, store::PUT_BACK, store::CORRUPT];
 
