@@ -21,6 +21,8 @@ struct World {
     compile_outcome: Outcome,
     open_refusal: Option<Error>,
     holds_opens: bool,
+    /// While calls wait for the store: when they last got anywhere, if they have.
+    store_progress: Option<Option<Duration>>,
     links: BTreeMap<LinkId, String>,
     /// What leaders have been sent, pings aside.
     seen: Vec<(LinkId, CallId, Request)>,
@@ -43,6 +45,7 @@ impl World {
             compile_outcome: Ok(Reply::Done),
             open_refusal: None,
             holds_opens: false,
+            store_progress: None,
             links: BTreeMap::new(),
             seen: vec![],
             outcomes: BTreeMap::new(),
@@ -72,7 +75,10 @@ impl World {
         }
         let outcome = match &request {
             _ if master != self.leader => Some(Err(Error::NotLeader(Some(self.leader.into())))),
-            Request::Ping => Some(Ok(Reply::Done)),
+            Request::Ping => Some(Ok(match self.store_progress {
+                Some(progress) => Reply::AwaitsStore(progress.map(|at| self.now - at)),
+                None => Reply::Done,
+            })),
             Request::Compile(..) => Some(self.compile_outcome.clone()),
             Request::Open(_) if self.holds_opens => None,
             Request::Open(_) if self.open_refusal.is_some() => self.open_refusal.clone().map(Err),
@@ -230,6 +236,24 @@ fn the_thirty_seconds_include_those_in_which_the_leader_had_not_noticed_the_faul
     assert!(world.outcomes.is_empty());
     world.pass(2);
     assert_eq!(world.outcomes.get(&step), Some(&unknown("x")));
+}
+
+#[test]
+fn a_wait_for_the_store_is_counted_from_its_last_progress() {
+    for (moves_for, ends_after) in [(0, 25), (3, 25), (90, 110)] {
+        let mut world = World::new();
+        let (save, began) = (world.call(Request::Save), world.now);
+        world.store_progress = Some(None);
+        for _ in 0..moves_for {
+            world.pass(1);
+            world.store_progress = Some(Some(world.now));
+        }
+        while world.outcomes.is_empty() {
+            world.pass(1);
+        }
+        assert_eq!((world.now - began).as_secs(), ends_after);
+        assert!(matches!(&world.outcomes[&save], Err(Error::Unconfirmed(why)) if why.contains("store")));
+    }
 }
 
 #[test]

@@ -46,7 +46,7 @@ pub const UNNAMED_RUN: &str = "unnamed-";
 pub enum Request {
     /// Binds the connection to a session. Answered by [`Reply::Opened`].
     Open(Open),
-    /// Answered by [`Reply::Done`] or [`Reply::Troubled`], and only while this master still leads a quorum.
+    /// Answered by [`Reply::Done`], [`Reply::Troubled`] or [`Reply::AwaitsStore`], and only while this master still leads a quorum.
     Ping,
     /// Creates any variables that are new, and plans the step. Answered by [`Reply::Compiled`].
     Compile(CompiledId, Box<Step>, Placer),
@@ -319,6 +319,8 @@ pub enum Reply {
     Status(Status),
     /// The session's workspace has met a fault within the last [`STEADY`].
     Troubled,
+    /// The session has waited for the store within the last [`STEADY`]. It last got anywhere this long ago, if it has.
+    AwaitsStore(Option<Duration>),
     /// How the workspaces are doing.
     VitalsReport(VitalsReport),
     /// A workspace's installed plans.

@@ -34,8 +34,8 @@ const SEARCH_AFTER: Duration = Duration::from_millis(600);
 const PROMPT: Duration = Duration::from_millis(1500);
 /// After this much, plus the time that feeds take to send, a new link to the same master is tried as well.
 const REDIAL_AFTER: Duration = Duration::from_secs(5);
-/// A leader vouches until it notices a fault, which takes it 3 s, or up to 9 s in the largest clusters. So its word
-/// counts as this old, and what patience is left still ends within 30 s of the fault.
+/// A leader reports honest work until it notices a fault, which takes it 3 s, or up to 9 s in the largest clusters. So its
+/// word counts as this old, and what patience is left still ends within 30 s of the fault.
 const UNNOTICED: Duration = Duration::from_secs(5);
 const SLOWEST_BYTES_PER_SECOND: f64 = 10e6;
 
@@ -50,6 +50,8 @@ struct Link {
     /// When the last ping was sent, and whether it is still unanswered.
     pinged_at: Duration,
     pinged: bool,
+    /// Whether the last ping found the calls waiting for the store.
+    awaits_store: bool,
     silent_since: Duration,
 }
 
@@ -65,9 +67,9 @@ pub struct Session {
     search: Search,
     link: Option<Link>,
     calls: Calls,
-    /// When a leader last showed that calls were waiting for honest work. Any other word from it does not
-    /// renew their patience, since one leader after another might each keep them waiting afresh.
-    vouched_at: Duration,
+    /// When, by a leader's word, the calls were last waiting for honest work. No other word from it
+    /// renews their patience, since one leader after another might each keep them waiting afresh.
+    progress_at: Duration,
     /// The latest thing that went wrong, to explain giving up.
     trouble: String,
     /// Why a leader last would not open the session. That explains more than the followers' redirects after it.
@@ -87,7 +89,7 @@ impl Session {
             search: Search::new(masters),
             link: None,
             calls: Calls::new(),
-            vouched_at: Duration::ZERO,
+            progress_at: Duration::ZERO,
             trouble: String::new(),
             refusal: None,
             outputs: VecDeque::new(),
@@ -158,10 +160,16 @@ impl Session {
     /// Lets time pass.
     pub fn tick(&mut self, now: Duration) {
         let Some(oldest) = self.calls.waiting_since() else { return self.search.stop(&mut self.outputs) };
-        let waited = now.saturating_sub(oldest.max(self.vouched_at));
+        let waited = now.saturating_sub(oldest.max(self.progress_at));
         if waited >= self.limits.patience {
-            if self.link.as_ref().is_some_and(|link| link.open && now < link.silent_since + PROMPT) {
-                return self.give_up(format!("the cluster met one fault after another for {waited:.0?}"));
+            if let Some(link) =
+                self.link.as_ref().filter(|link| link.open && now < link.silent_since + PROMPT)
+            {
+                let what = match link.awaits_store {
+                    true => "the checkpoint store made no headway",
+                    false => "the cluster met one fault after another",
+                };
+                return self.give_up(format!("{what} for {waited:.0?}"));
             }
             if let Some(refusal) = &self.refusal {
                 return self.give_up(format!("the session could not be opened in {waited:.0?}: {refusal}"));
@@ -172,8 +180,8 @@ impl Session {
         }
         let Some(link) = &mut self.link else { return self.search.poll(now, None, &mut self.outputs) };
         let silence = now.saturating_sub(link.silent_since);
-        let needs_vouching = now >= oldest + STEADY && now >= link.pinged_at + PING_AFTER;
-        if (silence >= PING_AFTER || needs_vouching) && !std::mem::replace(&mut link.pinged, true) {
+        let needs_news = now >= oldest + STEADY && now >= link.pinged_at + PING_AFTER;
+        if (silence >= PING_AFTER || needs_news) && !std::mem::replace(&mut link.pinged, true) {
             link.pinged_at = now;
             self.outputs.push_back(Output::Send(link.id, PING, Request::Ping));
         }
@@ -201,8 +209,15 @@ impl Session {
             PING => {
                 link.pinged = false;
                 let since = self.calls.waiting_since().unwrap_or(now).max(link.prompt_since);
-                if link.open && outcome == Ok(Reply::Done) && link.pinged_at >= since + STEADY {
-                    self.vouched_at = link.pinged_at - UNNOTICED;
+                link.awaits_store = matches!(outcome, Ok(Reply::AwaitsStore(_)));
+                let age = match outcome {
+                    Ok(Reply::Done) => Some(Duration::ZERO),
+                    Ok(Reply::AwaitsStore(age)) => age,
+                    _ => None,
+                };
+                if let Some(age) = age.filter(|_| link.open && link.pinged_at >= since + STEADY) {
+                    let progress_at = link.pinged_at.saturating_sub(age).saturating_sub(UNNOTICED);
+                    self.progress_at = self.progress_at.max(progress_at);
                 }
             }
             OPEN => {
@@ -282,6 +297,7 @@ impl Session {
             prompt_since: now,
             pinged_at: now,
             pinged: false,
+            awaits_store: false,
             silent_since: now,
         });
         if let Some(Identity { workspace, owner, run, session }) = self.identity.clone() {

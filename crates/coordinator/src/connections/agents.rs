@@ -84,7 +84,7 @@ impl Coordinator {
             }
             Report::Saving(chore, progress) => {
                 if let Some(&id) = self.cx.chores.get(&chore) {
-                    self.visit(id, |workspace, _| workspace.note_save_progress(chore, progress));
+                    self.visit(id, |workspace, cx| workspace.note_save_progress(cx, chore, progress));
                 }
             }
             Report::Chore(chore, outcome) => {

@@ -67,17 +67,12 @@ impl Coordinator {
             (Request::Stranger, _) => {
                 self.cx.out.reply(caller, Ok(Reply::Stranger(client.access.stranger())))
             }
-            (Request::Ping, Binding::Session(id, _))
-                if self
-                    .workspaces
-                    .get(id)
-                    .is_some_and(|workspace| workspace.monitor().is_troubled(self.cx.now)) =>
-            {
-                self.cx.out.reply(caller, Ok(Reply::Troubled))
-            }
-            // A wait for the store is no honest work, and must not renew the client's patience.
             (Request::Ping, _) if self.durability.holds_request(&self.cx, caller.connection) => {
-                self.cx.out.reply(caller, Ok(Reply::Troubled))
+                self.cx.out.reply(caller, Ok(Reply::AwaitsStore(None)))
+            }
+            (Request::Ping, Binding::Session(id, _)) if self.workspaces.contains_key(id) => {
+                let answer = self.workspaces[id].answer_ping(&self.cx, caller.connection);
+                self.cx.out.reply(caller, Ok(answer))
             }
             (Request::Ping, _) => self.cx.out.reply(caller, Ok(Reply::Done)),
             (Request::Status, _) => {

@@ -129,10 +129,14 @@ impl WorkspaceDurability {
             && cx.gate.awaits_witnesses_since(self.id).is_none()
     }
 
-    /// Whether a reply has waited for longer than a healthy store or witness would take.
-    pub fn is_stalled(&self, cx: &Context) -> bool {
-        let since = cx.gate.awaits_store_since(&Awaited::Workspace(self.id));
-        since.is_some_and(|since| cx.now - since >= STORE_RETRY) || self.witnesses.late_since(cx).is_some()
+    /// Whether a reply has waited for longer than a healthy witness would take.
+    pub fn are_witnesses_late(&self, cx: &Context) -> bool {
+        self.witnesses.late_since(cx).is_some()
+    }
+
+    /// Those who wait for a manifest.
+    pub fn callers<'a>(&self, cx: &'a Context) -> impl Iterator<Item = Caller> + use<'a> {
+        cx.gate.callers(&Awaited::Workspace(self.id))
     }
 
     /// Begins a named run if it is new, and says whether the store knows of it. Until then, a lost log or an old disk

@@ -22,10 +22,17 @@ use crate::wait::Wait;
 const RELOAD_AFTER: Duration = Duration::from_secs(1);
 /// For this long after the store has failed a load, any other that gets further shows that it was only swamped.
 const BENEFIT_OF_DOUBT: Duration = Duration::from_secs(5);
+/// This much of the silence before a failure counts as trouble too, so that the leader answers before the client gives up.
+const SILENCE_COUNTED: Duration = Duration::from_secs(4);
 
 impl Shards {
     pub fn is_loading(&self) -> bool {
         !self.states.loads.is_empty()
+    }
+
+    /// Whether any load is under way, or is to be tried again.
+    pub fn has_unfinished_loads(&self) -> bool {
+        self.is_loading() || self.states.stall.is_some()
     }
 
     /// Whether any of a machine's tasks is making or loading a shard.
@@ -43,11 +50,12 @@ impl Shards {
         matches!(self.states.by_copy.get(&(shard, task)), Some(State::Unknown | State::Loading(_)))
     }
 
-    pub fn note_load_progress(&mut self, chore: ChoreId, thousandths: u16) {
+    pub fn note_load_progress(&mut self, chore: ChoreId, thousandths: u16, now: Duration) {
         if let Some(copy) = self.states.loads.get(&chore)
             && let Some(State::Loading(done)) = self.states.by_copy.get_mut(copy)
         {
             (*done, self.states.stall) = (thousandths.min(999), None);
+            self.states.progress_at = now;
         }
         self.successors.iter_mut().for_each(|successors| successors.load_progressed(chore, thousandths));
     }
@@ -160,7 +168,11 @@ impl Shards {
         Err(match error {
             ChoreError::Damaged(_) => Wait::Hopeless(Error::Checkpoint(why)),
             ChoreError::Invalid(_) => Wait::Hopeless(Error::Placement(entry.declaration.variable.blame(why))),
-            ChoreError::Store(_) | ChoreError::Gone | ChoreError::Spent => Wait::Trouble(since, why),
+            ChoreError::Store(_) => Wait::Trouble(
+                self.states.progress_at.clamp(since.saturating_sub(SILENCE_COUNTED), since),
+                why,
+            ),
+            ChoreError::Gone | ChoreError::Spent => Wait::Trouble(since, why),
         })
     }
 
@@ -229,6 +241,9 @@ impl Shards {
         let saved = metadata.base().and_then(|base| base.variables.get(&shard.variable));
         let load = Chore::Load(entry.declaration.recipe(saved, shard.index));
         let chore = self.give_chore(cx, task, (shard, entry.version), |_| load);
+        if !self.has_unfinished_loads() {
+            self.states.progress_at = cx.now;
+        }
         self.states.loads.insert(chore, (shard, task));
         self.states.by_copy.insert((shard, task), State::Loading(0));
     }

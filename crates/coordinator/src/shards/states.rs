@@ -25,6 +25,8 @@ pub(super) struct CopyStates {
     pub(super) loads: BTreeMap<ChoreId, Holding>,
     /// When the store first failed a load and how, unless some load has got further since.
     pub(super) stall: Option<(Duration, ChoreError)>,
+    /// When the loads began, or one last got further.
+    pub(super) progress_at: Duration,
 }
 
 /// What the leader knows of one copy.
@@ -105,7 +107,7 @@ impl CopyStates {
 
     pub fn load_ended(&mut self, copy: Holding, error: Option<ChoreError>, now: Duration) {
         match &error {
-            None => self.stall = None,
+            None => (self.stall, self.progress_at) = (None, now),
             Some(error @ ChoreError::Store(_)) => {
                 if self.stall.is_none() {
                     tracing::warn!(%error, "a load failed, and will go on");

@@ -136,9 +136,6 @@ impl ChoreBatches {
                 Err(why) => watch.note_failure(why, now),
             }
         }
-        if chore_batch.outstanding == 0 {
-            watch.note_idle(now);
-        }
         if watch.may_retry(now) {
             chore_batch.unsent.splice(..0, chore_batch.stalled.drain(..));
         }

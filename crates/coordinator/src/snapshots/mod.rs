@@ -94,10 +94,18 @@ impl Snapshots {
         self.scrubber.request(caller, now);
     }
 
-    /// Reads back more of the checkpoints. Says whether a client is waiting for a store that is failing or silent.
-    pub fn advance_scrub(&mut self, cx: &mut Context, durability: &mut WorkspaceDurability) -> bool {
+    /// Those who wait for a save.
+    pub fn save_callers(&self) -> impl Iterator<Item = Caller> {
+        self.saves.callers()
+    }
+
+    pub fn scrub_callers(&self) -> impl Iterator<Item = Caller> {
+        self.scrubber.callers()
+    }
+
+    /// Reads back more of the checkpoints.
+    pub fn advance_scrub(&mut self, cx: &mut Context, durability: &mut WorkspaceDurability) {
         self.scrubber.advance(cx, durability, self.saved_at);
-        self.scrubber.is_troubled(cx)
     }
 
     pub fn note_save_progress(&mut self, chore: ChoreId, progress: SaveProgress) {

@@ -128,8 +128,14 @@ impl Saves {
         self.queue.iter_mut().for_each(|save| _ = save.cut.follow(variable, old, new));
     }
 
-    pub(super) fn uses_store(&self) -> bool {
-        matches!(self.queue.front(), Some(Save { stage: Stage::Writing(..) | Stage::Checking(..), .. }))
+    /// Forgets the next saves if their clients have hung up. Otherwise clients that give up on a long queue and ask again
+    /// would only make it longer.
+    pub(super) fn skip_orphans(&mut self, is_connected: impl Fn(SessionId, Caller) -> bool) {
+        let is_orphan = |save: &mut Save| {
+            matches!((&save.purpose, &save.stage), (Purpose::Checkpoint, Stage::Waiting))
+                && save.caller.is_some_and(|(session, caller)| !is_connected(session, caller))
+        };
+        while self.queue.pop_front_if(is_orphan).is_some() {}
     }
 
     pub fn awaits_store(&self, call: StoreCallId) -> bool {

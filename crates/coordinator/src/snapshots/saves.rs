@@ -107,8 +107,10 @@ impl Snapshots {
         shards: &mut Shards,
         durability: &mut WorkspaceDurability,
         present: &[Ticket],
+        is_connected: impl Fn(SessionId, Caller) -> bool,
     ) -> Option<WrittenReshard> {
         loop {
+            self.saves.skip_orphans(&is_connected);
             let outcome = match self.write_and_check(cx, shards, durability, present)? {
                 Ok(written) => match self.conclude(cx, durability, &written) {
                     Conclusion::Saved(checkpoint) => Ok(Reply::Saved(checkpoint)),
@@ -150,13 +152,10 @@ impl Snapshots {
         self.saves.queue[0].patience.wait_or_fail(wait, cx)
     }
 
-    /// Gives up on what has waited too long for the store. Says whether the store was holding a save up.
-    pub fn watch_store(&mut self, cx: &mut Context, durability: &mut WorkspaceDurability) -> bool {
-        let is_troubled =
-            self.saves.uses_store() && self.saves.store.is_troubled(cx.metadata(self.id).bytes(), cx.now);
+    /// Gives up on what has waited too long for the store.
+    pub fn watch_store(&mut self, cx: &mut Context, durability: &mut WorkspaceDurability) {
         self.report_store_outage(cx, durability);
         self.forget_idle_full_save(cx);
-        is_troubled
     }
 
     fn pop_first_save(&mut self, cx: &Context, durability: &mut WorkspaceDurability) -> Save {
@@ -288,7 +287,6 @@ impl Snapshots {
                 Stage::Checked(written) => return Some(Ok(written.clone())),
             };
             self.saves.queue[0].stage = next;
-            self.saves.store.note_idle(cx.now);
         }
     }
 

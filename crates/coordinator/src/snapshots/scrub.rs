@@ -116,12 +116,6 @@ impl Scrubber {
         self.due_at = cx.now + unsaved_for.clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
     }
 
-    /// Whether a client waits for a store that is failing or silent.
-    pub fn is_troubled(&self, cx: &Context) -> bool {
-        let awaited = self.pass.as_ref().filter(|pass| !pass.callers.is_empty());
-        awaited.is_some_and(|pass| pass.store.is_troubled(cx.metadata(self.workspace).bytes(), cx.now))
-    }
-
     /// A save shortens a long pause.
     pub fn note_checkpoint(&mut self, now: Duration) {
         if self.pass.is_none() {

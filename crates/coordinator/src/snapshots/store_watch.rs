@@ -6,9 +6,6 @@ use std::time::Duration;
 const PROOF_BYTES: u64 = 1 << 20;
 /// What a request counts for, however small it is.
 const REQUEST_BYTES: u64 = 16 << 10;
-/// A store that is well answers within this long, plus the time that the bytes take at this rate.
-const LONGEST_SILENCE: Duration = Duration::from_secs(3);
-const SLOWEST_BYTES_A_SECOND: u64 = 1 << 20;
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
@@ -17,8 +14,6 @@ pub struct StoreWatch {
     /// When the work began, or last showed that the store is there, and what it has moved since.
     proved_at: Duration,
     unproven_bytes: u64,
-    /// When a request last succeeded, or the work last had no need of the store.
-    heard_at: Duration,
     /// What the store said when it last failed, unless a request has succeeded since.
     failure: Option<String>,
     retry_at: Duration,
@@ -27,14 +22,7 @@ pub struct StoreWatch {
 
 impl StoreWatch {
     pub fn new(now: Duration) -> Self {
-        Self {
-            proved_at: now,
-            unproven_bytes: 0,
-            heard_at: now,
-            failure: None,
-            retry_at: now,
-            pause: FIRST_PAUSE,
-        }
+        Self { proved_at: now, unproven_bytes: 0, failure: None, retry_at: now, pause: FIRST_PAUSE }
     }
 
     pub fn note_success(&mut self, bytes: u64, now: Duration) {
@@ -44,7 +32,6 @@ impl StoreWatch {
             self.unproven_bytes = 0;
         }
         self.failure = None;
-        self.heard_at = now;
         self.pause = FIRST_PAUSE;
     }
 
@@ -54,19 +41,6 @@ impl StoreWatch {
             self.pause = LONGEST_PAUSE.min(2 * self.pause);
         }
         self.failure = Some(why);
-    }
-
-    /// The work is waiting for something else.
-    pub fn note_idle(&mut self, now: Duration) {
-        self.heard_at = now;
-    }
-
-    /// Whether the store is failing, or has been silent for longer than work on so many bytes explains. A request that
-    /// hangs fails only much later, and meanwhile the leader must not tell clients that all is well.
-    pub fn is_troubled(&self, bytes: u64, now: Duration) -> bool {
-        let is_failing = self.failure.is_some() && now - self.proved_at >= LONGEST_SILENCE;
-        is_failing
-            || now - self.heard_at >= LONGEST_SILENCE + Duration::from_secs(bytes / SLOWEST_BYTES_A_SECOND)
     }
 
     /// Whether what has failed may be tried again.

@@ -150,6 +150,11 @@ impl Steps {
         self.sessions.get(&id).map(|session| session.connection)
     }
 
+    /// Each session's connection, and whether any of its steps is running.
+    pub fn connections(&self) -> impl Iterator<Item = (ConnectionId, bool)> {
+        self.sessions.iter().map(|(&id, session)| (session.connection, self.order.running_of(id) > 0))
+    }
+
     pub fn is_open_on(&self, id: SessionId, connection: ConnectionId) -> bool {
         self.connection_of(id) == Some(connection)
     }

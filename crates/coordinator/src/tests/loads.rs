@@ -70,7 +70,8 @@ fn a_load_is_honest_work_again_once_it_gets_further() {
     world.pass(seconds(15));
     fail_a_load(&mut world);
     world.pass(seconds(2));
-    assert_eq!(world.call(&mut client, Request::Ping), Ok(Reply::Done), "one failure is taken for a fault");
+    let answer = world.call(&mut client, Request::Ping);
+    assert_eq!(answer, Ok(Reply::AwaitsStore(None)), "one failure is taken for a fault");
     world.pass(seconds(5));
     assert_eq!(world.call(&mut client, Request::Ping), Ok(Reply::Troubled));
     let (machine, order) = world.loads.as_ref().unwrap()[0].clone();

@@ -17,5 +17,6 @@ mod regressions;
 mod resharding;
 mod sharing;
 mod starvation;
+mod store_waits;
 mod upkeep;
 mod world;

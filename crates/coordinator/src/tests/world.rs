@@ -57,6 +57,8 @@ pub struct World {
     pub agents: Vec<Agent>,
     pub store: BTreeMap<String, Vec<u8>>,
     pub store_is_down: bool,
+    /// It answers none of the leader's calls.
+    pub store_is_hung: bool,
     /// It can be read and fenced, and takes no manifest.
     pub store_is_full: bool,
     /// While the log is stalled, records wait here and leadership is not confirmed.
@@ -134,6 +136,7 @@ impl World {
             agents: (0..3).map(|_| Agent::default()).collect(),
             store: BTreeMap::new(),
             store_is_down: false,
+            store_is_hung: false,
             store_is_full: false,
             stalled: None,
             is_slow_to_confirm: false,
@@ -442,6 +445,7 @@ impl World {
             Effect::Confirm if self.is_slow_to_confirm => {}
             Effect::Confirm => self.inputs.extend(self.stalled.is_none().then_some(Input::Confirmed)),
             Effect::Plan(job) => self.inputs.push_back(Input::Planned(job.run())),
+            Effect::Store(..) if self.store_is_hung => {}
             Effect::Store(id, call) => {
                 let outcome = match call {
                     _ if self.store_is_down => Err("it is down".into()),

@@ -189,10 +189,12 @@ impl Workspace {
 
     pub fn note_load_progress(&mut self, cx: &Context, chore: ChoreId, thousandths: u16) {
         self.plans.first_values_mut().note_progress(chore, cx.now);
-        self.shards.note_load_progress(chore, thousandths);
+        self.shards.note_load_progress(chore, thousandths, cx.now);
+        self.store_waits.note_rows_moved(cx.now);
     }
 
-    pub fn note_save_progress(&mut self, chore: ChoreId, progress: SaveProgress) {
+    pub fn note_save_progress(&mut self, cx: &Context, chore: ChoreId, progress: SaveProgress) {
+        self.store_waits.note_rows_moved(cx.now);
         self.snapshots.note_save_progress(chore, progress);
     }
 
@@ -202,6 +204,7 @@ impl Workspace {
         chore: ChoreId,
         outcome: Result<ChoreOutput, ChoreError>,
     ) {
+        self.store_waits.note_chore(&outcome, self.snapshots.scrub_callers().next().is_some(), cx.now);
         if self.shards.awaits_chore(chore) {
             self.shards.chore_ended(chore, outcome.err(), cx.now);
         } else if self.plans.first_values().awaits_chore(chore) {
@@ -238,6 +241,7 @@ impl Workspace {
         call: StoreCallId,
         outcome: Result<StoreOutput, String>,
     ) {
+        self.store_waits.note_store_answer(&outcome, cx.now);
         if self.plans.first_values().awaits_store(call) {
             self.plans.first_values_mut().on_store_answer(cx, call, outcome);
         } else if self.snapshots.awaits_store(call) {

@@ -4,11 +4,12 @@
 //! Each part owns its state. Whatever one decides that concerns a part above it comes back as a value, and is passed on
 //! here. `inputs` hands out what arrives, and [`Workspace::advance`] then gives each part its turn. `turns` is a step's way
 //! from its queue to its answer, `barriers` are the requests that happen between two commits, and `recovery` ends epochs and
-//! rolls back.
+//! rolls back. `store_waits` tells clients whether a wait is getting anywhere.
 
 mod barriers;
 mod inputs;
 mod recovery;
+mod store_waits;
 mod turns;
 mod usage;
 
@@ -17,6 +18,7 @@ use stepwise_protocol::client::{Error, Reply};
 use stepwise_protocol::control::{Command, NewEpoch};
 use stepwise_protocol::{Epoch, WorkspaceId};
 
+use self::store_waits::StoreWaits;
 use crate::context::Context;
 use crate::durability::{Unrecorded, WorkspaceDurability};
 use crate::monitoring::{Monitor, ReviewTrace};
@@ -35,6 +37,7 @@ pub(super) struct Workspace {
     snapshots: Snapshots,
     shards: Shards,
     monitor: Monitor,
+    store_waits: StoreWaits,
     /// The coordinator asks it directly about sessions, witnesses and replies.
     pub durability: WorkspaceDurability,
     /// What its variables, runs and losses take in the ledger, as of the last tick.
@@ -52,6 +55,7 @@ impl Workspace {
             snapshots: Snapshots::new(cx, id),
             shards: Shards::new(cx, id),
             monitor: Monitor::new(id),
+            store_waits: StoreWaits::default(),
             durability: WorkspaceDurability::new(cx, id),
             metadata_bytes: 0,
             dropped_by: None,
@@ -122,6 +126,7 @@ impl Workspace {
         self.plans.leave_draining_machines(cx, &self.shards, self.budget());
         self.steps.spread_watermark(cx, &self.shards, &self.snapshots);
         self.appoint_witnesses(cx);
+        self.note_store_waits(cx);
     }
 
     fn advance_shards(&mut self, cx: &mut Context) {
@@ -143,19 +148,21 @@ impl Workspace {
         self.snapshots.advance_reads(cx, &mut self.shards);
         while self.snapshots.has_saves()
             && let present = self.steps.pins_of_present(cx)
-            && let Some(reshard) =
-                self.snapshots.advance_saves(cx, &mut self.shards, &mut self.durability, &present)
+            && let Some(reshard) = self.snapshots.advance_saves(
+                cx,
+                &mut self.shards,
+                &mut self.durability,
+                &present,
+                |session, caller| self.steps.is_open_on(session, caller.connection),
+            )
             && let Some(outcome) = self.advance_reshard(cx, reshard)
         {
             self.snapshots.finish_first_save(cx, &mut self.durability, outcome);
         }
         let waits = self.snapshots.take_waits();
         self.note_waits(cx, &waits);
-        let is_save_troubled = self.snapshots.watch_store(cx, &mut self.durability);
-        let is_scrub_troubled = self.snapshots.advance_scrub(cx, &mut self.durability);
-        if is_save_troubled || is_scrub_troubled {
-            self.monitor.note_trouble(cx.now);
-        }
+        self.snapshots.watch_store(cx, &mut self.durability);
+        self.snapshots.advance_scrub(cx, &mut self.durability);
     }
 
     /// Loads the new shards from a reshard's save, and then records both together. Gives its outcome once it has one.
@@ -195,7 +202,7 @@ impl Workspace {
             imports: self.plans.first_values().import_serials().collect(),
         };
         self.durability.advance(cx, self.steps.pending_steps() > 0, unrecorded);
-        if self.durability.is_stalled(cx) {
+        if self.durability.are_witnesses_late(cx) {
             self.monitor.note_trouble(cx.now);
         }
     }

@@ -134,6 +134,12 @@ impl Imports {
         self.jobs.values().map(|job| job.serial)
     }
 
+    /// The size of all the rows of the copies that have not ended.
+    pub fn bytes_under_way(&self) -> u64 {
+        let unfinished = self.jobs.values().filter(|job| job.failure.is_none() && !job.is_done());
+        unfinished.flat_map(|job| &job.ranges).map(RangeCopy::bytes).fold(0, u64::saturating_add)
+    }
+
     pub fn awaits(&self, chore: ChoreId) -> bool {
         self.chores.contains_key(&chore)
     }
@@ -307,6 +313,11 @@ impl Job {
 }
 
 impl RangeCopy {
+    fn bytes(&self) -> u64 {
+        let row_bytes = self.variable.row_shape().iter().product::<usize>() * self.variable.dtype.size();
+        (self.order.rows.len() * row_bytes) as u64
+    }
+
     fn parts(&self) -> Option<&[Part]> {
         if let State::Done { parts, .. } = &self.state { Some(parts) } else { None }
     }
@@ -321,8 +332,7 @@ impl RangeCopy {
 
     /// Takes the least busy task of the same kind that has room for its rows. False if there is none.
     fn move_to_another_task(&mut self, cx: &Context, running: &BTreeMap<TaskId, usize>) -> bool {
-        let row_bytes = self.variable.row_shape().iter().product::<usize>() * self.variable.dtype.size();
-        let bytes = (self.order.rows.len() * row_bytes) as u64;
+        let bytes = self.bytes();
         let kind = cx.ledger.machines[self.task.machine.index()].tasks[usize::from(self.task.index)].kind;
         let mut tasks = cx.cluster().tasks;
         tasks.retain(|task| task.spec.kind == kind && task.used_bytes + bytes <= task.spec.memory_bytes);

@@ -30,6 +30,8 @@ pub struct InlineValues {
 /// Written a part at a time.
 #[derive(Debug, Default)]
 struct Writing {
+    /// The size of the whole value.
+    bytes: u64,
     parts: Vec<Part>,
     /// The path of the part that is on its way.
     next_path: Option<String>,
@@ -50,6 +52,10 @@ impl InlineValues {
             Ok(StoreOutput::Written(part)) => writing.parts.push(part),
             _ => writing.failed_at = Some(now),
         }
+    }
+
+    pub fn bytes_under_way(&self) -> u64 {
+        self.values.values().filter(|writing| writing.next_path.is_some()).map(|writing| writing.bytes).sum()
     }
 
     /// What a variable may yet be created from.
@@ -77,6 +83,7 @@ impl InlineValues {
         value: &Tensor,
     ) -> Result<Vec<Part>, Wait> {
         let writing = self.values.entry(key).or_default();
+        writing.bytes = value.bytes().len() as u64;
         let start = writing.parts.last().map_or(0, |part| part.span.end);
         if start >= value.rows() {
             return Ok(writing.parts.clone());

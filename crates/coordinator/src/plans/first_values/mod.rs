@@ -173,6 +173,13 @@ impl FirstValues {
         self.uploads.end_all(cx, self.id)
     }
 
+    /// The size of the values that are being written.
+    pub fn bytes_under_way(&self) -> u64 {
+        [self.inline.bytes_under_way(), self.uploads.bytes_under_way(), self.imports.bytes_under_way()]
+            .into_iter()
+            .fold(0, u64::saturating_add)
+    }
+
     pub fn inline_paths(&self) -> impl Iterator<Item = &String> {
         self.inline.paths()
     }

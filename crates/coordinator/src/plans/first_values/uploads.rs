@@ -99,6 +99,11 @@ impl Uploads {
         Ok(())
     }
 
+    /// What the pieces cost that the leader itself is writing.
+    pub fn bytes_under_way(&self) -> u64 {
+        self.relayed.values().map(|&(.., cost)| cost).sum()
+    }
+
     pub fn awaits(&self, call: StoreCallId) -> bool {
         self.relayed.contains_key(&call)
     }

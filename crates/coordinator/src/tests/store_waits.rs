@@ -1,0 +1,119 @@
+//! What a client that waits for the store is told when it asks whether to go on waiting.
+
+use std::time::Duration;
+
+use stepwise_program::Placer;
+use stepwise_protocol::client::{CompiledId, Reply, Request, STEADY, SaveProgress};
+use stepwise_protocol::control::{ChoreError, Report};
+use stepwise_tensor::Tensor;
+
+use super::old_disks::busy;
+use super::world::{Client, PARAMETER, World, adding, seconds};
+use crate::Input;
+
+const NO_PROGRESS: Reply = Reply::AwaitsStore(None);
+
+fn ping_after(world: &mut World, client: &mut Client, time: Duration) -> Reply {
+    world.pass(time);
+    world.call(client, Request::Ping).unwrap()
+}
+
+/// A busy world, long after any fault, whose workspace also has a variable of so many rows.
+fn with_rows(rows: usize) -> (World, Client) {
+    let (mut world, mut client) = busy();
+    let step = Box::new(adding("table", Tensor::scalar(0i64), rows));
+    world.call(&mut client, Request::Compile(CompiledId(1), step, Placer::Cost)).unwrap();
+    assert_eq!(ping_after(&mut world, &mut client, 2 * STEADY), Reply::Done);
+    (world, client)
+}
+
+#[test]
+fn no_wait_for_a_silent_store_passes_for_honest_work() {
+    let first_value = Tensor::from_slice(&[10_000], &[1i64; 10_000]).unwrap();
+    let compile = Request::Compile(CompiledId(2), Box::new(adding("new", first_value, 10_000)), Placer::Cost);
+    for request in [Request::Save, Request::SaveFull, Request::Scrub, Request::Share(Vec::new()), compile] {
+        let (mut world, mut client) = with_rows(4);
+        world.store_is_hung = true;
+        let call = world.send(&mut client, request.clone());
+        assert_eq!(ping_after(&mut world, &mut client, seconds(11)), NO_PROGRESS, "{request:?}");
+        assert_eq!(world.reply(&client, call), None);
+    }
+}
+
+#[test]
+fn nor_does_a_wait_for_a_load_or_the_moments_after_it() {
+    let (mut world, mut client) = with_rows(4);
+    world.loads = Some(Vec::new());
+    world.restart_task(PARAMETER);
+    world.send(&mut client, Request::Pin);
+    assert_eq!(ping_after(&mut world, &mut client, seconds(14)), NO_PROGRESS);
+    world.release_loads();
+    assert_eq!(ping_after(&mut world, &mut client, STEADY / 2), NO_PROGRESS);
+    assert_eq!(ping_after(&mut world, &mut client, STEADY), Reply::Done);
+}
+
+#[test]
+fn a_large_save_may_be_silent_until_a_request_fails_and_then_only_progress_counts() {
+    let (mut world, mut client) = with_rows(1 << 20);
+    world.saves = Some(Vec::new());
+    world.send(&mut client, Request::Save);
+    assert_eq!(ping_after(&mut world, &mut client, seconds(60)), Reply::AwaitsStore(Some(seconds(10))));
+
+    let (machine, order) = world.saves.as_mut().unwrap().remove(0);
+    let progress = SaveProgress { written_bytes: 1 << 20, left_bytes: 1 << 20 };
+    world.report(machine, Report::Saving(order.id, progress));
+    assert_eq!(ping_after(&mut world, &mut client, seconds(2)), Reply::AwaitsStore(Some(seconds(2))));
+    world.report(machine, Report::Chore(order.id, Err(ChoreError::Store("it is silent".into()))));
+    assert_eq!(ping_after(&mut world, &mut client, seconds(9)), Reply::AwaitsStore(Some(seconds(11))));
+}
+
+#[test]
+fn brief_waits_are_ordinary_work_however_many_there_are() {
+    let (mut world, mut client) = with_rows(4);
+    for round in 0..10 {
+        world.run(&mut client, &format!("step {round}")).unwrap();
+        world.saves = Some(Vec::new());
+        world.send(&mut client, Request::Save);
+        assert_eq!(ping_after(&mut world, &mut client, seconds(2)), Reply::Done);
+        world.release_saves();
+    }
+}
+
+#[test]
+fn a_step_behind_a_drop_that_a_save_holds_up_waits_for_the_store() {
+    let (mut world, mut client) = with_rows(4);
+    let mut other = world.client("other");
+    world.saves = Some(Vec::new());
+    world.send(&mut other, Request::Save);
+    world.send(&mut client, Request::DropVariable("table".into()));
+    let call = world.submit(&mut client, "c");
+    assert_eq!(ping_after(&mut world, &mut client, seconds(11)), NO_PROGRESS);
+    assert_eq!(world.reply(&client, call), None);
+}
+
+#[test]
+fn a_long_step_is_honest_work_while_another_session_waits_for_the_store() {
+    let (mut world, mut client) = with_rows(4);
+    let mut other = world.client("other");
+    world.take_launches();
+    world.submit(&mut client, "long");
+    world.store_is_down = true;
+    world.send(&mut other, Request::Save);
+    assert_eq!(ping_after(&mut world, &mut other, seconds(11)), NO_PROGRESS);
+    assert_eq!(ping_after(&mut world, &mut client, seconds(60)), Reply::Done);
+}
+
+#[test]
+fn a_save_that_has_not_begun_goes_with_its_client() {
+    let (mut world, mut client) = busy();
+    let mut other = world.client("other");
+    world.saves = Some(Vec::new());
+    let first = world.send(&mut client, Request::Save);
+    world.run(&mut other, "c").unwrap();
+    world.send(&mut other, Request::Save);
+    world.input(Input::Disconnected(other.connection));
+    world.release_saves();
+    let Ok(Reply::Saved(saved)) = world.wait(&client, first) else { panic!("the first save failed") };
+    let Ok(Reply::Checkpoints(kept)) = world.call(&mut client, Request::Checkpoints) else { panic!() };
+    assert_eq!(kept.last(), Some(&saved));
+}

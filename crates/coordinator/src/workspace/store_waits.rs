@@ -1,0 +1,128 @@
+//! Says when a client that waits for the store last got anywhere.
+//!
+//! A wait for workers is honest work until the leader notices a fault, because machines are pinged. Nothing watches the
+//! store in that way, so here the burden of proof is reversed: the wait renews a client's patience only by progress, and
+//! only from when that happened. A store that hangs, or fails now and then, needs no rule of its own.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use stepwise_protocol::client::{CallId, Reply, Request, STEADY};
+use stepwise_protocol::control::{ChoreError, ChoreOutput};
+
+use super::Workspace;
+use crate::context::Context;
+use crate::io::{ConnectionId, StoreOutput};
+
+/// A wait that is shorter than this is part of ordinary work.
+const BRIEF: Duration = Duration::from_secs(3);
+/// A store that is well moves less than this within a brief wait, so a longer one is no work, however many requests succeed.
+const BULK_BYTES: u64 = 1 << 20;
+/// A large request reports nothing until it ends, but its driver fails it after 15 s without a sign of life. So one that has
+/// not failed showed life this long ago, once the client has added its own 5 s.
+const UNREPORTED: Duration = Duration::from_secs(10);
+/// That holds only if no request has failed for this long, since the next try begins a silence of its own.
+const FAILURE_MEMORY: Duration = Duration::from_secs(30);
+
+/// A connection and its call that waits, if the leader knows which that is.
+type StoreWait = (ConnectionId, Option<CallId>);
+
+/// One workspace's clients that wait for the store.
+#[derive(Debug, Default)]
+pub(super) struct StoreWaits {
+    /// When each wait that is going on began.
+    waits: BTreeMap<StoreWait, Duration>,
+    /// When each connection last had a wait that was not brief. That is remembered for a while, so that a pause between two
+    /// is not taken for steady work.
+    delayed_at: BTreeMap<ConnectionId, Duration>,
+    /// When some rows last went to the store or came from it, and when a request last failed.
+    moved_at: Option<Duration>,
+    failed_at: Option<Duration>,
+}
+
+impl StoreWaits {
+    /// Takes all the waits that are going on now.
+    fn note_waits(&mut self, waits: impl Iterator<Item = StoreWait>, now: Duration) {
+        self.waits = waits.map(|wait| (wait, self.waits.get(&wait).copied().unwrap_or(now))).collect();
+        self.delayed_at.retain(|_, at| now - *at < STEADY);
+        let long = self.waits.iter().filter(|(_, since)| now - **since >= BRIEF);
+        self.delayed_at.extend(long.map(|(&(connection, _), _)| (connection, now)));
+    }
+
+    pub fn note_rows_moved(&mut self, now: Duration) {
+        self.moved_at = Some(now);
+    }
+
+    /// Reading parts back in the background gets no client anywhere.
+    pub fn note_chore(
+        &mut self,
+        outcome: &Result<ChoreOutput, ChoreError>,
+        is_scrub_awaited: bool,
+        now: Duration,
+    ) {
+        match outcome {
+            Ok(ChoreOutput::Saved { .. } | ChoreOutput::Imported { .. } | ChoreOutput::Loaded) => {
+                self.note_rows_moved(now)
+            }
+            Ok(ChoreOutput::Verified) if is_scrub_awaited => self.note_rows_moved(now),
+            Err(ChoreError::Store(_)) => self.failed_at = Some(now),
+            _ => {}
+        }
+    }
+
+    pub fn note_store_answer(&mut self, outcome: &Result<StoreOutput, String>, now: Duration) {
+        match outcome {
+            Ok(StoreOutput::Written(_)) => self.note_rows_moved(now),
+            Ok(_) => {}
+            Err(_) => self.failed_at = Some(now),
+        }
+    }
+
+    /// How long ago the work last got anywhere, if it has. It is on at most so many `bytes`.
+    ///
+    /// Rule: a wait for the store renews a client's patience only from its last progress.
+    fn progress_age(&self, bytes: u64, now: Duration) -> Option<Duration> {
+        let age = |at: Option<Duration>| at.map(|at| now - at);
+        let is_well = age(self.failed_at).is_none_or(|age| age >= FAILURE_MEMORY);
+        [age(self.moved_at), is_well.then_some(UNREPORTED)]
+            .into_iter()
+            .flatten()
+            .min()
+            .filter(|_| bytes >= BULK_BYTES)
+    }
+}
+
+impl Workspace {
+    /// Tells a client whether its calls are waiting for honest work.
+    pub fn answer_ping(&self, cx: &Context, connection: ConnectionId) -> Reply {
+        if self.monitor.is_troubled(cx.now) {
+            Reply::Troubled
+        } else if self.store_waits.delayed_at.contains_key(&connection) {
+            let incoming = self.plans.first_values().bytes_under_way();
+            let bytes = cx.metadata(self.id).bytes().saturating_add(incoming);
+            Reply::AwaitsStore(self.store_waits.progress_age(bytes, cx.now))
+        } else {
+            Reply::Done
+        }
+    }
+
+    /// A session with no running step may be waiting for shards to load or first values to be written. Any session may be
+    /// waiting behind a drop that saves hold up.
+    pub(super) fn note_store_waits(&mut self, cx: &Context) {
+        let is_preparing =
+            self.shards.has_unfinished_loads() || self.plans.first_values().bytes_under_way() > 0;
+        let is_drop_held = self.snapshots.save_callers().next().is_some()
+            && self.steps.is_barrier_waiting(|request| matches!(request, Request::DropVariable(_)));
+        let sessions = (is_drop_held || is_preparing).then(|| self.steps.connections()).into_iter().flatten();
+        let held = sessions
+            .filter(|&(_, is_running)| is_drop_held || !is_running)
+            .map(|(connection, _)| (connection, None));
+        let callers = self
+            .snapshots
+            .save_callers()
+            .chain(self.snapshots.scrub_callers())
+            .chain(self.durability.callers(cx));
+        let own = callers.map(|caller| (caller.connection, Some(caller.call)));
+        self.store_waits.note_waits(own.chain(held), cx.now);
+    }
+}
