@@ -10,7 +10,7 @@ Each part of the round had passed a few thousand seeds by itself. The merged cod
 |---|---|---|---|
 | 24,000 | 1 | A save waited behind other sessions' saves | The judge was wrong, and [was changed](judging-the-time-bound.md) |
 | 130,000 | 3 | A task kept a paused save for ever | Mended, as below |
-| 511,200, on `db93f33` | **8** | The time bound | **Not mended** |
+| 511,200, on `db93f33` | **8** | The time bound | Mended [afterwards](waiting-for-the-store.md) |
 
 The last run had 31.8 million steps, 5.0 million faults and 768,556 rollbacks. Every committed step was replayed, and none of its failures is a wrong
 answer, a lost save or a step applied twice.
@@ -19,7 +19,7 @@ answer, a lost save or a step applied twice.
 meanwhile, the next leader finished the save from the other copy, and the first task held its buffers until another epoch began. A task now drops paused
 saves when a watermark shows that no save is under way. The three seeds ran the same steps and faults before and after, and now pass.
 
-**The eight that still fail.** Run one with `./run simulate --family FAMILY --trace SEED`.
+**The eight that still failed.** [A later entry](waiting-for-the-store.md) overtakes this part. Run one with `./run simulate --family FAMILY --trace SEED`.
 
 | Family | Seed | Call | Waited |
 |---|---|---|---|

@@ -208,3 +208,9 @@ fn no_step_is_lost_with_a_whole_zone() {
         assert!(summary.probes.count(probe) > 0, "no seed reached {probe:?}");
     }
 }
+
+#[test]
+fn calls_end_in_time_while_the_store_is_unwell_on_and_off() {
+    let summary = kept_promises(FlakyStores.cases(0..100));
+    assert!(summary.faults > 1_000 && summary.longest_wait.as_secs() >= 25, "{summary:?}");
+}
