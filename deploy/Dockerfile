@@ -1,4 +1,4 @@
-# This image has never been built. From the repository's root:
+# scripts/check-deployment tests these steps, but Docker itself has never built them. From the repository's root:
 #   docker build -f deploy/Dockerfile -t stepwise .
 
 FROM rust:1.95-bookworm AS build

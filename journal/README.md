@@ -86,7 +86,8 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Checking the round](checking-the-round.md)
 - [Checks that could not fail](checks-that-could-not-fail.md)
 - [Replaying a run on 1.2 TB in one process](replaying-terabytes.md)
-- [Chaos](chaos.md)
+- [Chaos](chaos.md), and [one harness for every judge](one-harness.md)
+- [Rehearsing upgrades, the image and the units](rehearsing-a-release.md)
 - [A failure that did not come back](a-failure-unseen.md)
 - [The first independent check](independent-check.md), and [the second](lossless-check.md)
 - [An independent check of owners, sparse steps, layered saves and warm starts](mixed-check.md)

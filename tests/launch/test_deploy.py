@@ -1,4 +1,4 @@
-"""The files in deploy/. The manifests and units are only checked: nothing here starts them."""
+"""The files in deploy/. They are only checked here, and scripts/check-deployment starts the units."""
 
 import shlex
 import subprocess
