@@ -81,6 +81,55 @@ def test_a_dense_optimizer_keeps_its_state_and_its_gradient_on_the_shards(cluste
     )
 
 
+def along_the_shards(v):
+    """Operations along the sharded axis that are not reductions, and need no table in one place either."""
+    scores = v[:, :2].T * 3
+    return [
+        *(sw.nn.softmax(v, axis=0), sw.nn.log_softmax(v, axis=0), sw.cumsum(v, axis=0)),
+        *(sw.nn.softmax(scores).T, sw.cumsum(scores, axis=1).T, sw.cumsum((v > 0).astype("int32"), axis=0)),
+        sw.segment_sum(v, v.argmax(axis=1), v.shape[1]),
+        sw.segment_sum(v, (v > 0).astype("int32"), 2),
+    ]
+
+
+@pytest.mark.parametrize("shards", [2, 7, 40])
+def test_softmax_and_running_sums_along_the_shards_have_the_serial_bits(cluster, shards):
+    g = sw.Graph()
+    v, u = tables(g, (ROWS, WIDTH), (shards, shards))
+    (reversed_sums,) = sw.grad((sw.cumsum(v, axis=0) * u).sum(), [v])
+    assert_equal_to_serial(cluster, f"along-{shards}", [*along_the_shards(v), reversed_sums], v.add(u), {})
+
+
+@pytest.mark.parametrize("position", [0, 1, 2, 6])
+def test_nor_need_their_table_fit_in_a_task(cluster, position):
+    g = sw.Graph()
+    v = g.variable("v", (1 << 18, 64), init=sw.init.normal(seed=1), shards=8)
+    fetch = along_the_shards(v)[position].sum(axis=0)
+    with cluster.session(f"along-large-{position}") as session:
+        step = session.compile(fetch)
+        along = {"softmax", "log_softmax", "cumsum", "segment_sum"}
+        (tasks,) = [it["tasks"] for it in step.placement()["operations"] if it["operation"] in along]
+        assert tasks == step.placement()["variables"]["v"]
+    assert_equal_to_serial(cluster, f"along-large-{position}", [fetch], [], {})
+
+
+@pytest.mark.parametrize(("edges", "shards"), [(999, (3, 1)), (999, (7, 5)), (1 << 21, (8, 4))])
+def test_ids_in_a_sharded_variable_look_up_and_scatter_from_their_shards(cluster, edges, shards):
+    g, pages, (edge_shards, page_shards) = sw.Graph(), 1000, shards
+    ends = g.variable("ends", (edges, 2), init=sw.init.uniform(0, pages - 1, seed=1), shards=edge_shards)
+    source, target = (ends[:, side].astype("int32") for side in (0, 1))
+    # The rows of the largest case take 64 MiB, which no task has room for.
+    rank, last = (
+        g.variable(name, (pages, 8), init=sw.init.uniform(0, 1, seed=2), shards=page_shards)
+        for name in ("rank", "last")
+    )
+    visits = g.variable("visits", (pages,), "int64", shards=page_shards)
+    updates = [rank.scatter_add(target, rank[source] * (pages / edges)), visits.scatter_add(source, 1)]
+    if edges < 1000:
+        updates.append(last.scatter_assign(target, last[source]))
+    assert_equal_to_serial(cluster, f"ranks-{edge_shards}", [rank, last, visits], updates, {})
+
+
 def test_an_id_out_of_range_fails_the_step(cluster):
     g = sw.Graph()
     v = g.variable("v", (ROWS, WIDTH), shards=3)

@@ -2,8 +2,6 @@
 
 use std::ops::Range;
 
-use stepwise_program::MachineId;
-
 use crate::Costs;
 
 /// How a tensor spreads to many machines, or is summed from them.
@@ -72,16 +70,16 @@ impl Fan {
     }
 }
 
-/// Divides replicas into the largest aligned subtrees that each lie on one machine.
-pub(crate) fn local_subtrees(machines: &[MachineId]) -> Vec<Range<usize>> {
+/// Divides replicas into the largest aligned subtrees that each lie in one place, given the machine or the task of each.
+pub(crate) fn local_subtrees(places: &[impl PartialEq]) -> Vec<Range<usize>> {
     let mut subtrees = Vec::new();
     let mut start = 0;
-    for run in machines.chunk_by(|a, b| a == b) {
+    for run in places.chunk_by(|a, b| a == b) {
         let end = start + run.len();
         while start < end {
             let mut span =
-                if start == 0 { machines.len().next_power_of_two() } else { 1 << start.trailing_zeros() };
-            while (start + span).min(machines.len()) > end {
+                if start == 0 { places.len().next_power_of_two() } else { 1 << start.trailing_zeros() };
+            while (start + span).min(places.len()) > end {
                 span /= 2;
             }
             subtrees.push(start..(start + span).min(end));
@@ -116,6 +114,8 @@ pub(crate) fn even_parts<T>(items: &[T], parts: usize) -> impl Iterator<Item = &
 
 #[cfg(test)]
 mod tests {
+    use stepwise_program::MachineId;
+
     use super::*;
 
     #[test]

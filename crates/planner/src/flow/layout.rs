@@ -39,6 +39,13 @@ impl Flow<'_> {
             _ if node.replicas.is_some() => Layout::Replicated,
             Op::Read(variable) => self.layout_of_read(variable),
             Op::SumRows { .. } => Layout::ByShard(id),
+            // Each shard of the ids looks up its own, as a replica would.
+            Op::Lookup(_)
+                if let layout @ Layout::Sharded { .. } = self.layout(node.inputs[0].node)
+                    && node.constraint == Default::default() =>
+            {
+                layout
+            }
             Op::Lookup(variable) => {
                 self.shard_key(node.inputs[0], variable).map_or(Layout::Single, Layout::ByShard)
             }

@@ -5,18 +5,22 @@
 //! that are made from little, such as broadcasts and random numbers, so that each shard makes its own piece of them.
 
 use stepwise_graph::ops::{InputAxes, ShardedAxis};
-use stepwise_graph::{NodeId, Op, TensorType, UpdateKind, Value, VariableRef};
+use stepwise_graph::{NodeId, Op, Pure, TensorType, UpdateKind, Value, VariableRef};
 
 use super::{Flow, Layout};
 
 /// How far back to look for the small tensors from which a large one is made.
 const LONGEST_DERIVATION: usize = 8;
+/// A scatter that is dealt out on shards has a share from each of them for each shard that it writes. It may have this many.
+const MOST_DEALT_SHARES: u64 = 1 << 14;
 
 /// How an operation runs on a variable's shards. If its layout is [`Layout::Single`], the shards' parts are merged.
 #[derive(Clone, Debug)]
 pub(crate) struct Distribution {
     pub variable: VariableRef,
     pub input_axes: InputAxes,
+    /// Whether it works along the divided axis in several rounds, so that each shard needs results from the others.
+    pub is_along_axis: bool,
 }
 
 impl Flow<'_> {
@@ -69,7 +73,11 @@ impl Flow<'_> {
             let pays = self.bytes(id.into()) <= bytes / 2;
             (pays && self.can_divide_inputs(id, variable, &axes)).then_some((Layout::Single, axes))
         };
-        let Some((layout, input_axes)) = local.or_else(merged) else { return };
+        let in_one_round = local.or_else(merged);
+        let is_along_axis = in_one_round.is_none();
+        let Some((layout, input_axes)) = in_one_round.or_else(|| self.along_axis(id, variable, axis)) else {
+            return;
+        };
         // Otherwise it is cheaper to bring the shards to the other inputs.
         let is_affordable = |(&input, &axis): (&Value, &Option<usize>)| {
             self.bytes(input) <= bytes
@@ -77,8 +85,41 @@ impl Flow<'_> {
         };
         if node.inputs.iter().zip(&input_axes).all(is_affordable) {
             self.layouts[id.index()] = layout;
-            self.distributions.insert(id, Distribution { variable, input_axes });
+            self.distributions.insert(id, Distribution { variable, input_axes, is_along_axis });
         }
+    }
+
+    /// The layout and the divided axes of an operation that can work along the divided axis of its inputs.
+    fn along_axis(&self, id: NodeId, variable: VariableRef, axis: usize) -> Option<(Layout, InputAxes)> {
+        let (node, shards) = (self.node(id), u64::from(self.graph.variable(variable).sharding().shards));
+        let divided_if =
+            |own: usize| (own == axis).then(|| (Layout::Sharded { variable, axis }, vec![Some(axis)]));
+        match &node.op {
+            Op::Pure(Pure::Softmax(op)) => divided_if(op.axis),
+            Op::Pure(Pure::LogSoftmax(op)) => divided_if(op.axis),
+            Op::Pure(Pure::Cumsum(op)) => divided_if(op.axis),
+            Op::Pure(Pure::SegmentSum(op)) if axis == 0 && op.segments.is_some() && self.is_static(id) => {
+                // The sums pass through every shard, which must cost less than bringing their terms together.
+                let (passed, axes) = (self.bytes(id.into()) * shards, vec![Some(0); 2]);
+                let pays = (1..node.inputs.iter().map(|&input| self.bytes(input)).sum()).contains(&passed);
+                (pays && self.can_divide_inputs(id, variable, &axes)).then_some((Layout::Single, axes))
+            }
+            _ => None,
+        }
+    }
+
+    /// The variable on whose shards a scatter's ids and values can be dealt out, if either is divided among them.
+    pub fn dealing_variable(&self, id: NodeId) -> Option<VariableRef> {
+        let Op::Update(target, UpdateKind::ScatterAssign | UpdateKind::ScatterAdd) = self.node(id).op else {
+            return None;
+        };
+        let variable = self.node(id).inputs.iter().find_map(|input| match self.layout(input.node) {
+            Layout::Sharded { variable, axis: 0 } => Some(variable),
+            _ => None,
+        })?;
+        let shards = |variable| u64::from(self.graph.variable(variable).sharding().shards);
+        let is_affordable = shards(variable) * shards(target) <= MOST_DEALT_SHARES;
+        (is_affordable && self.can_divide_inputs(id, variable, &vec![Some(0); 2])).then_some(variable)
     }
 
     /// Has each shard make its own piece of the tensors that are made from little and only wanted in pieces.
@@ -101,7 +142,7 @@ impl Flow<'_> {
             {
                 let input_axes = self.axes_for_output(id, variable, axis).expect("it can be made in pieces");
                 self.layouts[id.index()] = Layout::Sharded { variable, axis };
-                self.distributions.insert(id, Distribution { variable, input_axes });
+                self.distributions.insert(id, Distribution { variable, input_axes, is_along_axis: false });
             }
         }
     }
@@ -112,7 +153,10 @@ impl Flow<'_> {
         if let Op::Update(variable, UpdateKind::Assign | UpdateKind::Add) = node.op {
             return (self.layout_of_read(variable) != Layout::Single).then_some((variable, 0));
         }
-        let Distribution { variable, input_axes } = self.distribution(reader)?;
+        if let Some(variable) = self.dealing_variable(reader) {
+            return Some((variable, 0));
+        }
+        let Distribution { variable, input_axes, .. } = self.distribution(reader)?;
         Some((*variable, input_axes[node.inputs.iter().position(|input| input.node == id)?]?))
     }
 

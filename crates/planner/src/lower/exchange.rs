@@ -12,6 +12,7 @@ use stepwise_program::{Action, Homes, MachineId, Place, Routing};
 use super::Lowering;
 use crate::Costs;
 use crate::fan::{aligned_groups, even_parts, local_subtrees};
+use crate::flow::Layout;
 use crate::net::{Dispatch, Size, WireId, Wires};
 
 pub(super) const ID_BYTES: u64 = 8;
@@ -20,8 +21,17 @@ pub(super) const DISTINCT_SHARE: f64 = 0.65;
 /// Beyond this there are relays whatever a hop costs, so that no machine's connections grow with the cluster.
 pub(super) const MOST_PEERS: usize = 128;
 
-/// The exchanges built so far, by their ids, the ids' replicas, and the shards at the other end.
-pub(super) type Exchanges = FxHashMap<(Value, Option<u32>, Sharding, Homes), Rc<Exchange>>;
+/// The exchanges built so far, by their ids, who has those, and the shards at the other end.
+pub(super) type Exchanges = FxHashMap<(Value, Sources, Sharding, Homes), Rc<Exchange>>;
+
+/// Who has the ids of an exchange.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Sources {
+    One,
+    Replicas(u32),
+    /// Each of a variable's shards has a piece of them.
+    Shards(VariableRef),
+}
 
 /// The ids of one replica, or of one aligned subtree of replicas, on their way to some shards.
 #[derive(Clone, Copy)]
@@ -107,11 +117,22 @@ impl Lowering<'_> {
         }
     }
 
-    /// An input of the current node in each replica, taking an unreplicated node as one replica.
+    fn sources(&self) -> Sources {
+        match (self.flow.width(self.node), self.flow.layout(self.node)) {
+            (Some(replicas), _) => Sources::Replicas(replicas),
+            (None, Layout::Sharded { variable, .. }) => Sources::Shards(variable),
+            (None, _) => Sources::One,
+        }
+    }
+
+    /// An input of the current node in each of its sources.
     fn exchanged(&mut self, value: Value) -> Vec<WireId> {
-        match self.flow.width(self.node) {
-            Some(_) => self.in_replicas(value),
-            None => vec![self.whole(value, self.site())],
+        match self.sources() {
+            Sources::One => vec![self.whole(value, self.site())],
+            Sources::Replicas(_) => self.in_replicas(value),
+            Sources::Shards(variable) => {
+                (0..self.homes(variable).len()).map(|shard| self.piece(value, shard)).collect()
+            }
         }
     }
 
@@ -119,13 +140,24 @@ impl Lowering<'_> {
     fn exchange(&mut self, variable: VariableRef) -> Rc<Exchange> {
         let (ids, homes) = (self.input(0), &self.placement.homes[variable.index()]);
         let sharding = self.flow.graph.variables()[variable.index()].sharding();
-        let key = (ids, self.flow.width(self.node), sharding, homes.clone());
+        let key = (ids, self.sources(), sharding, homes.clone());
         if let Some(exchange) = self.exchanges.get(&key) {
             return exchange.clone();
         }
+        let tasks = match self.sources() {
+            Sources::One => None,
+            Sources::Replicas(_) => Some(self.spread()),
+            Sources::Shards(holder) => Some(self.placement.homes[holder.index()][..].into()),
+        };
         let mut builder = Builder::new(self, variable);
-        builder.start_from_replicas(None);
-        let exchange = Rc::new(builder.end_at_shards());
+        let sources = builder.sources();
+        let exchange = Rc::new(match tasks {
+            Some(tasks) if builder.suits_tasks(&sources, &tasks) => builder.route_on_tasks(&sources, &tasks),
+            _ => {
+                builder.start_from(sources, None);
+                builder.end_at_shards()
+            }
+        });
         self.exchanges.insert(key, exchange.clone());
         exchange
     }
@@ -154,8 +186,9 @@ pub(super) struct Builder<'l, 'a> {
     pub holdings: Rc<[Holding]>,
     /// For the lanes that are made next.
     pub dispatch: Dispatch,
+    pub variable: VariableRef,
+    pub row_bytes: u64,
     sharding: Sharding,
-    row_bytes: u64,
     exchange: Exchange,
     /// The lanes that have reached each machine that holds shards.
     arrived: BTreeMap<MachineId, Vec<Lane>>,
@@ -166,6 +199,7 @@ impl<'l, 'a> Builder<'l, 'a> {
         Self {
             holdings: lowering.holdings(variable).into(),
             dispatch: Dispatch::Early,
+            variable,
             sharding: lowering.flow.graph.variable(variable).sharding(),
             row_bytes: lowering.row_bytes(variable),
             exchange: Exchange::default(),
@@ -183,13 +217,19 @@ impl<'l, 'a> Builder<'l, 'a> {
         Lane { index, first_replica: index as u32, ids, count, dispatch: Dispatch::Early }
     }
 
-    /// Routes the current node's ids. The first level is on the replicas' own machines, so that no duplicate leaves one.
-    /// It has a junction for each of `subtrees`, which by default follow the machines that the ids are made on.
-    pub fn start_from_replicas(&mut self, subtrees: Option<&[Range<usize>]>) {
+    /// Adds a source for the current node's ids in each replica, or on each shard that has a piece of them.
+    pub fn sources(&mut self) -> Vec<Lane> {
         let (flow, ids) = (self.lowering.flow, self.lowering.input(0));
         let count = flow.bytes(ids) / flow.type_of(ids).dtype.size() as u64;
-        let replicas: Vec<Lane> =
-            self.lowering.exchanged(ids).into_iter().map(|ids| self.source(ids, count)).collect();
+        let wires = self.lowering.exchanged(ids);
+        let is_divided = matches!(self.lowering.sources(), Sources::Shards(_));
+        let count = if is_divided { count.div_ceil(wires.len() as u64) } else { count };
+        wires.into_iter().map(|ids| self.source(ids, count)).collect()
+    }
+
+    /// Routes the replicas' ids. The first level is on their own machines, so that no duplicate leaves one.
+    /// It has a junction for each of `subtrees`, which by default follow the machines that the ids are made on.
+    pub fn start_from(&mut self, replicas: Vec<Lane>, subtrees: Option<&[Range<usize>]>) {
         let machines: Vec<_> = replicas.iter().map(|lane| self.machine(lane)).collect();
         let (subtrees, holdings) =
             (subtrees.map_or_else(|| local_subtrees(&machines), <[_]>::to_vec), self.holdings.clone());
@@ -207,7 +247,8 @@ impl<'l, 'a> Builder<'l, 'a> {
         let route = |group: Range<usize>| {
             let group = &sources[group];
             // From the end, since the first machines of a group are the inner nodes of the trees of sums.
-            self.route(group, self.machine(&group[group.len() - 1 - turn % group.len()]), &targets)
+            let machine = self.machine(&group[group.len() - 1 - turn % group.len()]);
+            self.route(group, Place::Agent(machine), &targets)
         };
         let routed: Vec<Vec<Lane>> = groups.into_iter().map(route).collect();
         self.carry_on(&routed, &sets);
@@ -243,10 +284,19 @@ impl<'l, 'a> Builder<'l, 'a> {
         self.dispatch = Dispatch::Early;
         for (machine, shards) in self.holdings.clone().iter() {
             let Some(sources) = self.arrived.remove(machine) else { continue };
-            let targets: Vec<Vec<u32>> = shards.iter().map(|&shard| vec![shard]).collect();
-            let lanes = self.route(&sources, *machine, &targets);
-            self.exchange.arrivals.extend(shards.iter().copied().zip(lanes));
+            self.hand_to_shards(&sources, Place::Agent(*machine), shards);
         }
+        self.finish()
+    }
+
+    /// Adds the last junction for some shards.
+    pub fn hand_to_shards(&mut self, sources: &[Lane], place: Place, shards: &[u32]) {
+        let targets: Vec<Vec<u32>> = shards.iter().map(|&shard| vec![shard]).collect();
+        let lanes = self.route(sources, place, &targets);
+        self.exchange.arrivals.extend(shards.iter().copied().zip(lanes));
+    }
+
+    pub fn finish(self) -> Exchange {
         self.exchange
     }
 
@@ -254,17 +304,17 @@ impl<'l, 'a> Builder<'l, 'a> {
     pub fn end_at_machines(mut self) -> Exchange {
         for (position, (machine, shards)) in (0..).zip(self.holdings.clone().iter()) {
             let sources = self.arrived.remove(machine).expect("ids have been routed to every machine");
-            let lane = self.route(&sources, *machine, std::slice::from_ref(shards))[0];
+            let lane = self.route(&sources, Place::Agent(*machine), std::slice::from_ref(shards))[0];
             self.exchange.arrivals.insert(position, lane);
         }
         self.exchange
     }
 
     /// Adds a junction, and gives the lane to each set of shards.
-    fn route(&mut self, sources: &[Lane], machine: MachineId, targets: &[Vec<u32>]) -> Vec<Lane> {
+    pub fn route(&mut self, sources: &[Lane], place: Place, targets: &[Vec<u32>]) -> Vec<Lane> {
         let distinct = count(sources) as f64 * if sources.len() > 1 { DISTINCT_SHARE } else { 1.0 };
         let (action, counts) = (Action::Route(self.routing(targets)), self.counts(distinct, targets));
-        self.junction(action, machine, sources.iter().map(|lane| lane.ids).collect(), sources, counts)
+        self.junction(action, place, sources.iter().map(|lane| lane.ids).collect(), sources, counts)
     }
 
     pub fn routing(&self, targets: &[Vec<u32>]) -> Routing {
@@ -289,14 +339,14 @@ impl<'l, 'a> Builder<'l, 'a> {
     pub fn junction(
         &mut self,
         action: Action,
-        machine: MachineId,
+        place: Place,
         inputs: Wires,
         sources: &[Lane],
         targets: Vec<(u64, Dispatch)>,
     ) -> Vec<Lane> {
         let counts = [0].into_iter().chain(targets.iter().map(|&(count, _)| count));
         let sizes: Vec<Size> = counts.map(|count| Size::of(count * ID_BYTES)).collect();
-        let (place, first_replica) = (Place::Agent(machine), sources[0].first_replica);
+        let first_replica = sources[0].first_replica;
         let outputs = self.lowering.emit_pass(action, place, inputs, &sizes, count(sources));
         let lane = |(index, (&ids, (count, dispatch)))| Lane { index, first_replica, ids, count, dispatch };
         let targets: Vec<Lane> =

@@ -91,7 +91,16 @@ impl Lowering<'_> {
         let replicas: Vec<_> =
             wires.iter().zip(0..).map(|(&wire, first_replica)| Partial { first_replica, wire }).collect();
         let subtrees = self.subtrees_for_owners().unwrap_or_else(|| local_subtrees(&machines)).into_iter();
-        subtrees.map(|subtree| self.merge_at_member(merge, &replicas[subtree], 0)).collect()
+        let merge_subtree = |subtree: std::ops::Range<usize>| {
+            let first_replica = subtree.start as u32;
+            let sum =
+                (merge == Merge::Sum).then(|| self.sum_on_tasks(&wires[subtree.clone()], first_replica));
+            match sum.flatten() {
+                Some(wire) => Partial { first_replica, wire },
+                None => self.merge_at_member(merge, &replicas[subtree], 0),
+            }
+        };
+        subtrees.map(merge_subtree).collect()
     }
 
     /// Makes each replica's term from its factors, where the terms of its subtree are summed.

@@ -1,10 +1,12 @@
 //! Expands replicas and shards: from placed nodes to placed instructions.
 
+mod along_shards;
 mod exchange;
 mod gather;
 mod owners;
 mod sharded;
 mod split;
+mod tasks;
 mod variables;
 
 use std::rc::Rc;
@@ -91,7 +93,11 @@ impl Lowering<'_> {
         self.pieces[id.index()] = match &node.op {
             Op::Pure(_) if self.flow.runs_in_its_sum(id) => Vec::new(),
             Op::Pure(pure) if let Some(distribution) = self.flow.distribution(id) => {
-                self.on_shards(pure, distribution)
+                if distribution.is_along_axis {
+                    self.along_shards(pure, distribution.variable)
+                } else {
+                    self.on_shards(pure, distribution)
+                }
             }
             Op::Pure(pure) => self.pure(pure),
             Op::Input { .. } => single(self.feed()),

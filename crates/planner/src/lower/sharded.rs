@@ -23,31 +23,44 @@ impl Lowering<'_> {
             };
             inputs.iter_mut().zip(pieces).for_each(|(inputs, piece)| inputs.push(piece));
         }
+        let Layout::Sharded { axis, .. } = flow.layout(self.node) else {
+            let axis = distribution.input_axes[0].expect("a merged operation's first input is divided");
+            let merged = self.merge_parts(pure, axis, variable, inputs, self.size(self.output()));
+            return vec![Wires::from_slice(&[merged])];
+        };
+        let (seconds, along) =
+            (flow.seconds(self.node) / homes.len() as f64, flow.sharded_axis(self.output(), axis, variable));
+        let piece = |(shard, (home, inputs))| {
+            let action =
+                pure.for_piece(&along, shard).map_or_else(|op| Action::Part(op, shard), Action::Compute);
+            let size = self.size_of_range(self.output(), axis, along.range(shard));
+            self.push(Work { seconds, ..self.work(action, home, inputs) }, [size], true)
+        };
+        (0..).zip(homes.into_iter().zip(inputs)).map(piece).collect()
+    }
+
+    /// Has each shard compute its part from its inputs, of which the first is shaped and divided as the current node's is.
+    pub(super) fn merge_parts(
+        &mut self,
+        pure: &Pure,
+        axis: usize,
+        variable: VariableRef,
+        inputs: Vec<Wires>,
+        size: Size,
+    ) -> WireId {
+        let (flow, homes) = (self.flow, self.homes(variable));
         let seconds = flow.seconds(self.node) / homes.len() as f64;
-        let shards = (0..).zip(homes.into_iter().zip(inputs));
-        if let Layout::Sharded { axis, .. } = flow.layout(self.node) {
-            let along = flow.sharded_axis(self.output(), axis, variable);
-            let piece = |(shard, (home, inputs))| {
-                let action =
-                    pure.for_piece(&along, shard).map_or_else(|op| Action::Part(op, shard), Action::Compute);
-                let size = self.size_of_range(self.output(), axis, along.range(shard));
-                self.push(Work { seconds, ..self.work(action, home, inputs) }, [size], true)
-            };
-            return shards.map(piece).collect();
-        }
-        let axis = distribution.input_axes[0].expect("a merged operation's first input is divided");
         let op =
             Box::new(ShardedOp { op: pure.clone(), along: flow.sharded_axis(self.input(0), axis, variable) });
-        let size = self.size(self.output());
         let mut parts = Wires::new();
-        for (shard, (home, inputs)) in shards {
+        for (shard, (home, inputs)) in (0..).zip(homes.zip(inputs)) {
             let work = Work { seconds, ..self.work(Action::Part(op.clone(), shard), home, inputs) };
             parts.extend(self.push(work, vec![Size::of(size.bytes); op.part_outputs()], true));
         }
         if op.merge_reads_ids() {
             parts.push(self.whole(self.input(1), self.site()));
         }
-        vec![self.emit_pass(Action::Merge(op), self.site(), parts, &[size], 0)]
+        self.emit_pass(Action::Merge(op), self.site(), parts, &[size], 0)[0]
     }
 
     /// A value's piece for each of a variable's shards. Only what lies elsewhere, or is divided otherwise, has to move.

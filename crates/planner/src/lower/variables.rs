@@ -158,14 +158,35 @@ impl<'a> Lowering<'a> {
         if key.is_some_and(|key| self.flow.layout(values.node) == Layout::ByShard(key)) {
             return (0..shards).map(|shard| [ids, values].map(|x| self.piece(x, shard))[..].into()).collect();
         }
-        let inputs = [ids, values].map(|value| self.whole(value, self.site()));
-        let sharding = self.flow.graph.variables()[variable.index()].sharding();
+        let Some(holder) = self.flow.dealing_variable(self.node) else {
+            let inputs = [ids, values].map(|value| self.whole(value, self.site()));
+            return self.deal(variable, inputs, self.net.wire(inputs[1]).place);
+        };
+        let [ids, values] = [ids, values].map(|value| self.divided(value, 0, holder));
+        let dealers = self.homes(holder).enumerate();
+        let dealt: Vec<_> =
+            dealers.map(|(at, home)| self.deal(variable, [ids[at], values[at]], home)).collect();
+        // The shares are joined in the order of the dealers, which keeps that of the scatter.
+        let homes = self.homes(variable);
+        let join = |(shard, home): (usize, Place)| {
+            let joined = [0, 1].map(|position| {
+                let shares: Wires = dealt.iter().map(|shares| shares[shard][position]).collect();
+                let size = Size::of(self.net.bytes(shares.iter().copied()));
+                self.emit_pass(Action::Concat, home, shares, &[size], 0)[0]
+            });
+            Wires::from_slice(&joined)
+        };
+        homes.enumerate().map(join).collect()
+    }
+
+    /// Divides some ids and their values into a share for each of a variable's shards.
+    fn deal(&mut self, variable: VariableRef, inputs: [WireId; 2], place: Place) -> Vec<Wires> {
+        let (sharding, shards) = (self.flow.graph.variable(variable).sharding(), self.homes(variable).len());
         let routing =
             Routing { sharding, target_of_shard: (0..shards as u32).collect(), targets: shards as u32 };
-        let sizes =
-            [ids, values].map(|value| Size::of(self.flow.bytes(value) / shards as u64)).repeat(shards);
-        let (place, count) = (self.net.wire(inputs[1]).place, self.flow.bytes(ids) / 8);
-        let dealt = self.emit_pass(Action::Deal(routing), place, inputs[..].into(), &sizes, count);
+        let bytes = inputs.map(|input| self.net.bytes([input]));
+        let sizes = bytes.map(|bytes| Size::of(bytes / shards as u64)).repeat(shards);
+        let dealt = self.emit_pass(Action::Deal(routing), place, inputs[..].into(), &sizes, bytes[0] / 8);
         dealt.chunks(2).map(Wires::from_slice).collect()
     }
 

@@ -4,7 +4,7 @@ use stepwise_graph::ops::{BinaryOp, Check, Matmul, Slice};
 use stepwise_graph::serial::Interpreter;
 use stepwise_graph::{Op, Pure};
 use stepwise_planner::{Cluster, Costs};
-use stepwise_program::{Action, MachineId, Placer};
+use stepwise_program::{Action, ExchangeForm, MachineId, Place, Placer, TaskId};
 use stepwise_tensor::{DType, Tensor};
 
 use crate::models::Ranker;
@@ -16,11 +16,17 @@ use crate::{cluster, plan, plan_with};
 
 /// Costs under which even tiny tensors are striped, or even small exchanges get relays.
 pub fn odd_costs(rng: &mut Rng) -> Costs {
-    match rng.below(3) {
+    match rng.below(4) {
         0 => Costs::default(),
+        3 => costs_that_favour_tasks(),
         1 => Costs { network_bytes_per_second: rng.pick(&[1e3, 1e5, 1e6]), ..Costs::default() },
         _ => Costs { frame_seconds: 1.0, ..Costs::default() },
     }
+}
+
+/// Costs under which even a few ids and small sums are too much for an agent.
+fn costs_that_favour_tasks() -> Costs {
+    Costs { row_seconds: 1e-2, memory_bytes_per_second: 1e3, ..Costs::default() }
 }
 
 pub fn random_cluster(rng: &mut Rng) -> Cluster {
@@ -84,6 +90,30 @@ fn training_equals_the_serial_run() {
             let feeds = [301, 50, 140].map(|batch| feeds(&step, batch, 5000, &mut rng));
             Runner::new(&step, &plan, &homes, serial.clone()).run(&feeds);
         }
+    }
+}
+
+#[test]
+fn so_does_training_when_tasks_route_and_sum_in_place_of_their_agents() {
+    let (serial, mut rng) = (Interpreter::new(), Rng(1));
+    for (towers, tasks, machines, is_fed) in [(16, 16, 1, false), (37, 12, 1, true), (21, 21, 4, false)] {
+        let step = Ranker { towers, rows: 5000, shards: 12, hidden: 64, is_fed }.step();
+        let mut cluster = cluster(8, tasks, 8);
+        if machines == 1 {
+            let ids = (0..).map(|index| TaskId { machine: MachineId(0), index });
+            cluster.tasks.iter_mut().zip(ids).for_each(|(task, id)| task.id = id);
+        }
+        let placer = Placer::CostWith(ExchangeForm::Direct);
+        let (plan, homes) = plan_with(&step, &cluster, placer, &costs_that_favour_tasks()).unwrap();
+        let places = |is_it: fn(&Action) -> bool| {
+            Vec::from_iter(instructions(&plan).filter(|(_, it)| is_it(&it.action)).map(|(place, _)| place))
+        };
+        let is_task = |place: &Place| matches!(place, Place::Task(_));
+        let routes = places(|action| matches!(action, Action::Route(_)));
+        assert!(routes.len() >= tasks + 8 && routes.iter().all(is_task));
+        assert!(places(|action| matches!(action, Action::TreeSum { .. })).iter().any(is_task));
+        let feeds = [301, 50, 140].map(|batch| feeds(&step, batch, 5000, &mut rng));
+        Runner::new(&step, &plan, &homes, serial.clone()).run(&feeds);
     }
 }
 

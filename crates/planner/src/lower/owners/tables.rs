@@ -115,7 +115,8 @@ impl Lowering<'_> {
             let ids = self.input(0);
             let build = || {
                 let mut builder = Builder::new(self, table);
-                builder.start_from_replicas(Some(nest.subtrees()));
+                let replicas = builder.sources();
+                builder.start_from(replicas, Some(nest.subtrees()));
                 Rc::new(builder.end_at_machines())
             };
             built.entry(ids).or_insert_with(build).clone()
@@ -205,8 +206,13 @@ impl Lowering<'_> {
                 Action::Reroute(builder.routing(&shards), routing),
                 [junction.map].into_iter().chain(ids).chain(marks),
             );
-            let mut lanes =
-                builder.junction(action, leaf.machine, inputs.collect(), &junction.sources, targets);
+            let mut lanes = builder.junction(
+                action,
+                Place::Agent(leaf.machine),
+                inputs.collect(),
+                &junction.sources,
+                targets,
+            );
             near.push(lanes.split_off(shards.len()));
             far.push(lanes);
         }
@@ -220,7 +226,7 @@ impl Lowering<'_> {
             let (routing, inputs) = (nest.routing(node), sources.iter().map(|lane| lane.ids).collect());
             near.push(builder.junction(
                 Action::RouteToOwners(routing),
-                node.machine,
+                Place::Agent(node.machine),
                 inputs,
                 &sources,
                 divided(distinct, routing),
