@@ -57,7 +57,11 @@ class Load:
     def has_progressed(self, since: float) -> bool:
         """Whether every workspace has committed a step that was asked for after that time."""
         return all(
-            any(_committed_since(records.incarnations(w, name), since) for at, name in self._processes if at == w)
+            any(
+                _committed_since(records.incarnations(w, name), since)
+                for at, name in self._processes
+                if at == w
+            )
             for w in self._workspaces
         )
 

@@ -52,12 +52,9 @@ def solo(options: Options, tasks: Tasks) -> list[Client]:
 
 
 def solo_size() -> tuple[int, int, int]:
-    """The parameter tasks, compute tasks and machines that `solo` starts unless it is told.
-
-    The box poses as several machines, because each has one agent, and one agent alone cannot route the batch.
-    """
+    """The parameter tasks, compute tasks and machines that `solo` starts unless it is told."""
     cores = os.cpu_count() or 1
-    return max(1, cores // 4), max(1, cores // 2), max(1, cores * 3 // 8)
+    return max(1, cores // 2), max(1, cores // 2), 1
 
 
 class Ranker:

@@ -12,9 +12,15 @@ const MEMORY: Duration = Duration::from_secs(10);
 /// Plans that are made at the same moment see the same idle tasks. Each is shown a different trace of demand on every
 /// task, up to this much, so that they do not all choose the first.
 const TIE_BREAK: f64 = 0.004;
+/// A plan is out of date if demand that it did not see would make its steps longer by this share.
+const MOST_UNSEEN_DELAY: f64 = 0.4;
 
 #[derive(Debug, Default)]
-pub(crate) struct Demand(BTreeMap<PlanId, PlanDemand>);
+pub(crate) struct Demand {
+    installed: BTreeMap<PlanId, PlanDemand>,
+    /// Plans that have been made and not yet installed, by the planner's job.
+    reserved: BTreeMap<u64, PlanDemand>,
+}
 
 #[derive(Debug)]
 struct PlanDemand {
@@ -37,30 +43,57 @@ fn decay(elapsed: Duration) -> f64 {
 
 impl Demand {
     pub fn add(&mut self, plan: PlanId, utilization: Vec<(TaskId, f64)>, now: Duration) {
-        self.0.insert(plan, PlanDemand { utilization, activity: 1.0, at: now });
+        self.installed.insert(plan, PlanDemand { utilization, activity: 1.0, at: now });
+    }
+
+    /// Counts a plan from when it is made, so that steps which are compiled together see each other's.
+    pub fn reserve(&mut self, job: u64, utilization: Vec<(TaskId, f64)>, now: Duration) {
+        self.reserved.retain(|_, demand| now - demand.at < MEMORY);
+        self.reserved.insert(job, PlanDemand { utilization, activity: 1.0, at: now });
+    }
+
+    pub fn release(&mut self, job: u64) {
+        self.reserved.remove(&job);
     }
 
     pub fn remove(&mut self, plan: PlanId) {
-        self.0.remove(&plan);
+        self.installed.remove(&plan);
     }
 
     /// Replaces a plan's estimates by those from its measured costs.
     pub fn revise(&mut self, plan: PlanId, utilization: &[(TaskId, f64)]) {
-        self.0.entry(plan).and_modify(|demand| demand.utilization = utilization.to_vec());
+        self.installed.entry(plan).and_modify(|demand| demand.utilization = utilization.to_vec());
     }
 
     /// Notes that a step which was launched at that time has just committed.
     pub fn note_step(&mut self, plan: PlanId, launched: Duration, now: Duration) {
-        if let Some(demand) = self.0.get_mut(&plan) {
+        if let Some(demand) = self.installed.get_mut(&plan) {
             demand.activity = demand.activity(now) + 1.0 - decay(now - launched.max(demand.at));
             demand.at = now;
         }
     }
 
+    /// Whether a plan with this utilization would be much slower than it was thought to be when the others' demand was `seen`.
+    pub fn has_grown_on(
+        &self,
+        utilization: &[(TaskId, f64)],
+        seen: &BTreeMap<TaskId, f64>,
+        own: Option<PlanId>,
+        now: Duration,
+    ) -> bool {
+        let current = self.of_others(own, now);
+        let stretch = |demand: &BTreeMap<TaskId, f64>, task| 1.0 + demand.get(task).copied().unwrap_or(0.0);
+        utilization.iter().any(|(task, share)| {
+            share * (stretch(&current, task) / stretch(seen, task) - 1.0) > MOST_UNSEEN_DELAY
+        })
+    }
+
     /// What all plans but `own` want of each task. It is above 1 if together they want more than the task has.
     pub fn of_others(&self, own: Option<PlanId>, now: Duration) -> BTreeMap<TaskId, f64> {
         let mut totals = BTreeMap::new();
-        for (_, demand) in self.0.iter().filter(|(plan, _)| Some(**plan) != own) {
+        let installed =
+            self.installed.iter().filter(|(plan, _)| Some(**plan) != own).map(|(_, demand)| demand);
+        for demand in installed.chain(self.reserved.values()) {
             let activity = demand.activity(now);
             demand
                 .utilization
@@ -87,6 +120,21 @@ mod tests {
     use stepwise_program::MachineId;
 
     use super::*;
+
+    #[test]
+    fn a_plan_is_out_of_date_if_another_has_taken_a_task_that_it_keeps_busy() {
+        let (task, mut demand) = (TaskId { machine: MachineId(0), index: 0 }, Demand::default());
+        let (before, now) = (BTreeMap::new(), Duration::ZERO);
+        demand.add(PlanId(1), vec![(task, 1.0)], now);
+        assert!(demand.has_grown_on(&[(task, 0.9)], &before, None, now));
+        assert!(!demand.has_grown_on(&[(task, 0.1)], &before, None, now));
+        assert!(!demand.has_grown_on(&[(task, 0.9)], &demand.of_others(None, now), None, now));
+        assert!(!demand.has_grown_on(&[(task, 0.9)], &before, Some(PlanId(1)), now));
+        demand.reserve(7, vec![(task, 1.0)], now);
+        assert!(demand.has_grown_on(&[(task, 0.9)], &before, Some(PlanId(1)), now));
+        demand.release(7);
+        assert!(!demand.has_grown_on(&[(task, 0.9)], &before, Some(PlanId(1)), now));
+    }
 
     #[test]
     fn only_other_plans_count_and_only_while_they_run() {

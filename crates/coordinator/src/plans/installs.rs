@@ -52,6 +52,8 @@ pub(super) struct PlanEntry {
 /// A plan, and what it was made for.
 #[derive(Debug)]
 pub(super) struct Layout {
+    /// The planner's job that made it.
+    pub job: u64,
     pub plan: Plan,
     pub variables: Vec<VariableId>,
     pub shardings: Vec<Sharding>,
@@ -186,6 +188,7 @@ impl PlanEntry {
             cx.command(machine, Command::Install(Box::new(install)));
         }
         route.tasks.iter().for_each(|&task| *cx.plans_on.entry(task).or_default() += 1);
+        cx.demand.release(layout.job);
         cx.demand.add(route.plan, layout.plan.forecast.utilization.clone(), cx.now);
         cx.plans_installed += 1;
         let unanswered = route.machines.iter().copied().collect();

@@ -35,6 +35,9 @@ const REFUSAL_STANDS: Duration = Duration::from_secs(1);
 /// For this long a new leader repairs the last one's plans. A step that comes later was not running, and can wait for a search.
 const INHERITED_FOR: Duration = Duration::from_secs(15);
 
+/// A plan whose tasks others took meanwhile is made again at most this many times running.
+const MOST_LOST_RACES: u32 = 5;
+
 /// Each of a step's variables that exists.
 type Bindings = Vec<Option<(VariableId, Homes, Standbys, Sharding)>>;
 
@@ -56,6 +59,8 @@ pub(super) struct Planning {
     searched_growth: u64,
     /// The memory that shards took on each task.
     used: BTreeMap<TaskId, u64>,
+    /// What other plans wanted of each task.
+    contention: BTreeMap<TaskId, f64>,
     _cancel: CancelOnDrop,
 }
 
@@ -181,7 +186,11 @@ impl Plans {
             }
         };
         let has_created_variables = !planning.declarations.is_empty();
-        if incumbent.as_ref().is_some_and(|forecast| entry.keeps_its_plan(cx, forecast, &plan.forecast))
+        // A step that has no plan asks again, and so does one that is due a search, unless only a straggler prompted that.
+        let will_ask_again =
+            entry.layout.is_none() || incumbent.is_some() && cx.health.stragglers().next().is_none();
+        if will_ask_again && entry.should_plan_again(cx, &plan, &planning.contention)
+            || incumbent.as_ref().is_some_and(|forecast| entry.keeps_its_plan(cx, forecast, &plan.forecast))
             || !self.create_variables(cx, shards, budget, planning, &homes, &plan.standbys)
         {
             return None;
@@ -203,9 +212,10 @@ impl Plans {
                 cx.edit(self.id, Edit::Precedent(compiled.fingerprint.0, plan.precedent.clone()));
             }
         }
-        let layout = Layout { plan, variables, shardings, homes, growth, is_unbalanced: false };
+        cx.demand.reserve(job, plan.forecast.utilization.clone(), cx.now);
+        let layout = Layout { plan, variables, shardings, homes, growth, is_unbalanced: false, job };
         let held_up = self.entry(compiled.fingerprint).route().map(|route| route.plan).filter(|_| is_needed);
-        self.adopt(compiled.fingerprint, layout, incumbent.is_some());
+        self.adopt(cx, compiled.fingerprint, layout, incumbent.is_some());
         let held_up = held_up.filter(|_| self.entry(compiled.fingerprint).route().is_none());
         Some(Adopted { has_created_variables, held_up })
     }
@@ -247,13 +257,16 @@ impl Plans {
     }
 
     /// Makes this a step's plan. If it was chosen only for its speed, the old one is kept to fall back on.
-    fn adopt(&mut self, fingerprint: Fingerprint, layout: Layout, is_for_speed: bool) {
+    fn adopt(&mut self, cx: &mut Context, fingerprint: Fingerprint, layout: Layout, is_for_speed: bool) {
         let entry = self.entry(fingerprint);
         let is_same =
             |old: &Layout| old.plan.root == layout.plan.root && old.plan.machines == layout.plan.machines;
         let is_same = entry.layout.as_ref().is_some_and(is_same);
         let old = entry.layout.take().filter(|_| is_for_speed && !is_same);
         entry.tuning.begin_trial(old);
+        if is_same {
+            cx.demand.release(layout.job);
+        }
         (entry.layout, entry.refusal) = (Some(layout), None);
         if !is_same {
             self.retire(fingerprint);
@@ -325,6 +338,7 @@ impl Plans {
         // Most steps that are compiled run only a few times, and the others are soon planned again. But variables stay.
         costs.is_hasty = entry.tuning.pace.plan.is_none() && !bindings.contains(&None);
         let (job, is_needed) = (cx.fresh_id(), purpose == Purpose::Needed);
+        let contention = costs.contention.clone();
         let inherited = || Some((cx.state(id).precedents.get(fingerprint.0)?, cx.members.growth));
         let precedent = entry.precedent.clone().or_else(|| inherited().filter(|_| cx.now < INHERITED_FOR));
         let precedent = precedent.filter(|_| is_needed || purpose == Purpose::Unbalanced);
@@ -372,6 +386,7 @@ impl Plans {
             growth,
             searched_growth,
             used,
+            contention,
             _cancel,
         });
         Ok(())
@@ -452,6 +467,16 @@ impl PlanEntry {
             self.tuning.end_search(&layout.plan.forecast);
         }
         self.refusal = Some(refusal);
+    }
+
+    /// Whether other plans took a new plan's tasks while it was being made, and it is small enough to make again.
+    fn should_plan_again(&mut self, cx: &Context, plan: &Plan, seen: &BTreeMap<TaskId, f64>) -> bool {
+        let own = self.route().map(|route| route.plan);
+        let again = self.tuning.lost_races < MOST_LOST_RACES
+            && plan.model.instructions() < cx.settings.least_repaired_instructions
+            && cx.demand.has_grown_on(&plan.forecast.utilization, seen, own, cx.now);
+        self.tuning.lost_races = if again { self.tuning.lost_races + 1 } else { 0 };
+        again
     }
 
     /// Whether the plan that it has still works, and a new one promises too little over it.

@@ -82,6 +82,8 @@ pub(super) struct Tuning {
     log_correction: f64,
     /// How many new plans have proved slower. Each doubles the gain that the next must promise.
     regrets: u32,
+    /// How many new plans in a row were dropped because other steps' plans had just taken their tasks.
+    pub lost_races: u32,
     /// The plan before the present one, and its pace.
     pub trial: Option<(Layout, f64)>,
     pub pace: Pace,
