@@ -59,7 +59,7 @@ pub(super) struct Context {
     /// How many plans have been installed in this term.
     pub plans_installed: u64,
     /// The workspace that is running a step alone, to see whether it kills its task.
-    pub trial: Option<WorkspaceId>,
+    pub isolating: Option<WorkspaceId>,
     /// The change counts that are not yet durable, each with its record's position.
     raised: VecDeque<(u64, WorkspaceId, ChangeCount)>,
     last_id: u64,
@@ -92,7 +92,7 @@ impl Context {
             demand: Demand::default(),
             incoming: BTreeMap::new(),
             plans_installed: 0,
-            trial: None,
+            isolating: None,
             raised: VecDeque::new(),
             last_id: 0,
         }

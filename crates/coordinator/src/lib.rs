@@ -1,12 +1,15 @@
 //! The leader's decisions, for one term.
 //!
 //! Inputs only take note of what happened. [`Coordinator::effects`] then moves each workspace that they
-//! dirty as far as it can go, so a burst of reports costs one record and a burst of faults one epoch.
+//! concern as far as it can go, so a burst of reports costs one record and a burst of faults one epoch.
 //!
-//! `clients` and `agents` take in what arrives, and pass most of it to a `workspace`. Whatever is decided changes the
-//! ledger in the `context`, and whatever is said waits in the `outbox` until that change is durable. The rest
-//! concerns the cluster as a whole: its `members` and their `absences`, their `health` and `zones`, its speed (`gauges`), who may use how much (`allowances`,
-//! `precedence`), and what must outlast the log (`durability`).
+//! `connections` takes in what arrives, and passes most of it to a `workspace`. That wires together six parts, each a struct
+//! that owns its state: `steps`, `plans`, `snapshots`, `shards`, `monitoring` and `durability`. Each imports only those that
+//! come after it in that list, which `tests/layers.rs` checks.
+//!
+//! Beneath them all is the `context`. Whatever a part decides changes the ledger there, and whatever it says waits in the
+//! `outbox` until that change is durable. The context also has what all workspaces share: the `cluster` and its `health`,
+//! the limits on `sharing` it, and the calls to the `planner`.
 //!
 //! The code that keeps each of the protocol's rules is marked with a comment that starts `Rule:`.
 
@@ -196,7 +199,11 @@ impl Coordinator {
     fn tick(&mut self) {
         self.watch_agents();
         self.cx.count_absences();
-        self.watch_health();
+        let (now, workspaces) = (self.cx.now, || self.workspaces.values());
+        self.cx.watch_health(
+            workspaces().flat_map(|it| it.steps().machines_at_work(it.plans(), now)),
+            |cx, machine, silence| workspaces().any(|it| it.is_held_up_by(cx, machine, silence)),
+        );
         self.cx.gauges.tick(self.cx.now);
         self.cx.precedence.tick(self.cx.now);
         self.durability.tick(&mut self.cx);

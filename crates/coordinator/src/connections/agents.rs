@@ -44,10 +44,14 @@ impl Coordinator {
             Report::Superseded => self.durability.note_later_term(&mut self.cx),
             Report::Heartbeat(health) => self.heartbeat(machine, health),
             Report::SentAt(stamp) => self.cx.delays.time_report(machine, stamp, self.last_input, self.cx.now),
-            Report::Alive => self.ping_answered(machine),
+            Report::Alive => {
+                if self.cx.note_ping_answered(machine) {
+                    self.note_growth();
+                }
+            }
             Report::Busy => self.cx.pong(machine),
             Report::LinkBroke(peer) => {
-                self.blame_link(machine, peer);
+                self.cx.blame_link(machine, peer);
                 self.tell_all(Fault::LinkBroke(machine, peer));
             }
             Report::Entered(id, epoch) => {
@@ -275,12 +279,12 @@ impl Coordinator {
             let is_up = peer != id && self.cx.is_running_steadily(peer);
             if is_up && self.cx.members.cuts.insert((id.min(peer), id.max(peer)), self.cx.now).is_none() {
                 tracing::warn!(%id, %peer, "two machines cannot reach each other");
-                self.blame_link(id, peer);
+                self.cx.blame_link(id, peer);
                 self.cx.health.note_cut(self.cx.now);
                 self.tell_all(Fault::Cut(id, peer));
             }
         }
-        self.note_stalled_links(id, &health.stalled);
+        self.cx.note_stalled_links(id, &health.stalled);
         self.review_tasks(id, health);
     }
 
@@ -348,7 +352,7 @@ impl Coordinator {
         self.cx.record(Change::Machine { id, spare, presence });
     }
 
-    pub(crate) fn note_growth(&mut self) {
+    fn note_growth(&mut self) {
         self.cx.members.growth += 1;
         self.cx.members.grew_at = self.cx.now;
         self.dirty.extend(self.workspaces.keys());

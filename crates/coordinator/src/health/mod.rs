@@ -22,7 +22,6 @@ use self::penalty::Penalty;
 use self::pings::Pings;
 use self::stragglers::Stragglers;
 pub(super) use self::stragglers::{Finding, Symptom, outliers};
-use crate::Coordinator;
 use crate::cluster::members::shard_bytes;
 use crate::context::Context;
 
@@ -131,41 +130,47 @@ impl Context {
             ),
         }
     }
-}
 
-impl Coordinator {
-    pub(super) fn watch_health(&mut self) {
-        self.send_pings();
-        self.suspect_silent_machines();
+    /// `at_work` gives the machines that steps are waiting for, each with the time at which such a step became overdue.
+    /// `is_held_up_by` says whether any steps would do better without a machine that has been silent for so long.
+    pub(super) fn watch_health(
+        &mut self,
+        at_work: impl Iterator<Item = (MachineId, Option<Duration>)>,
+        is_held_up_by: impl Fn(&Self, MachineId, Duration) -> bool,
+    ) {
+        self.send_pings(at_work);
+        self.suspect_silent_machines(is_held_up_by);
         self.review_stragglers();
     }
 
-    pub(super) fn ping_answered(&mut self, machine: MachineId) {
-        let (health, now) = (&mut self.cx.health, self.cx.now);
+    /// Says whether the machine had been suspected.
+    #[must_use]
+    pub(super) fn note_ping_answered(&mut self, machine: MachineId) -> bool {
+        let (health, now) = (&mut self.health, self.now);
         if health.pings.answered(machine, now).is_some_and(|round_trip| round_trip >= PATIENCE) {
             health.outages.note_machine(machine, now);
         }
-        if std::mem::take(&mut self.cx.members.machines[machine.index()].is_suspected) {
+        let was_suspected = std::mem::take(&mut self.members.machines[machine.index()].is_suspected);
+        if was_suspected {
             Probe::SuspicionWasWrong.hit();
             tracing::info!(
-                machine = self.cx.ledger.machines[machine.index()].name,
+                machine = self.ledger.machines[machine.index()].name,
                 "a suspected machine answered"
             );
             health.wary_until = health.wary_until.max(now) + CALM;
-            self.note_growth();
-            self.cx.end_absences();
+            self.end_absences();
         }
+        was_suspected
     }
 
     /// Counts a link's failure against its ends. If only one of them holds shards, the other is the cheaper one to do without.
     pub(super) fn blame_link(&mut self, one: MachineId, other: MachineId) {
-        let cx = &mut self.cx;
-        if cx.is_running_steadily(one) && cx.is_running_steadily(other) {
-            let used = shard_bytes(&cx.ledger);
+        if self.is_running_steadily(one) && self.is_running_steadily(other) {
+            let used = shard_bytes(&self.ledger);
             let holds = |machine| used.keys().any(|task| task.machine == machine);
             for (end, peer) in [(one, other), (other, one)] {
                 if holds(peer) || !holds(end) {
-                    cx.health.outages.note_link(end, peer, cx.now);
+                    self.health.outages.note_link(end, peer, self.now);
                 }
             }
         }
@@ -174,71 +179,67 @@ impl Coordinator {
     /// Takes in the peers that a machine has heard again after a silence.
     pub(super) fn note_stalled_links(&mut self, machine: MachineId, peers: &[MachineId]) {
         if !peers.is_empty() {
-            for peer in self.cx.health.outages.note_stalls(machine, peers, self.cx.now) {
+            for peer in self.health.outages.note_stalls(machine, peers, self.now) {
                 self.blame_link(machine, peer);
             }
         }
     }
 
-    fn send_pings(&mut self) {
-        let cx = &mut self.cx;
+    fn send_pings(&mut self, at_work: impl Iterator<Item = (MachineId, Option<Duration>)>) {
         // A leader that may have lost its quorum keeps quiet, so that its agents look for another.
-        if cx.out.doubt(cx.now) >= PATIENCE {
+        if self.out.doubt(self.now) >= PATIENCE {
             return;
         }
-        let mut watched = BTreeMap::from_iter(cx.health.stragglers().map(|finding| (finding.machine, None)));
-        for (machine, overdue_since) in
-            self.workspaces.values().flat_map(|it| it.steps().machines_at_work(it.plans(), cx.now))
-        {
+        let mut watched =
+            BTreeMap::from_iter(self.health.stragglers().map(|finding| (finding.machine, None)));
+        for (machine, overdue_since) in at_work {
             let latest = watched.entry(machine).or_default();
             *latest = overdue_since.max(*latest);
         }
         // A ping does not wait for the log, so it could otherwise overtake the machine's welcome.
         watched.retain(|&id, _| {
-            cx.members.connection(id).is_some() && cx.members.machines[id.index()].has_testified
+            self.members.connection(id).is_some() && self.members.machines[id.index()].has_testified
         });
-        for machine in cx.health.pings.choose(&watched, cx.now) {
-            cx.command_at_once(machine, Command::Ping);
+        for machine in self.health.pings.choose(&watched, self.now) {
+            self.command_at_once(machine, Command::Ping);
         }
     }
 
-    fn suspect_silent_machines(&mut self) {
-        let cx = &self.cx;
+    fn suspect_silent_machines(&mut self, is_held_up_by: impl Fn(&Self, MachineId, Duration) -> bool) {
         let silence = |(machine, pinged_at): (MachineId, Duration)| {
-            let state = &cx.members.machines[machine.index()];
+            let state = &self.members.machines[machine.index()];
             // If it has said anything since, the ping may only be queued behind a long command.
             let heard = state.heard.filter(|&heard| heard > pinged_at);
-            let since = heard.map_or(pinged_at, |heard| heard + HEARTBEAT * cx.slack().factor());
-            (!state.is_suspected).then_some((machine, cx.now.saturating_sub(since)))
+            let since = heard.map_or(pinged_at, |heard| heard + HEARTBEAT * self.slack().factor());
+            (!state.is_suspected).then_some((machine, self.now.saturating_sub(since)))
         };
-        let patience = cx.health.patience(cx.now);
-        let silent: Vec<_> = cx.health.pings.unanswered().filter_map(silence).collect();
-        if silent.iter().all(|&(_, silence)| silence < patience) || cx.out.doubt(cx.now) >= patience {
+        let patience = self.health.patience(self.now);
+        let silent: Vec<_> = self.health.pings.unanswered().filter_map(silence).collect();
+        if silent.iter().all(|&(_, silence)| silence < patience) || self.out.doubt(self.now) >= patience {
             return;
         }
         // Machines that fail together were pinged at different times, and should cost only one plan.
         let holds_up = |&(machine, silence): &(MachineId, Duration)| {
-            2 * silence >= patience
-                && self.workspaces.values().any(|it| it.is_held_up_by(cx, machine, silence))
+            2 * silence >= patience && is_held_up_by(self, machine, silence)
         };
         let suspects: Vec<_> = silent.into_iter().filter(holds_up).collect();
-        let is_anyone_left = cx.members.by_connection.values().any(|&machine| {
-            !cx.members.machines[machine.index()].is_suspected && suspects.iter().all(|it| it.0 != machine)
+        let is_anyone_left = self.members.by_connection.values().any(|&machine| {
+            !self.members.machines[machine.index()].is_suspected && suspects.iter().all(|it| it.0 != machine)
         });
         if is_anyone_left && suspects.iter().any(|&(_, silence)| silence >= patience) {
             for (machine, silence) in suspects {
                 tracing::warn!(
-                    machine = self.cx.ledger.machines[machine.index()].name,
+                    machine = self.ledger.machines[machine.index()].name,
                     ?silence,
                     "suspecting a machine"
                 );
-                self.cx.members.machines[machine.index()].is_suspected = true;
+                self.members.machines[machine.index()].is_suspected = true;
             }
         }
     }
 
     fn review_stragglers(&mut self) {
-        let (health, connected, now) = (&mut self.cx.health, &self.cx.members.by_connection, self.cx.now);
+        let (health, connected, now) = (&mut self.health, &self.members.by_connection, self.now);
         health.outages.forget_old(now);
         let flapping = |&machine: &MachineId| {
             let outages = health.outages.count(machine);
@@ -246,14 +247,14 @@ impl Coordinator {
         };
         let mut findings = outliers(Symptom::Flapping, connected.values().map(flapping).collect());
         let ping_lags = health.pings.lags();
-        let task_lag = |&(id, _): &(MachineId, _)| (id, self.cx.members.machines[id.index()].health.task_lag);
+        let task_lag = |&(id, _): &(MachineId, _)| (id, self.members.machines[id.index()].health.task_lag);
         findings.extend(outliers(Symptom::StalledTasks, ping_lags.iter().map(task_lag).collect()));
         findings.extend(outliers(Symptom::LateAnswers, ping_lags));
         findings.append(&mut health.traced);
         let have_links_changed = health.review_links(now);
         if health.stragglers.review(findings, connected.len(), now) || have_links_changed {
             // Unlike a machine that joins, these are no sign that more are about to.
-            self.cx.members.growth += 1;
+            self.members.growth += 1;
         }
     }
 }

@@ -84,15 +84,15 @@ impl Shards {
         self.forget_hopeless_destinations(cx);
         self.copies.displaced.retain(|shard, _| cx.metadata(self.id).catalog.contains_key(&shard.variable));
         if cx.members.assembled && cx.quiet() >= QUIET && self.streams.can_open(cx.now) {
-            self.recruit(cx);
+            self.open_needed_streams(cx);
         }
         let mut changes = self.reinstatements(cx);
         for (shard, entry) in shards(cx.metadata(self.id)).filter(|(at, it)| it.holders(at.index).count() > 1)
         {
             let holders: Vec<_> = entry.holders(shard.index).collect();
             let better = self
-                .survivors(cx, needs, shard, &holders)
-                .or_else(|| self.tidied(cx, needs, shard, entry, &holders));
+                .surviving_holders(cx, needs, shard, &holders)
+                .or_else(|| self.preferred_holders(cx, needs, shard, entry, &holders));
             changes.extend(better.filter(|better| *better != holders).map(|better| (shard, better)));
         }
         if changes.is_empty() {
@@ -153,7 +153,7 @@ impl Shards {
     }
 
     /// The holders that are left, if some are dead. None is given up unless one that stays is known to be sound.
-    fn survivors(
+    fn surviving_holders(
         &self,
         cx: &Context,
         needs: &Needs,
@@ -174,7 +174,7 @@ impl Shards {
     }
 
     /// The holders as they should be once a new copy is in place: with the right one at home, and none to spare.
-    fn tidied(
+    fn preferred_holders(
         &self,
         cx: &Context,
         needs: &Needs,
@@ -229,7 +229,7 @@ impl Shards {
     }
 
     /// Opens a stream for each shard that has too few copies, has them all in one zone, or is to go where it has none.
-    fn recruit(&mut self, cx: &mut Context) {
+    fn open_needed_streams(&mut self, cx: &mut Context) {
         let (state, metadata, has_zones) = (cx.state(self.id), cx.metadata(self.id), cx.has_zones());
         let (mut streams, mut short, mut in_one_zone) = (Vec::new(), Vec::new(), BTreeSet::new());
         for (shard, entry) in shards(metadata) {

@@ -87,7 +87,7 @@ impl Shards {
     /// Takes in which of its shards a task lacks in the present epoch.
     pub fn note_missing(&mut self, cx: &mut Context, task: TaskId, missing: &[ShardId]) -> Findings {
         let (roster, state) = (cx.roster(self.id), cx.state(self.id));
-        let must_ask_again = self.copies.lagging.hear(state, task, missing);
+        let must_ask_again = self.copies.lagging.note_answer(state, task, missing);
         let (mut loss, mut failovers) = (None, Vec::new());
         for (_, shard) in roster.on(task.machine).filter(|&(holder, _)| holder == task) {
             let (entry, index) = (&state.metadata.catalog[&shard.variable], shard.index);
@@ -95,7 +95,7 @@ impl Shards {
             } else if !missing.contains(&shard) {
                 self.states.by_copy.insert((shard, task), State::Held);
             } else if entry.is_pristine() {
-                self.states.want(shard, task);
+                self.states.request_load(shard, task);
             } else if entry.holders(index).count() > 1 {
                 // If the others turn out to have lost theirs too, the last to say so causes the rollback.
                 failovers.push((shard, entry.holders(index).filter(|&holder| holder != task).collect()));
@@ -110,7 +110,7 @@ impl Shards {
             failovers.into_iter().for_each(|(shard, holders)| self.set_holders(cx, shard, holders));
             self.note_new_holders(cx.now);
             // The ledger now has them as lagging, and this is all that the task will say of them in this epoch.
-            self.copies.lagging.hear(cx.state(self.id), task, missing);
+            self.copies.lagging.note_answer(cx.state(self.id), task, missing);
         }
         Findings { must_ask_again, has_failed_over, loss }
     }

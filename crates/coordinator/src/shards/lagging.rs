@@ -21,7 +21,7 @@ pub(super) struct LaggingInventory {
 impl LaggingInventory {
     /// Takes in a task's answer to an inventory. Returns whether it must be taken again, because a rollback may have
     /// been put off for a copy that is not there.
-    pub fn hear(&mut self, state: &WorkspaceState, task: TaskId, missing: &[ShardId]) -> bool {
+    pub fn note_answer(&mut self, state: &WorkspaceState, task: TaskId, missing: &[ShardId]) -> bool {
         self.answers
             .retain(|(shard, task), _| state.lagging.of(*shard).iter().any(|copy| copy.task == *task));
         self.put_off.retain(|shard| !state.lagging.of(*shard).is_empty());

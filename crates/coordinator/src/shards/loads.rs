@@ -42,7 +42,7 @@ impl Shards {
 
     /// Notes that a task is to load a shard of a variable that has just been created.
     pub fn request_load(&mut self, shard: ShardId, task: TaskId) {
-        self.states.want(shard, task);
+        self.states.request_load(shard, task);
     }
 
     /// Whether a task has yet to say if it holds its copy, or is loading it.
@@ -159,7 +159,7 @@ impl Shards {
             }
             State::Failed(error, at) if cx.now - *at < RELOAD_AFTER => Some((at, error)),
             State::Failed(..) => {
-                self.states.want(shard, home);
+                self.states.request_load(shard, home);
                 return Err(Wait::Busy);
             }
         };
@@ -190,7 +190,7 @@ impl Shards {
         let due: Vec<Holding> = self.states.by_copy.iter().filter(is_due).map(|(&copy, _)| copy).collect();
         for (shard, task) in due {
             Probe::StandbyReloadedWithoutHome.hit();
-            self.states.want(shard, task);
+            self.states.request_load(shard, task);
         }
     }
 

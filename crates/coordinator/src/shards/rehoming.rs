@@ -69,7 +69,7 @@ impl Shards {
         for (index, _) in entry.shards().filter(|&(index, home)| homes[index as usize] != home) {
             let shard = ShardId { variable, index };
             entry.holders(index).for_each(|task| self.states.forget(shard, task));
-            self.states.want(shard, homes[index as usize]);
+            self.states.request_load(shard, homes[index as usize]);
         }
         cx.edit(self.id, Edit::MoveVariable(variable, homes));
         true

@@ -51,7 +51,7 @@ impl CopyStates {
     }
 
     /// Notes that a task is to load a pristine variable's shard.
-    pub fn want(&mut self, shard: ShardId, task: TaskId) {
+    pub fn request_load(&mut self, shard: ShardId, task: TaskId) {
         self.forget(shard, task);
         self.by_copy.insert((shard, task), State::Missing);
         self.load_at = Some(Duration::ZERO);
@@ -101,7 +101,7 @@ impl CopyStates {
         let stopped: Vec<_> = self.loads.extract_if(.., |_, (_, task)| fault.stops(*task)).collect();
         for (chore, (shard, task)) in stopped {
             cx.chores.remove(&chore);
-            self.want(shard, task);
+            self.request_load(shard, task);
         }
     }
 

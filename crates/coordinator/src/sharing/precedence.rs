@@ -114,12 +114,12 @@ impl Precedence {
         self.called
     }
 
-    pub fn launched(&mut self, key: StepKey, width: f64, now: Duration) {
+    pub fn note_launched(&mut self, key: StepKey, width: f64, now: Duration) {
         self.outranked_steps.insert(key, OutrankedStep { launched: now, width });
     }
 
     /// Notes the end of any step.
-    pub fn landed(&mut self, key: StepKey, now: Duration) {
+    pub fn note_finished(&mut self, key: StepKey, now: Duration) {
         if let Some(OutrankedStep { launched, width }) = self.outranked_steps.remove(&key) {
             let rested_at = self.rested_at.entry(key.workspace).or_default();
             *rested_at =

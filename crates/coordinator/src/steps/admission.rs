@@ -36,7 +36,7 @@ impl Steps {
         let (metadata, acknowledged) = (cx.metadata(self.id), self.sessions[&session].acknowledged);
         let is_forgotten = metadata.losses.iter().any(|loss| loss.generation > acknowledged && !loss.exact);
         let (may_have_run, is_doomed) = (submit.resent && is_forgotten, submit.doomed);
-        let step = match self.examine(cx, session, submit, compiled) {
+        let step = match self.validate(cx, session, submit, compiled) {
             Ok(step) => step,
             Err(error) => return cx.out.refuse(caller, error),
         };
@@ -49,11 +49,11 @@ impl Steps {
             // Whether this call is the one that committed went with the log. Its retry hears of the loss.
             (Some(_), _) if may_have_run => Err(Error::OutcomeUnknown(step.request.key.to_string())),
             (_, Err(lost)) => Err(lost),
-            _ if is_doomed => self.verdict(cx, &step, Error::Unavailable(STREAK_IS_BROKEN.into())),
+            _ if is_doomed => self.answer_rejected(cx, &step, Error::Unavailable(STREAK_IS_BROKEN.into())),
             _ if self.take_withdrawal(session, step.key) => {
                 self.break_streak(cx, session, caller.call, step.streak);
                 let why = "a newer session of the run has cancelled this key; submit it again to run it";
-                self.verdict(cx, &step, Error::Unavailable(why.into()))
+                self.answer_rejected(cx, &step, Error::Unavailable(why.into()))
             }
             _ => match self.check_turn(cx, budget, session, caller.call, &step) {
                 Ok(()) => {
@@ -67,7 +67,7 @@ impl Steps {
                     if matches!(error, Error::Overloaded(_) | Error::Limit(_)) {
                         self.break_streak(cx, session, caller.call, step.streak);
                     }
-                    self.verdict(cx, &step, error)
+                    self.answer_rejected(cx, &step, error)
                 }
             },
         };
@@ -93,7 +93,7 @@ impl Steps {
     }
 
     /// Stops counting a request that is no longer queued or running.
-    pub(super) fn discharge(&mut self, pending: &PendingRequest) {
+    pub(super) fn stop_counting(&mut self, pending: &PendingRequest) {
         if let Some(step) = pending.step() {
             self.keys.end_attempt(step.key);
             self.pending_steps -= 1;
@@ -106,12 +106,12 @@ impl Steps {
         let Some(session) = self.sessions.get_mut(&id) else { return };
         let (steps, barriers) = session.queue.drain(..).partition(|pending| pending.step().is_some());
         session.queue = barriers;
-        steps.iter().for_each(|pending| self.discharge(pending));
+        steps.iter().for_each(|pending| self.stop_counting(pending));
         for pending in &steps {
             let step = pending.step().expect("the barriers stayed");
             self.break_streak(cx, id, pending.caller.call, step.streak);
-            let verdict = self.verdict(cx, step, error.clone());
-            cx.out.reply(pending.caller, verdict);
+            let answer = self.answer_rejected(cx, step, error.clone());
+            cx.out.reply(pending.caller, answer);
         }
     }
 
@@ -125,7 +125,7 @@ impl Steps {
                 session.queue.drain(..).partition(|pending| matches!(pending.kind, RequestKind::Step(_)));
             session.queue = barriers;
             for pending in steps {
-                self.discharge(&pending);
+                self.stop_counting(&pending);
                 cx.out.refuse(pending.caller, error.clone());
             }
         }
@@ -133,14 +133,19 @@ impl Steps {
     }
 
     /// What to tell an attempt that will not commit, given that another with its key has or still might.
-    pub(super) fn verdict(&self, cx: &Context, step: &SubmittedStep, error: Error) -> Result<Reply, Error> {
+    pub(super) fn answer_rejected(
+        &self,
+        cx: &Context,
+        step: &SubmittedStep,
+        error: Error,
+    ) -> Result<Reply, Error> {
         self.first_outcome(cx, step).unwrap_or_else(|| match self.keys.attempts(step.key) {
             0 => Err(error),
             _ => Err(Error::OutcomeUnknown(step.request.key.to_string())),
         })
     }
 
-    fn examine(
+    fn validate(
         &self,
         cx: &Context,
         id: SessionId,

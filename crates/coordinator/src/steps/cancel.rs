@@ -23,7 +23,7 @@ impl Steps {
         let step = pending.step().expect("it was a step");
         self.cancel_duplicates(cx, step);
         self.withdraw(id, step.key);
-        cx.out.reply(pending.caller, self.verdict(cx, step, Error::Cancelled));
+        cx.out.reply(pending.caller, self.answer_rejected(cx, step, Error::Cancelled));
     }
 
     /// Drops a closed session's running steps. No one is left to cancel one that never ends, and the others could
@@ -61,13 +61,13 @@ impl Steps {
         withdrawn.iter().position(|&other| other == key).and_then(|at| withdrawn.remove(at)).is_some()
     }
 
-    /// Takes a step out of the order or out of its queue, and discharges it.
+    /// Takes a step out of the order or out of its queue, and stops counting it.
     fn take_back(&mut self, cx: &Context, is_it: impl Fn(&PendingRequest) -> bool) -> Option<PendingRequest> {
         let pending = match self.order.slots.iter().position(|slot| is_it(&slot.pending)) {
             Some(at) => self.abort_slot(cx, at),
             None => self.unqueue(is_it)?,
         };
-        self.discharge(&pending);
+        self.stop_counting(&pending);
         Some(pending)
     }
 

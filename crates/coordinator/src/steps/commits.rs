@@ -85,8 +85,8 @@ impl Steps {
             let pending = self.order.remove(at).pending;
             return self.awaited_barrier(pending).map(Settled::Barrier);
         };
-        cx.precedence.landed(attempt.key, cx.now);
-        cx.trial.take_if(|workspace| *workspace == self.id);
+        cx.precedence.note_finished(attempt.key, cx.now);
+        cx.isolating.take_if(|workspace| *workspace == self.id);
         Some(match attempt.outcome.take().expect("it is due") {
             Ok(fetches) => {
                 let Slot { pending, attempt: Some(attempt) } = self.order.remove(at) else {
@@ -130,7 +130,7 @@ impl Steps {
         }
         self.keys.charge(error.message.len() + error.operation.len() + error.origin.0.len());
         log_in!(info, cx.state(self.id), %error, "a step failed");
-        self.discharge(&pending);
+        self.stop_counting(&pending);
         cx.edit(
             self.id,
             Edit::Session(pending.session, SessionEdit::Failed(pending.caller.call, error.clone())),
@@ -156,7 +156,7 @@ impl Steps {
         attempt: Attempt,
         fetches: Vec<Tensor>,
     ) -> CommittedStep {
-        self.discharge(&pending);
+        self.stop_counting(&pending);
         let PendingRequest { session, caller, kind: RequestKind::Step(step), .. } = pending else {
             unreachable!("only steps are launched")
         };
@@ -177,7 +177,7 @@ impl Steps {
         );
         let number = reserved_number.unwrap_or(cx.metadata(self.id).committed);
         self.keys.commit(cx.state(self.id), (step.key, request_key.len()), number);
-        self.suspects.acquit(step.key);
+        self.suspects.forget(step.key);
         self.committed_at = cx.now;
         self.order.note_recorded(cx.out.position(), ticket);
         CommittedStep {

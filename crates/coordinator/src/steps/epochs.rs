@@ -63,7 +63,7 @@ impl Steps {
         }
         for Slot { mut pending, attempt } in self.order.abort().into_iter().rev() {
             if let Some(attempt) = attempt {
-                cx.precedence.landed(attempt.key, cx.now);
+                cx.precedence.note_finished(attempt.key, cx.now);
                 let RequestKind::Step(step) = &mut pending.kind else { continue };
                 step.restart_costs.note_restart(cx.now - attempt.launched, cx.now);
             }
@@ -73,13 +73,13 @@ impl Steps {
                     self.turns.push_front(pending.session);
                     session.queue.push_front(pending);
                 }
-                _ => self.discharge(&pending),
+                _ => self.stop_counting(&pending),
             }
         }
         self.is_epoch_broken = false;
         self.suspects.note_epoch_ended();
         self.aborted_slots.note_cleared(cx.now);
-        cx.trial.take_if(|workspace| *workspace == self.id);
+        cx.isolating.take_if(|workspace| *workspace == self.id);
     }
 
     /// Follows the rollback that is the latest change to the ledger.

@@ -6,7 +6,7 @@
 //! running them serially gives the same bits either way round.
 //!
 //! A step that writes nothing may be overtaken even by writers of what it reads. It must then come before them, so it
-//! is given a *reserved number*: its number, set aside at once and filled if it succeeds. Shards keep its versions pinned
+//! is given a *reserved number*, which is set aside at once and filled if it succeeds. Shards keep its versions pinned
 //! meanwhile. If the epoch ends first the number is never used, and the step runs again with a later one.
 
 use std::collections::{BTreeMap, VecDeque};

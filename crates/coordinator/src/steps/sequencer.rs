@@ -127,7 +127,7 @@ impl Steps {
         }
         let outcome = self.first_outcome(cx, step)?;
         let pending = self.next_of(id);
-        self.discharge(&pending);
+        self.stop_counting(&pending);
         cx.out.reply(pending.caller, outcome);
         Some(Turn::Taken)
     }
@@ -171,16 +171,16 @@ impl Steps {
         if outranked.is_some() && (self.order.running_of(id) > 0 || !cx.precedence.admits(self.id, cx.now)) {
             return Err(Turn::Passed);
         }
-        if self.needs_trial(cx, key) {
-            if self.order.running > 0 || cx.trial.is_some() {
+        if self.needs_isolation(cx, key) {
+            if self.order.running > 0 || cx.isolating.is_some() {
                 return Err(Turn::Held);
             }
-            cx.trial = Some(self.id);
+            cx.isolating = Some(self.id);
         }
         let pending = self.next_of(id);
         let (attempt, has_predecessor) =
             self.launch(cx, pending.step().expect("it was a step"), route.clone(), snapshots, trace);
-        outranked.inspect(|&width| cx.precedence.launched(attempt.key, width, cx.now));
+        outranked.inspect(|&width| cx.precedence.note_launched(attempt.key, width, cx.now));
         self.suspects.note_launch(key);
         self.order.push(Slot { pending, attempt: Some(attempt) });
         Ok(has_predecessor)
@@ -203,9 +203,9 @@ impl Steps {
             ) => self.fail_queued_steps(cx, id, &error),
             Some(error) => {
                 let pending = self.next_of(id);
-                self.discharge(&pending);
-                let verdict = self.verdict(cx, pending.step().expect("it was a step"), error);
-                cx.out.reply(pending.caller, verdict);
+                self.stop_counting(&pending);
+                let answer = self.answer_rejected(cx, pending.step().expect("it was a step"), error);
+                cx.out.reply(pending.caller, answer);
             }
         }
         Turn::Taken
@@ -236,7 +236,7 @@ impl Steps {
         let own = order.running_of(session);
         let share = (2 * window / (order.sessions_running() + usize::from(own == 0))).max(1);
         let slack = if order.filling { 1 } else { burst(window, route) };
-        cx.trial != Some(self.id)
+        cx.isolating != Some(self.id)
             // It waits for the answers to all that has committed, and would never catch up with a busy session.
             && !order.is_waiting(|request| matches!(request, Request::DropWorkspace))
             && own + slack <= window

@@ -1,4 +1,4 @@
-//! Finds the step that kills its task. One that has run during a few crashes is put on trial: it runs alone, so
+//! Finds the step that kills its task. One that has run during a few crashes is *isolated*: it runs alone, so
 //! that the next crash can only be its own doing.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,10 +15,10 @@ use super::order::Slot;
 use crate::context::Context;
 
 /// A step that was running during this many crashes is run alone.
-const CRASHES_TO_SUSPECT: u8 = 2;
+const CRASHES_TO_ISOLATE: u8 = 2;
 /// And is held to be their cause after four more. The first may have been a neighbour's doing, and fewer would too
 /// often be bad luck.
-const CRASHES_TO_CONVICT: u8 = CRASHES_TO_SUSPECT + 4;
+const CRASHES_TO_FAIL: u8 = CRASHES_TO_ISOLATE + 4;
 const SUSPECTS_KEPT: usize = 4096;
 
 /// How many crashes each request has been running during. It goes by key, to outlast a rollback.
@@ -26,26 +26,26 @@ const SUSPECTS_KEPT: usize = 4096;
 pub struct Suspects {
     crashes: BTreeMap<KeyHash, u8>,
     /// A task that crashed in this epoch under a running step.
-    victim: Option<TaskId>,
+    crashed_task: Option<TaskId>,
     /// Whether another workspace's step was running there too, and may have been the cause.
-    has_alibi: bool,
+    was_task_shared: bool,
     /// The request launched last, and the tasks that have restarted with no other launched since. Any other task may
-    /// die of work left over from an earlier epoch, so only one of these convicts.
+    /// die of work left over from an earlier epoch, so only the crash of one of these fails a step.
     launched: Option<KeyHash>,
     fresh: BTreeSet<TaskId>,
-    victim_was_fresh: bool,
+    was_task_fresh: bool,
 }
 
 impl Suspects {
     fn must_run_alone(&self, key: KeyHash) -> bool {
-        self.crashes.get(&key).is_some_and(|&crashes| crashes >= CRASHES_TO_SUSPECT)
+        self.crashes.get(&key).is_some_and(|&crashes| crashes >= CRASHES_TO_ISOLATE)
     }
 
     /// How long it may have the workspace to itself. That doubles with each crash, so a step that is slow to kill
-    /// its task gets a long enough trial in the end.
-    fn longest_trial(&self, key: KeyHash, patience: Duration) -> Duration {
+    /// its task gets long enough alone in the end.
+    fn longest_isolation(&self, key: KeyHash, patience: Duration) -> Duration {
         let crashes = self.crashes.get(&key).copied().unwrap_or(0);
-        patience * (1 << crashes.saturating_sub(CRASHES_TO_SUSPECT).min(16))
+        patience * (1 << crashes.saturating_sub(CRASHES_TO_ISOLATE).min(16))
     }
 
     pub fn note_launch(&mut self, key: KeyHash) {
@@ -58,22 +58,22 @@ impl Suspects {
     /// workspace's was too.
     pub fn note_crash(&mut self, task: TaskId, is_hit: bool, is_shared: bool) {
         let was_fresh = !self.fresh.insert(task);
-        if is_hit && (was_fresh || self.victim.is_none()) {
-            self.victim = Some(task);
-            self.victim_was_fresh = was_fresh;
-            self.has_alibi = is_shared;
+        if is_hit && (was_fresh || self.crashed_task.is_none()) {
+            self.crashed_task = Some(task);
+            self.was_task_fresh = was_fresh;
+            self.was_task_shared = is_shared;
         }
     }
 
     pub fn note_epoch_ended(&mut self) {
-        self.victim = None;
+        self.crashed_task = None;
     }
 
-    pub fn acquit(&mut self, key: KeyHash) {
+    pub fn forget(&mut self, key: KeyHash) {
         self.crashes.remove(&key);
     }
 
-    fn accuse(&mut self, key: KeyHash) -> u8 {
+    fn count_crash(&mut self, key: KeyHash) -> u8 {
         if self.crashes.len() >= SUSPECTS_KEPT {
             self.crashes.clear();
         }
@@ -85,43 +85,43 @@ impl Suspects {
 
 impl Steps {
     /// Whether a step should wait to run alone. Not if that means waiting for another that may never end.
-    pub(super) fn needs_trial(&self, cx: &Context, key: KeyHash) -> bool {
+    pub(super) fn needs_isolation(&self, cx: &Context, key: KeyHash) -> bool {
         self.suspects.must_run_alone(key)
             && self.order.attempts().all(|attempt| cx.now - attempt.launched < cx.settings.patience)
     }
 
     /// Lets other steps run beside a suspect that has been alone for long enough, since it may never end.
-    pub fn adjourn_trial(&self, cx: &mut Context) {
+    pub fn end_overdue_isolation(&self, cx: &mut Context) {
         let is_overdue = |Slot { pending, attempt }: &Slot| {
             pending.step().zip(attempt.as_ref()).is_some_and(|(step, attempt)| {
-                cx.now - attempt.launched >= self.suspects.longest_trial(step.key, cx.settings.patience)
+                cx.now - attempt.launched >= self.suspects.longest_isolation(step.key, cx.settings.patience)
             })
         };
-        if cx.trial == Some(self.id) && self.order.slots.iter().any(is_overdue) {
-            cx.trial = None;
+        if cx.isolating == Some(self.id) && self.order.slots.iter().any(is_overdue) {
+            cx.isolating = None;
         }
     }
 
     /// Counts this epoch's crash, if there was one, against each step that was using the task. Fails a step that had the
     /// task to itself, and gives its error.
     pub fn charge_crash(&mut self, cx: &mut Context) -> Option<GraphError> {
-        let task = self.suspects.victim.take()?;
-        let mut convicted = None;
+        let task = self.suspects.crashed_task.take()?;
+        let mut culprit = None;
         for (at, Slot { pending, attempt }) in self.order.slots.iter().enumerate() {
             if let (Some(step), Some(attempt)) = (pending.step(), attempt)
                 && attempt.route.uses(task)
-                && self.suspects.accuse(step.key) >= CRASHES_TO_CONVICT
-                && cx.trial == Some(self.id)
-                && self.suspects.victim_was_fresh
-                && !self.suspects.has_alibi
+                && self.suspects.count_crash(step.key) >= CRASHES_TO_FAIL
+                && cx.isolating == Some(self.id)
+                && self.suspects.was_task_fresh
+                && !self.suspects.was_task_shared
             {
                 let message = format!("the task {} died each time that this step ran", cx.task_name(task));
-                convicted = Some((at, blame(&step.compiled.step, Failure::new(NodeId(u32::MAX), message))));
+                culprit = Some((at, blame(&step.compiled.step, Failure::new(NodeId(u32::MAX), message))));
             }
         }
-        let (at, error) = convicted?;
+        let (at, error) = culprit?;
         let slot = self.order.remove(at);
-        slot.attempt.inspect(|attempt| cx.precedence.landed(attempt.key, cx.now));
+        slot.attempt.inspect(|attempt| cx.precedence.note_finished(attempt.key, cx.now));
         self.record_failure(cx, slot.pending, error.clone());
         Some(error)
     }

@@ -25,7 +25,7 @@ impl Workspace {
         user: Option<String>,
     ) -> Result<Option<ConnectionId>, Error> {
         self.steps.check_attempt(cx, open)?;
-        self.compare_memory(cx, open)?;
+        self.roll_back_if_session_is_ahead(cx, open)?;
         self.steps.check_run(cx, &open.run)?;
         let silenced = self.steps.connection_of(open.session);
         if let Some(connection) = silenced {

@@ -111,9 +111,9 @@ impl Workspace {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
-        self.leave_suspects(cx);
+        self.go_on_without_suspects(cx);
         self.end_broken_epoch(cx);
-        self.steps.adjourn_trial(cx);
+        self.steps.end_overdue_isolation(cx);
         self.rehome_shards(cx);
         self.shards.reload_failed_standbys(cx);
         self.monitor.tick(cx, self.steps.pending_steps() > 0);

@@ -41,7 +41,7 @@ impl Workspace {
     }
 
     /// Breaks the epoch, and retires the plans, that a suspected machine is holding up.
-    pub(super) fn leave_suspects(&mut self, cx: &mut Context) {
+    pub(super) fn go_on_without_suspects(&mut self, cx: &mut Context) {
         let suspects: Vec<_> =
             cx.members.suspects().map(|(machine, heard)| (machine, cx.now - heard)).collect();
         for (machine, silence) in suspects {
@@ -137,7 +137,11 @@ impl Workspace {
 
     /// Rolls back if a returning session knows more than the ledger does. It can only if the masters have come
     /// back on old disks, and its last steps are then gone.
-    pub(super) fn compare_memory(&mut self, cx: &mut Context, open: &Open) -> Result<(), Error> {
+    pub(super) fn roll_back_if_session_is_ahead(
+        &mut self,
+        cx: &mut Context,
+        open: &Open,
+    ) -> Result<(), Error> {
         let state = cx.state(self.id);
         let metadata = &state.metadata;
         if open.seen <= metadata.committed && open.generation <= Some(metadata.generation()) {

@@ -38,7 +38,7 @@ pub(super) struct Heat {
     detections: BTreeMap<Fingerprint, Detections>,
     /// Waiting for a moment when nothing else is being done to the shards. One for each way of dividing rows.
     pending: BTreeMap<Sharding, PendingRebalance>,
-    treated_at: Option<Duration>,
+    rebalanced_at: Option<Duration>,
     doublings: u32,
 }
 
@@ -72,12 +72,12 @@ impl Detections {
 impl Heat {
     fn has_rested(&self, cx: &Context, times: u32) -> bool {
         let rest = cx.settings.window * (REST_WINDOWS << self.doublings) * cx.slack().factor();
-        self.treated_at.is_none_or(|at| cx.now - at >= rest * times)
+        self.rebalanced_at.is_none_or(|at| cx.now - at >= rest * times)
     }
 
-    fn note_treatment(&mut self, cx: &Context) {
+    fn note_rebalance(&mut self, cx: &Context) {
         self.doublings = if self.has_rested(cx, 4) { 0 } else { MOST_DOUBLINGS.min(self.doublings + 1) };
-        self.treated_at = Some(cx.now);
+        self.rebalanced_at = Some(cx.now);
     }
 }
 
@@ -162,7 +162,7 @@ impl Shards {
                 }
             }
         }
-        self.heat.note_treatment(cx);
+        self.heat.note_rebalance(cx);
         if is_resplit {
             self.note_new_holders(cx.now);
         }

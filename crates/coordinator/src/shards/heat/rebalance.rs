@@ -60,16 +60,16 @@ pub fn spread(load_sample: &LoadSample, least: f64, room: &mut Room) -> Option<R
     let home = |shard: u32| load_sample.homes[old.shard_of(new.range(shard).start) as usize];
     split_ranges.iter().for_each(|&(shard, load)| *tasks.entry(home(shard)).or_default() -= load);
 
-    let (mut dealer, mut left) = (Dealer::new(tasks), room.clone());
+    let (mut balancer, mut left) = (Balancer::new(tasks), room.clone());
     let mut rebalance = Rebalance::of(new.cuts().clone());
     for (shard, load) in split_ranges {
         let bytes = load_sample.bytes(new.range(shard));
-        let task = dealer.deal(load, |task| task == home(shard) || left.get(&task) >= Some(&bytes));
+        let task = balancer.assign(load, |task| task == home(shard) || left.get(&task) >= Some(&bytes));
         if task != home(shard) && take(&mut left, task, bytes) {
             rebalance.homes.insert(shard, task);
         }
     }
-    (dealer.tasks.values().all(|&load| load <= WORTHWHILE * before)).then(|| {
+    (balancer.tasks.values().all(|&load| load <= WORTHWHILE * before)).then(|| {
         *room = left;
         rebalance
     })
@@ -103,13 +103,13 @@ fn cuts_within(rows: &Range<usize>, marks: &[(usize, f64)], fair: f64) -> BTreeS
 }
 
 /// Gives each load to the task that has least, counting its part of what its machine's link carries.
-struct Dealer {
+struct Balancer {
     tasks: BTreeMap<TaskId, f64>,
     /// Each one's load, and how many of the tasks it has.
     machines: BTreeMap<MachineId, (f64, f64)>,
 }
 
-impl Dealer {
+impl Balancer {
     fn new(tasks: BTreeMap<TaskId, f64>) -> Self {
         let mut machines = BTreeMap::<_, (f64, f64)>::new();
         for (task, load) in &tasks {
@@ -119,7 +119,7 @@ impl Dealer {
         Self { tasks, machines }
     }
 
-    fn deal(&mut self, load: f64, suits: impl Fn(TaskId) -> bool) -> TaskId {
+    fn assign(&mut self, load: f64, suits: impl Fn(TaskId) -> bool) -> TaskId {
         let burden = |(&task, own): (&TaskId, &f64)| {
             let (shared, among) = self.machines[&task.machine];
             (task, own + shared / among)
