@@ -58,7 +58,12 @@ class Import:
 
 
 def from_checkpoint(
-    workspace: str, name: str | None = None, checkpoint: Any = None, rest: Initializer | float = 0
+    workspace: str,
+    name: str | None = None,
+    checkpoint: Any = None,
+    rest: Initializer | float = 0,
+    *,
+    owner: str | None = None,
 ) -> Import:
     """A variable as a checkpoint of the same cluster has it, which the shards copy when the variable is made.
 
@@ -71,14 +76,20 @@ def from_checkpoint(
         checkpoint: One of that workspace's `checkpoints()`, or its id. By default it is the one that was last
             saved or restored, and the same for all the variables that one step creates.
         rest: A number or a random initializer, for the rows and columns beyond the saved variable's.
+        owner: The user whose workspace you mean. It is needed if that is somebody else, since anyone can
+            make a workspace with a tempting name and share it with you.
     """
     checkpoint = getattr(checkpoint, "id", checkpoint)
-    if not isinstance(workspace, str) or not all(isinstance(it, str | None) for it in (name, checkpoint)):
-        raise TypeError("from_checkpoint takes a workspace's name, a variable's name, and a checkpoint")
+    optional = (name, checkpoint, owner)
+    if not isinstance(workspace, str) or not all(isinstance(it, str | None) for it in optional):
+        raise TypeError(
+            "from_checkpoint takes the names of a workspace, a variable and an owner, and a checkpoint"
+        )
 
     def source(own_name: str) -> dict[str, Any]:
         variable = own_name if name is None else name
-        return {"Checkpoint": {"workspace": workspace, "variable": variable, "checkpoint": checkpoint}}
+        saved = {"workspace": workspace, "variable": variable, "checkpoint": checkpoint, "owner": owner}
+        return {"Checkpoint": saved}
 
     return Import(source, rest)
 

@@ -216,7 +216,11 @@ def test_only_what_the_user_may_read_can_be_a_source(cluster, tmp_path):
             read_as_eve("table", sw.init.from_file(write_file(tmp_path / "secret", table=saved)))
 
         ada.share("eve")
-        table = sw.Graph().variable("table", (1000, 8), init=sw.init.from_checkpoint("private"))
+        with pytest.raises(sw.Denied, match="owner='ada'"):
+            read_as_eve("table", sw.init.from_checkpoint("private"))
+        with pytest.raises(sw.Denied, match="does not belong to the user 'grace'"):
+            read_as_eve("table", sw.init.from_checkpoint("private", owner="grace"))
+        table = sw.Graph().variable("table", (1000, 8), init=sw.init.from_checkpoint("private", owner="ada"))
         step = eve.compile(table)
         ada.share([])
         assert bits(step.run().value) == bits(saved)

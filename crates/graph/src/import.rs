@@ -37,6 +37,8 @@ pub enum ImportSource {
         variable: String,
         /// The checkpoint's id. With none, it is the one that was last saved or restored.
         checkpoint: Option<String>,
+        /// The user whose workspace is meant. It must be named if that is somebody else.
+        owner: Option<String>,
     },
     /// A tensor in a safetensors file.
     File {
@@ -50,7 +52,7 @@ pub enum ImportSource {
 }
 
 /// Some rows of a variable, as a file in the checkpoint store.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Part {
     /// Its name in the store.
     pub path: String,
@@ -119,9 +121,11 @@ impl Import {
             rest => rest.check(dtype, shape)?,
         }
         let is_well_formed = match &self.source {
-            ImportSource::Checkpoint { workspace, variable, checkpoint } => {
-                [workspace, variable].into_iter().chain(checkpoint).all(|name| name.len() <= MAX_NAME_BYTES)
-            }
+            ImportSource::Checkpoint { workspace, variable, checkpoint, owner } => [workspace, variable]
+                .into_iter()
+                .chain(checkpoint)
+                .chain(owner)
+                .all(|name| name.len() <= MAX_NAME_BYTES),
             ImportSource::File { path, tensor } => path.len().max(tensor.len()) <= MAX_PATH_BYTES,
             ImportSource::Upload(parts) => {
                 let follow = |end, Part { span, .. }: &Part| {

@@ -284,8 +284,13 @@ class SerialSession(Session):
                 raise NoSuchVariable(f"the workspace has no variable {name!r}")
 
 
-def _saved_value(name: str, origin: str, workspace: str, variable: str, checkpoint: str | None) -> np.ndarray:
-    """A variable in a checkpoint of the newest serial session on that workspace, which must still be open."""
+def _saved_value(
+    name: str, origin: str, workspace: str, variable: str, checkpoint: str | None, owner: str | None
+) -> np.ndarray:
+    """A variable in a checkpoint of the newest serial session on that workspace, which must still be open.
+
+    Serial sessions have no users, so any `owner` will do.
+    """
     session = _sessions.get(workspace)
     saved = None if session is None else session._saved.get(checkpoint or session._base or "")
     if session is None or session._interpreter is None:

@@ -29,7 +29,12 @@ fn importing(world: &mut World) -> (Client, Client, CallId) {
     world.call(&mut source, Request::Save).unwrap();
     let mut client = client_of(world, "tonight", None, adding("other", Tensor::scalar(0i64), 4));
     world.loads = Some(Vec::new());
-    let from = ImportSource::Checkpoint { workspace: "w".into(), variable: "v".into(), checkpoint: None };
+    let from = ImportSource::Checkpoint {
+        workspace: "w".into(),
+        variable: "v".into(),
+        checkpoint: None,
+        owner: None,
+    };
     let call = world.send(&mut client, starting_from(from));
     world.pass(seconds(1));
     (source, client, call)

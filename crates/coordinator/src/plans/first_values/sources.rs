@@ -15,15 +15,30 @@ pub(super) fn check_source(
     variable: &Variable,
     users: &[Option<String>],
 ) -> Result<(), Error> {
-    let Some(ImportSource::Checkpoint { workspace, .. }) = source_of(variable) else { return Ok(()) };
+    let Some(ImportSource::Checkpoint { workspace, owner, .. }) = source_of(variable) else { return Ok(()) };
     // Rule: access is checked first, since the other errors tell of what the workspace holds.
-    if let Some(id) = ledger.workspace_named(workspace)
-        && !users.iter().any(|user| ledger.workspaces[&id].metadata.admits(user.as_deref()))
-    {
-        let why = format!("it starts from the workspace '{workspace}', which is not shared with you");
-        return Err(Error::Denied(variable.blame(why).to_string()));
+    if let Some(id) = ledger.workspace_named(workspace) {
+        check_access(&ledger.workspaces[&id].metadata, owner.as_deref(), users).map_err(|why| {
+            let why = format!("it starts from the workspace '{workspace}', which {why}");
+            Error::Denied(variable.blame(why).to_string())
+        })?;
     }
     find_saved(ledger, variable).map(drop).map_err(|why| Error::Graph(variable.blame(why)))
+}
+
+/// Rule: values come from another user's workspace only if that user was named, since anyone can make a workspace with a
+/// tempting name and share it.
+fn check_access(source: &Metadata, meant: Option<&str>, users: &[Option<String>]) -> Result<(), String> {
+    if !users.iter().any(|user| source.admits(user.as_deref())) {
+        return Err("is not shared with you".into());
+    }
+    match (source.owner.as_deref(), meant) {
+        (Some(owner), Some(meant)) if owner != meant => Err(format!("does not belong to the user '{meant}'")),
+        (Some(owner), None) if !users.iter().all(|user| source.is_owner(user.as_deref())) => Err(format!(
+            "belongs to the user '{owner}'. Give from_checkpoint owner='{owner}' if you mean that"
+        )),
+        _ => Ok(()),
+    }
 }
 
 /// The workspace and the saved variable that a variable starts from, which must be a checkpoint's.
@@ -31,7 +46,7 @@ pub(super) fn find_saved<'a>(
     ledger: &'a Ledger,
     target: &Variable,
 ) -> Result<(&'a Metadata, &'a SavedVariable), String> {
-    let Some(source @ ImportSource::Checkpoint { workspace, variable, checkpoint }) = source_of(target)
+    let Some(source @ ImportSource::Checkpoint { workspace, variable, checkpoint, .. }) = source_of(target)
     else {
         unreachable!("it starts from a checkpoint")
     };
