@@ -17,7 +17,7 @@ use stepwise_protocol::client::{
 };
 use stepwise_protocol::control::{Command, Report};
 use stepwise_protocol::limits::{Exceeded, Limit};
-use stepwise_transport::{Connection, Error, Receiver, Sender, frame};
+use stepwise_transport::{Connection, Error, LaneReceiver, LaneRules, LaneSender, Receiver, frame};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 use tokio::time::{Instant, timeout};
 
@@ -60,26 +60,17 @@ impl From<Input> for Arrival {
     }
 }
 
-/// What the master sends on a link.
-trait Outgoing: Serialize + Sized {
-    /// What to send in place of a message that is too large.
-    fn excuse(self, error: &Error) -> Option<Self>;
-}
+const ANSWERS: LaneRules<Answer> = LaneRules { lane_of: |_| None, supersedes: |_, _| false, excuse };
+const COMMANDS: LaneRules<Command> =
+    LaneRules { lane_of: Command::lane, supersedes: Command::supersedes, excuse: |_, _| None };
 
-impl Outgoing for Answer {
-    fn excuse(self, error: &Error) -> Option<Self> {
-        let excuse = match self.1 {
-            Ok(Reply::Committed(step, _)) => client::Error::ResultExpired(step),
-            _ => client::Error::Invalid(format!("the answer cannot be sent: {error}")),
-        };
-        Some((self.0, Err(excuse)))
-    }
-}
-
-impl Outgoing for Command {
-    fn excuse(self, _: &Error) -> Option<Self> {
-        None
-    }
+/// What to send in place of an answer that is too large.
+fn excuse((call, outcome): Answer, error: &Error) -> Option<Answer> {
+    let excuse = match outcome {
+        Ok(Reply::Committed(step, _)) => client::Error::ResultExpired(step),
+        _ => client::Error::Invalid(format!("the answer cannot be sent: {error}")),
+    };
+    Some((call, Err(excuse)))
 }
 
 /// Carries an agent's messages both ways until either end has had enough. Its reports are always read, or a busy
@@ -91,7 +82,8 @@ pub(crate) async fn carry_agent(
     inputs: mpsc::Sender<Arrival>,
 ) {
     let address = connection.address;
-    let (sender, mut receiver) = connection.split::<Command, Report>();
+    let (sender, receiver) = connection.split::<Command, Report>();
+    let mut receiver = LaneReceiver::new(receiver, Report::lane);
     let read = async {
         loop {
             let report = receiver.recv_or_progress().await?;
@@ -100,7 +92,7 @@ pub(crate) async fn carry_agent(
         }
     };
     let ended = tokio::select! {
-        ended = write(sender, outbox, |_| Ok(())) => ended,
+        ended = write(LaneSender::new(sender, COMMANDS), outbox, |_| Ok(())) => ended,
         ended = read => ended,
     };
     tell_of_end(id, address, ended, &inputs).await;
@@ -127,7 +119,7 @@ pub(crate) async fn carry_client(
     };
     let mut carry = pin!(async {
         tokio::select! {
-            ended = write(sender, outbox, note_backlog) => ended,
+            ended = write(LaneSender::new(sender, ANSWERS), outbox, note_backlog) => ended,
             ended = tell_of_backlog(id, &inputs, held_back.clone()) => ended,
             ended = read_requests(id, receiver, &inputs, held_back.clone(), &share) => ended,
             // A client that has renewed its certificate connects again, and notices nothing.
@@ -210,8 +202,8 @@ async fn read_requests(
 }
 
 /// `note_backlog` is told how much waits to be written, and may give up on the peer.
-async fn write<T: Outgoing>(
-    mut sender: Sender<T>,
+async fn write<T: Serialize + Send + 'static>(
+    mut sender: LaneSender<T>,
     mut outbox: mpsc::UnboundedReceiver<T>,
     mut note_backlog: impl FnMut(usize) -> Result<(), Error>,
 ) -> Result<(), Error> {
@@ -219,8 +211,8 @@ async fn write<T: Outgoing>(
     // Whether the socket has yet to take something, and since when it has taken nothing.
     let mut waiting_since = None;
     loop {
-        let before = sender.queued_bytes();
-        note_backlog(before)?;
+        let before = sender.written_bytes();
+        note_backlog(sender.queued_bytes())?;
         let mut open = true;
         tokio::select! {
             biased;
@@ -236,28 +228,21 @@ async fn write<T: Outgoing>(
             return timeout(FAREWELL, sender.flush()).await.unwrap_or(Ok(()));
         }
         match &mut waiting_since {
-            Some(since) if sender.queued_bytes() < before => *since = Instant::now(),
+            Some(since) if sender.written_bytes() > before => *since = Instant::now(),
             Some(since) if since.elapsed() > STALL => return Err(Error::TimedOut),
             _ => {}
         }
         for message in messages.drain(..) {
             note_backlog(sender.queued_bytes())?;
-            queue(&mut sender, message)?;
+            sender.queue(message)?;
             waiting_since.get_or_insert_with(Instant::now);
         }
     }
 }
 
-fn queue<T: Outgoing>(sender: &mut Sender<T>, message: T) -> Result<(), Error> {
-    sender.queue(&message).or_else(|error| match message.excuse(&error) {
-        Some(excuse) => sender.queue(&excuse),
-        None => Err(error),
-    })
-}
-
 #[cfg(test)]
 mod tests {
-    use stepwise_transport::{Listener, Security, Service, connect};
+    use stepwise_transport::{Listener, Security, Sender, Service, connect};
 
     use super::*;
 
@@ -327,7 +312,7 @@ mod tests {
         let mut feeds = vec![0; MAX_BACKLOG_BYTES + 4096];
         feeds.truncate(MAX_BACKLOG_BYTES + 1);
         sender.queue_frames(feeds);
-        assert!(queue(&mut sender, Command::Pong).is_ok());
+        assert!(LaneSender::new(sender, COMMANDS).queue(Command::Pong).is_ok());
     }
 
     #[tokio::test]

@@ -8,7 +8,7 @@ use stepwise_protocol::Slack;
 use stepwise_protocol::control::{ChoreError, Command, Join, Report, Welcome};
 use stepwise_protocol::step::Failure;
 use stepwise_transport::{
-    Receiver, Security, Sender, Service, {self as transport},
+    LaneReceiver, LaneRules, LaneSender, Receiver, Security, Sender, Service, {self as transport},
 };
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -107,10 +107,11 @@ impl LeaderLink {
     /// Passes commands on, and answers pings itself, so that they time the machine and not the work in the agent's loop.
     async fn listen(
         &mut self,
-        mut receiver: Receiver<Command>,
+        receiver: Receiver<Command>,
         answers: mpsc::WeakUnboundedSender<Report>,
         is_late: &watch::Sender<bool>,
     ) -> transport::Error {
+        let mut receiver = LaneReceiver::new(receiver, Command::lane);
         let (mut ticks, mut silent) = (interval(TICK), 0);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         while silent < self.slack.unwrap_or_default().patience(SILENCE_TICKS) {
@@ -186,15 +187,26 @@ impl Search {
 }
 
 async fn speak(
-    mut sender: Sender<Report>,
+    sender: Sender<Report>,
     mut reports: mpsc::UnboundedReceiver<Report>,
     slack: Slack,
 ) -> transport::Error {
+    let mut sender =
+        LaneSender::new(sender, LaneRules { lane_of: Report::lane, supersedes: |_, _| false, excuse });
+    let mut is_flushed = true;
     let (busy_after, most_busy_reports) = (BUSY_AFTER * slack.factor(), MOST_BUSY_REPORTS / slack.factor());
     let (mut batch, mut loop_spoke_at, mut busy_reports) = (Vec::new(), Instant::now(), 0);
     loop {
         let due = loop_spoke_at + busy_after * (busy_reports + 1);
         tokio::select! {
+            biased;
+            flushed = sender.flush(), if !is_flushed => {
+                if let Err(error) = flushed {
+                    return error;
+                }
+                is_flushed = true;
+                continue;
+            }
             count = reports.recv_many(&mut batch, 256) => if count == 0 { return transport::Error::Closed },
             () = sleep_until(due), if busy_reports < most_busy_reports => {
                 busy_reports += 1;
@@ -207,23 +219,21 @@ async fn speak(
             // Answers to pings must not hide a loop that is stuck, so they wait for it.
             continue;
         }
-        let queued = batch.drain(..).try_for_each(|report| queue(&mut sender, &report));
-        if let Err(error) = queued.and(sender.flush().await) {
+        if let Err(error) = batch.drain(..).try_for_each(|report| sender.queue(report)) {
             return error;
         }
+        is_flushed = false;
     }
 }
 
 /// An answer too large for a frame fails its own request. Hanging up would only have it asked for again.
-fn queue(sender: &mut Sender<Report>, report: &Report) -> transport::Result<()> {
-    sender.queue(report).or_else(|error| {
-        let message = format!("the result cannot be sent: {error}");
-        sender.queue(&match report {
-            Report::Staged(key, _) => Report::Failed(*key, Failure::new(NodeId(0), message)),
-            Report::Chore(chore, _) => Report::Chore(*chore, Err(ChoreError::Invalid(message))),
-            _ => return Err(error),
-        })
-    })
+fn excuse(report: Report, error: &transport::Error) -> Option<Report> {
+    let message = format!("the result cannot be sent: {error}");
+    match report {
+        Report::Staged(key, _) => Some(Report::Failed(key, Failure::new(NodeId(0), message))),
+        Report::Chore(chore, _) => Some(Report::Chore(chore, Err(ChoreError::Invalid(message)))),
+        _ => None,
+    }
 }
 
 struct Refusal {

@@ -1,7 +1,8 @@
 //! What the leader and an agent say to each other.
 //!
 //! An agent keeps one connection, to the leader. Messages on it arrive in order, and the agent passes them to
-//! each task in order. When it breaks, anything may have been lost: the agent drops its plans, chores and
+//! each task in order. The exception is that others may overtake a message that has a lane, such as [`Command::lane`] gives it,
+//! so that nobody waits behind another workspace's bulk data. When the connection breaks, anything may have been lost: the agent drops its plans, chores and
 //! running steps, but never a shard, and the leader starts new epochs.
 
 use std::ops::Range;
@@ -63,6 +64,57 @@ pub enum Command {
     SendTrace(WorkspaceId, TraceId),
     /// Stops the agent and its tasks.
     Shutdown,
+}
+
+impl Command {
+    /// The commands that must stay in order with this one have the same lane. Any of no lane may overtake it.
+    pub fn lane(&self) -> Option<u64> {
+        match self {
+            Self::Enter(NewEpoch { workspace, .. })
+            | Self::Launch(Launch { key: StepKey { workspace, .. }, .. }, _)
+            | Self::Advance(workspace, ..)
+            | Self::Witness(workspace, _)
+            | Self::Buried(workspace)
+            | Self::Chore(ChoreOrder { workspace, .. })
+            | Self::SendTrace(workspace, _) => Some(workspace_lane(*workspace)),
+            // No step is launched until its plan is known to be installed.
+            Self::Install(install) => Some(plan_lane(install.id)),
+            Self::Uninstall(plan) => Some(plan_lane(*plan)),
+            _ => None,
+        }
+    }
+
+    /// Whether it makes an earlier command of its lane pointless. A cancel must not wait for the feeds of the steps that it stops.
+    pub fn supersedes(&self, earlier: &Self) -> bool {
+        match (self, earlier) {
+            (Self::Enter(new), Self::Launch(launch, _)) => launch.key.epoch < new.epoch,
+            (Self::Uninstall(_), Self::Install(_)) => true,
+            _ => false,
+        }
+    }
+}
+
+impl Report {
+    /// As [`Command::lane`]. These reports are as true late as early, so any other may overtake them.
+    pub fn lane(&self) -> Option<u64> {
+        match self {
+            Self::Staged(StepKey { workspace, .. }, _) | Self::Timeline(workspace, ..) => {
+                Some(workspace_lane(*workspace))
+            }
+            Self::Chore(_, Ok(ChoreOutput::Rows(_))) => Some(READS_LANE),
+            _ => None,
+        }
+    }
+}
+
+const READS_LANE: u64 = u64::MAX;
+
+fn workspace_lane(workspace: WorkspaceId) -> u64 {
+    2 * workspace.index() as u64
+}
+
+fn plan_lane(plan: PlanId) -> u64 {
+    2 * plan.0 + 1
 }
 
 /// From an agent to the leader.

@@ -7,6 +7,7 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 
+use crate::frame::Fragment;
 use crate::handshake_limiter::{AGENT, HandshakeLimiter};
 use crate::hello::{self, Verdict};
 use crate::web::{self, Visitor};
@@ -56,7 +57,7 @@ impl Connection {
     pub fn split<Out, In>(self) -> (Sender<Out>, Receiver<In>) {
         let (reader, writer) = self.halves;
         (
-            Sender { writer, buffer: Vec::new(), written: 0, message: PhantomData },
+            Sender { writer, buffer: Vec::new(), written: 0, ever_written: 0, message: PhantomData },
             Receiver { reader, buffer: Vec::new(), consumed: 0, message: PhantomData },
         )
     }
@@ -170,6 +171,7 @@ pub struct Sender<T> {
     writer: Writer,
     buffer: Vec<u8>,
     written: usize,
+    ever_written: u64,
     message: PhantomData<fn(T)>,
 }
 
@@ -177,12 +179,29 @@ impl<T: Serialize> Sender<T> {
     /// Adds a message to the next [`flush`](Self::flush), so that several share one write.
     /// After an error nothing was added, and the connection is still good.
     pub fn queue(&mut self, message: &T) -> Result<()> {
+        frame::encode(message, self.open_buffer())
+    }
+
+    /// Queues a message, unless its frame would be over `most_bytes`. Says whether it did.
+    pub(crate) fn queue_within(&mut self, message: &T, most_bytes: usize) -> bool {
+        frame::encode_within(message, self.open_buffer(), most_bytes).is_ok()
+    }
+
+    pub(crate) fn queue_fragment(&mut self, fragment: &Fragment) {
+        fragment.encode(self.open_buffer());
+    }
+
+    pub(crate) fn written_bytes(&self) -> u64 {
+        self.ever_written
+    }
+
+    fn open_buffer(&mut self) -> &mut Vec<u8> {
         // A sender that never quite catches up must not keep all that it ever wrote.
         if self.written > self.queued_bytes() {
             self.buffer.drain(..self.written);
             self.written = 0;
         }
-        frame::encode(message, &mut self.buffer)
+        &mut self.buffer
     }
 
     /// Like [`queue`](Self::queue), for whole frames that [`frame::encode`] made from `T`s.
@@ -204,7 +223,10 @@ impl<T: Serialize> Sender<T> {
         while self.written < self.buffer.len() {
             match self.writer.write(&self.buffer[self.written..]).await? {
                 0 => return Err(Error::Closed),
-                count => self.written += count,
+                count => {
+                    self.written += count;
+                    self.ever_written += count as u64;
+                }
             }
         }
         self.written = 0;
@@ -241,15 +263,31 @@ impl<T: DeserializeOwned> Receiver<T> {
     /// Like [`recv`](Self::recv), but gives `None` now and then while a long message is arriving. Heartbeats wait
     /// behind such a message, so whoever watches for silence must count this as one.
     pub async fn recv_or_progress(&mut self) -> Result<Option<T>> {
-        let stage = |this: &Self| (this.buffer.len() - this.consumed) / PROGRESS_BYTES;
-        let before = stage(self);
+        self.await_frame().await?;
+        self.try_recv()
+    }
+
+    /// Waits for the next frame to have all arrived, but gives false now and then while a long one is arriving.
+    pub(crate) async fn await_frame(&mut self) -> Result<bool> {
+        let before = (self.buffer.len() - self.consumed) / PROGRESS_BYTES;
         loop {
-            let message = self.try_recv()?;
-            if message.is_some() || stage(self) > before {
-                return Ok(message);
+            let unread = &self.buffer[self.consumed..];
+            let is_whole = frame::message_bytes(unread)?
+                .is_some_and(|bytes| frame::HEADER_BYTES + bytes <= unread.len());
+            if is_whole || unread.len() / PROGRESS_BYTES > before {
+                return Ok(is_whole);
             }
             self.fill().await?;
         }
+    }
+
+    /// The next frame, if it is a fragment that an earlier read already brought in.
+    pub(crate) fn try_recv_fragment(&mut self) -> Result<Option<Fragment<'_>>> {
+        let Some((fragment, bytes)) = Fragment::decode(&self.buffer[self.consumed..])? else {
+            return Ok(None);
+        };
+        self.consumed += bytes;
+        Ok(Some(fragment))
     }
 
     /// The size of the next message, once its header has come. Nothing is lost if this is cancelled.
