@@ -14,7 +14,7 @@ use stepwise_protocol::Slack;
 use stepwise_protocol::control::{Command, DelaySource, Health, Join, Report};
 use stepwise_protocol::coverage::take_hits;
 use stepwise_trace::lateness;
-use stepwise_worker::{Agent, AgentOutput, Hold, PeerMessage};
+use stepwise_worker::{Agent, AgentOutput, Hold, PeerMessage, SendQueues};
 use tokio::sync::{mpsc, watch};
 
 use super::children::Children;
@@ -45,6 +45,7 @@ struct AgentProcess {
     poll: Poll,
     children: Children,
     mesh: Mesh<PeerMessage>,
+    send_queues: SendQueues,
     uploads: UploadServer,
     resolver: Resolver,
     leader_token: Token,
@@ -107,6 +108,7 @@ impl AgentProcess {
             poll,
             children,
             mesh,
+            send_queues: SendQueues::default(),
             uploads,
             resolver,
             leader_token,
@@ -128,12 +130,16 @@ impl AgentProcess {
             self.held_until.into_iter().flatten().fold(self.next_tick.min(self.next_probe), Instant::min);
         let now = Instant::now();
         self.delays.end_turn(now);
-        let idle = if self.agent.is_ready() { Duration::ZERO } else { wake.saturating_duration_since(now) };
+        let is_ready = self.agent.is_ready()
+            || self.mesh.is_undrained()
+            || self.send_queues.is_ready(|peer| self.mesh.backlog(peer.0));
+        let idle = if is_ready { Duration::ZERO } else { wake.saturating_duration_since(now) };
         match self.poll.poll(events, Some(idle)) {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error.into()),
             _ => {}
         }
         self.delays.begin_turn(now + idle, Instant::now());
+        self.mesh.read_on();
         for event in events.iter() {
             if event.token() > self.leader_token {
                 self.mesh.ready(event);
@@ -272,6 +278,12 @@ impl AgentProcess {
             }
             match output {
                 AgentOutput::Leader(report) => self.report(report),
+                AgentOutput::Peer(peer, PeerMessage::Transfer(transfer)) => {
+                    if let Some(transfer) = self.send_queues.admit(peer, transfer, self.mesh.backlog(peer.0))
+                    {
+                        self.mesh.queue(peer.0, PeerMessage::Transfer(transfer));
+                    }
+                }
                 AgentOutput::Peer(peer, message) => self.mesh.queue(peer.0, message),
                 AgentOutput::Task(task, message) => self.children.queue(task, message, true),
                 AgentOutput::TaskLater(task, message) => self.children.queue(task, message, false),
@@ -281,6 +293,8 @@ impl AgentProcess {
                 }
             }
         }
+        let due = self.send_queues.take_due(|peer| self.mesh.backlog(peer.0), |key| self.agent.is_live(key));
+        due.into_iter().for_each(|(peer, message)| self.mesh.queue(peer.0, message));
         self.mesh.flush();
         self.children.flush();
         if !doomed.is_empty() {

@@ -3,6 +3,8 @@
 //! Every task loads or saves at the same moment. If each keeps its own requests brief, all those in flight add up
 //! to a few seconds of the store's time, whatever its size and however many tasks there are. A store that is asked for
 //! much more than that drops packets and lets requests time out, and delivers less.
+//!
+//! Workspaces take turns, and the parts in flight are also bounded by the task's memory.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -11,35 +13,68 @@ use std::time::{Duration, Instant};
 const BRIEF: Duration = Duration::from_secs(2);
 const MOST_AT_ONCE: usize = 64;
 
+/// Something that waits for the store.
+pub(super) trait Request {
+    /// The part's name in the store.
+    fn path(&self) -> &str;
+    /// The memory that beginning it takes.
+    fn bytes(&self) -> u64;
+}
+
 pub(super) struct Intake<T> {
-    /// The loads' own read-ahead bounds this.
-    waiting: VecDeque<T>,
+    /// Each workspace's requests, in the order of their turns. The loads' own read-ahead bounds this.
+    waiting: VecDeque<VecDeque<T>>,
     running: usize,
+    running_bytes: u64,
     room: usize,
+    most_bytes: u64,
     last_ended: Option<Instant>,
 }
 
-impl<T> Default for Intake<T> {
-    fn default() -> Self {
-        Self { waiting: VecDeque::new(), running: 0, room: 1, last_ended: None }
-    }
+/// Every part is under `workspaces/`, in its workspace's folder.
+fn folder_of(request: &impl Request) -> Option<&str> {
+    request.path().split('/').nth(1)
 }
 
-impl<T> Intake<T> {
-    pub fn push(&mut self, read: T, now: Instant) {
+impl<T: Request> Intake<T> {
+    /// One request may always go, even if it has more than `most_bytes`.
+    pub fn new(most_bytes: u64) -> Self {
+        Self { waiting: VecDeque::new(), running: 0, running_bytes: 0, room: 1, most_bytes, last_ended: None }
+    }
+
+    pub fn push(&mut self, request: T, now: Instant) {
         // What the store could do for this task alone says nothing of the next restore.
         if self.running == 0 && self.last_ended.is_some_and(|ended| now - ended > BRIEF) {
             self.room = 1;
         }
-        self.waiting.push_back(read);
+        match self.waiting.iter_mut().find(|queue| folder_of(&queue[0]) == folder_of(&request)) {
+            Some(queue) => queue.push_back(request),
+            None => self.waiting.push_back([request].into()),
+        }
     }
 
-    /// The next read to begin, if there is room for it.
+    /// The next request to begin, if there is room for it.
     pub fn admit(&mut self) -> Option<T> {
-        self.waiting.pop_front_if(|_| self.running < self.room).inspect(|_| self.running += 1)
+        let fits = |queue: &mut VecDeque<T>| {
+            self.running == 0
+                || self.running < self.room && self.running_bytes + queue[0].bytes() <= self.most_bytes
+        };
+        let mut queue = self.waiting.pop_front_if(fits)?;
+        let request = queue.pop_front()?;
+        self.waiting.extend((!queue.is_empty()).then_some(queue));
+        self.running += 1;
+        self.running_bytes += request.bytes();
+        Some(request)
     }
 
-    pub fn ended(&mut self, began: Instant, now: Instant) {
+    /// Forgets the waiting requests that are no longer wanted.
+    pub fn keep_only(&mut self, is_wanted: impl Fn(&T) -> bool) {
+        self.waiting.iter_mut().for_each(|queue| queue.retain(&is_wanted));
+        self.waiting.retain(|queue| !queue.is_empty());
+    }
+
+    pub fn ended(&mut self, bytes: u64, began: Instant, now: Instant) {
+        self.running_bytes -= bytes;
         (self.running, self.last_ended) = (self.running - 1, Some(now));
         if now - began < BRIEF {
             self.room = MOST_AT_ONCE.min(self.room + 1);
@@ -49,9 +84,9 @@ impl<T> Intake<T> {
     }
 
     /// The store has failed a read. Those that wait fail with it, or each would take as long again to find that out.
-    pub fn give_up(&mut self) -> VecDeque<T> {
+    pub fn give_up(&mut self) -> Vec<T> {
         self.room = 1;
-        std::mem::take(&mut self.waiting)
+        self.waiting.drain(..).flatten().collect()
     }
 }
 
@@ -59,20 +94,39 @@ impl<T> Intake<T> {
 mod tests {
     use super::*;
 
+    impl Request for &str {
+        fn path(&self) -> &str {
+            self
+        }
+
+        fn bytes(&self) -> u64 {
+            10
+        }
+    }
+
+    #[test]
+    fn workspaces_take_turns_within_the_memory() {
+        let (mut intake, now) = (Intake { room: 64, ..Intake::new(35) }, Instant::now());
+        ["w/a/1", "w/a/2", "w/a/3", "w/a/4", "w/b/1"].into_iter().for_each(|path| intake.push(path, now));
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| intake.admit())), ["w/a/1", "w/b/1", "w/a/2"]);
+        intake.ended(10, now, now);
+        assert_eq!([intake.admit(), intake.admit()], [Some("w/a/3"), None]);
+    }
+
     /// The most reads that 80 tasks ever have in flight, from a store that serves so many a second, in order.
     fn most_in_flight(per_second: u32) -> usize {
         let (mut now, mut at_store, mut most) = (Instant::now(), VecDeque::new(), 0);
-        let mut tasks: Vec<Intake<()>> = (0..80).map(|_| Intake::default()).collect();
-        tasks.iter_mut().for_each(|task| (0..12).for_each(|_| task.push((), now)));
+        let mut tasks: Vec<Intake<&str>> = (0..80).map(|_| Intake::new(u64::MAX)).collect();
+        tasks.iter_mut().for_each(|task| (0..12).for_each(|_| task.push("", now)));
         for _ in 0..5000 {
             for (index, task) in tasks.iter_mut().enumerate() {
-                at_store.extend(std::iter::from_fn(|| task.admit()).map(|()| (index, now)));
+                at_store.extend(std::iter::from_fn(|| task.admit()).map(|_| (index, now)));
             }
             most = most.max(at_store.len());
             let (index, began) = at_store.pop_front().unwrap();
             now += Duration::from_secs(1) / per_second;
-            tasks[index].ended(began, now);
-            tasks[index].push((), now);
+            tasks[index].ended(10, began, now);
+            tasks[index].push("", now);
         }
         most
     }

@@ -1,7 +1,7 @@
 //! A task's threads for the checkpoint store. They start with the first request, so most tasks never have one.
 
-use std::collections::VecDeque;
 use std::collections::btree_map::{BTreeMap, Entry};
+use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
@@ -14,7 +14,7 @@ use stepwise_worker::PartId;
 use tokio::runtime::Runtime;
 
 use super::fd_waker::FdWaker;
-use super::intake::Intake;
+use super::intake::{Intake, Request};
 
 type Niceness = i32;
 /// Steps come before saves. But they are waiting for loads, which must not starve on a busy machine.
@@ -22,6 +22,10 @@ const WRITING: Niceness = 10;
 const READING: Niceness = 0;
 /// Smaller writes are no load on the store or the link, and go at once.
 const LARGE_BYTES: usize = 1 << 20;
+
+/// The parts that are being read take no more than this share of the task's memory, or the least if that is more.
+const READING_SHARE: u64 = 8;
+const LEAST_READING_BYTES: u64 = 32 << 20;
 
 /// A file system that hangs is like a store that is away. One read is about 16 MB.
 const FILE_READ_TIMEOUT: Duration = Duration::from_secs(20);
@@ -35,6 +39,30 @@ pub(super) enum Outcome {
 /// With when its request began, if it had waited for its turn in an [`Intake`].
 type Timed = (Option<Instant>, Outcome);
 
+/// A read of a part, by the first that asked for it.
+type Read = (PartId, Part);
+type Write = (PartId, String, Piece);
+
+impl Request for Read {
+    fn path(&self) -> &str {
+        &self.1.path
+    }
+
+    fn bytes(&self) -> u64 {
+        self.1.bytes
+    }
+}
+
+impl Request for Write {
+    fn path(&self) -> &str {
+        &self.1
+    }
+
+    fn bytes(&self) -> u64 {
+        0
+    }
+}
+
 pub(super) struct StoreThreads {
     location: String,
     identity: Option<StoreId>,
@@ -43,17 +71,21 @@ pub(super) struct StoreThreads {
     outcomes: (mpsc::Sender<Timed>, mpsc::Receiver<Timed>),
     /// The chores bound this, and so the channel of outcomes.
     outstanding: usize,
-    intake: Intake<(PartId, Part)>,
-    large_writes: Intake<(PartId, String, Piece)>,
-    /// The outcomes of requests that were never begun.
-    refused: VecDeque<Outcome>,
+    intake: Intake<Read>,
+    /// The reads that have begun.
+    reading: Vec<Read>,
+    /// Who waits for each part of an upload. Thousands of small shards may all want the same, and it is read once for them.
+    upload_readers: HashMap<Part, Vec<PartId>>,
+    large_writes: Intake<Write>,
+    /// Outcomes that came with another's.
+    settled: VecDeque<Outcome>,
     fd_waker: FdWaker,
 }
 
 impl StoreThreads {
     /// They wake `fd_waker` after each outcome.
-    pub(super) fn new(fd_waker: FdWaker) -> Self {
-        let (location, runtimes, intake, large_writes, refused) = Default::default();
+    pub(super) fn new(fd_waker: FdWaker, memory_bytes: u64) -> Self {
+        let (location, runtimes, reading, upload_readers, settled) = Default::default();
         Self {
             location,
             identity: None,
@@ -61,9 +93,11 @@ impl StoreThreads {
             runtimes,
             outcomes: mpsc::channel(),
             outstanding: 0,
-            intake,
-            large_writes,
-            refused,
+            intake: Intake::new(LEAST_READING_BYTES.max(memory_bytes / READING_SHARE)),
+            reading,
+            upload_readers,
+            large_writes: Intake::new(0),
+            settled,
             fd_waker,
         }
     }
@@ -94,15 +128,35 @@ impl StoreThreads {
         Ok(())
     }
 
-    fn begin_write(&mut self, (id, name, piece): (PartId, String, Piece), is_large: bool) -> io::Result<()> {
+    fn begin_write(&mut self, (id, name, piece): Write, is_large: bool) -> io::Result<()> {
         let store = self.store();
         let write = async move { Ok(store?.write_part(&name, &piece).await?) };
         self.spawn(WRITING, is_large, async move { Outcome::Written(id, write.await) })
     }
 
     pub(super) fn read(&mut self, id: PartId, part: Part) -> io::Result<()> {
+        if is_upload(&id) {
+            let readers = self.upload_readers.entry(part.clone()).or_default();
+            readers.push(id);
+            if readers.len() > 1 {
+                return Ok(());
+            }
+        }
         self.intake.push((id, part), Instant::now());
         self.begin_reads()
+    }
+
+    /// Drops the reads of uploads that have not begun, and whose steps have all ended.
+    pub(super) fn keep_reading_only(&mut self, is_awaited: impl Fn(PartId) -> bool) {
+        let is_begun = |part: &Part| self.reading.iter().any(|(id, other)| is_upload(id) && other == part);
+        self.upload_readers
+            .retain(|part, readers| readers.iter().copied().any(&is_awaited) || is_begun(part));
+        self.intake.keep_only(|(id, part)| !is_upload(id) || self.upload_readers.contains_key(part));
+    }
+
+    fn settle_read(&mut self, (id, part): Read, outcome: &Result<Piece, ChoreError>) {
+        let readers = is_upload(&id).then(|| self.upload_readers.remove(&part)).flatten().unwrap_or(vec![id]);
+        self.settled.extend(readers.into_iter().map(|id| Outcome::Read(id, outcome.clone())));
     }
 
     /// An import reads its file here, since it has the same need of threads.
@@ -125,6 +179,7 @@ impl StoreThreads {
 
     fn begin_reads(&mut self) -> io::Result<()> {
         while let Some((id, part)) = self.intake.admit() {
+            self.reading.push((id, part.clone()));
             let store = self.store();
             let read = async move {
                 Ok(match id {
@@ -144,26 +199,32 @@ impl StoreThreads {
 
     /// Call it until there is none, since the waker does not wake for them all.
     pub(super) fn take_outcome(&mut self) -> io::Result<Option<Outcome>> {
+        if let Some(outcome) = self.settled.pop_front() {
+            return Ok(Some(outcome));
+        }
         let Some((began, outcome)) = self.is_awaited().then(|| self.outcomes.1.try_recv().ok()).flatten()
         else {
-            return Ok(self.refused.pop_front());
+            return Ok(None);
         };
         self.outstanding -= 1;
         match (began, &outcome) {
             (None, _) | (_, Outcome::FileRead(..)) => {}
-            (Some(began), Outcome::Read(_, piece)) => {
-                self.intake.ended(began, Instant::now());
-                if let Err(error @ ChoreError::Store(_)) = piece {
-                    let refuse = |(id, _)| Outcome::Read(id, Err(error.clone()));
-                    self.refused.extend(self.intake.give_up().into_iter().map(refuse));
+            (Some(began), Outcome::Read(id, piece)) => {
+                let position = self.reading.iter().position(|(other, _)| other == id).expect("it had begun");
+                let read = self.reading.swap_remove(position);
+                self.intake.ended(read.bytes(), began, Instant::now());
+                self.settle_read(read, piece);
+                if matches!(piece, Err(ChoreError::Store(_))) {
+                    self.intake.give_up().into_iter().for_each(|read| self.settle_read(read, piece));
                 }
                 self.begin_reads()?;
+                return Ok(self.settled.pop_front());
             }
             (Some(began), Outcome::Written(_, part)) => {
-                self.large_writes.ended(began, Instant::now());
+                self.large_writes.ended(0, began, Instant::now());
                 if let Err(error @ ChoreError::Store(_)) = part {
                     let refuse = |(id, _, _)| Outcome::Written(id, Err(error.clone()));
-                    self.refused.extend(self.large_writes.give_up().into_iter().map(refuse));
+                    self.settled.extend(self.large_writes.give_up().into_iter().map(refuse));
                 }
                 self.begin_large_writes()?;
             }
@@ -199,6 +260,10 @@ impl StoreThreads {
         self.outstanding += 1;
         Ok(())
     }
+}
+
+fn is_upload(id: &PartId) -> bool {
+    matches!(id, PartId::Upload { .. })
 }
 
 fn start_runtime(niceness: Niceness) -> io::Result<Runtime> {

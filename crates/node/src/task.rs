@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use stepwise_fabric::local::{Channel, Layout, RegionPool, Segment};
 use stepwise_trace::lag::RecentDelays;
 use stepwise_transport::frame;
-use stepwise_worker::{FromTask, Task, TaskOutput};
+use stepwise_worker::{FromTask, Task, TaskOutput, ToTask};
 
 use super::data::DataReader;
 use super::fd_waker::FdWaker;
@@ -135,7 +135,7 @@ impl TaskProcess {
         let memory_bytes = usize::try_from(setup.memory_bytes).unwrap_or(usize::MAX);
         Ok(Self {
             task: Task::default().with_clock(super::clock).isolating_users(memory_bytes, spawner),
-            store: StoreThreads::new(fd_waker.clone()),
+            store: StoreThreads::new(fd_waker.clone(), setup.memory_bytes),
             data: DataReader::new(
                 stepwise_data::Roots::default().allow(&setup.read_roots)?,
                 fd_waker.clone(),
@@ -191,8 +191,13 @@ impl TaskProcess {
         }
         if readable {
             self.channel.fill(&mut self.input)?;
+            let mut has_entered = false;
             while let Some(message) = self.channel.receive()? {
+                has_entered |= matches!(message, ToTask::Enter(..));
                 self.task.handle(message);
+            }
+            if has_entered {
+                self.store.keep_reading_only(|id| self.task.awaits_part(id));
             }
         }
         self.data.advance(&mut self.task);

@@ -36,6 +36,20 @@ pub struct Program {
     pub slots: u32,
 }
 
+impl Program {
+    /// About the memory that it takes in the process that runs it.
+    pub fn bytes(&self) -> u64 {
+        /// An instruction, its slots, and its place in the executor's tables.
+        const INSTRUCTION_BYTES: u64 = 512;
+        let held = |instruction: &Instruction| match &instruction.action {
+            Action::Compute(pure) => pure.constant_bytes() + INSTRUCTION_BYTES * pure.inner_operations(),
+            Action::ReadUpload(read) => INSTRUCTION_BYTES * read.parts.len() as u64,
+            _ => 0,
+        };
+        self.instructions.iter().map(|instruction| INSTRUCTION_BYTES + held(instruction)).sum()
+    }
+}
+
 /// One action, and the slots that it reads and fills.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Instruction {

@@ -2,6 +2,8 @@
 //!
 //! A write goes in place and leaves behind what it overwrote. Nearly every read wants the newest version,
 //! and pays nothing; an older one is rebuilt from the leftovers, and an abort puts them back.
+//!
+//! A large write can be staged, undone and folded a slice at a time, and every version stays readable between slices.
 
 mod changes;
 #[cfg(test)]
@@ -43,6 +45,10 @@ pub struct Shard {
     head: Version,
     /// The writes that the watermark has not passed, oldest first.
     writes: VecDeque<Write>,
+    /// Whether the last of those is only partly in `value`, as it is being staged or undone. `head` is then the version before it.
+    is_partly_written: bool,
+    /// Whether the first of those is partly folded, so that only a snapshot has the version before it.
+    is_partly_folded: bool,
     /// Pinned versions that the watermark has passed.
     snapshots: Vec<Snapshot>,
     /// The version that the latest save is of, and how many rows from the start it has no more need of.
@@ -56,7 +62,7 @@ struct Write {
     before: Version,
     after: Version,
     /// In the order that it happened.
-    overwritten: Vec<Overwritten>,
+    overwritten: VecDeque<Overwritten>,
 }
 
 /// Whether a rollback would go back to this snapshot. A variable that is younger than the restore point goes back to
@@ -89,6 +95,8 @@ impl Shard {
             value,
             head: version,
             writes: VecDeque::new(),
+            is_partly_written: false,
+            is_partly_folded: false,
             snapshots: Vec::new(),
             saved: None,
             changes,
@@ -106,7 +114,18 @@ impl Shard {
         self.head
     }
 
-    /// The newest version's value.
+    /// Whether `version` can be staged, or go on being staged, on top of `base`.
+    pub fn accepts(&self, base: Version, version: Version) -> bool {
+        self.head == base
+            && (!self.is_partly_written || self.writes.back().is_some_and(|it| it.after == version))
+    }
+
+    /// Whether a write in place would have to copy the whole value first.
+    pub fn is_value_shared(&mut self) -> bool {
+        !self.value.is_exclusive()
+    }
+
+    /// The newest version's value, with any part of the next that has been staged.
     pub fn value(&self) -> &Tensor {
         &self.value
     }
@@ -119,6 +138,26 @@ impl Shard {
     /// Whether it keeps any version but the newest, and the one that a rollback would go back to.
     pub fn has_past(&self) -> bool {
         !self.writes.is_empty() || !matches!(&self.snapshots[..], [] | [Snapshot { is_optional: true, .. }])
+    }
+
+    /// What its old versions take, apart from their tensors, which an account counts. It gives what is needed, and then what is
+    /// kept only for a quick rollback.
+    pub fn past_bytes(&self) -> (usize, usize) {
+        let listed: usize = self.overwritten_since(0).map(Overwritten::listed_rows).sum();
+        let of_snapshots = |is_optional| -> usize {
+            self.snapshots.iter().filter(|kept| kept.is_optional == is_optional).map(Snapshot::bytes).sum()
+        };
+        (listed * size_of::<usize>() + of_snapshots(false), of_snapshots(true))
+    }
+
+    /// Frees what is kept only for a quick rollback, which will then load the shard instead.
+    pub fn forget_restore_point(&mut self) {
+        self.snapshots.retain(|kept| !kept.is_optional);
+    }
+
+    /// Whether [`Self::read`] can give `version` without a copy.
+    pub fn holds_whole(&self, version: Version) -> bool {
+        matches!(self.past(version), Some((newer, None)) if self.overwritten_since(newer).all(|it| matches!(it, Overwritten::Whole(_))))
     }
 
     /// Whether it can answer for `version`.
@@ -169,20 +208,39 @@ impl Shard {
 
     /// Applies all of a step's updates to the newest version, making `version`. On error nothing changes.
     pub fn stage(&mut self, version: Version, updates: &[UpdateKind], inputs: &mut [Tensor]) -> Result<()> {
+        self.stage_slice(version, updates, inputs, true)
+    }
+
+    /// Applies the next of a step's updates. The last slice makes `version`. On error this slice changes nothing, and any
+    /// earlier ones stay until the shard is rewound.
+    pub fn stage_slice(
+        &mut self,
+        version: Version,
+        updates: &[UpdateKind],
+        inputs: &mut [Tensor],
+        is_last: bool,
+    ) -> Result<()> {
         assert!(version.ticket > self.head.ticket, "a shard's versions must ascend");
-        let mut write = Write { before: self.head, after: version, overwritten: Vec::new() };
+        assert!(self.accepts(self.head, version), "a write cannot build on part of another");
+        let mut write = Write { before: self.head, after: version, overwritten: VecDeque::new() };
         let mut inputs = inputs.iter_mut();
         let outcome = updates.iter().try_for_each(|&kind| {
-            write.overwritten.push(self.update(kind, &mut inputs)?);
+            write.overwritten.push_back(self.update(kind, &mut inputs)?);
             Ok(())
         });
-        if outcome.is_ok() {
-            self.head = version;
-            self.writes.push_back(write);
-        } else {
-            self.undo(&write);
+        if outcome.is_err() {
+            write.overwritten.iter().rev().for_each(|overwritten| self.put_back(overwritten));
+            return outcome;
         }
-        outcome
+        match self.writes.back_mut() {
+            Some(begun) if self.is_partly_written => begun.overwritten.append(&mut write.overwritten),
+            _ => self.writes.push_back(write),
+        }
+        self.is_partly_written = !is_last;
+        if is_last {
+            self.head = version;
+        }
+        Ok(())
     }
 
     /// Undoes every write after `version`. False if that version is not in this shard's past, in which case
@@ -193,11 +251,16 @@ impl Shard {
     #[must_use]
     pub fn rewind(&mut self, version: Version) -> bool {
         let Some((newer, None)) = self.past(version) else { return false };
-        for write in self.writes.split_off(newer).iter().rev() {
-            self.undo(write);
-        }
-        self.head = version;
+        self.undo_from(newer, &mut { usize::MAX });
         true
+    }
+
+    /// Does as much of a [rewind](Self::rewind) as `budget` pays for, in bytes to be moved. False if any is left to do.
+    #[must_use]
+    pub fn rewind_within(&mut self, version: Version, budget: &mut usize) -> bool {
+        let Some((newer, None)) = self.past(version) else { return true };
+        self.undo_from(newer, budget);
+        self.writes.len() == newer
     }
 
     /// Follows a rollback, which gave the value of version `old` the name `new`. It puts back only the rows that have
@@ -205,9 +268,7 @@ impl Shard {
     #[must_use]
     pub fn restore(&mut self, old: Version, new: Version) -> bool {
         let Some((newer, _)) = self.past(old) else { return false };
-        for write in self.writes.split_off(newer).iter().rev() {
-            self.undo(write);
-        }
+        self.undo_from(newer, &mut { usize::MAX });
         Probe::ShardRewound.hit_if(self.head != old);
         let mut value = std::mem::replace(&mut self.value, Tensor::scalar(0u8));
         if let Some(snapshot) = self.snapshots.iter().find(|kept| kept.version == old) {
@@ -220,23 +281,26 @@ impl Shard {
     /// Forgets the versions that `watermark` has passed, except the pinned ones and the restore point. Of a version that
     /// is pinned only for a save, and is too costly to be the next restore point, it forgets the rows that are saved.
     pub fn fold(&mut self, watermark: &Watermark) {
-        while let Some(write) = self.writes.pop_front_if(|write| watermark.has_passed(write.after.ticket)) {
-            let snapshot = Snapshot::new(write.before, write.after, self.value.row_bytes());
-            if watermark.saving.iter().any(|pin| snapshot.tickets.contains(pin)) {
-                // A standby is never asked to save, but may take over, and should then know what has changed since.
-                self.changes.cut(write.before, || {
-                    let mut later = Bitmap::new(self.value.rows());
-                    let writes = std::iter::once(&write).chain(&self.writes);
-                    writes.flat_map(|write| &write.overwritten).for_each(|it| it.mark(&mut later));
-                    later
-                });
+        let _ = self.fold_within(watermark, &mut { usize::MAX });
+    }
+
+    /// Does as much of a [fold](Self::fold) as `budget` pays for, in bytes to be moved. False if any is left to do.
+    #[must_use]
+    pub fn fold_within(&mut self, watermark: &Watermark, budget: &mut usize) -> bool {
+        while self.writes.len() > usize::from(self.is_partly_written)
+            && watermark.has_passed(self.writes[0].after.ticket)
+        {
+            if !std::mem::replace(&mut self.is_partly_folded, true) {
+                self.begin_fold(watermark);
             }
-            if snapshot.is_pinned(watermark) || is_restore_point(&snapshot, watermark, self.changes.start()) {
-                self.snapshots.push(snapshot);
+            while let Some(overwritten) = self.writes[0].overwritten.pop_front_if(|_| *budget > 0) {
+                *budget = budget.saturating_sub(overwritten.cost());
+                self.snapshots.iter_mut().for_each(|snapshot| snapshot.keep(&overwritten));
             }
-            for snapshot in &mut self.snapshots {
-                write.overwritten.iter().for_each(|overwritten| snapshot.keep(overwritten));
+            if self.writes.pop_front_if(|write| write.overwritten.is_empty()).is_none() {
+                return false;
             }
+            self.is_partly_folded = false;
         }
         let limit = restore_point_limit(self.value.bytes().len());
         // Watermarks can overtake each other. One that has not passed a snapshot may predate its pin.
@@ -254,6 +318,24 @@ impl Shard {
             && !(watermark.restore_point.is_some() && snapshot.fits_in(limit))
         {
             snapshot.forget_before(rows);
+        }
+        true
+    }
+
+    /// Starts a snapshot of the version before the oldest write, if that is still wanted.
+    fn begin_fold(&mut self, watermark: &Watermark) {
+        let Write { before, after, .. } = self.writes[0];
+        let snapshot = Snapshot::new(before, after, self.value.row_bytes());
+        if watermark.saving.iter().any(|pin| snapshot.tickets.contains(pin)) {
+            // A standby is never asked to save, but may take over, and should then know what has changed since.
+            self.changes.cut(before, || {
+                let mut later = Bitmap::new(self.value.rows());
+                self.writes.iter().flat_map(|write| &write.overwritten).for_each(|it| it.mark(&mut later));
+                later
+            });
+        }
+        if snapshot.is_pinned(watermark) || is_restore_point(&snapshot, watermark, self.changes.start()) {
+            self.snapshots.push(snapshot);
         }
     }
 
@@ -300,9 +382,10 @@ impl Shard {
     ///
     /// Rule: a read names the version it needs, and a shard that lacks that version cannot answer.
     fn past_from(&self, version: Version, row: usize) -> Option<(usize, Option<&Snapshot>)> {
-        if version == self.head {
+        let mut unfolded = usize::from(self.is_partly_folded)..self.writes.len();
+        if version == self.head && !self.is_partly_written {
             Some((self.writes.len(), None))
-        } else if let Some(newer) = self.writes.iter().position(|write| write.before == version) {
+        } else if let Some(newer) = unfolded.find(|&at| self.writes[at].before == version) {
             Some((newer, None))
         } else {
             let kept = self.snapshots.iter().find(|kept| kept.version == version && kept.first_row <= row)?;
@@ -315,11 +398,23 @@ impl Shard {
         self.writes.range(newer..).rev().flat_map(|write| write.overwritten.iter().rev())
     }
 
-    fn undo(&mut self, write: &Write) {
-        for overwritten in write.overwritten.iter().rev() {
-            overwritten.put_back(&mut self.value);
-            self.unsent.iter_mut().for_each(|unsent| overwritten.mark(&mut unsent.rows));
+    /// Undoes the writes from this position on, newest first, until the budget is spent.
+    fn undo_from(&mut self, newer: usize, budget: &mut usize) {
+        while self.writes.len() > newer && *budget > 0 {
+            let last = self.writes.back_mut().expect("there is a newer write");
+            self.head = last.before;
+            let overwritten = last.overwritten.pop_back();
+            self.is_partly_written = self.writes.pop_back_if(|write| write.overwritten.is_empty()).is_none();
+            if let Some(overwritten) = overwritten {
+                *budget = budget.saturating_sub(overwritten.cost());
+                self.put_back(&overwritten);
+            }
         }
+    }
+
+    fn put_back(&mut self, overwritten: &Overwritten) {
+        overwritten.put_back(&mut self.value);
+        self.unsent.iter_mut().for_each(|unsent| overwritten.mark(&mut unsent.rows));
     }
 
     fn local_rows(&self, ids: &Tensor) -> Result<Vec<usize>> {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use stepwise_tensor::{Tensor, prefetch, vectorized};
 
 use super::changes::Bitmap;
@@ -31,6 +31,16 @@ impl std::ops::Deref for Bytes {
 }
 
 impl Overwritten {
+    pub(super) fn listed_rows(&self) -> usize {
+        if let Self::Rows { rows, .. } = self { rows.len() } else { 0 }
+    }
+
+    /// The work of undoing or folding it, in bytes to be moved. Each row also costs a miss in the cache.
+    pub(super) fn cost(&self) -> usize {
+        const MISS_BYTES: usize = 32;
+        if let Self::Rows { rows, bytes } = self { bytes.len() + rows.len() * MISS_BYTES } else { 0 }
+    }
+
     pub(super) fn put_back(&self, value: &mut Tensor) {
         match self {
             Self::Whole(old) => *value = old.clone(),
@@ -127,15 +137,18 @@ pub(super) fn rewind_rows<'a>(
 ) {
     let Some(width) = out.len().checked_div(rows.len()) else { return };
     let mut older: FxHashMap<usize, &[u8]> = FxHashMap::default();
-    let mut whole = None;
+    let (mut whole, mut wanted) = (None, None);
     for overwritten in newest_first {
         match overwritten {
             Overwritten::Whole(old) => {
                 older.clear();
                 whole = Some(old);
             }
-            Overwritten::Rows { rows, bytes } => {
-                older.extend(rows.iter().enumerate().map(|(at, &row)| (row, &bytes[at * width..][..width])));
+            Overwritten::Rows { rows: written, bytes } => {
+                // The map must not grow with the writes, which may be far larger than the read.
+                let wanted = wanted.get_or_insert_with(|| FxHashSet::from_iter(rows.iter().copied()));
+                let shared = written.iter().enumerate().filter(|(_, row)| wanted.contains(*row));
+                older.extend(shared.map(|(at, &row)| (row, &bytes[at * width..][..width])));
             }
         }
     }

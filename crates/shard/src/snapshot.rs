@@ -85,9 +85,14 @@ impl Snapshot {
         self.first_row == 0 && self.whole.is_none() && self.kept_rows * self.layout.width <= limit
     }
 
+    /// The memory of the rows that it keeps, apart from `whole`.
+    pub(super) fn bytes(&self) -> usize {
+        self.kept_rows * (self.layout.width + size_of::<u16>())
+    }
+
     pub(super) fn forget_before(&mut self, row: usize) {
         let passed = self.blocks.iter_mut().take(row / BLOCK_ROWS).skip(self.first_row / BLOCK_ROWS);
-        passed.for_each(|block| *block = Block::default());
+        self.kept_rows -= passed.map(|block| std::mem::take(block).rows.len()).sum::<usize>();
         self.first_row = self.first_row.max(row);
     }
 

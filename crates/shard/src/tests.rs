@@ -202,3 +202,53 @@ proptest! {
         prop_assert!(folded.len() > 1500 || shard.read(new) == Some(first) && !shard.has_past());
     }
 }
+
+/// Updates to be staged one at a time.
+type Slices = Vec<(UpdateKind, Vec<usize>, i64)>;
+
+fn slices() -> impl Strategy<Value = Slices> {
+    use UpdateKind::*;
+    let kind = prop_oneof![1 => Just(Add), 5 => Just(ScatterAssign), 5 => Just(ScatterAdd)];
+    prop::collection::vec((kind, prop::collection::vec(0..ROWS, 1..3), 1..1000i64), 1..5)
+}
+
+proptest! {
+    /// The first write is folded with its past pinned, the second is aborted once staged, and the third before it is.
+    #[test]
+    fn versions_read_back_between_slices_of_writes_folds_and_rewinds(writes in [slices(), slices(), slices()]) {
+        let version = |ticket| Version { epoch: Epoch(1), ticket: Ticket(ticket) };
+        let mut value = vec![0i64; ROWS];
+        let (mut shard, mut known) = (Shard::new(FIRST, vector(&value), version(0)), vec![value.clone()]);
+        let check = |shard: &mut Shard, known: &[Vec<i64>]| {
+            shard.assert_invariants();
+            for (ticket, value) in (0..).zip(known) {
+                assert_eq!(shard.read(version(ticket)), Some(vector(value)));
+                assert_eq!(shard.read_rows(version(ticket), &ids([4, 1])).unwrap(), Ok(vector(&[value[4], value[1]])));
+            }
+            shard.open_stream(StreamId(1), None);
+            let piece = shard.take_unsent(StreamId(1), 0, 1000).unwrap().unwrap();
+            assert!(piece.exact.is_none_or(|exact| shard.read(exact) == Some(piece.values)));
+        };
+        for (ticket, slices) in (1..).zip(&writes) {
+            for (position, slice) in slices.iter().enumerate() {
+                let (mut inputs, is_last) =
+                    (apply(&mut value, std::slice::from_ref(slice)), position + 1 == slices.len() && ticket < 3);
+                shard.stage_slice(version(ticket), &[slice.0], &mut inputs, is_last).unwrap();
+                known.extend(is_last.then(|| value.clone()));
+                prop_assert_eq!(shard.holds(version(ticket)), is_last);
+                check(&mut shard, &known);
+            }
+        }
+        prop_assert!(shard.accepts(version(2), version(3)) && !shard.accepts(version(2), version(4)));
+        let mark = Watermark { committed: Ticket(1), pins: vec![Ticket(0)], ..Watermark::default() };
+        while !shard.fold_within(&mark, &mut 1) {
+            check(&mut shard, &known);
+        }
+        while !shard.rewind_within(version(1), &mut 1) {
+            check(&mut shard, &known[..2]);
+            prop_assert!(shard.read(version(2)).is_none_or(|read| read == vector(&known[2])));
+        }
+        check(&mut shard, &known[..2]);
+        prop_assert!(shard.accepts(version(1), version(4)) && shard.value() == &vector(&known[1]));
+    }
+}

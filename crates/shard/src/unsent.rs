@@ -52,7 +52,8 @@ impl Shard {
         let unsent = self.unsent.as_mut().filter(|unsent| unsent.stream == stream)?;
         let most = bytes.div_ceil(self.value.row_bytes() + size_of::<i64>());
         let (rows, next) = unsent.rows.take(start..self.value.rows(), most);
-        let exact = (next.is_none() && unsent.rows.is_clear()).then_some(self.head);
+        let exact =
+            (next.is_none() && unsent.rows.is_clear() && !self.is_partly_written).then_some(self.head);
         let gather = || {
             let shape = [&[rows.len()], self.value.row_shape()].concat();
             let mut values = Tensor::scratch(self.value.dtype(), &shape)?;

@@ -56,6 +56,7 @@ impl Shard {
         let (dtype, width) = (self.value.dtype(), self.value.row_bytes());
         expect(x, dtype, &[ids.shape(), self.value.row_shape()].concat())?;
         let rows = self.local_rows(ids)?;
+        self.value.make_exclusive()?;
         let mut old = Tensor::scratch(DType::Bool, &[rows.len(), width])?;
         past::gather(&self.value, &rows, old.bytes_mut());
         let held = &mut self.value;

@@ -19,6 +19,10 @@ pub trait Memory: Send + Sync {
 pub trait Pool: Send + Sync {
     /// At least `bytes` bytes with arbitrary contents, or `None` to leave this size to the heap.
     fn allocate(&self, bytes: usize) -> Option<Box<dyn Memory>>;
+    /// Whether these bytes are as good as its own for sending to another process. Any are, unless it is shared memory.
+    fn holds(&self, _bytes: &[u8]) -> bool {
+        true
+    }
 }
 
 static POOL: OnceLock<Box<dyn Pool>> = OnceLock::new();
@@ -27,6 +31,11 @@ static LIMIT_BYTES: AtomicUsize = AtomicUsize::new(64 << 30);
 /// Takes this process's later tensors from `pool`. Only the first call has any effect.
 pub fn use_pool(pool: Box<dyn Pool>) {
     POOL.get_or_init(|| pool);
+}
+
+/// Whether [`Pool::holds`] these bytes, or this process has no pool.
+pub fn is_in_pool(bytes: &[u8]) -> bool {
+    POOL.get().is_none_or(|pool| pool.holds(bytes))
 }
 
 /// Refuses any larger tensor in this process, so that a bad shape is an error and not a crash.

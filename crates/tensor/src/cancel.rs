@@ -52,3 +52,17 @@ pub(crate) fn check_now_and_then(position: i64) {
         check();
     }
 }
+
+/// How many elements a pass over a tensor covers between two checks. That is a few milliseconds' worth at most.
+pub(crate) const STRETCH: usize = 1 << 20;
+
+/// Visits a slice a stretch at a time, with where each starts, and checks between stretches.
+#[inline(always)]
+pub(crate) fn in_stretches<T>(values: &mut [T], mut visit: impl FnMut(usize, &mut [T])) {
+    for (index, stretch) in values.chunks_mut(STRETCH).enumerate() {
+        if index > 0 {
+            check();
+        }
+        visit(index * STRETCH, stretch);
+    }
+}

@@ -19,7 +19,7 @@ pub mod sum;
 mod tensor;
 mod wire;
 
-pub use buffer::{Memory, Pool, limit_tensor_bytes, use_pool};
+pub use buffer::{Memory, Pool, is_in_pool, limit_tensor_bytes, use_pool};
 pub use dtype::{DType, Element};
 pub use error::{Result, TensorError};
 pub use form::Form;

@@ -3,6 +3,7 @@ use std::sync::Arc;
 
 use crate::account::{Account, Charge, LEAST_COUNTED_BYTES};
 use crate::buffer::Buffer;
+use crate::cancel::in_stretches;
 use crate::managed::Managed;
 use crate::{DType, Element, Memory, Result, TensorError};
 
@@ -81,7 +82,7 @@ impl Tensor {
     /// A tensor of zeroes.
     pub fn zeros(dtype: DType, shape: &[usize]) -> Result<Self> {
         let mut tensor = Self::scratch(dtype, shape)?;
-        tensor.bytes_mut().fill(0);
+        in_stretches(tensor.bytes_mut(), |_, stretch| stretch.fill(0));
         Ok(tensor)
     }
 
@@ -96,7 +97,7 @@ impl Tensor {
             return Err(misfit(bytes.len(), dtype, shape));
         }
         let mut tensor = Self::scratch(dtype, shape)?;
-        tensor.bytes_mut().copy_from_slice(bytes);
+        in_stretches(tensor.bytes_mut(), |start, to| to.copy_from_slice(&bytes[start..][..to.len()]));
         Ok(tensor)
     }
 

@@ -6,10 +6,12 @@
 mod agent;
 mod exchange;
 mod executor;
+mod fragments;
 mod message;
 mod task;
 
 pub use agent::{Agent, AgentOutput, Hold};
 pub use executor::{BatchRequest, Clock, Event, Executor, Job, Shards, Spawner};
-pub use message::{FromTask, PeerMessage, StreamMessage, ToTask};
+pub use fragments::SendQueues;
+pub use message::{FragmentHead, FromTask, PeerMessage, StreamMessage, ToTask};
 pub use task::{PartId, Task, TaskOutput};

@@ -2,14 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 use stepwise_fabric::Payload;
-use stepwise_program::{Place, Program, TaskId};
+use stepwise_program::{EdgeId, Place, Program, TaskId};
 use stepwise_protocol::client::SaveProgress;
 use stepwise_protocol::control::{Charge, ChoreError, ChoreOrder, ChoreOutput};
 use stepwise_protocol::step::{Failure, Launch, Transfer, Watermark};
 use stepwise_protocol::{
     ChoreId, Epoch, PlanId, ShardId, StepKey, StreamId, TraceId, VariableId, Version, WorkspaceId,
 };
-use stepwise_tensor::Tensor;
+use stepwise_tensor::{DType, Tensor};
 use stepwise_trace::Timeline;
 
 use crate::agent::Stamp;
@@ -40,6 +40,21 @@ pub enum ToTask {
     Chore(Box<ChoreOrder>),
     /// From the task at the other end of a stream.
     Stream(TaskId, StreamMessage),
+}
+
+impl ToTask {
+    /// The workspace with whose epochs it must stay in order, if any.
+    pub(crate) fn workspace(&self) -> Option<WorkspaceId> {
+        match self {
+            Self::Enter(workspace, ..) | Self::Advance(workspace, ..) | Self::SendTrace(workspace, ..) => {
+                Some(*workspace)
+            }
+            Self::Launch(Launch { key, .. }) | Self::Transfer(Transfer { key, .. }) => Some(key.workspace),
+            Self::Chore(order) => Some(order.workspace),
+            Self::Stream(_, StreamMessage::Ask { shard: (workspace, _), .. }) => Some(*workspace),
+            _ => None,
+        }
+    }
 }
 
 /// From a task to its agent.
@@ -74,6 +89,8 @@ pub enum PeerMessage {
     Launch(Launch),
     /// Tensors for a step.
     Transfer(Transfer),
+    /// The next elements of a transfer that is too large to go at once, as a vector for each tensor that they are of.
+    Fragment(Box<FragmentHead>, Vec<Tensor>),
     /// Up the tree: the sender and all below it have run their parts.
     Staged(StepKey),
     /// Asks for an echo at once. The tensors are only padding.
@@ -82,6 +99,19 @@ pub enum PeerMessage {
     Echo(Stamp, u64),
     /// From one of the sender's tasks to one of the receiver's, by their indices.
     Stream((u16, u16), StreamMessage),
+}
+
+/// Says which transfer a [`PeerMessage::Fragment`] is of.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FragmentHead {
+    /// The transfer's step.
+    pub key: StepKey,
+    /// The matching receive.
+    pub edge: EdgeId,
+    /// How many of the transfer's bytes have gone before.
+    pub start: usize,
+    /// In the first fragment, the type and shape of each of the transfer's tensors.
+    pub types: Vec<(DType, Vec<usize>)>,
 }
 
 /// Between a task that holds a shard and one that is making a copy of it.
@@ -116,17 +146,17 @@ pub enum StreamMessage {
 }
 
 macro_rules! carry_transfers {
-    ($($message:ty $(| $other:ident)?),*) => {$(
+    ($($message:ty $(| $other:ident)*),*) => {$(
         impl Payload for $message {
             fn tensors(&mut self) -> Option<&mut Vec<Tensor>> {
                 match self {
                     Self::Transfer(Transfer { tensors, .. })
                     | Self::Stream(_, StreamMessage::Piece { tensors, .. }) => Some(tensors),
-                    $(Self::$other(_, tensors) => Some(tensors),)?
+                    $(Self::$other(_, tensors) => Some(tensors),)*
                     _ => None,
                 }
             }
         }
     )*};
 }
-carry_transfers!(ToTask, FromTask, PeerMessage | Probe);
+carry_transfers!(ToTask, FromTask, PeerMessage | Probe | Fragment);

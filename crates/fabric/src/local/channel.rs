@@ -39,6 +39,8 @@ pub struct Channel {
     last_loan: LoanId,
     returns: Arc<Returns>,
     outgoing: Vec<u8>,
+    /// How much of `outgoing` the pipe has taken.
+    written: usize,
     incoming: Vec<u8>,
     unread: Range<usize>,
 }
@@ -55,6 +57,7 @@ impl Channel {
             last_loan: 0,
             returns,
             outgoing: vec![],
+            written: 0,
             incoming: vec![0; READ_BYTES],
             unread: 0..0,
         }
@@ -99,19 +102,21 @@ impl Channel {
         if !returned.is_empty() {
             append_sized(&mut self.outgoing, &Entry::<()>::Returned(returned));
         }
-        let mut written = 0;
         let outcome = loop {
-            if written == self.outgoing.len() {
+            if self.written == self.outgoing.len() {
                 break Ok(());
             }
-            match pipe.write(&self.outgoing[written..]) {
-                Ok(bytes) => written += bytes,
+            match pipe.write(&self.outgoing[self.written..]) {
+                Ok(bytes) => self.written += bytes,
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => break Ok(()),
                 Err(error) => break Err(error),
             }
         };
-        self.outgoing.drain(..written);
+        // Moving the rest up after every write would take quadratic time over a long message.
+        if 2 * self.written >= self.outgoing.len() {
+            self.outgoing.drain(..std::mem::take(&mut self.written));
+        }
         if self.outgoing.is_empty() {
             self.outgoing.shrink_to(4 * READ_BYTES);
         }

@@ -14,6 +14,8 @@ pub(super) const LEAST_SHARED_BYTES: usize = 512;
 /// Blocks of this size and up are page-aligned, and give their pages back when too many are idle.
 const LARGE_BYTES: usize = 256 << 10;
 const MOST_IDLE_LARGE_BYTES: usize = 64 << 20;
+/// Giving back this many pages takes tens of milliseconds, so it is left to a thread of its own.
+const SLOW_TO_DISCARD_BYTES: usize = 128 << 20;
 /// Four sizes to each doubling, so at most a fifth of a block is waste.
 const CLASSES: usize = 4 * usize::BITS as usize;
 
@@ -88,6 +90,10 @@ impl Pool for RegionPool {
         state.huge_pages.note_use(self.segment(), size, end);
         Some(Box::new(Block { pool: self.clone(), span: start..start + size }))
     }
+
+    fn holds(&self, bytes: &[u8]) -> bool {
+        self.segment().offset_of(bytes).is_some_and(|offset| self.segment().may_lend(offset))
+    }
 }
 
 struct Block {
@@ -111,12 +117,18 @@ impl Memory for Block {
 impl Drop for Block {
     fn drop(&mut self) {
         let ((class, size), mut state) = (class_of(self.span.len()), self.pool.state());
-        if size >= LARGE_BYTES && state.idle_large_bytes + size > MOST_IDLE_LARGE_BYTES {
-            self.pool.segment().discard(self.span.clone());
-            state.cold[class].push(self.span.start);
-        } else {
+        if size < LARGE_BYTES || state.idle_large_bytes + size <= MOST_IDLE_LARGE_BYTES {
             state.idle_large_bytes += if size >= LARGE_BYTES { size } else { 0 };
-            state.warm[class].push(self.span.start);
+            return state.warm[class].push(self.span.start);
+        }
+        drop(state);
+        let (pool, span) = (self.pool.clone(), self.span.clone());
+        let discard = move || {
+            pool.segment().discard(span.clone());
+            pool.state().cold[class].push(span.start);
+        };
+        if size < SLOW_TO_DISCARD_BYTES || std::thread::Builder::new().spawn(discard.clone()).is_err() {
+            discard();
         }
     }
 }

@@ -34,6 +34,8 @@ const SILENCE_TICKS: u32 = 30;
 const PROBE_TICKS: u32 = 6000;
 /// A link that no plan needs is kept for this long. For good, they would add up to one with every machine.
 const IDLE_TICKS: u32 = 600;
+/// A link is read this many times in a turn, since a fast peer could otherwise keep the agent from everything else.
+const MOST_READS_A_TURN: usize = 32;
 const MOST_STRANGERS: usize = 2048;
 const SHORTEST_DELAY: Duration = Duration::from_millis(2);
 
@@ -82,6 +84,8 @@ pub struct Mesh<M> {
     peers: BTreeMap<PeerId, Peer>,
     links: FxHashMap<Token, Link<M>>,
     unflushed: Vec<Token>,
+    /// The links whose sockets may have more to read.
+    undrained: BTreeSet<Token>,
     events: Vec<MeshEvent<M>>,
     delays: Vec<LinkDelay>,
     stalled: BTreeSet<PeerId>,
@@ -113,6 +117,7 @@ impl<M: Payload> Mesh<M> {
             peers: BTreeMap::new(),
             links: FxHashMap::default(),
             unflushed: Vec::new(),
+            undrained: BTreeSet::new(),
             events: Vec::new(),
             delays: Vec::new(),
             stalled: BTreeSet::new(),
@@ -216,6 +221,27 @@ impl<M: Payload> Mesh<M> {
                     peer.waiting_since = Some(Instant::now());
                 }
                 peer.waiting.push(packet, checksum)
+            }
+        }
+    }
+
+    /// How much is waiting to be sent to a peer.
+    pub fn backlog(&self, to: PeerId) -> usize {
+        let Some(peer) = self.peers.get(&to) else { return 0 };
+        peer.waiting.bytes()
+            + peer.link.and_then(|token| self.links.get(&token)).map_or(0, |link| link.outbox.bytes())
+    }
+
+    /// Whether [`Self::read_on`] has anything to do.
+    pub fn is_undrained(&self) -> bool {
+        !self.undrained.is_empty()
+    }
+
+    /// Goes on with the sockets that had more than one turn's worth. No readiness will come for them.
+    pub fn read_on(&mut self) {
+        for token in std::mem::take(&mut self.undrained) {
+            if let Err(error) = self.read(token) {
+                self.close(token, &error);
             }
         }
     }
@@ -375,7 +401,8 @@ impl<M: Payload> Mesh<M> {
 
     fn read(&mut self, token: Token) -> io::Result<()> {
         let mut packets = Vec::new();
-        while let Some(link) = self.links.get_mut(&token) {
+        for _ in 0..MOST_READS_A_TURN {
+            let Some(link) = self.links.get_mut(&token) else { return Ok(()) };
             let was_stalled = link.ticks_since_read >= STALL_TICKS * self.slack;
             let more = link.read(&mut self.traffic, &mut packets)?;
             let mut from = link.peer.filter(|_| link.greeted);
@@ -398,9 +425,10 @@ impl<M: Payload> Mesh<M> {
                 }
             }
             if !more {
-                break;
+                return Ok(());
             }
         }
+        self.undrained.insert(token);
         Ok(())
     }
 

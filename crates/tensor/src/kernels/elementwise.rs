@@ -5,12 +5,17 @@ use super::isa::vectorized;
 use super::loops::{EachLoop, PairLoop, Pairing, Run};
 use super::walk::{Walk, broadcast};
 use super::{Number, broadcast_to};
+use crate::cancel::in_stretches;
 use crate::{DType, Result, Tensor};
 
 /// A loop over each element, into a new tensor.
 fn convert(kernel: EachLoop, x: &Tensor, dtype: DType) -> Result<Tensor> {
     let mut output = Tensor::scratch(dtype, x.shape())?;
-    kernel(output.bytes_mut(), Some(x.bytes()));
+    // A loop stops at the end of its output. Sizes are powers of two, so shifts convert between them.
+    let [from, to] = [x.dtype(), dtype].map(|dtype| dtype.size().trailing_zeros());
+    in_stretches(output.bytes_mut(), |start, stretch| {
+        kernel(stretch, Some(&x.bytes()[start >> to << from..]))
+    });
     Ok(output)
 }
 
@@ -19,7 +24,7 @@ pub(super) fn map(kernel: EachLoop, x: &mut Tensor, dtype: DType) -> Result<Tens
     if dtype != x.dtype() || !x.is_exclusive() {
         return convert(kernel, x, dtype);
     }
-    kernel(x.bytes_mut(), None);
+    in_stretches(x.bytes_mut(), |_, stretch| kernel(stretch, None));
     Ok(x.clone())
 }
 

@@ -4,6 +4,7 @@ use super::checks::check_same_type;
 use super::isa::vectorized;
 use super::walk::{Around, splice};
 use super::{Number, accumulate, cast, check_ids};
+use crate::cancel::{check_now_and_then, in_stretches};
 use crate::{DType, Result, Tensor, TensorError, ensure};
 
 /// Ids that are known to lie on an axis.
@@ -39,17 +40,19 @@ impl Positions {
     }
 
     fn iter(&self) -> impl Iterator<Item = usize> {
-        self.ids
-            .values::<i64>()
-            .iter()
-            .map(|&id| if id < 0 { self.size - id.unsigned_abs() as usize } else { id as usize })
+        self.ids.values::<i64>().iter().enumerate().map(|(position, &id)| {
+            check_now_and_then(position as i64);
+            if id < 0 { self.size - id.unsigned_abs() as usize } else { id as usize }
+        })
     }
 }
 
 /// The int64 vector `0..length`.
 pub fn arange(length: usize) -> Result<Tensor> {
     let mut output = Tensor::scratch(DType::I64, &[length])?;
-    output.values_mut().iter_mut().enumerate().for_each(|(position, out)| *out = position as i64);
+    in_stretches(output.values_mut(), |start, stretch| {
+        stretch.iter_mut().enumerate().for_each(|(position, out)| *out = (start + position) as i64)
+    });
     Ok(output)
 }
 

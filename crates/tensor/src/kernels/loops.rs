@@ -6,6 +6,7 @@ use bytemuck::{cast, cast_slice, cast_slice_mut};
 use super::Number;
 use super::isa::vectorized;
 use super::walk::Walk;
+use crate::cancel::{check_now_and_then, in_stretches};
 
 /// Fills an output from an input, or from itself if there is none.
 pub(super) type EachLoop = fn(&mut [u8], Option<&[u8]>);
@@ -190,7 +191,12 @@ impl Pairing {
             kernel(output, run(a, a_start, self.stays[0]), run(b, b_start, self.stays[1]))
         };
         match &self.walk {
-            None => visit(output, [0, 0]),
+            None => in_stretches(output, |start, stretch| {
+                visit(
+                    stretch,
+                    self.stays.map(|stays| if stays { 0 } else { start >> output_size.trailing_zeros() }),
+                )
+            }),
             Some(walk) => walk.for_each(output, output_size, visit),
         }
     }
@@ -209,6 +215,7 @@ impl Pairing {
         let row = &operands[side].expect("the output is larger than the row")[..row_bytes];
         tile.chunks_exact_mut(row_bytes).for_each(|copy| copy.copy_from_slice(row));
         for (index, output) in output.chunks_mut(tile.len() / size * output_size).enumerate() {
+            check_now_and_then(index as i64 * 256 + 255);
             let other =
                 operands[1 - side].map_or(Run::Output, |bytes| Run::Each(&bytes[index * tile.len()..]));
             if side == 0 {

@@ -56,16 +56,20 @@ impl Stream {
     fn fill<T: Number>(self, output: &mut Tensor, first: u64, draw: impl Fn(u64) -> T) -> Result<()> {
         output.make_exclusive()?;
         let (values, start) = (output.values_mut::<T>(), self.0.wrapping_add(first.wrapping_mul(INCREMENT)));
-        vectorized(
-            #[inline(always)]
-            || {
-                let mut state = start;
-                for value in values {
-                    *value = draw(hash(state)).canonical();
-                    state = state.wrapping_add(INCREMENT);
-                }
-            },
-        );
+        let mut state = start;
+        crate::cancel::in_stretches(values, |_, stretch| {
+            vectorized(
+                #[inline(always)]
+                || {
+                    let mut own = state;
+                    for value in stretch {
+                        *value = draw(hash(own)).canonical();
+                        own = own.wrapping_add(INCREMENT);
+                    }
+                    state = own;
+                },
+            )
+        });
         Ok(())
     }
 

@@ -9,6 +9,7 @@ use super::loops::each;
 use super::number::Float;
 use super::walk::{Around, check_stretches};
 use super::{AxisSet, Number, Pairwise, accumulate, check_condition, check_float};
+use crate::cancel::{self, STRETCH, check_now_and_then};
 use crate::{DType, Result, Shape, Tensor, TensorError, ensure};
 
 const LANES: usize = 16;
@@ -144,6 +145,9 @@ fn fold_many_rows<T: Copy>(results: &mut [T], block: &[T], partials: &mut [T], f
             || fold_rows(results, block, f),
         );
     };
+    if block.len() > STRETCH {
+        cancel::check();
+    }
     let (first, second) = block.split_at(first_rows * results.len());
     let (partial, partials) = partials.split_at_mut(results.len());
     fold_many_rows(results, first, partials, f);
@@ -196,6 +200,9 @@ fn fold_long<T: Number>(line: &[T], identity: T, f: impl Fn(T, T) -> T + Copy) -
             || fold_short(line, identity, f),
         );
     };
+    if line.len() > STRETCH {
+        cancel::check();
+    }
     let (first, second) = line.split_at(first_length);
     f(fold_long(first, identity, f), fold_long(second, identity, f))
 }
@@ -227,7 +234,8 @@ pub fn cumsum(x: &mut Tensor, axis: usize, reverse: bool) -> Result<Tensor> {
 
 fn run_along<'a, T: Number>(mut line: impl Iterator<Item = &'a mut T>) {
     let Some(&mut mut sum) = line.next() else { return };
-    for x in line {
+    for (position, x) in line.enumerate() {
+        check_now_and_then(position as i64);
         sum = x.plus(sum);
         *x = sum.canonical();
     }

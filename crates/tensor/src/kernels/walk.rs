@@ -3,6 +3,7 @@
 use smallvec::SmallVec;
 
 use super::check_axis;
+use crate::cancel::{self, STRETCH};
 use crate::tensor::to_shape;
 use crate::{Result, Shape, ensure};
 
@@ -116,7 +117,13 @@ impl<const N: usize> Walk<N> {
         }
         let outer = &self.axes[1..];
         let (mut positions, mut starts) = (Shape::from_elem(0, outer.len()), [0; N]);
+        let mut unchecked = 0;
         for run in output.chunks_exact_mut(self.axes[0].length * width) {
+            unchecked += run.len();
+            if unchecked > STRETCH {
+                unchecked = 0;
+                cancel::check();
+            }
             visit(run, starts);
             for (position, axis) in positions.iter_mut().zip(outer) {
                 *position += 1;

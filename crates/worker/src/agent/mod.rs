@@ -7,8 +7,10 @@ mod steps;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use stepwise_graph::NodeId;
 use stepwise_program::{MachineId, Place, TaskId};
 use stepwise_protocol::control::{Command, Host, NewEpoch, Report, RoundTrip, Welcome};
+use stepwise_protocol::step::Failure;
 use stepwise_protocol::{ChangeCount, ClusterId, Incarnation, PlanId, StepKey, Term, TraceId, WorkspaceId};
 
 use self::deferred_sends::DeferredSends;
@@ -18,6 +20,7 @@ use self::probe::Prober;
 pub(crate) use self::probe::Stamp;
 use self::steps::{Part, Staging};
 use crate::executor::{Clock, Executor, Spawner};
+use crate::fragments::Reassembly;
 use crate::{FromTask, PeerMessage, StreamMessage, ToTask};
 
 /// What an agent wants done. Messages to one place must arrive in this order.
@@ -54,6 +57,7 @@ pub struct Agent {
     prober: Prober,
     laybys: [DeferredSends; Hold::ALL.len()],
     piggyback: Piggyback,
+    reassembly: Reassembly,
     outputs: Vec<AgentOutput>,
 }
 
@@ -72,6 +76,7 @@ impl Agent {
             prober,
             laybys,
             piggyback,
+            reassembly: Reassembly::default(),
             outputs: Vec::new(),
         }
     }
@@ -126,6 +131,11 @@ impl Agent {
             && self.executor.is_empty()
     }
 
+    /// Whether a step is running, or may yet be launched.
+    pub fn is_live(&self, key: StepKey) -> bool {
+        self.executor.is_live(key)
+    }
+
     /// The machines that its plans talk to.
     pub fn peers(&self) -> BTreeSet<MachineId> {
         self.parts.values().flat_map(|part| part.plan.peers.iter().copied()).collect()
@@ -167,6 +177,7 @@ impl Agent {
         self.staging.clear();
         self.laybys = Default::default();
         self.piggyback = Piggyback::default();
+        self.reassembly = Reassembly::default();
         self.tasks.iter_mut().for_each(|task| task.resets += 1);
         self.tell_tasks(AgentOutput::Task, &ToTask::Reset);
     }
@@ -224,6 +235,17 @@ impl Agent {
         match message {
             PeerMessage::Launch(launch) => self.launch(launch, Vec::new()),
             PeerMessage::Transfer(transfer) => self.receive(transfer),
+            PeerMessage::Fragment(head, tensors) if self.executor.is_live(head.key) => {
+                let key = head.key;
+                match self.reassembly.add(*head, &tensors) {
+                    Ok(whole) => whole.into_iter().for_each(|transfer| self.receive(transfer)),
+                    Err(error) => {
+                        let failure = Failure::new(NodeId(u32::MAX), error);
+                        self.outputs.push(AgentOutput::Leader(Report::Failed(key, failure)));
+                    }
+                }
+            }
+            PeerMessage::Fragment(..) => {}
             PeerMessage::Staged(key) => self.staged(key, Place::Agent(peer)),
             PeerMessage::Stream((from, to), message) => {
                 self.pass_on(
@@ -285,6 +307,7 @@ impl Agent {
         }
         self.staging.retain(|key, _| key.workspace != workspace || key.epoch == epoch);
         self.piggyback.keep_only(|key| key.workspace != workspace || key.epoch == epoch);
+        self.reassembly.keep_only(|key| self.executor.is_live(key));
         let mut held = vec![Vec::new(); self.tasks.len()];
         for (task, charge) in shards {
             if let Some(held) = held.get_mut(usize::from(task)) {

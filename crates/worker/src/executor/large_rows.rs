@@ -1,67 +1,152 @@
-//! Reads and writes of a shard that are too large for one turn.
+//! Reads, writes and sends that are too large for one turn.
 //!
-//! Only the executor's thread may touch a shard. So many rows are read in slices, and a new value for a whole shard is
+//! Only the executor's thread may touch a shard. So many rows are read or written in slices, and a new value for a whole shard is
 //! worked out in the background on a stand-in, and then assigned.
+
+use std::collections::VecDeque;
 
 use stepwise_graph::UpdateKind;
 use stepwise_graph::ops::{Outputs, Progress};
 use stepwise_program::Action;
 use stepwise_protocol::{Ticket, Version};
 use stepwise_shard::Shard;
-use stepwise_tensor::{Result, Tensor};
+use stepwise_tensor::{DType, Result, Tensor, cancel};
 
 use super::loops::Work;
 
 /// Nanoseconds for each byte that is written to fresh memory, and for each row that is looked up.
 const BYTE_NS: f64 = 0.4;
 const ROW_NS: f64 = 10.0;
-/// The nanoseconds of one slice of a read.
+/// The nanoseconds of one slice of a read or a write.
 const SLICE_NS: f64 = 200e3;
+/// How much is copied between two looks for a cancel. Each slice of an old version goes through all the writes since, so those
+/// are of this size too.
+const COPIED_BYTES: usize = 8 << 20;
 
-/// The work to do in place of `action`, if that would take more than `longest` nanoseconds on this shard.
+/// The work to do in place of `action`, if that would take more than `longest` nanoseconds on this version of this shard.
 #[inline]
 pub(super) fn instead_of(
     action: &Action,
     inputs: &mut Vec<Tensor>,
-    shard: &Shard,
+    (shard, version): (&mut Shard, Version),
     longest: f64,
 ) -> Option<Work> {
-    let value = shard.value();
+    let (is_large, row_ns) = (is_long_to_copy(shard.value(), longest), row_ns(shard.value()));
     match (action, &mut inputs[..]) {
-        (Action::ReadRows(_), [ids]) if ids.len() as f64 * row_ns(value) > longest => {
-            Some(Work::Rows(SlicedRead { ids: inputs.pop()?, rows: None, done: 0 }))
+        (Action::ReadRows(_), [ids]) if ids.len() as f64 * row_ns > longest => {
+            Some(Work::Rows(SlicedRead { ids: inputs.pop(), rows: None, done: 0 }))
         }
-        (Action::Write(_, updates), given) if value.bytes().len() as f64 * BYTE_NS > longest => {
-            let is_swap =
-                matches!((&updates[..], given), ([UpdateKind::Assign], [x]) if x.len() == value.len());
-            let is_whole = updates.iter().any(|kind| matches!(kind, UpdateKind::Assign | UpdateKind::Add));
-            if !is_whole || (is_swap && inputs[0].is_exclusive()) {
+        (Action::Read(_) | Action::ReadUnlessKept(_), _) if is_large && !shard.holds_whole(version) => {
+            Some(Work::Rows(SlicedRead { ids: None, rows: None, done: 0 }))
+        }
+        (Action::Write(_, updates), given) => {
+            let is_swap = matches!((&updates[..], &*given), ([UpdateKind::Assign], [x]) if x.len() == shard.value().len());
+            if is_swap && given[0].is_exclusive() {
                 return None;
             }
-            let stand_in = Shard::new(shard.rows().start, value.clone(), Version::default());
-            Some(Work::NewValue(Some(Box::new(stand_in)), std::mem::take(inputs)))
+            if is_large && (updates.iter().any(|&kind| !is_scatter(kind)) || shard.is_value_shared()) {
+                let stand_in = Shard::new(shard.rows().start, shard.value().clone(), Version::default());
+                return Some(Work::NewValue(Some(Box::new(stand_in)), std::mem::take(inputs)));
+            }
+            let (mut position, mut rows) = (0, 0);
+            for &kind in updates {
+                rows += given.get(position).filter(|_| is_scatter(kind)).map_or(0, Tensor::len);
+                position += 1 + usize::from(is_scatter(kind));
+            }
+            (rows as f64 * row_ns > longest)
+                .then(|| Work::Scatter(SlicedWrite::new(updates, std::mem::take(inputs))))
         }
         _ => None,
     }
+}
+
+fn is_scatter(kind: UpdateKind) -> bool {
+    matches!(kind, UpdateKind::ScatterAssign | UpdateKind::ScatterAdd)
+}
+
+fn is_long_to_copy(tensor: &Tensor, longest: f64) -> bool {
+    tensor.bytes().len() as f64 * BYTE_NS > longest
 }
 
 fn row_ns(value: &Tensor) -> f64 {
     ROW_NS + value.row_bytes() as f64 * BYTE_NS
 }
 
+fn rows_a_slice(value: &Tensor) -> usize {
+    1 + (SLICE_NS / row_ns(value)) as usize
+}
+
+/// Whether sending a tensor would first copy it for more than `longest` nanoseconds.
+#[inline]
+pub(super) fn is_long_to_send(tensor: &Tensor, longest: f64) -> bool {
+    is_long_to_copy(tensor, longest) && !stepwise_tensor::is_in_pool(tensor.bytes())
+}
+
+/// The same values, where they can be sent with no further copy.
+pub(super) fn ready_to_send(tensor: Tensor) -> Result<Tensor> {
+    if stepwise_tensor::is_in_pool(tensor.bytes()) {
+        return Ok(tensor);
+    }
+    let mut copy = Tensor::scratch(tensor.dtype(), tensor.shape())?;
+    for (to, from) in copy.bytes_mut().chunks_mut(COPIED_BYTES).zip(tensor.bytes().chunks(COPIED_BYTES)) {
+        cancel::check();
+        to.copy_from_slice(from);
+    }
+    Ok(copy)
+}
+
 /// The value that a write gives a shard.
-pub(super) fn new_value(
-    mut stand_in: Shard,
-    updates: &[UpdateKind],
-    inputs: &mut [Tensor],
-) -> Result<Tensor> {
-    stand_in.stage(Version { ticket: Ticket(1), ..Version::default() }, updates, inputs)?;
+pub(super) fn new_value(mut stand_in: Shard, updates: &[UpdateKind], inputs: Vec<Tensor>) -> Result<Tensor> {
+    let (mut write, version) =
+        (SlicedWrite::new(updates, inputs), Version { ticket: Ticket(1), ..Version::default() });
+    while matches!(write.resume(&mut stand_in, version)?, Progress::Paused) {
+        cancel::check();
+    }
     Ok(stand_in.into_value())
+}
+
+/// A write of many rows, part of the way through.
+pub(super) struct SlicedWrite {
+    updates: VecDeque<UpdateKind>,
+    inputs: VecDeque<Tensor>,
+}
+
+impl SlicedWrite {
+    fn new(updates: &[UpdateKind], inputs: Vec<Tensor>) -> Self {
+        Self { updates: updates.iter().copied().collect(), inputs: inputs.into() }
+    }
+
+    /// Stages the next slice of `version`.
+    pub fn resume(&mut self, shard: &mut Shard, version: Version) -> Result<Progress> {
+        let kind = self.updates.pop_front().expect("it is not resumed after its last slice");
+        let count = self.inputs.len().min(1 + usize::from(is_scatter(kind)));
+        let mut inputs: Vec<_> = self.inputs.drain(..count).collect();
+        let (row_shape, most) = (shard.value().row_shape(), rows_a_slice(shard.value()));
+        // An update whose shapes are wrong goes whole, and the shard says what is wrong with it.
+        if let [ids, x] = &mut inputs[..]
+            && ids.len() > most
+            && x.shape() == [ids.shape(), row_shape].concat()
+            && x.dtype() == shard.value().dtype()
+        {
+            let rows = ids.len();
+            let (all_ids, all_x) = (ids.reshaped(&[rows])?, x.reshaped(&[&[rows], row_shape].concat())?);
+            (*ids, *x) = (all_ids.slice_rows(0..most), all_x.slice_rows(0..most));
+            self.inputs.push_front(all_x.slice_rows(most..rows));
+            self.inputs.push_front(all_ids.slice_rows(most..rows));
+            self.updates.push_front(kind);
+        }
+        shard.stage_slice(version, &[kind], &mut inputs, self.updates.is_empty())?;
+        if !self.updates.is_empty() {
+            return Ok(Progress::Paused);
+        }
+        Ok(Progress::Done(Outputs::from_buf([Tensor::scratch(DType::Bool, &[0])?])))
+    }
 }
 
 /// A read of many rows, part of the way through.
 pub(super) struct SlicedRead {
-    ids: Tensor,
+    /// With none, it reads the whole shard.
+    ids: Option<Tensor>,
     rows: Option<Tensor>,
     done: usize,
 }
@@ -69,19 +154,33 @@ pub(super) struct SlicedRead {
 impl SlicedRead {
     /// Reads the next slice. The shard holds `version` for as long as the step that needs it is running.
     pub fn resume(&mut self, shard: &Shard, version: Version) -> Result<Progress> {
-        let (value, count) = (shard.value(), self.ids.len());
-        let rows = match &mut self.rows {
-            Some(rows) => rows,
-            none => {
-                none.insert(Tensor::scratch(value.dtype(), &[self.ids.shape(), value.row_shape()].concat())?)
-            }
+        const AWAITED: &str = "the version was awaited";
+        let (value, width) = (shard.value(), shard.value().row_bytes());
+        let (count, most) = match &self.ids {
+            Some(ids) => (ids.len(), rows_a_slice(value)),
+            None => (value.rows(), COPIED_BYTES.div_ceil(width.max(1))),
         };
-        let end = count.min(self.done + 1 + (SLICE_NS / row_ns(value)) as usize);
-        let ids = self.ids.reshaped(&[count])?.slice_rows(self.done..end);
-        let slice = shard.read_rows(version, &ids).expect("the version was awaited")?;
-        rows.bytes_mut()[self.done * value.row_bytes()..][..slice.bytes().len()]
-            .copy_from_slice(slice.bytes());
-        self.done = end;
-        Ok(if end < count { Progress::Paused } else { Progress::Done(Outputs::from_iter(self.rows.take())) })
+        let rows = match (&mut self.rows, &self.ids) {
+            (Some(rows), _) => rows,
+            (none, Some(ids)) => {
+                none.insert(Tensor::scratch(value.dtype(), &[ids.shape(), value.row_shape()].concat())?)
+            }
+            (none, None) => none.insert(Tensor::scratch(value.dtype(), value.shape())?),
+        };
+        let slice = self.done..count.min(self.done + most);
+        let out = &mut rows.bytes_mut()[slice.start * width..slice.end * width];
+        if let Some(ids) = &self.ids {
+            let ids = ids.reshaped(&[count])?.slice_rows(slice.clone());
+            out.copy_from_slice(shard.read_rows(version, &ids).expect(AWAITED)?.bytes());
+        } else {
+            let first = shard.rows().start;
+            shard.copy_range(version, first + slice.start..first + slice.end, out).expect(AWAITED);
+        }
+        self.done = slice.end;
+        Ok(if slice.end < count {
+            Progress::Paused
+        } else {
+            Progress::Done(Outputs::from_iter(self.rows.take()))
+        })
     }
 }

@@ -11,7 +11,7 @@ use stepwise_protocol::step::Failure;
 use stepwise_shard::Shard;
 use stepwise_tensor::Tensor;
 
-use super::large_rows::{SlicedRead, new_value};
+use super::large_rows::{SlicedRead, SlicedWrite, new_value, ready_to_send};
 use super::memory::Holder;
 use super::perform::{compute, contain_harmless_panic, contain_panic};
 use super::recorder::Ran;
@@ -36,6 +36,10 @@ pub(super) enum Work {
     Unfused(Vec<Tensor>),
     /// A read of many rows, which only the executor's thread can resume.
     Rows(SlicedRead),
+    /// A write of many rows, likewise.
+    Scatter(SlicedWrite),
+    /// A send, with inputs that must first be copied to shared memory.
+    Copy(Vec<Tensor>),
     /// A write of a whole shard, with a stand-in for the shard and the write's inputs.
     NewValue(Option<Box<Shard>>, Vec<Tensor>),
 }
@@ -46,17 +50,20 @@ impl Unfinished {
         let instruction = &table.instructions[self.instruction as usize];
         match &mut self.work {
             Work::Sliced(execution) => contain_panic(instruction, || execution.resume_within(longest)),
-            Work::Rows(_) => unreachable!("rows are read where the shard is"),
+            Work::Rows(_) | Work::Scatter(_) => unreachable!("rows are read and written where the shard is"),
             _ if longest.is_finite() => Ok(Progress::LongKernel),
             Work::NewValue(stand_in, inputs) => {
                 let Action::Write(_, updates) = &instruction.action else {
                     unreachable!("only a write has one")
                 };
-                let (stand_in, mut inputs) =
+                let (stand_in, inputs) =
                     (stand_in.take().expect("it is resumed once"), std::mem::take(inputs));
-                let value =
-                    contain_harmless_panic(instruction, || new_value(*stand_in, updates, &mut inputs))?;
+                let value = contain_harmless_panic(instruction, || new_value(*stand_in, updates, inputs))?;
                 Ok(Progress::Done(Outputs::from_buf([value])))
+            }
+            Work::Copy(inputs) => {
+                let copies = std::mem::take(inputs).into_iter().map(ready_to_send);
+                contain_panic(instruction, || copies.collect()).map(Progress::Done)
             }
             Work::Kernel(inputs) => {
                 let mut inputs = std::mem::take(inputs);
@@ -81,6 +88,11 @@ impl Executor {
             _ if run.awaited(table, instruction, shards).is_some() => Err(shard_gone(instruction)),
             (Work::Rows(read), Some((workspace, id, version))) => {
                 contain_panic(instruction, || read.resume(&shards[&(workspace, id)], version))
+            }
+            (Work::Scatter(write), Some((workspace, id, _))) => {
+                let _charging = run.holder.as_ref().map(|holder| holder.charging_writes(&[]));
+                let shard = shards.get_mut(&(workspace, id)).expect("it was just looked for");
+                contain_panic(instruction, || write.resume(shard, run.key.version()))
             }
             _ => turn.resume(table, self.background.longest_instruction(run.priority, self.recorder.now())),
         };
@@ -111,11 +123,18 @@ impl Executor {
     ) {
         let (table, run) = self.runs.get_mut(&turn.run_id).expect("its run is still going");
         let instruction = &table.instructions[turn.instruction as usize];
-        if let (&Action::Write(shard, _), Ok(Progress::Done(value))) = (&instruction.action, &mut outcome) {
-            let (assign, mut value) =
-                (Action::Write(shard, vec![UpdateKind::Assign]), value.drain(..).collect());
+        // What the background has prepared is assigned or sent on this thread.
+        let last_action = match (&turn.work, &instruction.action) {
+            (Work::NewValue(..), &Action::Write(shard, _)) => {
+                Some(Action::Write(shard, vec![UpdateKind::Assign]))
+            }
+            (Work::Copy(_), send) => Some(send.clone()),
+            _ => None,
+        };
+        if let (Some(action), Ok(Progress::Done(prepared))) = (last_action, &mut outcome) {
+            let mut inputs = prepared.drain(..).collect();
             outcome = contain_panic(instruction, || {
-                run.perform(table, &assign, &mut value, shards, &mut self.registers, events)
+                run.perform(table, &action, &mut inputs, shards, &mut self.registers, events)
             })
             .map(Progress::Done);
         }

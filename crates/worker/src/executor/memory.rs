@@ -1,16 +1,18 @@
 //! Holds the sum of all steps' tensors to one process's memory, and decides whose steps fail when it is reached.
 //!
-//! The leader sees to it that the shards fit. The rest is for steps, and one user may have all of it while nobody else
+//! The leader sees to it that shards and programs fit. The rest is for steps, and one user may have all of it while nobody else
 //! wants any. Once it is full, the user who holds the most is refused any more, and loses the steps that are running.
 //! Everybody else carries on meanwhile, so the limit may be passed for as long as that takes.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 
-use stepwise_protocol::WorkspaceId;
 use stepwise_protocol::step::Launch;
+use stepwise_protocol::{PlanId, WorkspaceId};
+use stepwise_shard::Shard;
 use stepwise_tensor::account::{Account, Charging, charging};
 use stepwise_tensor::{Result, Tensor, TensorError};
 
@@ -18,6 +20,8 @@ use super::Shards;
 
 /// The nanoseconds between two measurements of the shards.
 const MEASURE_EVERY: i64 = 20_000_000;
+/// The same for each shard, while old versions count. They may go at any moment, and must not then be held against anyone.
+const MEASURE_EVERY_A_SHARD: i64 = 1000;
 /// Steps may go over by this part of the limit, since the planner does not count a kernel's own scratch space.
 const SLACK: usize = 16;
 
@@ -26,12 +30,15 @@ pub(super) struct Memory {
     budget: Arc<Budget>,
     /// The owner of each workspace that has run a step here.
     owners: BTreeMap<WorkspaceId, Arc<Holder>>,
-    measured_at: Option<i64>,
+    /// What each installed program takes.
+    programs: BTreeMap<PlanId, usize>,
+    /// The last measurement stands between these times.
+    measured: Range<i64>,
 }
 
 struct Budget {
     limit: usize,
-    /// What shards take, with the old versions that count.
+    /// What shards and programs take, with the old versions that count.
     taken: AtomicUsize,
     /// What all steps hold.
     used: AtomicUsize,
@@ -45,7 +52,7 @@ pub(super) struct Holder {
     steps: AtomicUsize,
     /// What writes have made or taken over: shards' new values, and what is needed to undo them or to read a snapshot.
     writes: Arc<Writes>,
-    /// How far that is above the size of the user's shards.
+    /// What the user's old versions take: how far that is above the size of the shards, and the rows that snapshots keep.
     retained: AtomicUsize,
     /// The priority of the user's latest step. Each level counts as holding a quarter as much.
     level: AtomicUsize,
@@ -60,7 +67,7 @@ impl Memory {
     pub fn new(limit: usize) -> Self {
         let (taken, used, holders) = Default::default();
         let budget = Budget { limit, taken, used, holders };
-        Self { budget: Arc::new(budget), owners: BTreeMap::new(), measured_at: None }
+        Self { budget: Arc::new(budget), owners: BTreeMap::new(), programs: BTreeMap::new(), measured: 0..0 }
     }
 
     pub fn holder_for(&mut self, launch: &Launch) -> Arc<Holder> {
@@ -76,36 +83,48 @@ impl Memory {
 
     pub fn keep_only(&mut self, exists: impl Fn(&WorkspaceId) -> bool) {
         self.owners.retain(|workspace, _| exists(workspace));
-        self.measured_at = None;
+        self.measured = 0..0;
     }
 
-    /// Works out how much room the shards leave, if that is due.
-    pub fn measure(&mut self, shards: &Shards, now: i64) {
-        if self.measured_at.is_some_and(|at| (0..MEASURE_EVERY).contains(&(now - at))) {
+    pub fn note_program(&mut self, plan: PlanId, bytes: usize) {
+        self.programs.insert(plan, bytes);
+    }
+
+    pub fn keep_programs(&mut self, is_installed: impl Fn(&PlanId) -> bool) {
+        self.programs.retain(|plan, _| is_installed(plan));
+        self.measured = 0..0;
+    }
+
+    /// Works out how much room the shards and programs leave, if that is due. If there is none, the shards give up what they keep
+    /// only to be quick.
+    pub fn measure(&mut self, shards: &mut Shards, now: i64) {
+        if self.measured.contains(&now) {
             return;
         }
-        self.measured_at = Some(now);
-        let bytes_of = |id: Option<u32>| -> usize {
-            let is_counted = |workspace| id.is_none() || self.owners.get(workspace).map(|it| it.id) == id;
-            let counted = shards.iter().filter(|((workspace, _), _)| is_counted(workspace));
-            counted.map(|(_, shard)| shard.value().bytes().len()).sum()
-        };
-        let mut taken = bytes_of(None);
-        for holder in self.owners.values() {
-            holder.retained.store(0, Relaxed);
+        // For each user, the shards' values and what is kept beside them.
+        let (mut held, mut optional) = (BTreeMap::<Option<u32>, (usize, usize)>::new(), 0);
+        for ((workspace, _), shard) in shards.iter() {
+            let (values, past) = held.entry(self.owners.get(workspace).map(|holder| holder.id)).or_default();
+            let (needed, spare) = shard.past_bytes();
+            *values += shard.value().bytes().len();
+            *past += needed;
+            optional += spare;
         }
-        for holder in self.owners.values() {
-            let written = holder.writes.0.load(Relaxed);
-            // Several workspaces share a holder, and less than the slack is not worth a walk through the shards.
-            if written > self.budget.limit / SLACK && holder.retained.load(Relaxed) == 0 {
-                let retained = written.saturating_sub(bytes_of(Some(holder.id)));
-                holder.retained.store(retained, Relaxed);
-                taken += retained;
-                // Old versions may go at any moment, and must not then be held against anyone.
-                self.measured_at.take_if(|_| retained > 0);
-            }
+        let (values, mut old): (usize, _) = (held.values().map(|(values, _)| values).sum(), 0);
+        let holders: BTreeMap<_, _> = self.owners.values().map(|holder| (holder.id, holder)).collect();
+        for (id, holder) in holders {
+            let (values, past) = held.get(&Some(id)).copied().unwrap_or_default();
+            let retained = holder.writes.0.load(Relaxed).saturating_sub(values) + past;
+            holder.retained.store(retained, Relaxed);
+            old += retained;
         }
-        self.budget.taken.store(taken, Relaxed);
+        self.budget.taken.store(values + old + self.programs.values().sum::<usize>(), Relaxed);
+        if optional > 0 && !self.budget.has_room_for(optional) {
+            shards.values_mut().for_each(Shard::forget_restore_point);
+        }
+        let counts = old > self.budget.limit / SLACK || !self.budget.has_room_for(0);
+        self.measured =
+            now..now + if counts { MEASURE_EVERY_A_SHARD * shards.len() as i64 } else { MEASURE_EVERY };
     }
 
     /// The user whose steps must go, if the limit has been passed.
@@ -172,7 +191,7 @@ impl Holder {
             [&self.steps, &self.retained, &self.budget.taken].map(|it| it.load(Relaxed));
         let room = self.budget.limit.saturating_sub(taken);
         TensorError::Invalid(format!(
-            "it does not fit in memory: the limit 'task_memory' is {} bytes here, of which shards leave {room} for all \
+            "it does not fit in memory: the limit 'task_memory' is {} bytes here, of which shards and programs leave {room} for all \
              steps. Your steps need {}, and your unsaved or pinned old versions hold {retained}",
             self.budget.limit,
             steps.saturating_add(bytes)

@@ -103,12 +103,14 @@ pub struct Executor {
 impl Executor {
     /// Takes this process's program of a plan.
     pub fn install(&mut self, plan: PlanId, program: Program, variables: Vec<VariableId>) {
+        self.memory.iter_mut().for_each(|memory| memory.note_program(plan, program.bytes() as usize));
         self.tables.insert(plan, Tables::new(Table::new(program, variables)));
     }
 
     /// Forgets a plan.
     pub fn uninstall(&mut self, plan: PlanId) {
         self.tables.remove(&plan);
+        self.memory.iter_mut().for_each(|memory| memory.keep_programs(|other| *other != plan));
         self.schedule.keep_only(|plan| self.tables.contains_key(plan));
         self.drop_stale_registers();
     }
@@ -144,6 +146,7 @@ impl Executor {
     pub fn reset(&mut self) {
         self.standings.values_mut().for_each(|standing| standing.open = false);
         self.tables.clear();
+        self.memory.iter_mut().for_each(|memory| memory.keep_programs(|_| false));
         self.schedule.keep_only(|_| false);
         self.recorder.clear();
         self.drop_stale();
@@ -238,6 +241,11 @@ impl Executor {
         }
     }
 
+    /// Whether a step is running, or may yet be launched.
+    pub fn is_live(&self, key: StepKey) -> bool {
+        is_live(&self.standings, key)
+    }
+
     /// Wakes the instructions that wait for a version which the shard now has.
     pub fn version_arrived(&mut self, workspace: WorkspaceId, shard: ShardId, version: Version) {
         let waiters = self.blocked.remove(&(workspace, shard, version));
@@ -277,7 +285,7 @@ impl Executor {
     }
 
     /// Fails the steps of whoever holds the most, if others have had to take the process beyond its limit.
-    fn enforce_memory_limit(&mut self, shards: &Shards, events: &mut Vec<Event>) {
+    fn enforce_memory_limit(&mut self, shards: &mut Shards, events: &mut Vec<Event>) {
         let Some(memory) = &mut self.memory else { return };
         memory.measure(shards, self.recorder.now());
         let Some(culprit) = memory.culprit() else { return };

@@ -83,7 +83,7 @@ impl Run {
             return early.err().map(|version| (workspace, id, version));
         }
         let is_there = |shard: &Shard| match action {
-            Action::Write(..) => shard.head() == version,
+            Action::Write(..) => shard.accepts(version, self.key.version()),
             _ => shard.holds(version),
         };
         (!shards.get(&(workspace, id)).is_some_and(is_there)).then_some(needed)

@@ -171,9 +171,9 @@ impl Turn<'_> {
             self.loops.push_back(Unfinished { run_id, instruction: index, work, traced });
             Ok(false)
         };
-        if let Some((workspace, shard, _)) = run.needed(table, action)
-            && let Some(work) =
-                large_rows::instead_of(action, inputs, &self.shards[&(workspace, shard)], self.longest)
+        if let Some((workspace, shard, version)) = run.needed(table, action)
+            && let Some(shard) = self.shards.get_mut(&(workspace, shard))
+            && let Some(work) = large_rows::instead_of(action, inputs, (shard, version), self.longest)
         {
             return defer(work);
         }
@@ -185,6 +185,11 @@ impl Turn<'_> {
                 let (id, inputs) = (BatchId { run_id, instruction: index }, std::mem::take(inputs));
                 self.events.push(Event::ReadBatch(BatchRequest { id, read: read.clone(), inputs }));
                 return Ok(false);
+            }
+            Action::Send { .. }
+                if inputs.iter().any(|input| large_rows::is_long_to_send(input, self.longest)) =>
+            {
+                return defer(Work::Copy(std::mem::take(inputs)));
             }
             Action::ReadUpload(read) => {
                 self.events.push(Event::ReadUpload(BatchId { run_id, instruction: index }, read.clone()));

@@ -11,6 +11,8 @@ mod stream;
 mod tests;
 mod uploads;
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use stepwise_data::{TensorRead, TensorRows};
 use stepwise_graph::ops::Outputs;
 use stepwise_protocol::control::{Charge, Chore, ChoreError, ChoreOrder};
@@ -58,6 +60,16 @@ impl From<Event> for TaskOutput {
 
 /// Each launch that has not been folded keeps about one more write.
 const MOST_UNFOLDED: usize = 8;
+/// How many bytes of one workspace's old rows are folded or put back at a time. That takes a few milliseconds.
+const OLD_ROWS_BUDGET: usize = 16 << 20;
+
+/// A workspace's new epoch, which its shards have yet to enter because large writes are still being undone.
+struct Entering {
+    epoch: Epoch,
+    charges: Vec<Charge>,
+    /// The workspace's later messages, which wait for that.
+    held: Vec<ToTask>,
+}
 
 /// One task, without its pipes and its store.
 #[derive(Default)]
@@ -71,6 +83,7 @@ pub struct Task {
     lagging: LaggingCopies,
     /// Watermarks that shards have yet to hear of. During a save they then copy old rows, so that waits with the chores.
     unfolded: Vec<(WorkspaceId, Watermark)>,
+    entering: BTreeMap<WorkspaceId, Entering>,
     outputs: Vec<TaskOutput>,
 }
 
@@ -106,23 +119,32 @@ impl Task {
             && self.streams.is_empty()
             && self.lagging.is_empty()
             && self.unfolded.is_empty()
+            && self.entering.is_empty()
     }
 
     /// Hears from its agent.
     pub fn handle(&mut self, message: ToTask) {
+        if let Some(entering) = message.workspace().and_then(|workspace| self.entering.get_mut(&workspace)) {
+            return entering.held.push(message);
+        }
         if !matches!(message, ToTask::Launch(_) | ToTask::Transfer(_)) {
             self.catch_up();
         }
         match message {
             ToTask::Store(store) => self.outputs.push(TaskOutput::UseStore(store)),
             ToTask::Reset => {
+                // What is held is from the lost leader, and must be dealt with before the answer.
+                while !self.entering.is_empty() {
+                    self.advance_entering();
+                }
                 self.executor.reset();
                 self.chores.reset();
                 self.streams.clear();
+                self.uploads.keep_only(|_| false);
                 self.shards.values_mut().for_each(|shard| shard.close_stream(None));
                 self.outputs.push(TaskOutput::Agent(FromTask::Reset));
             }
-            ToTask::Enter(workspace, epoch, shards) => self.enter(workspace, epoch, &shards),
+            ToTask::Enter(workspace, epoch, shards) => self.enter(workspace, epoch, shards),
             ToTask::Install(plan, program, variables) => self.executor.install(plan, program, variables),
             ToTask::Uninstall(plan) => self.executor.uninstall(plan),
             ToTask::Launch(launch) => {
@@ -135,7 +157,8 @@ impl Task {
             }
             ToTask::Advance(workspace, epoch, watermark) => {
                 if self.executor.commit(workspace, epoch, &watermark) {
-                    self.fold(workspace, &watermark);
+                    self.unfolded.push((workspace, watermark));
+                    self.catch_up();
                 }
             }
             ToTask::Transfer(transfer) => self.executor.deliver(transfer),
@@ -161,10 +184,14 @@ impl Task {
         let PartId::Upload { read, position } = id else {
             return self.chores.part_read(id, outcome, &mut self.outputs);
         };
-        // A read always has a part on its way, so one whose step has ended is soon freed here.
-        self.uploads.keep_only(|id| self.executor.awaits(id));
+        self.uploads.forget_unless(read, |id| self.executor.awaits(id));
         let finished = self.uploads.part_read((read, position), outcome, &mut self.outputs);
         self.upload_read(finished);
+    }
+
+    /// Whether a [`TaskOutput::ReadPart`] may still be wanted.
+    pub fn awaits_part(&self, id: PartId) -> bool {
+        !matches!(id, PartId::Upload { read, .. } if !self.uploads.has(read))
     }
 
     /// The reader has finished with a [`TaskOutput::ReadFile`].
@@ -209,12 +236,12 @@ impl Task {
 
     /// Whether [`Self::advance_chores`] has anything to do.
     pub fn has_chores(&self) -> bool {
-        self.chores.is_ready() || !self.unfolded.is_empty()
+        self.chores.is_ready() || !self.unfolded.is_empty() || !self.entering.is_empty()
     }
 
     /// What its saves have yet to copy, unless it has a chore that steps are waiting for.
     pub fn unsaved_bytes(&self) -> Option<usize> {
-        self.chores.unsaved_bytes()
+        self.chores.unsaved_bytes().filter(|_| self.entering.is_empty())
     }
 
     /// Whether any step is in flight here.
@@ -225,6 +252,7 @@ impl Task {
     /// Does a slice of a chore, short enough that no step notices.
     pub fn advance_chores(&mut self) {
         self.catch_up();
+        self.advance_entering();
         if let Some((workspace, shard, version)) = self.chores.advance(&mut self.shards, &mut self.outputs) {
             self.executor.version_arrived(workspace, shard, version);
         }
@@ -254,17 +282,47 @@ impl Task {
         }
     }
 
-    fn enter(&mut self, workspace: WorkspaceId, epoch: Epoch, charges: &[Charge]) {
+    fn enter(&mut self, workspace: WorkspaceId, epoch: Epoch, charges: Vec<Charge>) {
         let order = self.executor.enter(workspace, epoch);
-        if order.is_lt() {
-            return;
+        self.uploads.keep_only(|id| self.executor.awaits(id));
+        if order.is_gt() && !self.rewind_some(workspace, &charges) {
+            self.entering.insert(workspace, Entering { epoch, charges, held: Vec::new() });
+        } else if order.is_ge() {
+            self.take_charges(workspace, epoch, &charges, order.is_gt());
         }
+    }
+
+    /// Undoes some of the writes that a new epoch takes back. False if any are left, or any of the last epoch's folds.
+    fn rewind_some(&mut self, workspace: WorkspaceId, charges: &[Charge]) -> bool {
+        let mut budget = OLD_ROWS_BUDGET;
+        let mut rewind = |charge: &Charge| {
+            let shard = self.shards.get_mut(&(workspace, charge.shard)).filter(|it| it.rows() == charge.rows);
+            shard.is_none_or(|shard| shard.rewind_within(charge.version, &mut budget))
+        };
+        self.unfolded.iter().all(|(other, _)| *other != workspace) && charges.iter().all(&mut rewind)
+    }
+
+    fn advance_entering(&mut self) {
+        if !self.entering.is_empty() {
+            self.catch_up();
+        }
+        for workspace in self.entering.keys().copied().collect::<Vec<_>>() {
+            let entering = self.entering.remove(&workspace).expect("only this loop takes it away");
+            if self.rewind_some(workspace, &entering.charges) {
+                self.take_charges(workspace, entering.epoch, &entering.charges, true);
+                entering.held.into_iter().for_each(|message| self.handle(message));
+            } else {
+                self.entering.insert(workspace, entering);
+            }
+        }
+    }
+
+    fn take_charges(&mut self, workspace: WorkspaceId, epoch: Epoch, charges: &[Charge], is_new_epoch: bool) {
         self.lagging.enter(workspace, charges, &mut self.shards);
         let wanted: &[Charge] = &Vec::from_iter(charges.iter().filter(|charge| !charge.is_lagging).cloned());
-        let versions: std::collections::BTreeMap<_, _> =
-            wanted.iter().map(|charge| (charge.shard, charge.version)).collect();
+        let versions: BTreeMap<_, _> = wanted.iter().map(|charge| (charge.shard, charge.version)).collect();
         self.chores.settle_successors((workspace, epoch), &versions, &mut self.shards);
-        if order.is_eq() {
+        if !is_new_epoch {
             // Within an epoch nothing is undone, and launches may have overtaken this message.
             self.shards.retain(|(owner, id), shard| {
                 let is_current = |&version| shard.holds(version) || shard.head().epoch == epoch;
@@ -285,17 +343,26 @@ impl Task {
 
     fn catch_up(&mut self) {
         let mut unfolded = std::mem::take(&mut self.unfolded);
-        unfolded.drain(..).for_each(|(workspace, watermark)| self.fold(workspace, &watermark));
+        let mut behind = BTreeSet::new();
+        unfolded.retain(|(workspace, watermark)| {
+            if !behind.contains(workspace) && !self.fold(*workspace, watermark) {
+                behind.insert(*workspace);
+            }
+            behind.contains(workspace)
+        });
         self.unfolded = unfolded;
     }
 
-    fn fold(&mut self, workspace: WorkspaceId, watermark: &Watermark) {
+    /// False if there is more to fold than one turn should take.
+    fn fold(&mut self, workspace: WorkspaceId, watermark: &Watermark) -> bool {
         let _charging = self.executor.charging_shards_of(workspace);
         let first = (workspace, ShardId { variable: VariableId(0), index: 0 });
-        let own = self.shards.range_mut(first..).take_while(|((owner, _), _)| *owner == workspace);
-        own.for_each(|(_, shard)| shard.fold(watermark));
-        if watermark.pins.is_empty() && watermark.saving.is_empty() {
+        let mut own = self.shards.range_mut(first..).take_while(|((owner, _), _)| *owner == workspace);
+        let mut budget = OLD_ROWS_BUDGET;
+        let is_done = own.all(|(_, shard)| shard.fold_within(watermark, &mut budget));
+        if is_done && watermark.pins.is_empty() && watermark.saving.is_empty() {
             self.chores.drop_paused_saves(workspace);
         }
+        is_done
     }
 }

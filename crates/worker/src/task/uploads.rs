@@ -75,6 +75,15 @@ impl UploadReads {
         Some((gather.id, Err(error)))
     }
 
+    pub(super) fn has(&self, read: u64) -> bool {
+        self.reads.contains_key(&read)
+    }
+
+    /// Frees one read, if its step has ended.
+    pub(super) fn forget_unless(&mut self, read: u64, is_awaited: impl Fn(BatchId) -> bool) {
+        self.reads.extract_if(read..=read, |_, gather| !is_awaited(gather.id)).for_each(drop);
+    }
+
     /// Frees what steps that have ended were waiting for.
     pub(super) fn keep_only(&mut self, is_awaited: impl Fn(BatchId) -> bool) {
         self.reads.retain(|_, gather| is_awaited(gather.id));

@@ -152,6 +152,16 @@ impl Pure {
         self.bodies().map(Body::operations).sum()
     }
 
+    /// The size of its value if it is a constant, or of the constants in its bodies.
+    pub fn constant_bytes(&self) -> u64 {
+        match self {
+            Self::Constant(value) => value.bytes().len() as u64,
+            _ => {
+                self.bodies().flat_map(|body| &body.0.source.lines).map(|line| line.op.constant_bytes()).sum()
+            }
+        }
+    }
+
     /// The bodies that it holds, if it is a branch or a loop.
     pub fn bodies(&self) -> impl Iterator<Item = &Body> {
         let bodies = match self {
