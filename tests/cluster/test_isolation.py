@@ -254,3 +254,119 @@ def test_idle_connections_silence_neither_health_checks_nor_other_users_metrics(
         assert (
             b"stepwise_certificate_expiry_seconds" in opener.open(f"https://{cluster.address}/metrics").read()
         )
+
+
+def peak_bytes(cluster: sw.LocalCluster, name: str) -> int:
+    pid = next(node.pid for node in cluster.nodes() if node.name == name)
+    status = dict(line.split(":", 1) for line in Path(f"/proc/{pid}/status").read_text().splitlines())
+    return int(status["VmHWM"].split()[0]) * 1024
+
+
+def test_compiled_constants_count_against_a_tasks_memory_until_they_are_let_go(cluster):
+    def lookup(number: int) -> sw.CompiledStep:
+        g = sw.Graph()
+        with g.place(task=TASK):
+            table = g.constant(np.full(40 * MIB // 8, number, "int64"))
+            return bob.compile(table[g.input("at", (), "int64")])
+
+    def works(step: sw.CompiledStep, number: int) -> bool:
+        try:
+            return step.run({"at": 3}).value == number
+        except sw.PlacementError as error:
+            assert "task_memory" in str(error)
+            return False
+
+    with cluster.session("constants", user="bob") as bob, cluster.session("counts", user="ada") as ada:
+        neighbour, held = counter(ada), []
+        while works(step := lookup(len(held)), len(held)):
+            held.append(step)
+            assert len(held) * 40 < 256
+        neighbour.run()
+        number = len(held)
+        assert number >= 2
+        held.clear()
+        eventually(lambda: works(step, number))
+        bob.drop_workspace()
+
+
+def test_a_write_to_thousands_of_shards_stays_within_the_tasks_memory():
+    with sw.local(1, 1, machines=1, tls=True, parameter_memory="256MiB") as cluster:
+        session = cluster.session("slivers", user="bob")
+        table = sw.Graph().variable("table", (2000 * 1024, 8), shards=2000)
+        session.compile(table[0]).run()
+        values = np.random.default_rng(0).random((1000 * 1024, 8), "float32")
+        session.write(table, values, rows=np.arange(len(values)) * 2)
+        assert (session.read(table, [2 * 999_999, 8]) == values[[999_999, 4]]).all()
+        assert peak_bytes(cluster, TASK) < 256 * MIB
+
+
+def test_a_large_scatter_gives_the_serial_bits_and_leaves_no_trace_if_it_fails_part_way(cluster):
+    """It is staged in hundreds of slices, and the failing one's are undone in several turns."""
+    g, rows = sw.Graph(), 1_000_003
+    with g.place(task=TASK):
+        table, last = g.variable("table", (rows,)), g.input("last", (), "int64")
+        ids = sw.concat([(sw.arange(3 * rows) + last) * 7919 % rows, last.reshape(1)])
+        update = table.scatter_add(ids, sw.tanh(ids.astype("float32") / rows))
+    with cluster.session("scatter", user="bob") as bob, sw.serial() as serial:
+        step, reference = (session.compile(updates=update) for session in (bob, serial))
+        futures = [step.submit({"last": last}) for last in (1, rows, 2)]
+        with pytest.raises(sw.StepFailed, match="out of range"):
+            futures[1].result()
+        for last, future in ((1, futures[0]), (2, futures[2])):
+            future.result()
+            reference.run({"last": last})
+        assert bob.read(table).tobytes() == serial.read(table).tobytes()
+        bob.drop_workspace()
+
+
+def test_a_transfer_that_goes_in_fragments_arrives_whole(cluster):
+    g = sw.Graph()
+    with g.place(task=TASK):
+        table = g.variable("table", (14_000_001,), init=sw.init.uniform(seed=1))
+    with g.place(task="parameter-1"):
+        sums = sw.cumsum(table)[g.input("at", (None,), "int64")]
+    feeds = {"at": np.arange(0, 14_000_001, 100_000)}
+    with cluster.session("transfer", user="bob") as bob, sw.serial() as serial:
+        got, expected = (session.compile(sums).run(feeds).value for session in (bob, serial))
+        assert got.tobytes() == expected.tobytes()
+        bob.drop_workspace()
+
+
+def test_old_rows_that_a_snapshot_pins_count_against_their_owner():
+    """Each step changes another tenth of a table that takes most of its task."""
+    with sw.local(1, 1, machines=1, tls=True, parameter_memory="256MiB") as cluster:
+        bob, neighbour = cluster.session("pins", user="bob"), counter(cluster.session("counts", user="ada"))
+        g, tenth = sw.Graph(), 18 * 1024
+        table = g.variable("table", (10 * tenth, 256))
+        ids = sw.arange(tenth) + g.input("start", (), "int64")
+        step = bob.compile(
+            updates=table.scatter_add(ids, sw.broadcast_to(ids.astype("float32")[:, None], (tenth, 256)))
+        )
+        step.run({"start": 0})
+        with pytest.raises(sw.StepFailed, match="old versions"):
+            bob._with_snapshot(lambda _: [step.run({"start": at}) for at in range(0, 10 * tenth, tenth)])
+        neighbour.run()
+        eventually(lambda: step.submit({"start": 0}).exception() is None)
+
+
+def test_a_user_who_has_filled_their_part_of_the_store_can_neither_save_nor_upload(cluster):
+    def is_refused() -> bool:
+        try:
+            step.run()
+            session.save()
+        except sw.LimitExceeded as error:
+            return error.limit == "store_bytes"
+        return False
+
+    cluster.allow(user="archivist", limits={"store_bytes": 10 * MIB})
+    with cluster.session("archive", user="archivist") as session:
+        table = sw.Graph().variable("table", (MIB,), init=sw.init.uniform(seed=1))
+        step = session.compile(updates=table.add(1.0))
+        assert not is_refused()
+        eventually(is_refused)
+        with cluster.session("another", user="archivist") as other:
+            with refused("store_bytes"):
+                other._connection.call({"Upload": [77, MIB]})
+            session.drop_workspace()
+            counter(other).run()
+            other.save()

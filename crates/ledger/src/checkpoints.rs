@@ -51,6 +51,15 @@ impl Metadata {
         parts.filter(move |(_, part)| seen.insert(part.path.as_str()))
     }
 
+    /// What its kept checkpoints and its variables' first values take in the store.
+    pub fn store_bytes(&self) -> u64 {
+        let first_values = self.catalog.values().filter_map(|entry| entry.declaration.first_value.as_deref());
+        let parts = self.checkpoints.iter().flat_map(|state| state.needed_parts()).map(|(_, part)| part);
+        let mut seen = FxHashSet::default();
+        let distinct = parts.chain(first_values.flatten()).filter(|part| seen.insert(part.path.as_str()));
+        distinct.map(|part| part.bytes).fold(0, u64::saturating_add)
+    }
+
     /// The variable as a kept checkpoint has it, if that needs this part of it.
     pub fn user_of(&self, variable: VariableId, part: &Part) -> Option<&SavedVariable> {
         let mut saved = self.checkpoints.iter().filter_map(|state| state.variables.get(&variable));

@@ -227,7 +227,7 @@ impl AgentProcess {
                 }
             }
         }
-        let changes_plans = matches!(command, Command::Install(_) | Command::Uninstall(_));
+        let changes_plans = matches!(command, Command::Install(_) | Command::Uninstall(..));
         let enters = matches!(command, Command::Enter(_));
         self.agent.command(command);
         if enters {

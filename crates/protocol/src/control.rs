@@ -43,7 +43,7 @@ pub enum Command {
     /// Hands over a plan. Answered by [`Report::Installed`].
     Install(Box<Install>),
     /// Forgets a plan that no step in flight uses.
-    Uninstall(PlanId),
+    Uninstall(WorkspaceId, PlanId),
     /// Starts a step at its plan's root, once all the plan's machines have it and have entered the epoch.
     Launch(Launch, Vec<Tensor>),
     /// Moves the watermark of the given epoch when no launch is there to carry it.
@@ -67,54 +67,41 @@ pub enum Command {
 }
 
 impl Command {
-    /// The commands that must stay in order with this one have the same lane. Any of no lane may overtake it.
+    /// The commands about one workspace stay in order. Those about the machine may overtake them.
     pub fn lane(&self) -> Option<u64> {
-        match self {
+        let workspace = match self {
+            Self::Install(install) => &install.workspace,
             Self::Enter(NewEpoch { workspace, .. })
+            | Self::Uninstall(workspace, _)
             | Self::Launch(Launch { key: StepKey { workspace, .. }, .. }, _)
             | Self::Advance(workspace, ..)
             | Self::Witness(workspace, _)
             | Self::Buried(workspace)
             | Self::Chore(ChoreOrder { workspace, .. })
-            | Self::SendTrace(workspace, _) => Some(workspace_lane(*workspace)),
-            // No step is launched until its plan is known to be installed.
-            Self::Install(install) => Some(plan_lane(install.id)),
-            Self::Uninstall(plan) => Some(plan_lane(*plan)),
-            _ => None,
-        }
+            | Self::SendTrace(workspace, _) => workspace,
+            _ => return None,
+        };
+        Some(workspace.index() as u64)
     }
 
     /// Whether it makes an earlier command of its lane pointless. A cancel must not wait for the feeds of the steps that it stops.
     pub fn supersedes(&self, earlier: &Self) -> bool {
-        match (self, earlier) {
-            (Self::Enter(new), Self::Launch(launch, _)) => launch.key.epoch < new.epoch,
-            (Self::Uninstall(_), Self::Install(_)) => true,
-            _ => false,
-        }
+        matches!((self, earlier), (Self::Enter(new), Self::Launch(launch, _)) if launch.key.epoch < new.epoch)
     }
 }
 
 impl Report {
     /// As [`Command::lane`]. These reports are as true late as early, so any other may overtake them.
     pub fn lane(&self) -> Option<u64> {
+        const READS_LANE: u64 = u64::MAX;
         match self {
             Self::Staged(StepKey { workspace, .. }, _) | Self::Timeline(workspace, ..) => {
-                Some(workspace_lane(*workspace))
+                Some(workspace.index() as u64)
             }
             Self::Chore(_, Ok(ChoreOutput::Rows(_))) => Some(READS_LANE),
             _ => None,
         }
     }
-}
-
-const READS_LANE: u64 = u64::MAX;
-
-fn workspace_lane(workspace: WorkspaceId) -> u64 {
-    2 * workspace.index() as u64
-}
-
-fn plan_lane(plan: PlanId) -> u64 {
-    2 * plan.0 + 1
 }
 
 /// From an agent to the leader.
@@ -339,6 +326,8 @@ pub struct Charge {
 /// A machine's part of a plan, and what its references mean.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Install {
+    /// The workspace that it is for.
+    pub workspace: WorkspaceId,
     /// The plan's id.
     pub id: PlanId,
     /// The id of each of the step's variables.

@@ -1,4 +1,4 @@
-//! The limits on what one user may take of the masters, with their defaults. `docs/sharing.md` explains each to users.
+//! The limits on what one user may take of the masters and the store, with their defaults. `docs/sharing.md` explains each to users.
 
 use serde::{Deserialize, Serialize};
 
@@ -26,11 +26,13 @@ pub enum Limit {
     QueuedBytes,
     /// Snapshots that reads have pinned.
     Snapshots,
+    /// What checkpoints, first values and uploads take in the checkpoint store.
+    StoreBytes,
 }
 
 impl Limit {
     /// All of them.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Connections,
         Self::Workspaces,
         Self::Shards,
@@ -41,6 +43,7 @@ impl Limit {
         Self::QueuedSteps,
         Self::QueuedBytes,
         Self::Snapshots,
+        Self::StoreBytes,
     ];
 
     /// What operators and errors call it.
@@ -56,6 +59,7 @@ impl Limit {
             Self::QueuedSteps => "queued_steps",
             Self::QueuedBytes => "queued_bytes",
             Self::Snapshots => "snapshots",
+            Self::StoreBytes => "store_bytes",
         }
     }
 
@@ -77,13 +81,14 @@ impl Limit {
             Self::QueuedSteps => 16_384,
             Self::QueuedBytes => 1 << 30,
             Self::Snapshots => 256,
+            Self::StoreBytes => 16 << 40,
         }
     }
 
     /// The same for whoever has the nodes' credentials, as everyone does without TLS. It counts for each workspace.
     pub fn for_operators(self) -> u64 {
         match self {
-            Self::Connections | Self::Workspaces | Self::Operations => u64::MAX,
+            Self::Connections | Self::Workspaces | Self::Operations | Self::StoreBytes => u64::MAX,
             Self::MessageBytes => 256 << 20,
             Self::Shards | Self::CompiledBytes | Self::RecordBytes => 4 * self.for_users(),
             Self::QueuedSteps | Self::QueuedBytes | Self::Snapshots => self.for_users(),
@@ -109,6 +114,7 @@ impl Limit {
                 "Drop a workspace. Keys that count, such as 'batch-17', take almost none of it"
             }
             Self::QueuedSteps | Self::QueuedBytes | Self::Snapshots => "Wait for earlier calls to end",
+            Self::StoreBytes => "Drop a workspace, which deletes its checkpoints",
         }
     }
 }

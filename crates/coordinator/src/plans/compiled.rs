@@ -1,5 +1,6 @@
 //! A step that has been checked, and the hashes that stand for it.
 
+use std::io::{self, BufWriter, Write};
 use std::sync::Arc;
 
 use serde::Serialize;
@@ -47,10 +48,10 @@ impl Compiled {
             |op: &Op| if let Op::Pure(pure) = op { Op::Pure(pure.without_origins()) } else { op.clone() };
         let nodes: Vec<_> = nodes.iter().map(|node| (bare(&node.op), &node.inputs, &node.after)).collect();
         let variables: Vec<_> = variables.iter().map(|v| (&v.name, v.dtype, &v.shape)).collect();
-        let meaning = hash(&(nodes, variables, &step.feeds, &step.fetches));
-        let sent = postcard::to_stdvec(&(&step, placer)).expect("a graph always serializes");
-        let fingerprint = Fingerprint(XxHash3_128::oneshot(&sent));
-        let bytes = 2 * sent.len() as u64 + PLANNED_BYTES * step.expanded_size();
+        let (meaning, _) = hash(&(nodes, variables, &step.feeds, &step.fetches));
+        let (fingerprint, sent_bytes) = hash(&(&step, placer));
+        let fingerprint = Fingerprint(fingerprint);
+        let bytes = 2 * sent_bytes + PLANNED_BYTES * step.expanded_size();
         let fed_ids = Arc::new(FedIds::new(&step));
         Ok(Self {
             step: Arc::new(step),
@@ -71,7 +72,7 @@ impl Compiled {
 
     /// The fingerprint of [`Self::variant`].
     pub(super) fn fingerprint_on(&self, subsets: &Subsets) -> Fingerprint {
-        Fingerprint(hash(&(self.fingerprint.0, subsets)))
+        Fingerprint(hash(&(self.fingerprint.0, subsets)).0)
     }
 
     /// The same step, to be planned on only some of its variables' shards.
@@ -102,7 +103,29 @@ impl Compiled {
     }
 }
 
-/// Hashes the serialized form, which unlike `std::hash::Hash` is the same in every build.
-fn hash(value: &impl Serialize) -> u128 {
-    XxHash3_128::oneshot(&postcard::to_stdvec(value).expect("a graph always serializes"))
+/// The hash and the size of the serialized form, which unlike `std::hash::Hash` is the same in every build. Large constants
+/// are hashed where they lie, since this runs on the leader's thread.
+fn hash(value: &impl Serialize) -> (u128, u64) {
+    let mut sink = HashingSink { hasher: XxHash3_128::new(), bytes: 0 };
+    let mut buffered = postcard::to_io(value, BufWriter::new(&mut sink)).expect("a graph always serializes");
+    buffered.flush().expect("hashing cannot fail");
+    drop(buffered);
+    (sink.hasher.finish_128(), sink.bytes)
+}
+
+struct HashingSink {
+    hasher: XxHash3_128,
+    bytes: u64,
+}
+
+impl Write for HashingSink {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.hasher.write(bytes);
+        self.bytes += bytes.len() as u64;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }

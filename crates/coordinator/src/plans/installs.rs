@@ -7,10 +7,10 @@ use std::time::Duration;
 use stepwise_graph::Sharding;
 use stepwise_ledger::workspace::Metadata;
 use stepwise_planner::{Plan, Precedent};
-use stepwise_program::{Homes, MachineId, MachinePlan, TaskId};
+use stepwise_program::{Homes, MachineId, MachinePlan, Program, TaskId};
 use stepwise_protocol::client::Explanation;
 use stepwise_protocol::control::{Command, Install, InstalledPart};
-use stepwise_protocol::{PlanId, VariableId};
+use stepwise_protocol::{PlanId, VariableId, WorkspaceId};
 
 use super::Plans;
 use super::compiled::Compiled;
@@ -25,6 +25,7 @@ use crate::io::ConnectionId;
 use crate::planner::Fingerprint;
 use crate::shards::Shards;
 use crate::sharing::budget::Budget;
+use crate::sharing::tenants::Programs;
 
 /// How long a plan outlives its last user, who may only be reconnecting.
 const LINGER: Duration = Duration::from_secs(2);
@@ -159,12 +160,21 @@ impl PlanEntry {
         })
     }
 
+    /// What installing its plan would take on the tasks.
+    pub(super) fn programs(&self) -> Programs {
+        let layout = self.layout.as_ref().expect("a step is laid out before it is installed");
+        let programs = layout.plan.machines.values().flat_map(|part| part.tasks.values());
+        let bytes = layout.tasks().zip(programs.map(Program::bytes)).collect();
+        Programs { step: self.compiled.fingerprint.0, bytes }
+    }
+
     /// Every installation has an id of its own, so no answer about an earlier one can be taken for its.
-    pub(super) fn install(&mut self, cx: &mut Context) -> &mut Installation {
+    pub(super) fn install(&mut self, cx: &mut Context, workspace: WorkspaceId) -> &mut Installation {
         let layout = self.layout.as_ref().expect("a step is laid out before it is installed");
         let variables = layout.variables.iter().enumerate();
         let subsets = variables.filter_map(|(at, &id)| Some((id, self.compiled.subset(at)?.clone())));
         let route = Route {
+            workspace,
             subsets: Arc::new(subsets.collect()),
             plan: PlanId(cx.fresh_id()),
             root: layout.plan.root,
@@ -184,7 +194,8 @@ impl PlanEntry {
             let unknown = part.peers.iter().filter(|peer| base.is_none() || !patching.contains(peer));
             let address = |&peer: &MachineId| (peer, cx.members.machines[peer.index()].address.clone());
             let addresses = unknown.map(address).collect();
-            let install = Install { id: route.plan, variables: route.variables.clone(), plan, addresses };
+            let install =
+                Install { workspace, id: route.plan, variables: route.variables.clone(), plan, addresses };
             cx.command(machine, Command::Install(Box::new(install)));
         }
         route.tasks.iter().for_each(|&task| *cx.plans_on.entry(task).or_default() += 1);
@@ -220,6 +231,10 @@ impl Plans {
             entry.tuning.pace.seconds.or(entry.layout.as_ref().map(|layout| layout.plan.forecast.seconds))
         });
         seconds.any(|seconds| 5.0 * lag.as_secs_f64() >= seconds)
+    }
+
+    pub fn importing_tasks(&self) -> usize {
+        self.first_values.importing_tasks()
     }
 
     pub fn compiled_bytes(&self) -> u64 {

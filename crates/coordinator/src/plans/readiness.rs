@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use stepwise_graph::GraphError;
 use stepwise_program::MachineId;
+use stepwise_protocol::client::Error;
 
 use super::Plans;
 use super::installs::Installation;
@@ -63,10 +65,20 @@ impl Plans {
         shards: &mut Shards,
         fingerprint: Fingerprint,
     ) -> Result<Arc<Route>, Wait> {
-        let entry = self.entry(fingerprint);
+        let (id, entry) = (self.id, self.entry(fingerprint));
         let installation = match &mut entry.installation {
             Some(installation) => installation,
-            None => entry.install(cx),
+            None => {
+                let programs = entry.programs();
+                cx.check_programs(id, &programs).map_err(|message| {
+                    let origin = entry.compiled.step.graph.nodes().last().map(|node| node.origin.clone());
+                    let (operation, origin) = ("the step".into(), origin.unwrap_or_default());
+                    Wait::Hopeless(Error::Placement(GraphError { operation, origin, message }))
+                })?;
+                let installation = entry.install(cx, id);
+                cx.note_programs(installation.route.plan, programs);
+                installation
+            }
         };
         let (route, is_installed) = (installation.route.clone(), installation.unanswered.is_empty());
         if cx.installs.insert(route.plan, self.id).is_none() {

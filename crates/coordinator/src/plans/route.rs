@@ -6,7 +6,7 @@ use std::sync::Arc;
 use stepwise_ledger::shard_versions::ShardSubset;
 use stepwise_program::{MachineId, Place, TaskId};
 use stepwise_protocol::control::Command;
-use stepwise_protocol::{PlanId, ShardId, VariableId};
+use stepwise_protocol::{PlanId, ShardId, VariableId, WorkspaceId};
 
 use crate::context::Context;
 use crate::sharing::precedence::Footprint;
@@ -14,6 +14,7 @@ use crate::sharing::precedence::Footprint;
 /// Where an installed plan runs and what it uses. It never changes, and each running step holds its own.
 #[derive(Debug)]
 pub struct Route {
+    pub(super) workspace: WorkspaceId,
     pub plan: PlanId,
     pub root: MachineId,
     pub variables: Vec<VariableId>,
@@ -59,7 +60,9 @@ impl Route {
     pub(super) fn uninstall(&self, cx: &mut Context) {
         cx.installs.remove(&self.plan);
         cx.demand.remove(self.plan);
-        self.machines.iter().for_each(|&machine| cx.command(machine, Command::Uninstall(self.plan)));
+        self.machines
+            .iter()
+            .for_each(|&machine| cx.command(machine, Command::Uninstall(self.workspace, self.plan)));
         for task in &self.tasks {
             cx.plans_on.entry(*task).and_modify(|plans| *plans -= 1);
         }

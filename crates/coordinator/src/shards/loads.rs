@@ -1,6 +1,6 @@
 //! Loads the shards that are missing, and says when a step or a chore can use them.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stepwise_ledger::shard_versions::ShardSubset;
@@ -24,6 +24,8 @@ const RELOAD_AFTER: Duration = Duration::from_secs(1);
 const BENEFIT_OF_DOUBT: Duration = Duration::from_secs(5);
 /// This much of the silence before a failure counts as trouble too, so that the leader answers before the client gives up.
 const SILENCE_COUNTED: Duration = Duration::from_secs(4);
+/// A task's queue of chores, and its pipe, are shared with other workspaces, so the rest of its loads wait in the leader.
+const LOADS_A_TASK: usize = 512;
 
 impl Shards {
     pub fn is_loading(&self) -> bool {
@@ -90,13 +92,14 @@ impl Shards {
             _ => None,
         });
         // A task paces its own reads, however many shards they are for, but always has one in flight.
-        let mut loading: BTreeSet<_> = self.states.loads.values().map(|&(_, task)| task).collect();
+        let (mut loading, slots) = (self.loads_by_task(), cx.store_slots(self.id));
         for (copy @ (shard, task), is_due) in wanted.collect::<Vec<_>>() {
-            let has_turn = loading.len() < cx.settings.chores_at_once
-                || loading.contains(&task)
-                || !is_in_store(cx.metadata(self.id), shard.variable);
+            let has_turn = match loading.get(&task) {
+                Some(&loads) => loads < LOADS_A_TASK,
+                None => loading.len() < slots || !is_in_store(cx.metadata(self.id), shard.variable),
+            };
             if is_due && has_turn && cx.outage(task).is_none() {
-                loading.insert(task);
+                *loading.entry(task).or_default() += 1;
                 self.load(cx, copy);
             } else {
                 self.states.load_at = Some(cx.now + TICK);
@@ -105,6 +108,16 @@ impl Shards {
         if self.states.load_at.is_none() && self.states.loads.is_empty() {
             self.states.stall = None;
         }
+    }
+
+    pub fn loading_tasks(&self) -> usize {
+        self.loads_by_task().len()
+    }
+
+    fn loads_by_task(&self) -> BTreeMap<TaskId, usize> {
+        let mut loads = BTreeMap::new();
+        self.states.loads.values().for_each(|&(_, task)| *loads.entry(task).or_default() += 1);
+        loads
     }
 
     /// A load that is queued or being tried again is no honest work while the store fails every one.

@@ -121,7 +121,8 @@ impl Shards {
             if machine != peer {
                 let plan = InstalledPart::Whole(MachinePlan { peers: vec![peer], ..MachinePlan::default() });
                 let addresses = vec![(peer, cx.members.machines[peer.index()].address.clone())];
-                let install = Install { id: link, variables: Vec::new(), plan, addresses };
+                let install =
+                    Install { workspace: self.id, id: link, variables: Vec::new(), plan, addresses };
                 cx.command(machine, Command::Install(Box::new(install)));
             }
         }
@@ -202,7 +203,7 @@ impl Shards {
             let (workspace, version) = (self.id, Version::default());
             let order = ChoreOrder { id, task: end.index, workspace, shard, version, store: None, chore };
             cx.command(end.machine, Command::Chore(order));
-            cx.command(end.machine, Command::Uninstall(stream.link));
+            cx.command(end.machine, Command::Uninstall(self.id, stream.link));
         }
     }
 

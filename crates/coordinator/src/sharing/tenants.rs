@@ -5,10 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use stepwise_ledger::workspace::Metadata;
-use stepwise_planner::Cluster;
+use stepwise_ledger::workspace::{Metadata, WorkspaceState};
+use stepwise_planner::{Cluster, Task};
 use stepwise_program::TaskId;
-use stepwise_protocol::client::Error;
+use stepwise_protocol::client::{Error, Priority};
 use stepwise_protocol::limits::{Exceeded, Limit};
 use stepwise_protocol::step::Tenancy;
 use stepwise_protocol::{PlanId, WorkspaceId};
@@ -20,6 +20,14 @@ use crate::settings::PAYLOAD_BYTES;
 /// Users' variables leave a sixteenth of each task for steps, up to this much. A user who has more than that in all
 /// leaves as much again, so that there is always room for a newcomer.
 const HEADROOM_BYTES: u64 = 128 << 20;
+/// However full a task is, each user may have programs there of its headroom's size, or of this if that is more.
+const LEAST_PROGRAM_BYTES: u64 = 8 << 20;
+/// A user who has a quota, and no limit on the store, may keep this many times the quota there. Each of five checkpoints may
+/// take twice the variables' size, and uploads more than that.
+const STORE_BYTES_A_QUOTA: u64 = 20;
+const LEAST_STORE_BYTES: u64 = 1 << 30;
+/// While a higher priority is using the store, all who are outranked share one part in so many.
+const STORE_PARTS_IF_OUTRANKED: usize = 12;
 
 /// What one workspace holds of the things that come and go.
 #[derive(Clone, Copy, Debug, Default)]
@@ -30,6 +38,10 @@ pub(crate) struct Usage {
     pub queued_bytes: u64,
     pub snapshots: u64,
     pub kept_fetch_bytes: u64,
+    pub store_bytes: u64,
+    /// The chores that are using the store, counting a task's loads or imports as one.
+    pub store_chores: u64,
+    pub priority: Priority,
 }
 
 #[derive(Debug, Default)]
@@ -38,11 +50,38 @@ pub(crate) struct Tenants {
     usage: BTreeMap<(u32, WorkspaceId), Usage>,
     /// For each installed plan, no less than one of its steps needs on each of its tasks.
     reservations: BTreeMap<PlanId, Vec<(TaskId, u64)>>,
+    /// Those of each installed plan.
+    programs: BTreeMap<PlanId, Programs>,
+    /// The users who were using the store at the last tick, with their highest priority and their chores.
+    store_users: BTreeMap<u32, (Priority, usize)>,
+}
+
+/// The memory that a plan takes on its tasks for as long as it is installed, whether or not any step is running.
+#[derive(Debug)]
+pub struct Programs {
+    /// Tells the plan's step from the others in its workspace.
+    pub step: u128,
+    pub bytes: Vec<(TaskId, u64)>,
 }
 
 impl Tenants {
     pub fn replace_usage(&mut self, usage: BTreeMap<(u32, WorkspaceId), Usage>) {
+        self.store_users.clear();
+        for (&(tenant, _), usage) in usage.iter().filter(|(_, usage)| usage.store_chores > 0) {
+            let (priority, chores) = self.store_users.entry(tenant).or_insert((usage.priority, 0));
+            *priority = usage.priority.max(*priority);
+            *chores += usage.store_chores as usize;
+        }
         self.usage = usage;
+    }
+
+    /// How many of the store's `slots` a user may have: whatever others of the same standing leave, or else an equal part.
+    fn store_share(&self, tenant: u32, priority: Priority, slots: usize) -> usize {
+        let others = || self.store_users.iter().filter(|(other, _)| **other != tenant).map(|(_, user)| *user);
+        let highest = others().map(|(priority, _)| priority).fold(priority, Priority::max);
+        let slots = if priority < highest { slots / STORE_PARTS_IF_OUTRANKED } else { slots };
+        let rivals = || others().filter(|&(other, _)| (other < highest) == (priority < highest));
+        slots.saturating_sub(rivals().map(|(_, chores)| chores).sum()).max(slots / (1 + rivals().count()))
     }
 
     fn of_user(&self, tenant: u32) -> impl Iterator<Item = (WorkspaceId, &Usage)> {
@@ -64,6 +103,11 @@ impl Context {
     /// How much of something a user may have.
     pub fn limit(&self, user: Option<&str>, limit: Limit) -> u64 {
         let set = self.allowances_of(user).find_map(|allowance| allowance.limits.get(&limit).copied());
+        let from_quota = || {
+            let quota = self.allowances_of(user).find_map(|allowance| allowance.memory_bytes)?;
+            Some(quota.saturating_mul(STORE_BYTES_A_QUOTA).max(LEAST_STORE_BYTES))
+        };
+        let set = if limit == Limit::StoreBytes { set.or_else(from_quota) } else { set };
         let most =
             set.unwrap_or_else(|| if user.is_some() { limit.for_users() } else { limit.for_operators() });
         if limit == Limit::MessageBytes { most.min(PAYLOAD_BYTES as u64) } else { most }
@@ -90,6 +134,26 @@ impl Context {
         limit.check(wanted.saturating_add(self.used_elsewhere(id, amount)), self.limit_in(id, limit))
     }
 
+    /// Checks that a workspace's owner has room in the store for this much more.
+    pub fn check_store_bytes(&self, id: WorkspaceId, more: u64) -> Result<(), Exceeded> {
+        let kept = self.tenants.of_user(self.tenant_id(id));
+        let kept = kept
+            .filter(|(other, _)| self.ledger.workspaces.contains_key(other))
+            .map(|(_, it)| it.store_bytes);
+        let uploads =
+            self.states_beside(id).flat_map(|state| state.uploads.values()).map(|upload| upload.bytes);
+        let wanted = kept.chain(uploads).fold(more, u64::saturating_add);
+        Limit::StoreBytes.check(wanted, self.limit_in(id, Limit::StoreBytes))
+    }
+
+    /// How many of a workspace's chores may use the store at once. Each paces itself to the store in the same way, so that is
+    /// its share of the bandwidth.
+    pub fn store_slots(&self, id: WorkspaceId) -> usize {
+        let slots = self.settings.chores_at_once;
+        let share = self.tenants.store_share(self.tenant_id(id), self.priority(id), slots);
+        share.saturating_sub(self.used_elsewhere(id, |it| it.store_chores) as usize).max(1)
+    }
+
     pub fn check_new_shards(&self, id: WorkspaceId, new: u64) -> Result<(), Exceeded> {
         let entries = self.metadata_beside(id).flat_map(|metadata| metadata.catalog.values());
         let held: u64 = entries.map(|entry| u64::from(entry.declaration.variable.shards)).sum();
@@ -102,6 +166,57 @@ impl Context {
         }
         let owned = self.ledger.workspaces.values().filter(|state| state.metadata.owner.as_deref() == user);
         Ok(Limit::Workspaces.check(owned.count() as u64 + 1, self.limit(user, Limit::Workspaces))?)
+    }
+
+    /// Checks that a plan's tasks have room for its programs, beside any but the same step's.
+    ///
+    /// Rule: large programs take room as shards do, so they too take none that another user's running steps need.
+    pub fn check_programs(&self, id: WorkspaceId, programs: &Programs) -> Result<(), String> {
+        let tenant = self.tenant_id(id);
+        let is_replaced = |workspace, other: &Programs| (workspace, other.step) == (id, programs.step);
+        let own = self.program_bytes(|workspace, it| {
+            self.tenant_id(workspace) == tenant && !is_replaced(workspace, it)
+        });
+        let own = |task, bytes| bytes + own.get(&task).unwrap_or(&0);
+        let large = programs.bytes.iter().filter(|&&(task, bytes)| own(task, bytes) > LEAST_PROGRAM_BYTES);
+        let large: BTreeMap<_, _> = large.copied().collect();
+        if large.is_empty() {
+            return Ok(());
+        }
+        let replaced = self.program_bytes(is_replaced);
+        for task in self.leaving_room(self.whole_cluster(), id, u64::MAX).tasks {
+            let used = task.used_bytes.saturating_sub(replaced.get(&task.id).copied().unwrap_or(0));
+            let room = task.spec.memory_bytes.saturating_sub(used);
+            if let Some(&bytes) = large.get(&task.id)
+                && bytes > room
+                && own(task.id, bytes) > headroom(&task)
+            {
+                return Err(format!(
+                    "its operations and constants take {bytes} bytes on {}, where the limit 'task_memory' leaves {room}. \
+                     Let go of other compiled steps, or make large constants variables",
+                    task.spec.name
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Notes the programs of a plan that has just been installed.
+    pub fn note_programs(&mut self, plan: PlanId, programs: Programs) {
+        self.tenants.programs.retain(|plan, _| self.installs.contains_key(plan));
+        self.tenants.programs.insert(plan, programs);
+    }
+
+    /// What the chosen ones among the installed programs take on each task.
+    fn program_bytes(&self, is_chosen: impl Fn(WorkspaceId, &Programs) -> bool) -> BTreeMap<TaskId, u64> {
+        let mut sums = BTreeMap::new();
+        for (plan, programs) in &self.tenants.programs {
+            let workspace = self.installs.get(plan).filter(|it| self.ledger.workspaces.contains_key(it));
+            if workspace.is_some_and(|&workspace| is_chosen(workspace, programs)) {
+                programs.bytes.iter().for_each(|&(task, bytes)| *sums.entry(task).or_default() += bytes);
+            }
+        }
+        sums
     }
 
     /// Notes what a plan that has just been installed needs, given that `most_in_flight` of its steps fit.
@@ -131,23 +246,59 @@ impl Context {
         }
         let held = self.metadata_beside(id).map(Metadata::bytes).fold(new_bytes, u64::saturating_add);
         let is_user = self.metadata(id).owner.is_some();
+        let programs = self.program_bytes(|_, _| true);
         for task in &mut cluster.tasks {
-            let headroom = HEADROOM_BYTES.min(task.spec.memory_bytes / 16);
+            let headroom = headroom(task);
             let is_large = held > headroom;
             // Reservations are capped, or a plan that nearly fills its tasks would shut everybody else out.
             let for_plans = reserved.get(&task.id).map_or(0, |&bytes| bytes.min(task.spec.memory_bytes / 2));
             task.used_bytes += u64::from(is_user) * headroom * (1 + u64::from(is_large));
             task.used_bytes += u64::from(is_large) * for_plans;
+            task.used_bytes +=
+                programs.get(&task.id).map_or(0, |bytes| bytes.saturating_sub(LEAST_PROGRAM_BYTES));
         }
         cluster
     }
 
-    /// A workspace, and the others that its owner has.
     fn metadata_beside(&self, id: WorkspaceId) -> impl Iterator<Item = &Metadata> {
+        self.states_beside(id).map(|state| &state.metadata)
+    }
+
+    /// A workspace, and the others that its owner has.
+    fn states_beside(&self, id: WorkspaceId) -> impl Iterator<Item = &WorkspaceState> {
         let owner = &self.metadata(id).owner;
         let states = self.ledger.workspaces.iter();
         let own = states
             .filter(move |(other, state)| **other == id || owner.is_some() && state.metadata.owner == *owner);
-        own.map(|(_, state)| &state.metadata)
+        own.map(|(_, state)| state)
+    }
+}
+
+fn headroom(task: &Task) -> u64 {
+    HEADROOM_BYTES.min(task.spec.memory_bytes / 16)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A normal user's share of 120 slots, beside others who have so many chores at the store.
+    fn share_beside(others: &[(Priority, u64)]) -> usize {
+        let mut tenants = Tenants::default();
+        let usage = |(tenant, &(priority, store_chores))| {
+            ((tenant, WorkspaceId(0)), Usage { priority, store_chores, ..Usage::default() })
+        };
+        tenants.replace_usage((1..).zip(others).map(usage).collect());
+        tenants.store_share(0, Priority::Normal, 120)
+    }
+
+    #[test]
+    fn the_store_is_shared_among_those_who_are_using_it() {
+        use Priority::{High, Low, Normal};
+        assert_eq!(share_beside(&[(High, 0), (Low, 120)]), 120);
+        assert_eq!(share_beside(&[(Normal, 1)]), 119);
+        assert_eq!(share_beside(&[(Normal, 120), (Normal, 120)]), 40);
+        assert_eq!(share_beside(&[(High, 80)]), 10);
+        assert_eq!(share_beside(&[(High, 80), (Low, 120)]), 5);
     }
 }

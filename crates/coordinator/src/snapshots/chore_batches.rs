@@ -38,6 +38,10 @@ struct ChoreBatch {
     legs: Vec<Leg>,
     unsent: Vec<usize>,
     outstanding: usize,
+    /// How many may be outstanding.
+    slots: usize,
+    /// The workspace whose share of the store it takes, if it is a save.
+    saver: Option<WorkspaceId>,
     patience: Patience,
     /// When all the unsent legs' shards were last looked for.
     looked_at: Duration,
@@ -82,8 +86,8 @@ impl ChoreBatch {
         }
     }
 
-    fn is_full(&self, cx: &Context) -> bool {
-        self.outstanding >= cx.settings.chores_at_once
+    fn is_full(&self) -> bool {
+        self.outstanding >= self.slots
     }
 }
 
@@ -100,6 +104,8 @@ impl ChoreBatches {
         let (failure, stalled, store_news, progress) = Default::default();
         let looked_at = cx.now;
         let chore_batch = ChoreBatch {
+            slots: cx.settings.chores_at_once,
+            saver: legs.iter().any(|leg| matches!(leg.chore, Some(Chore::Save(_)))).then_some(workspace),
             legs,
             unsent,
             outstanding: 0,
@@ -119,6 +125,15 @@ impl ChoreBatches {
         for (chore, _) in self.chores.extract_if(.., |_, (_, chore_batch, _)| *chore_batch == id) {
             cx.chores.remove(&chore);
         }
+    }
+
+    /// How many shards are being saved.
+    pub fn saves_under_way(&self) -> usize {
+        self.chore_batches
+            .values()
+            .filter(|chore_batch| chore_batch.saver.is_some())
+            .map(|chore_batch| chore_batch.outstanding)
+            .sum()
     }
 
     pub fn has_found_spent(&self, id: ChoreBatchId) -> bool {
@@ -239,12 +254,15 @@ impl ChoreBatches {
         id: ChoreBatchId,
         chore_batch: &mut ChoreBatch,
     ) -> Result<(), Wait> {
+        if let Some(workspace) = chore_batch.saver.filter(|_| !chore_batch.unsent.is_empty()) {
+            chore_batch.slots = cx.store_slots(workspace);
+        }
         let is_thorough = cx.now - chore_batch.looked_at >= RETRY_AFTER;
         if is_thorough {
             chore_batch.looked_at = cx.now;
         }
         let (mut unsent, mut waits) = (std::mem::take(&mut chore_batch.unsent).into_iter(), Vec::new());
-        while (is_thorough || !chore_batch.is_full(cx))
+        while (is_thorough || !chore_batch.is_full())
             && let Some(leg) = unsent.next()
         {
             waits.push(self.send_leg(cx, shards, id, chore_batch, leg));
@@ -265,7 +283,7 @@ impl ChoreBatches {
         let home = shards
             .find_version(cx, leg.shard, leg.version)
             .inspect_err(|_| chore_batch.unsent.push(index))?;
-        if leg.chore.is_some() && chore_batch.is_full(cx) {
+        if leg.chore.is_some() && chore_batch.is_full() {
             chore_batch.unsent.push(index);
         } else if let Some(mut chore) = leg.chore.clone() {
             let term = cx.leadership.term;

@@ -56,6 +56,11 @@ enum Conclusion {
 }
 
 impl Snapshots {
+    /// How many shards are being saved.
+    pub fn saves_under_way(&self) -> usize {
+        self.chore_batches.saves_under_way()
+    }
+
     pub fn has_saves(&self) -> bool {
         !self.saves.queue.is_empty()
     }
@@ -68,6 +73,7 @@ impl Snapshots {
         purpose: Purpose,
         present: &[Ticket],
     ) -> Result<(), Error> {
+        cx.check_store_bytes(self.id, 0)?;
         if self.saves.queue.len() >= SAVES_WAITING {
             return Err(Error::Overloaded("too many saves are waiting".into()));
         }

@@ -42,6 +42,7 @@ pub(super) struct Workspace {
     pub durability: WorkspaceDurability,
     /// What its variables, runs and losses take in the ledger, as of the last tick.
     metadata_bytes: u64,
+    store_bytes: usage::StoreBytes,
     /// Who has dropped the workspace.
     dropped_by: Option<Caller>,
 }
@@ -58,6 +59,7 @@ impl Workspace {
             store_waits: StoreWaits::default(),
             durability: WorkspaceDurability::new(cx, id),
             metadata_bytes: 0,
+            store_bytes: usage::StoreBytes::default(),
             dropped_by: None,
         }
     }

@@ -1,6 +1,9 @@
 //! What a workspace takes of its owner's limits.
 
 use stepwise_ledger::change::Edit;
+use stepwise_ledger::manifest::Serial;
+use stepwise_ledger::workspace::Metadata;
+use stepwise_protocol::VariableId;
 
 use super::Workspace;
 use crate::context::Context;
@@ -10,6 +13,23 @@ use crate::sharing::tenants::Usage;
 /// What all of a user's workspaces together keep of fetches, for retries. Each then keeps only [`LEAST_KEPT_BYTES`].
 const KEPT_FETCH_BYTES: u64 = 64 << 20;
 const LEAST_KEPT_BYTES: u64 = 512 << 10;
+
+/// What a workspace keeps in the store. Adding that up goes through every part, so it is done only after a change.
+#[derive(Debug, Default)]
+pub struct StoreBytes {
+    bytes: u64,
+    /// The base checkpoint then, how many variables there were, and the id of the next.
+    counted_at: (Option<Serial>, usize, VariableId),
+}
+
+impl StoreBytes {
+    fn update(&mut self, metadata: &Metadata) {
+        let now = (metadata.base, metadata.catalog.len(), metadata.next_variable);
+        if std::mem::replace(&mut self.counted_at, now) != now {
+            self.bytes = metadata.store_bytes();
+        }
+    }
+}
 
 impl Workspace {
     pub fn usage(&self, cx: &Context) -> Usage {
@@ -21,6 +41,11 @@ impl Workspace {
             queued_bytes,
             snapshots: self.snapshots.count() as u64,
             kept_fetch_bytes: cx.state(self.id).fetches.weight() as u64,
+            store_bytes: self.store_bytes.bytes,
+            store_chores: (self.snapshots.saves_under_way()
+                + self.shards.loading_tasks()
+                + self.plans.importing_tasks()) as u64,
+            priority: cx.priority(self.id),
         }
     }
 
@@ -36,6 +61,7 @@ impl Workspace {
     /// Counts what is too slow to count for each request, and takes back kept fetches if the owner has too many.
     pub(super) fn review_usage(&mut self, cx: &mut Context) {
         let state = cx.state(self.id);
+        self.store_bytes.update(&state.metadata);
         self.metadata_bytes = record_bytes_of_metadata(&state.metadata);
         let (own, elsewhere) =
             (state.fetches.weight() as u64, cx.used_elsewhere(self.id, |it| it.kept_fetch_bytes));

@@ -203,7 +203,7 @@ impl Agent {
                 self.outputs.push(AgentOutput::Leader(Report::Witnessed(workspace, change_count)));
             }
             Command::Install(install) => self.install(*install),
-            Command::Uninstall(plan) => self.uninstall(plan),
+            Command::Uninstall(_, plan) => self.uninstall(plan),
             Command::Launch(launch, feeds) => self.launch(launch, feeds),
             Command::Advance(workspace, epoch, watermark) => {
                 if self.executor.commit(workspace, epoch, &watermark) {

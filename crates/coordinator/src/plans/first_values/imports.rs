@@ -72,6 +72,12 @@ enum State {
 }
 
 impl Imports {
+    pub fn busy_tasks(&self) -> usize {
+        let tasks =
+            self.chores.values().filter_map(|(step, range)| Some(self.jobs.get(step)?.ranges[*range].task));
+        tasks.collect::<BTreeSet<_>>().len()
+    }
+
     /// Begins to copy these variables, each by the tasks that a plan has given its shards to. They have been checked.
     pub fn begin(
         &mut self,
@@ -297,7 +303,7 @@ impl Job {
             }
             let has_turn = running
                 .get(&range.task)
-                .map_or(running.len() < cx.settings.chores_at_once, |&count| count < RANGES_A_TASK);
+                .map_or(running.len() < cx.store_slots(workspace), |&count| count < RANGES_A_TASK);
             if has_turn {
                 *running.entry(range.task).or_default() += 1;
                 range.state = State::Running;

@@ -184,6 +184,10 @@ impl FirstValues {
         self.inline.paths()
     }
 
+    pub fn importing_tasks(&self) -> usize {
+        self.imports.busy_tasks()
+    }
+
     pub fn import_serials(&self) -> impl Iterator<Item = Serial> {
         self.imports.serials()
     }

@@ -200,7 +200,7 @@ fn check_new_upload(cx: &Context, workspace: WorkspaceId, id: UploadId, bytes: u
     if open.len() >= UPLOADS_A_USER || open.into_iter().fold(bytes, u64::saturating_add) > most {
         return Err(Error::Overloaded("too many of the user's arrays are being sent already".into()));
     }
-    Ok(())
+    Ok(cx.check_store_bytes(workspace, bytes)?)
 }
 
 fn grant_of(cx: &Context, workspace: WorkspaceId, id: UploadId, lease: Duration) -> UploadGrant {

@@ -156,7 +156,7 @@ impl Machine {
                 if let Command::Install(install) = &command {
                     install.addresses.iter().for_each(|(peer, address)| self.mesh.locate(*peer, address));
                 }
-                let changes_plans = matches!(command, Command::Install(_) | Command::Uninstall(_));
+                let changes_plans = matches!(command, Command::Install(_) | Command::Uninstall(..));
                 let enters = matches!(command, Command::Enter(_));
                 self.agent.command(command);
                 if enters {
