@@ -184,7 +184,8 @@ impl<T: DeserializeOwned + Send + 'static> LaneReceiver<T> {
             biased;
             Some(decoded) = self.decoding.join_next() => self.release(decoded.map_err(from_panic)?)?,
             is_whole = self.receiver.await_frame() => match is_whole {
-                Ok(is_whole) => is_whole.then(|| self.take_frame()).unwrap_or(Ok(()))?,
+                Ok(true) => self.take_frame()?,
+                Ok(false) => {}
                 // What was sent before the end is still delivered.
                 Err(error) => match self.decoding.join_next().await {
                     Some(decoded) => self.release(decoded.map_err(from_panic)?)?,
