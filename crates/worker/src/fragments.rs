@@ -159,7 +159,7 @@ mod tests {
         let bytes = Tensor::from_slice(&[3], &[1u8, 0, 1]).unwrap();
         let long = Tensor::from_slice(&[1, elements], &Vec::from_iter(0..elements as i64)).unwrap();
         let empty = Tensor::from_slice::<f32>(&[0, 2], &[]).unwrap();
-        let key = StepKey { workspace: WorkspaceId(workspace.into()), epoch: Epoch(1), ticket: Ticket(1) };
+        let key = StepKey { workspace: WorkspaceId(workspace), epoch: Epoch(1), ticket: Ticket(1) };
         Transfer {
             key,
             edge: EdgeId(0),
