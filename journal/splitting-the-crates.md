@@ -1,5 +1,7 @@
 # Splitting the crates
 
+[Dividing the coordinator](dividing-the-coordinator.md) has since done what the last two paragraphs leave undone.
+
 **The problem.** `protocol` held the messages, the shard store, the ledger and the whole leader, and `worker` held both a worker's logic and its sockets.
 So the client compiled the leader, a worker compiled the planner, and nothing stopped an import from running the wrong way.
 
