@@ -77,7 +77,8 @@ impl Coordinator {
             (Request::Ping, _) => self.cx.out.reply(caller, Ok(Reply::Done)),
             (Request::Status, _) => {
                 let user = client.user.clone();
-                self.cx.out.reply(caller, Ok(Reply::Status(self.status(user.as_deref()))));
+                let status = self.cx.check_may_watch(user.as_deref()).map(|()| self.status(user.as_deref()));
+                self.cx.out.reply(caller, status.map(Reply::Status));
             }
             (Request::Drain(..), _) if client.user.is_some() => {
                 self.cx

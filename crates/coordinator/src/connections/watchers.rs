@@ -11,7 +11,7 @@ use crate::outbox::Caller;
 
 impl Coordinator {
     pub(crate) fn watch(&mut self, caller: Caller, watch: Watch, user: Option<&str>) -> Result<(), Error> {
-        self.cx.check_standing(user)?;
+        self.cx.check_may_watch(user)?;
         let reply = match watch {
             Watch::VitalsReport => Reply::VitalsReport(self.vitals_report(user)),
             Watch::Plans(name) => {

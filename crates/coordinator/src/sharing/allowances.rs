@@ -112,6 +112,21 @@ impl Context {
         }
     }
 
+    /// Checks that a user may be shown the cluster's state.
+    ///
+    /// Rule: a log from old disks may lack a revocation, so it shows a user nothing until it has been compared with the store.
+    pub fn check_may_watch(&self, user: Option<&str>) -> Result<(), Error> {
+        self.check_standing(user)?;
+        if user.is_some()
+            && !self.fence.is_checked()
+            && self.ledger.workspaces.values().any(|state| state.is_doubted)
+        {
+            let why = "the masters have restarted, and have yet to read from the checkpoint store who may be let in";
+            return Err(Error::Unavailable(why.into()));
+        }
+        Ok(())
+    }
+
     /// A workspace's own, unless that was meant for another user's workspace of the same name.
     fn allowance_of(&self, metadata: &Metadata) -> Option<&Allowance> {
         let named = self.ledger.allowances.get(&Subject::Workspace(metadata.name.clone()));

@@ -345,3 +345,17 @@ fn a_late_manifest_of_one_recovery_does_not_outrank_the_next_ones_saves() {
     let mut client = world.client("run");
     assert_eq!(world.history(&mut client), ["a", "saved"]);
 }
+
+#[test]
+fn disks_from_before_a_revocation_show_that_user_nothing() {
+    let (mut world, mut operator) = busy();
+    let old = world.ledger.clone();
+    world.call(&mut operator, Request::Revoke("mallory".into())).unwrap();
+    world.store_is_down = true;
+    world.resume(old);
+    let mut mallory = world.stranger("spy", Some("mallory"));
+    assert!(matches!(world.call(&mut mallory, Request::Status), Err(Error::Unavailable(_))));
+    world.store_is_down = false;
+    world.pass(seconds(5));
+    assert!(matches!(world.call(&mut mallory, Request::Status), Err(Error::Denied(_))));
+}
