@@ -14,7 +14,7 @@ the tasks so that no newcomer could start, or grow the master without bound. Cre
 - **Estimating the work from the shapes.** Chosen. Short operations run where they did, and long ones on a thread of their user's.
 
 Only products, sorts and loops, whose time is not bounded by their data, look for a cancel. A scatter into a shard stays on the task's thread,
-since it changes state in place. That is a known gap.
+since it changes state in place. [A later entry](bulk-data-and-neighbours.md) overtakes this paragraph, and the last.
 
 ## Memory
 
