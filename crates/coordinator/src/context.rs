@@ -143,6 +143,7 @@ impl Context {
     /// Commands a machine, if it is connected, once the changes so far are durable.
     pub fn command(&mut self, machine: MachineId, command: Command) {
         if let Some(connection) = self.members.connection(machine) {
+            self.members.relays.watch(machine);
             self.out.after_log(Effect::Command(connection, command));
         }
     }

@@ -38,6 +38,8 @@ pub struct Settings {
     pub queued_bytes: usize,
     /// How long an agent may be silent before its machine is given up.
     pub silence: Duration,
+    /// The most machines that send their heartbeats straight to the leader. The others' come through these.
+    pub most_relays: usize,
     /// How long a request waits for a shard or a machine before it fails as `Unavailable`.
     pub patience: Duration,
     /// How long a shard may be unreachable before its workspace rolls back.
@@ -72,6 +74,7 @@ impl Default for Settings {
             queued_steps: 4096,
             queued_bytes: 1 << 30,
             silence: Duration::from_secs(3),
+            most_relays: 128,
             patience: Duration::from_secs(12),
             shard_grace: Duration::from_secs(45),
             has_parameter_tasks: true,

@@ -52,6 +52,8 @@ struct AgentProcess {
     leader_events: mpsc::Receiver<LeaderEvent>,
     /// `None` while there is no leader.
     reports: Option<mpsc::UnboundedSender<Report>>,
+    /// Tells the thread that holds the connection of each answer that has come through the machine's relay.
+    relayed_answers: watch::Sender<()>,
     /// What the next leader will be told.
     join: watch::Sender<Join>,
     started: Instant,
@@ -99,7 +101,9 @@ impl AgentProcess {
         let resolver = Resolver::new(waker.clone());
         let ringer = waker.clone();
         let spawner = super::threads::spawner(|_| {}, move || drop(ringer.wake()));
-        let leader_events = leader::start(masters, security, join.subscribe(), waker)?;
+        let relayed_answers = watch::Sender::new(());
+        let leader_events =
+            leader::start(masters, security, join.subscribe(), relayed_answers.subscribe(), waker)?;
         let agent =
             Agent::new(lives).with_clock(super::clock).on_host(host).isolating_users(memory_bytes, spawner);
         let next_tick = Instant::now();
@@ -114,6 +118,7 @@ impl AgentProcess {
             leader_token,
             leader_events,
             reports: None,
+            relayed_answers,
             join,
             started: next_tick,
             next_tick,
@@ -194,7 +199,7 @@ impl AgentProcess {
                     self.mesh.identify(cluster.0, machine.0);
                     self.reports = Some(reports);
                     self.speak();
-                    self.heartbeat();
+                    self.heartbeat(false);
                 } else {
                     let _ = reports.send(Report::Superseded);
                 }
@@ -220,21 +225,19 @@ impl AgentProcess {
     }
 
     fn obey(&mut self, command: Command) {
-        if let Command::Install(install) = &command {
-            for (peer, address) in &install.addresses {
-                if let Some(address) = self.resolver.seek(*peer, address) {
-                    self.mesh.locate(peer.0, address);
-                }
+        for (peer, address) in command.peer_addresses().unwrap_or_default() {
+            if let Some(address) = self.resolver.seek(*peer, address) {
+                self.mesh.locate(peer.0, address);
             }
         }
-        let changes_plans = matches!(command, Command::Install(_) | Command::Uninstall(..));
+        let changes_peers = command.peer_addresses().is_some();
         let enters = matches!(command, Command::Enter(_));
         self.agent.command(command);
         if enters {
             // The next leader clears only the workspaces that it is told of, and may come before a heartbeat.
             self.join.send_modify(|join| join.workspaces = self.agent.workspaces());
         }
-        if changes_plans {
+        if changes_peers {
             self.want_peers();
         }
     }
@@ -255,6 +258,7 @@ impl AgentProcess {
         for event in self.mesh.events().collect::<Vec<_>>() {
             match event {
                 MeshEvent::Message(peer, message) => self.agent.peer_said(MachineId(peer), message),
+                MeshEvent::Broke(peer) if !self.agent.reports_link_to(MachineId(peer)) => {}
                 MeshEvent::Broke(peer) => self.report(Report::LinkBroke(MachineId(peer))),
             }
         }
@@ -287,6 +291,7 @@ impl AgentProcess {
                 AgentOutput::Peer(peer, message) => self.mesh.queue(peer.0, message),
                 AgentOutput::Task(task, message) => self.children.queue(task, message, true),
                 AgentOutput::TaskLater(task, message) => self.children.queue(task, message, false),
+                AgentOutput::LeaderAnswered => self.relayed_answers.send_replace(()),
                 AgentOutput::Restart(task) => {
                     self.children.kill(task);
                     doomed.push(task);
@@ -324,7 +329,7 @@ impl AgentProcess {
                 Err(error) => tracing::warn!(task, %error, "cannot start a task yet"),
             }
         }
-        self.heartbeat();
+        self.heartbeat(false);
     }
 
     fn tick(&mut self) {
@@ -336,15 +341,15 @@ impl AgentProcess {
             self.mesh.unreachable().map(MachineId).eq(self.join.borrow().health.unreachable.iter().copied());
         if self.ticks.is_multiple_of(HEARTBEAT_TICKS * u64::from(self.slack.factor())) {
             match &self.children.vacancies()[..] {
-                [] => self.heartbeat(),
+                [] => self.heartbeat(known && !froze),
                 vacancies => self.restart(vacancies),
             }
         } else if froze || !known {
-            self.heartbeat();
+            self.heartbeat(false);
         }
     }
 
-    fn heartbeat(&mut self) {
+    fn heartbeat(&mut self, is_regular: bool) {
         for (probe, count) in take_hits().iter() {
             tracing::debug!(target: "coverage", "reached {probe:?} {count} times");
         }
@@ -353,7 +358,8 @@ impl AgentProcess {
             .send_modify(|join| (join.health, join.workspaces) = (health.clone(), self.agent.workspaces()));
         let delays = self.delays.take(Instant::now());
         let stalled = self.mesh.take_stalled().into_iter().map(MachineId).collect();
-        self.report(Report::Heartbeat(Health { stalled, round_trips, delays, ..health }));
+        let reports = self.agent.heartbeat(Health { stalled, round_trips, delays, ..health }, is_regular);
+        reports.into_iter().for_each(|report| self.report(report));
     }
 }
 

@@ -44,6 +44,8 @@ struct LeaderLink {
     masters: Vec<String>,
     security: Security,
     join: watch::Receiver<Join>,
+    /// Changes whenever the agent's loop hears, through its relay, that the leader has answered.
+    relayed_answers: watch::Receiver<()>,
     events: mpsc::Sender<LeaderEvent>,
     waker: Arc<mio::Waker>,
     /// None until a leader has said.
@@ -57,11 +59,12 @@ pub(super) fn start(
     masters: Vec<String>,
     security: Security,
     join: watch::Receiver<Join>,
+    relayed_answers: watch::Receiver<()>,
     waker: Arc<mio::Waker>,
 ) -> std::io::Result<mpsc::Receiver<LeaderEvent>> {
     let (events, receiver) = mpsc::channel(MOST_QUEUED_EVENTS);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let link = LeaderLink { masters, security, join, events, waker, slack: None };
+    let link = LeaderLink { masters, security, join, relayed_answers, events, waker, slack: None };
     std::thread::Builder::new().name("leader".into()).spawn(move || runtime.block_on(link.run()))?;
     Ok(receiver)
 }
@@ -87,7 +90,7 @@ impl LeaderLink {
             let slack = self.slack.unwrap_or_default();
             self.tell(LeaderEvent::Joined(welcome, reports)).await;
             tokio::select! {
-                error = speak(sender, queued, slack) => tracing::info!(%error, "lost the leader"),
+                error = speak(sender, queued, self.relayed_answers.clone(), slack) => tracing::info!(%error, "lost the leader"),
                 error = self.listen(receiver, answers, &is_late) => tracing::info!(%error, "lost the leader"),
                 joined = search.find_while(is_late.subscribe()) => successor = Some(joined),
             };
@@ -132,6 +135,7 @@ impl LeaderLink {
                         Err(error) => return error,
                     }
                 }
+                Ok(()) = self.relayed_answers.changed() => silent = 0,
                 _ = ticks.tick() => silent += 1,
             }
         }
@@ -189,6 +193,7 @@ impl Search {
 async fn speak(
     sender: Sender<Report>,
     mut reports: mpsc::UnboundedReceiver<Report>,
+    mut relayed_answers: watch::Receiver<()>,
     slack: Slack,
 ) -> transport::Error {
     let mut sender =
@@ -208,6 +213,7 @@ async fn speak(
                 continue;
             }
             count = reports.recv_many(&mut batch, 256) => if count == 0 { return transport::Error::Closed },
+            Ok(()) = relayed_answers.changed() => (loop_spoke_at, busy_reports) = (Instant::now(), 0),
             () = sleep_until(due), if busy_reports < most_busy_reports => {
                 busy_reports += 1;
                 batch.push(Report::Busy);
@@ -318,7 +324,15 @@ mod tests {
             health,
             workspaces,
         });
-        let mut link = LeaderLink { masters: Vec::new(), security, join, events, waker, slack: None };
+        let mut link = LeaderLink {
+            masters: Vec::new(),
+            security,
+            join,
+            relayed_answers: watch::channel(()).1,
+            events,
+            waker,
+            slack: None,
+        };
 
         let (long, mut bytes) =
             (Command::Refuse("x".repeat(PIECE_BYTES * 3 * SILENCE_TICKS as usize / 2)), Vec::new());

@@ -33,6 +33,10 @@ pub enum Command {
     Refuse(String),
     /// Answers each heartbeat, so that an agent notices a silent leader and looks for another.
     Pong,
+    /// Says through which agent to send heartbeats, or whose to send. It holds until the connection ends.
+    Relay(RelayRole),
+    /// Answers a [`Report::Relayed`]. The relay tells each of these members that the leader is there.
+    PongMembers(Vec<MachineId>),
     /// Asks for a [`Report::Alive`] at once, however busy the agent is.
     Ping,
     /// Says how often to be heard from, and how long to wait. It follows a welcome, and the cluster's growth.
@@ -67,6 +71,16 @@ pub enum Command {
 }
 
 impl Command {
+    /// The addresses that it gives, if it changes which peers the agent needs links to.
+    pub fn peer_addresses(&self) -> Option<&[(MachineId, String)]> {
+        match self {
+            Self::Install(install) => Some(&install.addresses),
+            Self::Uninstall(..) => Some(&[]),
+            Self::Relay(role) => Some(role.addresses()),
+            _ => None,
+        }
+    }
+
     /// The commands about one workspace stay in order. Those about the machine may overtake them.
     pub fn lane(&self) -> Option<u64> {
         let workspace = match self {
@@ -104,6 +118,47 @@ impl Report {
     }
 }
 
+/// An agent's part in gathering heartbeats. Each peer comes with its address.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RelayRole {
+    /// It sends its own heartbeats to the leader, and those of these members.
+    Relay(Vec<(MachineId, String)>),
+    /// It sends its heartbeats to this relay.
+    Member((MachineId, String)),
+}
+
+impl RelayRole {
+    /// Its relay, if it is a member.
+    pub fn relay(&self) -> Option<MachineId> {
+        if let Self::Member((relay, _)) = self { Some(*relay) } else { None }
+    }
+
+    /// Those of its relay or its members.
+    pub fn addresses(&self) -> &[(MachineId, String)] {
+        match self {
+            Self::Relay(members) => members,
+            Self::Member(relay) => std::slice::from_ref(relay),
+        }
+    }
+}
+
+impl Default for RelayRole {
+    fn default() -> Self {
+        Self::Relay(Vec::new())
+    }
+}
+
+/// A member's heartbeat, on its way from its relay to the leader.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RelayedHeartbeat {
+    /// The member.
+    pub machine: MachineId,
+    /// How it was.
+    pub health: Health,
+    /// How long the relay has held it.
+    pub age: Duration,
+}
+
 /// From an agent to the leader.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Report {
@@ -120,6 +175,8 @@ pub enum Report {
     Superseded,
     /// Twice a second, and at once when a task dies or a peer's reachability changes.
     Heartbeat(Health),
+    /// Follows each of a relay's regular heartbeats, with those that its members have sent it since the last.
+    Relayed(Vec<RelayedHeartbeat>),
     /// When the report before it was sent, by the agent's clock. It follows each [`Report::Staged`] and each heartbeat.
     SentAt(stepwise_trace::lateness::Stamp),
     /// Answers a [`Command::Ping`].

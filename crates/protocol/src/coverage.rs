@@ -57,6 +57,8 @@ pub enum Probe {
     BusyMachineTookOver,
     /// A step needed a plan while the planner was searching for a better one.
     NeededPlanReplacedSearch,
+    /// The leader took a machine's heartbeat from its relay.
+    HeartbeatRelayed,
     /// Steps went on without a machine that had not answered a ping.
     SuspectWasLeft,
     /// Such a machine answered after all.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use stepwise_fabric::Payload;
 use stepwise_program::{EdgeId, Place, Program, TaskId};
 use stepwise_protocol::client::SaveProgress;
-use stepwise_protocol::control::{Charge, ChoreError, ChoreOrder, ChoreOutput};
+use stepwise_protocol::control::{Charge, ChoreError, ChoreOrder, ChoreOutput, Health};
 use stepwise_protocol::step::{Failure, Launch, Transfer, Watermark};
 use stepwise_protocol::{
     ChoreId, Epoch, PlanId, ShardId, StepKey, StreamId, TraceId, VariableId, Version, WorkspaceId,
@@ -97,6 +97,10 @@ pub enum PeerMessage {
     Probe(Stamp, Vec<Tensor>),
     /// Answers a probe, from the host with this id.
     Echo(Stamp, u64),
+    /// From a member to its relay.
+    Heartbeat(Box<Health>),
+    /// From a relay to a member: the leader has just answered.
+    Pong,
     /// From one of the sender's tasks to one of the receiver's, by their indices.
     Stream((u16, u16), StreamMessage),
 }

@@ -451,5 +451,9 @@ fn with_few_chores(mut settings: Settings) -> Settings {
     if settings.window_steps != 2 {
         settings.least_repaired_instructions = 0;
     }
+    // And in some, most machines send their heartbeats through others.
+    if settings.checkpoints_kept == 1 {
+        settings.most_relays = 2;
+    }
     if settings.checkpoints_kept == 2 { Settings { chores_at_once: 2, ..settings } } else { settings }
 }

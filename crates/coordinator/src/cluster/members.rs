@@ -11,6 +11,7 @@ use stepwise_protocol::control::{Health, Host};
 use stepwise_protocol::{Incarnation, Slack};
 
 use crate::cluster::absences::Absences;
+use crate::cluster::relays::Relays;
 use crate::context::Context;
 use crate::io::ConnectionId;
 use crate::wait::Wait;
@@ -44,6 +45,7 @@ pub(crate) struct Members {
     /// When the first and the last machine were lost, of those that are going together.
     pub wave: Option<(Duration, Duration)>,
     pub absences: Absences,
+    pub relays: Relays,
 }
 
 #[derive(Debug, Default)]
@@ -195,12 +197,13 @@ impl Context {
         self.members.machines[machine.index()].heard < self.now.checked_sub(self.silence() / 2)
     }
 
-    pub fn note_heartbeat(&mut self, machine: MachineId) {
+    pub fn note_heartbeat(&mut self, machine: MachineId, sent_at: Duration) {
         let (longest_gap, machine) = (self.silence() / 2, &mut self.members.machines[machine.index()]);
-        if self.now - machine.heartbeat_at > longest_gap {
+        if sent_at - machine.heartbeat_at > longest_gap {
             machine.recovered_at = self.now + longest_gap;
         }
-        machine.heartbeat_at = self.now;
+        machine.heartbeat_at = sent_at;
+        machine.heard = machine.heard.max(Some(sent_at));
     }
 
     /// Whether a machine's agent has been running without a long gap. If not, as when the machine is busy making shards, its

@@ -6,7 +6,10 @@ use stepwise_ledger::change::Change;
 use stepwise_ledger::{MachineEntry, Presence};
 use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::client::{Error, Reply};
-use stepwise_protocol::control::{Command, Health, Join, NewEpoch, Report, Welcome};
+use stepwise_protocol::control::{
+    Command, Health, Join, NewEpoch, RelayedHeartbeat, Report, TaskHealth, Welcome,
+};
+use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{Epoch, WorkspaceId};
 
 use crate::Coordinator;
@@ -43,6 +46,7 @@ impl Coordinator {
             // A leader that really was deposed can commit nothing, so for it this comes to nothing.
             Report::Superseded => self.durability.note_later_term(&mut self.cx),
             Report::Heartbeat(health) => self.heartbeat(machine, health),
+            Report::Relayed(heartbeats) => self.relayed(machine, heartbeats),
             Report::SentAt(stamp) => self.cx.delays.time_report(machine, stamp, self.last_input, self.cx.now),
             Report::Alive => {
                 if self.cx.note_ping_answered(machine) {
@@ -118,6 +122,7 @@ impl Coordinator {
         tracing::warn!(machine = self.cx.ledger.machines[id.index()].name, "lost a machine");
         self.set_presence(id, Presence::Away);
         self.cx.health.note_lost(id, self.cx.now);
+        self.cx.leave_relays(id);
         self.cx.join_wave();
         self.tell_all(Fault::MachineLost(id));
     }
@@ -204,6 +209,7 @@ impl Coordinator {
         let told =
             if cx.slack() == slack { vec![id] } else { cx.members.by_connection.values().copied().collect() };
         told.into_iter().for_each(|machine| cx.command(machine, Command::Relax(cx.slack())));
+        cx.join_relays(id);
         self.note_growth();
         self.review_tasks(id, join.health);
         self.cx.end_absences();
@@ -266,14 +272,8 @@ impl Coordinator {
             return self.lose(id);
         }
         cx.pong(id);
-        cx.delays.hear(id, &health.delays, cx.now);
-        cx.gauges.hear(&health.round_trips);
-        cx.note_heartbeat(id);
+        cx.take_figures(id, &health, cx.now);
         cx.members.machines[id.index()].has_testified = true;
-        cx.members.machines[id.index()].heard_at_step = cx.gauges.steps;
-        if !health.round_trips.is_empty() {
-            cx.members.machines[id.index()].echoed_at = cx.now;
-        }
         for &peer in &health.unreachable {
             // One that the leader has missed too has more likely died or stalled. If not, a later heartbeat says the same again.
             let is_up = peer != id && self.cx.is_running_steadily(peer);
@@ -286,6 +286,37 @@ impl Coordinator {
         }
         self.cx.note_stalled_links(id, &health.stalled);
         self.review_tasks(id, health);
+    }
+
+    /// Takes the heartbeats of a relay's members, and answers them.
+    ///
+    /// A member whose own connection may be broken is neither believed nor answered. It then turns to that connection, and is
+    /// judged like any other machine.
+    fn relayed(&mut self, relay: MachineId, heartbeats: Vec<RelayedHeartbeat>) {
+        let cx = &mut self.cx;
+        let is_sound = |member: &MachineId| {
+            cx.members.machines[member.index()].has_testified && !cx.health.owes_answer(*member, cx.now)
+        };
+        let members: Vec<_> = cx.members.relays.members_of(relay).filter(is_sound).collect();
+        for RelayedHeartbeat { machine: id, health, age } in heartbeats {
+            let sent_at = cx.now.saturating_sub(age);
+            let Some(machine) = members.binary_search(&id).ok().map(|_| &cx.members.machines[id.index()])
+            else {
+                continue;
+            };
+            let state = |task: &TaskHealth| (task.incarnation, task.frozen);
+            if !health.tasks.iter().map(state).eq(machine.health.tasks.iter().map(state)) {
+                // A change is reported on the member's own connection, so one of the two heartbeats has been held up.
+                cx.members.relays.watch(id);
+            } else if sent_at > machine.heartbeat_at {
+                Probe::HeartbeatRelayed.hit();
+                cx.take_figures(id, &health, sent_at);
+                cx.members.machines[id.index()].health = health;
+            }
+        }
+        if cx.can_answer(relay) {
+            cx.command_at_once(relay, Command::PongMembers(members));
+        }
     }
 
     fn review_tasks(&mut self, id: MachineId, health: Health) {
@@ -370,11 +401,27 @@ impl Coordinator {
 }
 
 impl Context {
-    /// A leader that has lost its quorum keeps quiet, so that its agents look for another.
     fn pong(&mut self, id: MachineId) {
-        let is_welcomed = self.out.is_durable(self.members.machines[id.index()].welcomed);
-        if is_welcomed && self.out.doubt(self.now) < self.settings.silence {
+        if self.can_answer(id) {
             self.command_at_once(id, Command::Pong);
+        }
+    }
+
+    /// A leader that has lost its quorum keeps quiet, so that its agents look for another.
+    fn can_answer(&self, id: MachineId) -> bool {
+        let is_welcomed = self.out.is_durable(self.members.machines[id.index()].welcomed);
+        is_welcomed && self.out.doubt(self.now) < self.settings.silence
+    }
+
+    /// Takes what any heartbeat shows: that the agent is running, and what it has measured.
+    fn take_figures(&mut self, id: MachineId, health: &Health, sent_at: Duration) {
+        self.delays.hear(id, &health.delays, sent_at);
+        self.gauges.hear(&health.round_trips);
+        self.note_heartbeat(id, sent_at);
+        let machine = &mut self.members.machines[id.index()];
+        machine.heard_at_step = self.gauges.steps;
+        if !health.round_trips.is_empty() {
+            machine.echoed_at = sent_at;
         }
     }
 }

@@ -84,6 +84,11 @@ impl Health {
         self.pings.note_bulk(machine);
     }
 
+    /// Whether a machine has left a ping unanswered for longer than a healthy one would.
+    pub fn owes_answer(&self, machine: MachineId, now: Duration) -> bool {
+        self.pings.unanswered_since(machine).is_some_and(|pinged_at| now - pinged_at >= PATIENCE)
+    }
+
     /// Notes that two machines cannot reach each other.
     pub fn note_cut(&mut self, now: Duration) {
         self.retry_links_at.get_or_insert_with(|| self.cut_penalty.impose(now));
@@ -190,8 +195,9 @@ impl Context {
         if self.out.doubt(self.now) >= PATIENCE {
             return;
         }
-        let mut watched =
-            BTreeMap::from_iter(self.health.stragglers().map(|finding| (finding.machine, None)));
+        let others =
+            self.health.stragglers().map(|finding| finding.machine).chain(self.members.relays.watched());
+        let mut watched = BTreeMap::from_iter(others.map(|machine| (machine, None)));
         for (machine, overdue_since) in at_work {
             let latest = watched.entry(machine).or_default();
             *latest = overdue_since.max(*latest);
@@ -201,6 +207,10 @@ impl Context {
             self.members.connection(id).is_some() && self.members.machines[id.index()].has_testified
         });
         for machine in self.health.pings.choose(&watched, self.now) {
+            // This ping will show whether the commands so far have come through, but a chore's answer is yet to.
+            if self.chores.is_empty() && self.out.is_durable(self.out.position()) {
+                self.members.relays.stop_watching(machine);
+            }
             self.command_at_once(machine, Command::Ping);
         }
     }

@@ -81,6 +81,11 @@ impl Pings {
         self.machines.remove(&machine);
     }
 
+    /// When a machine was pinged, if it owes an answer.
+    pub fn unanswered_since(&self, machine: MachineId) -> Option<Duration> {
+        self.machines.get(&machine).filter(|record| record.is_unanswered).map(|record| record.pinged_at)
+    }
+
     /// The machines that owe an answer, and when each was pinged.
     pub fn unanswered(&self) -> impl Iterator<Item = (MachineId, Duration)> {
         let waiting = self.machines.iter().filter(|(_, record)| record.is_unanswered);

@@ -3,6 +3,7 @@
 mod deferred_sends;
 mod piggyback;
 mod probe;
+mod relay;
 mod steps;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,7 @@ pub use self::deferred_sends::Hold;
 use self::piggyback::Piggyback;
 use self::probe::Prober;
 pub(crate) use self::probe::Stamp;
+use self::relay::Relaying;
 use self::steps::{Part, Staging};
 use crate::executor::{Clock, Executor, Spawner};
 use crate::fragments::Reassembly;
@@ -34,6 +36,8 @@ pub enum AgentOutput {
     Task(u16, ToTask),
     /// Tell a task soon, or with the next message. It is not worth a wake-up of its own.
     TaskLater(u16, ToTask),
+    /// Take it that the leader has answered a heartbeat, as its relay says.
+    LeaderAnswered,
     /// Kill a task and start another, and then call [`Agent::task_started`].
     Restart(u16),
 }
@@ -55,6 +59,7 @@ pub struct Agent {
     staging: BTreeMap<StepKey, Staging>,
     executor: Executor,
     prober: Prober,
+    relaying: Relaying,
     laybys: [DeferredSends; Hold::ALL.len()],
     piggyback: Piggyback,
     reassembly: Reassembly,
@@ -74,6 +79,7 @@ impl Agent {
             staging,
             executor,
             prober,
+            relaying: Relaying::default(),
             laybys,
             piggyback,
             reassembly: Reassembly::default(),
@@ -104,7 +110,7 @@ impl Agent {
 
     /// Probes one of its peers. This is due about ten times a second.
     pub fn probe(&mut self) {
-        let probe = self.prober.probe(self.id(), &self.peers(), self.executor.now());
+        let probe = self.prober.probe(self.id(), &self.plan_peers(), self.executor.now());
         self.outputs.extend(probe.map(|(peer, message)| AgentOutput::Peer(peer, message)));
     }
 
@@ -136,8 +142,12 @@ impl Agent {
         self.executor.is_live(key)
     }
 
-    /// The machines that its plans talk to.
+    /// The machines that it needs links to.
     pub fn peers(&self) -> BTreeSet<MachineId> {
+        self.plan_peers().into_iter().chain(self.relaying.peers()).collect()
+    }
+
+    fn plan_peers(&self) -> BTreeSet<MachineId> {
         self.parts.values().flat_map(|part| part.plan.peers.iter().copied()).collect()
     }
 
@@ -174,6 +184,7 @@ impl Agent {
     pub fn leader_lost(&mut self) {
         self.executor.reset();
         self.parts.clear();
+        self.relaying = Relaying::default();
         self.staging.clear();
         self.laybys = Default::default();
         self.piggyback = Piggyback::default();
@@ -195,6 +206,10 @@ impl Agent {
     pub fn command(&mut self, command: Command) {
         match command {
             Command::Ping => self.outputs.push(AgentOutput::Leader(Report::Alive)),
+            Command::Relay(role) => self.relaying.assume(role),
+            Command::PongMembers(members) => self
+                .outputs
+                .extend(members.into_iter().map(|member| AgentOutput::Peer(member, PeerMessage::Pong))),
             Command::Enter(epoch) => self.enter(epoch),
             Command::Buried(workspace) => drop(self.change_counts().remove(&workspace)),
             Command::Witness(workspace, change_count) => {
@@ -253,6 +268,10 @@ impl Agent {
                     TaskId { machine: self.id(), index: to },
                     message,
                 );
+            }
+            PeerMessage::Heartbeat(health) => self.relaying.gather(peer, *health, self.executor.now()),
+            PeerMessage::Pong => {
+                self.outputs.extend(self.relaying.note_answer(peer).then_some(AgentOutput::LeaderAnswered))
             }
             PeerMessage::Probe(stamp, _) => {
                 self.outputs.push(AgentOutput::Peer(peer, PeerMessage::Echo(stamp, self.prober.host.id)))

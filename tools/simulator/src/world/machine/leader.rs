@@ -51,6 +51,14 @@ impl LeaderLink {
         }
     }
 
+    /// Notes that the leader has answered a heartbeat through the machine's relay.
+    pub fn note_answer(&mut self, env: &mut Env) {
+        if let Some((_, silent)) = &mut self.joined {
+            *silent = 0;
+            self.stop_asking(env);
+        }
+    }
+
     pub fn hang_up(&mut self, env: &mut Env) {
         self.joined.take().into_iter().for_each(|(socket, _)| env.abort(socket));
     }

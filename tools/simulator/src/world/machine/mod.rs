@@ -103,6 +103,7 @@ impl Machine {
         for event in std::mem::take(&mut self.mesh.events) {
             match event {
                 MeshEvent::Message(peer, message) => self.agent.peer_said(peer, *message),
+                MeshEvent::Broke(peer) if !self.agent.reports_link_to(peer) => {}
                 MeshEvent::Broke(peer) => self.leader.report(Report::LinkBroke(peer), env),
             }
         }
@@ -141,7 +142,7 @@ impl Machine {
                 }
                 self.mesh.identify(cluster, machine, env);
                 self.speak(env);
-                self.heartbeat(env);
+                self.heartbeat(false, env);
             }
             LeaderEvent::Replaced(welcome) => {
                 self.hear_leader(LeaderEvent::Lost, env);
@@ -153,16 +154,15 @@ impl Machine {
                 self.speak(env);
             }
             LeaderEvent::Command(command) => {
-                if let Command::Install(install) = &command {
-                    install.addresses.iter().for_each(|(peer, address)| self.mesh.locate(*peer, address));
-                }
-                let changes_plans = matches!(command, Command::Install(_) | Command::Uninstall(..));
+                let addresses = command.peer_addresses();
+                addresses.into_iter().flatten().for_each(|(peer, address)| self.mesh.locate(*peer, address));
+                let changes_peers = addresses.is_some();
                 let enters = matches!(command, Command::Enter(_));
                 self.agent.command(command);
                 if enters {
                     self.join.workspaces = self.agent.workspaces();
                 }
-                if changes_plans {
+                if changes_peers {
                     self.mesh.want(&self.agent.peers(), env);
                 }
             }
@@ -180,6 +180,7 @@ impl Machine {
                     self.tasks[usize::from(index)].flush(env);
                 }
                 AgentOutput::TaskLater(index, message) => self.tasks[usize::from(index)].queue(message),
+                AgentOutput::LeaderAnswered => self.leader.note_answer(env),
                 AgentOutput::Restart(index) => doomed.push(index),
             }
         }
@@ -193,7 +194,7 @@ impl Machine {
         env.trace_at(self.me.node, format_args!("restarts task {index} as {}", task.incarnation));
         self.agent.task_started(index, task.incarnation);
         self.tasks[usize::from(index)] = task;
-        self.heartbeat(env);
+        self.heartbeat(false, env);
     }
 
     fn tick(&mut self, env: &mut Env) {
@@ -209,16 +210,17 @@ impl Machine {
         let froze = self.tasks.iter_mut().fold(false, |froze, task| task.tick(env) | froze);
         let known = self.mesh.unreachable().eq(self.join.health.unreachable.iter().copied());
         if self.ticks.is_multiple_of(HEARTBEAT_TICKS) || froze || !known {
-            self.heartbeat(env);
+            self.heartbeat(known && !froze, env);
         }
     }
 
-    fn heartbeat(&mut self, env: &mut Env) {
+    fn heartbeat(&mut self, is_regular: bool, env: &mut Env) {
         let tasks = self.tasks.iter().map(TaskProcess::health).collect();
         self.join.health =
             Health { tasks, unreachable: self.mesh.unreachable().collect(), ..Health::default() };
         self.join.workspaces = self.agent.workspaces();
         let round_trips = self.agent.take_round_trips();
-        self.leader.report(Report::Heartbeat(Health { round_trips, ..self.join.health.clone() }), env);
+        let reports = self.agent.heartbeat(Health { round_trips, ..self.join.health.clone() }, is_regular);
+        reports.into_iter().for_each(|report| self.leader.report(report, env));
     }
 }
