@@ -16,7 +16,7 @@ use crate::cluster::demand::Demand;
 use crate::cluster::gauges::Gauges;
 use crate::cluster::members::Members;
 use crate::cluster::roster::Roster;
-use crate::durability::{Fence, Gate, Leases};
+use crate::durability::{Audit, Fence, Gate, Leases};
 use crate::health::Health;
 use crate::io::{Effect, StoreCall, StoreCallId};
 use crate::outbox::Outbox;
@@ -42,6 +42,7 @@ pub(super) struct Context {
     pub now: Duration,
     pub fence: Fence,
     pub gate: Gate,
+    pub audit: Audit,
     pub leases: Leases,
     /// Whether the leader only waits for the log to record that it cannot be trusted.
     pub is_resigning: bool,
@@ -82,6 +83,7 @@ impl Context {
             now: Duration::ZERO,
             fence: Fence::default(),
             gate: Gate::default(),
+            audit: Audit::default(),
             leases: Leases::default(),
             is_resigning: false,
             store_error: None,

@@ -161,6 +161,7 @@ impl Coordinator {
             self.advance_workspaces();
             self.open_sessions();
             self.advance_workspaces();
+            self.durability.advance_audit(&mut self.cx);
         }
         let effects = self.cx.out.take(self.cx.now);
         self.withhold_replies(effects)
@@ -214,10 +215,14 @@ impl Coordinator {
     }
 
     fn stored(&mut self, call: StoreCallId, outcome: Result<StoreOutput, String>) {
-        if let (Err(error), None) = (&outcome, &self.cx.store_error) {
-            tracing::warn!(error, "the checkpoint store failed");
+        // A store that can be listed may still refuse every write, so an audit says nothing of how it is.
+        let is_audit = self.cx.audit.awaits(call);
+        if !is_audit {
+            if let (Err(error), None) = (&outcome, &self.cx.store_error) {
+                tracing::warn!(error, "the checkpoint store failed");
+            }
+            self.cx.store_error = self.cx.fence.error().or_else(|| outcome.as_ref().err().cloned());
         }
-        self.cx.store_error = self.cx.fence.error().or_else(|| outcome.as_ref().err().cloned());
         match self.cx.store_calls.remove(&call).flatten() {
             Some(id) => self.visit(id, |workspace, cx| workspace.on_store_answer(cx, call, outcome)),
             None => {
@@ -225,7 +230,10 @@ impl Coordinator {
                 self.durability.on_store_answer(&mut self.cx, call, &outcome);
                 let recovered = self.cx.ledger.workspaces.range(first_new..).map(|(&id, _)| id);
                 self.workspaces.extend(recovered.map(|id| (id, Workspace::new(&self.cx, id))));
-                if self.cx.fence.is_checked() && !was_checked {
+                if self.durability.take_lost_saves() {
+                    self.workspaces.values_mut().for_each(|workspace| workspace.note_lost_saves(&self.cx));
+                }
+                if is_audit || self.cx.fence.is_checked() && !was_checked {
                     self.dirty.extend(self.workspaces.keys());
                 }
             }

@@ -41,8 +41,10 @@ pub enum Change {
         /// Tells this start of the masters from every other.
         bootstrap: u64,
     },
-    /// Changes nothing. A leader commits it before it claims a token, which shows that it has not been deposed.
-    Claiming,
+    /// A leader commits this before it claims the token, which shows that it has not been deposed.
+    Claiming(Token),
+    /// The store has given a later token to another cluster.
+    FencedOut,
     /// The leader holds this token, and the store has no manifest that the ledger lacks.
     Fenced(Token),
     /// Takes the next serial number, for something that belongs to no workspace in the ledger.
@@ -83,6 +85,8 @@ pub enum Change {
     ResumeDrop(String),
     /// The dropped workspace with this folder has a tombstone, with this serial number.
     TombstoneWritten(String, Serial),
+    /// An agent remembers that the workspace with this folder had a tombstone.
+    PastDrop(String),
     /// A dropped workspace's files are deleted. Only its tombstone remains.
     FilesDeleted(String),
     /// An operator has set a user's or a workspace's allowance. The default one removes it.

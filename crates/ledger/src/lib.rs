@@ -21,7 +21,7 @@ pub mod sessions;
 pub mod shard_versions;
 pub mod workspace;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -32,8 +32,11 @@ use stepwise_protocol::{ClusterId, ShardId, StoreId, WorkspaceId};
 use self::change::{Change, Edit};
 use self::history::History;
 pub use self::invariants::Branch;
-use self::manifest::Serial;
+use self::manifest::{Serial, Token};
 use self::workspace::WorkspaceState;
+
+/// How many drops are remembered. Every agent keeps their folders' names too.
+const PAST_DROPS: usize = 512;
 
 /// The state that the masters' log builds. A snapshot is its serde form; a clone is cheap.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -50,6 +53,10 @@ pub struct Ledger {
     pub bootstrap: u64,
     /// The last serial number taken. It is in the log before anything in the store is named by it.
     pub serial: Serial,
+    /// The highest token that this cluster may have claimed. It is not known while the log may be old, or is new.
+    pub claimed: Option<Token>,
+    /// Whether another cluster has taken the store over. If so, this one never writes a manifest again.
+    pub is_fenced_out: bool,
     /// By machine id.
     pub machines: Vec<MachineEntry>,
     /// How many of them are present, and the most that ever were at once.
@@ -68,6 +75,8 @@ pub struct Ledger {
     pub allowances_stored: Option<Serial>,
     /// The folders of dropped workspaces that the store may still hold, each with its tombstone once it has one.
     pub dropped: BTreeMap<String, Option<Serial>>,
+    /// The folders of the last workspaces to be given tombstones, oldest first. A backup of the store could bring them back.
+    pub past_drops: VecDeque<String>,
     /// The stems of the workspaces that could not be recovered, and why.
     pub damaged: BTreeMap<String, String>,
     /// The history of a workspace that is being recovered, which is too large for one record.
@@ -203,6 +212,17 @@ impl Ledger {
         Applied { record: record.log_position(), accepted }
     }
 
+    /// The folder of every workspace, and of each that is being dropped.
+    pub fn folders(&self) -> impl Iterator<Item = &String> {
+        self.workspaces.values().map(|state| &state.metadata.folder).chain(self.dropped.keys())
+    }
+
+    fn remember_drop(&mut self, folder: &str) {
+        self.past_drops.retain(|other| other != folder);
+        self.past_drops.push_back(folder.into());
+        self.past_drops.drain(..self.past_drops.len().saturating_sub(PAST_DROPS));
+    }
+
     fn count_presence(&mut self, before: Presence, after: Presence) {
         self.present += usize::from(after == Presence::Present);
         self.present -= usize::from(before == Presence::Present);
@@ -213,8 +233,29 @@ impl Ledger {
     pub fn change(&mut self, change: &Change) {
         match change {
             Change::Found(cluster) => {
-                let Self { log_position, serial, store, .. } = *self;
-                *self = Self { log_position, serial, store, cluster: *cluster, ..Self::default() }
+                let old = std::mem::take(self);
+                let Self {
+                    log_position,
+                    serial,
+                    store,
+                    is_fenced_out,
+                    allowances,
+                    allowances_stored,
+                    past_drops,
+                    ..
+                } = old;
+                let (cluster, rest) = (*cluster, Self::default());
+                *self = Self {
+                    log_position,
+                    serial,
+                    store,
+                    is_fenced_out,
+                    allowances,
+                    allowances_stored,
+                    past_drops,
+                    cluster,
+                    ..rest
+                }
             }
             Change::Store(store) => self.store = Some(*store),
             Change::Recovered(recovered) => self.recovered = *recovered,
@@ -226,17 +267,20 @@ impl Ledger {
                 self.bootstrap = *bootstrap;
                 // The disks may be old, and the tasks may have come back since.
                 self.absences.clear();
+                self.claimed = None;
                 for state in self.workspaces.values_mut() {
                     state.is_doubted = true;
                     state.published = None;
                     state.saving.forget_progress();
                 }
             }
-            Change::Claiming => {}
+            Change::Claiming(token) => self.claimed = self.claimed.map(|claimed| claimed.max(*token)),
+            Change::FencedOut => self.is_fenced_out = true,
             Change::AllowancesStored(serial) => self.allowances_stored = Some(*serial),
             Change::Fenced(token) => {
                 assert!(*token > self.serial.token, "tokens only grow");
                 self.serial = Serial { token: *token, count: 0 };
+                self.claimed = self.claimed.max(Some(*token));
                 // Each is about to be read again, and may have been repaired or removed.
                 self.damaged.clear();
             }
@@ -268,7 +312,9 @@ impl Ledger {
             Change::ResumeDrop(folder) => _ = self.dropped.insert(folder.clone(), None),
             Change::TombstoneWritten(folder, serial) => {
                 self.dropped.insert(folder.clone(), Some(*serial));
+                self.remember_drop(folder);
             }
+            Change::PastDrop(folder) => self.remember_drop(folder),
             Change::FilesDeleted(folder) => _ = self.dropped.remove(folder),
             Change::Allow(subject, allowance) if *allowance == Allowance::default() => {
                 self.allowances.remove(subject);

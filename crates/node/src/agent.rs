@@ -96,6 +96,7 @@ impl AgentProcess {
             tasks,
             health,
             workspaces: vec![],
+            memo: None,
         });
         let waker = Arc::new(Waker::new(poll.registry(), leader_token)?);
         let resolver = Resolver::new(waker.clone());
@@ -216,6 +217,9 @@ impl AgentProcess {
             LeaderEvent::Command(Command::Relax(slack)) => {
                 self.slack = slack;
                 self.mesh.relax(slack.factor());
+            }
+            LeaderEvent::Command(Command::Remember(memo)) => {
+                self.join.send_modify(|join| join.memo = Some(memo))
             }
             LeaderEvent::Command(Command::GrantUpload(grant)) => self.uploads.grant(grant),
             LeaderEvent::Command(Command::RevokeUpload(id)) => self.uploads.revoke(id),

@@ -323,6 +323,7 @@ mod tests {
             tasks,
             health,
             workspaces,
+            memo: None,
         });
         let mut link = LeaderLink {
             masters: Vec::new(),

@@ -56,6 +56,8 @@ pub enum Command {
     Witness(WorkspaceId, ChangeCount),
     /// Lets it forget a dropped workspace's change count, since a tombstone now shows up any disk that has the workspace.
     Buried(WorkspaceId),
+    /// Has the agent keep this in the place of any earlier one, and bring it to each leader that it joins.
+    Remember(Box<Memo>),
     /// Gives a chore to a task. Answered by [`Report::Chore`], unless the task dies first.
     Chore(ChoreOrder),
     /// Take a client's pieces for this upload, and put them in the store.
@@ -239,6 +241,21 @@ pub struct Join {
     pub health: Health,
     /// The workspaces that it has entered, so that the leader can clear any that are gone.
     pub workspaces: Vec<WorkspaceId>,
+    /// The last that a leader has given it.
+    pub memo: Option<Box<Memo>>,
+}
+
+/// What a new cluster must know of a store that may have been put back from a backup.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Memo {
+    /// The store.
+    pub store: StoreId,
+    /// The highest fencing token that it has given out.
+    pub token: u32,
+    /// The users who have been revoked.
+    pub revoked: Vec<String>,
+    /// The folders of the last workspaces to be dropped.
+    pub dropped: Vec<String>,
 }
 
 /// A computer, which may pose as many machines.

@@ -26,8 +26,6 @@ NOT_CALLS = {"life", "fault", "damage"}
 STORE_AWAY = {"empty_store", "swap_store", "hang_store"}
 LOG_LOST = {"rewind_all_masters", "wipe_all_masters", "spoil_quorum", "full_stop_and_wipe"}
 LOG_LOST |= {"put_back_store_and_wipe", "flip_bits_and_wipe"}
-# How long a leader may take to notice that the store has lost a revocation, and to write it again.
-REWRITE_SECONDS = 10
 HIDDEN = {"fetched", "variables", "history", "all", "losses", "redo"}
 
 
@@ -101,18 +99,15 @@ class Checker:
         revoked = {call["user"]: call["end"] for call in self.of("revoke", "ok")}
         for call in self.of("abuse", "ok"):
             since = revoked.get(call.get("user"), math.inf)
-            if call["start"] > since and self.lost_store_and_log(since, call["end"], REWRITE_SECONDS):
-                self.notes["let in after both the store and the log were lost"] += 1
-            elif call.get("intrudes") or call["start"] > since:
+            if call.get("intrudes") or call["start"] > since:
                 self.flag("access", "a stranger or a revoked user got in", call)
 
-    def lost_store_and_log(self, start: float, end: float, within: float = math.inf) -> bool:
-        """Whether the store was put back from a backup, and the log was lost `within` seconds of that."""
+    def lost_store_and_log(self, start: float, end: float) -> bool:
+        """Whether the store was put back from a backup, and the log was lost after that."""
         put_back = [call for call in self.of("damage") if call["kind"] == "put_back"]
         spoiled = [call for call in self.of("fault") if call["kind"] in LOG_LOST]
         return any(
-            overlaps(start, end, [call]) and overlaps(call["start"], min(end, call["end"] + within), spoiled)
-            for call in put_back
+            overlaps(start, end, [call]) and overlaps(call["start"], end, spoiled) for call in put_back
         )
 
     def build_tree(self) -> None:

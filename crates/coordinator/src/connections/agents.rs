@@ -214,6 +214,7 @@ impl Coordinator {
         self.review_tasks(id, join.health);
         self.cx.end_absences();
         self.reenter(id, &join.workspaces);
+        self.durability.note_agent(&mut self.cx, join.memo.map(|memo| *memo));
         self.check_assembly();
     }
 

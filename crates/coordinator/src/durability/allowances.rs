@@ -2,14 +2,14 @@
 //!
 //! Each file has them all. A leader starts from the newest, whatever its log says, since any change that only the log
 //! has was never confirmed. The exception is a store that has been put back from a backup, and lacks a file that the log
-//! knows it had. The leader keeps looking for that, and then writes the log's again.
+//! knows it had. The `audit` looks for that, and the log's are then written again.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stepwise_ledger::change::Change;
 use stepwise_ledger::format::{decode_allowances, encode_allowances};
-use stepwise_ledger::manifest::{ALLOWANCES, ManifestName, Serial, manifests_of};
+use stepwise_ledger::manifest::{ALLOWANCES, ManifestName};
 use stepwise_protocol::client::{Allowance, Error, Reply, Subject};
 
 use super::fence::FencedWrite;
@@ -19,13 +19,11 @@ use super::gate::{
 use super::sweep::{Garbage, Sweep, advance_sweeps};
 use super::{Progress, STORE_RETRY, StoreResult};
 use crate::context::Context;
-use crate::io::{ConnectionId, StoreCall, StoreCallId, StoreOutput};
+use crate::io::{ConnectionId, StoreCallId};
 use crate::outbox::Caller;
 
 /// The most requests that wait at once.
 const WAITING: usize = 1024;
-/// How often the leader checks that the store still has the allowances.
-const CHECK_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
 pub(super) struct AllowanceWriter {
@@ -36,9 +34,6 @@ pub(super) struct AllowanceWriter {
     writing: Option<FencedWrite>,
     sweeps: Vec<Sweep>,
     retry_at: Duration,
-    /// The listing that is under way, and the serial number that it should reach.
-    check: Option<(StoreCallId, Serial)>,
-    check_at: Duration,
 }
 
 #[derive(Debug)]
@@ -56,6 +51,21 @@ impl AllowanceWriter {
         }
         self.requests.push(Request { caller, since: cx.now, subject, allowance });
         self.advance(cx);
+    }
+
+    /// Has the allowances written again.
+    pub fn note_missing(&mut self) {
+        self.is_stale = true;
+    }
+
+    /// Revokes those of these users that the ledger does not know to be revoked.
+    pub fn restore_revocations(&mut self, cx: &mut Context, users: impl IntoIterator<Item = String>) {
+        for subject in users.into_iter().map(Subject::User) {
+            if !cx.ledger.allowances.get(&subject).is_some_and(|allowance| allowance.is_revoked) {
+                self.is_stale |=
+                    cx.allow(subject, Allowance { is_revoked: true, ..Allowance::default() }).is_ok();
+            }
+        }
     }
 
     /// Whether a request on this connection waits for the fence.
@@ -81,15 +91,6 @@ impl AllowanceWriter {
                 Err(error) => cx.out.refuse(caller, error),
             }
         }
-        if let Some(stored) = cx.ledger.allowances_stored
-            && self.check.is_none()
-            && self.writing.is_none()
-            && cx.store_error.is_none()
-            && now >= self.check_at
-        {
-            self.check = Some((cx.store(None, StoreCall::List(manifests_of(ALLOWANCES))), stored));
-            self.check_at = now + CHECK_EVERY;
-        }
         if self.is_stale && self.writing.is_none() && now >= self.retry_at {
             self.is_stale = false;
             cx.record(Change::Serial);
@@ -102,12 +103,6 @@ impl AllowanceWriter {
 
     pub fn on_answer(&mut self, cx: &mut Context, call: StoreCallId, answer: &StoreResult) {
         advance_sweeps(cx, &mut self.sweeps, call, answer);
-        if let Some((_, stored)) = self.check.take_if(|(awaited, _)| *awaited == call)
-            && let Ok(StoreOutput::Listed(paths)) = answer
-        {
-            self.is_stale |=
-                !paths.iter().filter_map(|path| ManifestName::parse(path)).any(|it| it.serial >= stored);
-        }
         let Some(write) = self.writing.as_mut().filter(|write| write.awaits(call)) else { return };
         match write.on_answer(cx, answer) {
             Progress::Pending => return,

@@ -3,16 +3,20 @@
 use std::collections::BTreeMap;
 
 use stepwise_ledger::Ledger;
+use stepwise_ledger::change::Change;
 use stepwise_program::MachineId;
 use stepwise_protocol::client::{Allowance, Reply, Subject};
+use stepwise_protocol::control::Memo;
 use stepwise_protocol::{ChangeCount, Epoch, StepKey, WorkspaceId};
 
 use super::StoreResult;
 use super::allowances::AllowanceWriter;
+use super::audit::{self, Gaps};
 use super::gate::{
     Awaited, {self},
 };
 use super::identity::Identification;
+use super::memos::Memos;
 use super::recovery::{Recovery, distrust_log};
 use super::tombstones::Tombstones;
 use crate::context::Context;
@@ -26,6 +30,9 @@ pub struct ClusterDurability {
     recovery: Recovery,
     tombstones: Tombstones,
     allowances: AllowanceWriter,
+    memos: Memos,
+    /// Whether the store has been found to lack a workspace's manifest, and nobody has asked yet.
+    has_lost_saves: bool,
     /// Each workspace's epoch at the end of the last term.
     inherited_epochs: BTreeMap<WorkspaceId, Epoch>,
 }
@@ -38,6 +45,8 @@ impl ClusterDurability {
             recovery: Recovery::default(),
             tombstones: Tombstones::default(),
             allowances: AllowanceWriter::default(),
+            memos: Memos::default(),
+            has_lost_saves: false,
             inherited_epochs: ledger.workspaces.iter().map(|(&id, state)| (id, state.epoch)).collect(),
         }
     }
@@ -46,9 +55,30 @@ impl ClusterDurability {
         if !self.identification.advance(cx) {
             return;
         }
-        self.recovery.advance(cx);
+        self.recovery.advance(cx, &self.memos);
+        self.follow_recovery(cx);
         self.tombstones.advance(cx);
         self.allowances.advance(cx);
+        self.memos.spread(cx);
+    }
+
+    /// Lists the manifests, if that is due or a save has asked for it.
+    pub fn advance_audit(&self, cx: &mut Context) {
+        audit::advance(cx);
+    }
+
+    /// Whether the store has lost saves since the last call.
+    pub fn take_lost_saves(&mut self) -> bool {
+        std::mem::take(&mut self.has_lost_saves)
+    }
+
+    /// Takes in what an agent has brought.
+    pub fn note_agent(&mut self, cx: &mut Context, memo: Option<Memo>) {
+        self.memos.note_agent(memo);
+        if cx.ledger.store.is_some() {
+            self.recovery.advance(cx, &self.memos);
+            self.follow_recovery(cx);
+        }
     }
 
     /// Takes the answer to a store call that was made for no workspace. It may add workspaces to the ledger.
@@ -56,9 +86,37 @@ impl ClusterDurability {
         if self.identification.heard(cx, call, answer) {
             return self.tick(cx);
         }
-        self.recovery.on_answer(cx, call, answer);
+        if cx.audit.awaits(call) {
+            let gaps = audit::on_answer(cx, call, answer);
+            return self.mend(cx, gaps);
+        }
+        self.recovery.on_answer(cx, &self.memos, call, answer);
+        self.follow_recovery(cx);
         self.tombstones.on_answer(cx, call, answer);
         self.allowances.on_answer(cx, call, answer);
+        self.memos.spread(cx);
+    }
+
+    /// Once the leader has its token, and so before any session opens on a recovered log, puts back what the store lacks.
+    fn follow_recovery(&mut self, cx: &mut Context) {
+        if let Some(gaps) = self.recovery.take_gaps(cx) {
+            self.mend(cx, gaps);
+            let revoked = self.memos.take_revocations(cx);
+            self.allowances.restore_revocations(cx, revoked);
+        }
+    }
+
+    fn mend(&mut self, cx: &mut Context, Gaps { lacks_allowances, lacks_manifest, revived }: Gaps) {
+        if lacks_allowances || lacks_manifest || !revived.is_empty() {
+            tracing::warn!(
+                "the checkpoint store has been put back from a backup, so what it lacks is written again"
+            );
+        }
+        if lacks_allowances {
+            self.allowances.note_missing();
+        }
+        self.has_lost_saves |= lacks_manifest;
+        revived.into_iter().for_each(|folder| cx.record(Change::ResumeDrop(folder)));
     }
 
     /// Sets an allowance, and answers once the store has it.

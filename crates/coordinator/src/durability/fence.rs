@@ -9,6 +9,7 @@
 //!
 //! Fences are never deleted, since a deleted one could be created again. `tests/fence_model` checks these rules.
 
+use stepwise_ledger::change::Change;
 use stepwise_ledger::manifest::{ManifestName, Token, fence_path};
 use stepwise_protocol::WorkspaceId;
 
@@ -29,7 +30,9 @@ enum State {
     Unchecked,
     Held(Token),
     /// This leader still has its quorum, and yet the store has given out a later token.
-    Lost,
+    Lost {
+        was_checked: bool,
+    },
 }
 
 /// One manifest or tombstone on its way to counting.
@@ -44,12 +47,12 @@ pub(super) struct FencedWrite {
 impl Fence {
     /// Whether the ledger has been compared with the store in this term, and has taken in all that it lacked.
     pub fn is_checked(&self) -> bool {
-        self.state != State::Unchecked
+        matches!(self.state, State::Held(_) | State::Lost { was_checked: true })
     }
 
     /// Why nothing more can be written in this term, if that is so.
     pub fn error(&self) -> Option<String> {
-        (self.state == State::Lost).then(|| "another cluster has taken it over".into())
+        matches!(self.state, State::Lost { .. }).then(|| "another cluster has taken it over".into())
     }
 
     pub(super) fn token(&self) -> Option<Token> {
@@ -60,6 +63,17 @@ impl Fence {
         assert_eq!(self.state, State::Unchecked, "a leader holds one token");
         self.state = State::Held(token);
     }
+}
+
+/// Leaves the store to the cluster that has claimed a later token. If that was only this leader's successor, the record never
+/// commits.
+///
+/// Rule: a cluster that has been fenced out claims no token again.
+pub(super) fn yield_store(cx: &mut Context) {
+    tracing::error!("a later leader has fenced the checkpoint store, so this one writes no more");
+    cx.record(Change::FencedOut);
+    cx.fence.state = State::Lost { was_checked: cx.fence.is_checked() };
+    cx.store_error = cx.fence.error();
 }
 
 impl FencedWrite {
@@ -94,9 +108,7 @@ impl FencedWrite {
             // Rule: a manifest counts only if the next fence is still absent after it was written.
             Ok(StoreOutput::Got(None)) => Progress::Done,
             Ok(StoreOutput::Got(Some(_))) => {
-                tracing::error!("a later leader has fenced the checkpoint store, so this one writes no more");
-                cx.fence.state = State::Lost;
-                cx.store_error = cx.fence.error();
+                yield_store(cx);
                 Progress::Failed
             }
             _ => Progress::Failed,

@@ -1,23 +1,26 @@
 //! Makes sure that what clients are told outlasts the masters' log.
 //!
 //! Raft keeps the log while a quorum of masters keeps running. It cannot help when they all return on old or empty
-//! disks, and it cannot stop a write that is already on its way to the store. This folder answers three questions:
+//! disks, and it cannot stop a write that is already on its way to the store. This folder answers four questions:
 //!
 //! - *Which manifest is the truth?* The one with the highest serial number, because of the `fence`. `recovery`
 //!   compares the log with it at the start of each term. The `publisher`, `tombstones` and `allowances` write new ones,
 //!   and each then has a `sweep` delete what is obsolete and under none of the `leases`.
 //! - *Do the masters' disks lack steps that no manifest has?* The `witnesses` know.
+//! - *Has the store been put back from a backup?* The `audit` asks the log. If that is lost too, agents bring `memos`.
 //! - *When may a reply leave?* The `gate` holds each until the store or the witnesses know what it says.
 //!
-//! [`ClusterDurability`] and [`WorkspaceDurability`] own that state. Both use the [`Fence`] and the [`Gate`], which are
-//! therefore kept in the context.
+//! [`ClusterDurability`] and [`WorkspaceDurability`] own that state. Both use the [`Fence`] and the [`Gate`], and saves
+//! use the [`Audit`], so those are kept in the context.
 
 mod allowances;
+mod audit;
 mod cluster;
 mod fence;
 mod gate;
 mod identity;
 mod leases;
+mod memos;
 mod publisher;
 mod recovery;
 mod sweep;
@@ -27,6 +30,7 @@ mod workspace;
 
 use std::time::Duration;
 
+pub(super) use self::audit::Audit;
 pub(super) use self::cluster::ClusterDurability;
 pub(super) use self::fence::Fence;
 pub(super) use self::gate::Gate;

@@ -18,6 +18,9 @@ use stepwise_protocol::Generation;
 use stepwise_protocol::coverage::Probe;
 
 use super::allowances::adopt_allowances;
+use super::audit::{self, Gaps};
+use super::fence::yield_store;
+use super::memos::Memos;
 use super::{STORE_RETRY, StoreResult};
 use crate::context::Context;
 use crate::io::{Effect, StoreCall, StoreCallId, StoreOutput};
@@ -36,12 +39,16 @@ pub(super) struct Recovery {
     due_at: Duration,
     /// The path of each call that is outstanding.
     calls: BTreeMap<StoreCallId, String>,
+    /// What the store was found to have forgotten. Once this leader has written manifests, that would no longer show.
+    gaps: Gaps,
 }
 
 #[derive(Debug, Default)]
 enum Stage {
     #[default]
     ListFences,
+    /// Agents may know of a higher token than this, which is the highest in the store.
+    AwaitAgents(Option<Token>),
     CreateFence(Token),
     ListManifests(Token),
     /// Reads these, the last first.
@@ -58,7 +65,7 @@ enum Stage {
 
 impl Recovery {
     /// Makes the calls that the stage needs, or ends it if it needs no more.
-    pub fn advance(&mut self, cx: &mut Context) {
+    pub fn advance(&mut self, cx: &mut Context, memos: &Memos) {
         if cx.now < self.due_at || cx.is_resigning {
             return;
         }
@@ -67,7 +74,18 @@ impl Recovery {
                 (unread.pop().expect("it is not empty"), StoreCall::Get)
             }
             _ if !self.calls.is_empty() => return,
+            Stage::ListFences if cx.ledger.is_fenced_out => return self.give_up(cx),
             Stage::ListFences => (FENCES.into(), StoreCall::List),
+            &mut Stage::AwaitAgents(highest) => {
+                match cx.ledger.claimed {
+                    Some(claimed) if highest > Some(claimed) => return self.give_up(cx),
+                    None if highest.is_some() && memos.is_too_soon(cx.now) => return,
+                    _ => {}
+                }
+                let recalled = memos.recall(cx);
+                self.stage = claim_after(cx, highest.max(recalled));
+                return self.advance(cx, memos);
+            }
             Stage::CreateFence(token) => {
                 let path = manifest::fence_path(*token);
                 let fence = format::encode_fence(&cx.leadership.address, cx.leadership.term);
@@ -82,19 +100,19 @@ impl Recovery {
             Stage::ReadHistory { metadata, stretches, rest, .. } => {
                 adopt_workspace(cx, std::mem::take(metadata), std::mem::take(stretches));
                 self.stage = Stage::ReadManifests(std::mem::take(rest));
-                return self.advance(cx);
+                return self.advance(cx, memos);
             }
             Stage::Done => return,
         };
         self.calls.insert(cx.store(None, call(path.clone())), path);
-        self.advance(cx);
+        self.advance(cx, memos);
     }
 
-    pub fn on_answer(&mut self, cx: &mut Context, call: StoreCallId, answer: &StoreResult) {
+    pub fn on_answer(&mut self, cx: &mut Context, memos: &Memos, call: StoreCallId, answer: &StoreResult) {
         let Some(path) = self.calls.remove(&call) else { return };
         self.stage = match (std::mem::take(&mut self.stage), answer) {
             (Stage::ListFences, Ok(StoreOutput::Listed(paths))) => {
-                claim_after(cx, paths.iter().filter_map(|path| manifest::fence_token(path)).max())
+                Stage::AwaitAgents(paths.iter().filter_map(|path| manifest::fence_token(path)).max())
             }
             // Rule: a leader holds a token only if it created the fence, and lists the manifests only then.
             (Stage::CreateFence(token), Ok(StoreOutput::Created(true))) => Stage::ListManifests(token),
@@ -102,7 +120,10 @@ impl Recovery {
                 Probe::TokenTaken.hit();
                 Stage::ListFences
             }
-            (Stage::ListManifests(token), Ok(StoreOutput::Listed(paths))) => compare(cx, token, paths),
+            (Stage::ListManifests(token), Ok(StoreOutput::Listed(paths))) => {
+                self.gaps = audit::find_gaps(&cx.ledger, &audit::expected_manifests(&cx.ledger), paths);
+                compare(cx, token, paths)
+            }
             (Stage::ReadManifests(mut rest), Ok(StoreOutput::Got(Some(bytes)))) => {
                 let name = rest.pop().expect("one is being read");
                 match take_in(cx, &name, bytes) {
@@ -138,7 +159,17 @@ impl Recovery {
                 stage
             }
         };
-        self.advance(cx);
+        self.advance(cx, memos);
+    }
+
+    /// What the store has forgotten, once the recovery is over and for the first caller only.
+    pub fn take_gaps(&mut self, cx: &Context) -> Option<Gaps> {
+        cx.fence.token().map(|_| Gaps { revived: Vec::new(), ..std::mem::take(&mut self.gaps) })
+    }
+
+    fn give_up(&mut self, cx: &mut Context) {
+        yield_store(cx);
+        self.stage = Stage::Done;
     }
 
     /// An older manifest would bring back less than was saved, and so is never tried.
@@ -185,8 +216,9 @@ pub(super) fn distrust_log(cx: &mut Context, witness: &str) {
 /// The ledger's token is above the store's only if the store has been put back from a backup.
 fn claim_after(cx: &mut Context, highest: Option<Token>) -> Stage {
     // Rule: a claim follows a record. A deposed leader that has seen its successor's fence cannot commit one.
-    cx.record(Change::Claiming);
-    Stage::CreateFence(highest.unwrap_or_default().max(cx.ledger.serial.token).next())
+    let token = highest.unwrap_or_default().max(cx.ledger.serial.token).next();
+    cx.record(Change::Claiming(token));
+    Stage::CreateFence(token)
 }
 
 /// Decides from the names of the manifests whether the log is old, and which of them must be read.
@@ -209,8 +241,7 @@ fn compare(cx: &mut Context, token: Token, paths: &[String]) -> Stage {
         distrust_log(cx, "the store");
         return Stage::Done;
     }
-    let folders = ledger.workspaces.values().map(|state| &state.metadata.folder).chain(ledger.dropped.keys());
-    let known: BTreeSet<_> = folders.map(|folder| manifest::stem_of_folder(folder)).collect();
+    let known: BTreeSet<_> = ledger.folders().map(|folder| manifest::stem_of_folder(folder)).collect();
     // A drop deletes the older manifests last, so a tombstone that is alone needs nothing more.
     let is_wanted = |name: &&ManifestName| {
         !known.contains(name.stem.as_str()) && (!name.is_tombstone || by_stem[&name.stem].len() > 1)
@@ -240,6 +271,10 @@ fn take_in(cx: &mut Context, name: &ManifestName, bytes: &[u8]) -> Result<Option
     let stems = [&manifest::stem_of_name(&metadata.name), manifest::stem_of_folder(&metadata.folder)];
     if metadata.serial != name.serial || stems != [&name.stem; 2] {
         return Err(MISPLACED.into());
+    }
+    if cx.ledger.past_drops.contains(&metadata.folder) {
+        cx.record(Change::ResumeDrop(metadata.folder));
+        return Ok(None);
     }
     Ok(Some(metadata))
 }

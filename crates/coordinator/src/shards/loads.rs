@@ -32,6 +32,11 @@ impl Shards {
         !self.states.loads.is_empty()
     }
 
+    /// Whether every copy of every shard is held, and can be reached.
+    pub fn are_all_held(&self, cx: &Context) -> bool {
+        self.states.are_all_held(cx)
+    }
+
     /// Whether any load is under way, or is to be tried again.
     pub fn has_unfinished_loads(&self) -> bool {
         self.is_loading() || self.states.stall.is_some()

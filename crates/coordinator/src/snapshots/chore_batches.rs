@@ -51,6 +51,8 @@ struct ChoreBatch {
     stalled: Vec<usize>,
     /// What has happened at the store since that was last called: the bytes of each success, or a failure.
     store_news: Vec<Result<u64, String>>,
+    /// How often each leg's task has said that it lacks the version.
+    times_gone: BTreeMap<usize, u32>,
     /// How far each leg of a save has come.
     progress: BTreeMap<usize, SaveProgress>,
 }
@@ -114,6 +116,7 @@ impl ChoreBatches {
             failure,
             stalled,
             store_news,
+            times_gone: BTreeMap::new(),
             progress,
         };
         self.chore_batches.insert(id, chore_batch);
@@ -140,6 +143,12 @@ impl ChoreBatches {
         self.chore_batches
             .get(&id)
             .is_some_and(|chore_batch| matches!(chore_batch.failure, Some((ChoreError::Spent, _))))
+    }
+
+    /// Whether a task has lacked a leg's version again, after the leader had time to hear of any fault. Its copy was then made
+    /// after that version, which a new leader cannot know.
+    pub fn has_lost_version(&self, id: ChoreBatchId) -> bool {
+        self.chore_batches.get(&id).is_some_and(|batch| batch.times_gone.values().any(|&times| times > 1))
     }
 
     /// Tells `watch` how the store has treated a save's chores, and lets those that it failed go again if it is time.
@@ -209,6 +218,7 @@ impl ChoreBatches {
                 chore_batch.store_news.push(Err(why));
             }
             Err(error) => {
+                *chore_batch.times_gone.entry(leg).or_default() += u32::from(error == ChoreError::Gone);
                 chore_batch.unsent.push(leg);
                 chore_batch.failure = Some((error, now));
             }

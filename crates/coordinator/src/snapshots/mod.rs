@@ -42,6 +42,8 @@ pub struct Snapshots {
     scrubber: Scrubber,
     /// When the workspace was last saved, if that was in this term.
     saved_at: Option<Duration>,
+    /// When to save unasked. It is zero if that is due whether or not any part is known to be damaged.
+    repair_at: Option<Duration>,
 }
 
 /// A save or a read that a rollback has ended. Its caller is owed an answer.
@@ -62,6 +64,7 @@ impl Snapshots {
             saves: Saves::new(&cx.state(id).saving, cx.now),
             scrubber: Scrubber::new(id, cx.now),
             saved_at: None,
+            repair_at: None,
         }
     }
 

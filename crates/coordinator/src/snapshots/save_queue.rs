@@ -44,6 +44,8 @@ pub(super) struct Save {
     pub repairs: u32,
     /// The files of history that were in the store when it was last asked for a listing.
     pub history: Vec<String>,
+    /// The audit of the manifests that was asked for then.
+    pub audit: u64,
     /// What its earlier stages wrote, if it is a full save.
     pub earlier_bytes: u64,
 }
@@ -92,6 +94,7 @@ impl Save {
             began_at: now,
             repairs: 0,
             history: Vec::new(),
+            audit: 0,
             earlier_bytes: 0,
         }
     }

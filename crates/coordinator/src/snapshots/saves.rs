@@ -34,6 +34,8 @@ const SAVES_WAITING: usize = 64;
 const LONGEST_OUTAGE: Duration = Duration::from_secs(15 * 60);
 /// How often a save begins again because the store lacks something, before it fails.
 const MOST_REPAIRS: u32 = 2;
+/// How long the last checkpoint stays damaged before the leader saves unasked.
+const REPAIR_AFTER: Duration = Duration::from_secs(60);
 /// How long each stage of a full save should take. Other saves wait for one stage at most.
 const STAGE: Duration = Duration::from_secs(25);
 /// How many times larger than the last a stage may be.
@@ -83,6 +85,39 @@ impl Snapshots {
         let cut = Cut::of(cx.state(self.id), present.to_vec());
         self.saves.queue.push_back(Save::new(Some((session, caller)), purpose, cut, cx.now));
         Ok(())
+    }
+
+    /// Notes that the store may lack parts that the checkpoints need.
+    pub fn note_lost_saves(&mut self) {
+        self.repair_at = Some(Duration::ZERO);
+    }
+
+    /// Saves unasked if the last checkpoint may not be restorable, while the shards can still replace what it lacks. Damage
+    /// is left for a while, since the next save that a client asks for mends it too.
+    pub fn repair_checkpoint(
+        &mut self,
+        cx: &Context,
+        shards: &Shards,
+        present: impl FnOnce() -> Vec<Ticket>,
+    ) {
+        let state = cx.state(self.id);
+        let Some(base) = state.metadata.base() else { return };
+        if state.saving.damage_in(base).is_some() {
+            self.repair_at.get_or_insert(cx.now + REPAIR_AFTER);
+        } else {
+            self.repair_at.take_if(|at| *at > Duration::ZERO);
+        }
+        let can_save = || self.saves.queue.is_empty() && state.published.is_some() && shards.are_all_held(cx);
+        if self.repair_at.is_some_and(|at| at <= cx.now) && can_save() {
+            self.repair_at = None;
+            self.saves.store = StoreWatch::new(cx.now);
+            self.saves.queue.push_back(Save::new(
+                None,
+                Purpose::Checkpoint,
+                Cut::of(state, present()),
+                cx.now,
+            ));
+        }
     }
 
     /// Begins a full save, or joins the one that is unfinished.
@@ -144,7 +179,7 @@ impl Snapshots {
         let save = self.pop_first_save(cx, durability);
         match (outcome, save.caller) {
             (Ok(reply), Some((_, caller))) => durability.reply_when_published(cx, caller, reply),
-            (Ok(_), None) => {}
+            (Ok(_), None) => durability.note_change(),
             (Err(error), caller) => {
                 log_in!(warn, cx.state(self.id), %error, "a save failed");
                 self.abandon_stage(cx, durability, save.stage);
@@ -242,9 +277,13 @@ impl Snapshots {
             let next = match &mut save.stage {
                 Stage::Waiting => self.begin_writing(cx, None),
                 &mut Stage::Inherited(serial) => self.begin_writing(cx, Some(serial)),
-                // A shard that has let go of rows and then lost its work cannot begin again. The next try spends
-                // nothing, so that faults which keep coming cannot keep it from ending.
-                &mut Stage::Writing(_, chore_batch) if self.chore_batches.has_found_spent(chore_batch) => {
+                // A shard that has let go of rows and then lost its work cannot begin again, and nor can a copy that is younger
+                // than the cut. The next try spends nothing, so that faults which keep coming cannot keep it from ending.
+                &mut Stage::Writing(_, chore_batch)
+                    if self.chore_batches.has_found_spent(chore_batch)
+                        || self.chore_batches.has_lost_version(chore_batch)
+                            && save.cut.head != cx.metadata(self.id).head =>
+                {
                     log_in!(info, cx.state(self.id), "an interrupted save begins again, from the present");
                     save.spends_its_cut = false;
                     self.move_saves_to_the_present(cx, durability, present)
@@ -262,11 +301,18 @@ impl Snapshots {
                 }
                 Stage::Checking(_, listing @ Listing::Due) if self.saves.store.may_retry(cx.now) => {
                     save.history = history_paths(cx.metadata(self.id));
+                    save.audit = cx.audit.request();
                     let folder = data_of(&cx.metadata(self.id).folder);
                     *listing = Listing::Asked(cx.store(Some(self.id), StoreCall::List(folder)));
                     return None;
                 }
                 Stage::Checking(_, Listing::Due | Listing::Asked(_)) => return None,
+                Stage::Checking(..) if !cx.has_passed_audit(save.audit) => {
+                    if let Some(why) = cx.audit.failure() {
+                        self.saves.store.note_failure(why.into(), cx.now);
+                    }
+                    return None;
+                }
                 Stage::Checking(written, Listing::Heard(paths)) => {
                     let (written, paths) = (written.clone(), std::mem::take(paths));
                     // A reshard gives up the old shards on the strength of its save, so it takes no second chance.

@@ -1,10 +1,13 @@
 //! Which copies a new leader starts with.
 
 use stepwise_program::Placer;
-use stepwise_protocol::client::{CompiledId, Request};
+use stepwise_protocol::client::{CompiledId, Reply, Request};
+use stepwise_protocol::control::{ChoreError, Report};
 use stepwise_tensor::Tensor;
 
+use super::old_disks::busy;
 use super::world::{Client, PARAMETER, World, adding_with_copies, seconds};
+use crate::TICK;
 
 const OTHER_PARAMETER: usize = 1;
 
@@ -47,4 +50,32 @@ fn a_copy_that_stays_away_is_given_up_again_and_for_good_once_a_step_commits() {
     world.elect();
     let mut holders = world.ledger.copies().flat_map(|copies| copies.holders);
     assert!(holders.all(|(machine, _)| machine != "machine-0"));
+}
+
+#[test]
+fn a_save_begins_again_if_a_new_leader_asks_a_copy_that_is_younger_than_its_cut() {
+    let (mut world, mut client) = busy();
+    world.saves = Some(Vec::new());
+    let call = world.send(&mut client, Request::Save);
+    let old = world.saves.as_ref().unwrap()[0].1.version;
+    world.run(&mut client, "c").unwrap();
+    world.saves = Some(Vec::new());
+    world.elect();
+    world.open(&mut client).unwrap();
+    world.send_as(&client, call, Request::Save);
+    let mut refusals = 0;
+    for _ in 0..40 {
+        for (machine, order) in world.saves.replace(Vec::new()).unwrap() {
+            if order.version == old {
+                refusals += 1;
+                world.report(machine, Report::Chore(order.id, Err(ChoreError::Gone)));
+            } else {
+                world.chore(machine, order);
+            }
+        }
+        world.pass(TICK);
+    }
+    assert!(refusals > 0);
+    let outcome = world.wait(&client, call);
+    assert!(matches!(&outcome, Ok(Reply::Saved(saved)) if saved.step.0 == 3), "{outcome:?}");
 }

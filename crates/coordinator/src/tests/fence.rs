@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 
 use stepwise_ledger::Ledger;
+use stepwise_ledger::change::Change;
+use stepwise_ledger::manifest::fence_path;
 use stepwise_protocol::StepNumber;
 use stepwise_protocol::client::{Allowance, Error, Reply, Request, Subject};
 
@@ -17,7 +19,7 @@ fn second_cluster(store: &BTreeMap<String, Vec<u8>>) -> World {
     world
 }
 
-fn lose_log(world: &mut World) {
+pub fn lose_log(world: &mut World) {
     world.ledger = Ledger::default();
     world.elect();
 }
@@ -39,6 +41,41 @@ fn a_cluster_whose_store_was_taken_over_acknowledges_and_deletes_nothing() {
     let mut third = second_cluster(&first.store);
     let mut client = third.client("run");
     assert_eq!(third.history(&mut client), ["a", "saved"]);
+}
+
+#[test]
+fn a_cluster_that_was_fenced_out_never_takes_the_store_back() {
+    for (has_noticed, restarts) in [(true, false), (true, true), (false, false)] {
+        let (mut first, mut client) = busy();
+        first.store = second_cluster(&first.store).store;
+        if has_noticed {
+            first.call(&mut client, Request::Save).unwrap_err();
+        }
+        let records = |world: &World| {
+            Vec::from_iter(world.store.keys().filter(|it| !it.starts_with("workspaces/")).cloned())
+        };
+        let before = records(&first);
+        match restarts {
+            true => first.resume(first.ledger.clone()),
+            false => first.elect(),
+        }
+        first.pass(seconds(20));
+        assert_eq!(records(&first), before);
+        let outcome = first.open(&mut client).and_then(|_| first.call(&mut client, Request::Save));
+        let refusal = outcome.unwrap_err().to_string();
+        assert!(refusal.contains("another cluster has taken it over"), "{refusal}");
+    }
+}
+
+#[test]
+fn a_fence_that_the_last_leader_created_unheard_is_not_taken_for_another_clusters() {
+    let (mut world, mut client) = busy();
+    let token = world.ledger.serial.token.next();
+    world.ledger.change(&Change::Claiming(token));
+    world.store.insert(fence_path(token), Vec::new());
+    world.elect();
+    world.reconnect(&mut client);
+    world.call(&mut client, Request::Save).unwrap();
 }
 
 #[test]
@@ -118,9 +155,11 @@ fn after_a_restart_no_session_opens_before_a_manifest_counts() {
 #[test]
 fn a_late_tombstone_does_not_drop_a_workspace_that_was_saved_since() {
     let (mut world, mut client) = busy();
-    let before = world.store.clone();
+    let (before, memo) = (world.store.clone(), world.agents[0].memo.clone());
     world.call(&mut client, Request::DropWorkspace).unwrap();
     let late = still_on_their_way(&mut world, before);
+    // No agent hears of a tombstone that has not reached the store.
+    world.agents.iter_mut().for_each(|agent| agent.memo.clone_from(&memo));
     assert!(late.keys().any(|path| path.ends_with(".dropped")));
     lose_log(&mut world);
     let mut client = world.client("newcomer");

@@ -1,5 +1,6 @@
 //! Scripted runs of the coordinator. Each test plays the clients, and says when the world misbehaves.
 
+mod backups;
 mod checkpoints;
 mod copies;
 mod drops;

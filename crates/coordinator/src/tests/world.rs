@@ -11,7 +11,7 @@ use stepwise_ledger::{Ledger, Record};
 use stepwise_program::{MachineId, MachinePlan, Placer, TaskSpec};
 use stepwise_protocol::client::{CallId, CompiledId, Error, Open, Reply, Request, SessionId, Submit};
 use stepwise_protocol::control::{
-    Chore, ChoreError, ChoreOrder, ChoreOutput, Command, Health, InstalledPart, Join, NewEpoch, Recipe,
+    Chore, ChoreError, ChoreOrder, ChoreOutput, Command, Health, InstalledPart, Join, Memo, NewEpoch, Recipe,
     Report, SaveOrder, TaskHealth,
 };
 use stepwise_protocol::step::Launch;
@@ -43,6 +43,7 @@ pub struct Agent {
     /// The life of the agent itself, and the cluster that last welcomed it.
     boots: u64,
     cluster: Option<ClusterId>,
+    pub memo: Option<Box<Memo>>,
     pub change_counts: BTreeMap<WorkspaceId, ChangeCount>,
     versions: BTreeMap<ShardId, BTreeSet<Version>>,
 }
@@ -386,6 +387,7 @@ impl World {
             }],
             health: self.health(machine),
             workspaces: Vec::new(),
+            memo: self.agents[machine].memo.clone(),
         };
         self.queue_report(machine, Report::Join(join));
     }
@@ -518,6 +520,7 @@ impl World {
                 self.agents[machine].change_counts.insert(workspace, change_count);
                 self.queue_report(machine, Report::Witnessed(workspace, change_count));
             }
+            Command::Remember(memo) => self.agents[machine].memo = Some(memo),
             Command::Ping => self.queue_report(machine, Report::Alive),
             Command::Buried(workspace) => drop(self.agents[machine].change_counts.remove(&workspace)),
             Command::Install(install) => {

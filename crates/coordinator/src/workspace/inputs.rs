@@ -235,6 +235,15 @@ impl Workspace {
         }
     }
 
+    /// Follows a store that has been put back from a backup. If there is a checkpoint, the manifest waits for its repair.
+    pub fn note_lost_saves(&mut self, cx: &Context) {
+        if cx.metadata(self.id).base().is_some() {
+            self.snapshots.note_lost_saves();
+        } else {
+            self.durability.note_change();
+        }
+    }
+
     pub fn on_store_answer(
         &mut self,
         cx: &mut Context,

@@ -238,6 +238,7 @@ impl Agent {
             | Command::Redirect(_)
             | Command::Refuse(_)
             | Command::Pong
+            | Command::Remember(_)
             | Command::GrantUpload(_)
             | Command::RevokeUpload(_)
             | Command::Relax(_)

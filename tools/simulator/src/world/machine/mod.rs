@@ -51,6 +51,7 @@ impl Machine {
             tasks: spec.tasks,
             health: Health { tasks: tasks.iter().map(TaskProcess::health).collect(), ..Health::default() },
             workspaces: Vec::new(),
+            memo: None,
         };
         let delay = env.random.around(TICK);
         env.post(me, delay, Signal::Tick);
@@ -153,6 +154,7 @@ impl Machine {
                 self.mesh.want(&self.agent.peers(), env);
                 self.speak(env);
             }
+            LeaderEvent::Command(Command::Remember(memo)) => self.join.memo = Some(memo),
             LeaderEvent::Command(command) => {
                 let addresses = command.peer_addresses();
                 addresses.into_iter().flatten().for_each(|(peer, address)| self.mesh.locate(*peer, address));

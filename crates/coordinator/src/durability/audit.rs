@@ -1,0 +1,134 @@
+//! Notices a store that has been put back from a backup, by comparing its manifests with what the log knows it to have had.
+//!
+//! The leader lists them every few seconds, and for each save, so that no save is acknowledged by a store that has
+//! forgotten a revocation or a drop. Whatever the store lacks is then written again.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use stepwise_ledger::Ledger;
+use stepwise_ledger::manifest::{ALLOWANCES, MANIFESTS, ManifestName, Serial, stem_of_folder};
+
+use super::{STORE_RETRY, StoreResult};
+use crate::context::Context;
+use crate::io::{StoreCall, StoreCallId, StoreOutput};
+
+/// The pause after a listing, for each page of it.
+const PAUSE: Duration = Duration::from_secs(5);
+const NAMES_A_PAGE: usize = 1000;
+
+/// The listings of the manifests, for one term.
+#[derive(Debug, Default)]
+pub struct Audit {
+    listings: BTreeMap<StoreCallId, Listing>,
+    due_at: Duration,
+    /// Listings are numbered from 1. These are the last that has begun, the last that a save has asked for, and the last that
+    /// found no revocation or drop missing.
+    begun: u64,
+    wanted: u64,
+    passed: u64,
+    /// What the store said, if it failed the last listing.
+    failure: Option<String>,
+}
+
+#[derive(Debug)]
+struct Listing {
+    number: u64,
+    /// The newest manifest of each stem that counted when it began.
+    expected: BTreeMap<String, Serial>,
+}
+
+/// What the store has forgotten.
+#[derive(Debug, Default)]
+pub(super) struct Gaps {
+    pub lacks_allowances: bool,
+    /// Whether it lacks the newest manifest of any workspace. If so, it may lack parts of all of them.
+    pub lacks_manifest: bool,
+    /// The folders of the dropped workspaces that it would bring back.
+    pub revived: Vec<String>,
+}
+
+impl Audit {
+    /// Asks for a listing that has not begun yet, and gives its number.
+    pub fn request(&mut self) -> u64 {
+        self.wanted = self.begun + 1;
+        self.wanted
+    }
+
+    pub fn awaits(&self, call: StoreCallId) -> bool {
+        self.listings.contains_key(&call)
+    }
+
+    pub fn failure(&self) -> Option<&str> {
+        self.failure.as_deref()
+    }
+}
+
+impl Context {
+    /// Whether that listing or a later one has found every revocation and drop in the store. A leader that has been fenced
+    /// out cannot mend it, and acknowledges nothing anyway.
+    pub fn has_passed_audit(&self, number: u64) -> bool {
+        !has_cluster_records(&self.ledger) || self.fence.error().is_some() || self.audit.passed >= number
+    }
+}
+
+/// Begins a listing if one is due.
+pub(super) fn advance(cx: &mut Context) {
+    let audit = &cx.audit;
+    let is_wanted = audit.wanted > audit.begun && !cx.has_passed_audit(audit.wanted);
+    let is_due = audit.listings.is_empty() && cx.now >= audit.due_at;
+    if (is_wanted || is_due) && cx.fence.token().is_some() {
+        cx.audit.begun += 1;
+        let listing = Listing { number: cx.audit.begun, expected: expected_manifests(&cx.ledger) };
+        let call = cx.store(None, StoreCall::List(MANIFESTS.into()));
+        cx.audit.listings.insert(call, listing);
+    }
+}
+
+/// Takes the answer to a listing that the audit awaits.
+pub(super) fn on_answer(cx: &mut Context, call: StoreCallId, answer: &StoreResult) -> Gaps {
+    let Listing { number, expected } = cx.audit.listings.remove(&call).expect("it is awaited");
+    cx.audit.failure = answer.as_ref().err().cloned();
+    cx.audit.due_at = cx.now + STORE_RETRY;
+    let Ok(StoreOutput::Listed(paths)) = answer else { return Gaps::default() };
+    let gaps = find_gaps(&cx.ledger, &expected, paths);
+    let is_dropping = cx.ledger.past_drops.iter().any(|folder| cx.ledger.dropped.get(folder) == Some(&None));
+    if !gaps.lacks_allowances && gaps.revived.is_empty() && !is_dropping {
+        cx.audit.passed = cx.audit.passed.max(number);
+        if cx.has_passed_audit(cx.audit.wanted) {
+            cx.audit.due_at = cx.now + PAUSE * paths.len().div_ceil(NAMES_A_PAGE).max(1) as u32;
+        }
+    }
+    gaps
+}
+
+/// The newest manifest of each stem that has counted.
+pub(super) fn expected_manifests(ledger: &Ledger) -> BTreeMap<String, Serial> {
+    let workspaces = ledger.workspaces.values();
+    let published =
+        workspaces.filter_map(|it| Some((stem_of_folder(&it.metadata.folder).into(), it.published?)));
+    published.chain(ledger.allowances_stored.map(|serial| (ALLOWANCES.into(), serial))).collect()
+}
+
+/// Compares the `paths` of the manifests with what was `expected` before they were listed.
+pub(super) fn find_gaps(ledger: &Ledger, expected: &BTreeMap<String, Serial>, paths: &[String]) -> Gaps {
+    let mut names: Vec<_> = paths.iter().filter_map(|path| ManifestName::parse(path)).collect();
+    names.sort();
+    let newest: BTreeMap<_, _> = names.iter().map(|name| (name.stem.as_str(), name)).collect();
+    let is_lacking = |stem: &str| newest.get(stem).map(|name| &name.serial) < expected.get(stem);
+    let is_revived = |folder: &&String| {
+        let stem = stem_of_folder(folder);
+        newest.get(stem).is_some_and(|name| !name.is_tombstone && name.serial <= ledger.serial)
+            && !ledger.damaged.contains_key(stem)
+            && ledger.folders().all(|other| stem_of_folder(other) != stem)
+    };
+    Gaps {
+        lacks_allowances: is_lacking(ALLOWANCES),
+        lacks_manifest: ledger.workspaces.values().any(|it| is_lacking(stem_of_folder(&it.metadata.folder))),
+        revived: ledger.past_drops.iter().filter(is_revived).cloned().collect(),
+    }
+}
+
+fn has_cluster_records(ledger: &Ledger) -> bool {
+    ledger.allowances_stored.is_some() || !ledger.past_drops.is_empty()
+}

@@ -1,0 +1,76 @@
+//! Has every agent keep a [`Memo`] of what must never be undone, in case the log is lost while the store is old.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use stepwise_ledger::change::Change;
+use stepwise_ledger::manifest::{Serial, Token};
+use stepwise_protocol::control::{Command, Memo};
+
+use crate::context::Context;
+use crate::io::ConnectionId;
+
+/// How long a leader that cannot trust its log waits for the first agent. By then one has missed its last leader and
+/// found this one, if any is running.
+const FIRST_AGENT: Duration = Duration::from_secs(4);
+
+/// The memos that agents have brought, and who has been sent the present one.
+#[derive(Debug, Default)]
+pub(super) struct Memos {
+    brought: Vec<Memo>,
+    has_met_agent: bool,
+    /// What the present memo was made from: the token, the allowances' serial number and the last drop.
+    source: (Token, Option<Serial>, Option<String>),
+    told: BTreeSet<ConnectionId>,
+}
+
+impl Memos {
+    pub fn note_agent(&mut self, memo: Option<Memo>) {
+        self.has_met_agent = true;
+        self.brought.extend(memo.filter(|memo| !self.brought.contains(memo)));
+    }
+
+    /// Whether an agent may yet bring a memo, and none has had its say.
+    pub fn is_too_soon(&self, now: Duration) -> bool {
+        !self.has_met_agent && now < FIRST_AGENT
+    }
+
+    /// Gives the ledger the drops that it lacks, before it is compared with the store. Says which tokens have been used.
+    pub fn recall(&self, cx: &mut Context) -> Option<Token> {
+        let store = cx.ledger.store;
+        let memos = || self.brought.iter().filter(|memo| Some(memo.store) == store);
+        for folder in memos().flat_map(|memo| &memo.dropped) {
+            if cx.ledger.claimed.is_none() && !cx.ledger.past_drops.contains(folder) {
+                cx.record(Change::PastDrop(folder.clone()));
+            }
+        }
+        memos().map(|memo| Token(memo.token)).max()
+    }
+
+    /// The users that agents have known to be revoked, since the last call. A revocation is for good, so it is never too late.
+    pub fn take_revocations(&mut self, cx: &Context) -> BTreeSet<String> {
+        let memos = self.brought.drain(..).filter(|memo| Some(memo.store) == cx.ledger.store);
+        memos.flat_map(|memo| memo.revoked).collect()
+    }
+
+    /// Sends the present memo to the agents that lack it.
+    pub fn spread(&mut self, cx: &mut Context) {
+        let (Some(token), Some(store)) = (cx.fence.token(), cx.ledger.store) else { return };
+        let source = (token, cx.ledger.allowances_stored, cx.ledger.past_drops.back().cloned());
+        if self.source != source {
+            self.source = source;
+            self.told.clear();
+        }
+        self.told.retain(|connection| cx.members.by_connection.contains_key(connection));
+        let machines =
+            cx.members.by_connection.iter().filter(|(connection, _)| self.told.insert(**connection));
+        for machine in Vec::from_iter(machines.map(|(_, &machine)| machine)) {
+            let revoked = cx.revoked_users().map(Into::into).collect();
+            let dropped = cx.ledger.past_drops.iter().cloned().collect();
+            cx.command(
+                machine,
+                Command::Remember(Box::new(Memo { store, token: token.0, revoked, dropped })),
+            );
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! The store is put back from a backup, and someone who outlives that knows better.
+
+use stepwise_protocol::client::{Error, Request};
+
+use super::fence::lose_log;
+use super::old_disks::{busy, resting};
+use super::world::{Client, World, seconds};
+
+fn lose_log_and_agents(world: &mut World) {
+    (0..3).for_each(|machine| world.reboot(machine));
+    lose_log(world);
+}
+
+/// What may follow the backup's return. Each leaves a survivor for long enough.
+const AFTERMATHS: [fn(&mut World); 4] = [
+    World::elect,
+    lose_log,
+    |world| world.resume(world.ledger.clone()),
+    |world| {
+        world.pass(seconds(6));
+        lose_log_and_agents(world)
+    },
+];
+
+fn is_shut_out(world: &mut World, user: &str) -> bool {
+    let mut client = world.stranger("run", Some(user));
+    client.open.workspace = "own".into();
+    matches!(world.open(&mut client), Err(Error::Denied(_)))
+}
+
+fn revoke(world: &mut World, operator: &mut Client, user: &str) {
+    assert!(!is_shut_out(world, user));
+    world.call(operator, Request::Revoke(user.into())).unwrap();
+}
+
+#[test]
+fn a_dropped_workspace_stays_dropped_and_its_files_go_again() {
+    for aftermath in AFTERMATHS {
+        let (mut world, mut client) = resting();
+        let backup = world.store.clone();
+        world.call(&mut client, Request::DropWorkspace).unwrap();
+        world.pass(seconds(1));
+        world.store = backup;
+        aftermath(&mut world);
+        assert!(world.ledger.workspaces.is_empty());
+        world.pass(seconds(1));
+        assert!(!world.store.keys().any(|path| path.starts_with("workspaces/")));
+        lose_log_and_agents(&mut world);
+        assert!(world.ledger.workspaces.is_empty());
+    }
+}
+
+#[test]
+fn a_new_workspace_with_a_dropped_ones_name_is_not_dropped_again() {
+    for aftermath in AFTERMATHS {
+        let (mut world, mut client) = resting();
+        world.call(&mut client, Request::DropWorkspace).unwrap();
+        let mut client = world.client("run");
+        world.run(&mut client, "new").unwrap();
+        world.call(&mut client, Request::Save).unwrap();
+        aftermath(&mut world);
+        world.pass(seconds(10));
+        let mut client = world.client("reader");
+        assert_eq!(world.history(&mut client), ["new"]);
+    }
+}
+
+#[test]
+fn a_revoked_user_stays_out() {
+    for aftermath in AFTERMATHS {
+        let (mut world, mut operator) = resting();
+        let backup = world.store.clone();
+        revoke(&mut world, &mut operator, "eve");
+        world.store = backup;
+        aftermath(&mut world);
+        assert!(is_shut_out(&mut world, "eve"));
+        world.pass(seconds(1));
+        lose_log_and_agents(&mut world);
+        assert!(is_shut_out(&mut world, "eve"));
+    }
+}
+
+#[test]
+fn a_new_cluster_waits_for_an_agent_that_may_know_of_a_revocation() {
+    let (mut world, mut operator) = resting();
+    let backup = world.store.clone();
+    revoke(&mut world, &mut operator, "eve");
+    world.store = backup;
+    world.agents.iter_mut().for_each(|agent| agent.connection = None);
+    lose_log(&mut world);
+    world.pass(seconds(3));
+    assert!(!world.ledger.recovered);
+    world.join(0);
+    assert!(is_shut_out(&mut world, "eve"));
+
+    world.disconnect(0);
+    lose_log(&mut world);
+    world.pass(seconds(5));
+    assert!(world.ledger.recovered, "it does not wait for ever");
+}
+
+#[test]
+fn no_save_is_acknowledged_by_a_store_that_has_forgotten_a_revocation() {
+    let (mut world, mut operator) = busy();
+    let backup = world.store.clone();
+    revoke(&mut world, &mut operator, "eve");
+    world.store = backup;
+    world.call(&mut operator, Request::Save).unwrap();
+    lose_log_and_agents(&mut world);
+    assert!(is_shut_out(&mut world, "eve"));
+}
+
+#[test]
+fn tokens_that_the_store_has_forgotten_are_not_used_again() {
+    let (mut world, _) = resting();
+    let backup = world.store.clone();
+    for _ in 0..3 {
+        world.elect();
+        world.pass(seconds(1));
+    }
+    let token = world.ledger.serial.token;
+    world.store = backup;
+    lose_log(&mut world);
+    assert!(world.ledger.serial.token > token);
+}
+
+/// Checks that the store alone can bring these steps back, and that a step can follow them.
+fn assert_recovers(world: &mut World, keys: &[&str]) {
+    lose_log_and_agents(world);
+    let mut client = world.client("reader");
+    assert_eq!(world.history(&mut client), keys);
+    world.run(&mut client, "next").unwrap();
+}
+
+#[test]
+fn an_idle_workspace_is_saved_again_unasked() {
+    for is_leader_new in [false, true] {
+        let (mut world, mut client) = busy();
+        let backup = world.store.clone();
+        world.call(&mut client, Request::Save).unwrap();
+        world.store = backup;
+        if is_leader_new {
+            world.elect();
+        }
+        world.pass(seconds(6));
+        assert_recovers(&mut world, &["a", "b"]);
+    }
+}
+
+#[test]
+fn and_so_is_one_whose_last_checkpoint_a_scrub_has_found_damaged() {
+    let (mut world, _) = resting();
+    world.store.retain(|path, _| !path.contains("/parts/"));
+    world.pass(seconds(90));
+    assert_recovers(&mut world, &["a"]);
+}
