@@ -354,6 +354,7 @@ fn disks_from_before_a_revocation_show_that_user_nothing() {
     world.store_is_down = true;
     world.resume(old);
     let mut mallory = world.stranger("spy", Some("mallory"));
+    assert!(world.open(&mut mallory).is_err());
     assert!(matches!(world.call(&mut mallory, Request::Status), Err(Error::Unavailable(_))));
     world.store_is_down = false;
     world.pass(seconds(5));
