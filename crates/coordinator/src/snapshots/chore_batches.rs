@@ -25,7 +25,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(250);
 
 /// A chore batch's business with one shard.
 #[derive(Debug)]
-pub struct Leg {
+pub struct ShardChore {
     pub shard: ShardId,
     pub version: Version,
     /// With none, the shard need only be there.
@@ -35,7 +35,7 @@ pub struct Leg {
 
 #[derive(Debug)]
 struct ChoreBatch {
-    legs: Vec<Leg>,
+    shard_chores: Vec<ShardChore>,
     unsent: Vec<usize>,
     outstanding: usize,
     /// How many may be outstanding.
@@ -43,17 +43,17 @@ struct ChoreBatch {
     /// The workspace whose share of the store it takes, if it is a save.
     saver: Option<WorkspaceId>,
     patience: Patience,
-    /// When all the unsent legs' shards were last looked for.
+    /// When all the unsent shard chores' shards were last looked for.
     looked_at: Duration,
     /// The last chore that failed, and when.
     failure: Option<(ChoreError, Duration)>,
-    /// The legs that the store has failed. They are sent again when [`ChoreBatches::pass_news_of_store`] says so.
+    /// The shard chores that the store has failed. They are sent again when [`ChoreBatches::pass_news_of_store`] says so.
     stalled: Vec<usize>,
     /// What has happened at the store since that was last called: the bytes of each success, or a failure.
     store_news: Vec<Result<u64, String>>,
-    /// How often each leg's task has said that it lacks the version.
+    /// How often each shard chore's task has said that it lacks the version.
     times_gone: BTreeMap<usize, u32>,
-    /// How far each leg of a save has come.
+    /// How far each shard chore of a save has come.
     progress: BTreeMap<usize, SaveProgress>,
 }
 
@@ -65,24 +65,24 @@ pub(super) struct ChoreBatches {
     waits: Vec<Wait>,
 }
 
-/// The positions of the legs, taking one from each machine in turn. Neighbouring shards share a machine, so in their own order
+/// The positions of the shard chores, taking one from each machine in turn. Neighbouring shards share a machine, so in their own order
 /// the few that may work at once would all be on a few machines, and would use only those machines' links.
-fn machine_by_machine(metadata: &Metadata, legs: &[Leg]) -> Vec<usize> {
+fn machine_by_machine(metadata: &Metadata, shard_chores: &[ShardChore]) -> Vec<usize> {
     let mut counts = BTreeMap::new();
-    let turn = |Leg { shard, .. }: &Leg| {
+    let turn = |ShardChore { shard, .. }: &ShardChore| {
         let homes = metadata.catalog.get(&shard.variable).map(|entry| &entry.homes);
         let machine = homes.and_then(|homes| homes.get(shard.index as usize)).map(|home| home.machine);
         *counts.entry(machine).and_modify(|count| *count += 1).or_insert(0)
     };
-    let turns: Vec<usize> = legs.iter().map(turn).collect();
-    let mut positions = Vec::from_iter(0..legs.len());
+    let turns: Vec<usize> = shard_chores.iter().map(turn).collect();
+    let mut positions = Vec::from_iter(0..shard_chores.len());
     positions.sort_by_key(|&position| turns[position]);
     positions
 }
 
 impl ChoreBatch {
-    fn note_progress(&mut self, leg: usize, progress: SaveProgress) {
-        let before = self.progress.insert(leg, progress).unwrap_or_default();
+    fn note_progress(&mut self, shard_chore: usize, progress: SaveProgress) {
+        let before = self.progress.insert(shard_chore, progress).unwrap_or_default();
         if progress.written_bytes > before.written_bytes {
             self.store_news.push(Ok(progress.written_bytes - before.written_bytes));
         }
@@ -98,17 +98,20 @@ impl ChoreBatches {
         &mut self,
         cx: &mut Context,
         workspace: WorkspaceId,
-        legs: Vec<Leg>,
+        shard_chores: Vec<ShardChore>,
         patience: Patience,
     ) -> ChoreBatchId {
         let id = ChoreBatchId(cx.fresh_id());
-        let unsent = machine_by_machine(cx.metadata(workspace), &legs);
+        let unsent = machine_by_machine(cx.metadata(workspace), &shard_chores);
         let (failure, stalled, store_news, progress) = Default::default();
         let looked_at = cx.now;
         let chore_batch = ChoreBatch {
             slots: cx.settings.chores_at_once,
-            saver: legs.iter().any(|leg| matches!(leg.chore, Some(Chore::Save(_)))).then_some(workspace),
-            legs,
+            saver: shard_chores
+                .iter()
+                .any(|shard_chore| matches!(shard_chore.chore, Some(Chore::Save(_))))
+                .then_some(workspace),
+            shard_chores,
             unsent,
             outstanding: 0,
             patience,
@@ -145,7 +148,7 @@ impl ChoreBatches {
             .is_some_and(|chore_batch| matches!(chore_batch.failure, Some((ChoreError::Spent, _))))
     }
 
-    /// Whether a task has lacked a leg's version again, after the leader had time to hear of any fault. Its copy was then made
+    /// Whether a task has lacked a shard chore's version again, after the leader had time to hear of any fault. Its copy was then made
     /// after that version, which a new leader cannot know.
     pub fn has_lost_version(&self, id: ChoreBatchId) -> bool {
         self.chore_batches.get(&id).is_some_and(|batch| batch.times_gone.values().any(|&times| times > 1))
@@ -166,17 +169,20 @@ impl ChoreBatches {
     }
 
     pub fn progress(&self, id: ChoreBatchId) -> SaveProgress {
-        let legs =
+        let shard_chores =
             || self.chore_batches.get(&id).into_iter().flat_map(|chore_batch| chore_batch.progress.values());
-        let written_bytes = legs().map(|leg| leg.written_bytes).sum();
-        SaveProgress { written_bytes, left_bytes: legs().map(|leg| leg.left_bytes).sum() }
+        let written_bytes = shard_chores().map(|shard_chore| shard_chore.written_bytes).sum();
+        SaveProgress {
+            written_bytes,
+            left_bytes: shard_chores().map(|shard_chore| shard_chore.left_bytes).sum(),
+        }
     }
 
     pub fn save_progressed(&mut self, chore: ChoreId, progress: SaveProgress) {
-        if let Some((_, id, leg)) = self.chores.get(&chore)
+        if let Some((_, id, shard_chore)) = self.chores.get(&chore)
             && let Some(chore_batch) = self.chore_batches.get_mut(id)
         {
-            chore_batch.note_progress(*leg, progress);
+            chore_batch.note_progress(*shard_chore, progress);
         }
     }
 
@@ -190,17 +196,17 @@ impl ChoreBatches {
 
     /// Takes back the chores that a fault has ended, to give them again when their shards are back.
     pub fn interrupt(&mut self, cx: &mut Context, fault: Fault) {
-        for (chore, (_, id, leg)) in self.chores.extract_if(.., |_, (task, ..)| fault.stops(*task)) {
+        for (chore, (_, id, shard_chore)) in self.chores.extract_if(.., |_, (task, ..)| fault.stops(*task)) {
             cx.chores.remove(&chore);
             let chore_batch =
                 self.chore_batches.get_mut(&id).expect("cancelling a chore batch forgets its chores");
             chore_batch.outstanding -= 1;
-            chore_batch.unsent.push(leg);
+            chore_batch.unsent.push(shard_chore);
         }
     }
 
     pub fn chore_ended(&mut self, chore: ChoreId, outcome: Result<ChoreOutput, ChoreError>, now: Duration) {
-        let Some((_, id, leg)) = self.chores.remove(&chore) else { return };
+        let Some((_, id, shard_chore)) = self.chores.remove(&chore) else { return };
         let chore_batch =
             self.chore_batches.get_mut(&id).expect("cancelling a chore batch forgets its chores");
         chore_batch.outstanding -= 1;
@@ -208,18 +214,19 @@ impl ChoreBatches {
             Ok(output) => {
                 if let ChoreOutput::Saved { parts, .. } = &output {
                     let written_bytes = parts.iter().map(|part| part.bytes).sum();
-                    chore_batch.note_progress(leg, SaveProgress { written_bytes, left_bytes: 0 });
+                    chore_batch.note_progress(shard_chore, SaveProgress { written_bytes, left_bytes: 0 });
                 }
-                chore_batch.legs[leg].output = Some(output);
+                chore_batch.shard_chores[shard_chore].output = Some(output);
                 chore_batch.patience = Patience::new(now);
             }
             Err(ChoreError::Store(why)) => {
-                chore_batch.stalled.push(leg);
+                chore_batch.stalled.push(shard_chore);
                 chore_batch.store_news.push(Err(why));
             }
             Err(error) => {
-                *chore_batch.times_gone.entry(leg).or_default() += u32::from(error == ChoreError::Gone);
-                chore_batch.unsent.push(leg);
+                *chore_batch.times_gone.entry(shard_chore).or_default() +=
+                    u32::from(error == ChoreError::Gone);
+                chore_batch.unsent.push(shard_chore);
                 chore_batch.failure = Some((error, now));
             }
         }
@@ -231,13 +238,13 @@ impl ChoreBatches {
         cx: &mut Context,
         shards: &mut Shards,
         id: ChoreBatchId,
-    ) -> Option<Result<Vec<Leg>, Error>> {
+    ) -> Option<Result<Vec<ShardChore>, Error>> {
         let mut chore_batch = self.chore_batches.remove(&id).expect("a chore batch is run until it ends");
         let progress = match &chore_batch.failure {
             Some((error @ ChoreError::Gone, at)) if cx.now - *at < RETRY_AFTER => {
                 Err(Wait::Trouble(*at, error.to_string()))
             }
-            Some((ChoreError::Gone, _)) | None => self.send_legs(cx, shards, id, &mut chore_batch),
+            Some((ChoreError::Gone, _)) | None => self.send_shard_chores(cx, shards, id, &mut chore_batch),
             Some((ChoreError::Invalid(why), _)) => Err(Wait::Hopeless(Error::Invalid(why.clone()))),
             Some((error, _)) => Err(Wait::Hopeless(Error::Checkpoint(error.to_string()))),
         };
@@ -249,7 +256,7 @@ impl ChoreBatches {
             && chore_batch.stalled.is_empty()
             && chore_batch.outstanding == 0
         {
-            Some(Ok(chore_batch.legs))
+            Some(Ok(chore_batch.shard_chores))
         } else {
             self.chore_batches.insert(id, chore_batch);
             None
@@ -257,7 +264,7 @@ impl ChoreBatches {
     }
 
     /// Those that there is no room for are looked at only now and then, and not each time that a chore ends.
-    fn send_legs(
+    fn send_shard_chores(
         &mut self,
         cx: &mut Context,
         shards: &mut Shards,
@@ -273,15 +280,15 @@ impl ChoreBatches {
         }
         let (mut unsent, mut waits) = (std::mem::take(&mut chore_batch.unsent).into_iter(), Vec::new());
         while (is_thorough || !chore_batch.is_full())
-            && let Some(leg) = unsent.next()
+            && let Some(shard_chore) = unsent.next()
         {
-            waits.push(self.send_leg(cx, shards, id, chore_batch, leg));
+            waits.push(self.send_shard_chore(cx, shards, id, chore_batch, shard_chore));
         }
         chore_batch.unsent.extend(unsent);
         Wait::gravest(waits)
     }
 
-    fn send_leg(
+    fn send_shard_chore(
         &mut self,
         cx: &mut Context,
         shards: &mut Shards,
@@ -289,15 +296,15 @@ impl ChoreBatches {
         chore_batch: &mut ChoreBatch,
         index: usize,
     ) -> Result<(), Wait> {
-        let leg = &chore_batch.legs[index];
+        let shard_chore = &chore_batch.shard_chores[index];
         let home = shards
-            .find_version(cx, leg.shard, leg.version)
+            .find_version(cx, shard_chore.shard, shard_chore.version)
             .inspect_err(|_| chore_batch.unsent.push(index))?;
-        if leg.chore.is_some() && chore_batch.is_full() {
+        if shard_chore.chore.is_some() && chore_batch.is_full() {
             chore_batch.unsent.push(index);
-        } else if let Some(mut chore) = leg.chore.clone() {
+        } else if let Some(mut chore) = shard_chore.chore.clone() {
             let term = cx.leadership.term;
-            let chore = shards.give_chore(cx, home, (leg.shard, leg.version), |id| {
+            let chore = shards.give_chore(cx, home, (shard_chore.shard, shard_chore.version), |id| {
                 // An earlier try that was given up may still be writing, so each has names of its own.
                 if let Chore::Save(order) = &mut chore {
                     order.prefix = format!("{}{term}.{id}-", order.prefix);

@@ -12,7 +12,7 @@ use stepwise_protocol::limits::Limit;
 use stepwise_protocol::{Rows, ShardId, Ticket, VariableId, Version, WorkspaceId};
 use stepwise_tensor::{DType, Tensor};
 
-use super::chore_batches::{ChoreBatchId, Leg};
+use super::chore_batches::{ChoreBatchId, ShardChore};
 use super::{Snapshots, Voided};
 use crate::context::Context;
 use crate::io::ConnectionId;
@@ -130,14 +130,15 @@ impl Snapshots {
             };
             let declaration = entry.declaration.clone();
             let chore_batch = read.chore_batch.unwrap_or_else(|| {
-                let legs = read.legs(declaration.variable.sharding());
-                self.chore_batches.start(cx, self.id, legs, Patience::new(cx.now))
+                let shard_chores = read.shard_chores(declaration.variable.sharding());
+                self.chore_batches.start(cx, self.id, shard_chores, Patience::new(cx.now))
             });
             read.chore_batch = Some(chore_batch);
             match self.chore_batches.run(cx, shards, chore_batch) {
                 None => self.reads.under_way.push(read),
                 Some(outcome) => {
-                    let rows = outcome.and_then(|legs| assemble(&read.rows, &declaration.variable, legs));
+                    let rows = outcome
+                        .and_then(|shard_chores| assemble(&read.rows, &declaration.variable, shard_chores));
                     cx.out.reply(read.caller, rows.map(Reply::Rows));
                 }
             }
@@ -196,10 +197,15 @@ impl Snapshots {
 }
 
 impl Read {
-    fn legs(&self, sharding: Sharding) -> Vec<Leg> {
-        let leg = |(index, rows)| {
+    fn shard_chores(&self, sharding: Sharding) -> Vec<ShardChore> {
+        let shard_chore = |(index, rows)| {
             let shard = ShardId { variable: self.variable, index };
-            Leg { shard, version: self.cut.version_of(shard), chore: Some(Chore::Read(rows)), output: None }
+            ShardChore {
+                shard,
+                version: self.cut.version_of(shard),
+                chore: Some(Chore::Read(rows)),
+                output: None,
+            }
         };
         match &self.rows {
             Rows::Range(wanted) => {
@@ -208,7 +214,7 @@ impl Read {
                 let ranges = (0..sharding.shards).map(|index| (index, within(sharding.range(index))));
                 ranges
                     .filter(|(_, rows)| !rows.is_empty())
-                    .map(|(index, rows)| leg((index, Rows::Range(rows))))
+                    .map(|(index, rows)| shard_chore((index, Rows::Range(rows))))
                     .collect()
             }
             Rows::Listed(ids) => {
@@ -218,7 +224,10 @@ impl Read {
                 }
                 let listed =
                     |ids: &[i64]| Tensor::from_slice(&[ids.len()], ids).expect("no larger than the request");
-                lists.into_iter().map(|(index, ids)| leg((index, Rows::Listed(listed(&ids))))).collect()
+                lists
+                    .into_iter()
+                    .map(|(index, ids)| shard_chore((index, Rows::Listed(listed(&ids)))))
+                    .collect()
             }
         }
     }
@@ -245,9 +254,9 @@ fn count(rows: &Rows, variable: &Variable) -> Result<usize, Error> {
 }
 
 /// Puts the shards' answers in the order asked.
-fn assemble(rows: &Rows, variable: &Variable, legs: Vec<Leg>) -> Result<Tensor, Error> {
+fn assemble(rows: &Rows, variable: &Variable, shard_chores: Vec<ShardChore>) -> Result<Tensor, Error> {
     let shape = [&[count(rows, variable)?], variable.row_shape()].concat();
-    if let [Leg { output: Some(ChoreOutput::Rows(answer)), .. }] = &legs[..]
+    if let [ShardChore { output: Some(ChoreOutput::Rows(answer)), .. }] = &shard_chores[..]
         && answer.shape() == shape
     {
         return Ok(answer.clone());
@@ -255,9 +264,9 @@ fn assemble(rows: &Rows, variable: &Variable, legs: Vec<Leg>) -> Result<Tensor, 
     let mut out =
         Tensor::scratch(variable.dtype, &shape).map_err(|error| Error::Overloaded(error.to_string()))?;
     let mut answers: BTreeMap<u32, &[u8]> = BTreeMap::new();
-    for leg in &legs {
-        if let Some(ChoreOutput::Rows(answer)) = &leg.output {
-            answers.insert(leg.shard.index, answer.bytes());
+    for shard_chore in &shard_chores {
+        if let Some(ChoreOutput::Rows(answer)) = &shard_chore.output {
+            answers.insert(shard_chore.shard.index, answer.bytes());
         }
     }
     let (sharding, row_bytes) = (variable.sharding(), out.row_bytes());

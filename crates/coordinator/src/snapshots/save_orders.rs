@@ -14,7 +14,7 @@ use stepwise_protocol::ranges::RangeSet;
 use stepwise_protocol::{Rewrite, ShardId, VariableId};
 use stepwise_shard::COMPACTION_CYCLE;
 
-use super::chore_batches::Leg;
+use super::chore_batches::ShardChore;
 
 /// Which rows a save must rewrite, besides those of damaged parts.
 #[derive(Clone, Copy, Debug)]
@@ -38,9 +38,9 @@ pub struct Orders<'a> {
 
 impl Orders<'_> {
     /// A shard with nothing to write has no chore, but must be loaded: its old parts were sound then.
-    pub fn legs(&self, cut: &Cut) -> Vec<Leg> {
+    pub fn shard_chores(&self, cut: &Cut) -> Vec<ShardChore> {
         let heaviest = heaviest_task_bytes(self.metadata);
-        let mut legs = Vec::new();
+        let mut shard_chores = Vec::new();
         for (&variable, &version) in &cut.versions {
             let entry = &self.metadata.catalog[&variable];
             let has_changed = version != entry.saved;
@@ -50,10 +50,10 @@ impl Orders<'_> {
                 let shard = ShardId { variable, index };
                 let order = may_write.then(|| self.order(shard, entry, heaviest));
                 let chore = order.filter(|order| has_changed || !order.required.is_empty()).map(Chore::Save);
-                legs.push(Leg { shard, version: cut.version_of(shard), chore, output: None });
+                shard_chores.push(ShardChore { shard, version: cut.version_of(shard), chore, output: None });
             }
         }
-        legs
+        shard_chores
     }
 
     fn order(&self, shard: ShardId, entry: &Entry, heaviest_task_bytes: u64) -> SaveOrder {
@@ -117,10 +117,15 @@ pub fn folder_of(metadata: &Metadata, serial: Serial) -> String {
     format!("{}{serial}/", parts_of(&metadata.folder))
 }
 
-/// The checkpoint that finished legs make, with only its own layers. It is interim until someone is to be told of it.
-pub fn checkpoint(metadata: &Metadata, serial: Serial, cut: &Cut, legs: Vec<Leg>) -> SavedState {
+/// The checkpoint that finished shard chores make, with only its own layers. It is interim until someone is to be told of it.
+pub fn checkpoint(
+    metadata: &Metadata,
+    serial: Serial,
+    cut: &Cut,
+    shard_chores: Vec<ShardChore>,
+) -> SavedState {
     let mut layers = BTreeMap::new();
-    for Leg { shard, output, .. } in legs {
+    for ShardChore { shard, output, .. } in shard_chores {
         if let Some(ChoreOutput::Saved { parts, rewritten }) = output
             && !(parts.is_empty() && rewritten.is_empty())
         {

@@ -291,9 +291,10 @@ impl Snapshots {
                 &mut Stage::Writing(serial, chore_batch) => {
                     self.chore_batches.pass_news_of_store(chore_batch, &mut self.saves.store, cx.now);
                     match self.chore_batches.run(cx, shards, chore_batch)? {
-                        Ok(legs) => {
+                        Ok(shard_chores) => {
                             let cut = &self.saves.queue[0].cut;
-                            let written = save_orders::checkpoint(cx.metadata(self.id), serial, cut, legs);
+                            let written =
+                                save_orders::checkpoint(cx.metadata(self.id), serial, cut, shard_chores);
                             Stage::Checking(Arc::new(written), Listing::Due)
                         }
                         Err(error) => return Some(Err(error)),
@@ -368,8 +369,8 @@ impl Snapshots {
             demand,
             least_compaction_bytes,
         };
-        let legs = orders.legs(&save.cut);
-        Stage::Writing(serial, self.chore_batches.start(cx, self.id, legs, save.patience))
+        let shard_chores = orders.shard_chores(&save.cut);
+        Stage::Writing(serial, self.chore_batches.start(cx, self.id, shard_chores, save.patience))
     }
 
     /// Says why a checkpoint could not be restored from a store that holds these `paths`, and notes any part that the

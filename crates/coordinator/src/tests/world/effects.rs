@@ -1,0 +1,194 @@
+//! How the log, the store and the agents of a [`World`] answer the coordinator's effects.
+
+use super::*;
+
+impl World {
+    pub(super) fn perform(&mut self, effect: Effect) {
+        let machine_on =
+            |connection| self.agents.iter().position(|agent| agent.connection == Some(connection));
+        match effect {
+            Effect::Reply(connection, call, outcome) => {
+                assert!(self.replies.insert((connection, call), outcome).is_none(), "answered twice");
+            }
+            Effect::Command(connection, command) => {
+                machine_on(connection).into_iter().for_each(|machine| self.obey(machine, command.clone()));
+            }
+            Effect::Close(connection) => {
+                self.closed.push(connection);
+                machine_on(connection).into_iter().for_each(|machine| self.agents[machine].connection = None);
+            }
+            Effect::Propose(record) => match &mut self.stalled {
+                Some(records) => records.push(record),
+                None => self.inputs.push_back(Input::Applied(self.ledger.apply(&record))),
+            },
+            Effect::Confirm if self.is_slow_to_confirm => {}
+            Effect::Confirm => self.inputs.extend(self.stalled.is_none().then_some(Input::Confirmed)),
+            Effect::Plan(job) => self.inputs.push_back(Input::Planned(job.run())),
+            Effect::Store(..) if self.store_is_hung => {}
+            Effect::Store(id, call) => {
+                let outcome = match call {
+                    _ if self.store_is_down => Err("it is down".into()),
+                    StoreCall::Create(path, _) if self.store_is_full && !path.starts_with(FENCES) => {
+                        Err("it is full".into())
+                    }
+                    call => Ok(self.call_store(call)),
+                };
+                self.inputs.push_back(Input::Stored(id, outcome));
+            }
+            Effect::Resign => unreachable!("an election follows at once"),
+        }
+    }
+
+    fn call_store(&mut self, call: StoreCall) -> StoreOutput {
+        match call {
+            StoreCall::Identify(_) => StoreOutput::Identified(stepwise_protocol::StoreId(7)),
+            StoreCall::Create(path, _) if self.store.contains_key(&path) => StoreOutput::Created(false),
+            StoreCall::Create(path, bytes) => StoreOutput::Created(self.store.insert(path, bytes).is_none()),
+            StoreCall::WritePart(path, piece) => {
+                let Rows::Range(span) = piece.rows else { panic!("an initializer is whole") };
+                StoreOutput::Written(self.write_part(path, span, 1000))
+            }
+            StoreCall::Get(path) => StoreOutput::Got(self.store.get(&path).cloned()),
+            StoreCall::List(folder) => StoreOutput::Listed(
+                self.store.keys().filter(|path| path.starts_with(&folder)).cloned().collect(),
+            ),
+            StoreCall::Delete(paths) => {
+                self.store.retain(|path, _| !paths.contains(path));
+                StoreOutput::Deleted
+            }
+        }
+    }
+
+    fn write_part(&mut self, path: String, span: std::ops::Range<usize>, bytes: u64) -> Part {
+        self.store.insert(path.clone(), Vec::new());
+        Part { path, span, bytes, checksum: 0 }
+    }
+
+    fn obey(&mut self, machine: usize, command: Command) {
+        match command {
+            _ if self.agents[machine].is_deaf => {}
+            Command::Enter(NewEpoch { workspace, epoch, shards }) => {
+                let agent = &mut self.agents[machine];
+                let is_wanted = |id: &ShardId, versions: &mut BTreeSet<Version>| {
+                    shards.iter().any(|(_, charge)| charge.shard == *id && versions.contains(&charge.version))
+                };
+                agent.versions.retain(is_wanted);
+                let missing = shards
+                    .iter()
+                    .map(|(_, charge)| charge.shard)
+                    .filter(|id| !agent.versions.contains_key(id));
+                let (incarnation, missing) = (Incarnation(agent.life), missing.collect());
+                self.queue_report(machine, Report::Entered(workspace, epoch));
+                self.queue_report(
+                    machine,
+                    Report::Holding { task: 0, incarnation, workspace, epoch, missing },
+                );
+            }
+            Command::Welcome(welcome) => {
+                let agent = &mut self.agents[machine];
+                if agent.cluster.replace(welcome.cluster) == Some(welcome.cluster) {
+                    let change_counts = agent.change_counts.clone().into_iter().collect();
+                    self.queue_report(machine, Report::Progress(Vec::new(), change_counts));
+                } else {
+                    agent.change_counts.clear();
+                }
+            }
+            Command::Witness(workspace, change_count) => {
+                self.agents[machine].change_counts.insert(workspace, change_count);
+                self.queue_report(machine, Report::Witnessed(workspace, change_count));
+            }
+            Command::Remember(memo) => self.agents[machine].memo = Some(memo),
+            Command::Ping => self.queue_report(machine, Report::Alive),
+            Command::Buried(workspace) => drop(self.agents[machine].change_counts.remove(&workspace)),
+            Command::Install(install) => {
+                self.queue_report(machine, Report::Installed(install.id));
+                let mut part =
+                    MachinePlan { peers: self.agents[machine].peers.clone(), ..MachinePlan::default() };
+                match install.plan {
+                    InstalledPart::Whole(whole) => part = whole,
+                    InstalledPart::Patched(_, takeovers) => {
+                        takeovers.iter().for_each(|it| it.readdress(&mut part))
+                    }
+                }
+                self.agents[machine].peers = part.peers;
+            }
+            Command::Launch(launch, _) => match &mut self.launches {
+                Some(launches) => launches.push_back(launch),
+                None => self.queue_staged(&launch),
+            },
+            Command::Chore(order) => match (&mut self.saves, &mut self.loads, &order.chore) {
+                (Some(held), _, Chore::Save { .. })
+                | (_, Some(held), Chore::Load(_) | Chore::LoadSuccessor(_) | Chore::Import(_)) => {
+                    held.push((machine, order))
+                }
+                _ => self.chore(machine, order),
+            },
+            _ => {}
+        }
+    }
+
+    pub fn chore(&mut self, machine: usize, order: ChoreOrder) {
+        self.chores.push(order.clone());
+        let ChoreOrder { id, shard, version, chore, .. } = order;
+        let outcome = match chore {
+            Chore::Load(ref recipe) | Chore::LoadSuccessor(ref recipe)
+                if let Some(part) = parts_of(recipe).find(|part| !self.store.contains_key(&part.path)) =>
+            {
+                Err(ChoreError::Damaged(format!("{} is missing", part.path)))
+            }
+            Chore::LoadSuccessor(_) => {
+                self.agents[machine].versions.entry(shard).or_default().insert(version);
+                Ok(ChoreOutput::Loaded)
+            }
+            Chore::Load(_) => {
+                self.agents[machine].versions.insert(shard, [version].into());
+                Ok(ChoreOutput::Loaded)
+            }
+            Chore::Save { .. } if self.store_is_down => Err(ChoreError::Store("it is down".into())),
+            // Every row has changed, and one more than is required is compacted.
+            Chore::Save(SaveOrder { folder, prefix, required: mut rewritten, oldest_first, .. }) => {
+                let ranges = || rewritten.iter().chain(&oldest_first).map(|range| &range.rows);
+                let span =
+                    ranges().map(|it| it.start).min().unwrap()..ranges().map(|it| it.end).max().unwrap();
+                let oldest = oldest_first.into_iter().next();
+                rewritten.extend(
+                    oldest.map(|it| stepwise_protocol::Rewrite {
+                        rows: it.rows.start..it.rows.start + 1,
+                        ..it
+                    }),
+                );
+                rewritten.sort_by_key(|range| range.rows.start);
+                Ok(ChoreOutput::Saved {
+                    parts: vec![self.write_part(folder + &prefix, span, 1000)],
+                    rewritten,
+                })
+            }
+            Chore::Copy(pass) => {
+                self.agents[machine].versions.extend(pass.is_last.then(|| (shard, [version].into())));
+                Ok(ChoreOutput::Copied)
+            }
+            Chore::Verify(part) if self.store.contains_key(&part.path) => Ok(ChoreOutput::Verified),
+            Chore::Verify(part) => Err(ChoreError::Damaged(format!("{} is missing", part.path))),
+            Chore::Import(order) => {
+                let part = self.write_part(order.prefix + "0", order.rows, 1000);
+                Ok(ChoreOutput::Imported { parts: vec![part], stamp: None })
+            }
+            Chore::CancelImport(_) | Chore::CloseStream(_) | Chore::CancelSave => return,
+            // Each row holds a hundred times the step that wrote it, plus its id.
+            Chore::Read(rows) => {
+                let ids = match rows {
+                    Rows::Range(rows) => rows.map(|row| row as i64).collect(),
+                    Rows::Listed(ids) => ids.values::<i64>().to_vec(),
+                };
+                let values: Vec<_> = ids.iter().map(|id| 100 * version.ticket.0 as i64 + id).collect();
+                Ok(ChoreOutput::Rows(Tensor::from_slice(&[values.len()], &values).unwrap()))
+            }
+        };
+        self.queue_report(machine, Report::Chore(id, outcome));
+    }
+}
+
+fn parts_of(recipe: &Recipe) -> impl Iterator<Item = &Part> {
+    let first = &recipe.source.parts;
+    first.iter().chain(&recipe.saved)
+}
