@@ -61,5 +61,5 @@ others ended up, and five landings would have meant five rebases for every chang
 git could follow other edits into them.
 
 **What is left.** The `Context` is still one struct with public fields, on which `cluster`, `health` and `sharing` define their methods, so they form one layer
-and import each other. It also holds three pieces of `durability`, which is the one exception in `tests/layers.rs`. `Steps` and `Shards` are large, and
+and import each other. It also holds the pieces of `durability` that all workspaces share, which is the one exception in `tests/layers.rs`. `Steps` and `Shards` are large, and
 each could be divided again in the same way.

@@ -16,8 +16,8 @@ const LAYERS: &[&[&str]] = &[
     &["connections", "Coordinator"],
 ];
 
-/// The context holds the three pieces of `durability` that all workspaces share.
-const EXCEPTION: (&str, &str) = ("context.rs", "use crate::durability::{Fence, Gate, Leases};");
+/// The context holds the pieces of `durability` that all workspaces share.
+const EXCEPTION: (&str, &str) = ("context.rs", "use crate::durability::{Audit, Fence, Gate, Leases};");
 
 fn layer_of(name: &str) -> Option<usize> {
     LAYERS.iter().position(|layer| layer.contains(&name))
