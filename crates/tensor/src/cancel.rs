@@ -59,10 +59,35 @@ pub(crate) const STRETCH: usize = 1 << 20;
 /// Visits a slice a stretch at a time, with where each starts, and checks between stretches.
 #[inline(always)]
 pub(crate) fn in_stretches<T>(values: &mut [T], mut visit: impl FnMut(usize, &mut [T])) {
+    if values.len() <= STRETCH {
+        return visit(0, values);
+    }
     for (index, stretch) in values.chunks_mut(STRETCH).enumerate() {
-        if index > 0 {
+        check();
+        visit(index * STRETCH, stretch);
+    }
+}
+
+/// `copy_from_slice`, with checks if it is long.
+#[inline(always)]
+pub(crate) fn copy<T: Copy>(to: &mut [T], from: &[T]) {
+    if to.len() <= STRETCH {
+        return to.copy_from_slice(from);
+    }
+    in_stretches(to, |start, stretch| stretch.copy_from_slice(&from[start..][..stretch.len()]));
+}
+
+/// Counts the elements that a loop over runs of any length has covered, and checks after each stretch.
+#[derive(Default)]
+pub(crate) struct Counter(usize);
+
+impl Counter {
+    #[inline(always)]
+    pub fn add(&mut self, elements: usize) {
+        self.0 += elements;
+        if self.0 > STRETCH {
+            self.0 = 0;
             check();
         }
-        visit(index * STRETCH, stretch);
     }
 }

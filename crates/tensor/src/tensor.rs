@@ -3,7 +3,7 @@ use std::sync::Arc;
 
 use crate::account::{Account, Charge, LEAST_COUNTED_BYTES};
 use crate::buffer::Buffer;
-use crate::cancel::in_stretches;
+use crate::cancel::{self, in_stretches};
 use crate::managed::Managed;
 use crate::{DType, Element, Memory, Result, TensorError};
 
@@ -97,7 +97,7 @@ impl Tensor {
             return Err(misfit(bytes.len(), dtype, shape));
         }
         let mut tensor = Self::scratch(dtype, shape)?;
-        in_stretches(tensor.bytes_mut(), |start, to| to.copy_from_slice(&bytes[start..][..to.len()]));
+        cancel::copy(tensor.bytes_mut(), bytes);
         Ok(tensor)
     }
 

@@ -4,7 +4,7 @@ use super::checks::check_same_type;
 use super::isa::vectorized;
 use super::walk::{Around, splice};
 use super::{Number, accumulate, cast, check_ids};
-use crate::cancel::{check_now_and_then, in_stretches};
+use crate::cancel::{self, Counter, check_now_and_then, in_stretches};
 use crate::{DType, Result, Tensor, TensorError, ensure};
 
 /// Ids that are known to lie on an axis.
@@ -66,13 +66,16 @@ pub fn gather(x: &Tensor, ids: &Tensor, axis: usize) -> Result<Tensor> {
     }
     for_type!(any, x.dtype(), |T| {
         let taken = output.values_mut::<T>().chunks_exact_mut(ids.len() * around.inner);
+        let mut covered = Counter::default();
         for (taken, block) in taken.zip(x.values::<T>().chunks_exact(around.block())) {
             if around.inner == 1 {
+                covered.add(taken.len());
                 taken.iter_mut().zip(positions.iter()).for_each(|(out, position)| *out = block[position]);
                 continue;
             }
             for (position, row) in positions.iter().zip(taken.chunks_exact_mut(around.inner)) {
-                row.copy_from_slice(&block[position * around.inner..][..around.inner]);
+                covered.add(row.len());
+                cancel::copy(row, &block[position * around.inner..][..around.inner]);
             }
         }
         Ok(output)
@@ -110,8 +113,10 @@ fn write_rows(
     x.make_exclusive()?;
     for_type!(any, x.dtype(), |T| {
         let mut rows = values.values::<T>().chunks_exact(around.inner);
+        let mut covered = Counter::default();
         for block in x.values_mut::<T>().chunks_exact_mut(around.block()) {
             for (position, row) in positions.iter().zip(&mut rows) {
+                covered.add(row.len());
                 let target = &mut block[position * around.inner..][..around.inner];
                 match target {
                     [sum] if add => *sum = sum.plus(row[0]).canonical(),
@@ -186,8 +191,12 @@ pub fn repeat(x: &Tensor, counts: &Tensor) -> Result<Tensor> {
             return Ok(output);
         }
         let mut rows = output.values_mut::<T>().chunks_exact_mut(around.inner.max(1));
+        let mut covered = Counter::default();
         for (row, &count) in x.values::<T>().chunks_exact(around.inner.max(1)).zip(counts) {
-            rows.by_ref().take(count as usize).for_each(|copy| copy_row(copy, row));
+            for copy in rows.by_ref().take(count as usize) {
+                covered.add(row.len());
+                copy_row(copy, row);
+            }
         }
         Ok(output)
     })
@@ -196,10 +205,14 @@ pub fn repeat(x: &Tensor, counts: &Tensor) -> Result<Tensor> {
 /// Short counts cannot be predicted, so each element is written a fixed number of times, and the next overwrites the excess.
 fn repeat_elements<T: Copy>(mut output: &mut [T], x: &[T], counts: &[i64]) {
     const SHORT: usize = 8;
+    let mut covered = Counter::default();
     for (&x, &count) in x.iter().zip(counts) {
         match output.first_chunk_mut::<SHORT>() {
             Some(copies) if count as usize <= SHORT => *copies = [x; SHORT],
-            _ => output[..count as usize].fill(x),
+            _ => {
+                covered.add(count as usize);
+                in_stretches(&mut output[..count as usize], |_, stretch| stretch.fill(x))
+            }
         }
         output = &mut output[count as usize..];
     }

@@ -4,6 +4,7 @@ use super::checks::check_same_type;
 use super::matmul::transpose_matrices;
 use super::walk::{Around, Walk, check_stretches, splice, strides};
 use super::{check_axis, check_permutation};
+use crate::cancel::{self, Counter, in_stretches};
 use crate::{Element, Result, Shape, Tensor, TensorError, ensure, mismatch};
 
 /// A matrix with a side shorter than this would leave most of each vector empty.
@@ -22,9 +23,12 @@ fn restride(x: &Tensor, shape: &[usize], strides: Shape) -> Result<Tensor> {
 fn copy_runs<T: Element>(walk: &Walk<1>, output: &mut [T], values: &[T]) {
     let [step] = walk.steps();
     walk.for_each(output, 1, |run, [start]| match step {
-        0 => run.fill(values[start]),
-        1 => run.copy_from_slice(&values[start..start + run.len()]),
-        _ => run.iter_mut().zip(values[start..].iter().step_by(step)).for_each(|(out, &value)| *out = value),
+        0 => in_stretches(run, |_, stretch| stretch.fill(values[start])),
+        1 => cancel::copy(run, &values[start..start + run.len()]),
+        _ => in_stretches(run, |first, stretch| {
+            let taken = values[start + first * step..].iter().step_by(step);
+            stretch.iter_mut().zip(taken).for_each(|(out, &value)| *out = value)
+        }),
     });
 }
 
@@ -96,8 +100,10 @@ impl Stride {
     fn for_each_run(self, Runs { blocks, row_bytes }: Runs, mut copy: impl FnMut(usize, usize, usize)) {
         let (runs, bytes) =
             if self.step == 1 { (1, self.count * row_bytes) } else { (self.count, row_bytes) };
+        let mut covered = Counter::default();
         for block in 0..blocks {
             for run in 0..runs {
+                covered.add(bytes);
                 let position = (self.first as i64 + run as i64 * self.step) as usize;
                 copy((block * runs + run) * bytes, (block * self.length + position) * row_bytes, bytes);
             }
@@ -131,16 +137,21 @@ pub fn slice(x: &Tensor, axis: usize, stride: Stride) -> Result<Tensor> {
     if stride.step != 1 && layout.row_bytes == x.dtype().size() && layout.blocks > 0 {
         return for_type!(any, x.dtype(), |T| {
             let lines = output.values_mut::<T>().chunks_exact_mut(stride.count);
+            let mut covered = Counter::default();
             for (taken, line) in lines.zip(x.values::<T>().chunks_exact(stride.length)) {
                 let at = |index: usize| (stride.first as i64 + index as i64 * stride.step) as usize;
-                taken.iter_mut().enumerate().for_each(|(index, out)| *out = line[at(index)]);
+                covered.add(taken.len());
+                in_stretches(taken, |first, stretch| {
+                    stretch.iter_mut().enumerate().for_each(|(index, out)| *out = line[at(first + index)])
+                });
             }
             Ok(output)
         });
     }
     let part = output.bytes_mut();
-    stride
-        .for_each_run(layout, |to, from, bytes| part[to..][..bytes].copy_from_slice(&whole[from..][..bytes]));
+    stride.for_each_run(layout, |to, from, bytes| {
+        cancel::copy(&mut part[to..][..bytes], &whole[from..][..bytes])
+    });
     Ok(output)
 }
 
@@ -150,7 +161,7 @@ pub fn unslice(x: &Tensor, axis: usize, stride: Stride) -> Result<Tensor> {
     let mut output = Tensor::zeros(x.dtype(), &splice(x.shape(), axis, &[stride.length]))?;
     let (whole, part) = (output.bytes_mut(), x.bytes());
     stride.for_each_run(Runs::of(x, axis)?, |from, to, bytes| {
-        whole[to..][..bytes].copy_from_slice(&part[from..][..bytes])
+        cancel::copy(&mut whole[to..][..bytes], &part[from..][..bytes])
     });
     Ok(output)
 }
@@ -187,7 +198,7 @@ pub fn concat(parts: &[Tensor], axis: usize) -> Result<Tensor> {
     for part in parts {
         let (count, source) = (part.shape()[axis], part.bytes());
         let copy =
-            |from: usize, to: usize, bytes| whole[to..][..bytes].copy_from_slice(&source[from..][..bytes]);
+            |from: usize, to: usize, bytes| cancel::copy(&mut whole[to..][..bytes], &source[from..][..bytes]);
         Stride { first, step: 1, count, length }.for_each_run(Runs::of(part, axis)?, copy);
         first += count;
     }

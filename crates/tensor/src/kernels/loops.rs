@@ -6,7 +6,7 @@ use bytemuck::{cast, cast_slice, cast_slice_mut};
 use super::Number;
 use super::isa::vectorized;
 use super::walk::Walk;
-use crate::cancel::{check_now_and_then, in_stretches};
+use crate::cancel::{Counter, in_stretches};
 
 /// Fills an output from an input, or from itself if there is none.
 pub(super) type EachLoop = fn(&mut [u8], Option<&[u8]>);
@@ -187,16 +187,16 @@ impl Pairing {
             Some(bytes) if stays => Run::Same(&bytes[start * size..]),
             Some(bytes) => Run::Each(&bytes[start * size..]),
         };
-        let visit = |output: &mut [u8], [a_start, b_start]: [usize; 2]| {
-            kernel(output, run(a, a_start, self.stays[0]), run(b, b_start, self.stays[1]))
+        let visit = |output: &mut [u8], starts: [usize; 2]| {
+            in_stretches(output, |done, stretch| {
+                let start = |side: usize| {
+                    starts[side] + if self.stays[side] { 0 } else { done >> output_size.trailing_zeros() }
+                };
+                kernel(stretch, run(a, start(0), self.stays[0]), run(b, start(1), self.stays[1]))
+            })
         };
         match &self.walk {
-            None => in_stretches(output, |start, stretch| {
-                visit(
-                    stretch,
-                    self.stays.map(|stays| if stays { 0 } else { start >> output_size.trailing_zeros() }),
-                )
-            }),
+            None => visit(output, [0, 0]),
             Some(walk) => walk.for_each(output, output_size, visit),
         }
     }
@@ -214,8 +214,9 @@ impl Pairing {
         let tile = &mut cast_slice_mut::<_, u8>(&mut words)[..TILE_BYTES / row_bytes * row_bytes];
         let row = &operands[side].expect("the output is larger than the row")[..row_bytes];
         tile.chunks_exact_mut(row_bytes).for_each(|copy| copy.copy_from_slice(row));
+        let mut covered = Counter::default();
         for (index, output) in output.chunks_mut(tile.len() / size * output_size).enumerate() {
-            check_now_and_then(index as i64 * 256 + 255);
+            covered.add(output.len());
             let other =
                 operands[1 - side].map_or(Run::Output, |bytes| Run::Each(&bytes[index * tile.len()..]));
             if side == 0 {

@@ -3,6 +3,7 @@
 use super::Number;
 use super::isa::vectorized;
 use super::walk::{Around, splice};
+use crate::cancel::{Counter, check_now_and_then};
 use crate::{DType, Element, Result, Tensor, TensorError, ensure};
 
 /// A line is searched this many elements at a time, so that a second look finds them in the nearest cache.
@@ -45,13 +46,16 @@ fn find_best<T: Number>(x: &Tensor, axis: usize, key: impl Fn(T) -> u64 + Copy) 
     vectorized(
         #[inline(always)]
         || {
+            let mut covered = Counter::default();
             for (found, block) in results.zip(x.values::<T>().chunks_exact(around.block())) {
                 if let [found] = found {
+                    covered.add(block.len());
                     *found = best_in_line(block, key) as i64;
                     continue;
                 }
                 keys.fill(0);
                 for (row, position) in block.chunks_exact(around.inner).zip(0..) {
+                    covered.add(row.len());
                     for ((found, best), &x) in found.iter_mut().zip(&mut *keys).zip(row) {
                         *found = if key(x) > *best { position } else { *found };
                         *best = key(x).max(*best);
@@ -67,6 +71,7 @@ fn find_best<T: Number>(x: &Tensor, axis: usize, key: impl Fn(T) -> u64 + Copy) 
 fn best_in_line<T: Number>(line: &[T], key: impl Fn(T) -> u64) -> usize {
     let (mut best, mut start) = (0, 0);
     for (index, block) in line.chunks(SEARCH_BLOCK).enumerate() {
+        check_now_and_then(index as i64);
         let greatest = match size_of::<T>() {
             8 => block.iter().fold(0, |most, &x| most.max(key(x))),
             _ => block.iter().fold(0, |most: u32, &x| most.max(key(x) as u32)).into(),
@@ -123,7 +128,7 @@ fn sort_narrow<'a>(
         records.sort_unstable();
     } else {
         records.sort_unstable_by(|a, b| {
-            crate::cancel::check_now_and_then(*a as i64);
+            check_now_and_then(*a as i64);
             a.cmp(b)
         });
     }
@@ -142,7 +147,7 @@ fn sort_wide<'a>(
         records.sort_unstable_by_key(rank);
     } else {
         records.sort_unstable_by(|a, b| {
-            crate::cancel::check_now_and_then(a[0] as i64);
+            check_now_and_then(a[0] as i64);
             rank(a).cmp(&rank(b))
         });
     }
@@ -179,6 +184,7 @@ fn least_keys(keys: impl Iterator<Item = u64>, kept: &mut [[u64; 2]]) -> &[[u64;
     let rank = |&[position, key]: &[u64; 2]| u128::from(key) << 64 | u128::from(position);
     let (k, mut count, mut to_beat) = (kept.len() / 2, 0, None);
     for (key, position) in keys.zip(0..) {
+        check_now_and_then(position as i64);
         if to_beat.is_none_or(|last| key < last) {
             kept[count] = [position, key];
             count += 1;
@@ -200,6 +206,7 @@ pub fn unique(x: &Tensor) -> Result<(Tensor, Tensor)> {
         let (values, distinct, inverse) = (x.values::<T>(), distinct.values_mut::<T>(), inverse.values_mut());
         let mut count = 0;
         for &position in order.values::<i64>() {
+            check_now_and_then(position);
             let value = values[position as usize].canonical();
             if count == 0 || distinct[count - 1].sort_key() != value.sort_key() {
                 distinct[count] = value;

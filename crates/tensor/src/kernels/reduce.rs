@@ -9,7 +9,7 @@ use super::loops::each;
 use super::number::Float;
 use super::walk::{Around, check_stretches};
 use super::{AxisSet, Number, Pairwise, accumulate, check_condition, check_float};
-use crate::cancel::{self, STRETCH, check_now_and_then};
+use crate::cancel::{self, Counter, STRETCH, check_now_and_then};
 use crate::{DType, Result, Shape, Tensor, TensorError, ensure};
 
 const LANES: usize = 16;
@@ -242,7 +242,9 @@ fn run_along<'a, T: Number>(mut line: impl Iterator<Item = &'a mut T>) {
 }
 
 fn run_sums<'a, T: Number>(rows: impl Iterator<Item = &'a mut [T]>) {
+    let mut covered = Counter::default();
     rows.reduce(|previous, row| {
+        covered.add(row.len());
         accumulate(row, previous);
         row
     });

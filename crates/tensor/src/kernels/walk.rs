@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 
 use super::check_axis;
-use crate::cancel::{self, STRETCH};
+use crate::cancel::Counter;
 use crate::tensor::to_shape;
 use crate::{Result, Shape, ensure};
 
@@ -29,7 +29,11 @@ impl Around {
     /// Where each line along the axis starts. Its elements are `inner` apart.
     pub fn lines(self) -> impl Iterator<Item = usize> {
         let count = if self.length == 0 { 0 } else { self.outer * self.inner };
-        (0..count).map(move |line| line / self.inner * self.block() + line % self.inner)
+        let mut covered = Counter::default();
+        (0..count).map(move |line| {
+            covered.add(self.length);
+            line / self.inner * self.block() + line % self.inner
+        })
     }
 }
 
@@ -117,13 +121,9 @@ impl<const N: usize> Walk<N> {
         }
         let outer = &self.axes[1..];
         let (mut positions, mut starts) = (Shape::from_elem(0, outer.len()), [0; N]);
-        let mut unchecked = 0;
+        let mut covered = Counter::default();
         for run in output.chunks_exact_mut(self.axes[0].length * width) {
-            unchecked += run.len();
-            if unchecked > STRETCH {
-                unchecked = 0;
-                cancel::check();
-            }
+            covered.add(run.len());
             visit(run, starts);
             for (position, axis) in positions.iter_mut().zip(outer) {
                 *position += 1;
