@@ -29,6 +29,31 @@ pub struct Plan {
 }
 
 impl Plan {
+    /// Stands for a plan whose programs only its machines have. It can say where steps run, but not what they cost.
+    pub fn from_outlines(
+        machines: BTreeMap<MachineId, MachinePlan>,
+        standbys: Vec<Standbys>,
+        precedent: Arc<crate::Precedent>,
+        operations: u64,
+        most_in_flight: u32,
+    ) -> Self {
+        let (&root, _) = machines.iter().find(|(_, part)| part.parent.is_none()).expect("a plan has a root");
+        let description =
+            format!("{operations} operations as placed by the last leader, on {} machines.", machines.len());
+        let (forecast, model) = (precedent.forecast(), Model::without_jobs(most_in_flight).into());
+        Self {
+            root,
+            machines,
+            standbys,
+            operations,
+            forecast,
+            model,
+            precedent,
+            description,
+            traffic: Arc::default(),
+        }
+    }
+
     /// Every mention of a shard in its programs.
     pub fn shards_mut(&mut self) -> impl Iterator<Item = &mut ShardRef> {
         let programs =

@@ -59,3 +59,16 @@ pub struct MachinePlan {
     /// The program of each task that has one, by its index.
     pub tasks: BTreeMap<u16, Program>,
 }
+
+impl MachinePlan {
+    /// All of it but the instructions.
+    pub fn outline(&self) -> Self {
+        Self {
+            parent: self.parent,
+            children: self.children.clone(),
+            peers: self.peers.clone(),
+            tasks: self.tasks.keys().map(|&index| (index, Program::default())).collect(),
+            ..Self::default()
+        }
+    }
+}

@@ -2,8 +2,8 @@
 //!
 //! An agent keeps one connection, to the leader. Messages on it arrive in order, and the agent passes them to
 //! each task in order. The exception is that others may overtake a message that has a lane, such as [`Command::lane`] gives it,
-//! so that nobody waits behind another workspace's bulk data. When the connection breaks, anything may have been lost: the agent drops its plans, chores and
-//! running steps, but never a shard, and the leader starts new epochs.
+//! so that nobody waits behind another workspace's bulk data. When the connection breaks, anything may have been lost: the agent uninstalls its plans and drops its chores
+//! and running steps, but never a shard, and the leader starts new epochs.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -48,6 +48,8 @@ pub enum Command {
     Install(Box<Install>),
     /// Forgets a plan that no step in flight uses.
     Uninstall(WorkspaceId, PlanId),
+    /// Forgets a workspace's parts in [`Report::KeptPlans`].
+    ForgetKeptPlans(WorkspaceId),
     /// Starts a step at its plan's root, once all the plan's machines have it and have entered the epoch.
     Launch(Launch, Vec<Tensor>),
     /// Moves the watermark of the given epoch when no launch is there to carry it.
@@ -93,6 +95,7 @@ impl Command {
             | Self::Advance(workspace, ..)
             | Self::Witness(workspace, _)
             | Self::Buried(workspace)
+            | Self::ForgetKeptPlans(workspace)
             | Self::Chore(ChoreOrder { workspace, .. })
             | Self::SendTrace(workspace, _) => workspace,
             _ => return None,
@@ -170,6 +173,8 @@ pub enum Report {
     /// the last ticket that it has heard to be committed, and the change counts that it has witnessed. A log that has
     /// less has been rewound.
     Progress(Vec<StepKey>, Vec<(WorkspaceId, ChangeCount)>),
+    /// Follows [`Report::Progress`], if the machine has kept parts of large plans from earlier connections.
+    KeptPlans(Vec<KeptPlan>),
     /// The agent will remember this change count.
     Witnessed(WorkspaceId, ChangeCount),
     /// Answers a [`Command::Welcome`] whose term is older than one that the agent has seen, and then it hangs
@@ -408,8 +413,38 @@ pub struct Install {
     pub variables: Vec<VariableId>,
     /// The programs.
     pub plan: InstalledPart,
-    /// The address of each of the plan's peers, unless the machine has it from the plan that this one is patched from.
+    /// The address of each of the plan's peers.
     pub addresses: Vec<(MachineId, String)>,
+    /// A part with a stamp is kept when the connection ends.
+    pub stamp: Option<PlanStamp>,
+}
+
+/// Names one installation of a large plan, to the leaders that come after its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PlanStamp {
+    /// A hash of the step, and of where its variables' shards and standbys are.
+    pub inputs: u128,
+    /// Different for every installation, in any term.
+    pub installation: u64,
+    /// How many machines have a part.
+    pub machines: u32,
+    /// Operations as placed.
+    pub operations: u64,
+    /// How many of its steps there is memory for.
+    pub most_in_flight: u32,
+}
+
+/// A machine's part of a plan that is no longer installed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KeptPlan {
+    /// The workspace that it was for.
+    pub workspace: WorkspaceId,
+    /// The installation.
+    pub stamp: PlanStamp,
+    /// The id that the machine had then.
+    pub machine: MachineId,
+    /// See [`MachinePlan::outline`].
+    pub outline: MachinePlan,
 }
 
 /// Where a machine gets its part of a plan.
@@ -419,6 +454,8 @@ pub enum InstalledPart {
     Whole(MachinePlan),
     /// It is the machine's part of a plan that is still installed, readdressed for each of these takeovers in turn.
     Patched(PlanId, Vec<Takeover>),
+    /// It is one of the machine's [`Report::KeptPlans`].
+    Kept(PlanStamp),
 }
 
 /// A chore, and the shard that it concerns.

@@ -51,6 +51,8 @@ pub enum Probe {
     PlannedAroundAbsentShard,
     /// A plan was made from the decisions behind the last one.
     PlanWasRepaired,
+    /// A new leader went on with a plan that its machines had kept.
+    PlanWasInherited,
     /// A lost machine's part of a plan went to a machine that had none.
     IdleMachineTookOver,
     /// It went to a machine that already had a part.

@@ -202,6 +202,7 @@ fn no_step_is_lost_with_a_whole_zone() {
         Probe::CopyReinstated,
         Probe::PlanWasRepaired,
         Probe::IdleMachineTookOver,
+        Probe::PlanWasInherited,
         Probe::HeartbeatRelayed,
         Probe::SuspectWasLeft,
         Probe::SuspicionWasWrong,

@@ -11,6 +11,7 @@ use stepwise_protocol::control::{Health, Host};
 use stepwise_protocol::{Incarnation, Slack};
 
 use crate::cluster::absences::Absences;
+use crate::cluster::kept_plans::KeptPlans;
 use crate::cluster::relays::Relays;
 use crate::context::Context;
 use crate::io::ConnectionId;
@@ -46,6 +47,7 @@ pub(crate) struct Members {
     pub wave: Option<(Duration, Duration)>,
     pub absences: Absences,
     pub relays: Relays,
+    pub kept_plans: KeptPlans,
 }
 
 #[derive(Debug, Default)]

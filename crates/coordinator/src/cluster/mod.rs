@@ -1,7 +1,8 @@
 //! What the leader knows of the machines, whichever workspace uses them.
 //!
 //! `members` says which machines and tasks are up, `absences` how long the others have been away, and `zones` which may
-//! fail together. `relays` gathers their heartbeats. `hosts` says which may take a shard, and `roster` which shards each has. `faults` names what can go
+//! fail together. `relays` gathers their heartbeats, and `kept_plans` lists what they have from the last leader.
+//! `hosts` says which may take a shard, and `roster` which shards each has. `faults` names what can go
 //! wrong, and `delays` keeps what has slowed steps down. `gauges` and `demand` tell the planner how fast and how busy the
 //! cluster is.
 
@@ -11,6 +12,7 @@ pub mod demand;
 pub mod faults;
 pub mod gauges;
 pub mod hosts;
+pub mod kept_plans;
 pub mod members;
 pub mod relays;
 pub mod roster;

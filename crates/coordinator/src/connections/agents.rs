@@ -47,6 +47,7 @@ impl Coordinator {
             Report::Superseded => self.durability.note_later_term(&mut self.cx),
             Report::Heartbeat(health) => self.heartbeat(machine, health),
             Report::Relayed(heartbeats) => self.relayed(machine, heartbeats),
+            Report::KeptPlans(kept) => self.cx.members.kept_plans.note(machine, kept),
             Report::SentAt(stamp) => self.cx.delays.time_report(machine, stamp, self.last_input, self.cx.now),
             Report::Alive => {
                 if self.cx.note_ping_answered(machine) {
@@ -123,6 +124,7 @@ impl Coordinator {
         self.set_presence(id, Presence::Away);
         self.cx.health.note_lost(id, self.cx.now);
         self.cx.leave_relays(id);
+        self.cx.members.kept_plans.forget(id);
         self.cx.join_wave();
         self.tell_all(Fault::MachineLost(id));
     }
@@ -138,6 +140,7 @@ impl Coordinator {
         let silent: Vec<_> = self.cx.members.by_connection.values().copied().filter(is_silent).collect();
         silent.into_iter().for_each(|id| self.lose(id));
         self.cx.watch_wave();
+        self.cx.expire_kept_plans();
         self.cx.members.cuts.retain(|_, reported| now - *reported < CUT_MEMORY);
         if !self.cx.members.assembled && self.has_waited_for_assembly() {
             Vec::from_iter(self.awaited()).into_iter().for_each(|id| self.set_presence(id, Presence::Away));

@@ -105,7 +105,7 @@ impl Compiled {
 
 /// The hash and the size of the serialized form, which unlike `std::hash::Hash` is the same in every build. Large constants
 /// are hashed where they lie, since this runs on the leader's thread.
-fn hash(value: &impl Serialize) -> (u128, u64) {
+pub(super) fn hash(value: &impl Serialize) -> (u128, u64) {
     let mut sink = HashingSink { hasher: XxHash3_128::new(), bytes: 0 };
     let mut buffered = postcard::to_io(value, BufWriter::new(&mut sink)).expect("a graph always serializes");
     buffered.flush().expect("hashing cannot fail");

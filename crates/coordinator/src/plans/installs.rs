@@ -44,7 +44,7 @@ pub(super) struct PlanEntry {
     pub refusal: Option<Refusal>,
     pub tuning: Tuning,
     pub(super) installation: Option<Installation>,
-    /// The installation that a fault has just spoilt, from which the next can be patched.
+    /// What the machines already have, from which they can make their parts of its next installation.
     pub(super) base: Option<Base>,
     pub(super) blocker: Option<Blocker>,
     pub(super) wanted_at: Duration,
@@ -61,8 +61,11 @@ pub(super) struct Layout {
     pub homes: Vec<Homes>,
     /// How far the cluster had grown.
     pub growth: u64,
-    /// Whether a patch has given some machine the work of two.
-    pub is_unbalanced: bool,
+    /// Whether it is only to run until the planner has made a better one: an outline, or a plan in which a patch has given some
+    /// machine the work of two.
+    pub is_provisional: bool,
+    /// Whether its programs are only on its machines, which have kept them from the last leader.
+    pub is_outline: bool,
 }
 
 #[derive(Debug)]
@@ -185,17 +188,15 @@ impl PlanEntry {
             machines: layout.plan.machines.keys().copied().collect(),
             tasks: layout.tasks().collect(),
         };
-        let base = self.base.take();
-        let can_patch = |machine: &MachineId| base.as_ref().is_some_and(|base| base.serves(cx, *machine));
-        let patching: BTreeSet<_> = route.machines().filter(can_patch).collect();
+        let (stamp, base) = (self.stamp(cx, workspace), self.base.take());
         for (&machine, part) in &layout.plan.machines {
-            let base = base.as_ref().filter(|_| patching.contains(&machine));
-            let plan = base.map_or_else(|| InstalledPart::Whole(part.clone()), Base::patched_part);
-            let unknown = part.peers.iter().filter(|peer| base.is_none() || !patching.contains(peer));
+            let plan = base.as_ref().and_then(|base| base.part_for(cx, machine)).unwrap_or_else(|| {
+                assert!(!layout.is_outline, "an outline has no programs to send");
+                InstalledPart::Whole(part.clone())
+            });
             let address = |&peer: &MachineId| (peer, cx.members.machines[peer.index()].address.clone());
-            let addresses = unknown.map(address).collect();
-            let install =
-                Install { workspace, id: route.plan, variables: route.variables.clone(), plan, addresses };
+            let (variables, addresses) = (route.variables.clone(), part.peers.iter().map(address).collect());
+            let install = Install { workspace, id: route.plan, variables, plan, addresses, stamp };
             cx.command(machine, Command::Install(Box::new(install)));
         }
         route.tasks.iter().for_each(|&task| *cx.plans_on.entry(task).or_default() += 1);
@@ -278,7 +279,7 @@ impl Plans {
             };
             if let Some(installation) = entry.installation.take_if(|_| is_spoilt) {
                 self.retired.push(installation.route.clone());
-                entry.base = Some(Base::new(installation, cx.now));
+                entry.base = Some(Base::spoilt(installation, cx.now));
             }
         }
     }

@@ -2,7 +2,8 @@
 //!
 //! `compiles` answers the client, and keeps its step as `compiled`. `planning` has it planned and creates its variables,
 //! once their `first_values` are in the store. `installs` hands the plan to the machines, which gives it a `route`,
-//! and `readiness` says when it can be launched. `patching` hands a lost machine's part of it to another. `pace` measures it
+//! and `readiness` says when it can be launched. `patching` hands a lost machine's part of it to another, and
+//! `inheritance` goes on with the last leader's. `pace` measures it
 //! as it runs, and `tuning` replaces it if it was wrong. `variants` gives a sparse step a plan for just the shards that it
 //! touches.
 
@@ -10,6 +11,7 @@ mod compiled;
 mod compiles;
 mod feeds;
 mod first_values;
+mod inheritance;
 mod installs;
 mod pace;
 mod patching;

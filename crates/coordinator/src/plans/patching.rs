@@ -7,9 +7,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use stepwise_planner::Patch;
-use stepwise_program::{MachineId, Takeover};
+use stepwise_program::{MachineId, Takeover, TaskId};
 use stepwise_protocol::WorkspaceId;
-use stepwise_protocol::control::InstalledPart;
+use stepwise_protocol::control::{InstalledPart, PlanStamp};
 use stepwise_protocol::coverage::Probe;
 
 use super::installs::{Installation, PlanEntry};
@@ -19,34 +19,55 @@ use crate::planner::plan_limits::PlanLimits;
 /// How long a spoilt plan is kept installed. If no step wants its successor by then, there is no hurry.
 const BASE_KEPT_FOR: Duration = Duration::from_secs(4);
 
-/// A spoilt installation, which the machines still have.
+/// Parts of a plan that the machines still have.
 #[derive(Debug)]
 pub struct Base {
-    installation: Installation,
-    spoilt_at: Duration,
-    /// How the step's plan has been patched since.
-    takeovers: Vec<Takeover>,
+    source: Source,
+    since: Duration,
+}
+
+#[derive(Debug)]
+enum Source {
+    /// An installation that a fault has spoilt, and how the step's plan has been patched since.
+    Spoilt(Installation, Vec<Takeover>),
+    /// One of an earlier leader's, which every machine of the step's plan has kept.
+    Kept(PlanStamp),
 }
 
 impl Base {
-    pub(super) fn new(installation: Installation, now: Duration) -> Self {
-        Self { installation, spoilt_at: now, takeovers: Vec::new() }
+    pub(super) fn spoilt(installation: Installation, now: Duration) -> Self {
+        Self { source: Source::Spoilt(installation, Vec::new()), since: now }
+    }
+
+    pub(super) fn kept(stamp: PlanStamp, now: Duration) -> Self {
+        Self { source: Source::Kept(stamp), since: now }
     }
 
     pub(super) fn has_expired(&self, now: Duration) -> bool {
-        now - self.spoilt_at >= BASE_KEPT_FOR
+        now - self.since >= BASE_KEPT_FOR
     }
 
-    /// Whether a machine can make its next part from the one that it has.
-    pub(super) fn serves(&self, cx: &Context, machine: MachineId) -> bool {
-        let Installation { route, connections, .. } = &self.installation;
-        let sent_on = route.machines.binary_search(&machine).ok().and_then(|at| connections[at]);
-        sent_on.is_some_and(|connection| cx.members.connection(machine) == Some(connection))
-            && self.takeovers.iter().all(|takeover| takeover.heir != machine)
+    /// How a machine can make its next part from the one that it has, if it can.
+    pub(super) fn part_for(&self, cx: &Context, machine: MachineId) -> Option<InstalledPart> {
+        match &self.source {
+            Source::Kept(stamp) => Some(InstalledPart::Kept(*stamp)),
+            Source::Spoilt(Installation { route, connections, .. }, takeovers) => {
+                let sent_on = connections[route.machines.binary_search(&machine).ok()?]?;
+                let is_heir = takeovers.iter().any(|takeover| takeover.heir == machine);
+                (cx.members.connection(machine) == Some(sent_on) && !is_heir)
+                    .then(|| InstalledPart::Patched(route.plan, takeovers.clone()))
+            }
+        }
     }
 
-    pub(super) fn patched_part(&self) -> InstalledPart {
-        InstalledPart::Patched(self.installation.route.plan, self.takeovers.clone())
+    fn uses(&self, task: TaskId) -> bool {
+        matches!(&self.source, Source::Spoilt(installation, _) if installation.route.uses(task))
+    }
+
+    fn note_takeovers(&mut self, more: &[Takeover]) {
+        if let Source::Spoilt(_, takeovers) = &mut self.source {
+            takeovers.extend(more);
+        }
     }
 }
 
@@ -60,8 +81,8 @@ impl PlanEntry {
         if lost.is_empty() || layout.homes.iter().flatten().any(|home| lost.contains(&home.machine)) {
             return false;
         }
-        let own = self.base.as_ref().map(|base| &base.installation.route);
-        let mut cluster = cx.loaded(cx.cluster(), |task| own.is_some_and(|route| route.uses(task)));
+        let mut cluster =
+            cx.loaded(cx.cluster(), |task| self.base.as_ref().is_some_and(|base| base.uses(task)));
         cluster.cuts.extend(cx.health.flapping_links());
         let planned = (&*self.compiled.step, &layout.plan, &layout.homes[..]);
         let Some(patch) = Patch::find(planned, &lost, (&cluster, &cx.whole_cluster()), &cx.costs()) else {
@@ -69,7 +90,7 @@ impl PlanEntry {
         };
         let is_unbalanced = patch.is_unbalanced();
         let takeovers = patch.apply(&mut layout.plan);
-        layout.is_unbalanced |= is_unbalanced;
+        layout.is_provisional |= is_unbalanced;
         let limits = PlanLimits::new(|limit| cx.limit_in(workspace, limit));
         for &Takeover { lost, heir, .. } in &takeovers {
             if limits.check(&layout.plan.machines[&heir]).is_err() {
@@ -83,7 +104,7 @@ impl PlanEntry {
             if is_unbalanced { Probe::BusyMachineTookOver } else { Probe::IdleMachineTookOver }.hit();
         }
         self.tuning.trial = None;
-        self.base.iter_mut().for_each(|base| base.takeovers.extend(&takeovers));
+        self.base.iter_mut().for_each(|base| base.note_takeovers(&takeovers));
         layout.is_usable(cx)
     }
 }

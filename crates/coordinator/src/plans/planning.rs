@@ -12,11 +12,12 @@ use stepwise_planner::{Forecast, Plan, Task};
 use stepwise_program::{Homes, Standbys, TaskId};
 use stepwise_protocol::client::{Error, SessionId};
 use stepwise_protocol::coverage::Probe;
-use stepwise_protocol::{PlanId, ShardId, VariableId, WorkspaceId};
+use stepwise_protocol::{PlanId, ShardId, WorkspaceId};
 
 use super::Plans;
 use super::compiled::Compiled;
 use super::compiles::SessionSteps;
+use super::inheritance::Binding;
 use super::installs::{Layout, PlanEntry};
 use crate::cluster::demand::break_ties;
 use crate::cluster::hosts::{SETTLING, await_parameter_tasks};
@@ -39,7 +40,7 @@ const INHERITED_FOR: Duration = Duration::from_secs(15);
 const MOST_LOST_RACES: u32 = 5;
 
 /// Each of a step's variables that exists.
-type Bindings = Vec<Option<(VariableId, Homes, Standbys, Sharding)>>;
+type Bindings = Vec<Option<Binding>>;
 
 /// What the planner is working on.
 #[derive(Debug)]
@@ -75,8 +76,8 @@ impl Planning {
 enum Purpose {
     /// It has no plan that works, or only one that a straggler holds up badly.
     Needed,
-    /// A patch has given some machine the work of two, which a repair shares out.
-    Unbalanced,
+    /// Its plan was only meant to run until a repair was ready.
+    Provisional,
     /// There are tasks that its plan did not know of.
     Grown,
     /// There may be a faster plan, which is taken only if it promises enough.
@@ -108,7 +109,13 @@ impl Plans {
         fingerprint: Fingerprint,
     ) -> Result<(), Wait> {
         let entry = self.entry(fingerprint);
-        if entry.route().is_some() || entry.layout.as_ref().is_some_and(|layout| layout.is_usable(cx)) {
+        if entry.route().is_some() {
+            return Ok(());
+        }
+        if entry.layout.take_if(|layout| layout.is_outline).is_some() {
+            entry.base = None;
+        }
+        if entry.layout.as_ref().is_some_and(|layout| layout.is_usable(cx)) || self.inherit(cx, fingerprint) {
             return Ok(());
         }
         let id = self.id;
@@ -119,6 +126,24 @@ impl Plans {
         }
         self.plan(cx, shards, budget, fingerprint, Purpose::Needed)?;
         Err(Wait::Busy)
+    }
+
+    /// Gives a step that has no plan the one that its machines have kept, if they have.
+    fn inherit(&mut self, cx: &mut Context, fingerprint: Fingerprint) -> bool {
+        let (id, entry) = (self.id, &self.entries[&fingerprint]);
+        if entry.layout.is_some() || cx.members.kept_plans.is_empty() {
+            return false;
+        }
+        let bindings =
+            self.bind(cx, &entry.compiled).ok().and_then(|bindings| bindings.into_iter().collect());
+        let has_inherited =
+            bindings.is_some_and(|bindings| self.entry(fingerprint).inherit(cx, id, bindings));
+        if let Some(planning) =
+            self.planning.as_mut().filter(|planning| has_inherited && planning.is_of(fingerprint))
+        {
+            planning.is_needed = false;
+        }
+        has_inherited
     }
 
     /// Plans a step again once the cluster or its feeds have grown, or more is known of it. Its old plan runs meanwhile.
@@ -138,8 +163,8 @@ impl Plans {
         }
         let (is_free, is_rested) = (self.planning.is_none(), self.effort.is_rested(cx.now));
         let entry = self.entry(fingerprint);
-        if is_free && entry.layout.as_ref().is_some_and(|layout| layout.is_unbalanced) {
-            let _ = self.plan(cx, shards, budget, fingerprint, Purpose::Unbalanced);
+        if is_free && entry.layout.as_ref().is_some_and(|layout| layout.is_provisional) {
+            let _ = self.plan(cx, shards, budget, fingerprint, Purpose::Provisional);
             return;
         }
         let Some(layout) = entry.layout.as_ref().filter(|_| is_free && cx.quiet() >= SETTLING) else {
@@ -213,7 +238,16 @@ impl Plans {
             }
         }
         cx.demand.reserve(job, plan.forecast.utilization.clone(), cx.now);
-        let layout = Layout { plan, variables, shardings, homes, growth, is_unbalanced: false, job };
+        let layout = Layout {
+            plan,
+            variables,
+            shardings,
+            homes,
+            growth,
+            is_provisional: false,
+            is_outline: false,
+            job,
+        };
         let held_up = self.entry(compiled.fingerprint).route().map(|route| route.plan).filter(|_| is_needed);
         self.adopt(cx, compiled.fingerprint, layout, incumbent.is_some());
         let held_up = held_up.filter(|_| self.entry(compiled.fingerprint).route().is_none());
@@ -341,7 +375,7 @@ impl Plans {
         let contention = costs.contention.clone();
         let inherited = || Some((cx.state(id).precedents.get(fingerprint.0)?, cx.members.growth));
         let precedent = entry.precedent.clone().or_else(|| inherited().filter(|_| cx.now < INHERITED_FOR));
-        let precedent = precedent.filter(|_| is_needed || purpose == Purpose::Unbalanced);
+        let precedent = precedent.filter(|_| is_needed || purpose == Purpose::Provisional);
         let is_inherited = precedent.is_some() && entry.precedent.is_none();
         // A repair uses no task that the last search did not know of, unless it has to.
         let searched_growth = precedent.as_ref().map_or(cx.members.growth, |&(_, growth)| growth);
@@ -463,7 +497,7 @@ impl PlanEntry {
     fn refuse(&mut self, refusal: Refusal) {
         if let Some(layout) = &mut self.layout {
             layout.growth = refusal.growth;
-            layout.is_unbalanced = false;
+            layout.is_provisional = false;
             self.tuning.end_search(&layout.plan.forecast);
         }
         self.refusal = Some(refusal);

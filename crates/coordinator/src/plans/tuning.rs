@@ -200,7 +200,8 @@ impl Plans {
         tuning.in_flight = (in_flight < most_in_flight).then_some(in_flight);
         // Unless the cluster is so large that reviews are dear, a plan's first ones do not wait for its search's rest.
         let is_new = tuning.pace.reviews < REVIEWS_BEFORE_SEARCH && cx.slack().factor() == 1;
-        let can_review = is_free && (is_rested || is_new);
+        let has_model = entry.layout.as_ref().is_some_and(|layout| !layout.is_outline);
+        let can_review = is_free && has_model && (is_rested || is_new);
         if tuning.pace.windows >= TRIAL_WINDOWS
             && let Some((old, old_seconds)) = tuning.trial.take()
             && tuning.pace.best_seconds.is_some_and(|seconds| seconds > TRIAL_MARGIN * old_seconds)

@@ -121,8 +121,14 @@ impl Shards {
             if machine != peer {
                 let plan = InstalledPart::Whole(MachinePlan { peers: vec![peer], ..MachinePlan::default() });
                 let addresses = vec![(peer, cx.members.machines[peer.index()].address.clone())];
-                let install =
-                    Install { workspace: self.id, id: link, variables: Vec::new(), plan, addresses };
+                let install = Install {
+                    workspace: self.id,
+                    id: link,
+                    variables: Vec::new(),
+                    plan,
+                    addresses,
+                    stamp: None,
+                };
                 cx.command(machine, Command::Install(Box::new(install)));
             }
         }

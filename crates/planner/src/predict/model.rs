@@ -51,7 +51,7 @@ pub(super) enum Kind {
 
 impl Model {
     pub(crate) fn new(net: &Net, messages: &[Message], urgency: &[f64], most_in_flight: u32) -> Self {
-        let model = Self { jobs: Vec::new(), places: Vec::new(), most_in_flight, has_owners: false };
+        let model = Self::without_jobs(most_in_flight);
         let (processes, needs, stores, owned) = Default::default();
         let mut builder =
             Builder { model, processes, makers: vec![0; net.wires.len()], needs, stores, owned };
@@ -62,6 +62,10 @@ impl Model {
         builder.add_work(net, urgency);
         builder.add_launches();
         builder.connect()
+    }
+
+    pub(crate) fn without_jobs(most_in_flight: u32) -> Self {
+        Self { jobs: Vec::new(), places: Vec::new(), most_in_flight, has_owners: false }
     }
 
     /// How many steps the tasks' memory has room for at once.

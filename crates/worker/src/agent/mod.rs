@@ -1,6 +1,7 @@
 //! An agent's logic: whom it obeys, and where each command and message goes. What it does for a step is in `steps`.
 
 mod deferred_sends;
+mod kept_plans;
 mod piggyback;
 mod probe;
 mod relay;
@@ -16,6 +17,7 @@ use stepwise_protocol::{ChangeCount, ClusterId, Incarnation, PlanId, StepKey, Te
 
 use self::deferred_sends::DeferredSends;
 pub use self::deferred_sends::Hold;
+use self::kept_plans::KeptPlans;
 use self::piggyback::Piggyback;
 use self::probe::Prober;
 pub(crate) use self::probe::Stamp;
@@ -56,6 +58,7 @@ pub struct Agent {
     change_counts: BTreeMap<ClusterId, BTreeMap<WorkspaceId, ChangeCount>>,
     tasks: Vec<TaskState>,
     parts: BTreeMap<PlanId, Part>,
+    kept_plans: KeptPlans,
     staging: BTreeMap<StepKey, Staging>,
     executor: Executor,
     prober: Prober,
@@ -76,6 +79,7 @@ impl Agent {
             change_counts: BTreeMap::new(),
             tasks,
             parts,
+            kept_plans: KeptPlans::default(),
             staging,
             executor,
             prober,
@@ -132,6 +136,7 @@ impl Agent {
     /// Whether it holds nothing of any plan or step.
     pub fn is_idle(&self) -> bool {
         self.parts.is_empty()
+            && self.kept_plans.is_empty()
             && self.staging.is_empty()
             && self.piggyback.is_empty()
             && self.executor.is_empty()
@@ -161,12 +166,14 @@ impl Agent {
                 // Ids and versions start again in another cluster, so nothing held here means anything. The
                 // change counts stay, since an old disk could bring their cluster back and take this incarnation for its witness.
                 self.executor.forget_epochs();
+                self.kept_plans = KeptPlans::default();
                 self.outputs.extend(self.task_indices().map(AgentOutput::Restart));
             }
             Some(_) => {
                 let change_counts = self.change_counts().clone().into_iter().collect();
                 let progress = Report::Progress(self.executor.progress(), change_counts);
                 self.outputs.push(AgentOutput::Leader(progress));
+                self.outputs.extend(self.kept_plans.report().map(AgentOutput::Leader));
             }
             None => {}
         }
@@ -183,7 +190,11 @@ impl Agent {
     /// The connection to the leader has ended.
     pub fn leader_lost(&mut self) {
         self.executor.reset();
-        self.parts.clear();
+        for Part { plan, stamp, .. } in std::mem::take(&mut self.parts).into_values() {
+            if let Some((workspace, stamp)) = stamp {
+                self.kept_plans.keep(workspace, stamp, self.id(), plan);
+            }
+        }
         self.relaying = Relaying::default();
         self.staging.clear();
         self.laybys = Default::default();
@@ -206,6 +217,7 @@ impl Agent {
     pub fn command(&mut self, command: Command) {
         match command {
             Command::Ping => self.outputs.push(AgentOutput::Leader(Report::Alive)),
+            Command::ForgetKeptPlans(workspace) => self.kept_plans.forget(workspace),
             Command::Relay(role) => self.relaying.assume(role),
             Command::PongMembers(members) => self
                 .outputs

@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 
 use stepwise_program::{MachineId, MachinePlan, Place, TaskId};
-use stepwise_protocol::control::{Install, InstalledPart, Report};
+use stepwise_protocol::control::{Install, InstalledPart, PlanStamp, Report};
 use stepwise_protocol::step::{Launch, Transfer};
-use stepwise_protocol::{PlanId, StepKey};
+use stepwise_protocol::{PlanId, StepKey, WorkspaceId};
 use stepwise_tensor::{Tensor, TensorError};
 
 use super::piggyback::FAR_AHEAD;
@@ -17,6 +17,8 @@ use crate::{PeerMessage, ToTask};
 pub(super) struct Part {
     /// The next plan may be patched from it.
     pub(super) plan: MachinePlan,
+    /// What it is to be kept under, if it is to outlast the connection.
+    pub(super) stamp: Option<(WorkspaceId, PlanStamp)>,
     /// Each task with a program, and whether a launch should wake it.
     tasks: Vec<(u16, bool)>,
 }
@@ -31,9 +33,10 @@ pub(super) struct Staging {
 }
 
 impl Agent {
-    pub(super) fn install(&mut self, Install { id, variables, plan, .. }: Install) {
+    pub(super) fn install(&mut self, Install { workspace, id, variables, plan, stamp, .. }: Install) {
         let plan = match plan {
             InstalledPart::Whole(plan) => plan,
+            InstalledPart::Kept(stamp) => self.kept_plans.get(workspace, stamp),
             InstalledPart::Patched(base, takeovers) => {
                 let mut plan = self.parts[&base].plan.clone();
                 takeovers.into_iter().for_each(|takeover| takeover.readdress(&mut plan));
@@ -47,7 +50,7 @@ impl Agent {
                 .push(AgentOutput::Task(task, ToTask::Install(id, program.clone(), variables.clone())));
         }
         self.executor.install(id, plan.agent.clone(), variables);
-        self.parts.insert(id, Part { plan, tasks });
+        self.parts.insert(id, Part { plan, stamp: stamp.map(|stamp| (workspace, stamp)), tasks });
         self.outputs.push(AgentOutput::Leader(Report::Installed(id)));
     }
 

@@ -106,6 +106,7 @@ impl World {
                     MachinePlan { peers: self.agents[machine].peers.clone(), ..MachinePlan::default() };
                 match install.plan {
                     InstalledPart::Whole(whole) => part = whole,
+                    InstalledPart::Kept(_) => unreachable!("these agents keep no plan"),
                     InstalledPart::Patched(_, takeovers) => {
                         takeovers.iter().for_each(|it| it.readdress(&mut part))
                     }
