@@ -27,6 +27,7 @@ mod plan;
 mod precedent;
 mod predict;
 mod request;
+mod threads;
 mod traffic;
 
 pub use cluster::{Cluster, Task};
@@ -105,6 +106,9 @@ fn finish(
 /// Owners are chosen only if they cut a step to this share, since they take more processor time than shards alone.
 const WORTH_OWNERS: f64 = 0.95;
 
+/// A step with this many operations and edges, over all its replicas, has each form of exchange drafted on a thread of its own.
+const LEAST_SIZE_FOR_THREADS: u64 = 20_000;
+
 /// One placement, worked out in full.
 struct Draft {
     placement: place::Placement,
@@ -152,11 +156,15 @@ impl Draft {
         if let Some(form) = wanted {
             return draft(form);
         }
-        let mut best = draft(ExchangeForm::Direct)?;
         // Owners add work to take bytes off the links, and machines that share one host's cores have no links.
         let has_links = request.costs.shared_cores.is_none();
+        let forms = if has_links { &possible[..] } else { &possible[..1] };
+        let is_large = request.step.expanded_size() >= LEAST_SIZE_FOR_THREADS;
+        let threads = if is_large { std::thread::available_parallelism().map_or(1, usize::from) } else { 1 };
+        let mut drafts = threads::map(forms, threads, |&form| draft(form)).into_iter();
+        let mut best = drafts.next().expect("the direct exchange is always possible")?;
         let mut to_beat = WORTH_OWNERS * best.forecast.seconds;
-        for other in possible[1..].iter().filter(|_| has_links).filter_map(|&form| draft(form).ok()) {
+        for other in drafts.flatten() {
             if other.forecast.seconds < to_beat {
                 to_beat = other.forecast.seconds;
                 best = other;

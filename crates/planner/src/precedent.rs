@@ -1,5 +1,7 @@
 //! What a search for a plan decided, so that the plan can be repaired after a fault without another search.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use stepwise_graph::NodeId;
 use stepwise_program::{ExchangeForm, Homes, TaskId};
@@ -28,9 +30,9 @@ pub(crate) struct Choices {
 
 impl Precedent {
     pub(crate) fn new(placement: &Placement, choices: Choices, forecast: &Forecast) -> Self {
-        let mut spreads: Vec<(NodeId, &std::rc::Rc<[TaskId]>)> = Vec::new();
+        let mut spreads: Vec<(NodeId, &Arc<[TaskId]>)> = Vec::new();
         for (id, spread) in (0..).map(NodeId).zip(&placement.spreads) {
-            let is_new = |spread: &&_| !spreads.iter().any(|(_, other)| std::rc::Rc::ptr_eq(spread, other));
+            let is_new = |spread: &&_| !spreads.iter().any(|(_, other)| Arc::ptr_eq(spread, other));
             spreads.extend(spread.as_ref().filter(is_new).map(|spread| (id, spread)));
         }
         Self {

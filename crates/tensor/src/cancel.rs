@@ -17,6 +17,11 @@ thread_local! {
 pub struct CancelToken(Arc<AtomicBool>);
 
 impl CancelToken {
+    /// The token that this thread's work runs under, for other threads that help with it.
+    pub fn current() -> Option<Self> {
+        CURRENT.with_borrow(Clone::clone)
+    }
+
     /// Makes the computation stop at its next [`check`].
     pub fn cancel(&self) {
         self.0.store(true, Ordering::Relaxed);

@@ -9,7 +9,7 @@ mod split;
 mod tasks;
 mod variables;
 
-use std::rc::Rc;
+use std::sync::Arc;
 
 use exchange::Exchanges;
 pub(crate) use owners::Ownable;
@@ -277,7 +277,7 @@ impl Lowering<'_> {
         Value { node: self.node, output: 0 }
     }
 
-    fn spread(&self) -> Rc<[TaskId]> {
+    fn spread(&self) -> Arc<[TaskId]> {
         self.placement.spreads[self.node.index()].clone().expect("a node with replicas has a spread")
     }
 

@@ -11,7 +11,7 @@ mod shards;
 mod singles;
 mod variables;
 
-use std::rc::Rc;
+use std::sync::Arc;
 
 use constraints::Constraints;
 pub(crate) use copies::place_standbys;
@@ -36,7 +36,7 @@ pub(crate) struct Placement {
     /// For each variable.
     pub homes: Vec<Homes>,
     /// For each node that has replicas or gathers from them, the task of each replica.
-    pub spreads: Vec<Option<Rc<[TaskId]>>>,
+    pub spreads: Vec<Option<Arc<[TaskId]>>>,
     /// For each node that needs one task.
     pub tasks: Vec<Option<TaskId>>,
     /// For each task of the cluster, the memory that shards leave.
@@ -91,7 +91,12 @@ pub(crate) fn place(
 
 /// Feeds should enter beside replicas. Otherwise the root is best with the dense variables: the step starts
 /// there, and what it fetches can come back with the gradients.
-fn choose_root(flow: &Flow, room: &mut Room, homes: &[Homes], spreads: &[Option<Rc<[TaskId]>>]) -> MachineId {
+fn choose_root(
+    flow: &Flow,
+    room: &mut Room,
+    homes: &[Homes],
+    spreads: &[Option<Arc<[TaskId]>>],
+) -> MachineId {
     let tasks = &room.cluster.tasks;
     if let Some(rng) = &mut room.rng {
         return tasks[rng.below(tasks.len())].id.machine;

@@ -3,7 +3,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
-use std::rc::Rc;
+use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use stepwise_graph::{GraphError, NodeId, Op, TaskKind};
@@ -30,7 +30,7 @@ pub(super) fn place(
     room: &mut Room,
     constraints: &mut Constraints,
     precedent: Option<&Precedent>,
-) -> Result<Vec<Option<Rc<[TaskId]>>>, GraphError> {
+) -> Result<Vec<Option<Arc<[TaskId]>>>, GraphError> {
     pin_near_singles(flow, room, constraints)?;
     let mut spreads = vec![None; flow.id_limit()];
     for gang in gangs(flow, constraints) {
@@ -46,7 +46,7 @@ pub(super) fn place(
             None => spread(room, &tasks, gang.replicas as usize, seconds),
         };
         spread.iter().for_each(|&task| room.busy[task] += seconds * room.slowness(task));
-        let spread: Rc<[TaskId]> = spread.into_iter().map(|task| room.id(task)).collect();
+        let spread: Arc<[TaskId]> = spread.into_iter().map(|task| room.id(task)).collect();
         gang.members.iter().for_each(|id| spreads[id.index()] = Some(spread.clone()));
     }
     Ok(spreads)

@@ -1,7 +1,7 @@
 //! Finds the variables that can have owners: those that replicas read, and whose updates are row-wise.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::rc::Rc;
+use std::sync::Arc;
 
 use stepwise_graph::{NodeId, Op, Pure, TensorType, UpdateKind, Value, VariableRef};
 use stepwise_program::{ExchangeForm, TaskId};
@@ -23,7 +23,7 @@ pub(crate) struct Ownable {
 /// Some variables whose rows are updated together, such as weights and their optimizer's state.
 pub(super) struct Family {
     /// The tasks of the replicas that read them.
-    pub spread: Rc<[TaskId]>,
+    pub spread: Arc<[TaskId]>,
     pub rows: Rows,
     /// Each variable, with a node that reads it.
     pub variables: BTreeMap<VariableRef, NodeId>,
@@ -151,7 +151,7 @@ impl<'a> Finder<'a> {
     }
 
     /// The tasks of a node's replicas, if they are on several machines.
-    fn spread(&self, id: NodeId) -> Option<&'a Rc<[TaskId]>> {
+    fn spread(&self, id: NodeId) -> Option<&'a Arc<[TaskId]>> {
         let spread = self.placement.spreads[id.index()].as_ref().filter(|_| self.flow.width(id).is_some())?;
         spread.iter().any(|task| task.machine != spread[0].machine).then_some(spread)
     }
