@@ -14,8 +14,8 @@ use stepwise_protocol::{ChangeCount, ChoreId, PlanId, StreamId, WorkspaceId};
 use crate::cluster::delays::Delays;
 use crate::cluster::demand::Demand;
 use crate::cluster::gauges::Gauges;
+use crate::cluster::live_copies::LiveCopies;
 use crate::cluster::members::Members;
-use crate::cluster::roster::Roster;
 use crate::durability::{Audit, Fence, Gate, Leases};
 use crate::health::Health;
 use crate::io::{Effect, StoreCall, StoreCallId};
@@ -28,7 +28,7 @@ use crate::sharing::tenants::Tenants;
 pub(super) struct Context {
     /// The ledger with every change made so far, durable or not.
     pub ledger: Ledger,
-    pub rosters: BTreeMap<WorkspaceId, Arc<Roster>>,
+    pub live_copies_by_workspace: BTreeMap<WorkspaceId, Arc<LiveCopies>>,
     pub out: Outbox,
     pub members: Members,
     pub gauges: Gauges,
@@ -70,7 +70,7 @@ impl Context {
     pub fn new(ledger: Ledger, leadership: Leadership, settings: Settings) -> Self {
         Self {
             out: Outbox::new(ledger.log_position, leadership.seed),
-            rosters: BTreeMap::new(),
+            live_copies_by_workspace: BTreeMap::new(),
             members: Members::default(),
             gauges: Gauges::default(),
             delays: Delays::default(),
@@ -109,13 +109,14 @@ impl Context {
     }
 
     pub fn record(&mut self, change: Change) {
-        self.drop_stale_rosters(&change);
+        self.drop_stale_live_copies(&change);
         self.ledger.change(&change);
         self.out.add(change);
     }
 
     pub fn edit(&mut self, id: WorkspaceId, edit: Edit) {
-        if matches!(edit, Edit::Serial | Edit::Vouched | Edit::RollBack(_)) && self.state(id).is_doubted {
+        if matches!(edit, Edit::Serial | Edit::LogConfirmed | Edit::RollBack(_)) && self.state(id).is_doubted
+        {
             // An old disk's next serial numbers may name objects already, so it needs a token of its own first.
             assert!(
                 self.fence.is_checked(),

@@ -191,7 +191,7 @@ impl Coordinator {
             let Some(workspace) = self.workspaces.get_mut(&id) else { continue };
             if let Some(caller) = workspace.advance(&mut self.cx) {
                 let folder = self.cx.metadata(id).folder.clone();
-                self.workspaces.remove(&id).expect("it was just advanced").dissolve(&mut self.cx);
+                self.workspaces.remove(&id).expect("it was just advanced").shut_down(&mut self.cx);
                 self.durability.finish_drop(&mut self.cx, id, folder, caller);
             }
         }

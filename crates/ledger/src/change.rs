@@ -173,7 +173,7 @@ pub enum Edit {
     /// These are the witnesses now, and any other is dismissed.
     Witnesses(BTreeSet<Witness>),
     /// A witness has shown that the log lacks none of its steps.
-    Vouched,
+    LogConfirmed,
 }
 
 impl Edit {
@@ -206,7 +206,7 @@ impl Edit {
             | Self::Published { .. }
             | Self::Activity(_)
             | Self::Witnesses(_)
-            | Self::Vouched => false,
+            | Self::LogConfirmed => false,
         }
     }
 }

@@ -445,7 +445,7 @@ impl WorkspaceState {
                 self.dismissed.retain(|witness, _| !witnesses.contains(witness));
                 self.witnesses.clone_from(witnesses);
             }
-            Edit::Vouched => self.is_doubted = false,
+            Edit::LogConfirmed => self.is_doubted = false,
         }
     }
 

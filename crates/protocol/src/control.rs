@@ -57,7 +57,7 @@ pub enum Command {
     /// Has the agent remember a durable change count for as long as it lives. Answered by [`Report::Witnessed`].
     Witness(WorkspaceId, ChangeCount),
     /// Lets it forget a dropped workspace's change count, since a tombstone now shows up any disk that has the workspace.
-    Buried(WorkspaceId),
+    ForgetWorkspace(WorkspaceId),
     /// Has the agent keep this in the place of any earlier one, and bring it to each leader that it joins.
     Remember(Box<Memo>),
     /// Gives a chore to a task. Answered by [`Report::Chore`], unless the task dies first.
@@ -94,7 +94,7 @@ impl Command {
             | Self::Launch(Launch { key: StepKey { workspace, .. }, .. }, _)
             | Self::Advance(workspace, ..)
             | Self::Witness(workspace, _)
-            | Self::Buried(workspace)
+            | Self::ForgetWorkspace(workspace)
             | Self::ForgetKeptPlans(workspace)
             | Self::Chore(ChoreOrder { workspace, .. })
             | Self::SendTrace(workspace, _) => workspace,
@@ -381,12 +381,12 @@ pub struct NewEpoch {
     pub epoch: Epoch,
     /// Every shard of the workspace that has a copy on this machine, with its task. Later versions are undone.
     /// Rows that are not listed, or that lack their version, are thrown away.
-    pub shards: Vec<(u16, Charge)>,
+    pub shards: Vec<(u16, ShardAssignment)>,
 }
 
 /// A shard that a task should hold. If it holds the same rows divided in another way, it divides them again.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Charge {
+pub struct ShardAssignment {
     /// The shard.
     pub shard: ShardId,
     /// Its rows.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use stepwise_fabric::Payload;
 use stepwise_program::{EdgeId, Place, Program, TaskId};
 use stepwise_protocol::client::SaveProgress;
-use stepwise_protocol::control::{Charge, ChoreError, ChoreOrder, ChoreOutput, Health};
+use stepwise_protocol::control::{ChoreError, ChoreOrder, ChoreOutput, Health, ShardAssignment};
 use stepwise_protocol::step::{Failure, Launch, Transfer, Watermark};
 use stepwise_protocol::{
     ChoreId, Epoch, PlanId, ShardId, StepKey, StreamId, TraceId, VariableId, Version, WorkspaceId,
@@ -23,7 +23,7 @@ pub enum ToTask {
     /// Answered by [`FromTask::Reset`].
     Reset,
     /// An epoch starts, and these are the task's shards in it, each at its last committed version.
-    Enter(WorkspaceId, Epoch, Vec<Charge>),
+    Enter(WorkspaceId, Epoch, Vec<ShardAssignment>),
     /// The task's program of a plan, and the ids of the plan's variables.
     Install(PlanId, Program, Vec<VariableId>),
     /// Forget a plan.

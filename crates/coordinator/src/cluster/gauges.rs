@@ -12,7 +12,7 @@ use crate::context::Context;
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 const FEWEST_TRIPS: usize = 8;
 const TRIPS_KEPT: usize = 512;
-const BALLASTED_KEPT: usize = 64;
+const PADDED_KEPT: usize = 64;
 /// For machines on different hosts, until their network has been measured.
 const ASSUMED_ROUND_TRIP_SECONDS: f64 = 2e-3;
 const ASSUMED_BYTES_PER_SECOND: f64 = 250e6;
@@ -28,7 +28,7 @@ pub(crate) struct Gauges {
     reviewed_at: Duration,
     round_trip_seconds: Option<f64>,
     /// The bytes and the seconds of the latest round trips with padding.
-    ballasted: VecDeque<(f64, f64)>,
+    padded: VecDeque<(f64, f64)>,
 }
 
 impl Gauges {
@@ -38,11 +38,11 @@ impl Gauges {
             if trip.bytes == 0 {
                 self.trips.push_front(seconds);
             } else {
-                self.ballasted.push_front((trip.bytes.into(), seconds));
+                self.padded.push_front((trip.bytes.into(), seconds));
             }
         }
         self.trips.truncate(TRIPS_KEPT);
-        self.ballasted.truncate(BALLASTED_KEPT);
+        self.padded.truncate(PADDED_KEPT);
     }
 
     pub fn tick(&mut self, now: Duration) {
@@ -55,7 +55,7 @@ impl Gauges {
 
     fn wire_bytes_per_second(&self) -> Option<f64> {
         let empty = self.round_trip_seconds?;
-        let rates = self.ballasted.iter().map(|(bytes, seconds)| bytes / (seconds - empty).max(1e-6));
+        let rates = self.padded.iter().map(|(bytes, seconds)| bytes / (seconds - empty).max(1e-6));
         // Most shared a link with steps, or met a window that had not opened yet.
         quantile(rates.collect(), 0.95)
     }

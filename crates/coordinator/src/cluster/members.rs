@@ -69,7 +69,7 @@ pub(crate) struct Machine {
     /// Whether steps have gone on without it, because it has not answered a ping.
     pub is_suspected: bool,
     /// Whether it has sent a heartbeat on this connection, and so any progress that it had to report.
-    pub has_testified: bool,
+    pub has_reported: bool,
     /// Whether this is its first connection, so that all it knows is from earlier terms.
     pub is_new: bool,
     /// Whether it knew the cluster before this connection, and has said how far that had come.

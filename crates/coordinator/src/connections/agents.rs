@@ -257,7 +257,7 @@ impl Coordinator {
     fn reenter(&mut self, machine: MachineId, entered: &[WorkspaceId]) {
         for (id, workspace) in &mut self.workspaces {
             let is_lagging = self.cx.state(*id).lagging.iter().any(|(_, copy)| copy.task.machine == machine);
-            if entered.contains(id) || is_lagging || self.cx.roster(*id).machines.contains(&machine) {
+            if entered.contains(id) || is_lagging || self.cx.live_copies(*id).machines.contains(&machine) {
                 workspace.enter(&mut self.cx, machine);
             }
         }
@@ -277,7 +277,7 @@ impl Coordinator {
         }
         cx.pong(id);
         cx.take_figures(id, &health, cx.now);
-        cx.members.machines[id.index()].has_testified = true;
+        cx.members.machines[id.index()].has_reported = true;
         for &peer in &health.unreachable {
             // One that the leader has missed too has more likely died or stalled. If not, a later heartbeat says the same again.
             let is_up = peer != id && self.cx.is_running_steadily(peer);
@@ -299,7 +299,7 @@ impl Coordinator {
     fn relayed(&mut self, relay: MachineId, heartbeats: Vec<RelayedHeartbeat>) {
         let cx = &mut self.cx;
         let is_sound = |member: &MachineId| {
-            cx.members.machines[member.index()].has_testified && !cx.health.owes_answer(*member, cx.now)
+            cx.members.machines[member.index()].has_reported && !cx.health.owes_answer(*member, cx.now)
         };
         let members: Vec<_> = cx.members.relays.members_of(relay).filter(is_sound).collect();
         for RelayedHeartbeat { machine: id, health, age } in heartbeats {

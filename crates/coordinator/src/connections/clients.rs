@@ -29,12 +29,12 @@ pub(crate) struct Client {
     pub access: Access,
     pub binding: Binding,
     /// Its unanswered calls that are about the cluster, and so need no witness.
-    pub asides: BTreeSet<CallId>,
+    pub cluster_calls: BTreeSet<CallId>,
 }
 
 impl Client {
     pub fn new(user: Option<String>, access: Access) -> Self {
-        Self { user, access, binding: Binding::None, asides: BTreeSet::new() }
+        Self { user, access, binding: Binding::None, cluster_calls: BTreeSet::new() }
     }
 }
 
@@ -58,7 +58,7 @@ impl Coordinator {
                 | Request::Allow(..)
                 | Request::Revoke(_)
         ) {
-            client.asides.insert(caller.call);
+            client.cluster_calls.insert(caller.call);
         }
         if let Err(error) = client.access.check(&self.cx, client.user.as_deref()) {
             return self.cx.out.refuse(caller, error);
@@ -139,7 +139,7 @@ impl Coordinator {
         let replies = effects.extract_if(.., |effect| {
             let Effect::Reply(connection, call, _) = effect else { return false };
             let Some(client) = self.clients.get_mut(connection) else { return true };
-            !client.asides.remove(call)
+            !client.cluster_calls.remove(call)
                 && matches!(client.binding, Binding::Session(id, _) if self.workspaces.contains_key(&id))
         });
         for reply in replies.collect::<Vec<_>>() {

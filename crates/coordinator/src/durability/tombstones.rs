@@ -40,7 +40,7 @@ enum Stage {
 
 impl Tombstones {
     /// Has a machine forget a dropped workspace's change count, but not before the tombstone. Until then an old disk could
-    /// bring the workspace back, and the machine would vouch for it however many steps it lacked.
+    /// bring the workspace back, and the machine would confirm it however many steps it lacked.
     pub fn release_witness(&mut self, machine: MachineId, workspace: WorkspaceId) {
         self.witnessed.insert((machine, workspace));
     }
@@ -48,7 +48,7 @@ impl Tombstones {
     pub fn advance(&mut self, cx: &mut Context) {
         if cx.ledger.dropped.values().all(Option::is_some) {
             for (machine, workspace) in std::mem::take(&mut self.witnessed) {
-                cx.command(machine, Command::Buried(workspace));
+                cx.command(machine, Command::ForgetWorkspace(workspace));
             }
         }
         self.drops.retain(|_, stage| !matches!(stage, Stage::RetryAt(time) if *time <= cx.now));

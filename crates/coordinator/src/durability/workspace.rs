@@ -202,14 +202,14 @@ impl WorkspaceDurability {
         let has_outlived =
             |it: &Witness| members.is_present(*it) && members.machines[it.machine.index()].remembers;
         if state.activity == Activity::Resting || state.witnesses.iter().any(has_outlived) {
-            cx.edit(self.id, Edit::Vouched);
+            cx.edit(self.id, Edit::LogConfirmed);
             return Some(Verdict::LogIsWhole { misses_shard: self.misses_shard });
         }
-        let has_testified =
-            |id: &MachineId| members.machines.get(id.index()).is_some_and(|it| it.has_testified);
+        let has_reported =
+            |id: &MachineId| members.machines.get(id.index()).is_some_and(|it| it.has_reported);
         let mut joined = members.by_connection.values();
-        let all_heard = members.assembled && joined.len() > 0 && joined.all(has_testified);
-        let holders_heard = self.misses_shard || state.metadata.machines().iter().all(has_testified);
+        let all_heard = members.assembled && joined.len() > 0 && joined.all(has_reported);
+        let holders_heard = self.misses_shard || state.metadata.machines().iter().all(has_reported);
         (all_heard && holders_heard).then_some(Verdict::Unknowable)
     }
 
@@ -228,7 +228,7 @@ impl WorkspaceDurability {
     }
 
     /// Forgets a dropped workspace's replies, and gives those who waited for its manifest.
-    pub fn dissolve(&self, cx: &mut Context) -> Vec<Caller> {
+    pub fn close(&self, cx: &mut Context) -> Vec<Caller> {
         cx.gate.forget(self.id)
     }
 

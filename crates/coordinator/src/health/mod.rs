@@ -204,7 +204,7 @@ impl Context {
         }
         // A ping does not wait for the log, so it could otherwise overtake the machine's welcome.
         watched.retain(|&id, _| {
-            self.members.connection(id).is_some() && self.members.machines[id.index()].has_testified
+            self.members.connection(id).is_some() && self.members.machines[id.index()].has_reported
         });
         for machine in self.health.pings.choose(&watched, self.now) {
             // This ping will show whether the commands so far have come through, but a chore's answer is yet to.

@@ -552,9 +552,9 @@ fn check_not_for_stranger(
     variable: &Variable,
 ) -> Result<(), Error> {
     // A step may still be queued after its session has released it, and then it could be any session's.
-    let is_vouched_for = !users_of(sessions, compiled.original().unwrap_or(compiled.fingerprint)).is_empty();
+    let is_in_use = !users_of(sessions, compiled.original().unwrap_or(compiled.fingerprint)).is_empty();
     match &metadata.owner {
-        Some(owner) if !is_vouched_for && sessions.values().any(|session| session.is_stranger) => {
+        Some(owner) if !is_in_use && sessions.values().any(|session| session.is_stranger) => {
             Err(Error::Denied(format!(
                 "the workspace '{}' belongs to the user '{owner}', who could read and change '{}' if it were made there. \
                  Connect with owner='{owner}' if you mean that, or choose another name",

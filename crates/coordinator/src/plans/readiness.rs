@@ -110,8 +110,8 @@ impl Plans {
         match (awaited, &entry.installation) {
             (Awaited::Planner, None) => !self.can_plan(cx, shards),
             (Awaited::Machine(machine), Some(Installation { route, unanswered, .. })) => {
-                let roster = cx.roster(self.id);
-                let mut needed = roster.on(machine).filter(|(_, shard)| route.uses_shard(*shard));
+                let live_copies = cx.live_copies(self.id);
+                let mut needed = live_copies.on(machine).filter(|(_, shard)| route.uses_shard(*shard));
                 unanswered.contains(&machine)
                     || shards.was_told(machine) && !shards.has_entered(machine)
                     || needed.any(|(task, shard)| shards.is_coming(shard, task))

@@ -81,7 +81,7 @@ pub(super) struct Tuning {
     /// The logarithm of the measured pace over the forecast, as the reviews have found it. Plans are compared without it.
     log_correction: f64,
     /// How many new plans have proved slower. Each doubles the gain that the next must promise.
-    regrets: u32,
+    failed_trials: u32,
     /// How many new plans in a row were dropped because other steps' plans had just taken their tasks.
     pub lost_races: u32,
     /// The plan before the present one, and its pace.
@@ -152,7 +152,8 @@ impl Tuning {
     }
 
     pub fn is_worth_a_change(&self, cx: &Context, old: &Forecast, new: &Forecast) -> bool {
-        let gain = f64::from(cx.settings.least_gain_percent) / 100.0 * f64::from(1 << self.regrets.min(4));
+        let gain =
+            f64::from(cx.settings.least_gain_percent) / 100.0 * f64::from(1 << self.failed_trials.min(4));
         new.seconds * (1.0 + gain) < old.seconds
     }
 
@@ -214,7 +215,7 @@ impl Plans {
                 seconds = tuning.pace.best_seconds,
                 "went back to a step's earlier plan"
             );
-            tuning.regrets += 1;
+            tuning.failed_trials += 1;
             tuning.searched_seconds = Some(old.plan.forecast.seconds);
             entry.precedent = entry.precedent.take().map(|_| (old.plan.precedent.clone(), old.growth));
             entry.layout = Some(old);

@@ -1,7 +1,7 @@
 //! Tells the machines of each epoch, and hears which shards their tasks still hold.
 
 use stepwise_program::{MachineId, TaskId};
-use stepwise_protocol::control::{Charge, Command, NewEpoch};
+use stepwise_protocol::control::{Command, NewEpoch, ShardAssignment};
 use stepwise_protocol::{ShardId, Version};
 
 use super::Shards;
@@ -46,8 +46,8 @@ impl Shards {
         if self.was_told(machine) || cx.members.connection(machine).is_none() {
             return;
         }
-        let (roster, state) = (cx.roster(self.id), cx.state(self.id));
-        let charge = |task: TaskId, shard: ShardId, lagging_at: Option<Version>| {
+        let (live_copies, state) = (cx.live_copies(self.id), cx.state(self.id));
+        let assignment = |task: TaskId, shard: ShardId, lagging_at: Option<Version>| {
             let entry = &state.metadata.catalog[&shard.variable];
             let (rows, version) =
                 (entry.sharding().range(shard.index), lagging_at.unwrap_or(entry.version_of(shard.index)));
@@ -57,12 +57,20 @@ impl Shards {
             });
             (
                 task.index,
-                Charge { shard, rows, version, restored_from, saving, is_lagging: lagging_at.is_some() },
+                ShardAssignment {
+                    shard,
+                    rows,
+                    version,
+                    restored_from,
+                    saving,
+                    is_lagging: lagging_at.is_some(),
+                },
             )
         };
-        let mut shards: Vec<_> = roster.on(machine).map(|(task, shard)| charge(task, shard, None)).collect();
+        let mut shards: Vec<_> =
+            live_copies.on(machine).map(|(task, shard)| assignment(task, shard, None)).collect();
         let lagging = state.lagging.iter().filter(|(_, copy)| copy.task.machine == machine);
-        shards.extend(lagging.map(|(shard, copy)| charge(copy.task, shard, Some(copy.version))));
+        shards.extend(lagging.map(|(shard, copy)| assignment(copy.task, shard, Some(copy.version))));
         if !shards.is_empty() {
             self.holders.insert(machine);
         }
@@ -86,10 +94,10 @@ impl Shards {
 
     /// Takes in which of its shards a task lacks in the present epoch.
     pub fn note_missing(&mut self, cx: &mut Context, task: TaskId, missing: &[ShardId]) -> Findings {
-        let (roster, state) = (cx.roster(self.id), cx.state(self.id));
+        let (live_copies, state) = (cx.live_copies(self.id), cx.state(self.id));
         let must_ask_again = self.copies.lagging.note_answer(state, task, missing);
         let (mut loss, mut failovers) = (None, Vec::new());
-        for (_, shard) in roster.on(task.machine).filter(|&(holder, _)| holder == task) {
+        for (_, shard) in live_copies.on(task.machine).filter(|&(holder, _)| holder == task) {
             let (entry, index) = (&state.metadata.catalog[&shard.variable], shard.index);
             if self.states.by_copy[&(shard, task)] != State::Unknown {
             } else if !missing.contains(&shard) {
@@ -106,7 +114,7 @@ impl Shards {
         }
         let has_failed_over = !failovers.is_empty();
         if has_failed_over {
-            // No step that uses these shards is running, since they were never vouched for in this epoch.
+            // No step that uses these shards is running, since they were never confirmed in this epoch.
             failovers.into_iter().for_each(|(shard, holders)| self.set_holders(cx, shard, holders));
             self.note_new_holders(cx.now);
             // The ledger now has them as lagging, and this is all that the task will say of them in this epoch.

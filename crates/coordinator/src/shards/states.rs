@@ -64,7 +64,7 @@ impl CopyStates {
         self.made_at.remove(&(shard, task));
     }
 
-    /// Whether a task has vouched for its copy in this epoch.
+    /// Whether a task has confirmed its copy in this epoch.
     pub fn is_held(&self, shard: ShardId, task: TaskId) -> bool {
         self.by_copy.get(&(shard, task)) == Some(&State::Held)
     }
@@ -78,7 +78,7 @@ impl CopyStates {
         self.by_copy.iter().all(|((_, task), state)| *state != State::Unknown || cx.outage(*task).is_some())
     }
 
-    /// Whether every copy has been vouched for, and can still be reached.
+    /// Whether every copy has been confirmed, and can still be reached.
     pub fn are_all_held(&self, cx: &Context) -> bool {
         self.by_copy.iter().all(|((_, task), state)| *state == State::Held && cx.outage(*task).is_none())
     }
@@ -122,7 +122,7 @@ impl CopyStates {
         }
     }
 
-    /// Starts an epoch: every shard that was held must be vouched for again.
+    /// Starts an epoch: every shard that was held must be confirmed again.
     pub fn follow(&mut self, metadata: &Metadata) {
         self.made_at.retain(|(shard, _), _| metadata.catalog.contains_key(&shard.variable));
         self.by_copy.retain(|(shard, task), state| {

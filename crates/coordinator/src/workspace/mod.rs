@@ -232,7 +232,7 @@ impl Workspace {
     }
 
     /// Fails whatever is still waiting, and frees all that the workers hold.
-    pub fn dissolve(mut self, cx: &mut Context) {
+    pub fn shut_down(mut self, cx: &mut Context) {
         let error = Error::Invalid("the workspace has been dropped".into());
         self.steps.abort(cx);
         self.shards.abandon_new_copies(cx);
@@ -240,7 +240,7 @@ impl Workspace {
         callers.extend(self.steps.queued_callers().chain(self.snapshots.callers()));
         callers.extend(self.plans.first_values_mut().abandon(cx));
         callers.extend(self.monitor.caller());
-        let mut begun = self.durability.dissolve(cx);
+        let mut begun = self.durability.close(cx);
         begun.extend(self.shards.callers());
         cx.record(Change::DropWorkspace(self.id));
         callers.into_iter().for_each(|caller| cx.out.refuse(caller, error.clone()));

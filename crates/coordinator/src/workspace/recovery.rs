@@ -112,7 +112,7 @@ impl Workspace {
         match self.durability.resolve_doubt(cx) {
             // The next inventory finds the shard missing again, and then the loss is exact.
             Some(Verdict::LogIsWhole { misses_shard: true }) => self.steps.break_epoch(),
-            Some(Verdict::Unknowable) => self.roll_back_unvouched(cx),
+            Some(Verdict::Unknowable) => self.roll_back_unconfirmed(cx),
             Some(Verdict::LogIsWhole { misses_shard: false }) | None => {}
         }
     }
@@ -120,7 +120,7 @@ impl Workspace {
     /// Rolls back because the last copy of a shard is gone.
     pub(super) fn lose_shard(&mut self, cx: &mut Context, reason: String) {
         if cx.state(self.id).is_doubted {
-            return self.roll_back_unvouched(cx);
+            return self.roll_back_unconfirmed(cx);
         }
         // A step that killed the task is charged with it first.
         self.end_broken_epoch(cx);
@@ -163,7 +163,7 @@ impl Workspace {
     }
 
     /// Rolls back because the masters have resumed, and no witness can say that their disks lack nothing.
-    fn roll_back_unvouched(&mut self, cx: &mut Context) {
+    fn roll_back_unconfirmed(&mut self, cx: &mut Context) {
         let reason =
             "the cluster stopped while steps were running, and the masters' disks may lack the last of them";
         self.roll_back_blindly(cx, reason);

@@ -223,7 +223,7 @@ impl Agent {
                 .outputs
                 .extend(members.into_iter().map(|member| AgentOutput::Peer(member, PeerMessage::Pong))),
             Command::Enter(epoch) => self.enter(epoch),
-            Command::Buried(workspace) => drop(self.change_counts().remove(&workspace)),
+            Command::ForgetWorkspace(workspace) => drop(self.change_counts().remove(&workspace)),
             Command::Witness(workspace, change_count) => {
                 let highest = self.change_counts().entry(workspace).or_default();
                 *highest = change_count.max(*highest);
@@ -382,7 +382,7 @@ mod tests {
 
     const WORKSPACE: WorkspaceId = WorkspaceId(0);
 
-    /// Welcomes the agent to a cluster, and gives the change counts that it then swears to.
+    /// Welcomes the agent to a cluster, and gives the change counts that it then reports.
     fn testimony(agent: &mut Agent, cluster: u64) -> Option<Vec<(WorkspaceId, ChangeCount)>> {
         let (term, machine, store, leader, masters) = Default::default();
         assert!(agent.welcome(Welcome {
@@ -411,7 +411,7 @@ mod tests {
         }));
         assert_eq!([2, 2, 1].map(|cluster| testimony(&mut agent, cluster)), [None, Some(vec![]), None]);
         assert_eq!(testimony(&mut agent, 1), Some(vec![(WORKSPACE, ChangeCount(7))]));
-        agent.command(Command::Buried(WORKSPACE));
+        agent.command(Command::ForgetWorkspace(WORKSPACE));
         assert_eq!(testimony(&mut agent, 1), Some(vec![]));
     }
 }

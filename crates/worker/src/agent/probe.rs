@@ -13,7 +13,7 @@ use crate::PeerMessage;
 const PADDING_BYTES: usize = 512 << 10;
 /// Padding holds up the steps behind it, so it goes with a few probes near the start of each so many.
 const PADDING_EVERY: u64 = 3000;
-const BALLASTED: [u64; 8] = [6, 10, 14, 18, 26, 38, 60, 100];
+const PADDED: [u64; 8] = [6, 10, 14, 18, 26, 38, 60, 100];
 const MOST_UNREPORTED: usize = 64;
 
 /// Says when a probe left, by its sender's clock.
@@ -45,7 +45,7 @@ impl Prober {
         let mut peer = *peers.iter().nth(turn as usize)?;
         self.sent += 1;
         let mut padding = Vec::new();
-        if BALLASTED.contains(&(self.sent % PADDING_EVERY)) {
+        if PADDED.contains(&(self.sent % PADDING_EVERY)) {
             self.distant.retain(|peer| peers.contains(peer));
             // Padding that all sent to one peer would show that peer's link shared among them.
             if let Some(&distant) = self.distant.range(peer..).chain(&self.distant).next() {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::task::Poll;
 
 use stepwise_data::TensorRows;
-use stepwise_protocol::control::{Charge, Chore, ChoreError, ChoreOrder, ChoreOutput, SaveOrder};
+use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder, ChoreOutput, SaveOrder, ShardAssignment};
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{ChoreId, Epoch, Part, Piece, Rows, ShardId, Version, WorkspaceId};
 use stepwise_shard::Shard;
@@ -252,10 +252,11 @@ impl Chores {
     pub(super) fn keep_saving_only(
         &mut self,
         workspace: WorkspaceId,
-        charges: &[Charge],
+        assignments: &[ShardAssignment],
         outputs: &mut Vec<TaskOutput>,
     ) {
-        let saving: BTreeMap<_, _> = charges.iter().map(|charge| (charge.shard, charge.saving)).collect();
+        let saving: BTreeMap<_, _> =
+            assignments.iter().map(|assignment| (assignment.shard, assignment.saving)).collect();
         let stays =
             |(owner, shard), version| owner != workspace || saving.get(&shard) == Some(&Some(version));
         self.jobs.retain(|job| {

@@ -1,6 +1,6 @@
 //! The copies that a task keeps although their shards have gone on without them.
 
-use stepwise_protocol::control::Charge;
+use stepwise_protocol::control::ShardAssignment;
 use stepwise_protocol::{ShardId, WorkspaceId};
 use stepwise_shard::Shard;
 
@@ -11,17 +11,23 @@ use crate::executor::Shards;
 pub(super) struct LaggingCopies(Shards);
 
 impl LaggingCopies {
-    /// Sets aside the live shards that `charges` calls lagging, brings back the lagging ones that it calls live, and throws
+    /// Sets aside the live shards that `assignments` calls lagging, brings back the lagging ones that it calls live, and throws
     /// away the workspace's other lagging ones.
-    pub(super) fn enter(&mut self, workspace: WorkspaceId, charges: &[Charge], live: &mut Shards) {
+    pub(super) fn enter(
+        &mut self,
+        workspace: WorkspaceId,
+        assignments: &[ShardAssignment],
+        live: &mut Shards,
+    ) {
         let mut before: Shards = self.0.extract_if(.., |(owner, _), _| *owner == workspace).collect();
-        for charge in charges {
-            let key = (workspace, charge.shard);
-            let candidate = before.remove(&key).or_else(|| charge.is_lagging.then(|| live.remove(&key))?);
+        for assignment in assignments {
+            let key = (workspace, assignment.shard);
+            let candidate =
+                before.remove(&key).or_else(|| assignment.is_lagging.then(|| live.remove(&key))?);
             let Some(mut shard) = candidate else { continue };
-            if shard.rows() == charge.rows && shard.rewind(charge.version) {
+            if shard.rows() == assignment.rows && shard.rewind(assignment.version) {
                 shard.close_stream(None);
-                if charge.is_lagging { &mut self.0 } else { &mut *live }.entry(key).or_insert(shard);
+                if assignment.is_lagging { &mut self.0 } else { &mut *live }.entry(key).or_insert(shard);
             }
         }
     }

@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stepwise_data::{TensorRead, TensorRows};
 use stepwise_graph::ops::Outputs;
-use stepwise_protocol::control::{Charge, Chore, ChoreError, ChoreOrder};
+use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder, ShardAssignment};
 use stepwise_protocol::step::Watermark;
 use stepwise_protocol::{Epoch, Part, Piece, ShardId, StoreId, VariableId, WorkspaceId};
 
@@ -66,7 +66,7 @@ const OLD_ROWS_BUDGET: usize = 16 << 20;
 /// A workspace's new epoch, which its shards have yet to enter because large writes are still being undone.
 struct Entering {
     epoch: Epoch,
-    charges: Vec<Charge>,
+    assignments: Vec<ShardAssignment>,
     /// The workspace's later messages, which wait for that.
     held: Vec<ToTask>,
 }
@@ -282,24 +282,25 @@ impl Task {
         }
     }
 
-    fn enter(&mut self, workspace: WorkspaceId, epoch: Epoch, charges: Vec<Charge>) {
+    fn enter(&mut self, workspace: WorkspaceId, epoch: Epoch, assignments: Vec<ShardAssignment>) {
         let order = self.executor.enter(workspace, epoch);
         self.uploads.keep_only(|id| self.executor.awaits(id));
-        if order.is_gt() && !self.rewind_some(workspace, &charges) {
-            self.entering.insert(workspace, Entering { epoch, charges, held: Vec::new() });
+        if order.is_gt() && !self.rewind_some(workspace, &assignments) {
+            self.entering.insert(workspace, Entering { epoch, assignments, held: Vec::new() });
         } else if order.is_ge() {
-            self.take_charges(workspace, epoch, &charges, order.is_gt());
+            self.take_assignments(workspace, epoch, &assignments, order.is_gt());
         }
     }
 
     /// Undoes some of the writes that a new epoch takes back. False if any are left, or any of the last epoch's folds.
-    fn rewind_some(&mut self, workspace: WorkspaceId, charges: &[Charge]) -> bool {
+    fn rewind_some(&mut self, workspace: WorkspaceId, assignments: &[ShardAssignment]) -> bool {
         let mut budget = OLD_ROWS_BUDGET;
-        let mut rewind = |charge: &Charge| {
-            let shard = self.shards.get_mut(&(workspace, charge.shard)).filter(|it| it.rows() == charge.rows);
-            shard.is_none_or(|shard| shard.rewind_within(charge.version, &mut budget))
+        let mut rewind = |assignment: &ShardAssignment| {
+            let shard =
+                self.shards.get_mut(&(workspace, assignment.shard)).filter(|it| it.rows() == assignment.rows);
+            shard.is_none_or(|shard| shard.rewind_within(assignment.version, &mut budget))
         };
-        self.unfolded.iter().all(|(other, _)| *other != workspace) && charges.iter().all(&mut rewind)
+        self.unfolded.iter().all(|(other, _)| *other != workspace) && assignments.iter().all(&mut rewind)
     }
 
     fn advance_entering(&mut self) {
@@ -308,8 +309,8 @@ impl Task {
         }
         for workspace in self.entering.keys().copied().collect::<Vec<_>>() {
             let entering = self.entering.remove(&workspace).expect("only this loop takes it away");
-            if self.rewind_some(workspace, &entering.charges) {
-                self.take_charges(workspace, entering.epoch, &entering.charges, true);
+            if self.rewind_some(workspace, &entering.assignments) {
+                self.take_assignments(workspace, entering.epoch, &entering.assignments, true);
                 entering.held.into_iter().for_each(|message| self.handle(message));
             } else {
                 self.entering.insert(workspace, entering);
@@ -317,10 +318,18 @@ impl Task {
         }
     }
 
-    fn take_charges(&mut self, workspace: WorkspaceId, epoch: Epoch, charges: &[Charge], is_new_epoch: bool) {
-        self.lagging.enter(workspace, charges, &mut self.shards);
-        let wanted: &[Charge] = &Vec::from_iter(charges.iter().filter(|charge| !charge.is_lagging).cloned());
-        let versions: BTreeMap<_, _> = wanted.iter().map(|charge| (charge.shard, charge.version)).collect();
+    fn take_assignments(
+        &mut self,
+        workspace: WorkspaceId,
+        epoch: Epoch,
+        assignments: &[ShardAssignment],
+        is_new_epoch: bool,
+    ) {
+        self.lagging.enter(workspace, assignments, &mut self.shards);
+        let wanted: &[ShardAssignment] =
+            &Vec::from_iter(assignments.iter().filter(|assignment| !assignment.is_lagging).cloned());
+        let versions: BTreeMap<_, _> =
+            wanted.iter().map(|assignment| (assignment.shard, assignment.version)).collect();
         self.chores.settle_successors((workspace, epoch), &versions, &mut self.shards);
         if !is_new_epoch {
             // Within an epoch nothing is undone, and launches may have overtaken this message.
@@ -333,10 +342,10 @@ impl Task {
         }
         self.chores.keep_loading_only(workspace, &versions, &self.shards, &mut self.outputs);
         self.chores.keep_saving_only(workspace, wanted, &mut self.outputs);
-        if !charges.is_empty() {
+        if !assignments.is_empty() {
             let is_here =
                 |id| self.shards.contains_key(&(workspace, id)) || self.lagging.has((workspace, id));
-            let missing = charges.iter().map(|charge| charge.shard).filter(|&id| !is_here(id));
+            let missing = assignments.iter().map(|assignment| assignment.shard).filter(|&id| !is_here(id));
             self.outputs.push(TaskOutput::Agent(FromTask::Holding(workspace, epoch, missing.collect())));
         }
     }

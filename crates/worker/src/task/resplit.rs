@@ -7,46 +7,51 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use stepwise_protocol::control::Charge;
+use stepwise_protocol::control::ShardAssignment;
 use stepwise_protocol::{VariableId, Version, WorkspaceId};
 use stepwise_shard::{Marks, Shard};
 use stepwise_tensor::{Result, Tensor};
 
 use crate::executor::Shards;
 
-/// Leaves the workspace with those of `charges` that can be made, at their versions, and nothing else.
-pub(super) fn take_up(workspace: WorkspaceId, charges: &[Charge], shards: &mut Shards) {
-    let mut variables = BTreeMap::<(VariableId, Version), (Vec<&Charge>, Vec<Shard>)>::new();
+/// Leaves the workspace with those of `assignments` that can be made, at their versions, and nothing else.
+pub(super) fn take_up(workspace: WorkspaceId, assignments: &[ShardAssignment], shards: &mut Shards) {
+    let mut variables = BTreeMap::<(VariableId, Version), (Vec<&ShardAssignment>, Vec<Shard>)>::new();
     let mut by_end = BTreeMap::new();
-    for charge in charges {
-        variables.entry((charge.shard.variable, charge.version)).or_default().0.push(charge);
-        by_end.insert((charge.shard.variable, charge.rows.end, charge.rows.start), charge.version);
+    for assignment in assignments {
+        variables.entry((assignment.shard.variable, assignment.version)).or_default().0.push(assignment);
+        by_end.insert(
+            (assignment.shard.variable, assignment.rows.end, assignment.rows.start),
+            assignment.version,
+        );
     }
     for ((_, id), mut shard) in shards.extract_if(.., |(owner, _), _| *owner == workspace) {
         // That of the same shard, or else of the first that ends after this one begins.
         let Range { start, end } = shard.rows();
         let overlapping = || by_end.range((id.variable, start + 1, 0)..).next().map(|(_, version)| version);
         if let Some(&version) = by_end.get(&(id.variable, end, start)).or_else(overlapping)
-            && let Some((charges, held)) = variables.get_mut(&(id.variable, version))
-            && bring_to_version(&mut shard, version, charges)
+            && let Some((assignments, held)) = variables.get_mut(&(id.variable, version))
+            && bring_to_version(&mut shard, version, assignments)
         {
             held.push(shard);
         }
     }
-    for (charges, held) in variables.into_values() {
+    for (assignments, held) in variables.into_values() {
         let mut held = by_first_row(held);
         let mut others = Vec::new();
-        for charge in charges {
+        for assignment in assignments {
             match held
-                .extract_if(charge.rows.start..=charge.rows.start, |_, it| it.rows() == charge.rows)
+                .extract_if(assignment.rows.start..=assignment.rows.start, |_, it| {
+                    it.rows() == assignment.rows
+                })
                 .next()
             {
-                Some((_, shard)) => drop(shards.insert((workspace, charge.shard), shard)),
-                None => others.push(charge),
+                Some((_, shard)) => drop(shards.insert((workspace, assignment.shard), shard)),
+                None => others.push(assignment),
             }
         }
         let mut fragments = Fragments::of(held.into_values(), &others);
-        for Charge { shard, rows, version, .. } in others {
+        for ShardAssignment { shard, rows, version, .. } in others {
             if let Some(Ok((value, marks))) = fragments.take(rows) {
                 shards.insert((workspace, *shard), Shard::with_marks(rows.start, value, *version, marks));
             }
@@ -55,13 +60,13 @@ pub(super) fn take_up(workspace: WorkspaceId, charges: &[Charge], shards: &mut S
 }
 
 /// False if the shard's past does not have that value.
-fn bring_to_version(shard: &mut Shard, version: Version, charges: &[&Charge]) -> bool {
+fn bring_to_version(shard: &mut Shard, version: Version, assignments: &[&ShardAssignment]) -> bool {
     if shard.rewind(version) {
         return true;
     }
-    // Shards may have been saved at different versions, so only its own charge says which to go back to.
-    let own = charges.iter().find(|charge| charge.rows == shard.rows());
-    own.and_then(|charge| charge.restored_from).is_some_and(|old| shard.restore(old, version))
+    // Shards may have been saved at different versions, so only its own assignment says which to go back to.
+    let own = assignments.iter().find(|assignment| assignment.rows == shard.rows());
+    own.and_then(|assignment| assignment.restored_from).is_some_and(|old| shard.restore(old, version))
 }
 
 fn by_first_row(shards: Vec<Shard>) -> BTreeMap<usize, Shard> {
@@ -72,11 +77,11 @@ fn by_first_row(shards: Vec<Shard>) -> BTreeMap<usize, Shard> {
 struct Fragments(BTreeMap<usize, (Tensor, Marks)>);
 
 impl Fragments {
-    fn of(shards: impl Iterator<Item = Shard>, wanted: &[&Charge]) -> Self {
+    fn of(shards: impl Iterator<Item = Shard>, wanted: &[&ShardAssignment]) -> Self {
         let mut fragments = BTreeMap::new();
         for shard in shards.filter(|_| !wanted.is_empty()) {
             let rows = shard.rows();
-            let edges = wanted.iter().flat_map(|charge| [charge.rows.start, charge.rows.end]);
+            let edges = wanted.iter().flat_map(|assignment| [assignment.rows.start, assignment.rows.end]);
             let mut edges: Vec<_> =
                 edges.filter(|edge| rows.contains(edge)).chain([rows.start, rows.end]).collect();
             edges.sort_unstable();

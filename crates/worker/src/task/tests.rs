@@ -37,7 +37,7 @@ fn enter(task: &mut Task, epoch: u64, version: Version) {
     task.handle(ToTask::Enter(
         WORKSPACE,
         Epoch(epoch),
-        vec![Charge {
+        vec![ShardAssignment {
             shard: SHARD,
             rows: 0..ROWS,
             version,

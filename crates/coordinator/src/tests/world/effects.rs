@@ -99,7 +99,9 @@ impl World {
             }
             Command::Remember(memo) => self.agents[machine].memo = Some(memo),
             Command::Ping => self.queue_report(machine, Report::Alive),
-            Command::Buried(workspace) => drop(self.agents[machine].change_counts.remove(&workspace)),
+            Command::ForgetWorkspace(workspace) => {
+                self.agents[machine].change_counts.remove(&workspace);
+            }
             Command::Install(install) => {
                 self.queue_report(machine, Report::Installed(install.id));
                 let mut part =

@@ -12,13 +12,13 @@ use crate::context::Context;
 
 /// Every live copy of a workspace's shards.
 #[derive(Debug, PartialEq)]
-pub(crate) struct Roster {
+pub(crate) struct LiveCopies {
     /// In order of machine, and then of shard.
     copies: Vec<(TaskId, ShardId)>,
     pub machines: BTreeSet<MachineId>,
 }
 
-impl Roster {
+impl LiveCopies {
     fn of(metadata: &Metadata) -> Self {
         let mut copies = Vec::new();
         for (&variable, entry) in &metadata.catalog {
@@ -36,24 +36,25 @@ impl Roster {
 
 impl Context {
     /// It is made again after any change that could have moved a copy.
-    pub fn roster(&mut self, id: WorkspaceId) -> Arc<Roster> {
+    pub fn live_copies(&mut self, id: WorkspaceId) -> Arc<LiveCopies> {
         let metadata = &self.ledger.workspaces[&id].metadata;
-        let roster = self.rosters.entry(id).or_insert_with(|| Arc::new(Roster::of(metadata)));
+        let live_copies =
+            self.live_copies_by_workspace.entry(id).or_insert_with(|| Arc::new(LiveCopies::of(metadata)));
         // A task throws away any shard that it is not told of.
-        debug_assert_eq!(**roster, Roster::of(metadata));
-        roster.clone()
+        debug_assert_eq!(**live_copies, LiveCopies::of(metadata));
+        live_copies.clone()
     }
 
-    /// Only what is known to be both frequent and harmless keeps a roster.
-    pub(crate) fn drop_stale_rosters(&mut self, change: &Change) {
+    /// Only what is known to be both frequent and harmless keeps the list of live copies.
+    pub(crate) fn drop_stale_live_copies(&mut self, change: &Change) {
         match change {
             Change::In(
                 _,
                 Edit::Commit(_) | Edit::Precedent(..) | Edit::ReservedNumber(_) | Edit::Session(..),
             ) => {}
             Change::AddMachine(_) | Change::Machine { .. } | Change::Returned(_) => {}
-            Change::In(id, _) => drop(self.rosters.remove(id)),
-            _ => self.rosters.clear(),
+            Change::In(id, _) => drop(self.live_copies_by_workspace.remove(id)),
+            _ => self.live_copies_by_workspace.clear(),
         }
     }
 }
