@@ -4,8 +4,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use stepwise_client::session::Outcome;
+use stepwise_graph::Step;
 use stepwise_protocol::client::{Checkpoint, Error, Move, Reply};
-use stepwise_protocol::{Generation, StepNumber};
+use stepwise_protocol::upload::UploadId;
+use stepwise_protocol::{Generation, Piece, StepNumber};
 
 use crate::programs::Work;
 
@@ -30,6 +32,11 @@ pub struct Call {
 pub enum Ask {
     Open,
     Compile(usize),
+    /// A step that is none of the workspace's programs.
+    CompileStep(Declaring),
+    Upload(UploadId),
+    UploadPiece(UploadId, Piece),
+    EndUpload(UploadId),
     Submit(Rc<Work>),
     /// Different work, under a key that the session knows to be used.
     Misuse(Rc<Work>),
@@ -59,6 +66,16 @@ pub enum Ask {
     History(StepNumber),
     Losses,
     Checkpoints,
+}
+
+/// A step, which traces show by the names of its variables.
+#[derive(Clone)]
+pub struct Declaring(pub Rc<Step>);
+
+impl std::fmt::Debug for Declaring {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_list().entries(self.0.graph.variables().iter().map(|variable| &variable.name)).finish()
+    }
 }
 
 impl Ask {

@@ -15,7 +15,8 @@ use crate::faults::{
 use crate::programs::Workspace;
 use crate::random::Random;
 use crate::workloads::{
-    Habits, KEEP, LIST, OPERATE, RESHARD, RESHARD_AND_RESTORE, RESTORE, SHUFFLE, Script, WORKLOADS,
+    Habits, IMPORT, KEEP, LIST, OPERATE, RESHARD, RESHARD_AND_RESTORE, RESTORE, SHUFFLE, Script, WORKLOADS,
+    WRITE,
 };
 use crate::world::Cue;
 
@@ -57,6 +58,9 @@ pub enum Family {
     Zones,
     /// The store is slow, and hangs or fails on and off for a long time, while clients wait for saves, loads and first values.
     FlakyStores,
+    /// One client writes by uploads, and another starts variables from uploads and checkpoints, among the clients and faults of
+    /// another family.
+    Uploads,
 }
 
 impl std::fmt::Display for Family {
@@ -143,6 +147,7 @@ impl Scenario {
             Family::Stores => Self::draw_with_store_faults(random),
             Family::Zones => Self::draw_with_zones(random),
             Family::FlakyStores => Self::draw_with_flaky_store(random),
+            Family::Uploads => Self::draw_with_uploads(random),
         }
     }
 
@@ -267,13 +272,36 @@ impl Scenario {
         let mut scenario = std::iter::repeat_with(|| Self::draw(kind, random))
             .find(|it| it.machines.len() >= 3)
             .expect("there is no end");
-        let workspace = Rc::new(scenario.workspaces[0].with_training(random));
-        for client in scenario.clients.iter_mut().filter(|client| client.workspace.name == workspace.name) {
-            client.workspace = workspace.clone();
-            client.fill_the_window();
-        }
-        (scenario.workspaces[0], scenario.settings.in_flight) = (workspace, 16);
+        let workspace = scenario.replace_workspace(scenario.workspaces[0].with_training(random));
+        let clients = scenario.clients.iter_mut().filter(|client| client.workspace.name == workspace.name);
+        clients.for_each(Script::fill_the_window);
+        scenario.settings.in_flight = 16;
         scenario
+    }
+
+    fn draw_with_uploads(random: &mut Random) -> Self {
+        use Family::{Amnesia, Copies, FlakyStores, Hot, OldDisks, Plain, SlowSteps};
+        let kind =
+            random.one_of([Plain, Plain, Copies, Copies, OldDisks, Amnesia, SlowSteps, Hot, FlakyStores]);
+        let mut scenario = Self::draw(kind, random);
+        let workspace = scenario.replace_workspace(scenario.workspaces[0].with_writes());
+        let copies = Rc::new(workspace.for_copies());
+        for (workload, workspace, run) in [(WRITE, workspace, "writer"), (IMPORT, copies, "importer")] {
+            let habits = Habits::draw(scenario.storm, None, random);
+            scenario.clients.push(Script { workload, workspace, run: run.into(), habits });
+        }
+        scenario
+    }
+
+    /// Puts this in the first workspace's place, for its clients too.
+    fn replace_workspace(&mut self, workspace: Workspace) -> Rc<Workspace> {
+        self.workspaces[0] = Rc::new(workspace);
+        for client in
+            self.clients.iter_mut().filter(|client| client.workspace.name == self.workspaces[0].name)
+        {
+            client.workspace = self.workspaces[0].clone();
+        }
+        self.workspaces[0].clone()
     }
 
     /// Adds a hot spot to one of the other kinds.

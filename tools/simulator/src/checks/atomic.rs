@@ -30,7 +30,7 @@ pub fn check(evidence: &Evidence) -> Verdict {
     Ok(())
 }
 
-fn holds(state: &Interpreter, name: &str, rows: &[i64], values: &Tensor) -> bool {
+pub fn holds(state: &Interpreter, name: &str, rows: &[i64], values: &Tensor) -> bool {
     let whole = state.read(name).expect("every variable is declared").expect("it is small");
     let row = |&row: &i64| &whole.bytes()[row as usize * whole.row_bytes()..][..whole.row_bytes()];
     rows.iter().flat_map(row).eq(values.bytes())

@@ -54,7 +54,7 @@ fn is_due_to_resharding(evidence: &Evidence, call: &Call) -> bool {
         })
     };
     match (call.error(), &call.ask) {
-        (Some(Error::Graph(why)), Ask::Compile(_) | Ask::Submit(_)) => {
+        (Some(Error::Graph(why)), Ask::Compile(_) | Ask::CompileStep(_) | Ask::Submit(_)) => {
             why.message.contains("session.reshard") && met_since(Duration::ZERO, asks_to_divide)
         }
         (Some(Error::Invalid(why)), Ask::Move(_)) => {

@@ -8,6 +8,7 @@ pub mod bounded;
 pub mod copies;
 mod errors;
 mod evidence;
+mod imports;
 pub mod leftovers;
 mod listings;
 mod losses;
@@ -29,7 +30,7 @@ use crate::programs::Workspace;
 
 type Verdict = Result<(), Violation>;
 
-const CHECKS: [fn(&Evidence) -> Verdict; 9] = [
+const CHECKS: [fn(&Evidence) -> Verdict; 10] = [
     once::check,
     losses::check,
     listings::check,
@@ -39,6 +40,7 @@ const CHECKS: [fn(&Evidence) -> Verdict; 9] = [
     order::check,
     errors::check,
     allowances::check,
+    imports::check,
 ];
 
 /// A promise that was broken.

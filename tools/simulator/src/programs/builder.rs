@@ -54,6 +54,10 @@ impl Builder {
         VariableRef(position.expect("the workspace has it") as u32)
     }
 
+    pub fn rows(&self, name: &str) -> usize {
+        self.graph.variables()[self.variable(name).index()].shape[0]
+    }
+
     pub fn read(&mut self, name: &str) -> Value {
         self.add(Op::Read(self.variable(name)), &[])
     }

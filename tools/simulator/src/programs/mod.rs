@@ -1,6 +1,7 @@
 //! The graphs that clients run. They share a workspace's variables in different ways, and every result
 //! depends on the order of all that went before, so a step that is lost, repeated or out of place shows.
 
+mod assign;
 mod builder;
 mod dawdle;
 mod exchange;
@@ -15,9 +16,11 @@ use std::cell::Cell;
 
 use stepwise_graph::{Initializer, Origin, Step, Variable};
 use stepwise_program::{ExchangeForm, Placer};
-use stepwise_protocol::client::VariableInfo;
+use stepwise_protocol::StepNumber;
+use stepwise_protocol::client::{CompiledId, VariableInfo};
 use stepwise_tensor::{DType, Tensor};
 
+pub use self::assign::ASSIGNED;
 use self::builder::Builder;
 use crate::over_the_wire;
 use crate::random::Random;
@@ -35,6 +38,9 @@ const HOT_ROWS: usize = 8;
 
 /// A variable that nothing reads, so that dropping it changes no result.
 pub const SCRATCH: &str = "scratch";
+
+/// Ends the name of a workspace that has copies of another's variables.
+const COPIES: &str = "-copies";
 
 /// A token that crashes any compute task that it reaches, once that fault has struck.
 pub const LETHAL: i64 = -666;
@@ -77,6 +83,8 @@ pub struct Work {
     /// Whether it cannot fail by its own fault.
     pub is_sound: bool,
     pub is_lethal: bool,
+    /// The step that the client runs in the program's place, with no feeds, because it has uploaded the outcome.
+    pub stand_in: Option<CompiledId>,
 }
 
 impl Workspace {
@@ -166,6 +174,27 @@ impl Workspace {
         };
         let mut chosen = vec![recipe(towers::build, random); random.one_of([4, 12])];
         chosen.extend([recipe(towers::build, random), recipe(nudge::build, random)]);
+        self.with_programs(chosen)
+    }
+
+    /// A workspace with the same variables and programs, and those that a write of an upload stands in for.
+    pub fn with_writes(&self) -> Self {
+        let builds: [Build; 2] = [assign::some_rows, assign::every_row];
+        self.with_programs(builds.map(|build| (build, Random::new(0), Placer::Cost)).into())
+    }
+
+    /// The position of one of those.
+    pub fn assigning_program(&self, is_whole: bool) -> usize {
+        usize::from(is_whole)
+    }
+
+    /// A workspace in which to make copies of this one's variables.
+    pub fn for_copies(&self) -> Self {
+        Self { name: format!("{}{COPIES}", self.name), ..self.with_programs(Vec::new()) }
+    }
+
+    /// Puts these programs before its own.
+    fn with_programs(&self, mut chosen: Vec<(Build, Random, Placer)>) -> Self {
         let own = self.recipes.iter().zip(&self.programs);
         chosen.extend(own.map(|((build, random), (_, placer))| (*build, random.clone(), *placer)));
         let make = |(build, random, placer): &(Build, Random, Placer)| {
@@ -230,8 +259,32 @@ impl Workspace {
         let is_lethal = random.chance(self.lethal_feeds);
         let feeds =
             vec![vector(&ids), Tensor::scalar(if is_lethal { LETHAL } else { (random.bits() >> 8) as i64 })];
-        Work { key, index, program: position, feeds, is_sound: !is_bad && !is_fussy && !is_lethal, is_lethal }
+        Work {
+            key,
+            index,
+            program: position,
+            feeds,
+            is_sound: !is_bad && !is_fussy && !is_lethal,
+            is_lethal,
+            stand_in: None,
+        }
     }
+}
+
+/// The workspace that this one has copies from, if it is of that kind.
+pub fn source_of(workspace: &str) -> Option<&str> {
+    workspace.strip_suffix(COPIES)
+}
+
+/// Names a copy of a variable as it was after a step. The `tag` tells it from other such copies.
+pub fn copy_name(original: &str, step: StepNumber, tag: u64) -> String {
+    format!("{original}-{}-{tag}", step.0)
+}
+
+/// The variable and the step that a copy is named after.
+pub fn original_of(copy: &str) -> (&str, StepNumber) {
+    let [original, step, _] = copy.split('-').collect::<Vec<_>>()[..] else { panic!("'{copy}' is no copy") };
+    (original, StepNumber(step.parse().expect("it is a number")))
 }
 
 pub fn vector(values: &[i64]) -> Tensor {

@@ -8,6 +8,8 @@ use std::task::Poll;
 use std::time::Duration;
 
 use stepwise_client::session::{Identity, Limits, LinkId, Outcome, Session};
+use stepwise_graph::Step;
+use stepwise_program::Placer;
 use stepwise_protocol::client::{
     Allowance, CallId, CompiledId, Error, Reply, Request, SessionId, Subject, VariableInfo,
 };
@@ -17,6 +19,9 @@ use super::Script;
 use crate::history::{Ask, Call};
 use crate::programs::{SCRATCH, vector};
 use crate::random::Random;
+
+/// No simulated upload is larger.
+const UPLOAD_BYTES: u64 = 4096;
 
 /// A call's position in the history.
 pub type CallIndex = usize;
@@ -40,7 +45,7 @@ pub struct Inbox {
     generation: Option<Generation>,
     compiled: BTreeMap<usize, CompiledId>,
     /// As last listed. Steps declare the numbers of shards that these have.
-    variables: Vec<VariableInfo>,
+    pub variables: Vec<VariableInfo>,
     pending: BTreeMap<CallId, CallIndex>,
     /// The steps that have failed without the workload's having looked yet.
     unnoticed: BTreeMap<CallIndex, CallId>,
@@ -110,7 +115,14 @@ impl Inbox {
             Ask::History(after) => Request::History(*after),
             Ask::Losses => Request::Losses,
             Ask::Checkpoints => Request::Checkpoints,
-            Ask::Compile(_) | Ask::Submit(_) | Ask::Misuse(_) => unreachable!("it has a method of its own"),
+            &Ask::Upload(id) => Request::Upload(id, UPLOAD_BYTES),
+            Ask::UploadPiece(id, piece) => {
+                Request::UploadPiece(*id, piece.rows.clone(), piece.values.clone())
+            }
+            &Ask::EndUpload(id) => Request::EndUpload(id),
+            Ask::Compile(_) | Ask::CompileStep(_) | Ask::Submit(_) | Ask::Misuse(_) => {
+                unreachable!("it has a method of its own")
+            }
         }
     }
 }
@@ -161,6 +173,10 @@ impl Caller {
                 let step = workspace.step(program, &inbox.variables);
                 inbox.session.compile(inbox.now, step, workspace.programs[program].1).0
             }
+            Ask::CompileStep(step) => inbox.session.compile(inbox.now, Step::clone(&step.0), Placer::Cost).0,
+            Ask::Submit(work) if let Some(compiled) = work.stand_in => {
+                inbox.session.submit(inbox.now, compiled, work.key.clone(), Vec::new())
+            }
             Ask::Submit(work) | Ask::Misuse(work) => inbox.session.submit(
                 inbox.now,
                 inbox.compiled[&work.program],
@@ -183,6 +199,13 @@ impl Caller {
             outcome: None,
         });
         history.len() - 1
+    }
+
+    /// The id that a pending call is to give its step.
+    pub fn compiled_by(&self, call_index: CallIndex) -> CompiledId {
+        let inbox = self.inbox();
+        let (id, _) = inbox.pending.iter().find(|(_, other)| **other == call_index).expect("it is pending");
+        CompiledId(id.0)
     }
 
     pub async fn wait(&self, call_index: CallIndex) -> Outcome {

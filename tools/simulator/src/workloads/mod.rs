@@ -10,6 +10,7 @@ mod reshard;
 mod rewind;
 mod shuffle;
 mod tidy;
+mod upload;
 mod watch;
 
 use std::pin::Pin;
@@ -23,6 +24,7 @@ pub use self::operate::OPERATE;
 pub use self::reshard::{RESHARD, RESHARD_AND_RESTORE};
 pub use self::rewind::RESTORE;
 pub use self::shuffle::SHUFFLE;
+pub use self::upload::{IMPORT, WRITE};
 use crate::programs::Workspace;
 use crate::random::Random;
 

@@ -1,0 +1,36 @@
+//! A variable that starts from a checkpoint or an upload has exactly those values, whatever happens to either workspace.
+
+use stepwise_protocol::client::{Error, Reply};
+
+use super::atomic::holds;
+use super::{Evidence, Verdict, require};
+use crate::history::Ask;
+use crate::programs::{original_of, source_of};
+
+pub fn check(evidence: &Evidence) -> Verdict {
+    let is_stormy = !evidence.faults.is_empty();
+    let copying =
+        evidence.history.iter().filter(|call| source_of(&call.workspace) == Some(&evidence.workspace.name));
+    for call in copying {
+        match (&call.ask, &call.outcome) {
+            (Ask::Read { variable, rows, .. }, Some(Ok(Reply::Rows(values)))) => {
+                let (original, step) = original_of(variable);
+                let (state, _) = &evidence.replayed[&step];
+                require!(holds(state, original, rows, values), "imports", "{call} gave {values:?}");
+            }
+            (Ask::CompileStep(_), Some(Err(Error::Graph(why)))) => {
+                let is_retired =
+                    ["has no checkpoint", "has no variable"].iter().any(|it| why.message.contains(it));
+                let is_lost =
+                    ["compile the step again", "no workspace"].iter().any(|it| why.message.contains(it));
+                require!(is_retired || is_lost && is_stormy, "imports", "{call} has no cause");
+            }
+            (_, Some(Err(error))) => {
+                let is_refusal = matches!(error, Error::Invalid(_) | Error::Graph(_) | Error::Denied(_));
+                require!(is_stormy && !is_refusal, "imports", "{call} has no cause");
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
