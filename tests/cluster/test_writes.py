@@ -269,6 +269,26 @@ def test_without_the_store_a_large_write_fails_and_changes_nothing(tmp_path):
         assert session.read(table).sum() == 16
 
 
+@pytest.mark.parametrize("harm", ["remove", "truncate"])
+def test_a_write_whose_upload_the_store_has_lost_can_be_made_again(tmp_path, monkeypatch, harm):
+    table, really_send = sw.Graph().variable("table", SHAPE, shards=2), Upload.send
+
+    def send_and_lose(upload, *arguments):
+        sent = really_send(upload, *arguments)
+        part = tmp_path / "store" / sent[0][-1]["path"]
+        part.unlink() if harm == "remove" else part.write_bytes(part.read_bytes()[:-1])
+        return sent
+
+    with sw.local(2, 1, store=tmp_path / "store") as cluster, cluster.session("night") as session:
+        session.write(table, 1, [0])
+        with monkeypatch.context() as patch, pytest.raises(sw.Unavailable, match="the uploaded values"):
+            patch.setattr(Upload, "send", send_and_lose)
+            session.write(table, 2)
+        assert session.read(table).sum() == 16
+        session.write(table, 2)
+        assert (session.read(table) == 2).all()
+
+
 def peak_bytes(status):
     """From a process's status file. `getrusage` would count the memory of whatever started it."""
     lines = status.splitlines()

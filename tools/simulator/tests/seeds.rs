@@ -212,6 +212,12 @@ fn no_step_is_lost_with_a_whole_zone() {
 }
 
 #[test]
+fn the_promises_hold_among_uploads_and_imports() {
+    let summary = kept_promises(Uploads.cases(0..100));
+    assert!(summary.steps > 5_000 && summary.rollbacks > 50, "{summary:?}");
+}
+
+#[test]
 fn calls_end_in_time_while_the_store_is_unwell_on_and_off() {
     let summary = kept_promises(FlakyStores.cases(0..100));
     assert!(summary.faults > 1_000 && summary.longest_wait.as_secs() >= 25, "{summary:?}");

@@ -4,7 +4,7 @@ use std::io::{self, BufWriter, Write};
 use std::sync::Arc;
 
 use serde::Serialize;
-use stepwise_graph::{FedIds, GraphError, Op, Step, VariableRef};
+use stepwise_graph::{FedIds, GraphError, Op, Step, UpdateKind, VariableRef};
 use stepwise_ledger::shard_versions::ShardSubset;
 use stepwise_program::Placer;
 use stepwise_tensor::Tensor;
@@ -25,6 +25,8 @@ pub struct Compiled {
     pub bytes: u64,
     /// The variables that it updates.
     pub writes: Vec<VariableRef>,
+    /// Whether it reads an upload from the store as it runs.
+    pub reads_upload: bool,
     /// A hash of what it computes, which a request's key is bound to. It leaves out source lines, placement
     /// and initializers, since none changes a result and a restarted job may well differ in them.
     meaning: u128,
@@ -44,6 +46,9 @@ impl Compiled {
         let mut writes: Vec<_> = updated.collect();
         writes.sort_unstable();
         writes.dedup();
+        let reads_upload = nodes.iter().any(|node| {
+            matches!(node.op, Op::Update(_, UpdateKind::AssignUpload | UpdateKind::ScatterUpload))
+        });
         let bare =
             |op: &Op| if let Op::Pure(pure) = op { Op::Pure(pure.without_origins()) } else { op.clone() };
         let nodes: Vec<_> = nodes.iter().map(|node| (bare(&node.op), &node.inputs, &node.after)).collect();
@@ -59,6 +64,7 @@ impl Compiled {
             fingerprint,
             bytes,
             writes,
+            reads_upload,
             meaning,
             fed_ids,
             variant_of: None,

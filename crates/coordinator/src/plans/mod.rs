@@ -32,6 +32,7 @@ use stepwise_protocol::{PlanId, WorkspaceId};
 pub use self::compiled::Compiled;
 use self::compiles::{Compiling, SessionSteps};
 use self::first_values::FirstValues;
+pub use self::first_values::UploadRequest;
 use self::installs::PlanEntry;
 use self::planning::Planning;
 pub use self::route::Route;

@@ -116,6 +116,16 @@ impl Steps {
         self.order.attempts().any(|attempt| !attempt.route.writes.is_empty())
     }
 
+    /// Whether any running step reads an upload from the store.
+    pub fn is_reading_upload(&self) -> bool {
+        let running = self
+            .order
+            .slots
+            .iter()
+            .filter(|slot| slot.attempt.as_ref().is_some_and(|it| it.outcome.is_none()));
+        running.filter_map(|slot| slot.pending.step()).any(|step| step.compiled.reads_upload)
+    }
+
     pub fn is_in_flight(&self, key: StepKey) -> bool {
         self.order.attempts().any(|attempt| attempt.key == key)
     }

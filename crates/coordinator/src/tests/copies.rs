@@ -6,7 +6,7 @@ use stepwise_protocol::control::{ChoreError, Report};
 use stepwise_tensor::Tensor;
 
 use super::old_disks::busy;
-use super::world::{Client, PARAMETER, World, adding_with_copies, seconds};
+use super::world::{COMPUTE, Client, PARAMETER, World, adding_with_copies, seconds};
 use crate::TICK;
 
 const OTHER_PARAMETER: usize = 1;
@@ -78,4 +78,38 @@ fn a_save_begins_again_if_a_new_leader_asks_a_copy_that_is_younger_than_its_cut(
     assert!(refusals > 0);
     let outcome = world.wait(&client, call);
     assert!(matches!(&outcome, Ok(Reply::Saved(saved)) if saved.step.0 == 3), "{outcome:?}");
+}
+
+/// Otherwise the leader could die between two records, and then the zone that has every witness.
+#[test]
+fn a_machine_becomes_a_witness_in_the_record_that_gives_it_a_copy() {
+    for has_kept_its_copy in [true, false] {
+        let (mut world, mut client) = give_up_a_copy_late();
+        world.elect();
+        world.reconnect(&mut client);
+        world.run(&mut client, "b").unwrap();
+        world.disconnect(COMPUTE);
+        world.pass(seconds(10));
+        let state = |world: &World| world.ledger.workspaces.values().next().unwrap().clone();
+        assert_eq!((state(&world).metadata.machines().len(), state(&world).witnesses.len()), (1, 1));
+        if !has_kept_its_copy {
+            world.reboot(PARAMETER);
+        }
+        world.stalled = Some(Vec::new());
+        world.join(PARAMETER);
+        let began = world.now;
+        while state(&world).metadata.machines().len() == 1 {
+            assert!(world.now - began < seconds(60), "no copy was made");
+            match world
+                .stalled
+                .as_mut()
+                .filter(|records| !records.is_empty())
+                .map(|records| records.remove(0))
+            {
+                Some(record) => world.apply(vec![record]),
+                None => world.pass(TICK),
+            }
+        }
+        assert_eq!(state(&world).witnesses.len(), 2);
+    }
 }

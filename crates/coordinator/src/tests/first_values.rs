@@ -3,13 +3,13 @@
 use stepwise_graph::{Graph, Import, ImportSource, Initializer, Op, Step, UpdateKind, VariableRef};
 use stepwise_program::Placer;
 use stepwise_protocol::Part;
-use stepwise_protocol::client::{CallId, CompiledId, Error, Reply, Request};
+use stepwise_protocol::client::{CallId, CompiledId, Error, Reply, Request, Submit};
 use stepwise_protocol::control::{Chore, ChoreError, ImportFrom, Report};
 use stepwise_protocol::upload::UploadId;
 use stepwise_tensor::Tensor;
 
 use super::sharing::client_of;
-use super::world::{Client, PARAMETER, World, adding, seconds};
+use super::world::{Client, PARAMETER, World, adding, seconds, step};
 
 fn starting_from(source: ImportSource) -> Request {
     let mut step: Step = adding("new", Tensor::scalar(0i64), 4);
@@ -184,20 +184,55 @@ fn no_variable_starts_from_an_upload_that_is_over_or_incomplete() {
     }
 }
 
+fn writing_an_upload(world: &mut World, client: &mut Client, kind: UpdateKind) -> Box<Step> {
+    let source = ImportSource::Upload(vec![upload(world, client)]);
+    let Request::Compile(_, declaring, _) = starting_from(source) else { unreachable!() };
+    let mut graph = Graph::default();
+    let variable = graph.declare(declaring.graph.variables()[0].clone()).unwrap();
+    let write = graph.add(Op::Update(variable, kind), &[], Default::default()).unwrap();
+    Box::new(Step::prune(&graph, &[], &[], &[write]).unwrap())
+}
+
 #[test]
 fn a_write_of_an_upload_is_planned_on_every_shard() {
     for kind in [UpdateKind::AssignUpload, UpdateKind::ScatterUpload] {
         let mut world = World::new();
         let mut client = world.client("run");
-        let source = ImportSource::Upload(vec![upload(&mut world, &mut client)]);
-        let Request::Compile(_, declaring, _) = starting_from(source) else { unreachable!() };
-        let mut graph = Graph::default();
-        let variable = graph.declare(declaring.graph.variables()[0].clone()).unwrap();
-        let write = graph.add(Op::Update(variable, kind), &[], Default::default()).unwrap();
-        let step = Box::new(Step::prune(&graph, &[], &[], &[write]).unwrap());
+        let step = writing_an_upload(&mut world, &mut client, kind);
         let compiled = world.call(&mut client, Request::Compile(CompiledId(1), step, Placer::Cost));
         assert!(matches!(&compiled, Ok(Reply::Compiled(plan)) if plan.tasks == 2), "{compiled:?}");
     }
+}
+
+#[test]
+fn an_upload_waits_for_the_machines_to_find_a_new_leader() {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    world.agents.iter_mut().for_each(|agent| agent.connection = None);
+    world.elect();
+    world.open(&mut client).unwrap();
+    let call = world.send(&mut client, Request::Upload(UploadId(7), 32));
+    world.pass(seconds(2));
+    assert_eq!(world.reply(&client, call), None);
+    world.join(PARAMETER);
+    assert!(matches!(world.wait(&client, call), Ok(Reply::Upload(_))));
+
+    world.disconnect(PARAMETER);
+    assert!(matches!(world.call(&mut client, Request::Upload(UploadId(7), 32)), Err(Error::Unavailable(_))));
+}
+
+#[test]
+fn a_step_that_reads_an_upload_is_waiting_for_the_store() {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    let write = writing_an_upload(&mut world, &mut client, UpdateKind::AssignUpload);
+    world.call(&mut client, Request::Compile(CompiledId(0), write, Placer::Cost)).unwrap();
+    let Request::Submit(submit) = step("write", 0, 0) else { unreachable!() };
+    world.take_launches();
+    world.send(&mut client, Request::Submit(Submit { feeds: Vec::new(), ..submit }));
+    world.pass(seconds(14));
+    assert_eq!(world.take_launches().len(), 1);
+    assert_eq!(world.call(&mut client, Request::Ping), Ok(Reply::AwaitsStore(None)));
 }
 
 #[test]

@@ -13,6 +13,7 @@ use crate::context::Context;
 use crate::io::{ConnectionId, StoreCallId, StoreOutput};
 use crate::outbox::Caller;
 use crate::planner::job::Outcome;
+use crate::plans::UploadRequest;
 
 /// From clients.
 impl Workspace {
@@ -102,8 +103,8 @@ impl Workspace {
             }
             Request::Upload(upload, bytes) => {
                 access?;
-                let targets = self.plans.first_values_mut().grant_upload(cx, session, upload, bytes)?;
-                cx.out.reply(caller, Ok(Reply::Upload(targets)));
+                let request = UploadRequest { session, caller, id: upload, bytes };
+                self.plans.first_values_mut().request_upload(request, cx.now)?;
             }
             Request::UploadPiece(upload, rows, values) => {
                 access?;

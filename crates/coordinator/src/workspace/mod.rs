@@ -92,6 +92,9 @@ impl Workspace {
         let budget = self.budget();
         let waits = self.plans.advance_compiles(cx, &mut self.shards, &mut self.durability, budget);
         self.note_waits(cx, &waits);
+        let is_open = |session| self.steps.connection_of(session).is_some();
+        let wait = self.plans.first_values_mut().answer_upload_requests(cx, is_open);
+        self.note_waits(cx, &wait);
         self.steps.claim_precedence(cx);
         self.settle_due_slots(cx);
         let interruption = self.shards.advance_streams(cx, self.steps.has_writers());

@@ -81,9 +81,10 @@ impl StoreWaits {
     /// How long ago the work last got anywhere, if it has. It is on at most so many `bytes`.
     ///
     /// Rule: a wait for the store renews a client's patience only from its last progress.
-    fn progress_age(&self, bytes: u64, now: Duration) -> Option<Duration> {
+    fn progress_age(&self, bytes: u64, is_step: bool, now: Duration) -> Option<Duration> {
         let age = |at: Option<Duration>| at.map(|at| now - at);
-        let is_well = age(self.failed_at).is_none_or(|age| age >= FAILURE_MEMORY);
+        // A step reports no progress, but would have failed if any of its own requests had.
+        let is_well = is_step || age(self.failed_at).is_none_or(|age| age >= FAILURE_MEMORY);
         [age(self.moved_at), is_well.then_some(UNREPORTED)]
             .into_iter()
             .flatten()
@@ -100,22 +101,23 @@ impl Workspace {
         } else if self.store_waits.delayed_at.contains_key(&connection) {
             let incoming = self.plans.first_values().bytes_under_way();
             let bytes = cx.metadata(self.id).bytes().saturating_add(incoming);
-            Reply::AwaitsStore(self.store_waits.progress_age(bytes, cx.now))
+            Reply::AwaitsStore(self.store_waits.progress_age(bytes, self.steps.is_reading_upload(), cx.now))
         } else {
             Reply::Done
         }
     }
 
     /// A session with no running step may be waiting for shards to load or first values to be written. Any session may be
-    /// waiting behind a drop that saves hold up.
+    /// waiting behind a step that reads an upload, or a drop that saves hold up.
     pub(super) fn note_store_waits(&mut self, cx: &Context) {
         let is_preparing =
             self.shards.has_unfinished_loads() || self.plans.first_values().bytes_under_way() > 0;
-        let is_drop_held = self.snapshots.save_callers().next().is_some()
-            && self.steps.is_barrier_waiting(|request| matches!(request, Request::DropVariable(_)));
-        let sessions = (is_drop_held || is_preparing).then(|| self.steps.connections()).into_iter().flatten();
+        let holds_all = self.steps.is_reading_upload()
+            || self.snapshots.save_callers().next().is_some()
+                && self.steps.is_barrier_waiting(|request| matches!(request, Request::DropVariable(_)));
+        let sessions = (holds_all || is_preparing).then(|| self.steps.connections()).into_iter().flatten();
         let held = sessions
-            .filter(|&(_, is_running)| is_drop_held || !is_running)
+            .filter(|&(_, is_running)| holds_all || !is_running)
             .map(|(connection, _)| (connection, None));
         let callers = self
             .snapshots

@@ -18,12 +18,13 @@ use stepwise_ledger::manifest::Serial;
 use stepwise_program::Homes;
 use stepwise_protocol::client::{Error, SessionId};
 use stepwise_protocol::control::{ChoreError, ChoreOutput};
-use stepwise_protocol::upload::{UploadId, UploadTargets};
+use stepwise_protocol::upload::UploadId;
 use stepwise_protocol::{ChoreId, Piece, WorkspaceId};
 use stepwise_tensor::Tensor;
 
 use self::imports::Imports;
 use self::inline::{InlineValues, LOGGED_BYTES};
+pub use self::uploads::UploadRequest;
 use self::uploads::Uploads;
 use super::Compiled;
 use crate::cluster::faults::Fault;
@@ -129,14 +130,17 @@ impl FirstValues {
         is_ready
     }
 
-    pub fn grant_upload(
+    pub fn request_upload(&mut self, request: UploadRequest, now: Duration) -> Result<(), Error> {
+        self.uploads.request(request, now)
+    }
+
+    /// Says what any requests that it could not answer are waiting for.
+    pub fn answer_upload_requests(
         &mut self,
         cx: &mut Context,
-        session: SessionId,
-        id: UploadId,
-        bytes: u64,
-    ) -> Result<UploadTargets, Error> {
-        self.uploads.grant(cx, (self.id, session), id, bytes)
+        is_open: impl Fn(SessionId) -> bool,
+    ) -> Option<Wait> {
+        self.uploads.answer_requests(cx, self.id, is_open)
     }
 
     pub fn relay_piece(

@@ -16,6 +16,7 @@ use stepwise_protocol::{Piece, WorkspaceId};
 use crate::context::Context;
 use crate::io::{StoreCall, StoreCallId, StoreOutput};
 use crate::outbox::Caller;
+use crate::wait::{Patience, Wait};
 
 /// How many agents share one upload. The client's own link is then the limit.
 const AGENTS: usize = 4;
@@ -39,21 +40,60 @@ pub struct Uploads {
     /// Who waits for each piece that the leader itself is writing, and what that cost its upload.
     relayed: BTreeMap<StoreCallId, (Caller, UploadId, u64)>,
     relay_budgets: BTreeMap<UploadId, UploadBudget>,
+    /// The requests that wait for a machine, as they may just after an election.
+    waiting: Vec<(UploadRequest, Patience)>,
+}
+
+/// A client's request to begin an upload, or to go on with it.
+#[derive(Clone, Copy, Debug)]
+pub struct UploadRequest {
+    pub session: SessionId,
+    pub caller: Caller,
+    pub id: UploadId,
+    pub bytes: u64,
 }
 
 impl Uploads {
-    /// Begins an upload, or goes on with it.
-    pub fn grant(
+    /// Takes a request, which [`Self::answer_requests`] answers.
+    pub fn request(&mut self, request: UploadRequest, now: Duration) -> Result<(), Error> {
+        if self.waiting.len() >= UPLOADS_A_USER {
+            return Err(Error::Overloaded("too many arrays are waiting to be sent".into()));
+        }
+        self.waiting.push((request, Patience::new(now)));
+        Ok(())
+    }
+
+    /// Answers the requests of sessions that are still open, unless they must wait for a machine.
+    pub fn answer_requests(
         &mut self,
         cx: &mut Context,
-        (workspace, session): (WorkspaceId, SessionId),
-        id: UploadId,
-        bytes: u64,
-    ) -> Result<UploadTargets, Error> {
-        let mut machines = machines_for_uploads(cx);
-        if machines.is_empty() {
-            return Err(Error::Unavailable("no machine is up that could take the values".into()));
+        workspace: WorkspaceId,
+        is_open: impl Fn(SessionId) -> bool,
+    ) -> Option<Wait> {
+        self.waiting.retain(|(request, _)| is_open(request.session));
+        self.waiting.first()?;
+        let machines = machines_for_uploads(cx);
+        let wait = Wait::Trouble(cx.now, "no machine is up that could take the values".into());
+        for (request, mut patience) in std::mem::take(&mut self.waiting) {
+            if !machines.is_empty() {
+                let outcome = self.grant(cx, workspace, request, machines.clone());
+                cx.out.reply(request.caller, outcome.map(Reply::Upload));
+            } else if let Some(error) = patience.wait_or_fail(wait.clone(), cx) {
+                cx.out.refuse(request.caller, error);
+            } else {
+                self.waiting.push((request, patience));
+            }
         }
+        machines.is_empty().then_some(wait)
+    }
+
+    fn grant(
+        &mut self,
+        cx: &mut Context,
+        workspace: WorkspaceId,
+        UploadRequest { session, id, bytes, .. }: UploadRequest,
+        mut machines: Vec<MachineId>,
+    ) -> Result<UploadTargets, Error> {
         if !cx.state(workspace).uploads.contains_key(&id) {
             check_new_upload(cx, workspace, id, bytes)?;
             cx.edit(workspace, Edit::Serial);
@@ -164,11 +204,12 @@ impl Uploads {
         !abandoned.is_empty()
     }
 
-    /// Gives those who were waiting for a piece.
+    /// Gives those who were waiting.
     pub fn end_all(&mut self, cx: &mut Context, workspace: WorkspaceId) -> Vec<Caller> {
         let ids: Vec<_> = cx.state(workspace).uploads.keys().copied().collect();
         ids.into_iter().for_each(|id| self.end(cx, workspace, id));
-        std::mem::take(&mut self.relayed).into_values().map(|(caller, ..)| caller).collect()
+        let relayed = std::mem::take(&mut self.relayed).into_values().map(|(caller, ..)| caller);
+        relayed.chain(self.waiting.drain(..).map(|(request, _)| request.caller)).collect()
     }
 }
 
