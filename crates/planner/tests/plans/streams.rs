@@ -1,16 +1,17 @@
 //! Long streams of steps equal the serial run, whatever the order of their messages.
 
 use stepwise_graph::Step;
-use stepwise_planner::{Cluster, Plan, Request};
+use stepwise_planner::{Cluster, Costs, Plan, Request};
 use stepwise_program::{ExchangeForm, Homes, MachineId, Placer};
 use stepwise_protocol::coverage::{Probe, take_hits};
 
 use crate::equivalence::{odd_costs, random_cluster, seeds};
+use crate::models::Ranker;
 use crate::pipeline::Pipeline;
-use crate::plan_with;
 use crate::random_graph::{ROWS, Rng, feeds, random_step, random_step_with_copies_and_cuts};
 use crate::random_trainer::{TABLE_ROWS, random_trainer};
 use crate::validate::validate;
+use crate::{cluster, plan_with};
 
 const STEPS: usize = 24;
 
@@ -67,4 +68,14 @@ fn of_random_graphs() {
         let make = if seed % 2 == 0 { random_step } else { random_step_with_copies_and_cuts };
         run_stream(&make(seed), ROWS, seed);
     }
+}
+
+#[test]
+fn of_a_table_with_three_levels_of_owners() {
+    let step = Ranker { towers: 260, shards: 40, rows: 20_000, hidden: 4, ..Ranker::FULL }.step();
+    let placer = Placer::CostWith(ExchangeForm::Nested);
+    let (plan, homes) = plan_with(&step, &cluster(40, 260, 1), placer, &Costs::default()).unwrap();
+    assert!(plan.description.contains("update 'table'"), "{}", plan.description);
+    Pipeline::new(&step, &[plan], &homes).run(&vec![(0, Vec::new()); 8], 8, Vec::new(), &mut Rng(1));
+    assert!(take_hits().count(Probe::RowServedByItsOwner) > 0);
 }
