@@ -60,6 +60,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Placing single operations](placing-single-operations.md)
 - [Rehearsing the chain](rehearsing-the-chain.md)
 - [Placing a step beside others, and one model that lost](placing-beside-others.md)
+- [Three jobs, written from the documents alone](three-jobs-from-the-documents.md)
 - [Measuring costs, and planning again](measuring-costs.md)
 - [A thousand machines](a-thousand-machines.md)
 - [Suspecting early, and making that cheap](suspecting-early.md)
