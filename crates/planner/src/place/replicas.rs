@@ -122,6 +122,14 @@ fn spread(room: &mut Room, tasks: &[usize], replicas: usize, seconds: f64) -> Ve
         let run = || std::iter::repeat_n(tasks[rng.below(tasks.len())], 1 + rng.below(3));
         return std::iter::repeat_with(run).flatten().take(replicas).collect();
     }
+    let has_a_few_over =
+        (1..=tasks.len() / MOST_BLOCKS_A_MACHINE).contains(&replicas.saturating_sub(tasks.len()));
+    if has_a_few_over && tasks.iter().all(|&task| room.slowness(task) == room.slowness(tasks[0])) {
+        // Some machines are away. The first few must not be given all their work.
+        let mut placed = Vec::from_iter(spread(room, tasks, tasks.len(), seconds).into_iter().map(Some));
+        placed.resize(replicas, None);
+        return fill_gaps(room, tasks, placed);
+    }
     let entry = |task: usize, count: usize| {
         Reverse(((room.busy[task] + count as f64 * seconds * room.slowness(task)).to_bits(), task, count))
     };
@@ -138,15 +146,20 @@ fn spread(room: &mut Room, tasks: &[usize], replicas: usize, seconds: f64) -> Ve
     machines.concat()
 }
 
-/// Leaves each replica where it was, if that is one of `tasks`. The others go to idle tasks in order, so that a spare machine
-/// takes over a whole subtree. Failing that they go to several machines, since a step waits for its busiest. They go in
-/// blocks, because each block sends a partial sum of its own.
+/// Leaves each replica where it was, if that is one of `tasks`.
 fn respread(room: &Room, tasks: &[usize], before: &[TaskId]) -> Vec<usize> {
     let keep = |&task: &TaskId| room.position(task).filter(|task| tasks.binary_search(task).is_ok());
-    let kept: Vec<_> = before.iter().map(keep).collect();
+    fill_gaps(room, tasks, before.iter().map(keep).collect())
+}
+
+/// Finds tasks for the replicas that have none. They go to idle tasks in order, so that a spare machine takes over a whole subtree.
+/// Failing that they go to several machines, since a step waits for its busiest. They go in blocks, because each block sends a
+/// partial sum of its own.
+fn fill_gaps(room: &Room, tasks: &[usize], kept: Vec<Option<usize>>) -> Vec<usize> {
     let mut counts = vec![0u32; room.busy.len()];
     kept.iter().flatten().for_each(|&task| counts[task] += 1);
-    let most_on_a_machine = before.chunk_by(|a, b| a.machine == b.machine).map(<[_]>::len).max().unwrap_or(0);
+    let most_on_a_machine =
+        tasks.chunk_by(|&a, &b| room.id(a).machine == room.id(b).machine).map(<[_]>::len).max().unwrap_or(0);
     let block = most_on_a_machine.div_ceil(MOST_BLOCKS_A_MACHINE).next_power_of_two();
     let mut ranks: FxHashMap<MachineId, usize> = FxHashMap::default();
     let entry = |&task: &usize| {

@@ -6,13 +6,13 @@ use std::time::Instant;
 use stepwise_graph::Step;
 use stepwise_graph::serial::Interpreter;
 use stepwise_planner::{Cluster, Costs, Plan, Request, repair};
-use stepwise_program::{Homes, MachineId, Placer};
+use stepwise_program::{Action, Homes, MachineId, Placer};
 
 use crate::equivalence::{random_cluster, seeds};
 use crate::models::{Ranker, irregular};
 use crate::random_graph::{Rng, random_feeds, random_step};
 use crate::runner::Runner;
-use crate::validate::validate;
+use crate::validate::{instructions, validate};
 use crate::{cluster, plan, plan_with};
 
 /// The shards of the lost machine go to the first task that is left.
@@ -85,6 +85,22 @@ fn with_no_spare_the_lost_replicas_go_to_different_machines() {
     };
     let doubled: Vec<_> = machines(&new).into_iter().filter(|&machine| machine >= 2).map(doubled).collect();
     assert_eq!((doubled.iter().sum::<usize>(), doubled.iter().max()), (8, Some(&1)));
+}
+
+#[test]
+fn a_search_and_a_repair_both_share_a_large_machines_replicas_out_in_aligned_blocks() {
+    let step = Ranker { towers: 320, shards: 32, ..Ranker::FULL }.step();
+    let (whole, short) = (cluster(32, 320, 32), cluster(32, 288, 32));
+    let repaired = without(MachineId(10), &step, &whole, &plan(&step, &whole)).unwrap().0;
+    for plan in [repaired, plan(&step, &short).0] {
+        let sums = instructions(&plan).filter_map(|(place, it)| match &it.action {
+            Action::SumOf { leaves, .. } => Some((place.machine(), leaves.len())),
+            _ => None,
+        });
+        let blocks: Vec<_> = sums.filter(|&(_, replicas)| replicas < 32).collect();
+        assert_eq!(Vec::from_iter(blocks.iter().map(|it| it.1)), [4; 8]);
+        assert_eq!(BTreeSet::from_iter(blocks.iter().map(|it| it.0)).len(), 8);
+    }
 }
 
 /// Run with `cargo test --release -p stepwise-planner -- --ignored --nocapture`.
