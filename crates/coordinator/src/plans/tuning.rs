@@ -132,7 +132,8 @@ impl Tuning {
 
     /// Whether a new straggler so clearly holds a plan up that no forecast is needed.
     pub fn must_leave_straggler(&self, cx: &Context, layout: &Layout) -> bool {
-        let usual_seconds = self.pace.best_seconds.unwrap_or(layout.plan.forecast.seconds);
+        // A large plan's forecast can be several times too low, and its machines lag while they make their first connections.
+        let Some(usual_seconds) = self.pace.best_seconds else { return false };
         self.verdicts != cx.health.verdicts()
             && cx.health.stragglers().any(|it| {
                 layout.plan.machines.contains_key(&it.machine) && 2.0 * it.lag.as_secs_f64() >= usual_seconds
