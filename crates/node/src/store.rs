@@ -267,8 +267,9 @@ fn is_upload(id: &PartId) -> bool {
 }
 
 fn start_runtime(niceness: Niceness) -> io::Result<Runtime> {
+    // One thread receives about a gigabyte a second, which is less than a load may be offered.
     tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(1)
+        .worker_threads(if niceness == READING { 4 } else { 1 })
         .thread_name("store")
         // If the system will not have it so, saves are merely less polite.
         .on_thread_start(move || {

@@ -1,20 +1,28 @@
 //! Making a shard where it lives, from the variable's first value and a checkpoint's parts.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Mutex;
 use std::task::Poll;
 
 use stepwise_protocol::control::{ChoreError, Recipe};
 use stepwise_protocol::{Part, Piece, Rows, Version};
 use stepwise_shard::{Bitmap, Shard};
-use stepwise_tensor::Tensor;
+use stepwise_tensor::{Tensor, TensorError};
 
 use super::TaskOutput;
 use super::chores::{PartId, SLICE_BYTES, invalid};
 
-/// Parts asked for and not yet laid down, at most.
-const READ_AHEAD: usize = 6;
+/// Parts asked for and not yet laid down. They are laid in order, so the others must have work enough while one is
+/// late. Beyond the fewest, they take no more than this share of the shard.
+const READ_AHEAD: RangeInclusive<usize> = 6..=32;
+const READ_AHEAD_SHARE: u64 = 20;
+/// The initializer fills this share of the shard in one slice, within limits. That is enough work for several threads
+/// only if the shard is large.
+const FILLS_A_SHARD: usize = 128;
+const MOST_FILL_BYTES: usize = 32 << 20;
+/// A thread takes this much of a shard at a time, which is two huge pages.
+const THREAD_BYTES: usize = 4 << 20;
 /// The leader hears of a load's progress each time that this much more has been laid down. That is how it tells a slow
 /// store from one that has stopped.
 const NEWS_BYTES: usize = 64 << 20;
@@ -110,7 +118,7 @@ impl Load {
         outputs: &mut Vec<TaskOutput>,
     ) -> Poll<Result<Shard, ChoreError>> {
         let count = self.recipe.source.parts.len() + self.recipe.saved.len();
-        let until = count.min(self.laid + READ_AHEAD);
+        let until = self.read_ahead_until(count).max(self.asked);
         for position in std::mem::take(&mut self.failed).into_iter().chain(self.asked..until) {
             outputs.push(TaskOutput::ReadPart(PartId::Job { job, position }, self.part(position).clone()));
         }
@@ -136,6 +144,17 @@ impl Load {
         Poll::Ready(Ok(Shard::loaded(self.recipe.rows.start, value, version, written)))
     }
 
+    /// The position of the first of the `count` parts that is not to be asked for yet.
+    fn read_ahead_until(&self, count: usize) -> usize {
+        let mut room = self.value.bytes().len() as u64 / READ_AHEAD_SHARE;
+        let is_too_far = |&position: &usize| {
+            room = room.saturating_sub(self.part(position).bytes);
+            room == 0 && position >= self.laid + READ_AHEAD.start()
+        };
+        let end = count.min(self.laid + READ_AHEAD.end());
+        (self.laid..end).find(is_too_far).unwrap_or(end)
+    }
+
     /// The first value's parts come before the checkpoint's.
     fn part(&self, position: usize) -> &Part {
         let first = &self.recipe.source.parts;
@@ -143,15 +162,32 @@ impl Load {
     }
 
     fn fill_slice(&mut self) -> Result<(), ChoreError> {
-        let (init, Some(left)) = (&self.recipe.source.init, self.unfilled.last_mut()) else {
-            return Ok(());
-        };
-        let rows = left.start..left.end.min(left.start + SLICE_BYTES.div_ceil(self.value.row_bytes().max(1)));
+        let Some(left) = self.unfilled.last_mut() else { return Ok(()) };
+        let width = self.value.row_bytes().max(1);
+        let bytes = (self.value.bytes().len() / FILLS_A_SHARD).clamp(SLICE_BYTES, MOST_FILL_BYTES);
+        let rows = left.start..left.end.min(left.start + bytes.div_ceil(width));
         left.start = rows.end;
         self.unfilled.pop_if(|left| left.start == left.end);
-        let values = init.rows(self.recipe.dtype, &self.recipe.shape, rows.clone()).map_err(invalid)?;
-        self.done_bytes += values.bytes().len() as u64;
-        self.lay(&Piece { rows: Rows::Range(rows), values }).map_err(ChoreError::Invalid)
+        let Recipe { source, dtype, shape, rows: own, .. } = &self.recipe;
+        let row_bytes = self.value.row_bytes();
+        let to =
+            &mut self.value.bytes_mut()[(rows.start - own.start) * row_bytes..][..rows.len() * row_bytes];
+        // The rows are made a few at a time, so that they are still in the cache when they are copied.
+        let fill = |offset: usize, to: &mut [u8]| {
+            let step = SLICE_BYTES.div_ceil(width);
+            to.chunks_mut(step * width).zip((rows.start + offset / width..).step_by(step)).try_for_each(
+                |(to, first)| {
+                    let values = source.init.rows(*dtype, shape, first..first + to.len() / width)?;
+                    to.copy_from_slice(values.bytes());
+                    Ok(())
+                },
+            )
+        };
+        write_in_parallel(to, width, fill).map_err(invalid)?;
+        self.done_bytes += to.len() as u64;
+        self.untold_bytes += to.len();
+        cover(&mut self.covered, rows);
+        Ok(())
     }
 
     fn mark_written(&mut self, rows: &Rows) {
@@ -189,11 +225,14 @@ impl Load {
                 let shared = range.start.max(own.start)..range.end.min(own.end);
                 let bytes = |first: usize| (shared.start - first) * width..(shared.end - first) * width;
                 if !shared.is_empty() {
-                    copy_into_new_pages(&mut to[bytes(own.start)], &from[bytes(range.start)]);
-                    match self.covered.last_mut() {
-                        Some(last) if last.end == shared.start => last.end = shared.end,
-                        _ => self.covered.push(shared),
-                    }
+                    let from = &from[bytes(range.start)];
+                    let copy = |offset: usize, to: &mut [u8]| {
+                        to.copy_from_slice(&from[offset..][..to.len()]);
+                        Ok(())
+                    };
+                    write_in_parallel(&mut to[bytes(own.start)], 1, copy)
+                        .map_err(|error| error.to_string())?;
+                    cover(&mut self.covered, shared);
                 }
                 Ok(())
             }
@@ -224,16 +263,34 @@ impl Load {
     }
 }
 
-/// A page's first touch costs more than the copy, and one thread's worth of it is slower than a good disk.
-fn copy_into_new_pages(to: &mut [u8], from: &[u8]) {
-    const THREAD_BYTES: usize = 4 << 20;
-    let threads = (from.len() / THREAD_BYTES).saturating_sub(1).min(7);
-    let stretches = Mutex::new(to.chunks_mut(THREAD_BYTES).zip(from.chunks(THREAD_BYTES)));
+fn cover(covered: &mut Vec<Range<usize>>, rows: Range<usize>) {
+    match covered.last_mut() {
+        Some(last) if last.end == rows.start => last.end = rows.end,
+        _ => covered.push(rows),
+    }
+}
+
+/// Calls `write` on stretches of `to` that are multiples of `width`, each with its offset.
+///
+/// A page's first touch costs more than a copy, and one thread's worth of it is slower than a good disk.
+fn write_in_parallel(
+    to: &mut [u8],
+    width: usize,
+    write: impl Fn(usize, &mut [u8]) -> Result<(), TensorError> + Sync,
+) -> Result<(), TensorError> {
+    let (helpers, bytes) =
+        ((to.len() / THREAD_BYTES).saturating_sub(1).min(7), THREAD_BYTES.next_multiple_of(width));
+    let stretches = Mutex::new(to.chunks_mut(bytes).enumerate());
     let next = || stretches.lock().expect("nothing panics while it is held").next();
-    let copy = || std::iter::from_fn(next).for_each(|(to, from)| to.copy_from_slice(from));
+    let work = || std::iter::from_fn(next).try_for_each(|(index, to)| write(index * bytes, to));
     std::thread::scope(|scope| {
         // If no thread can be had, this one does it all.
-        (0..threads).for_each(|_| drop(std::thread::Builder::new().spawn_scoped(scope, copy)));
-        copy();
-    });
+        let helpers: Vec<_> =
+            (0..helpers).filter_map(|_| std::thread::Builder::new().spawn_scoped(scope, work).ok()).collect();
+        let outcome = work();
+        helpers
+            .into_iter()
+            .map(|helper| helper.join().expect("writing does not panic"))
+            .fold(outcome, Result::and)
+    })
 }
