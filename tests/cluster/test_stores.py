@@ -285,3 +285,11 @@ def test_a_call_fails_in_time_if_s3_freezes_during_a_restore(seaweed):
                 return state(session)
 
         assert eventually(once_thawed) == state_after(10)
+
+
+def test_a_save_is_checked_against_every_page_of_a_listing(seaweed):
+    table = sw.Graph().variable("table", (1200, 1), shards=1200)
+    with sw.local(2, 1, store=seaweed.url("pages")) as cluster, cluster.session("many") as session:
+        session.compile(updates=[table.add(1)]).run()
+        session.save()
+        assert session.save(full=True).bytes > 0 and session.scrub() == []

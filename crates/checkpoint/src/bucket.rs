@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::TryStreamExt;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
@@ -34,10 +35,16 @@ pub struct Bucket {
     settings: AmazonS3Builder,
     prefix: Path,
     /// Built on first use, since that loads the system's certificates.
-    client: OnceLock<PrefixStore<AmazonS3>>,
+    clients: OnceLock<Clients>,
     brief_requests: Hedge,
     large_writes: Hedge,
     listings: Hedge,
+}
+
+struct Clients {
+    under_prefix: PrefixStore<AmazonS3>,
+    /// Only this one can list a page at a time. The two share their connections.
+    whole_bucket: AmazonS3,
 }
 
 impl Bucket {
@@ -60,19 +67,24 @@ impl Bucket {
         }
         let prefix = Path::from_url_path(url.path()).map_err(|error| error.to_string())?;
         let [brief_requests, large_writes, listings] = [0, 2, 1].map(Duration::from_secs).map(Hedge::new);
-        Ok(Self { settings, prefix, client: OnceLock::new(), brief_requests, large_writes, listings })
+        Ok(Self { settings, prefix, clients: OnceLock::new(), brief_requests, large_writes, listings })
     }
 
     /// The client, whose paths are relative to the prefix.
     pub fn client(&self) -> io::Result<&PrefixStore<AmazonS3>> {
-        if let Some(client) = self.client.get() {
-            return Ok(client);
+        Ok(&self.clients()?.under_prefix)
+    }
+
+    fn clients(&self) -> io::Result<&Clients> {
+        if let Some(clients) = self.clients.get() {
+            return Ok(clients);
         }
         // Fails only if the process has chosen a provider already.
         #[allow(deprecated)]
         let _ = rustls::crypto::ring::default_provider().install_default();
-        let client = PrefixStore::new(skew::build(self.settings.clone())?, self.prefix.clone());
-        Ok(self.client.get_or_init(|| client))
+        let whole_bucket = skew::build(self.settings.clone())?;
+        let under_prefix = PrefixStore::new(whole_bucket.clone(), self.prefix.clone());
+        Ok(self.clients.get_or_init(|| Clients { under_prefix, whole_bucket }))
     }
 
     /// Runs a request for as long as the server shows signs of life.
@@ -142,16 +154,25 @@ impl Bucket {
         if room.is_empty() { Ok(Fetched::Whole(contents)) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
     }
 
+    /// Each page is hedged by itself. A terabyte's parts take a hundred pages, so one of them often hangs.
     pub(crate) async fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
-        let folder = prefix.rsplit_once('/').map(|(folder, _)| Path::parse(folder));
-        let folder = folder.transpose().map_err(io::Error::other)?;
-        let request = || async {
-            let names = self.client()?.list(folder.as_ref()).map_ok(|object| object.location.to_string());
-            Ok(names.try_collect().await?)
-        };
-        let mut names: Vec<String> = self.watched(self.listings.run(request)).await?;
-        names.retain(|name| name.starts_with(prefix));
-        Ok(names)
+        let root = if self.prefix.as_ref().is_empty() { String::new() } else { format!("{}/", self.prefix) };
+        let folder = format!("{root}{}", &prefix[..prefix.rfind('/').map_or(0, |at| at + 1)]);
+        let (mut names, mut page_token) = (Vec::new(), None);
+        loop {
+            let request = || async {
+                let options = PaginatedListOptions { page_token: page_token.clone(), ..Default::default() };
+                Ok(self.clients()?.whole_bucket.list_paginated(Some(&folder), options).await?)
+            };
+            let page = self.watched(self.listings.run(request)).await?;
+            let found =
+                page.result.objects.iter().filter_map(|object| object.location.as_ref().strip_prefix(&root));
+            names.extend(found.filter(|name| name.starts_with(prefix)).map(String::from));
+            page_token = page.page_token.filter(|token| !token.is_empty());
+            if page_token.is_none() {
+                return Ok(names);
+            }
+        }
     }
 
     pub(crate) async fn delete(&self, name: &Path) -> io::Result<()> {

@@ -23,6 +23,9 @@ use crate::io::{StoreCall, StoreCallId};
 const GATHER: Duration = Duration::from_secs(1);
 /// While steps commit there is a manifest this often, by which a log that has been rewound can be told.
 const HEARTBEAT: Duration = Duration::from_secs(10);
+/// A sweep goes through every part that is kept, so the next waits this long for each thousand of them. Sweeping then
+/// takes a fixed share of the leader's time, however large the workspace.
+const SWEEP_PAUSE: Duration = Duration::from_secs(2);
 /// The stretches of history in one file.
 const STRETCHES_A_FILE: usize = 16;
 /// Each save adds a file of history. The newest are merged once there are this many that span no more than this many
@@ -37,6 +40,9 @@ pub(super) struct Publisher {
     has_changed: bool,
     /// Whether there may be parts that nothing needs.
     has_garbage: bool,
+    /// When that may next be swept, and whether a manifest has come too soon for it.
+    sweep_at: Duration,
+    is_sweep_owed: bool,
     /// Whether there may be files of history that nothing needs.
     has_old_history: bool,
     writing: Option<Writing>,
@@ -76,6 +82,8 @@ impl Publisher {
             id,
             has_changed: true,
             has_garbage: true,
+            sweep_at: Duration::ZERO,
+            is_sweep_owed: false,
             has_old_history: true,
             writing,
             sweeps,
@@ -163,6 +171,7 @@ impl Publisher {
             || matches!(state.activity, Activity::Waking(_))
             || unused_numbers < RESERVED_STEPS / 2
             || (self.has_changed && age >= GATHER)
+            || (self.is_sweep_owed && cx.now >= self.sweep_at && age >= GATHER)
             || (has_run && age >= HEARTBEAT)
     }
 
@@ -198,11 +207,13 @@ impl Publisher {
         let (serial, reserved) = (metadata.serial, StepNumber(metadata.committed.0 + RESERVED_STEPS));
         let name = ManifestName { stem: manifest::stem_of_name(&metadata.name), serial, is_tombstone: false };
         let mut garbage = vec![Garbage::manifests_before(&name)];
-        if std::mem::take(&mut self.has_garbage) {
+        self.is_sweep_owed = self.has_garbage && cx.now < self.sweep_at;
+        if !self.is_sweep_owed && std::mem::take(&mut self.has_garbage) {
             let Unrecorded { save, inline, imports } = unrecorded();
             let being_written = uploads.values().map(|upload| upload.serial).chain(imports).collect();
             let unneeded =
                 [Garbage::parts(metadata, save), Garbage::first_values(metadata, inline, being_written)];
+            self.sweep_at = cx.now + SWEEP_PAUSE * (unneeded.iter().map(Garbage::spared).sum::<u32>() / 1000);
             garbage.extend(unneeded.map(|garbage| garbage.sparing(cx.leases.paths_in(&metadata.folder))));
         }
         garbage.extend(std::mem::take(&mut self.has_old_history).then(|| Garbage::history(metadata)));

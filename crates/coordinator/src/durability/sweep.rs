@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use rustc_hash::FxHashSet;
 use stepwise_ledger::manifest::{
     ManifestName, Serial, {self},
 };
@@ -22,7 +23,7 @@ pub(super) struct Garbage {
     /// Only what has an older serial number goes. With none, everything does.
     before: Option<Serial>,
     /// These paths stay, and so does all that is under these serial numbers.
-    needed: BTreeSet<String>,
+    needed: FxHashSet<String>,
     being_written: BTreeSet<Serial>,
 }
 
@@ -80,6 +81,11 @@ impl Garbage {
         let needed = manifest::history_paths(metadata).into_iter().collect();
         let folder = manifest::history_of(&metadata.folder);
         Self { folder, before: Some(metadata.serial), needed, being_written: BTreeSet::new() }
+    }
+
+    /// How many files it spares by name.
+    pub fn spared(&self) -> u32 {
+        self.needed.len().try_into().unwrap_or(u32::MAX)
     }
 
     fn includes(&self, path: &str) -> bool {
