@@ -52,8 +52,8 @@ class Night:
             self.figures["first_step_s"] = first = round(now(), 1)
             threading.Thread(target=self.keep_saving, daemon=True).start()
             self.compare_rates()
-            self.figures["first_checkpoint_after_first_step_s"] = round(self.saves[0][1] - first, 1)
             self.save_often() if self.given.many else self.save_in_full()
+            self.figures["first_checkpoint_after_first_step_s"] = round(self.saves[0][1] - first, 1)
             say("ready for a fault:", self.figures)
             self.await_recovery()
         finally:
@@ -78,12 +78,12 @@ class Night:
 
     def compare_rates(self) -> None:
         rates, gaps = {"with": [], "without": []}, []
-        for kind in ["with", "without"] * self.given.rounds:
+        for kind, seconds in zip(itertools.cycle(["with", "without"]), self.given.spells):
             began, self.due = now(), now() + self.given.save_every / 6
             self.is_saving.set() if kind == "with" else self.is_saving.clear()
-            time.sleep(self.given.save_every * (2 if kind == "with" else 1))
+            time.sleep(seconds)
             rates[kind].append(self.rate(began))
-            gaps.append(self.longest_gap(began))
+            gaps += [self.longest_gap(began)] if kind == "with" else []
             say(f"{rates[kind][-1]} steps a minute {kind} saves")
         self.figures |= {f"steps_per_minute_{kind}_saves": found for kind, found in rates.items()}
         self.figures["longest_gap_s"] = max(gaps)
@@ -98,34 +98,38 @@ class Night:
         self.is_saving.set()
 
     def save_in_full(self) -> None:
-        began = self.due = now()
+        began = told = now()
         self.is_saving.set()
-        while True:
-            saving = self.session.start_save(full=True)
-            for second in itertools.count(1):
-                if saving.done():
-                    break
-                if second % 30 == 0:
-                    say(self.session.status()["workspaces"][0]["saving"], self.rate(now() - 30), "a minute")
-                time.sleep(1)
-            if not saving.exception():
-                break
-            self.figures["failed_saves"] += 1
-            say("the full save failed, and is asked for again:", saving.exception())
+        saving = self.session.start_save(full=True)
+        while now() - began < self.given.full_wait and not (saving.done() and not saving.exception()):
+            if saving.done():
+                self.figures["failed_saves"] += 1
+                say("the full save failed, and is asked for again:", saving.exception())
+                saving = self.session.start_save(full=True)
+            if now() - told >= 10:
+                say(self.progress(), self.rate(told), "a minute")
+                told = now()
+            time.sleep(0.2)
+        is_complete = saving.done() and not saving.exception()
+        written = saving.result().bytes if is_complete else self.progress()["written_bytes"]
         self.figures |= {
+            "full_save_is_complete": is_complete,
             "full_save_s": round(now() - began, 1),
-            "full_save_gb": round(saving.result().bytes / 1e9, 1),
+            "full_save_gb": round(written / 1e9, 1),
             "steps_per_minute_in_full_save": self.rate(began),
             "longest_gap_in_full_save_s": self.longest_gap(began),
         }
+
+    def progress(self) -> dict[str, int]:
+        return self.session.status()["workspaces"][0]["saving"] or {"written_bytes": 0}
 
     def await_recovery(self) -> None:
         began, seen = now(), self.record.seen
         while now() - began < self.given.fault_wait and not self.session.losses():
             time.sleep(0.5)
         count = len(seen)
-        while len(seen) < count + 200:
-            time.sleep(0.5)
+        while len(seen) < count + 100:
+            time.sleep(0.2)
         self.figures["longest_pause_s"] = round(float(np.diff(self.times(began - 5)).max()), 1)
         for loss in self.session.losses():
             heard = [it.result.step for it in seen if loss.restored_step < it.result.step <= max(loss.steps)]
@@ -139,21 +143,27 @@ class Night:
         return round(60 * len(self.times(since)) / (now() - since))
 
     def longest_gap(self, since: float) -> float:
+        """Between the answers to ordinary saves, or from either end of the spell to the nearest."""
         ends = [ended for _, ended, _ in self.saves if ended >= since]
-        return round(float(np.diff(ends).max()), 1) if len(ends) > 1 else 0.0
+        return round(float(np.diff([since, *ends, now()]).max()), 1)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("address")
-    for name, default in [("shards", 80), ("towers", 400), ("copies", 1), ("rounds", 2)]:
+    for name, default in [("shards", 80), ("towers", 400), ("copies", 1)]:
         parser.add_argument(f"--{name}", type=int, default=default)
-    for name, default in [("shard-mb", 7500), ("save-every", 30), ("fault-wait", 120)]:
+    for name, default in [("shard-mb", 7500), ("save-every", 30), ("full-wait", 3600), ("fault-wait", 120)]:
         parser.add_argument(f"--{name}", type=float, default=default)
+    spells = "the seconds of each spell, with saves and without in turn"
+    parser.add_argument("--spells", type=float, nargs="+", default=[60, 30, 60, 30, 60], help=spells)
+    parser.add_argument(
+        "--record-mb", type=float, default=256, help="the sample of each variable that is hashed"
+    )
     parser.add_argument("--many", type=int, help="make this many saves in a row, in place of the full one")
     parser.add_argument("--record", help="a file for the run's order and hashes")
     given = parser.parse_args()
-    options = Options("larkspur", shard_mb=given.shard_mb, copies=given.copies)
+    options = Options("larkspur", shard_mb=given.shard_mb, copies=given.copies, record_mb=given.record_mb)
     tasks = Tasks(
         [f"parameter-{index}" for index in range(given.shards)],
         [f"compute-{index}" for index in range(given.towers)],
@@ -174,6 +184,7 @@ def main() -> None:
         )
         night.is_saving.clear()
         record.reports.append(report)
+        night.figures["steps_each_second"] = np.bincount(np.array(night.times(0), int)).tolist()
         print(json.dumps(night.figures), flush=True)
         if given.record:
             recording.write(given.record, session, options, tasks, record)
