@@ -1,5 +1,6 @@
 """Variables that start from a checkpoint or a file."""
 
+import glob
 import json
 import signal
 import struct
@@ -254,7 +255,8 @@ def test_rows_that_are_still_their_initializers_are_not_copied(cluster):
         # The steps wrote one row in 7 and one in 11.
         assert 0.2 * saved.nbytes < first_value_bytes(cluster, "sparse") < 0.25 * saved.nbytes
         session.drop(table)
-        eventually(lambda: not list(cluster.data.glob("**/workspaces/sparse-*/initializers/*/*")))
+        # Unlike `Path.glob`, this does not raise if a folder is removed while it looks.
+        eventually(lambda: not glob.glob(f"{cluster.data}/store/workspaces/sparse-*/initializers/*/*"))
 
 
 @pytest.mark.parametrize("kind", ["folder", "s3"])
