@@ -256,7 +256,7 @@ def test_rows_that_are_still_their_initializers_are_not_copied(cluster):
         assert 0.2 * saved.nbytes < first_value_bytes(cluster, "sparse") < 0.25 * saved.nbytes
         session.drop(table)
         # Unlike `Path.glob`, this does not raise if a folder is removed while it looks.
-        eventually(lambda: not glob.glob(f"{cluster.data}/store/workspaces/sparse-*/initializers/*/*"))
+        eventually(lambda: not glob.glob(f"{cluster.store}/workspaces/sparse-*/initializers/*/*"))
 
 
 @pytest.mark.parametrize("kind", ["folder", "s3"])

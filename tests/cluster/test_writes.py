@@ -6,7 +6,7 @@ import subprocess
 import sys
 import textwrap
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import numpy as np
@@ -320,3 +320,32 @@ def test_over_a_gibibyte_passes_through_neither_the_leaders_memory_nor_the_clien
         assert max(client, *others) < 400 << 20, (client, others)
         cluster.session("large").drop_workspace()
         eventually(lambda: not any(tmp_path.glob("workspaces/*")))
+
+
+def anonymous_bytes(pid):
+    """Leaves out the pages of files, which the system takes back when it needs them."""
+    lines = Path(f"/proc/{pid}/status").read_text().splitlines()
+    return sum(int(line.split()[1]) << 10 for line in lines if line.startswith(("RssAnon", "RssShmem")))
+
+
+@pytest.mark.parametrize("rows", [slice(None), slice(100_000, None)], ids=["all", "most"])
+def test_a_shard_that_nearly_fills_its_task_is_written_within_the_tasks_memory(rows):
+    shape, limit = (2_000_000, 64), 700_000_000
+    table = sw.Graph().variable("table", shape, init=1)
+    values = np.broadcast_to(np.arange(shape[0], dtype="float32")[:, None], shape)
+    probes = [0, 99_999, 100_000, shape[0] - 1]
+    expected = [row if row in range(shape[0])[rows] else 1 for row in probes]
+    with sw.local(1, 1, parameter_memory=limit) as cluster, cluster.session("full") as session:
+        session.read(table, [0])
+        before = session.save()
+        (task,) = (node for node in cluster.nodes() if node.name == "parameter-0")
+        with ThreadPoolExecutor() as pool:
+            writing, peak = pool.submit(session.write, table, values[rows], rows), 0
+            while not wait([writing], 0.005).done:
+                peak = max(peak, anonymous_bytes(task.pid))
+            writing.result()
+        assert 512_000_000 < peak < limit
+        after = session.save()
+        for checkpoint, first_column in [(before, [1] * len(probes)), (after, expected)]:
+            session.restore(checkpoint)
+            assert (first_column == session.read(table, probes).T).all()

@@ -1,7 +1,10 @@
-//! Slows a task's saves while steps suffer from them, and lets them speed up again when steps do not.
+//! Slows a task's saves, copies and scrubs while steps suffer from them, and lets them speed up again when steps do not.
 //!
 //! A task cannot see who else uses its link, its cores or the store's. It can see how often steps end, and every task of
 //! a workspace sees the same, so they all give way together.
+//!
+//! Steps may be slow for a reason that giving way does not cure, such as the fixed cost of keeping old rows for a save, or the
+//! failure that a new copy follows. So they are also compared with how they go at the least rate.
 
 use std::time::{Duration, Instant};
 
@@ -10,6 +13,8 @@ const WINDOW: Duration = Duration::from_secs(1);
 const WINDOW_STEPS: u32 = 8;
 /// Saves give way while steps take this much longer than they do with no save.
 const TOLERATED_SLOWDOWN: f64 = 1.25;
+/// But only if they also take this much longer than they do at the least rate.
+const TOLERATED_OVER_LEAST: f64 = 1.15;
 /// However much steps suffer, a large save goes this fast, so that it ends.
 const LEAST_BYTES_A_SECOND: f64 = 24e6;
 /// Nor does it take more than this many times as long as planned, since the next checkpoint waits for it.
@@ -21,6 +26,8 @@ const PAUSE: Duration = Duration::from_secs(5);
 pub(super) struct Backoff {
     /// The usual seconds between two steps while nothing is being saved.
     calm_seconds: Option<f64>,
+    /// The same while a save goes at about the least rate. It fades toward the calm figure between saves.
+    least_rate_seconds: f64,
     window: Option<Window>,
     /// The most bytes a second that saves may take, if steps have suffered from more.
     limit: Option<f64>,
@@ -35,6 +42,11 @@ struct Window {
 }
 
 impl Backoff {
+    /// The most bytes a second that steps have been found to bear, if they have ever suffered.
+    pub fn ceiling(&self) -> Option<f64> {
+        self.limit
+    }
+
     /// The rate for a save that would otherwise go at `wanted`.
     pub fn limit(&self, wanted: f64) -> f64 {
         self.limit.map_or(wanted, |limit| limit.clamp(wanted / MOST_STRETCH, wanted))
@@ -54,16 +66,27 @@ impl Backoff {
             return;
         }
         let seconds = (now - window.began).as_secs_f64() / f64::from(window.steps);
-        match (window.save_rate, self.calm_seconds) {
-            (None, calm) => {
-                self.calm_seconds = Some(calm.map_or(seconds, |calm| (3.0 * calm + seconds) / 4.0))
+        match std::mem::replace(window, fresh).save_rate {
+            Some(rate) => self.adjust_limit(rate, seconds),
+            None => {
+                self.calm_seconds =
+                    Some(self.calm_seconds.map_or(seconds, |calm| (3.0 * calm + seconds) / 4.0));
+                self.least_rate_seconds += (seconds - self.least_rate_seconds) / 16.0;
             }
-            (Some(rate), Some(calm)) if seconds > TOLERATED_SLOWDOWN * calm => {
-                self.limit = Some(LEAST_BYTES_A_SECOND.max(0.75 * rate));
-            }
-            (Some(rate), _) => self.limit = self.limit.map(|limit| limit.max(1.15 * rate)),
         }
-        self.window = Some(fresh);
+    }
+
+    /// Follows a window in which a step took these seconds, beside a save at this rate.
+    fn adjust_limit(&mut self, rate: f64, seconds: f64) {
+        if rate < 1.5 * LEAST_BYTES_A_SECOND {
+            self.least_rate_seconds = self.least_rate_seconds.midpoint(seconds);
+        }
+        let is_slow = self.calm_seconds.is_some_and(|calm| seconds > TOLERATED_SLOWDOWN * calm);
+        self.limit = if is_slow && seconds > TOLERATED_OVER_LEAST * self.least_rate_seconds {
+            Some(LEAST_BYTES_A_SECOND.max(0.75 * rate))
+        } else {
+            self.limit.map(|limit| limit.max(1.15 * rate))
+        };
     }
 }
 
@@ -86,8 +109,13 @@ mod tests {
     fn a_save_takes_what_steps_can_spare_and_never_stops() {
         assert_eq!(settled_rate(1e9, |_| 0.05), 1e9);
         assert!((70e6..125e6).contains(&settled_rate(300e6, |rate| 0.05 * (1.0 + rate / 400e6))));
-        let always_suffers = |rate| if rate > 0.0 { 0.1 } else { 0.05 };
-        assert_eq!(settled_rate(100e6, always_suffers), LEAST_BYTES_A_SECOND);
-        assert_eq!(settled_rate(600e6, always_suffers), 600e6 / MOST_STRETCH);
+        let narrow_link = |rate| 0.05 * (1.0 + rate / 20e6);
+        assert!((LEAST_BYTES_A_SECOND..50e6).contains(&settled_rate(100e6, narrow_link)));
+        assert_eq!(settled_rate(600e6, narrow_link), 600e6 / MOST_STRETCH);
+    }
+
+    #[test]
+    fn a_save_does_not_crawl_when_steps_gain_nothing_by_it() {
+        assert_eq!(settled_rate(100e6, |rate| if rate > 0.0 { 0.1 } else { 0.05 }), 100e6);
     }
 }

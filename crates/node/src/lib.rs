@@ -15,6 +15,7 @@ mod pace;
 mod store;
 mod task;
 mod threads;
+mod throttle;
 mod upload_server;
 
 use std::net::SocketAddr;

@@ -52,13 +52,18 @@ impl Pace {
         });
     }
 
+    /// Whether there are steps to give way to, as far as [`Self::rest`] has been told.
+    pub(super) fn are_steps_running(&self, now: Instant) -> bool {
+        self.stepped_at.is_some_and(|then| now - then < QUIET)
+    }
+
     /// How long the next slice of a chore must still wait. `unsaved_bytes` is what saves have yet to copy, or 0 if
     /// there is a chore that steps are waiting for.
     pub(super) fn rest(&mut self, now: Instant, unsaved_bytes: usize, has_steps: bool) -> Duration {
         if has_steps {
             self.stepped_at = Some(now);
         }
-        if unsaved_bytes == 0 || self.stepped_at.is_none_or(|then| now - then >= QUIET) {
+        if unsaved_bytes == 0 || !self.are_steps_running(now) {
             self.schedule = None;
             return Duration::ZERO;
         }

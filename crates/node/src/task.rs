@@ -20,6 +20,7 @@ use super::data::DataReader;
 use super::fd_waker::FdWaker;
 use super::pace::Pace;
 use super::store::{Outcome, StoreThreads};
+use super::throttle::Throttle;
 use super::{TICK, WorkerError, luck};
 
 /// The first frame that an agent writes to a new task.
@@ -119,6 +120,7 @@ struct TaskProcess {
     /// What a slow task has yet to wait, to be as slow as it was told to be.
     owed: Duration,
     pace: Pace,
+    bulk: Throttle<TaskOutput>,
 }
 
 impl TaskProcess {
@@ -148,6 +150,7 @@ impl TaskProcess {
             setup,
             owed: Duration::ZERO,
             pace: Pace::default(),
+            bulk: Throttle::new(Instant::now()),
         })
     }
 
@@ -171,7 +174,22 @@ impl TaskProcess {
             self.task.advance_chores();
             self.speak()?;
         }
-        Ok(())
+        self.begin_bulk_transfer()
+    }
+
+    fn begin_bulk_transfer(&mut self) -> io::Result<()> {
+        if self.bulk.is_empty() {
+            return Ok(());
+        }
+        let now = Instant::now();
+        let Some(transfer) = self.bulk.admit(now, self.pace.are_steps_running(now)) else { return Ok(()) };
+        self.carry_out(transfer)?;
+        self.channel.flush(&mut self.output)
+    }
+
+    fn bulk_delay(&self) -> Option<Duration> {
+        let now = (!self.bulk.is_empty()).then(Instant::now)?;
+        self.bulk.delay(now, self.pace.are_steps_running(now))
     }
 
     /// How long chores must still give way to steps.
@@ -204,19 +222,20 @@ impl TaskProcess {
         Ok(())
     }
 
-    /// Waits for the agent, the waker, or the time for a chore. True if the agent is to be read from.
+    /// Waits for the agent, the waker, or the time for a chore or a bulk transfer. True if the agent is to be read from.
     fn wait(&mut self) -> io::Result<bool> {
         let busy = self.task.is_ready() || self.task.has_chores();
         let rest = if self.task.is_ready() { Duration::ZERO } else { self.rest() };
+        let timeout = busy.then_some(rest).into_iter().chain(self.bulk_delay()).min();
         let expects_fd_waker =
             self.store.is_awaited() || self.data.is_awaited() || self.task.awaits_background();
-        if !busy && !expects_fd_waker {
+        if timeout.is_none() && !expects_fd_waker {
             // It saves a system call, and blocks in the read.
             return Ok(true);
         }
         let mut sources =
             [PollFd::new(&self.input, PollFlags::IN), PollFd::new(&self.fd_waker, PollFlags::IN)];
-        let timeout = busy.then(|| Timespec::try_from(rest).unwrap_or_default());
+        let timeout = timeout.map(|timeout| Timespec::try_from(timeout).unwrap_or_default());
         match poll(&mut sources[..1 + usize::from(expects_fd_waker)], timeout.as_ref()) {
             Ok(_) | Err(rustix::io::Errno::INTR) => {}
             Err(error) => return Err(error.into()),
@@ -243,10 +262,13 @@ impl TaskProcess {
             TaskOutput::ReadBatch(request) => self.data.ask(request, &mut self.task),
             TaskOutput::Agent(message) => {
                 if matches!(message, FromTask::Staged(_)) {
-                    self.pace.note_step_ended(Instant::now());
+                    let now = Instant::now();
+                    self.pace.note_step_ended(now);
+                    self.bulk.note_step_ended(now);
                 }
                 self.channel.queue(message);
             }
+            TaskOutput::Bulk(bytes, transfer) => self.bulk.push(bytes, *transfer),
             TaskOutput::UseStore(location) => self.store.locate(location),
             TaskOutput::ExpectStore(identity) => self.store.expect(identity),
             TaskOutput::WritePart(id, name, piece) => self.store.write(id, name, piece)?,

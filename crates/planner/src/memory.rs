@@ -64,7 +64,9 @@ fn peaks(flow: &Flow, net: &Net, urgency: &[f64]) -> Vec<(TaskId, Usage)> {
         // Nothing is refused on a guess at a length.
         let is_in_place = matches!(work.action, Some(Action::Read(_)))
             && !work.outputs().any(|wire| copied.contains(&wire));
-        if !is_in_place && flow.is_static(work.node) {
+        // A task spills an upload's rows to disk if it has no room for them.
+        let can_spill = matches!(work.action, Some(Action::ReadUpload(_)));
+        if !is_in_place && !can_spill && flow.is_static(work.node) {
             work.outputs().for_each(|wire| held[wire.index()] = net.wire(wire).size.bytes);
         }
         let usage = usages.entry(work.place).or_default();

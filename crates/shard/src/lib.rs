@@ -13,6 +13,7 @@ mod marks;
 mod past;
 mod selection;
 mod snapshot;
+mod spill;
 #[cfg(test)]
 mod tests;
 mod unsent;

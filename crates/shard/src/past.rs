@@ -43,6 +43,7 @@ impl Overwritten {
 
     pub(super) fn put_back(&self, value: &mut Tensor) {
         match self {
+            Self::Whole(old) if old.is_spilled() => value.bytes_mut().copy_from_slice(old.bytes()),
             Self::Whole(old) => *value = old.clone(),
             Self::Rows { rows, bytes } => {
                 let width = value.row_bytes();

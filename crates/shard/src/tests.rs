@@ -47,6 +47,12 @@ fn vector(values: &[i64]) -> Tensor {
     Tensor::from_slice(&[values.len()], values).unwrap()
 }
 
+fn spilled(values: &[i64]) -> Tensor {
+    let mut tensor = Tensor::spilled(DType::I64, &[values.len()]).unwrap();
+    tensor.values_mut().copy_from_slice(values);
+    tensor
+}
+
 fn ids(rows: impl IntoIterator<Item = usize>) -> Tensor {
     vector(&rows.into_iter().map(|row| (FIRST + row) as i64).collect::<Vec<_>>())
 }
@@ -58,11 +64,13 @@ fn apply(value: &mut [i64], updates: &[(UpdateKind, Vec<usize>, i64)]) -> Vec<Te
         let keep = i64::from(matches!(kind, UpdateKind::Add | UpdateKind::ScatterAdd));
         if matches!(kind, UpdateKind::Assign | UpdateKind::Add) {
             value.iter_mut().for_each(|held| *held = *held * keep + x);
-            inputs.push(Tensor::scalar(*x));
+            let is_spilled = *kind == UpdateKind::Assign && x % 2 == 0;
+            inputs.push(if is_spilled { spilled(value) } else { Tensor::scalar(*x) });
         } else {
             let given: Vec<i64> = (*x..).take(rows.len()).collect();
             rows.iter().zip(&given).for_each(|(&row, x)| value[row] = value[row] * keep + x);
-            inputs.extend([ids(rows.clone()), vector(&given)]);
+            let is_spilled = *kind == UpdateKind::ScatterAssign && x % 16 == 0 && value.len() == ROWS;
+            inputs.extend([ids(rows.clone()), if is_spilled { spilled(&given) } else { vector(&given) }]);
         }
     }
     inputs
@@ -129,6 +137,7 @@ proptest! {
                 }
             }
             shard.fold(&mark);
+            prop_assert!(!shard.value().is_spilled());
             for (version, value) in &versions {
                 let needed = version.ticket >= mark.committed || mark.pins.contains(&version.ticket);
                 prop_assert_eq!(shard.read(*version), needed.then(|| vector(value)));

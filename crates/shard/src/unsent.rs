@@ -14,6 +14,7 @@ use super::{Shard, past};
 pub(super) struct Unsent {
     stream: StreamId,
     pub(super) rows: Bitmap,
+    is_in_first_pass: bool,
 }
 
 /// Some of the newest version's rows.
@@ -26,6 +27,8 @@ pub struct RowBatch {
     pub next: Option<usize>,
     /// At the end of a pass, the version that the receiver now has, if nothing changed behind the pass.
     pub exact: Option<Version>,
+    /// Later passes have only the rows that changed during the one before.
+    pub is_of_first_pass: bool,
 }
 
 impl Shard {
@@ -39,7 +42,7 @@ impl Shard {
             }
             None => rows.set_all(),
         }
-        self.unsent = Some(Unsent { stream, rows });
+        self.unsent = Some(Unsent { stream, rows, is_in_first_pass: true });
     }
 
     /// Stops marking rows for a stream, or for any.
@@ -54,13 +57,15 @@ impl Shard {
         let (rows, next) = unsent.rows.take(start..self.value.rows(), most);
         let exact =
             (next.is_none() && unsent.rows.is_clear() && !self.is_partly_written).then_some(self.head);
+        let is_of_first_pass = unsent.is_in_first_pass;
+        unsent.is_in_first_pass &= next.is_some();
         let gather = || {
             let shape = [&[rows.len()], self.value.row_shape()].concat();
             let mut values = Tensor::scratch(self.value.dtype(), &shape)?;
             past::gather(&self.value, &rows, values.bytes_mut());
             let rows =
                 Tensor::from_slice(&[rows.len()], &Vec::from_iter(rows.iter().map(|&row| row as i64)))?;
-            Ok(RowBatch { rows, values, next, exact })
+            Ok(RowBatch { rows, values, next, exact, is_of_first_pass })
         };
         // Rows that were unmarked and not sent must not be taken for sent.
         Some(gather().inspect_err(|_| self.unsent = None))

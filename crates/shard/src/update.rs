@@ -20,9 +20,15 @@ impl Shard {
     ) -> Result<Overwritten> {
         let mut next = || inputs.next().ok_or_else(|| TensorError::Mismatch("an input is missing".into()));
         let overwritten = match kind {
-            UpdateKind::Assign => self.replace(next()?, false)?,
+            UpdateKind::Assign => match next()? {
+                x if x.is_spilled() => self.assign_spilled(x)?,
+                x => self.replace(x, false)?,
+            },
             UpdateKind::Add => self.replace(next()?, true)?,
-            UpdateKind::ScatterAssign => self.scatter(next()?, next()?, false)?,
+            UpdateKind::ScatterAssign => match (next()?, next()?) {
+                (ids, x) if x.is_spilled() => self.scatter_spilled(ids, x)?,
+                (ids, x) => self.scatter(ids, x, false)?,
+            },
             UpdateKind::ScatterAdd => self.scatter(next()?, next()?, true)?,
             UpdateKind::AssignUpload | UpdateKind::ScatterUpload => {
                 return Err(TensorError::Mismatch("an upload must be read before it is written".into()));
@@ -75,7 +81,7 @@ fn write_rows<T: Addend>(held: &mut Tensor, rows: &[usize], given: &Tensor, add:
     }
 }
 
-fn expect(x: &Tensor, dtype: DType, shape: &[usize]) -> Result<()> {
+pub(super) fn expect(x: &Tensor, dtype: DType, shape: &[usize]) -> Result<()> {
     if x.dtype() == dtype && x.shape() == shape {
         return Ok(());
     }

@@ -82,6 +82,18 @@ impl Buffer {
         Self::zeroed(bytes, Self::admit(bytes)?)
     }
 
+    /// Zeroes on disk, which are charged to nobody.
+    pub(crate) fn spilled(bytes: usize) -> Result<Self> {
+        let mut memory = Managed::new(Box::new(crate::spill::map_new_file(bytes)?));
+        memory.is_spilled = true;
+        Ok(Self::Managed(memory, Charge::default()))
+    }
+
+    #[inline]
+    pub(crate) fn is_spilled(&self) -> bool {
+        matches!(self, Self::Managed(memory, _) if memory.is_spilled)
+    }
+
     #[inline]
     fn admit(bytes: usize) -> Result<Charge> {
         if bytes > LIMIT_BYTES.load(Ordering::Relaxed) {
@@ -107,6 +119,7 @@ impl Buffer {
     pub(crate) fn charge(&self) -> Option<&Charge> {
         match self {
             Self::Inline(_) => None,
+            _ if self.is_spilled() => None,
             Self::Heap(_, charge) | Self::Managed(_, charge) => Some(charge),
         }
     }

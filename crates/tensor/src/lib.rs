@@ -15,6 +15,7 @@ pub mod kernels;
 mod managed;
 mod portions;
 mod rows;
+mod spill;
 pub mod sum;
 mod tensor;
 mod wire;

@@ -9,6 +9,7 @@ use crate::Memory;
 pub(crate) struct Managed {
     bytes: NonNull<[u8]>,
     is_writable: bool,
+    pub(crate) is_spilled: bool,
     owner: NonNull<dyn Memory>,
 }
 
@@ -24,8 +25,8 @@ impl Managed {
         // SAFETY: it was just leaked. It is not touched again until it is dropped, so what it lends stays lent.
         let memory = unsafe { owner.as_mut() };
         match memory.bytes_mut() {
-            Some(bytes) => Self { bytes: bytes.into(), is_writable: true, owner },
-            None => Self { bytes: memory.bytes().into(), is_writable: false, owner },
+            Some(bytes) => Self { bytes: bytes.into(), is_writable: true, is_spilled: false, owner },
+            None => Self { bytes: memory.bytes().into(), is_writable: false, is_spilled: false, owner },
         }
     }
 

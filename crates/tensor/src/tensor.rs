@@ -91,6 +91,17 @@ impl Tensor {
         Self::allocate(dtype, shape, Buffer::private)
     }
 
+    /// Zeroes in a temporary file, for a value that has no room in memory.
+    pub fn spilled(dtype: DType, shape: &[usize]) -> Result<Self> {
+        Self::allocate(dtype, shape, Buffer::spilled)
+    }
+
+    /// Whether its bytes are those of a [`Self::spilled`] tensor.
+    #[inline]
+    pub fn is_spilled(&self) -> bool {
+        self.buffer.is_spilled()
+    }
+
     /// A copy of `bytes`, which must be exactly as many as the shape needs.
     pub fn from_bytes(dtype: DType, shape: &[usize], bytes: &[u8]) -> Result<Self> {
         if Self::bytes_for(dtype, shape)? != bytes.len() {

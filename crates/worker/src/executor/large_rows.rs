@@ -122,9 +122,11 @@ impl SlicedWrite {
         let count = self.inputs.len().min(1 + usize::from(is_scatter(kind)));
         let mut inputs: Vec<_> = self.inputs.drain(..count).collect();
         let (row_shape, most) = (shard.value().row_shape(), rows_a_slice(shard.value()));
-        // An update whose shapes are wrong goes whole, and the shard says what is wrong with it.
+        // An update whose shapes are wrong goes whole, and the shard says what is wrong with it. So does one that
+        // was spilled to disk, since each of its slices would copy the shard there.
         if let [ids, x] = &mut inputs[..]
             && ids.len() > most
+            && !x.is_spilled()
             && x.shape() == [ids.shape(), row_shape].concat()
             && x.dtype() == shard.value().dtype()
         {

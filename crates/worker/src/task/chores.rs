@@ -148,7 +148,8 @@ impl Chores {
             Chore::Read(rows) => return answer(&[id], &read(shards.get(&key), version, rows), outputs),
             Chore::Verify(part) => {
                 let request = PartId::Verification { chore: id, resets: self.resets };
-                return outputs.push(TaskOutput::ReadPart(request, part));
+                let bytes = part.bytes as usize;
+                return outputs.push(TaskOutput::Bulk(bytes, Box::new(TaskOutput::ReadPart(request, part))));
             }
             Chore::CancelSave => return self.drop_saves(|(owner, _)| owner == workspace),
             Chore::CancelImport(folder) => {

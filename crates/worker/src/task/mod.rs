@@ -44,6 +44,8 @@ pub enum TaskOutput {
     ReadFile(u64, TensorRead),
     /// Read a batch of data, and then call [`Task::batch_read`].
     ReadBatch(BatchRequest),
+    /// Do this when steps can spare the link for so many bytes. Later outputs may overtake it.
+    Bulk(usize, Box<Self>),
 }
 
 impl From<Event> for TaskOutput {
@@ -99,6 +101,7 @@ impl Task {
     #[must_use]
     pub fn isolating_users(mut self, memory_bytes: usize, spawner: Spawner) -> Self {
         self.executor.isolate_users(memory_bytes, spawner);
+        self.uploads.limit_memory(memory_bytes);
         self
     }
 
@@ -168,8 +171,7 @@ impl Task {
             }
             ToTask::Chore(order) => self.begin_chore(*order),
             ToTask::Stream(from, message) => {
-                self.outputs
-                    .extend(self.streams.hear(from, message, &mut self.shards).map(TaskOutput::Agent));
+                self.outputs.extend(self.streams.hear(from, message, &mut self.shards));
             }
         }
     }
@@ -216,7 +218,7 @@ impl Task {
         for event in events {
             match event {
                 Event::ReadUpload(id, read) => {
-                    let finished = self.uploads.begin(id, *read, &mut self.outputs);
+                    let finished = self.uploads.begin(id, *read, &self.shards, &mut self.outputs);
                     self.upload_read(finished);
                 }
                 event => self.outputs.push(event.into()),

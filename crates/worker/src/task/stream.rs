@@ -1,6 +1,7 @@
 //! Both ends of the stream that makes a new copy of a shard.
 //!
-//! The receiver asks for one piece at a time, so a stream never queues more than that ahead of a step's transfers.
+//! The receiver asks for one piece at a time, so a stream never queues more than that ahead of a step's transfers. The
+//! first pass also gives way to steps. Later ones do not, since each must be shorter than the last for the stream to end.
 
 use std::collections::BTreeMap;
 
@@ -75,27 +76,31 @@ impl Streams {
         from: TaskId,
         message: StreamMessage,
         shards: &mut Shards,
-    ) -> Option<FromTask> {
+    ) -> Option<TaskOutput> {
         match message {
             StreamMessage::Ask { stream, shard, start, opens, base } => {
                 let piece = shards.get_mut(&shard).and_then(|shard| {
                     if opens {
                         shard.open_stream(stream, base);
                     }
-                    next_piece(shard, stream, start)
+                    next_piece(shard, stream, start, from)
                 });
-                Some(FromTask::Stream(from, piece.unwrap_or(StreamMessage::Refusal(stream))))
+                Some(
+                    piece
+                        .unwrap_or(TaskOutput::Agent(FromTask::Stream(from, StreamMessage::Refusal(stream)))),
+                )
             }
             StreamMessage::Refusal(stream) => {
-                Some(FromTask::Chore(self.incoming.remove(&stream)?.pass.1, Err(ChoreError::Gone)))
+                let chore = self.incoming.remove(&stream)?.pass.1;
+                Some(TaskOutput::Agent(FromTask::Chore(chore, Err(ChoreError::Gone))))
             }
             StreamMessage::Piece { stream, tensors, next, exact } => {
                 let incoming = self.incoming.get_mut(&stream)?;
                 let (is_last, chore, version) = (incoming.pass.0.is_last, incoming.pass.1, incoming.pass.2);
                 let outcome = match (incoming.lay(&tensors), next) {
-                    (Ok(()), Some(next)) => return Some(incoming.ask(next, false)),
+                    (Ok(()), Some(next)) => return Some(TaskOutput::Agent(incoming.ask(next, false))),
                     (Ok(()), None) if !is_last => {
-                        return Some(FromTask::Chore(chore, Ok(ChoreOutput::Copied)));
+                        return Some(TaskOutput::Agent(FromTask::Chore(chore, Ok(ChoreOutput::Copied))));
                     }
                     // Rule: a stale copy never answers. It becomes a shard only as the version that it equals.
                     (Ok(()), None) if let Some((_, since)) = exact.filter(|exact| exact.0 == version) => {
@@ -109,7 +114,7 @@ impl Streams {
                     shards.insert(shard, Shard::with_marks(pass.first_row, value, version, marks));
                     ChoreOutput::Copied
                 });
-                Some(FromTask::Chore(chore, outcome))
+                Some(TaskOutput::Agent(FromTask::Chore(chore, outcome)))
             }
         }
     }
@@ -147,10 +152,14 @@ impl Incoming {
     }
 }
 
-fn next_piece(shard: &mut Shard, stream: StreamId, start: usize) -> Option<StreamMessage> {
+fn next_piece(shard: &mut Shard, stream: StreamId, start: usize, to: TaskId) -> Option<TaskOutput> {
     let bytes = (shard.value().bytes().len() / PIECES_A_SHARD).clamp(SLICE_BYTES, MOST_PIECE_BYTES);
-    let RowBatch { rows, values, next, exact } = shard.take_unsent(stream, start, bytes)?.ok()?;
+    let RowBatch { rows, values, next, exact, is_of_first_pass } =
+        shard.take_unsent(stream, start, bytes)?.ok()?;
     let (since, marks) = exact.map(|_| shard.marks().to_tensor()).transpose().ok()?.unzip();
+    let bytes = rows.bytes().len() + values.bytes().len();
     let tensors = [rows, values].into_iter().chain(marks).collect();
-    Some(StreamMessage::Piece { stream, tensors, next, exact: exact.zip(since) })
+    let piece = StreamMessage::Piece { stream, tensors, next, exact: exact.zip(since) };
+    let send = TaskOutput::Agent(FromTask::Stream(to, piece));
+    Some(if is_of_first_pass { TaskOutput::Bulk(bytes, Box::new(send)) } else { send })
 }

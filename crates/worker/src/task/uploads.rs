@@ -1,4 +1,5 @@
-//! Fetches a shard's rows of an upload from the store, for the step that writes them.
+//! Fetches a shard's rows of an upload from the store, for the step that writes them. They are spilled to disk if
+//! they have no room beside the shards.
 
 use std::collections::BTreeMap;
 
@@ -11,16 +12,22 @@ use stepwise_tensor::{DType, Tensor};
 
 use super::TaskOutput;
 use super::chores::PartId;
-use crate::executor::BatchId;
+use crate::executor::{BatchId, Shards};
 
 /// Parts asked for and not yet copied, at most.
 const READ_AHEAD: usize = 4;
+/// A write of some rows in memory holds the new rows, the old ones for an abort, and the old ones again for a checkpoint.
+const COPIES_OF_ROWS: usize = 3;
+/// Spilling copies the whole shard to disk, so a write of less than this share of it stays in memory.
+const LEAST_SPILLED_SHARE: usize = 64;
 
 /// The reads that steps wait for.
 #[derive(Default)]
 pub(super) struct UploadReads {
     reads: BTreeMap<u64, Gather>,
     last_read: u64,
+    /// The task's limit, if it has one.
+    memory_bytes: Option<usize>,
 }
 
 /// The instruction that waits, and what to give it.
@@ -33,6 +40,8 @@ struct Gather {
     ids: Tensor,
     values: Tensor,
     count: usize,
+    /// What the write will need in memory, which is nothing if it is spilled.
+    memory_bytes: usize,
     /// How many parts have been asked for, and how many copied.
     asked: usize,
     copied: usize,
@@ -40,14 +49,22 @@ struct Gather {
 }
 
 impl UploadReads {
+    pub(super) fn limit_memory(&mut self, bytes: usize) {
+        self.memory_bytes = Some(bytes);
+    }
+
     pub(super) fn begin(
         &mut self,
         id: BatchId,
         read: UploadRead,
+        shards: &Shards,
         outputs: &mut Vec<TaskOutput>,
     ) -> Option<Finished> {
         self.last_read += 1;
-        match Gather::new(id, read) {
+        let held = shards.values().map(|shard| shard.value().bytes().len());
+        let taken = held.chain(self.reads.values().map(|gather| gather.memory_bytes)).sum();
+        match Gather::new(id, read, self.memory_bytes.map_or(usize::MAX, |limit| limit.saturating_sub(taken)))
+        {
             Ok(gather) => self.advance(self.last_read, gather, outputs),
             Err(error) => Some((id, Err(error))),
         }
@@ -116,14 +133,29 @@ impl UploadReads {
 }
 
 impl Gather {
-    fn new(id: BatchId, read: UploadRead) -> stepwise_data::Result<Self> {
+    fn new(id: BatchId, read: UploadRead, free_bytes: usize) -> stepwise_data::Result<Self> {
         let row_shape = read.shape.get(1..).unwrap_or_default();
         let row_bytes = (row_shape.iter().product::<usize>() * read.dtype.size()).max(1);
         let most = read.parts.iter().map(|part| part.span.len().min(part.bytes as usize / row_bytes));
         let room = most.fold(0, usize::saturating_add).min(read.rows.len());
-        let ids = Tensor::private(DType::I64, &[if read.is_whole { 0 } else { room }])?;
-        let values = Tensor::private(read.dtype, &[&[room], row_shape].concat())?;
-        Ok(Self { id, read, ids, values, count: 0, asked: 0, copied: 0, arrived: BTreeMap::new() })
+        let (id_count, copies) = if read.is_whole { (0, 1) } else { (room, COPIES_OF_ROWS) };
+        let bytes = copies * (room * row_bytes + id_count * size_of::<i64>());
+        let must_spill = bytes > free_bytes && room * LEAST_SPILLED_SHARE > read.rows.len();
+        let allocate = if must_spill { Tensor::spilled } else { Tensor::private };
+        let ids = allocate(DType::I64, &[id_count])?;
+        let values = allocate(read.dtype, &[&[room], row_shape].concat())?;
+        let memory_bytes = if must_spill { 0 } else { bytes };
+        Ok(Self {
+            id,
+            read,
+            ids,
+            values,
+            memory_bytes,
+            count: 0,
+            asked: 0,
+            copied: 0,
+            arrived: BTreeMap::new(),
+        })
     }
 
     /// Appends those of the piece's rows that are the shard's.

@@ -161,6 +161,7 @@ impl TaskProcess {
                 }
                 self.said.push(message);
             }
+            TaskOutput::Bulk(_, transfer) => self.perform(*transfer, env),
             TaskOutput::UseStore(_) | TaskOutput::ExpectStore(_) => {}
             TaskOutput::ReadBatch(_) | TaskOutput::ReadFile(..) => {
                 unreachable!("no simulated workload reads files")
