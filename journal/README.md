@@ -83,6 +83,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 ## Checking it
 
 - [The simulator](simulation.md), and [how it judges the time bound](judging-the-time-bound.md)
+- [A store that goes back](a-store-that-goes-back.md): backups, and a cluster that was fenced out
 - [Waiting for the store](waiting-for-the-store.md): what renews a call that needs it
 - [Saying maybe, and whose keys were lost](saying-maybe.md)
 - [Checking the round](checking-the-round.md)

@@ -87,6 +87,7 @@ has two live clusters, so the first rests on the model, its scripted test, and `
   is from just before another such rollback.
 - "The newest allowances in the store are the truth" is false of a store that was put back from a backup. An outside check revoked a user, put the
   store back and later lost the log, and the user was let in again. The log now records which file the store has had, and the leader looks for it.
+  [A later entry](a-store-that-goes-back.md) overtakes this point and the one before it.
 - Two scripted tests made a manifest "late" by emptying the whole store, fences included. No real write can be late like that, so they now
   hold back everything else.
 

@@ -62,4 +62,4 @@ come up, before any load, in one start of three (and two of three at `eaaa410`).
 
 One seed of the zones family in thousands (8063) still rolled back. While a zone is away, both witnesses move to the other. The only master crashed after new copies had been
 made in the zone that had returned, but before the witnesses were chosen again, and then the other zone crashed. They are now chosen in the same record as the copies. That seed
-passes, though a change of timing alone could explain that, and the case has no scripted test.
+passes, though a change of timing alone could explain that. A scripted test in `tests/copies.rs` now has the case, and fails without the fix.

@@ -10,7 +10,7 @@ use stepwise_protocol::coverage::{
 use crate::checks::{
     Violation, {self},
 };
-use crate::faults::{CORRUPT, Nemesis};
+use crate::faults::{CORRUPT, LOSE_LOG, Nemesis};
 use crate::random::Random;
 use crate::scenario::{Copies, Family, Scenario};
 use crate::workloads::Script;
@@ -108,6 +108,10 @@ fn play(
         finish_steps(world)?;
         if family == Family::Stores {
             save_and_restart(scenario, world, nemesis)?;
+        }
+        if family == Family::Backups {
+            world.run_for(TIDYING)?;
+            nemesis.strike_with(LOSE_LOG, world);
         }
         for workspace in &scenario.workspaces {
             world.add(Role::Client(Script::audit(workspace.clone())));

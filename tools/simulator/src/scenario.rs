@@ -9,7 +9,7 @@ use stepwise_graph::TaskKind;
 use stepwise_program::TaskSpec;
 
 use crate::faults::{
-    AMNESIA, CRASH_AND_SPOIL, DELAY_REPORTS, DEPOSE, FAULTS, FLAKY_STORE, Fault, Harm, LATE_WRITES,
+    AMNESIA, BACKUPS, CRASH_AND_SPOIL, DELAY_REPORTS, DEPOSE, FAULTS, FLAKY_STORE, Fault, Harm, LATE_WRITES,
     LATER_FAULTS, SPOILT, STORE_LOSSES, STORE_OUTAGES, STRAND, SURVIVABLE, UNPUBLISHED_LOSSES, ZONE_FAULTS,
 };
 use crate::programs::Workspace;
@@ -61,6 +61,9 @@ pub enum Family {
     /// One client writes by uploads, and another starts variables from uploads and checkpoints, among the clients and faults of
     /// another family.
     Uploads,
+    /// The whole store is put back from backups while an operator sets quotas. In the end the masters lose their log, and
+    /// the store must stand in for it.
+    Backups,
 }
 
 impl std::fmt::Display for Family {
@@ -148,6 +151,7 @@ impl Scenario {
             Family::Zones => Self::draw_with_zones(random),
             Family::FlakyStores => Self::draw_with_flaky_store(random),
             Family::Uploads => Self::draw_with_uploads(random),
+            Family::Backups => Self::draw_with_backups(random),
         }
     }
 
@@ -215,6 +219,18 @@ impl Scenario {
         let (longest_gap_ms, longest_fault_ms) =
             (random.one_of([4_000, 16_000]), random.one_of([8_000, 32_000]));
         Self { longest_gap_ms, longest_fault_ms, ..scenario }
+    }
+
+    /// Parts are destroyed, so nothing may make a shard load before they have been replaced.
+    fn draw_with_backups(random: &mut Random) -> Self {
+        let mut scenario = Self::draw_plain(0.0, random);
+        scenario.clients.retain(|client| !client.restores());
+        for (workload, run) in [(KEEP, "keeper"), (OPERATE, "operator")] {
+            let (workspace, habits) =
+                (scenario.workspaces[0].clone(), Habits::draw(scenario.storm, None, random));
+            scenario.clients.push(Script { workload, workspace, run: run.into(), habits });
+        }
+        Self { faults: BACKUPS.to_vec(), ..scenario }
     }
 
     fn draw_with_zones(random: &mut Random) -> Self {

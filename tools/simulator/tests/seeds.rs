@@ -218,6 +218,12 @@ fn the_promises_hold_among_uploads_and_imports() {
 }
 
 #[test]
+fn a_store_that_is_put_back_from_a_backup_is_mended() {
+    let summary = kept_promises(Backups.cases(0..60));
+    assert!(summary.faults > 200 && summary.rollbacks >= 60, "{summary:?}");
+}
+
+#[test]
 fn calls_end_in_time_while_the_store_is_unwell_on_and_off() {
     let summary = kept_promises(FlakyStores.cases(0..100));
     assert!(summary.faults > 1_000 && summary.longest_wait.as_secs() >= 25, "{summary:?}");

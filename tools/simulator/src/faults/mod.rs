@@ -10,7 +10,7 @@ mod zones;
 
 use std::time::Duration;
 
-pub use self::masters::{CRASH_AND_SPOIL, DEPOSE};
+pub use self::masters::{CRASH_AND_SPOIL, DEPOSE, LOSE_LOG};
 pub use self::network::{DELAY_REPORTS, STRAND};
 pub use self::store::{CORRUPT, SPOILT};
 pub use self::tasks::POISON;
@@ -112,6 +112,9 @@ pub const FLAKY_STORE: &[Fault] = &[
     masters::CRASH,
     masters::LOSE_LOG,
 ];
+
+/// Those that put the store back under one leader or between two.
+pub const BACKUPS: &[Fault] = &[store::PUT_ALL_BACK, store::PUT_ALL_BACK, store::SLOW, masters::DEPOSE];
 
 /// Those that destroy parts for good.
 pub const STORE_LOSSES: &[Fault] = &[store::UNSHARED, store::PUT_BACK, store::CORRUPT];
@@ -313,6 +316,13 @@ impl Nemesis {
             self.harmed_until = until + AFTERMATH;
         }
         self.repairs.insert(self.repairs.partition_point(|(at, ..)| *at > until), (until, fault, injection));
+    }
+
+    /// Strikes with this fault after the storm, and heals it at once.
+    pub fn strike_with(&mut self, fault: Fault, world: &mut World) {
+        self.faults = vec![fault];
+        self.strike(world);
+        self.repair(world);
     }
 
     fn repair(&mut self, world: &mut World) {

@@ -80,6 +80,15 @@ pub const PUT_BACK: Fault = Fault {
     },
 };
 
+pub const PUT_ALL_BACK: Fault = Fault {
+    name: "back the whole store up, and later put the backup in its place",
+    harm: Harm::Time,
+    strike: |world, _| {
+        let put_back = world.env.store.back_up();
+        Injection::new("the store", move |world| put_back(&mut world.env.store))
+    },
+};
+
 pub const CORRUPT: Fault = Fault {
     name: "flip a bit in some parts",
     harm: Harm::Time,

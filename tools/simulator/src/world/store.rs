@@ -81,6 +81,12 @@ impl Store {
         }
     }
 
+    /// Gives a function that puts everything back as it is now, manifests and fences too.
+    pub fn back_up(&self) -> impl FnOnce(&mut Self) + use<> {
+        let backup = self.objects.clone();
+        move |store| store.objects = backup
+    }
+
     fn perform(&mut self, call: StoreCall) -> Result<StoreOutput, String> {
         Ok(match call {
             StoreCall::Identify(proposed) => StoreOutput::Identified(*self.identity.get_or_insert(proposed)),
