@@ -30,7 +30,12 @@ that had not answered yet, and a rollback waited for it for ever.
 
 Shorter Raft timeouts would make an election of every long turn of the leader's one thread, and of every busy test machine. We kept them, and added
 evidence: a follower that has missed heartbeats for 0.2 s dials the leader's port. A kernel accepts a connection however busy its processes are. If the
-dial is refused or unanswered, the follower ends its lease and stands, with a pre-vote. A frozen process still takes the old 2 s.
+dial is refused or unanswered, the follower ends its lease and stands, with a pre-vote. A frozen process still took the old 2 s.
+
+**The dial was later replaced,** because it asked the kernel about a process. Each follower now holds a connection on which a thread of the leader's, with no
+other work, writes every 50 ms. Silence there for half a second means frozen or cut off, a refusal means dead, and a busy main thread means neither. We also
+thought of moving Raft to a thread of its own, which would add two changes of thread to every commit, and of answering over UDP, which would need another hole
+in every firewall. Neither was built. With 144 tasks on a busy box, a frozen leader then cost 0.65 s.
 
 That alone would have gained nothing, because agents waited 2.5 s and clients 1.5 s before they looked for another leader. Both now ask the other
 masters after about 0.6 s, and keep the old connection until one answers, so a wrong guess costs a few handshakes.

@@ -23,6 +23,9 @@ use super::store::{Outcome, StoreThreads};
 use super::throttle::Throttle;
 use super::{TICK, WorkerError, luck};
 
+/// How long a task may keep a core that others want.
+const SLICE: Duration = Duration::from_millis(10);
+
 /// The first frame that an agent writes to a new task.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Setup {
@@ -61,14 +64,13 @@ pub fn run_task() -> Result<(), WorkerError> {
 /// And an agent that a task wakes must not wait behind that task's next kernel: Linux lets the shorter slice go first.
 #[allow(unsafe_code)]
 fn never_preempt() {
-    const SLICE_NANOS: u64 = 10_000_000;
     let attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
         sched_policy: libc::SCHED_BATCH as u32,
         sched_flags: 0,
         sched_nice: rustix::process::getpriority_process(None).unwrap_or(0),
         sched_priority: 0,
-        sched_runtime: SLICE_NANOS,
+        sched_runtime: SLICE.as_nanos() as u64,
         sched_deadline: 0,
         sched_period: 0,
     };
@@ -99,7 +101,8 @@ fn keep_beating(segment: Arc<Segment>, region: usize) -> io::Result<()> {
             let sleep = if delays.was_late() { TICK } else { 4 * TICK }.mul_f64(0.5 + luck());
             let began = Instant::now();
             std::thread::sleep(sleep);
-            delays.push(began.elapsed().saturating_sub(sleep));
+            // To wait for a neighbour's slice or two shows only that the machine is busy.
+            delays.push(began.elapsed().saturating_sub(sleep + 2 * SLICE));
             heartbeat.lag_nanoseconds.store(delays.lag().unwrap_or_default().as_nanos() as u64, Relaxed);
         }
     };

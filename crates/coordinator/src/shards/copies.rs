@@ -220,7 +220,9 @@ impl Shards {
             cx.can_host(*task) && cx.is_for_shards(*task) && cx.health.straggler(task.machine).is_none()
         };
         let former = self.copies.displaced.get(&shard).copied().filter(|task| holders.contains(task));
-        let is_slow = cx.health.straggler(holders[0].machine).is_some_and(|it| (needs.would_notice)(it.lag));
+        // Making shards slows a machine down, and they would hand over one by one as they became ready.
+        let is_slow = !self.is_loading()
+            && cx.health.straggler(holders[0].machine).is_some_and(|it| (needs.would_notice)(it.lag));
         let standby = holders[1..]
             .iter()
             .copied()
