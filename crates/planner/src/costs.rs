@@ -30,6 +30,9 @@ pub struct Costs {
     pub wake_jitter_seconds: f64,
     /// The processor time that an empty frame between two agents takes at each end.
     pub frame_seconds: f64,
+    /// The time that an empty frame keeps the link busy at each end. Between virtual machines every packet passes
+    /// through software that the agent's own processor time does not show.
+    pub link_frame_seconds: f64,
     /// The delay between two agents.
     pub frame_latency_seconds: f64,
     /// How fast an agent sends to other machines, or receives from them.
@@ -97,6 +100,7 @@ impl Default for Costs {
             message_latency_seconds: 25e-6,
             wake_jitter_seconds: 40e-6,
             frame_seconds: 15e-6,
+            link_frame_seconds: 0.0,
             frame_latency_seconds: 100e-6,
             network_bytes_per_second: 1.5e9,
             socket_bytes_per_second: 1.5e9,
@@ -134,9 +138,10 @@ impl Costs {
         self.network_bytes_per_second < self.socket_bytes_per_second
     }
 
-    /// The time that bytes keep a link busy, if it is the slower.
-    pub(crate) fn on_wire(&self, bytes: u64) -> f64 {
-        if self.has_slower_wire() { bytes as f64 / self.network_bytes_per_second } else { 0.0 }
+    /// The time that a transfer keeps a link busy, if that is the slower. It pays this share of a frame's fixed cost.
+    pub(crate) fn on_wire(&self, bytes: u64, share: f64) -> f64 {
+        let seconds = share * self.link_frame_seconds + bytes as f64 / self.network_bytes_per_second;
+        if self.has_slower_wire() { seconds } else { 0.0 }
     }
 
     /// How much longer work takes on a task than it would with no other plan there.

@@ -1,6 +1,6 @@
 //! The parts of a plan that leave the leader.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,8 @@ pub enum Placer {
 pub enum ExchangeForm {
     /// From the shards and to them.
     Direct,
+    /// Dense variables through owners, and tables directly.
+    Mixed,
     /// Through owners, to which every machine sends directly.
     Flat,
     /// Through owners, with groups of machines merging what they send on the way.
@@ -52,6 +54,8 @@ pub struct MachinePlan {
     pub peers: Vec<MachineId>,
     /// The predicted bytes that it sends each of them in a step.
     pub sent_bytes: BTreeMap<MachineId, u64>,
+    /// The peers that it sends to on the chain between steps, so that other transfers can wait for those frames.
+    pub chain_peers: BTreeSet<MachineId>,
     /// The agent's sends that are for standbys, and so can let others go first.
     pub mirrored: Vec<(Place, EdgeId)>,
     /// The agent's program.

@@ -54,6 +54,9 @@ impl Takeover {
         part.peers.iter_mut().for_each(|peer| *peer = self.successor(*peer));
         part.peers.sort_unstable();
         part.peers.dedup();
+        if part.chain_peers.remove(&self.lost) {
+            part.chain_peers.insert(self.heir);
+        }
         if let Some(bytes) = part.sent_bytes.remove(&self.lost) {
             *part.sent_bytes.entry(self.heir).or_default() += bytes;
         }
@@ -85,6 +88,8 @@ impl Takeover {
         heirs.peers.retain(|&peer| peer != self.heir);
         heirs.peers.sort_unstable();
         heirs.peers.dedup();
+        heirs.chain_peers.extend(lost.chain_peers);
+        heirs.chain_peers.remove(&self.heir);
         for (peer, bytes) in lost.sent_bytes {
             *heirs.sent_bytes.entry(peer).or_default() += bytes;
         }

@@ -16,6 +16,8 @@ const PADDED_KEPT: usize = 64;
 /// For machines on different hosts, until their network has been measured.
 const ASSUMED_ROUND_TRIP_SECONDS: f64 = 2e-3;
 const ASSUMED_BYTES_PER_SECOND: f64 = 250e6;
+/// Probes cannot show this. It is what fits the paces of the main job's exchanges between virtual machines.
+const LINK_FRAME_SECONDS: f64 = 150e-6;
 
 #[derive(Debug, Default)]
 pub(crate) struct Gauges {
@@ -77,6 +79,7 @@ impl Context {
         if hosts.len() > 1 {
             costs.machine_cores =
                 quantile(shares.collect(), 0.5).map(|cores| cores as u32).filter(|&cores| cores > 0);
+            costs.link_frame_seconds = LINK_FRAME_SECONDS;
             round_trip = round_trip.or(Some(ASSUMED_ROUND_TRIP_SECONDS));
             let wire = gauges.wire_bytes_per_second().unwrap_or(ASSUMED_BYTES_PER_SECOND);
             costs.network_bytes_per_second = wire.min(costs.socket_bytes_per_second);

@@ -25,6 +25,13 @@ pub(crate) struct Message {
     pub is_mirrored: bool,
 }
 
+impl Message {
+    /// Whether it carries anything that the next step waits for. What owners need only in a succession's first step has no bytes.
+    pub fn is_on_chain(&self) -> bool {
+        self.chained && self.bytes > 0
+    }
+}
+
 pub(crate) fn bundle(net: &Net) -> Vec<Message> {
     let rounds = delay_arrivals(net, &earliest_rounds(net));
     let mut messages: Vec<Message> = Vec::new();

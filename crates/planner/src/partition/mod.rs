@@ -42,6 +42,7 @@ pub(crate) fn machine_plans(
     for message in messages.iter().filter(|message| message.from.machine() != message.to.machine()) {
         let sender = machines.entry(message.from.machine()).or_default();
         *sender.sent_bytes.entry(message.to.machine()).or_default() += message.bytes;
+        sender.chain_peers.extend(message.is_on_chain().then_some(message.to.machine()));
     }
     let mut pairs: BTreeSet<_> =
         messages.iter().map(|message| (message.from.machine(), message.to.machine())).collect();

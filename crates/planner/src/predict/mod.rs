@@ -144,8 +144,8 @@ impl<'a> Priced<'a> {
     fn busiest_wire(&self) -> Option<(f64, String)> {
         let mut directions = vec![[0.0; 2]; self.busy.len()];
         for job in &self.model.jobs {
-            if let Kind::Frame { bytes, is_send, .. } = job.kind {
-                directions[job.process as usize][usize::from(is_send)] += self.costs.on_wire(bytes);
+            if let Kind::Frame { bytes, is_send, share } = job.kind {
+                directions[job.process as usize][usize::from(is_send)] += self.costs.on_wire(bytes, share);
             }
         }
         let seconds = directions.into_iter().flatten().fold(0.0, f64::max);

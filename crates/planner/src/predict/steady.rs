@@ -218,8 +218,8 @@ impl<'a> Simulation<'a> {
                 Kind::Message { is_send: true } if self.counts(job) => {
                     self.expect(self.now + self.priced.costs.message_latency_seconds, Event::Delivered(next));
                 }
-                Kind::Frame { is_send: true, bytes, .. } if self.counts(job) => {
-                    self.send_out(job.process as usize, bytes, next);
+                Kind::Frame { is_send: true, bytes, share } if self.counts(job) => {
+                    self.send_out(job.process as usize, self.priced.costs.on_wire(bytes, share), next);
                 }
                 _ => self.release(next),
             }
@@ -232,20 +232,19 @@ impl<'a> Simulation<'a> {
     }
 
     /// A frame takes its turn on its sender's link.
-    fn send_out(&mut self, from: usize, bytes: u64, receive: Turn) {
+    fn send_out(&mut self, from: usize, wire_seconds: f64, receive: Turn) {
         let (costs, leaves) = (self.priced.costs, self.processes[from].uplink.max(self.now));
-        self.processes[from].uplink = leaves + costs.on_wire(bytes);
-        let event =
-            if costs.on_wire(bytes) > 0.0 { Event::Reached(receive) } else { Event::Delivered(receive) };
+        self.processes[from].uplink = leaves + wire_seconds;
+        let event = if wire_seconds > 0.0 { Event::Reached(receive) } else { Event::Delivered(receive) };
         self.expect(leaves + costs.frame_latency_seconds + self.priced.lags[from], event);
     }
 
     /// And then on its receiver's, in the order of arrival and not of sending.
     fn take_in(&mut self, receive: Turn) {
         let job = &self.priced.model.jobs[receive % self.priced.seconds.len()];
-        let Kind::Frame { bytes, .. } = job.kind else { unreachable!("only a frame crosses a link") };
+        let Kind::Frame { bytes, share, .. } = job.kind else { unreachable!("only a frame crosses a link") };
         let downlink = &mut self.processes[job.process as usize].downlink;
-        *downlink = downlink.max(self.now) + self.priced.costs.on_wire(bytes);
+        *downlink = downlink.max(self.now) + self.priced.costs.on_wire(bytes, share);
         let arrived = *downlink;
         self.expect(arrived, Event::Delivered(receive));
     }

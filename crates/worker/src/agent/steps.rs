@@ -151,12 +151,19 @@ impl Agent {
             }
         }
         if let Place::Agent(peer) = to {
-            if self.executor.running_before(transfer.key) >= FAR_AHEAD {
+            if self.can_ride(peer, transfer.key) {
                 return self.piggyback.hold(peer, transfer);
             }
             self.laybys[hold as usize].passed_by(&transfer);
         }
         self.send_now(to, transfer);
+    }
+
+    /// Whether a step's transfer can wait for a frame that an earlier step is about to send to the same peer.
+    fn can_ride(&self, peer: MachineId, key: StepKey) -> bool {
+        let part = || self.parts.get(&self.staging.get(&key)?.plan);
+        self.executor.running_before(key) >= FAR_AHEAD
+            && part().is_some_and(|part| part.plan.chain_peers.contains(&peer))
     }
 
     fn send_now(&mut self, to: Place, transfer: Transfer) {

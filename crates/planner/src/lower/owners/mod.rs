@@ -20,9 +20,10 @@ use stepwise_tensor::Tensor;
 use self::dense::Stripes;
 use self::nest::Nest;
 pub(crate) use self::ownable::Ownable;
-use self::ownable::{Rows, has_rows_of};
-use self::tables::Table;
+use self::ownable::{Family, Rows, has_rows_of};
+use self::tables::{NEAR_SHARE, Table};
 use super::Lowering;
+use super::exchange::DISTINCT_SHARE;
 use crate::net::{Size, WireId, Wires, Work};
 
 /// The owners of the plan that is being lowered.
@@ -86,8 +87,12 @@ impl Lowering<'_> {
         self.gate.clear();
         let mut nests: FxHashMap<&[TaskId], Rc<Nest>> = FxHashMap::default();
         let mut next_stripe = 0;
-        for family in &ownable.families {
-            let nest = nests.entry(&family.spread).or_insert_with(|| Nest::new(&family.spread, form).into());
+        for family in ownable.families_in(form) {
+            let nest = nests.entry(&family.spread).or_insert_with(|| {
+                let sharing = ownable.families_in(form).filter(|other| other.spread == family.spread);
+                let bytes = sharing.map(|other| self.bytes_for_owners(other)).fold(0, u64::saturating_add);
+                Nest::new(&family.spread, form, bytes, self.flow.costs).into()
+            });
             let team = match family.rows {
                 Rows::Listed(key) => self.appoint_table_owners(family, key, nest),
                 Rows::All(_) | Rows::Scalar => {
@@ -101,6 +106,18 @@ impl Lowering<'_> {
             let constants: Vec<_> = constants.copied().collect();
             self.owners.teams.push(team);
             constants.into_iter().for_each(|variable| self.keep_rows(index, variable));
+        }
+    }
+
+    /// The bytes of a family's gradients that one machine is expected to send to the owners in a step.
+    fn bytes_for_owners(&self, family: &Family) -> u64 {
+        match family.rows {
+            Rows::Listed(key) => {
+                let replicas = family.spread.iter().filter(|task| task.machine == family.spread[0].machine);
+                let bytes = self.flow.bytes(self.flow.node(key).inputs[1]) as f64 * replicas.count() as f64;
+                (bytes * DISTINCT_SHARE * NEAR_SHARE) as u64
+            }
+            Rows::All(_) | Rows::Scalar => self.flow.bytes(family.served[0].into()),
         }
     }
 

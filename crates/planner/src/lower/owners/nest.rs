@@ -9,6 +9,7 @@ use std::ops::Range;
 
 use stepwise_program::{ExchangeForm, MachineId, OwnerRouting, TaskId};
 
+use crate::Costs;
 use crate::fan::{aligned_groups, local_subtrees};
 use crate::lower::exchange::MOST_PEERS;
 
@@ -16,6 +17,8 @@ use crate::lower::exchange::MOST_PEERS;
 const MOST_MACHINES_FOR_TWO_LEVELS: usize = 256;
 /// Every owner talks to every machine that holds shards, so a large cluster has no more owners than this.
 const OWNERS_OF_MANY_MACHINES: usize = 48;
+/// With no more machines than this, fewer owners would save too few frames to matter.
+const FEWEST_OWNERS: usize = 8;
 
 pub(super) struct Nest {
     /// The replicas' own nodes first and the owners last, each after its sources.
@@ -42,7 +45,7 @@ impl Nest {
     /// Whether replicas on these tasks can have a network of this form.
     pub fn is_possible(spread: &[TaskId], form: ExchangeForm) -> bool {
         match form {
-            ExchangeForm::Direct => true,
+            ExchangeForm::Direct | ExchangeForm::Mixed => true,
             ExchangeForm::Flat => (2..=MOST_PEERS).contains(&count_machines(spread)),
             ExchangeForm::Nested => count_machines(spread) >= 4,
         }
@@ -53,13 +56,17 @@ impl Nest {
         if count_machines(spread) <= MOST_PEERS { MOST_PEERS } else { OWNERS_OF_MANY_MACHINES }
     }
 
-    /// Where the form is not possible, it takes the other.
-    pub fn new(spread: &[TaskId], form: ExchangeForm) -> Self {
+    /// Each machine has `bytes` of gradients for the owners. Where the form is not possible, it takes the other.
+    pub fn new(spread: &[TaskId], form: ExchangeForm, bytes: u64, costs: &Costs) -> Self {
         let machines: Vec<_> = spread.iter().map(|task| task.machine).collect();
         let (subtrees, count) = (local_subtrees(&machines), count_machines(spread));
         let is_flat = !Self::is_possible(spread, ExchangeForm::Nested)
-            || form == ExchangeForm::Flat && count <= MOST_PEERS;
-        let (radix, fan_outs) = if is_flat { (count, vec![count]) } else { nested_levels(count) };
+            || form != ExchangeForm::Nested && count <= MOST_PEERS;
+        let (radix, fan_outs) = if is_flat {
+            (count, vec![count_flat_owners(count, bytes, costs)])
+        } else {
+            nested_levels(count)
+        };
         let owners = fan_outs.iter().product();
         let node = |subtree: &Range<usize>| NestNode {
             machine: machines[subtree.start],
@@ -102,6 +109,9 @@ impl Nest {
             let stride = owners.len() / fan_out;
             for position in 0..fan_out {
                 let hosts = sources.iter().map(|&source| self.nodes[source].machine);
+                // If only some are needed they are the last, since the first are the inner nodes of other trees.
+                let spared = if members[0].len() == 1 { sources.len().saturating_sub(fan_out) } else { 0 };
+                let hosts = hosts.cycle().skip(spared).take(sources.len());
                 let machine = hosts.min_by_key(|host| loads.get(host).copied()).expect("a group has members");
                 *loads.entry(machine).or_default() += 1;
                 let (node, start) = (self.nodes.len(), owners.start + position * stride);
@@ -146,6 +156,13 @@ fn count_machines(spread: &[TaskId]) -> usize {
     spread.iter().map(|task| task.machine).collect::<BTreeSet<_>>().len()
 }
 
+/// Each further owner takes bytes off the others' links, and adds a frame to every machine's. This many balance the two.
+fn count_flat_owners(machines: usize, bytes: u64, costs: &Costs) -> usize {
+    let byte_seconds = machines as f64 * bytes as f64 / costs.network_bytes_per_second;
+    let owners = (byte_seconds / (costs.frame_seconds + costs.link_frame_seconds)).sqrt();
+    (owners.round() as usize).max(FEWEST_OWNERS).min(machines)
+}
+
 /// How many groups each level but the last merges, and into how many parts each level divides its owners. The first is a
 /// power of two, since only those make aligned subtrees.
 fn nested_levels(machines: usize) -> (usize, Vec<usize>) {
@@ -178,10 +195,19 @@ mod tests {
     }
 
     #[test]
+    fn dearer_frames_mean_fewer_owners_and_slower_links_more() {
+        let owners = |link_frame_seconds, network_bytes_per_second| {
+            let costs = Costs { link_frame_seconds, network_bytes_per_second, ..Costs::default() };
+            count_flat_owners(50, 225_000, &costs)
+        };
+        assert_eq!([owners(1e-4, 250e6), owners(1e-3, 250e6), owners(1e-4, 10e6)], [20, 8, 50]);
+    }
+
+    #[test]
     fn no_machine_is_two_owners() {
         for (machines, tasks) in [(50, 8), (50, 5), (125, 32), (7, 1)] {
             for form in [ExchangeForm::Flat, ExchangeForm::Nested] {
-                let nest = Nest::new(&spread(machines, tasks), form);
+                let nest = Nest::new(&spread(machines, tasks), form, 200_000, &Costs::default());
                 let hosts: BTreeSet<_> = nest.owners().iter().map(|owner| owner.machine).collect();
                 assert!(hosts.len() == nest.owners().len() || tasks == 5 && form == ExchangeForm::Nested);
                 assert!(

@@ -21,7 +21,7 @@ use crate::lower::exchange::{Builder, DISTINCT_SHARE, Exchange, ID_BYTES, Lane, 
 use crate::net::{Dispatch, Size, WireId, Wires};
 
 /// The guess for the share of a machine's distinct rows that go through owners.
-const NEAR_SHARE: f64 = 0.5;
+pub(super) const NEAR_SHARE: f64 = 0.5;
 /// The guess for the share of an owner's ids that are left once it has merged their duplicates. They are the hot ones.
 const DISTINCT_NEAR_SHARE: f64 = 0.35;
 /// The guess for the share of an owner's rows that it has to borrow.
