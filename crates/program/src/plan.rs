@@ -1,6 +1,6 @@
 //! The parts of a plan that leave the leader.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
@@ -54,8 +54,8 @@ pub struct MachinePlan {
     pub peers: Vec<MachineId>,
     /// The predicted bytes that it sends each of them in a step.
     pub sent_bytes: BTreeMap<MachineId, u64>,
-    /// The peers that it sends to on the chain between steps, so that other transfers can wait for those frames.
-    pub chain_peers: BTreeSet<MachineId>,
+    /// The agent's sends that can wait for another frame to the same machine, while at least so many earlier steps are running.
+    pub riders: Vec<(Place, EdgeId, u32)>,
     /// The agent's sends that are for standbys, and so can let others go first.
     pub mirrored: Vec<(Place, EdgeId)>,
     /// The agent's program.

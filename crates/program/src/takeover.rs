@@ -48,15 +48,13 @@ impl Takeover {
             }
         }
         part.mirrored.iter_mut().for_each(|(to, edge)| self.readdress_send(to, edge));
+        part.riders.iter_mut().for_each(|(to, edge, _)| self.readdress_send(to, edge));
         part.parent = part.parent.map(|parent| self.successor(parent));
         part.children.retain(|&child| child != self.heir);
         part.children.iter_mut().for_each(|child| *child = self.successor(*child));
         part.peers.iter_mut().for_each(|peer| *peer = self.successor(*peer));
         part.peers.sort_unstable();
         part.peers.dedup();
-        if part.chain_peers.remove(&self.lost) {
-            part.chain_peers.insert(self.heir);
-        }
         if let Some(bytes) = part.sent_bytes.remove(&self.lost) {
             *part.sent_bytes.entry(self.heir).or_default() += bytes;
         }
@@ -84,12 +82,11 @@ impl Takeover {
         heirs.parent = lost.parent;
         heirs.children = lost.children;
         heirs.mirrored.extend(lost.mirrored);
+        heirs.riders.extend(lost.riders);
         heirs.peers.extend(lost.peers);
         heirs.peers.retain(|&peer| peer != self.heir);
         heirs.peers.sort_unstable();
         heirs.peers.dedup();
-        heirs.chain_peers.extend(lost.chain_peers);
-        heirs.chain_peers.remove(&self.heir);
         for (peer, bytes) in lost.sent_bytes {
             *heirs.sent_bytes.entry(peer).or_default() += bytes;
         }

@@ -17,7 +17,7 @@ const PADDED_KEPT: usize = 64;
 const ASSUMED_ROUND_TRIP_SECONDS: f64 = 2e-3;
 const ASSUMED_BYTES_PER_SECOND: f64 = 250e6;
 /// Probes cannot show this. It is what fits the paces of the main job's exchanges between virtual machines.
-const LINK_FRAME_SECONDS: f64 = 150e-6;
+const LINK_FRAME_SECONDS: f64 = 80e-6;
 
 #[derive(Debug, Default)]
 pub(crate) struct Gauges {

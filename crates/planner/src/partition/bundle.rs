@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 use stepwise_graph::NodeId;
 use stepwise_program::Place;
 
+use super::piggyback::find_riders;
 use crate::net::{Dispatch, Net, Wires};
 
 /// One send and its receive.
@@ -23,13 +24,8 @@ pub(crate) struct Message {
     pub chained: bool,
     /// Whether it is for a standby.
     pub is_mirrored: bool,
-}
-
-impl Message {
-    /// Whether it carries anything that the next step waits for. What owners need only in a succession's first step has no bytes.
-    pub fn is_on_chain(&self) -> bool {
-        self.chained && self.bytes > 0
-    }
+    /// If it can ride with another frame, the fewest earlier steps that must be running for it to wait for one.
+    pub least_lead: Option<u32>,
 }
 
 pub(crate) fn bundle(net: &Net) -> Vec<Message> {
@@ -57,6 +53,7 @@ pub(crate) fn bundle(net: &Net) -> Vec<Message> {
                 bytes: 0,
                 chained,
                 is_mirrored,
+                least_lead: None,
             });
         }
         let message = &mut messages[index];
@@ -64,6 +61,7 @@ pub(crate) fn bundle(net: &Net) -> Vec<Message> {
         message.received.extend(work.outputs());
         message.bytes = message.bytes.saturating_add(wire.size.bytes);
     }
+    find_riders(net, &mut messages);
     messages
 }
 

@@ -4,6 +4,7 @@ mod bundle;
 mod late_reads;
 mod launch;
 mod mirror;
+mod piggyback;
 mod programs;
 mod transfers;
 
@@ -27,9 +28,11 @@ pub(crate) fn machine_plans(
 ) -> BTreeMap<MachineId, MachinePlan> {
     let mut machines = BTreeMap::from([(root, MachinePlan::default())]);
     let (programs, edges) = programs::cut(net, messages, urgency);
-    for (message, edge) in messages.iter().zip(edges).filter(|(message, _)| message.is_mirrored) {
+    for (message, edge) in messages.iter().zip(edges) {
         if let Place::Agent(from) = message.from {
-            machines.entry(from).or_default().mirrored.push((message.to, edge));
+            let sender = machines.entry(from).or_default();
+            sender.mirrored.extend(message.is_mirrored.then_some((message.to, edge)));
+            sender.riders.extend(message.least_lead.map(|lead| (message.to, edge, lead)));
         }
     }
     for (place, program) in programs {
@@ -42,7 +45,6 @@ pub(crate) fn machine_plans(
     for message in messages.iter().filter(|message| message.from.machine() != message.to.machine()) {
         let sender = machines.entry(message.from.machine()).or_default();
         *sender.sent_bytes.entry(message.to.machine()).or_default() += message.bytes;
-        sender.chain_peers.extend(message.is_on_chain().then_some(message.to.machine()));
     }
     let mut pairs: BTreeSet<_> =
         messages.iter().map(|message| (message.from.machine(), message.to.machine())).collect();

@@ -55,10 +55,7 @@ impl Model {
         let (processes, needs, stores, owned) = Default::default();
         let mut builder =
             Builder { model, processes, makers: vec![0; net.wires.len()], needs, stores, owned };
-        let is_ahead = runs_ahead_of_owners(net);
-        for message in messages {
-            builder.add_message(message, message.sent.iter().all(|wire| is_ahead[wire.index()]));
-        }
+        messages.iter().for_each(|message| builder.add_message(message));
         builder.add_work(net, urgency);
         builder.add_launches();
         builder.connect()
@@ -87,18 +84,6 @@ impl Model {
     pub(crate) fn places(&self) -> &[Place] {
         &self.places
     }
-}
-
-/// For each wire, whether the plan has owners and can make it many steps ahead. Agents let those ride with other frames.
-fn runs_ahead_of_owners(net: &Net) -> Vec<bool> {
-    let has_owners = net.work.iter().any(|work| matches!(work.action, Some(Action::Keep(_))));
-    let mut is_ahead = vec![false; net.wires.len()];
-    for work in net.work.iter().filter(|work| has_owners && !work.chained) {
-        let waits = matches!(work.action, Some(Action::ReadRowsEarly(_)))
-            || work.needs().any(|wire| !is_ahead[wire.index()]);
-        work.outputs().for_each(|wire| is_ahead[wire.index()] = !waits);
-    }
-    is_ahead
 }
 
 struct Builder {
@@ -137,13 +122,14 @@ impl Builder {
         jobs.len() as u32 - 1
     }
 
-    fn add_message(&mut self, message: &Message, rides: bool) {
+    fn add_message(&mut self, message: &Message) {
+        let share = if message.least_lead.is_some() { RIDER_SHARE } else { 1.0 };
         let [send, receive] = [(message.from, true), (message.to, false)].map(|(place, is_send)| {
             let is_local = message.from.machine() == message.to.machine();
             let kind = if is_local {
                 Kind::Message { is_send }
             } else {
-                Kind::Frame { bytes: message.bytes, is_send, share: if rides { RIDER_SHARE } else { 1.0 } }
+                Kind::Frame { bytes: message.bytes, is_send, share }
             };
             self.add(place, kind, message.chained)
         });

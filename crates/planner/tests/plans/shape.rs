@@ -218,6 +218,7 @@ fn a_read_that_is_only_an_anchor_moves_no_data() {
 fn between_hosts() -> Costs {
     Costs {
         network_bytes_per_second: 250e6,
+        link_frame_seconds: 80e-6,
         frame_latency_seconds: 1e-3,
         machine_cores: Some(4),
         ..Costs::default()
@@ -273,4 +274,26 @@ fn the_values_of_all_variables_share_one_frame_each_way_between_two_owners() {
         "all ids, far ids, owned ids, and gradients with sums"
     );
     assert_eq!(usual(&|machine| frames(1, machine)), 2, "marks, and rows with loans");
+}
+
+#[test]
+fn fifty_machines_get_a_nested_exchange_in_which_only_rows_and_gradients_need_frames() {
+    let (plan, _) =
+        plan_with(&Ranker::FULL.step(), &cluster(80, 400, 8), Placer::Cost, &between_hosts()).unwrap();
+    assert!(plan.description.contains("in a nested exchange"), "{}", plan.description);
+    let leads = |from: u32, to: u32| {
+        let (part, peer) = (&plan.machines[&MachineId(from)], Place::Agent(MachineId(to)));
+        let lead = |instruction: &Instruction| match instruction.action {
+            Action::Send { to, edge } if to == peer => {
+                Some(part.riders.iter().find(|rider| (rider.0, rider.1) == (to, edge)).map(|rider| rider.2))
+            }
+            _ => None,
+        };
+        let mut leads: Vec<_> = part.agent.instructions.iter().filter_map(lead).collect();
+        leads.sort_unstable();
+        leads
+    };
+    assert_eq!(leads(45, 9), [None, Some(2), Some(3), Some(6)], "gradients, owned ids, far ids and all ids");
+    assert_eq!(leads(9, 45), [None, Some(5)], "rows and marks");
+    assert_eq!(leads(45, 46), [None, None, Some(4)], "gradients, values and near ids");
 }

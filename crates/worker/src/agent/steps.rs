@@ -2,13 +2,13 @@
 
 use std::collections::VecDeque;
 
-use stepwise_program::{MachineId, MachinePlan, Place, TaskId};
+use rustc_hash::FxHashMap;
+use stepwise_program::{EdgeId, MachineId, MachinePlan, Place, TaskId};
 use stepwise_protocol::control::{Install, InstalledPart, PlanStamp, Report};
 use stepwise_protocol::step::{Launch, Transfer};
 use stepwise_protocol::{PlanId, StepKey, WorkspaceId};
 use stepwise_tensor::{Tensor, TensorError};
 
-use super::piggyback::FAR_AHEAD;
 use super::{Agent, AgentOutput, Hold};
 use crate::executor::{BatchRequest, Event, Shards, starts_by_itself};
 use crate::{PeerMessage, ToTask};
@@ -21,6 +21,8 @@ pub(super) struct Part {
     pub(super) stamp: Option<(WorkspaceId, PlanStamp)>,
     /// Each task with a program, and whether a launch should wake it.
     tasks: Vec<(u16, bool)>,
+    /// The least lead of each of [`MachinePlan::riders`].
+    riders: FxHashMap<(Place, EdgeId), usize>,
 }
 
 /// A step that this machine has not yet reported.
@@ -50,7 +52,8 @@ impl Agent {
                 .push(AgentOutput::Task(task, ToTask::Install(id, program.clone(), variables.clone())));
         }
         self.executor.install(id, plan.agent.clone(), variables);
-        self.parts.insert(id, Part { plan, stamp: stamp.map(|stamp| (workspace, stamp)), tasks });
+        let riders = plan.riders.iter().map(|&(to, edge, lead)| ((to, edge), lead as usize)).collect();
+        self.parts.insert(id, Part { plan, stamp: stamp.map(|stamp| (workspace, stamp)), tasks, riders });
         self.outputs.push(AgentOutput::Leader(Report::Installed(id)));
     }
 
@@ -151,19 +154,18 @@ impl Agent {
             }
         }
         if let Place::Agent(peer) = to {
-            if self.can_ride(peer, transfer.key) {
-                return self.piggyback.hold(peer, transfer);
+            if let Some(least_lead) = self.least_lead_to_ride(to, &transfer) {
+                return self.piggyback.hold(peer, transfer, least_lead);
             }
             self.laybys[hold as usize].passed_by(&transfer);
         }
         self.send_now(to, transfer);
     }
 
-    /// Whether a step's transfer can wait for a frame that an earlier step is about to send to the same peer.
-    fn can_ride(&self, peer: MachineId, key: StepKey) -> bool {
-        let part = || self.parts.get(&self.staging.get(&key)?.plan);
-        self.executor.running_before(key) >= FAR_AHEAD
-            && part().is_some_and(|part| part.plan.chain_peers.contains(&peer))
+    /// Gives `None` unless the transfer can wait now for a frame that an earlier step will send the same way.
+    fn least_lead_to_ride(&self, to: Place, &Transfer { key, edge, .. }: &Transfer) -> Option<usize> {
+        let least_lead = *self.parts.get(&self.staging.get(&key)?.plan)?.riders.get(&(to, edge))?;
+        (self.executor.running_before(key) >= least_lead).then_some(least_lead)
     }
 
     fn send_now(&mut self, to: Place, transfer: Transfer) {
@@ -177,20 +179,14 @@ impl Agent {
     }
 
     fn send_riders(&mut self, peer: MachineId) {
-        let riders = self.piggyback.take(peer).into_iter();
+        let riders = self.piggyback.take(peer);
         self.outputs.extend(riders.map(|transfer| AgentOutput::Peer(peer, PeerMessage::Transfer(transfer))));
     }
 
     fn send_what_is_no_longer_ahead(&mut self) {
-        if self.piggyback.is_empty() {
-            return;
+        for peer in self.piggyback.overdue_peers(|key| self.executor.running_before(key)) {
+            self.send_riders(peer);
         }
-        let steps = self.staging.keys().copied();
-        let ahead: Vec<_> = steps.filter(|&key| self.executor.running_before(key) >= FAR_AHEAD).collect();
-        self.piggyback
-            .peers_with(|key| !ahead.contains(&key))
-            .into_iter()
-            .for_each(|peer| self.send_riders(peer));
     }
 
     /// Rule: a step commits only when every shard has staged it. The leader hears only from the root, so this
