@@ -35,8 +35,6 @@ pub enum Placer {
 pub enum ExchangeForm {
     /// From the shards and to them.
     Direct,
-    /// Dense variables through owners, and tables directly.
-    Mixed,
     /// Through owners, to which every machine sends directly.
     Flat,
     /// Through owners, with groups of machines merging what they send on the way.

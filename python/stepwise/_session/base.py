@@ -24,7 +24,7 @@ from stepwise._session.step import Committed, CompiledStep
 from stepwise._session.uploads import Assignment
 from stepwise.errors import Error, InvalidRequest, Loss, StepsLost
 
-EXCHANGES = ("direct", "mixed", "flat", "nested")
+EXCHANGES = ("direct", "flat", "nested")
 PLACERS = ("cost", "greedy", "round_robin", *EXCHANGES)
 
 T = TypeVar("T")
@@ -68,7 +68,7 @@ class Session(ABC):
 
         `fetch` is a dict of tensors, a list of them or just one. `feed` lists intermediate tensors that will
         always be fed. `placer` may also be `"greedy"` or `"round_robin"`, which are kept for comparison.
-        So are `"direct"`, `"mixed"`, `"flat"` and `"nested"`, which only fix the form of exchange.
+        So are `"direct"`, `"flat"` and `"nested"`, which place as `"cost"` does but fix the form of exchange.
         """
         if placer not in PLACERS:
             raise graph_error("compile", f"the placer must be one of {PLACERS}, not {placer!r}")

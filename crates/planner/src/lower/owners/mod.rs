@@ -87,9 +87,9 @@ impl Lowering<'_> {
         self.gate.clear();
         let mut nests: FxHashMap<&[TaskId], Rc<Nest>> = FxHashMap::default();
         let mut next_stripe = 0;
-        for family in ownable.families_in(form) {
+        for family in &ownable.families {
             let nest = nests.entry(&family.spread).or_insert_with(|| {
-                let sharing = ownable.families_in(form).filter(|other| other.spread == family.spread);
+                let sharing = ownable.families.iter().filter(|other| other.spread == family.spread);
                 let bytes = sharing.map(|other| self.bytes_for_owners(other)).fold(0, u64::saturating_add);
                 Nest::new(&family.spread, form, bytes, self.flow.costs).into()
             });

@@ -45,7 +45,7 @@ impl Nest {
     /// Whether replicas on these tasks can have a network of this form.
     pub fn is_possible(spread: &[TaskId], form: ExchangeForm) -> bool {
         match form {
-            ExchangeForm::Direct | ExchangeForm::Mixed => true,
+            ExchangeForm::Direct => true,
             ExchangeForm::Flat => (2..=MOST_PEERS).contains(&count_machines(spread)),
             ExchangeForm::Nested => count_machines(spread) >= 4,
         }
@@ -61,7 +61,7 @@ impl Nest {
         let machines: Vec<_> = spread.iter().map(|task| task.machine).collect();
         let (subtrees, count) = (local_subtrees(&machines), count_machines(spread));
         let is_flat = !Self::is_possible(spread, ExchangeForm::Nested)
-            || form != ExchangeForm::Nested && count <= MOST_PEERS;
+            || form == ExchangeForm::Flat && count <= MOST_PEERS;
         let (radix, fan_outs) = if is_flat {
             (count, vec![count_flat_owners(count, bytes, costs)])
         } else {

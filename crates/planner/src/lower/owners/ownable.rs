@@ -71,29 +71,17 @@ impl Ownable {
         let suits =
             |form: &ExchangeForm| self.families.iter().any(|family| Nest::is_possible(&family.spread, *form));
         let with_owners = [ExchangeForm::Flat, ExchangeForm::Nested].into_iter().filter(suits);
-        let dense = self.families_in(ExchangeForm::Mixed).count();
-        let mixed = (1..self.families.len()).contains(&dense).then_some(ExchangeForm::Mixed);
-        [ExchangeForm::Direct].into_iter().chain(mixed).chain(with_owners).collect()
-    }
-
-    /// The families that have owners in an exchange of this form.
-    pub(super) fn families_in(&self, form: ExchangeForm) -> impl Iterator<Item = &Family> {
-        self.families.iter().filter(move |family| match form {
-            ExchangeForm::Direct => false,
-            ExchangeForm::Mixed => !matches!(family.rows, Rows::Listed(_)),
-            ExchangeForm::Flat | ExchangeForm::Nested => true,
-        })
+        [ExchangeForm::Direct].into_iter().chain(with_owners).collect()
     }
 
     /// A line for a plan's description, or nothing if the plan has no owners.
     pub fn describe(&self, flow: &Flow, form: ExchangeForm) -> String {
-        let served = self.families_in(form).flat_map(|family| &family.served);
         let form = match form {
             ExchangeForm::Direct => return String::new(),
-            ExchangeForm::Mixed => "mixed",
             ExchangeForm::Flat => "flat",
             ExchangeForm::Nested => "nested",
         };
+        let served = self.families.iter().flat_map(|family| &family.served);
         let variables: BTreeSet<_> = served.filter_map(|&id| flow.node(id).op.variable()).collect();
         let named = variables
             .iter()
