@@ -14,7 +14,7 @@ use stepwise_protocol::Slack;
 use stepwise_protocol::control::{Command, DelaySource, Health, Join, Report};
 use stepwise_protocol::coverage::take_hits;
 use stepwise_trace::lateness;
-use stepwise_worker::{Agent, AgentOutput, Hold, PeerMessage, SendQueues};
+use stepwise_worker::{Agent, AgentOutput, LONGEST_DEFERRAL, PeerMessage, SendQueues};
 use tokio::sync::{mpsc, watch};
 
 use super::children::Children;
@@ -59,7 +59,7 @@ struct AgentProcess {
     started: Instant,
     next_tick: Instant,
     next_probe: Instant,
-    held_until: [Option<Instant>; Hold::ALL.len()],
+    deferred_until: Option<Instant>,
     ticks: u64,
     slack: Slack,
     delays: DelayLog,
@@ -124,7 +124,7 @@ impl AgentProcess {
             started: next_tick,
             next_tick,
             next_probe: next_tick,
-            held_until: Default::default(),
+            deferred_until: None,
             ticks: 0,
             slack: Slack::NONE,
             delays: DelayLog::new(task_count, next_tick),
@@ -132,8 +132,7 @@ impl AgentProcess {
     }
 
     fn turn(&mut self, events: &mut Events) -> Result<ControlFlow<()>, WorkerError> {
-        let wake =
-            self.held_until.into_iter().flatten().fold(self.next_tick.min(self.next_probe), Instant::min);
+        let wake = self.deferred_until.into_iter().fold(self.next_tick.min(self.next_probe), Instant::min);
         let now = Instant::now();
         self.delays.end_turn(now);
         let is_ready = self.agent.is_ready()
@@ -177,18 +176,17 @@ impl AgentProcess {
         self.locate_peers();
         self.hear_peers();
         self.agent.advance();
-        self.time_holds(now);
+        self.time_deferred_sends(now);
         self.speak();
         Ok(ControlFlow::Continue(()))
     }
 
-    fn time_holds(&mut self, now: Instant) {
-        for (hold, until) in Hold::ALL.into_iter().zip(&mut self.held_until) {
-            if until.take_if(|until| now >= *until).is_some() {
-                self.agent.send_held(hold);
-            }
-            *until = self.agent.is_holding_back(hold).then(|| until.unwrap_or(now + hold.longest()));
+    fn time_deferred_sends(&mut self, now: Instant) {
+        if self.deferred_until.take_if(|until| now >= *until).is_some() {
+            self.agent.send_deferred();
         }
+        let until = self.deferred_until.unwrap_or(now + LONGEST_DEFERRAL);
+        self.deferred_until = self.agent.has_deferred_sends().then_some(until);
     }
 
     fn hear_leader(&mut self, event: LeaderEvent) -> Result<ControlFlow<()>, WorkerError> {

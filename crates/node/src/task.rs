@@ -23,8 +23,8 @@ use super::store::{Outcome, StoreThreads};
 use super::throttle::Throttle;
 use super::{TICK, WorkerError, luck};
 
-/// How long a task may keep a core that others want.
-const SLICE: Duration = Duration::from_millis(10);
+/// To wait this long for a core shows only that the machine is busy.
+const ORDINARY_WAIT: Duration = Duration::from_millis(20);
 
 /// The first frame that an agent writes to a new task.
 #[derive(Serialize, Deserialize)]
@@ -51,31 +51,11 @@ pub fn run_task() -> Result<(), WorkerError> {
     stepwise_tensor::use_pool(Box::new(pool.clone()));
     stepwise_tensor::limit_tensor_bytes(usize::try_from(setup.memory_bytes).unwrap_or(usize::MAX));
     keep_beating(segment, setup.region)?;
-    // Threads inherit this, and the one that beats must not wait behind the machine's own work.
-    never_preempt();
     let error = TaskProcess::new(setup, pool, input, output)?.run();
     match error.kind() {
         io::ErrorKind::UnexpectedEof | io::ErrorKind::BrokenPipe => Ok(()),
         _ => Err(error.into()),
     }
-}
-
-/// An agent wakes its tasks one after another, and the first must not take its core before it reaches the last.
-/// And an agent that a task wakes must not wait behind that task's next kernel: Linux lets the shorter slice go first.
-#[allow(unsafe_code)]
-fn never_preempt() {
-    let attributes = libc::sched_attr {
-        size: size_of::<libc::sched_attr>() as u32,
-        sched_policy: libc::SCHED_BATCH as u32,
-        sched_flags: 0,
-        sched_nice: rustix::process::getpriority_process(None).unwrap_or(0),
-        sched_priority: 0,
-        sched_runtime: SLICE.as_nanos() as u64,
-        sched_deadline: 0,
-        sched_period: 0,
-    };
-    // SAFETY: the call only reads its parameter. If the system refuses, steps are merely a little slower.
-    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
 }
 
 /// A byte at a time, so as to take nothing that belongs to the channel.
@@ -101,8 +81,7 @@ fn keep_beating(segment: Arc<Segment>, region: usize) -> io::Result<()> {
             let sleep = if delays.was_late() { TICK } else { 4 * TICK }.mul_f64(0.5 + luck());
             let began = Instant::now();
             std::thread::sleep(sleep);
-            // To wait for a neighbour's slice or two shows only that the machine is busy.
-            delays.push(began.elapsed().saturating_sub(sleep + 2 * SLICE));
+            delays.push(began.elapsed().saturating_sub(sleep + ORDINARY_WAIT));
             heartbeat.lag_nanoseconds.store(delays.lag().unwrap_or_default().as_nanos() as u64, Relaxed);
         }
     };

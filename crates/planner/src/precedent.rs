@@ -19,7 +19,6 @@ pub struct Precedent {
     pub(crate) tasks: Vec<Option<TaskId>>,
     pub(crate) choices: Choices,
     seconds: f64,
-    overlap: f64,
 }
 
 /// The choices, other than placement, that are made by comparing forecasts.
@@ -41,7 +40,6 @@ impl Precedent {
             tasks: placement.tasks.clone(),
             choices,
             seconds: forecast.seconds,
-            overlap: forecast.overlap,
         }
     }
 
@@ -55,6 +53,6 @@ impl Precedent {
     pub(crate) fn forecast(&self) -> Forecast {
         let time = crate::explain::time(self.seconds);
         let text = format!("Predicted cost: {time} a step, as for the plan that this one was repaired from.");
-        Forecast { seconds: self.seconds, overlap: self.overlap, utilization: Vec::new(), text }
+        Forecast { seconds: self.seconds, utilization: Vec::new(), text }
     }
 }

@@ -10,7 +10,7 @@ mod fragments;
 mod message;
 mod task;
 
-pub use agent::{Agent, AgentOutput, Hold};
+pub use agent::{Agent, AgentOutput, LONGEST_DEFERRAL};
 pub use executor::{BatchRequest, Clock, Event, Executor, Job, Shards, Spawner};
 pub use fragments::SendQueues;
 pub use message::{FragmentHead, FromTask, PeerMessage, StreamMessage, ToTask};

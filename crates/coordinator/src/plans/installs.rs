@@ -184,7 +184,6 @@ impl PlanEntry {
             variables: layout.variables.clone(),
             writes: self.compiled.writes.iter().map(|variable| layout.variables[variable.index()]).collect(),
             most_in_flight: layout.plan.model.most_in_flight(),
-            overlap: layout.plan.forecast.overlap,
             machines: layout.plan.machines.keys().copied().collect(),
             tasks: layout.tasks().collect(),
         };

@@ -23,8 +23,6 @@ pub struct Route {
     pub subsets: Arc<BTreeMap<VariableId, ShardSubset>>,
     /// How many of its steps there is memory for.
     pub most_in_flight: u32,
-    /// How many must be in flight for their full pace.
-    pub overlap: f64,
     /// Both ascend.
     pub(super) machines: Vec<MachineId>,
     pub(super) tasks: Vec<TaskId>,

@@ -164,7 +164,7 @@ impl Steps {
     ) -> Result<bool, Turn> {
         let key = self.front_step(id).key;
         let of_plan = || self.order.attempts().filter(|attempt| attempt.route.plan == route.plan).count();
-        if !self.has_room(cx, id, route) || of_plan() >= most_in_flight || self.is_running(key) {
+        if !self.has_room(cx, id) || of_plan() >= most_in_flight || self.is_running(key) {
             return Err(Turn::Passed);
         }
         let outranked = cx.precedence.outranked(cx.priority(self.id), route.footprint());
@@ -231,11 +231,12 @@ impl Steps {
     }
 
     /// Each session has a share of its own, so that another's long steps cannot keep it waiting.
-    fn has_room(&self, cx: &Context, session: SessionId, route: &Route) -> bool {
+    fn has_room(&self, cx: &Context, session: SessionId) -> bool {
         let (order, window) = (&self.order, cx.settings.in_flight);
         let own = order.running_of(session);
         let share = (2 * window / (order.sessions_running() + usize::from(own == 0))).max(1);
-        let slack = if order.filling { 1 } else { burst(window, route) };
+        // A full window is refilled a quarter at a time, so that those steps' launches and ids share their wake-ups.
+        let slack = if order.filling { 1 } else { window.div_ceil(4) };
         cx.isolating != Some(self.id)
             // It waits for the answers to all that has committed, and would never catch up with a busy session.
             && !order.is_waiting(|request| matches!(request, Request::DropWorkspace))
@@ -280,9 +281,4 @@ impl Steps {
         cx.command_at_once(route.root, Command::Launch(launch, step.feeds.clone()));
         (Attempt { key, route, launched: cx.now, outcome: None, reserved_number: None }, has_predecessor)
     }
-}
-
-/// How many steps refill a full window at a time: half of it, if the rest is twice what keeps the workers busy.
-fn burst(window: usize, route: &Route) -> usize {
-    window.div_ceil(if 4.0 * route.overlap <= window as f64 { 2 } else { 4 })
 }

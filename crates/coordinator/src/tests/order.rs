@@ -21,8 +21,8 @@ fn steps_chain_their_versions_and_commit_in_order_within_the_window() {
     world.take_launches();
     let calls: Vec<_> = (0..20).map(|key| world.submit(&mut client, &key.to_string())).collect();
     let launches = world.take_launches();
-    // These steps hardly overlap, so the last half of the window is filled all at once, or not at all.
-    assert_eq!(launches.len(), 9);
+    // The last quarter of the window is filled all at once, or not at all.
+    assert_eq!(launches.len(), 13);
     assert!(launches.windows(2).all(|pair| pair[1].versions == [pair[0].key.version()]));
 
     world.stage(&launches[1]);

@@ -16,7 +16,6 @@ use stepwise_transport::{PROTOCOL_VERSION, Security};
 
 use super::frame::Outbox;
 use super::link::{Hello, Link, Packet};
-use super::sender_pool;
 use super::stream::{Stream, Traffic};
 use crate::{Payload, malformed};
 
@@ -248,19 +247,7 @@ impl<M: Payload> Mesh<M> {
 
     /// Writes what was queued, as one write to each peer.
     pub fn flush(&mut self) {
-        let tokens = std::mem::take(&mut self.unflushed);
-        let links = tokens.iter().filter_map(|token| self.links.get(token));
-        if links.map(|link| link.outbox.bytes()).sum::<usize>() < sender_pool::WORTHWHILE_BYTES {
-            return tokens.into_iter().for_each(|token| self.write(token));
-        }
-        let take = |token| Some((token, self.links.remove(&token)?, Traffic::default(), Ok(None)));
-        let mut jobs: Vec<_> = tokens.into_iter().filter_map(take).collect();
-        sender_pool::share(&mut jobs, |(_, link, traffic, outcome)| *outcome = link.write(traffic));
-        for (token, link, traffic, outcome) in jobs {
-            self.links.insert(token, link);
-            self.traffic.sent += traffic.sent;
-            self.note_written(token, outcome);
-        }
+        std::mem::take(&mut self.unflushed).into_iter().for_each(|token| self.write(token));
     }
 
     /// Handles readiness on one of the mesh's tokens.
@@ -385,14 +372,9 @@ impl<M: Payload> Mesh<M> {
 
     fn write(&mut self, token: Token) {
         let Some(link) = self.links.get_mut(&token) else { return };
-        let outcome = link.write(&mut self.traffic);
-        self.note_written(token, outcome);
-    }
-
-    fn note_written(&mut self, token: Token, outcome: io::Result<Option<Duration>>) {
-        match outcome {
+        match link.write(&mut self.traffic) {
             Ok(Some(backlog)) if backlog >= SHORTEST_DELAY => {
-                self.delays.extend(self.links[&token].peer.map(|peer| LinkDelay::SendQueue(peer, backlog)))
+                self.delays.extend(link.peer.map(|peer| LinkDelay::SendQueue(peer, backlog)))
             }
             Ok(_) => {}
             Err(error) => self.close(token, &error),

@@ -6,7 +6,6 @@
 mod frame;
 mod link;
 mod mesh;
-mod sender_pool;
 mod stream;
 mod tls;
 

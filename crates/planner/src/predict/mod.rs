@@ -22,8 +22,6 @@ const LEAST_UTILIZATION: f64 = 0.01;
 pub struct Forecast {
     /// The time per step in the steady state.
     pub seconds: f64,
-    /// How many steps must be in flight for that pace.
-    pub overlap: f64,
     /// The share of its time that each task gives the step at that pace, if it is worth counting.
     pub utilization: Vec<(TaskId, f64)>,
     /// The pace for people, with each of its limits.
@@ -74,12 +72,7 @@ impl Model {
             Place::Task(task) if busy / seconds >= LEAST_UTILIZATION => Some((task, busy / seconds)),
             _ => None,
         });
-        Forecast {
-            seconds,
-            overlap: latency / seconds + f64::from(self.steps_to_look_ahead()),
-            utilization: utilization.collect(),
-            text,
-        }
+        Forecast { seconds, utilization: utilization.collect(), text }
     }
 
     /// How many steps can overlap. Owners help only in a succession of steps, and need some of them just to look ahead.

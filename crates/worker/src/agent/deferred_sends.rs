@@ -1,48 +1,19 @@
-//! Where an agent lets transfers for standbys wait, so that the chain between steps goes first.
+//! Where an agent lets frames for standbys wait, so that the chain between steps goes first.
 //!
-//! Only a commit waits for a standby, and every later step waits for the chain. So a shard's gradient stops twice on its
-//! way to the standby, each time until what it needs next has least to do.
+//! Only a commit waits for a standby, and every later step waits for the chain. So a shard's gradient leaves for the standby
+//! after the next step's rows have left, when the link is idle until the towers have computed.
 
 use std::time::Duration;
 
-use stepwise_program::Place;
-use stepwise_protocol::StepKey;
+use stepwise_program::MachineId;
 use stepwise_protocol::step::Transfer;
 
-/// What a transfer is waiting for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Hold {
-    /// The next step's rows are about to want the link. After they have left, it is idle until the towers have computed.
-    Link,
-    /// The standby's task would compete with those towers for a host's cores. Once the next step's gradients are
-    /// coming in they have finished, and the task has nothing to do until the agent has summed them.
-    Cores,
-}
-
-impl Hold {
-    /// Each at the position of its value.
-    pub const ALL: [Self; 2] = [Self::Link, Self::Cores];
-
-    /// The longest that it should last, since what it gives way to may never come.
-    pub fn longest(self) -> Duration {
-        Duration::from_millis(match self {
-            Self::Link => 5,
-            Self::Cores => 30,
-        })
-    }
-
-    /// How many later steps must be here already. With fewer, the client would be waiting for the commit.
-    pub(super) fn steps_behind(self) -> usize {
-        match self {
-            Self::Link => 1,
-            Self::Cores => 3,
-        }
-    }
-}
+/// The longest that a frame should wait, since what it gives way to may never come.
+pub const LONGEST_DEFERRAL: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub(super) struct DeferredSends {
-    waiting: Vec<(Place, Transfer)>,
+    waiting: Vec<(MachineId, Transfer)>,
     waiting_bytes: usize,
     /// What has gone by for later steps since those began to wait.
     passed_bytes: usize,
@@ -57,19 +28,14 @@ impl DeferredSends {
         self.waiting.is_empty()
     }
 
-    /// Whether it holds anything of a step before this one.
-    pub fn is_behind(&self, key: StepKey) -> bool {
-        self.waiting.first().is_some_and(|(_, first)| first.key < key)
-    }
-
-    pub fn pull_in(&mut self, to: Place, transfer: Transfer) {
+    pub fn defer(&mut self, peer: MachineId, transfer: Transfer) {
         self.waiting_bytes += bytes(&transfer);
-        self.waiting.push((to, transfer));
+        self.waiting.push((peer, transfer));
     }
 
-    /// Notes a transfer between machines that did not wait.
+    /// Notes a transfer to another machine that did not wait.
     pub fn passed_by(&mut self, transfer: &Transfer) {
-        if self.is_behind(transfer.key) {
+        if self.waiting.first().is_some_and(|(_, first)| first.key < transfer.key) {
             self.passed_bytes += bytes(transfer);
         }
     }
@@ -79,7 +45,7 @@ impl DeferredSends {
         self.passed_bytes > self.waiting_bytes / 2
     }
 
-    pub fn take(&mut self) -> Vec<(Place, Transfer)> {
+    pub fn take(&mut self) -> Vec<(MachineId, Transfer)> {
         std::mem::take(self).waiting
     }
 }

@@ -16,7 +16,7 @@ use stepwise_protocol::step::Failure;
 use stepwise_protocol::{ChangeCount, ClusterId, Incarnation, PlanId, StepKey, Term, TraceId, WorkspaceId};
 
 use self::deferred_sends::DeferredSends;
-pub use self::deferred_sends::Hold;
+pub use self::deferred_sends::LONGEST_DEFERRAL;
 use self::kept_plans::KeptPlans;
 use self::piggyback::Piggyback;
 use self::probe::Prober;
@@ -63,7 +63,7 @@ pub struct Agent {
     executor: Executor,
     prober: Prober,
     relaying: Relaying,
-    laybys: [DeferredSends; Hold::ALL.len()],
+    deferred: DeferredSends,
     piggyback: Piggyback,
     reassembly: Reassembly,
     outputs: Vec<AgentOutput>,
@@ -73,7 +73,7 @@ impl Agent {
     /// An agent whose tasks have just started.
     pub fn new(tasks: impl IntoIterator<Item = Incarnation>) -> Self {
         let tasks = tasks.into_iter().map(|incarnation| TaskState { incarnation, resets: 0 }).collect();
-        let (parts, staging, executor, prober, laybys, piggyback) = Default::default();
+        let (parts, staging, executor, prober, deferred, piggyback) = Default::default();
         Self {
             welcome: None,
             change_counts: BTreeMap::new(),
@@ -84,7 +84,7 @@ impl Agent {
             executor,
             prober,
             relaying: Relaying::default(),
-            laybys,
+            deferred,
             piggyback,
             reassembly: Reassembly::default(),
             outputs: Vec::new(),
@@ -197,7 +197,7 @@ impl Agent {
         }
         self.relaying = Relaying::default();
         self.staging.clear();
-        self.laybys = Default::default();
+        self.deferred = Default::default();
         self.piggyback = Piggyback::default();
         self.reassembly = Reassembly::default();
         self.tasks.iter_mut().for_each(|task| task.resets += 1);
@@ -262,11 +262,11 @@ impl Agent {
     pub fn peer_said(&mut self, peer: MachineId, message: PeerMessage) {
         match message {
             PeerMessage::Launch(launch) => self.launch(launch, Vec::new()),
-            PeerMessage::Transfer(transfer) => self.receive(transfer),
+            PeerMessage::Transfer(transfer) => self.executor.deliver(transfer),
             PeerMessage::Fragment(head, tensors) if self.executor.is_live(head.key) => {
                 let key = head.key;
                 match self.reassembly.add(*head, &tensors) {
-                    Ok(whole) => whole.into_iter().for_each(|transfer| self.receive(transfer)),
+                    Ok(whole) => whole.into_iter().for_each(|transfer| self.executor.deliver(transfer)),
                     Err(error) => {
                         let failure = Failure::new(NodeId(u32::MAX), error);
                         self.outputs.push(AgentOutput::Leader(Report::Failed(key, failure)));

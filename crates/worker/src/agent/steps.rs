@@ -9,7 +9,7 @@ use stepwise_protocol::step::{Launch, Transfer};
 use stepwise_protocol::{PlanId, StepKey, WorkspaceId};
 use stepwise_tensor::{Tensor, TensorError};
 
-use super::{Agent, AgentOutput, Hold};
+use super::{Agent, AgentOutput};
 use crate::executor::{BatchRequest, Event, Shards, starts_by_itself};
 use crate::{PeerMessage, ToTask};
 
@@ -113,53 +113,40 @@ impl Agent {
                 }
             }
         }
-        for hold in Hold::ALL {
-            if self.laybys[hold as usize].is_clear_ahead() {
-                self.send_held(hold);
-            }
+        if self.deferred.is_clear_ahead() {
+            self.send_deferred();
         }
     }
 
-    /// Whether transfers for standbys are waiting for a later step's, which may never come.
-    pub fn is_holding_back(&self, hold: Hold) -> bool {
-        !self.laybys[hold as usize].is_empty()
+    /// Whether frames for standbys are waiting for a later step's, which may never come.
+    pub fn has_deferred_sends(&self) -> bool {
+        !self.deferred.is_empty()
     }
 
-    /// Sends them now. This is due once they have waited for [`Hold::longest`].
-    pub fn send_held(&mut self, hold: Hold) {
-        self.laybys[hold as usize].take().into_iter().for_each(|(to, transfer)| self.send_now(to, transfer));
+    /// Sends them now. This is due once they have waited for [`LONGEST_DEFERRAL`](super::LONGEST_DEFERRAL).
+    pub fn send_deferred(&mut self) {
+        self.deferred.take().into_iter().for_each(|(peer, transfer)| self.send_now(peer, transfer));
     }
 
-    pub(super) fn receive(&mut self, transfer: Transfer) {
-        self.laybys[Hold::Cores as usize].passed_by(&transfer);
-        self.executor.deliver(transfer);
-    }
-
-    /// The plan that a transfer is part of, if it is for a standby.
-    fn mirroring_plan(&self, to: Place, Transfer { key, edge, .. }: &Transfer) -> Option<PlanId> {
-        let plan = self.staging.get(key)?.plan;
-        self.parts.get(&plan)?.plan.mirrored.contains(&(to, *edge)).then_some(plan)
+    /// Whether a transfer is for a standby, and the next step is here already. If not, the client may be waiting for the commit.
+    fn can_defer(&self, to: Place, &Transfer { key, edge, .. }: &Transfer) -> bool {
+        let Some(&Staging { plan, .. }) = self.staging.get(&key) else { return false };
+        self.parts.get(&plan).is_some_and(|part| part.plan.mirrored.contains(&(to, edge)))
+            && self.staging.range(key..).nth(1).is_some_and(|(_, next)| next.plan == plan)
     }
 
     fn send(&mut self, to: Place, transfer: Transfer) {
-        let hold = if matches!(to, Place::Agent(_)) { Hold::Link } else { Hold::Cores };
-        if let Some(plan) = self.mirroring_plan(to, &transfer) {
-            // A standby falls no more than one step behind.
-            if hold == Hold::Cores && self.laybys[hold as usize].is_behind(transfer.key) {
-                self.send_held(hold);
+        match to {
+            Place::Task(task) => self.outputs.push(AgentOutput::Task(task.index, ToTask::Transfer(transfer))),
+            Place::Agent(peer) if self.can_defer(to, &transfer) => self.deferred.defer(peer, transfer),
+            Place::Agent(peer) if let Some(least_lead) = self.least_lead_to_ride(to, &transfer) => {
+                self.piggyback.hold(peer, transfer, least_lead)
             }
-            let later = self.staging.range(transfer.key..).skip(1).take(hold.steps_behind());
-            if later.filter(|(_, later)| later.plan == plan).count() == hold.steps_behind() {
-                return self.laybys[hold as usize].pull_in(to, transfer);
+            Place::Agent(peer) => {
+                self.deferred.passed_by(&transfer);
+                self.send_now(peer, transfer);
             }
         }
-        if let Place::Agent(peer) = to {
-            if let Some(least_lead) = self.least_lead_to_ride(to, &transfer) {
-                return self.piggyback.hold(peer, transfer, least_lead);
-            }
-            self.laybys[hold as usize].passed_by(&transfer);
-        }
-        self.send_now(to, transfer);
     }
 
     /// Gives `None` unless the transfer can wait now for a frame that an earlier step will send the same way.
@@ -168,14 +155,9 @@ impl Agent {
         (self.executor.running_before(key) >= least_lead).then_some(least_lead)
     }
 
-    fn send_now(&mut self, to: Place, transfer: Transfer) {
-        match to {
-            Place::Agent(peer) => {
-                self.outputs.push(AgentOutput::Peer(peer, PeerMessage::Transfer(transfer)));
-                self.send_riders(peer);
-            }
-            Place::Task(task) => self.outputs.push(AgentOutput::Task(task.index, ToTask::Transfer(transfer))),
-        }
+    fn send_now(&mut self, peer: MachineId, transfer: Transfer) {
+        self.outputs.push(AgentOutput::Peer(peer, PeerMessage::Transfer(transfer)));
+        self.send_riders(peer);
     }
 
     fn send_riders(&mut self, peer: MachineId) {

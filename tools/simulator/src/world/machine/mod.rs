@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use stepwise_protocol::Incarnation;
 use stepwise_protocol::control::{Command, Health, Host, Join, Report};
-use stepwise_worker::{Agent, AgentOutput, Hold, Task};
+use stepwise_worker::{Agent, AgentOutput, Task};
 
 use self::leader::{LeaderEvent, LeaderLink};
 use self::mesh::{Mesh, MeshEvent};
@@ -204,7 +204,7 @@ impl Machine {
         self.ticks += 1;
         self.leader.tick(&self.join, env).into_iter().for_each(|event| self.hear_leader(event, env));
         self.mesh.tick(env);
-        Hold::ALL.into_iter().for_each(|hold| self.agent.send_held(hold));
+        self.agent.send_deferred();
         // Most of a seed's time is idle, and probing all through it would be most of the work.
         if std::mem::take(&mut self.has_worked) {
             self.agent.probe();
