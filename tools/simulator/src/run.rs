@@ -112,6 +112,7 @@ fn play(
         if family == Family::Backups {
             world.run_for(TIDYING)?;
             nemesis.strike_with(LOSE_LOG, world);
+            world.add(Role::Client(Script::last_status(scenario.workspaces[0].clone())));
         }
         for workspace in &scenario.workspaces {
             world.add(Role::Client(Script::audit(workspace.clone())));

@@ -117,6 +117,11 @@ impl Script {
         Self { workload, run: "last-save".into(), workspace, habits: Habits::default() }
     }
 
+    /// The client that looks at the quotas once the storm is over.
+    pub fn last_status(workspace: Rc<Workspace>) -> Self {
+        Self { workload: OPERATE, run: "last-status".into(), workspace, habits: Habits::default() }
+    }
+
     /// The client that comes last, and asks for the workspace's own account of itself.
     pub fn audit(workspace: Rc<Workspace>) -> Self {
         Self { workload: audit::AUDIT, run: "audit".into(), workspace, habits: Habits::default() }

@@ -81,10 +81,14 @@ impl Store {
         }
     }
 
-    /// Gives a function that puts everything back as it is now, manifests and fences too.
+    /// Gives a function that puts everything back as it is now, manifests and fences too. It spares first values, since
+    /// until a shard has loaded one, the store has its only copy.
     pub fn back_up(&self) -> impl FnOnce(&mut Self) + use<> {
         let backup = self.objects.clone();
-        move |store| store.objects = backup
+        move |store| {
+            store.objects.retain(|path, _| path.contains("/initializers/"));
+            store.objects.extend(backup);
+        }
     }
 
     fn perform(&mut self, call: StoreCall) -> Result<StoreOutput, String> {
