@@ -29,6 +29,10 @@ Other ways were weighed by reasoning, and not built.
 The first guess was that memos alone would mend the case of the four users. They would not have, since that fault kills the agents too. It is the listing
 for each save that does. The recorder's judge excused that case for 10 s, and no longer does.
 
+The simulator's `backups` family puts the whole store back at random moments and then loses the log. Its first version failed one seed in 2,100, by deleting a first value
+before any shard had loaded it. Clients were told so truthfully, and no copy was left to mend it from, so the fault now spares first values. That failure also passed for the
+detection of a removed rule, until it was read: the family had never looked at the quotas after the log was lost. Now 6 of 300 seeds fail without the audit of the allowances.
+
 What remains is a store that goes back while the log and every agent are lost. Nobody is then left who knows.
 
 ## A cluster that was fenced out

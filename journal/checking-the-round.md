@@ -61,4 +61,5 @@ again. The instructive one is that `restore` now rewinds from memory, so a dozen
 They would have passed with every part overwritten.
 
 Nine substitutions in `scripts/remove-rules` no longer matched the source. They were pointed at the new code, and a test now fails when one stops matching. The
-script has not been run to its end since.
+script has since been run to its end. One more substitution no longer compiled, and was mended. All 31 removals were then caught, 28 of them within 300 seeds and
+the rest within 900. The fence's model caught each of its ten removals again, and passed at all five sizes.
