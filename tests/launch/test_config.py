@@ -19,6 +19,7 @@ BAD = {
     "no section": ('\nlisten = "a:1"\n', 2, "expected a section"),
     "number": ('[agent]\nname = "é"\ncompute-tasks = -1\n', 3, "'compute-tasks' cannot be '-1'"),
     "size": ('[agent]\ncompute-memory = ["1GiB", "lots"]\n', 2, "cannot be 'lots'"),
+    "range": ("[master]\ncheckpoints-kept = 0\n", 2, "'checkpoints-kept' cannot be '0'"),
     "switch": ('[agent]\nspare = "yes"\n', 2, "true or false"),
     "list": ('[master]\nlisten = ["a:1", "b:1"]\n', 2, "array"),
     "twice": ("[launch]\nmasters = 3\nmasters = 5\n", 3, "duplicate"),

@@ -91,6 +91,22 @@ def test_the_nodes_read_the_file_and_settings_override_it(tmp_path):
     assert any((tmp_path / "elsewhere").iterdir())
 
 
+def test_the_masters_keep_as_many_checkpoints_as_they_are_told(tmp_path):
+    def save(kept, times):
+        (config := tmp_path / "cluster.toml").write_text(f"[master]\ncheckpoints-kept = {kept}\n")
+        with launch(tmp_path, config, machines=2) as cluster:
+            step = counting(session := cluster.session())
+            for _ in range(times):
+                sw.fit(step, 1)
+            checkpoints = sorted(session.checkpoints(), key=lambda checkpoint: checkpoint.step)
+            session.restore(checkpoints[0])
+            return len(checkpoints), session.read("counts").tolist()
+
+    assert save(kept=7, times=9) == (7, [3] * 8)
+    # This launch goes on from the checkpoint that was restored.
+    assert save(kept=2, times=3) == (2, [5] * 8)
+
+
 def test_a_node_that_cannot_start_fails_the_launch_with_its_reason(tmp_path):
     with pytest.raises(sw.LaunchError, match=r"(?s)master-0 did not start.*nonsense"):
         launch(tmp_path, store="nonsense://bucket")

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::Args;
+use clap::builder::RangedU64ValueParser;
 use stepwise_coordinator::Settings;
 use stepwise_graph::TaskKind;
 use stepwise_master::MasterConfig;
@@ -16,6 +17,9 @@ use crate::logs::{
 };
 use crate::process;
 use crate::tasks::Offers;
+
+/// The greatest `--checkpoints-kept`, since every manifest lists all the parts of every kept checkpoint.
+const MOST_CHECKPOINTS_KEPT: u64 = 100;
 
 const MASTER_EXAMPLES: &str = "\
 Examples:
@@ -100,6 +104,10 @@ pub struct Master {
     /// How long a shard may be unreachable before its workspace rolls back to a checkpoint
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     shard_grace: Option<Duration>,
+    /// How many of each workspace's newest checkpoints to keep. Older ones are deleted at its next save
+    #[arg(long, value_name = "COUNT", default_value_t = Settings::default().checkpoints_kept)]
+    #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(1..=MOST_CHECKPOINTS_KEPT))]
+    checkpoints_kept: usize,
     /// Keep variables on compute tasks while no parameter task has joined, instead of waiting for one
     #[arg(long)]
     no_parameter_tasks: bool,
@@ -117,6 +125,7 @@ impl Master {
         let Self { listen, peers, data, store, node: Node { advertise, insecure, .. }, .. } = self;
         let mut settings = Settings { has_parameter_tasks: !self.no_parameter_tasks, ..Settings::default() };
         settings.shard_grace = self.shard_grace.unwrap_or(settings.shard_grace);
+        settings.checkpoints_kept = self.checkpoints_kept;
         let config = MasterConfig { listen, advertise, peers, data, store, security, insecure, settings };
         Ok(stepwise_master::run(config)?)
     }
