@@ -131,6 +131,30 @@ def test_scatters_and_segments(dtype):
     check(function, sample((6, 2), dtype), np.array([3, 0, 3, 1]), sample((4, 2), dtype), reference=reference)
 
 
+@pytest.mark.parametrize("dtype", ["float32", "float64", "int32", "int64", "bool"])
+def test_segment_maxima(dtype):
+    least = False if dtype == "bool" else np.iinfo(dtype).min if "int" in dtype else -np.inf
+
+    def reference(values, ids):
+        maxima = np.full((6, 2), least, dtype)
+        np.maximum.at(maxima, ids, values)
+        return maxima, maxima[:4]
+
+    def function(xp, values, ids):
+        return xp.segment_max(values, ids, 6), xp.segment_max(values, ids)
+
+    check(function, sample((2, 3, 2), dtype), np.array([[3, 0, 3], [1, 3, 0]]), reference=reference)
+
+
+def test_a_segment_maximum_keeps_a_nan_and_shares_its_gradient_among_ties():
+    maxima = sw.segment_max(np.array([np.nan, 1, 2, np.nan, 5]), [0, 0, 1, 1, 2])
+    np.testing.assert_array_equal(evaluate(maxima), [np.nan, np.nan, 5])
+    x = sw.Graph().constant(np.array([4.0, 4, 1, 4]))
+    assert evaluate(sw.grad(sw.segment_max(x, [0, 0, 0, 1]).sum(), x)).tolist() == [0.5, 0.5, 0, 1]
+    with pytest.raises(sw.StepFailed, match="segment_max"):
+        evaluate(sw.segment_max(x, [0, 0, 0, 2], 2))
+
+
 def test_ragged_bags():
     values, lengths = sample((6, 2)), np.array([2, 0, 1, 3])
     means = [values[:2].mean(0), [0, 0], values[2], values[3:].mean(0)]

@@ -81,6 +81,7 @@ PAIRS = {
     "scatter": lambda x, w: sw.scatter(x, IDS, sw.tile(w, (2, 1)) * [[1], [2], [3], [4]]),
     "scatter_add": lambda x, w: sw.scatter_add(x, IDS, w[0]),
     "segments": lambda x, w: sw.segment_mean(x, [3, 0, 3, 3, 1], 4),
+    "segment maxima": lambda x, w: sw.segment_max(x, [2, 0, 2, 2, 1], 4)[:3] * w[0],
     "repeat": lambda x, w: sw.repeat(x, [2, 0, 1, 3, 1], 0),
     "losses": lambda x, w: sw.nn.sigmoid_cross_entropy(x[:2], w) + sw.nn.huber(x[2:4], w),
     "classes": lambda x, w: sw.nn.cross_entropy(x, [0, 1, 1, 0, 1]).sum() + sw.nn.cross_entropy(x[:2], w),

@@ -18,8 +18,8 @@ from stepwise._ops.elementwise import astype, check, maximum, where
 from stepwise._ops.layout import broadcast_to, expand_dims, moveaxis, ravel, reshape, shape, size, slice_axis
 
 __all__ = [
-    "flatnonzero", "gather", "one_hot", "repeat", "scatter", "scatter_add", "segment_mean", "segment_sum",
-    "take", "take_along_axis", "unique",
+    "flatnonzero", "gather", "one_hot", "repeat", "scatter", "scatter_add", "segment_max", "segment_mean",
+    "segment_sum", "take", "take_along_axis", "unique",
 ]  # fmt: skip
 
 
@@ -92,11 +92,24 @@ def segment_sum(data: Like, segment_ids: Like, num_segments: int | Tensor | None
 
     Without `num_segments`, there are just enough for the greatest id.
     """
-    data, ids = tensor(data, "segment_sum"), base.indices(segment_ids, "segment_sum")
+    return _by_segment("segment_sum", data, segment_ids, num_segments)
+
+
+def segment_max(data: Like, segment_ids: Like, num_segments: int | Tensor | None = None) -> Tensor:
+    """Row `i` is the elementwise maximum of the rows of `data` whose id is `i`. See `segment_sum`.
+
+    An empty segment gives the type's least value, which for floats is minus infinity, and a NaN gives NaN.
+    Elements that tie share the gradient equally. A whole sharded variable is first put together in one place.
+    """
+    return _by_segment("segment_max", data, segment_ids, num_segments)
+
+
+def _by_segment(name: str, data: Like, segment_ids: Like, num_segments: int | Tensor | None) -> Tensor:
+    data, ids = tensor(data, name), base.indices(segment_ids, name)
     if num_segments is None:
         num_segments = pure("pad", ravel(ids + 1), widths=[(0, 1)]).max()
-    (segments,), lengths = gaps([num_segments], "segment_sum")
-    return pure("segment_sum", data, ids, *lengths, segments=segments)
+    (segments,), lengths = gaps([num_segments], name)
+    return pure(name, data, ids, *lengths, segments=segments)
 
 
 def segment_mean(data: Like, segment_ids: Like, num_segments: int | Tensor | None = None) -> Tensor:

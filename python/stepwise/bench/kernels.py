@@ -122,6 +122,13 @@ def _cases() -> Iterator[tuple[str, tuple[str, ...], Case]]:
     yield "take_along_axis", TYPES, lambda m, x: m.take_along_axis(x.a, x.ids, 0)
     yield "repeat", TYPES, lambda m, x: m.repeat(x.a.ravel(), x.ids.ravel() & 3)
     yield (
+        "segment_max",
+        NUMBERS,
+        either(
+            lambda x: sw.segment_max(x.a.ravel(), x.ids.ravel(), SHAPE[0]), lambda x: _segment_max(x.a, x.ids)
+        ),
+    )
+    yield (
         "segment_sum",
         NUMBERS,
         either(
@@ -161,6 +168,13 @@ def _dense(x: Any) -> Any:
 def _softmax(x: np.ndarray) -> np.ndarray:
     weights = np.exp(x - x.max(axis=1, keepdims=True))
     return weights / weights.sum(axis=1, keepdims=True)
+
+
+def _segment_max(values: np.ndarray, ids: np.ndarray) -> np.ndarray:
+    least = -np.inf if values.dtype.kind == "f" else np.iinfo(values.dtype).min
+    maxima = np.full(SHAPE[0], least, values.dtype)
+    np.maximum.at(maxima, ids.ravel(), values.ravel())
+    return maxima
 
 
 def _segment_sum(values: np.ndarray, ids: np.ndarray) -> np.ndarray:

@@ -5,7 +5,7 @@
 
 use stepwise_tensor::{DType, Tensor};
 
-use super::Pure;
+use super::{Pure, SegmentMax, SegmentSum};
 
 /// Nanoseconds for each element that an operation reads or writes, for each that it sorts, and for each multiply-add.
 const ELEMENT_NS: f64 = 0.5;
@@ -36,9 +36,12 @@ impl Pure {
             (Self::Unslice(op), [x, length @ ..]) => {
                 shaped(&[op.length], length) * beside_axis(x, op.slice.axis)
             }
-            (Self::SegmentSum(op), [values, ids, segments @ ..]) => {
+            (
+                Self::SegmentSum(SegmentSum { segments }) | Self::SegmentMax(SegmentMax { segments }),
+                [values, ids, lengths @ ..],
+            ) => {
                 let row = values.shape().iter().skip(ids.shape().len());
-                read() + shaped(&[op.segments], segments) * elements(row)
+                read() + shaped(&[*segments], lengths) * elements(row)
             }
             (Self::Repeat(_), [x, counts]) => read() + total(counts) * beside_axis(x, 0),
             (Self::Pad(op), [x]) => {

@@ -1,7 +1,8 @@
 //! Pure operations: each one's shape rule, kernel call, cost and gradient, side by side.
 //!
 //! To add one, write a struct of plain attributes, implement `Operation` for it, and name it in the list
-//! below. Python builds it from that name and a dict of the attributes.
+//! below. Python builds it from that name and a dict of the attributes. `CONTRIBUTING.md` lists the other places
+//! that an operation needs, and its tests.
 //!
 //! Where a shape is an attribute, each `None` in it is given at run time by an integer scalar input, after
 //! the data inputs. So nothing ever waits for a whole tensor only to learn its length.
@@ -44,7 +45,7 @@ pub use self::matmul::Matmul;
 pub use self::nn::{LogSoftmax, SigmoidCrossEntropy, Softmax};
 use self::operation::{Inputs, Operation, Sizes};
 pub use self::prepare::{Known, Prepared};
-pub use self::ragged::{Repeat, SegmentSum, Unique};
+pub use self::ragged::{Repeat, SegmentMax, SegmentSum, Unique};
 pub use self::random::{RandomIntegers, RandomNormal, RandomUniform};
 pub use self::reduce::{Argmax, Argmin, Argsort, Cumsum, Reduce, TopK};
 pub use self::reshape::{Arange, BroadcastTo, ExpandDims, Reshape, Squeeze, SumTo};
@@ -147,6 +148,7 @@ operations! {
     ReadBatch = "read_batch",
     TopK = "top_k",
     CheckFinite = "check_finite",
+    SegmentMax = "segment_max",
 }
 
 impl Pure {

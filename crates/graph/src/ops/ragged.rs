@@ -6,7 +6,7 @@ use stepwise_tensor::{DType, Result, Tensor, ensure, kernels};
 use super::backward::{Backward, Gradient};
 use super::operation::{Inputs, Operation, Sizes, exactly, into_shape, leading, one, typed};
 use super::rules::{dim_at, show, splice, unify_all};
-use super::{Gather, Outputs};
+use super::{BinaryOp, Gather, Outputs};
 use crate::{Dim, TensorType};
 
 /// `(x)` to `(values, inverse)`: the distinct elements, ascending, and for each element of `x` its int64
@@ -64,6 +64,49 @@ impl Operation for SegmentSum {
 
     fn gradient(&self, back: &Backward<'_>, _: usize) -> Gradient {
         back.emit(Gather { axis: 0 }, &[back.grad, back.inputs[1]]).map(Some)
+    }
+}
+
+/// `(values, ids, segments?)`: as [`SegmentSum`], but with the elementwise maximum. A NaN wins, and an empty segment
+/// has the type's least value.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SegmentMax {
+    /// The rows in the output.
+    pub segments: Option<usize>,
+}
+
+impl SegmentMax {
+    /// The sum over the same segments, which has the same shapes and about the same cost.
+    fn sum(&self) -> SegmentSum {
+        SegmentSum { segments: self.segments }
+    }
+}
+
+impl Operation for SegmentMax {
+    fn infer(&self, inputs: Inputs<'_>) -> Result<Vec<TensorType>> {
+        self.sum().infer(inputs)
+    }
+
+    fn eval(&self, inputs: &mut [Tensor]) -> Result<Outputs> {
+        let ([values, ids], lengths) = leading(inputs)?;
+        one(kernels::segment_max(values, ids, into_shape(lengths, &[self.segments])?[0])?)
+    }
+
+    fn cost_ns(&self, sizes: Sizes<'_>) -> f64 {
+        self.sum().cost_ns(sizes)
+    }
+
+    fn can_fail(&self) -> bool {
+        true
+    }
+
+    /// Values that tie for a maximum share its gradient equally, as they do in a reduction.
+    fn gradient(&self, back: &Backward<'_>, _: usize) -> Gradient {
+        let (values, ids) = (back.inputs[0], back.inputs[1]);
+        let of_own_segment = |by_segment| back.emit(Gather { axis: 0 }, &[by_segment, ids]);
+        let wins = back.float(back.emit(BinaryOp::Eq, &[values, of_own_segment(back.output)?])?)?;
+        let winners = back.emit(self.sum(), &[&[wins], &back.inputs[1..]].concat())?;
+        back.mul(back.div(of_own_segment(back.grad)?, of_own_segment(winners)?)?, wins).map(Some)
     }
 }
 

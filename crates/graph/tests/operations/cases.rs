@@ -294,7 +294,8 @@ impl Sampler {
             }
             5 => {
                 inputs.push(self.ids(&shape[..axis], length));
-                SegmentSum { segments: self.with_gaps(&[length], inputs)[0] }.into()
+                let segments = self.with_gaps(&[length], inputs)[0];
+                if self.one_in(2) { SegmentSum { segments }.into() } else { SegmentMax { segments }.into() }
             }
             6 => {
                 inputs.push(self.ids(&shape[..shape.len().min(1)], 3));

@@ -129,15 +129,42 @@ fn write_rows(
     })
 }
 
-/// Row `i` is the sum of the values whose id is `i`, in order of position.
-pub fn segment_sum(values: &Tensor, ids: &Tensor, segments: usize) -> Result<Tensor> {
+/// The segment of each row of `values`, and the shape of a result that has a row for each segment.
+fn segmented(values: &Tensor, ids: &Tensor, segments: usize) -> Result<(Positions, Vec<usize>)> {
     let (shape, outer) = (values.shape(), ids.shape());
     ensure!(shape.starts_with(outer), "values of shape {shape:?} do not fit ids of shape {outer:?}");
-    let positions = Positions::strict(ids, segments)?;
-    let mut sums = Tensor::zeros(values.dtype(), &[&[segments], &shape[outer.len()..]].concat())?;
+    Ok((Positions::strict(ids, segments)?, [&[segments], &shape[outer.len()..]].concat()))
+}
+
+/// Row `i` is the sum of the values whose id is `i`, in order of position.
+pub fn segment_sum(values: &Tensor, ids: &Tensor, segments: usize) -> Result<Tensor> {
+    let (positions, shape) = segmented(values, ids, segments)?;
+    let mut sums = Tensor::zeros(values.dtype(), &shape)?;
     let around = Around::new(sums.shape(), 0)?;
     write_rows(&mut sums, around, &positions, values, true)?;
     Ok(sums)
+}
+
+/// Row `i` is the elementwise maximum of the values whose id is `i`, or the type's least value if there are none.
+pub fn segment_max(values: &Tensor, ids: &Tensor, segments: usize) -> Result<Tensor> {
+    let (positions, shape) = segmented(values, ids, segments)?;
+    let mut output = Tensor::scratch(values.dtype(), &shape)?;
+    if output.is_empty() {
+        return Ok(output);
+    }
+    let width = output.len() / segments;
+    for_type!(any, values.dtype(), |T| {
+        let maxima = output.values_mut::<T>();
+        in_stretches(maxima, |_, stretch| stretch.fill(T::LEAST));
+        let mut covered = Counter::default();
+        for (position, row) in positions.iter().zip(values.values::<T>().chunks_exact(width)) {
+            covered.add(width);
+            for (maximum, &value) in maxima[position * width..][..width].iter_mut().zip(row) {
+                *maximum = maximum.greater(value).canonical();
+            }
+        }
+        Ok(output)
+    })
 }
 
 /// `numpy.take_along_axis`, without broadcasting.

@@ -139,8 +139,5 @@ def pool_bags(
         bags, members = bags[kept], members[kept]
     if mode != "max":
         return (sw.segment_sum if mode == "sum" else sw.segment_mean)(rows[members], bags, count)
-    # Each bag is filled to the length of the longest by repeating its last row.
     lengths = sw.segment_sum(sw.ones_like(bags), bags, count)[:, None]
-    ends = lengths.cumsum(0)
-    places = sw.minimum(ends - lengths + sw.arange(sw.pad(lengths, 1).max().clip(1)), ends - 1)
-    return sw.pad(rows[members], [(0, 1), (0, 0)])[sw.where(lengths > 0, places, -1)].max(1)
+    return sw.where(lengths > 0, sw.segment_max(rows[members], bags, count), 0)
