@@ -24,8 +24,11 @@ use crate::store::{Created, Fetched, Mode, buffer};
 
 /// A request may take long on a busy link, so a slow one is not failed until the server ignores a probe too.
 const PROBE_AFTER: Duration = Duration::from_secs(3);
+/// How long the server has to answer a probe, before the slow request that it was sent for is failed.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(12);
+/// How long the S3 client goes on retrying a request that fails.
 const RETRY_FOR: Duration = Duration::from_secs(10);
+/// Writes of this size and up have their usual time measured apart from other requests', since they take longer.
 const LARGE_BYTES: usize = 1 << 20;
 const CLIENT_DEFAULTS: [(ClientConfigKey, &str); 2] =
     [(ClientConfigKey::ConnectTimeout, "3s"), (ClientConfigKey::Timeout, "120s")];

@@ -13,6 +13,7 @@ use crate::watchdog::note_progress;
 pub(crate) const BLOCK_BYTES: usize = 4096;
 /// Bytes at an unsuitable address pass through a buffer of this size. Smaller files are not worth the trouble.
 const BOUNCE_BYTES: usize = 1 << 20;
+/// Long reads and buffered writes go in pieces of this size, and the watchdog hears of progress after each.
 const TURN_BYTES: usize = 8 << 20;
 
 /// Writes `head` and then `body` to an empty file. The caller syncs it.

@@ -22,7 +22,9 @@ use crate::direct::BLOCK_BYTES;
 use crate::format::Entry;
 use crate::{Result, Store, StoreError};
 
+/// How many parts an export reads from the store at once.
 const PARTS_IN_FLIGHT: usize = 4;
+/// An export makes the rows that were never saved from their initializer, in slices of about this size.
 const INITIALIZED_BYTES: usize = 4 << 20;
 /// An increment's rows that lie within this much of the file are put in by one read and one write.
 const WINDOW_BYTES: usize = 64 << 10;

@@ -14,7 +14,9 @@ use twox_hash::XxHash3_64;
 
 use crate::direct::BLOCK_BYTES;
 
+/// The size of the number that begins a safetensors file, and gives the length of its header.
 const LENGTH_BYTES: usize = size_of::<u64>();
+/// A part that claims a longer header than this is taken to be damaged.
 const MAX_HEADER_BYTES: usize = 2 * BLOCK_BYTES;
 const DTYPE_NAMES: [(DType, &str); 5] = [
     (DType::Bool, "BOOL"),

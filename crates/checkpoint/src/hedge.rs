@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 /// A request is sent again when it has taken this many times the usual, but never sooner than [`LEAST_DELAY`].
 const TIMES_THE_USUAL: u32 = 3;
+/// The shortest wait before a slow request is sent a second time.
 const LEAST_DELAY: Duration = Duration::from_secs(2);
 
 /// How long one kind of request usually takes.

@@ -18,7 +18,9 @@ use crate::format::{
 };
 use crate::{Result, StoreError, identity};
 
+/// The largest record, such as a manifest, that is read from the store.
 const MAX_RECORD_BYTES: u64 = 1 << 30;
+/// How many objects one call deletes from the store at a time.
 const DELETES_AT_ONCE: usize = 16;
 /// For this long after a bucket has proved its identity, writes to it begin without asking again.
 const PROOF_LASTS: Duration = Duration::from_secs(5);

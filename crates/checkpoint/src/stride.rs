@@ -14,7 +14,9 @@ use crate::watchdog::note_progress;
 
 /// Smaller writes than this cost too much processor time.
 const LEAST_BYTES: usize = 128 << 10;
+/// The size of a file's first write. Later ones double while the disk is prompt, and halve while it is slow.
 const FIRST_BYTES: usize = 256 << 10;
+/// The largest single write to a file, however prompt the disk is.
 const MOST_BYTES: usize = 8 << 20;
 /// Writes grow while they wait less than this, and shrink while they wait over twice as long.
 const BRIEF: Duration = Duration::from_millis(6);

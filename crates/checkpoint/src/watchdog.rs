@@ -10,6 +10,7 @@ use std::time::Duration;
 
 /// As long as a bucket may be silent. It leaves time to tell a client within its bound.
 const SILENCE: Duration = Duration::from_secs(15);
+/// How many times the watchdog looks for progress within [`SILENCE`].
 const CHECKS: u32 = 15;
 /// With this many threads left behind, calls fail at once, so that the process does not run out of threads.
 const MOST_STUCK: usize = 128;

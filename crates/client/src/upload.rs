@@ -9,6 +9,7 @@ use stepwise_transport::{
 };
 use tokio::runtime::Runtime;
 
+/// How long an upload waits to connect to an agent, and then to send its first message.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long one piece may take to become durable, before another agent should be tried.
 const PIECE_TIMEOUT: Duration = Duration::from_secs(12);

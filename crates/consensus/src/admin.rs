@@ -11,6 +11,7 @@ use crate::{Error, Result};
 
 /// How long a change is tried for: enough to ride out an election or another change.
 const PATIENCE: Duration = Duration::from_secs(15);
+/// The pause between two tries of a change of the masters, or two looks at how it is going.
 const RETRY: Duration = Duration::from_millis(100);
 
 /// One master.

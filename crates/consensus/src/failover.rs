@@ -22,7 +22,9 @@ use crate::incarnation::Incarnation;
 use crate::raft::{IncarnationId, Metrics};
 use crate::rpc::{Reply, Request};
 
+/// How often a follower checks that the leader's keepalives are still arriving.
 const CHECK: Duration = Duration::from_millis(20);
+/// How often the leader sends each follower a keepalive.
 const KEEPALIVE: Duration = Duration::from_millis(50);
 /// The leader is frozen after this many checks with no keepalive. That outlasts the 0.4 s for which healthy virtual machines have
 /// been seen to stall. Counting checks and not time means that a follower which was itself paused first hears what came meanwhile.
@@ -31,6 +33,7 @@ const CHECKS_WITHOUT_KEEPALIVE: u32 = 25;
 pub(crate) const LEAST_SILENCE: Duration = Duration::from_millis(200);
 /// The followers stand one after another, this far apart, so that they do not split the vote.
 const TURN: Duration = Duration::from_millis(40);
+/// How many turns each follower gets to stand for election in place of a leader that has gone.
 const ROUNDS: usize = 4;
 
 /// What a follower last learned by asking for keepalives.

@@ -15,7 +15,9 @@ use crate::Machine;
 use crate::incarnation::{Incarnation, leads};
 use crate::raft::Batch;
 
+/// The pause before the leader tries again to begin its term, to confirm it, or to write after its lease has run out.
 const RETRY: Duration = Duration::from_millis(5);
+/// How often the leader checks that it still leads and has a quorum.
 const CHECK: Duration = Duration::from_millis(100);
 /// A leader steps down after this many checks in a row without a quorum. Counting checks and not time means
 /// that one which was itself paused first hears what arrived meanwhile.

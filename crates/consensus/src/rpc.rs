@@ -15,6 +15,7 @@ use crate::disk::Summary;
 use crate::raft::{Group, IncarnationId, LogId, SnapshotMeta, Types, Vote};
 use crate::{Error, Result};
 
+/// A snapshot goes from one master to another in pieces of this size.
 const CHUNK_BYTES: usize = 1 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -14,8 +14,9 @@ use stepwise_protocol::client::{MachineStatus, TaskStatus};
 const WINDOW: Duration = Duration::from_secs(12);
 /// Counters move with each heartbeat, so a shorter window is too rough to judge a machine by.
 const WINDOW_TO_JUDGE: Duration = Duration::from_secs(6);
-/// How many times the median it takes to stand out, and the least busy share that can.
+/// A machine is shown as slow or hot if it is this many times as busy as the median machine.
 const STANDS_OUT: f32 = 2.0;
+/// A machine that is busy for less than this share of the time is never shown as slow or hot for being busy.
 const NOTICEABLE: f32 = 0.02;
 /// A task that is less busy has no part in the work.
 const IDLE: f32 = 0.000_5;

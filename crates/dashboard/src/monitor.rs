@@ -18,9 +18,11 @@ use crate::Config;
 use crate::fleet::Fleet;
 use crate::series::MetricHistory;
 
+/// How often each master asks the leader for the workspaces' figures.
 const VITALS_REPORT_EVERY: Duration = Duration::from_secs(2);
 /// With no word from a leader for this long, what is known is marked as old.
 const STALE_AFTER: Duration = Duration::from_secs(6);
+/// How long the machines' status is reused before the leader is asked for it again.
 const FLEET_KEPT: Duration = Duration::from_millis(1500);
 /// How long a visitor waits for the leader's word on machines, before making do with the last.
 const FLEET_PATIENCE: Duration = Duration::from_secs(1);

@@ -9,6 +9,7 @@ use stepwise_protocol::watch::{Histogram, Vitals};
 
 /// How many vitals reports the latency "of late" is taken over.
 const LATE_VITALS_REPORTS: usize = 5;
+/// The most fetched scalars that one point of a workspace's charts holds.
 const MOST_SCALARS: usize = 16;
 
 /// A workspace's vitals reports, joined across changes of leader.

@@ -9,8 +9,9 @@ use std::net::IpAddr;
 use stepwise_transport::Peer;
 use tokio::task::AbortHandle;
 
-/// The connections that are kept for each user, and for all callers without credentials together.
+/// The most web connections that are kept for each user.
 const FOR_A_MEMBER: usize = 64;
+/// The most web connections that are kept for all callers without credentials together.
 const FOR_STRANGERS: usize = 512;
 
 #[derive(Clone, PartialEq, Eq, Hash)]

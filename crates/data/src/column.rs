@@ -13,6 +13,7 @@ use twox_hash::XxHash3_64;
 
 /// Rows decoded at once, which bounds what is held twice.
 const ROWS_AT_ONCE: usize = 1024;
+/// The most that one column of a window may take, once it is decoded.
 const MOST_COLUMN_BYTES: usize = 1 << 30;
 
 /// Some consecutive rows of a column, ready to be copied into tensors.

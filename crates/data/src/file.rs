@@ -22,7 +22,9 @@ use crate::{DataError, Result, Roots, roots};
 const MAGIC: &[u8] = b"PAR1";
 /// A column's chunk up to this size is fetched at once. Of a larger one, only the pages that are needed are.
 const WHOLE_CHUNK_BYTES: u64 = 1 << 20;
+/// How much of a large chunk is fetched at a time when a page's header is being read.
 const HEADER_BYTES: u64 = 8 << 10;
+/// How many of a folder's files are opened at once, to count their rows.
 const SURVEY_THREADS: usize = 16;
 
 pub(crate) struct ParquetFile {

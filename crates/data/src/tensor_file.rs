@@ -10,9 +10,11 @@ use stepwise_tensor::{DType, Tensor};
 use crate::object::Object;
 use crate::{DataError, Result, Roots};
 
+/// The size of the number that begins a safetensors file, and gives the length of its header.
 const LENGTH_BYTES: u64 = size_of::<u64>() as u64;
 /// The format's own limit.
 const MOST_HEADER_BYTES: u64 = 100_000_000;
+/// A tensor is read from a safetensors file in pieces of this size.
 const READ_BYTES: usize = 64 << 20;
 /// How many of a file's tensors an error names.
 const NAMES_SHOWN: usize = 12;

@@ -9,9 +9,9 @@ use stepwise_tensor::{DType, Tensor, kernels};
 
 use crate::{Op, Pure, Step, UpdateKind, Value};
 
-/// The most values that are examined for one variable, and the most ids that are worked out for it. A step with more ids
-/// touches nearly every shard anyway.
+/// The most values of a graph that are examined to learn how one variable's ids follow from the feeds.
 const MOST_VALUES: usize = 256;
+/// The most ids that are worked out for one variable. A step with more touches nearly every shard anyway.
 const MOST_IDS: usize = 1024;
 
 /// For each of a step's variables, where its ids come from. `None` if the step may touch any row.

@@ -8,6 +8,7 @@ use stepwise_tensor::{DType, Result, Tensor, TensorError};
 use crate::limits::MAX_NAME_BYTES;
 use crate::{Initializer, TensorType};
 
+/// The longest path, or name of a tensor in a file, that a variable's first value may come from.
 const MAX_PATH_BYTES: usize = 4096;
 /// The most values in an uploaded part of several rows. Every shard that it concerns reads all of it.
 const MAX_PART_BYTES: usize = 16 << 20;

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use stepwise_planner::Precedent;
 
+/// How many of a workspace's newest precedents the ledger keeps.
 const MOST_KEPT: usize = 32;
+/// A precedent that is larger than this is not put in the log.
 const MOST_BYTES_EACH: usize = 128 << 10;
 
 /// Each goes by its step's fingerprint. The newest is first.

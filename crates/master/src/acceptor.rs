@@ -13,6 +13,7 @@ use crate::link::Answer;
 
 /// While no leader is known, a caller is kept waiting this long: it hears sooner so than by calling again.
 const HOLD: Duration = Duration::from_millis(250);
+/// How often a master that is keeping a caller waiting looks whether a leader is known yet.
 const POLL: Duration = Duration::from_millis(10);
 /// A redirected caller has this long to ask and to hang up.
 const REDIRECT_TIMEOUT: Duration = Duration::from_secs(5);

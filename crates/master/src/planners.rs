@@ -17,6 +17,7 @@ const BYTES_A_USER: u64 = 1 << 30;
 const MOST_THREADS: usize = 128;
 /// How much nicer a job is than the leader's own thread, if it is outranked or is not its user's first.
 const NICENESS: i32 = 10;
+/// The size of each planning thread's stack.
 const STACK_BYTES: usize = 16 << 20;
 
 /// They outlast a term, since a thread may take a moment to notice that its job has been cancelled.

@@ -15,19 +15,22 @@ use stepwise_protocol::limits::Limit;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until};
 
-/// A user gets one part in so many of the thread: beside others of the same priority, and beside a higher one. All
-/// who are outranked and want more than that have one such part between them.
+/// Beside others of the same priority, a user gets one part in so many of the leader's thread.
 const PARTS_BESIDE_PEERS: u32 = 2;
+/// Beside a higher priority, a user gets one part in so many of the leader's thread. All who are outranked and want more than
+/// that have one such part between them.
 const PARTS_IF_OUTRANKED: u32 = 12;
 /// Beyond this many, nobody's part gets any smaller.
 const MOST_SHARERS: u32 = 6;
 /// A user wants the thread for this long after a request.
 const ACTIVE_FOR: Duration = Duration::from_secs(2);
-/// How far a user may get ahead of the share before being held back, and the longest that one is held at a time.
+/// How far a user may get ahead of their share of the leader's thread before being held back.
 const BURST: Duration = Duration::from_millis(100);
+/// The longest that a user is held back at a time, for having used more than their share of the leader's thread.
 const LONGEST_HOLD: Duration = Duration::from_secs(3);
-/// How many of a user's large messages are read at once, and how many requests other than steps await the coordinator.
+/// How many of a user's large messages are read at once.
 const LARGE_MESSAGES: usize = 2;
+/// How many of a user's requests, other than steps, may await the coordinator at once.
 const WAITING_REQUESTS: usize = 4;
 
 /// What all of one user's connections have in common.

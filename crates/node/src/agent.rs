@@ -26,6 +26,7 @@ use super::names::Resolver;
 use super::upload_server::UploadServer;
 use super::{AgentConfig, TICK, WorkerError, host, new_incarnation};
 
+/// An agent sends a heartbeat, or restarts tasks that have ended, once in this many ticks times the cluster's slack.
 const HEARTBEAT_TICKS: u64 = 5;
 
 /// Runs a machine until the leader says to stop. Tasks die with the calling thread.

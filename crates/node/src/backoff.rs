@@ -8,8 +8,9 @@
 
 use std::time::{Duration, Instant};
 
-/// The time between steps is judged over at least this long, and this many steps.
+/// The time between steps is judged over at least this long.
 const WINDOW: Duration = Duration::from_secs(1);
+/// The time between steps is judged over at least this many steps.
 const WINDOW_STEPS: u32 = 8;
 /// Saves give way while steps take this much longer than they do with no save.
 const TOLERATED_SLOWDOWN: f64 = 1.25;

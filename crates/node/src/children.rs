@@ -20,10 +20,12 @@ use stepwise_worker::{FromTask, ToTask};
 use super::task::Setup;
 use super::{host, new_incarnation};
 
+/// A running task counts as frozen after this many ticks without a beat. A large cluster's slack adds to that.
 const FROZEN_TICKS: u32 = 30;
 /// How long a task has for its first beat. It doubles for each that was killed before it: when thousands start at
 /// once on one host, restarting the slow ones only makes all of them slower.
 const STARTING_TICKS: u32 = 80;
+/// The most ticks that a task is given for its first beat, however many before it were too slow.
 const MOST_STARTING_TICKS: u32 = 8 * STARTING_TICKS;
 /// Regions beyond one a task. A dead task's stays in use until the steps that borrow from it are dropped.
 const SPARE_REGIONS: usize = 16;

@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use super::TICK;
 
+/// The size of a huge page. Only whole ones within the executable's read-only mappings are used.
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// An attempt fails if a page is in use just then, as when many processes are starting.
 const ATTEMPTS: usize = 10;

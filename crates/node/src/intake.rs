@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 /// A read that takes less makes room for one more. One that takes over twice as long halves the room.
 const BRIEF: Duration = Duration::from_secs(2);
+/// The most reads of the store that a task has under way, however promptly they are answered.
 const MOST_AT_ONCE: usize = 64;
 
 /// Something that waits for the store.

@@ -19,14 +19,18 @@ use super::{TICK, luck};
 /// A leader answers each heartbeat. Once an answer is this late, the agent asks the other masters whether one of them leads now.
 /// It keeps its connection meanwhile, and hangs up only after `SILENCE_TICKS`.
 const SEARCH_TICKS: u32 = 7;
+/// An agent hangs up on a leader that has been silent for this many ticks. A large cluster's slack adds to that.
 const SILENCE_TICKS: u32 = 25;
 /// The thread speaks for the agent's loop whenever that has said nothing for this long, but only so many times in a row, since the
 /// loop may be stuck.
 const BUSY_AFTER: Duration = Duration::from_secs(1);
+/// How many times in a row the link's thread speaks for a silent loop. It is divided by the cluster's slack.
 const MOST_BUSY_REPORTS: u32 = 4;
+/// How long a master has to answer an agent that asks to join. It is doubled until the agent knows the cluster's slack.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// The longest pause between two tries of a machine that has never joined, and cannot know how many others are trying.
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+/// The most events from the leader's link that may wait for the agent's loop.
 const MOST_QUEUED_EVENTS: usize = 1024;
 
 /// What the thread tells the agent's loop.

@@ -13,6 +13,7 @@ use super::backoff::Backoff;
 
 /// How long saves are to take, unless even the least rate is quicker, or the store is slower, or steps suffer.
 const SPREAD_SECONDS: f64 = 8.0;
+/// The rate at which a task saves, if spreading its save over [`SPREAD_SECONDS`] would be slower.
 const LEAST_BYTES_A_SECOND: f64 = 12e6;
 /// Each task starts late by a random share of one part, so that their parts do not reach the store together.
 const STAGGER_BYTES: usize = 4 << 20;

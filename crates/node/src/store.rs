@@ -25,6 +25,7 @@ const LARGE_BYTES: usize = 1 << 20;
 
 /// The parts that are being read take no more than this share of the task's memory, or the least if that is more.
 const READING_SHARE: u64 = 8;
+/// The memory that a task may use for parts that are being read, however small the task is.
 const LEAST_READING_BYTES: u64 = 32 << 20;
 
 /// A file system that hangs is like a store that is away. One read is about 16 MB.

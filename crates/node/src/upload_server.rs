@@ -19,8 +19,9 @@ use super::{WorkerError, new_incarnation};
 const CONNECTIONS_A_USER: usize = 256;
 /// What one user's pieces may take of the agent's memory. A larger piece goes alone.
 const BYTES_A_USER: usize = 128 << 20;
-/// A larger first message or piece is not read. A piece is larger than a few MiB only if one row is.
+/// The largest first message of an upload's connection that is read.
 const MOST_BEGIN_BYTES: usize = 1 << 10;
+/// The largest piece of an upload that is read. A piece is larger than a few MiB only if one row is.
 const MOST_PIECE_BYTES: usize = 256 << 20;
 /// What a piece may have beside its ids and values.
 const MOST_STRUCTURE_BYTES: usize = 1 << 10;
@@ -30,6 +31,7 @@ const GRANT_WAIT: Duration = Duration::from_secs(5);
 const IDLE: Duration = Duration::from_secs(60);
 /// An upload's budget is remembered for this long after its lease, unless a leader says that it has ended.
 const REMEMBERED: Duration = Duration::from_secs(3600);
+/// How often, at most, an agent forgets the uploads whose leases ended long ago.
 const TIDY_INTERVAL: Duration = Duration::from_secs(60);
 
 type Grants = BTreeMap<UploadId, Lease>;

@@ -10,8 +10,9 @@ use std::sync::Mutex;
 use stepwise_tensor::{Memory, Pool};
 
 const SIZES: RangeInclusive<usize> = 64 << 10..=16 << 20;
-/// At most this many buffers and bytes are kept.
+/// The most idle buffers that the serial session keeps for reuse.
 const MOST_BUFFERS: usize = 64;
+/// The most memory that the serial session keeps in idle buffers.
 const MOST_BYTES: usize = 64 << 20;
 
 /// The newest come first. It is never waited for, since a forked child may have inherited it locked.

@@ -12,9 +12,11 @@ use stepwise_tensor::{Tensor, prefetch, prefetch_end};
 use super::changes::Bitmap;
 use super::past::{Overwritten, Wanted, copy_row};
 
+/// A snapshot keeps its old values in blocks, each for this many consecutive rows of the shard.
 const BLOCK_ROWS: usize = 1024;
 /// Old values go in chunks of about this size, so that none is ever moved and little room is left unused.
 const CHUNK_BYTES: usize = 2048;
+/// The most rows in one chunk of old values, however narrow they are.
 const MOST_CHUNK_ROWS: usize = 16;
 /// As many as one slice of a save is likely to span.
 const FETCHED_BLOCKS: usize = 4;

@@ -43,6 +43,7 @@ pub fn limit_tensor_bytes(bytes: usize) {
     LIMIT_BYTES.store(bytes, Ordering::Relaxed);
 }
 
+/// A buffer of up to this many 64-bit words is held inside its tensor, and needs no allocation.
 const INLINE_WORDS: usize = 3;
 /// From here up, huge pages pay: rows of a table are read at random.
 pub(crate) const MAPPED_BYTES: usize = 4 << 20;

@@ -10,6 +10,7 @@ use crate::{DType, Element, Memory, Result, TensorError};
 /// The length of each axis.
 pub type Shape = smallvec::SmallVec<[usize; INLINE_AXES]>;
 
+/// A shape of up to this many axes needs no allocation.
 const INLINE_AXES: usize = 4;
 
 /// The most axes that a tensor may have.

@@ -7,6 +7,7 @@ use std::time::Duration;
 pub const LEAST_LAG: Duration = Duration::from_millis(10);
 /// The lag is what `LATE` of the last `KEPT` delays have reached.
 const KEPT: usize = 10;
+/// How many of the last [`KEPT`] delays must have reached a length for it to count as the lag.
 const LATE: usize = 6;
 
 /// The last few delays of something that is timed again and again. Each must begin after the last has ended, so that one stall

@@ -5,7 +5,9 @@ use std::fmt::Write;
 
 use crate::Trace;
 
+/// How many of a critical path's last stops a trace's summary prints.
 const MOST_STOPS: usize = 40;
+/// How many of the costliest kinds of instruction a trace's summary prints.
 const MOST_KINDS: usize = 12;
 
 fn millis(nanos: i64) -> f64 {

@@ -36,6 +36,7 @@ const END_OF_CERTIFICATE: &str = "-----END CERTIFICATE-----";
 
 /// How long a node's or a user's certificate lasts by default. None outlasts its authority.
 pub const LIFETIME: Duration = Duration::from_secs(365 * 24 * 3600);
+/// How long a new certificate authority lasts.
 const AUTHORITY_LIFETIME: Duration = LIFETIME.saturating_mul(10);
 
 /// Makes a new authority and the nodes' credentials, and returns the nodes' folder. Overwrites nothing.

@@ -19,6 +19,7 @@ use crate::{Error, Result};
 pub const MAX_MESSAGE_BYTES: usize = 1 << 30;
 /// What a frame adds to its message.
 pub const HEADER_BYTES: usize = 12;
+/// The bit of a frame's length that marks the frame as a fragment of a larger message.
 const FRAGMENT_FLAG: u32 = 1 << 31;
 
 /// A piece of a frame that is too large to send at once.

@@ -15,6 +15,7 @@ use crate::{FragmentHead, PeerMessage};
 
 /// Nothing more is handed to a link that has this much to send. A larger transfer goes in fragments.
 const WINDOW_BYTES: usize = 8 << 20;
+/// The size of one fragment of a large transfer, and of a workspace's turn on a busy link.
 const FRAGMENT_BYTES: usize = 1 << 20;
 
 /// The transfers that wait for each peer's link, by workspace, in the order of the workspaces' turns.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use clap::{ArgGroup, Args};
 use stepwise_transport::credentials;
 
+/// The seconds in a day, which is the unit in which certificates' lifetimes are given and shown.
 const DAY_SECONDS: f64 = 86_400.0;
 
 const EXAMPLES: &str = "\

@@ -13,6 +13,7 @@ use stepwise_protocol::client::{
 use super::inspect::{Target, open, show, status};
 use crate::local::Folder;
 
+/// How often `stepwise drain` asks whether the machine is still in use.
 const POLL: Duration = Duration::from_millis(250);
 
 #[derive(Args)]

@@ -16,6 +16,7 @@ use crate::process;
 
 /// Only a bound on a hang: a large cluster on a small, busy machine takes a while.
 const START_PATIENCE: Duration = Duration::from_secs(180);
+/// How often a small local cluster is asked whether it has started. The supervisor looks for its parent a fifth as often.
 const POLL: Duration = Duration::from_millis(20);
 
 /// How the supervisor is tied to whoever started it.

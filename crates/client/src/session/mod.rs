@@ -37,6 +37,7 @@ const REDIAL_AFTER: Duration = Duration::from_secs(5);
 /// A leader reports honest work until it notices a fault, which takes it 3 s, or up to 9 s in the largest clusters. So its
 /// word counts as this old, and what patience is left still ends within 30 s of the fault.
 const UNNOTICED: Duration = Duration::from_secs(5);
+/// The slowest link that feeds are assumed to cross. A silent leader is trusted for as much longer as they would take on it.
 const SLOWEST_BYTES_PER_SECOND: f64 = 10e6;
 
 /// The connection to the master that last said it leads.

@@ -13,6 +13,7 @@ use super::{damaged, sync_folder};
 use crate::raft::{Snapshot, SnapshotMeta};
 
 pub(super) const FILE: &str = "snapshot";
+/// A snapshot is written to disk in pieces of this size, so that the log's syncs do not queue behind all of it.
 const CHUNK_BYTES: usize = 4 << 20;
 
 /// Whose log a folder holds.

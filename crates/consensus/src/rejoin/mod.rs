@@ -18,6 +18,7 @@ use crate::raft::{IncarnationId, Metrics, term_of};
 use crate::rpc::{Link, Reply, Request};
 use crate::{Error, Machine, Node, Result, failover, member_slots};
 
+/// How often a running master checks whether its incarnation is still of use to the cluster.
 const CHECK: Duration = Duration::from_millis(50);
 /// An incarnation with no leader starts to ask around after this long.
 const LEADERLESS: Duration = Duration::from_millis(1000);

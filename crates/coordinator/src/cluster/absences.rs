@@ -12,6 +12,7 @@ use stepwise_program::TaskId;
 use crate::cluster::members::{Outage, shard_bytes};
 use crate::context::Context;
 
+/// How often, at most, the log is told how long the missing tasks have been away.
 const RECORD_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]

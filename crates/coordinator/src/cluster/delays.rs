@@ -18,9 +18,11 @@ use crate::cluster::faults::Fault;
 
 /// This is several seconds' worth when every machine of a large cluster is late.
 const MOST_DELAYS: usize = 1 << 14;
+/// How many faults, and how many pauses of the leader, are remembered to explain slow steps.
 const MOST_EVENTS: usize = 256;
 /// A machine's network is named in place of its links when this many of them are late together.
 const LINKS_OF_A_NETWORK: usize = 3;
+/// The most causes that are listed for one slow step.
 const MOST_CAUSES: usize = 5;
 
 /// Times are on the coordinator's clock.

@@ -15,6 +15,7 @@ use crate::io::{StoreCall, StoreCallId, StoreOutput};
 
 /// The pause after a listing, for each page of it.
 const PAUSE: Duration = Duration::from_secs(5);
+/// How many names count as one page of a listing of the store, as they do in S3.
 const NAMES_A_PAGE: usize = 1000;
 
 /// The listings of the manifests, for one term.

@@ -28,9 +28,10 @@ const HEARTBEAT: Duration = Duration::from_secs(10);
 const SWEEP_PAUSE: Duration = Duration::from_secs(2);
 /// The stretches of history in one file.
 const STRETCHES_A_FILE: usize = 16;
-/// Each save adds a file of history. The newest are merged once there are this many that span no more than this many
-/// steps, so that the number of files follows the steps and not the saves.
+/// Each save adds a file of history. The newest are merged once this many span no more than [`MERGED_STEPS`], so that the
+/// number of files follows the steps and not the saves.
 const FILES_A_MERGE: usize = 16;
+/// The most steps that a merged file of history spans.
 const MERGED_STEPS: u64 = 32_768;
 
 #[derive(Debug)]

@@ -29,14 +29,17 @@ use crate::context::Context;
 const PATIENCE: Duration = Duration::from_millis(500);
 /// Each false alarm adds this to the patience, and that much wears off in `CALM`.
 const PATIENCE_FOR_AN_ALARM: Duration = Duration::from_millis(200);
+/// How long it takes for the patience that one false alarm added to wear off.
 const CALM: Duration = Duration::from_secs(120);
 /// An agent that is alive sends something this often.
 const HEARTBEAT: Duration = Duration::from_millis(500);
 /// A machine flaps once it has had this many recent outages. Each then counts as a lag of `LAG_OF_AN_OUTAGE`.
 const FLAPS: u32 = 3;
+/// The lag that each recent outage of a flapping machine counts as, when stragglers are chosen.
 const LAG_OF_AN_OUTAGE: Duration = Duration::from_millis(100);
 /// If more links than this flap, it is the whole network that does.
 const MOST_AVOIDED_LINKS: usize = 8;
+/// The most machines for which a plan's explanation says why it leaves them out.
 const IDLE_MACHINES_LISTED: usize = 24;
 
 #[derive(Debug, Default)]

@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use stepwise_program::MachineId;
 
+/// How long an outage counts towards its machine's or link's flapping.
 const REMEMBERED_FOR: Duration = Duration::from_secs(300);
 /// The reports of one outage all come within this long.
 const ONE_OUTAGE: Duration = Duration::from_secs(1);
 /// The two ends of a link that has stalled hear each other again within this long, whatever TCP's backoff.
 const ONE_STALL: Duration = Duration::from_secs(2);
+/// How many of a machine's earlier outages are kept when it has another.
 const MOST_KEPT: usize = 32;
 
 #[derive(Debug, Default)]

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+/// How long something that has failed for the first time waits before it is trusted again.
 const FIRST: Duration = Duration::from_secs(15);
+/// How many times relapses can double the wait before something is trusted again.
 const MOST_DOUBLINGS: u32 = 6;
 /// After this long with no relapse, the next penalty is the first again.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(1800);

@@ -13,6 +13,7 @@ use crate::TICK;
 
 /// The time between two pings of one machine, unless there are too many machines for that.
 const INTERVAL: Duration = Duration::from_millis(100);
+/// The most routine pings that the leader sends in a second. It may send a quarter as many again to machines that were late.
 const PINGS_A_SECOND: u32 = 800;
 /// Round trips say nothing of a machine that has not been pinged for this long.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(10);

@@ -16,6 +16,7 @@ use super::penalty::Penalty;
 const STANDS_OUT: u32 = 2;
 /// At most one machine in this many is a straggler, though `LEAST_ALLOWED` always may be.
 const MACHINES_FOR_EACH: usize = 20;
+/// How many machines may count as stragglers at once, however small the cluster is.
 const LEAST_ALLOWED: usize = 2;
 
 /// How a machine was seen to lag.

@@ -9,11 +9,15 @@ use stepwise_tensor::{DType, Tensor, kernels};
 
 /// How a training loop's key ends when the step stands for a batch that it skipped.
 const SKIPPED_SUFFIX: &str = "/skipped";
+/// The scalars that steps fetch are summed for the dashboard over intervals of this length.
 const INTERVAL: Duration = Duration::from_secs(1);
 /// Together they span more than the time between two of the dashboard's questions, so it misses no step.
 const INTERVALS: usize = 4;
+/// The most fetched scalars that the dashboard is told of for one workspace.
 const MOST_SCALARS: usize = 16;
+/// A fetched scalar with a longer name than this is not plotted.
 const MOST_NAME_BYTES: usize = 128;
+/// How much of the last failed step's error is kept for the dashboard.
 const MOST_FAILURE_CHARS: usize = 500;
 
 /// The sum of one scalar over some steps, and how many they were.

@@ -18,6 +18,7 @@ use crate::cluster::delays::overlap;
 use crate::context::Context;
 use crate::wait::Wait;
 
+/// How long a slow step stays in the list.
 const KEPT_FOR: Duration = Duration::from_secs(3600);
 /// The slowest few of each minute are kept, so that one bad minute does not push the rest of the hour out.
 const KEPT_A_MINUTE: usize = 20;
@@ -25,6 +26,7 @@ const KEPT_A_MINUTE: usize = 20;
 const REPORTS_DUE: Duration = Duration::from_secs(2);
 /// A client that has no step pending for longer than this is not waiting for one.
 const IDLE: Duration = Duration::from_secs(1);
+/// How many of the queue's latest waits are remembered to explain a slow step.
 const MOST_WAITS: usize = 16;
 /// The usual time is a moving average over about this many steps.
 const AVERAGED_STEPS: u32 = 256;

@@ -15,6 +15,7 @@ use crate::context::Context;
 use crate::outbox::Caller;
 use crate::planner::Fingerprint;
 
+/// The most steps that a client may ask to have in one trace.
 const MOST_STEPS: u32 = 32;
 const UNFINISHED: &str = "did not commit during the trace: it was cancelled, interrupted or still running.";
 /// How long a trace waits for its steps, and then for its timelines. After that it makes do with what it has.

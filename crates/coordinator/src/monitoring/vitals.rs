@@ -11,7 +11,9 @@ use super::Monitor;
 use super::outcomes::OutcomeMeter;
 use crate::context::Context;
 
+/// How often the count of committed steps is sampled, to give a workspace's rate.
 const MARK_EVERY: Duration = Duration::from_secs(1);
+/// How many samples of the count of committed steps a workspace's rate is taken over.
 const MARKS: usize = 10;
 
 /// What has been counted in this term.

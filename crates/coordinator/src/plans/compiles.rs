@@ -19,6 +19,7 @@ use crate::shards::Shards;
 use crate::sharing::budget::Budget;
 use crate::wait::{Patience, Wait};
 
+/// The most steps that a session may have compiled, and the most compiles that may wait in a workspace.
 const COMPILED_A_SESSION: usize = 4096;
 
 /// The steps that one open session has compiled, and with whose rights they may create variables.

@@ -25,12 +25,14 @@ use crate::planner::job::{PlanJob, Review};
 
 /// A plan's first review sees it warming up.
 const REVIEWS_BEFORE_SEARCH: u32 = 2;
-/// A new plan is judged by its best window out of this many, and stays unless that is slower by this factor.
+/// A new plan is judged by its best window out of this many.
 const TRIAL_WINDOWS: u32 = 4;
+/// A new plan is given up for the old one if its best window is slower by more than this factor.
 const TRIAL_MARGIN: f64 = 1.05;
 
-/// Owners are no use to a step if more than this share of about this many launches start a new succession.
+/// Owners are no use to a step if more than this share of its recent launches start a new succession.
 const MOST_SUCCESSION_STARTS: f64 = 0.2;
+/// The share of launches that start a new succession is a moving average over about this many.
 const LAUNCHES_REMEMBERED: f64 = 64.0;
 
 /// After a search or a review, none that could wait is begun for this many times as long as it took.

@@ -19,6 +19,7 @@ use super::{Interruption, Shards};
 use crate::cluster::members::Outage;
 use crate::context::Context;
 
+/// How often the leader looks for shards that lack a copy or should change their holders, while all is settled.
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
 /// How long a machine may be out of touch before its copies are left behind, if there are others. While steps
 /// are waiting it has a quarter of this, which is enough to connect again.

@@ -16,6 +16,7 @@ use crate::context::Context;
 use crate::outbox::Caller;
 use crate::wait::{Patience, Wait};
 
+/// The most requests to move shards that may be under way in a workspace.
 const MOVES_WAITING: usize = 1024;
 
 #[derive(Debug, Default)]

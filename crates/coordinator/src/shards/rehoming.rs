@@ -13,6 +13,7 @@ use crate::cluster::hosts::await_parameter_tasks;
 use crate::cluster::members::Outage;
 use crate::context::Context;
 
+/// How often the leader looks for shards whose holders have been away for too long.
 const WATCH_EVERY: Duration = Duration::from_millis(250);
 /// Machines come in waves. No task is given up, and no shard is placed, until the last wave is over.
 const QUIET: Duration = Duration::from_secs(2);

@@ -10,6 +10,7 @@ use stepwise_protocol::client::{Allowance, Error, Priority, Subject};
 use crate::context::Context;
 use crate::settings::NAME_BYTES;
 
+/// The most users and workspaces that an operator may set an allowance for.
 const ALLOWANCES: usize = 16_384;
 
 impl Context {

@@ -18,6 +18,7 @@ const OUTRANKED_STEPS: usize = 4;
 const LONGEST_WAIT: Duration = Duration::from_millis(100);
 /// A step as wide as the one that outranks it rests for this many times as long as it ran.
 const REST: f64 = 5.0;
+/// The longest that an outranked workspace rests after one of its steps.
 const LONGEST_REST: Duration = Duration::from_secs(1);
 /// A workspace counts as busy for this long after it last had a step running.
 const BUSY_FOR: Duration = Duration::from_millis(200);

@@ -25,6 +25,7 @@ const LEAST_PROGRAM_BYTES: u64 = 8 << 20;
 /// A user who has a quota, and no limit on the store, may keep this many times the quota there. Each of five checkpoints may
 /// take twice the variables' size, and uploads more than that.
 const STORE_BYTES_A_QUOTA: u64 = 20;
+/// However small a user's quota is, the limit on the store that follows from it is at least this.
 const LEAST_STORE_BYTES: u64 = 1 << 30;
 /// While a higher priority is using the store, all who are outranked share one part in so many.
 const STORE_PARTS_IF_OUTRANKED: usize = 12;

@@ -21,6 +21,7 @@ use crate::shards::Shards;
 use crate::sharing::budget::Budget;
 use crate::wait::Patience;
 
+/// The most reads of variables that may be under way in a workspace.
 const READS: usize = 1024;
 /// Shards keep old rows for a snapshot, so a stalled client must not hold one for ever.
 const SNAPSHOT_IDLE: Duration = Duration::from_secs(120);

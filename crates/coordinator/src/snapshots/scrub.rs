@@ -25,11 +25,13 @@ use crate::outbox::Caller;
 
 /// In the background it reads this fast, or else fast enough to finish in [`LONGEST_PASS`].
 const LEAST_BYTES_A_SECOND: f64 = 4e6;
+/// A scrub in the background reads fast enough to finish within this time.
 const LONGEST_PASS: Duration = Duration::from_secs(12 * 3600);
 /// In the background a file counts for at least this much, which bounds the requests a second.
 const LEAST_FILE_BYTES: u64 = 256 << 10;
-/// The pause after a pass is as long as the workspace has gone without a save, within these limits.
+/// The pause after a scrub is as long as the workspace has gone without a save, but at least this.
 const SHORTEST_PAUSE: Duration = Duration::from_secs(20);
+/// The longest pause between two scrubs of a workspace, however long it has gone without a save.
 const LONGEST_PAUSE: Duration = Duration::from_secs(6 * 3600);
 /// A background pass after this long without a save writes a new manifest too, in case the last has decayed.
 const MANIFEST_AGE: Duration = Duration::from_secs(3600);

@@ -6,7 +6,9 @@ use std::time::Duration;
 const PROOF_BYTES: u64 = 1 << 20;
 /// What a request counts for, however small it is.
 const REQUEST_BYTES: u64 = 16 << 10;
+/// The pause before the store is tried again after a failure. It doubles with each further failure.
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
+/// The longest pause between two tries of a store that keeps failing.
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]

@@ -19,6 +19,7 @@ use crate::settings::PAYLOAD_BYTES;
 use crate::sharing::budget::Budget;
 use crate::wait::Patience;
 
+/// The longest key that a step may have.
 const KEY_BYTES: usize = 1024;
 const STREAK_IS_BROKEN: &str = "an earlier step of the session could not be run";
 

@@ -7,9 +7,11 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use stepwise_protocol::client::{Error, Request};
 
+/// The most memory that a workspace's waiting requests, other than steps, may take together.
 const MOST_BYTES: usize = 8 << 20;
-/// What a waiting request takes, and what each name in it takes, beside the text.
+/// The memory that a waiting request counts for, beside the names in it.
 const REQUEST_BYTES: usize = 512;
+/// The memory that each name in a waiting request counts for, beside its text.
 const NAME_BYTES: usize = 32;
 
 /// The bytes that a workspace's waiting requests take.

@@ -10,6 +10,7 @@ use crate::plans::{InstalledPlan, Plans};
 
 /// A step is overdue once none of its plan has committed for this many times as long as is usual, and `LEAST_OVERDUE` more.
 const OVERDUE_FACTOR: f64 = 2.0;
+/// The time that is added to a plan's usual wait before its steps count as overdue, which protects very short steps.
 const LEAST_OVERDUE: Duration = Duration::from_millis(100);
 /// Going on without a machine starts the running steps again. That is worth it once the machine has been silent for this share
 /// of the time that they have had.

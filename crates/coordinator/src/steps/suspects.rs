@@ -19,6 +19,7 @@ const CRASHES_TO_ISOLATE: u8 = 2;
 /// And is held to be their cause after four more. The first may have been a neighbour's doing, and fewer would too
 /// often be bad luck.
 const CRASHES_TO_FAIL: u8 = CRASHES_TO_ISOLATE + 4;
+/// The most steps whose crashes are counted. Beyond that, all the counts start again.
 const SUSPECTS_KEPT: usize = 4096;
 
 /// How many crashes each request has been running during. It goes by key, to outlast a rollback.

@@ -12,7 +12,9 @@ use crate::settings::NAME_BYTES;
 use crate::snapshots::{Purpose, describe_variables};
 use crate::steps::Barrier;
 
+/// The most committed steps that one answer to a request for history lists.
 const HISTORY_PAGE: usize = 16_384;
+/// The most users that a workspace may be shared with.
 const USERS_SHARED_WITH: usize = 4096;
 
 /// An answer, or none if it will be given later.

@@ -12,6 +12,7 @@ use crate::sharing::tenants::Usage;
 
 /// What all of a user's workspaces together keep of fetches, for retries. Each then keeps only [`LEAST_KEPT_BYTES`].
 const KEPT_FETCH_BYTES: u64 = 64 << 20;
+/// What a workspace may keep of fetches for retries, however much its owner's other workspaces keep.
 const LEAST_KEPT_BYTES: u64 = 512 << 10;
 
 /// What a workspace keeps in the store. Adding that up goes through every part, so it is done only after a change.

@@ -45,6 +45,7 @@ pub struct Channel {
     unread: Range<usize>,
 }
 
+/// The first size of the buffer that a pipe between an agent and a task is read into. It grows for larger messages.
 const READ_BYTES: usize = 16 << 10;
 
 impl Channel {

@@ -6,6 +6,7 @@ use std::io;
 
 use rustix::mm::{MapFlags, ProtFlags, mmap, mmap_anonymous, munmap};
 
+/// The size of a huge page, to which the mapping of a machine's shared memory is aligned.
 pub(super) const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// A read-only mapping of a file that starts on a huge page.

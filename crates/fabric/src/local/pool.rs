@@ -13,6 +13,7 @@ use super::huge_pages::HugePages;
 pub(super) const LEAST_SHARED_BYTES: usize = 512;
 /// Blocks of this size and up are page-aligned, and give their pages back when too many are idle.
 const LARGE_BYTES: usize = 256 << 10;
+/// The most that a process keeps in idle large blocks. Further ones give their pages back when they are freed.
 const MOST_IDLE_LARGE_BYTES: usize = 64 << 20;
 /// Giving back this many pages takes tens of milliseconds, so it is left to a thread of its own.
 const SLOW_TO_DISCARD_BYTES: usize = 128 << 20;

@@ -16,12 +16,14 @@ use super::mapping::{HUGE_PAGE_BYTES, Mapping};
 
 /// Address space only: a page exists once it is written.
 const MOST_SEGMENT_BYTES: usize = 16 << 40;
+/// The most address space that one process has in its machine's shared memory.
 const MOST_REGION_BYTES: usize = 64 << 30;
 /// The start of each region holds its owner's [`Heartbeat`]. Its tensors follow.
 const HEARTBEAT_BYTES: usize = 4 << 10;
 /// Tasks that run one program put each tensor at the same place in their regions. An agent reads them side by side, and
 /// there they would compete for the same sets of its caches. So each region's tensors start this much later than the last's.
 const STAGGER_BYTES: usize = 69 * 128;
+/// How many regions in a row start their tensors at different offsets, before the offsets repeat.
 const STAGGERED_REGIONS: usize = 32;
 
 /// What a child process needs in order to open its parent's segment.

@@ -9,8 +9,11 @@ use stepwise_tensor::{DType, Shape, Tensor};
 
 use crate::{Payload, load, malformed, unload};
 
+/// The size of the three words that begin a frame: its head's length, and the checksums of its head and its body.
 const PREFIX_BYTES: usize = 12;
+/// The room that a new buffer for frames' heads starts with.
 const USUAL_HEAD_BYTES: usize = 128;
+/// The longest head that a frame may have, once its sender has said who it is.
 const MOST_HEAD_BYTES: usize = 64 << 20;
 /// A tensor this small is copied next to its head, which saves an entry in the system call.
 const MOST_INLINE_BYTES: usize = 1024;

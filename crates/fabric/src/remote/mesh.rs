@@ -25,9 +25,11 @@ pub type PeerId = u32;
 /// Where a peer listens.
 pub type Address = SocketAddr;
 
+/// A link that has sent nothing for this many ticks, times the cluster's slack, sends a ping.
 const PING_TICKS: u32 = 5;
 /// A link that brings nothing for this long has missed a ping.
 const STALL_TICKS: u32 = 8;
+/// A link that brings nothing for this many ticks, times the cluster's slack, is closed, and its peer counts as unreachable.
 const SILENCE_TICKS: u32 = 30;
 /// A peer that no plan needs is still dialled for this long, to learn when a cut has healed.
 const PROBE_TICKS: u32 = 6000;
@@ -35,7 +37,9 @@ const PROBE_TICKS: u32 = 6000;
 const IDLE_TICKS: u32 = 600;
 /// A link is read this many times in a turn, since a fast peer could otherwise keep the agent from everything else.
 const MOST_READS_A_TURN: usize = 32;
+/// How many more links than known peers an agent may have. Further connections are dropped.
 const MOST_STRANGERS: usize = 2048;
+/// The shortest delay on a link that is reported, whether in the sender's queue or on the way.
 const SHORTEST_DELAY: Duration = Duration::from_millis(2);
 
 /// What the mesh has to tell its agent.

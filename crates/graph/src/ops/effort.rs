@@ -7,10 +7,13 @@ use stepwise_tensor::{DType, Tensor};
 
 use super::{Pure, SegmentMax, SegmentSum};
 
-/// Nanoseconds for each element that an operation reads or writes, for each that it sorts, and for each multiply-add.
+/// The rough nanoseconds for each element that an operation reads or writes.
 const ELEMENT_NS: f64 = 0.5;
+/// The rough nanoseconds for each element that an operation sorts.
 const SORTED_ELEMENT_NS: f64 = 50.0;
+/// The rough nanoseconds for each multiply-add in a product of floats.
 const FLOAT_MULTIPLY_ADD_NS: f64 = 0.03;
+/// The rough nanoseconds for each multiply-add in a product of integers.
 const INTEGER_MULTIPLY_ADD_NS: f64 = 0.5;
 
 impl Pure {

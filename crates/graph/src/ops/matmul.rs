@@ -9,6 +9,7 @@ use super::operation::{Inputs, Operation, Sizes, exactly, one, typed};
 use super::rules::{broadcast, show, unify};
 use crate::{Dim, TensorType};
 
+/// The nanoseconds that the planner expects each multiply-add of a matrix product to take.
 const MULTIPLY_ADD_NS: f64 = 0.025;
 
 /// `(a, b)`: `numpy.matmul`, for vectors, matrices and stacks of matrices.

@@ -27,6 +27,7 @@ pub use self::allowances::{decode_allowances, encode_allowances};
 pub use self::history::{decode_history, encode_history};
 pub use self::workspace::{decode_manifest, encode_manifest};
 
+/// The version of the stored format that this build writes.
 const VERSION: u32 = 3;
 /// How objects began in versions 1 and 2, which were never released and cannot be read.
 const EARLY_MAGIC: [&[u8]; 2] = [b"stepwise\x01", b"stepwise\x02"];

@@ -15,6 +15,7 @@ use crate::fan::{aligned_groups, even_parts, local_subtrees};
 use crate::flow::Layout;
 use crate::net::{Dispatch, Size, WireId, Wires};
 
+/// The size of a row's id, when the size of a transfer is estimated.
 pub(super) const ID_BYTES: u64 = 8;
 /// The guess for the share of ids that are left once a route has merged several sources' duplicates.
 pub(super) const DISTINCT_SHARE: f64 = 0.65;

@@ -192,4 +192,5 @@ impl Lowering<'_> {
     }
 }
 
+/// How many tokens are merged at each level of the tree that says when all the pieces of a node have run.
 const TOKEN_RADIX: usize = 16;

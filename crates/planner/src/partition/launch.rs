@@ -4,6 +4,7 @@ use stepwise_program::MachineId;
 
 use crate::links::Links;
 
+/// How many agents each agent passes a launch on to, where they are directly linked.
 const FAN_OUT: usize = 8;
 
 /// The edges, as parent and child, of a tree over `machines` and any relays that cuts call for.

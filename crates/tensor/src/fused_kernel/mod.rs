@@ -20,8 +20,11 @@ struct Place {
     bytes: u32,
 }
 
+/// The number of the area that holds a fused kernel's constants.
 const CONSTANTS: u32 = 0;
+/// The number of the area that holds a fused kernel's intermediate values.
 const SCRATCH: u32 = 1;
+/// The number of the area of the first tensor that a fused kernel makes.
 const FIRST_MADE: u32 = 2;
 
 /// Its places lie inside their areas. Its output is in the scratch or a tensor made, and overlaps no input.

@@ -151,8 +151,9 @@ pub(super) struct Pairing {
     short_row: Option<(usize, usize)>,
 }
 
-/// A row up to this size is repeated into a tile of the next, so that the loop runs over many rows at a time.
+/// A broadcast row of up to this size is repeated into a tile, so that the loop runs over many rows at a time.
 const SHORT_ROW_BYTES: usize = 128;
+/// The size of the tile that a short broadcast row is repeated into.
 const TILE_BYTES: usize = 2048;
 
 impl Pairing {

@@ -13,6 +13,7 @@ use crate::DType;
 const LN_2_TAIL: f64 = 2.319_046_813_846_299_6e-17;
 /// Adding this rounds a small number to an integer, and leaves that integer in the low bits.
 const ROUNDER: f64 = (3u64 << 51) as f64;
+/// The bits of a float64 that lie below its exponent.
 const MANTISSA_BITS: u32 = 52;
 
 /// A number in twice the precision: a rounded head, and what rounding left out.

@@ -12,6 +12,7 @@ use super::{AxisSet, Number, Pairwise, accumulate, check_condition, check_float}
 use crate::cancel::{self, Counter, STRETCH, check_now_and_then};
 use crate::{DType, Result, Shape, Tensor, TensorError, ensure};
 
+/// How many partial results a reduction along the last axis keeps. Changing it changes the bits of sums.
 const LANES: usize = 16;
 
 named_enum! {

@@ -10,10 +10,12 @@ use stepwise_tensor::{DType, Tensor};
 
 use crate::PeerMessage;
 
+/// The size of the padding that some probes carry, to measure a link's bandwidth.
 const PADDING_BYTES: usize = 512 << 10;
 /// Padding holds up the steps behind it, so it goes with a few probes near the start of each so many.
 const PADDING_EVERY: u64 = 3000;
 const PADDED: [u64; 8] = [6, 10, 14, 18, 26, 38, 60, 100];
+/// The most measured round trips that an agent holds until it next reports to the leader.
 const MOST_UNREPORTED: usize = 64;
 
 /// Says when a probe left, by its sender's clock.

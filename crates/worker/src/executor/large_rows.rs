@@ -14,8 +14,9 @@ use stepwise_tensor::{DType, Result, Tensor, cancel};
 
 use super::loops::Work;
 
-/// Nanoseconds for each byte that is written to fresh memory, and for each row that is looked up.
+/// The rough nanoseconds for each byte that is written to fresh memory.
 const BYTE_NS: f64 = 0.4;
+/// The rough nanoseconds for each row that is looked up, beside its bytes.
 const ROW_NS: f64 = 10.0;
 /// The nanoseconds of one slice of a read or a write.
 const SLICE_NS: f64 = 200e3;

@@ -13,6 +13,7 @@ use super::perform::ShardVersion;
 /// Nanoseconds since some fixed time, by this machine's clock. It decides only which step runs next.
 pub type Clock = fn() -> i64;
 
+/// The most spans that one process records for one trace.
 const MOST_SPANS: usize = 1 << 20;
 /// Traces that no one came for are dropped, oldest first.
 const MOST_TRACES: usize = 8;

@@ -19,6 +19,7 @@ use super::schedule::SLICE;
 use super::table::Table;
 use super::{BatchId, BatchRequest, Event, Executor, RunId, Shards, large_rows};
 
+/// The most steps that an executor advances in one turn, before its process looks at its messages again.
 const MOST_STEPS_TOGETHER: usize = 8;
 /// What was sent goes out before an instruction with this many bytes of input starts.
 const LONG_INSTRUCTION_BYTES: usize = 32 << 10;

@@ -22,6 +22,7 @@ pub(super) const SLICE_BYTES: usize = 256 << 10;
 /// Large saves go one at a time, since more would only take more memory. Small ones mostly wait for the store, so
 /// this many go together while their pieces come to no more than this.
 const MOST_SAVES_AT_ONCE: usize = 16;
+/// Several saves go together on a task only while their pieces come to no more than this.
 const SMALL_SAVES_BYTES: usize = 4 << 20;
 
 /// After this many slices, the workspace that had the last goes to the back of the queue.

@@ -17,7 +17,9 @@ use super::load::Load;
 
 /// The size of a part, and of one read from a file.
 const PART_BYTES: usize = 16 << 20;
+/// How many parts an import writes to the store at once.
 const WRITES_IN_FLIGHT: usize = 4;
+/// The size of a row's id in a part, which decides whether listing the changed rows is cheaper than writing all.
 const ID_BYTES: usize = size_of::<i64>();
 
 pub(super) struct Import {

@@ -16,16 +16,19 @@ use super::chores::{PartId, SLICE_BYTES, invalid};
 /// Parts asked for and not yet laid down. They are laid in order, so the others must have work enough while one is
 /// late. Beyond the fewest, they take no more than this share of the shard.
 const READ_AHEAD: RangeInclusive<usize> = 6..=32;
+/// Beyond the fewest, the parts that a load reads ahead take no more than one part in so many of the shard's size.
 const READ_AHEAD_SHARE: u64 = 20;
 /// The initializer fills this share of the shard in one slice, within limits. That is enough work for several threads
 /// only if the shard is large.
 const FILLS_A_SHARD: usize = 128;
+/// The most that the initializer fills of a shard in one slice.
 const MOST_FILL_BYTES: usize = 32 << 20;
 /// A thread takes this much of a shard at a time, which is two huge pages.
 const THREAD_BYTES: usize = 4 << 20;
 /// The leader hears of a load's progress each time that this much more has been laid down. That is how it tells a slow
 /// store from one that has stopped.
 const NEWS_BYTES: usize = 64 << 20;
+/// Once a load has begun to lay down parts from the store, the leader hears of it each time that this much more is done.
 const NEWS_BYTES_OF_PARTS: usize = 4 << 20;
 
 pub(super) struct Load {

@@ -21,7 +21,9 @@ use super::chores::{PartId, SLICE_BYTES, invalid};
 const BUFFERS: RangeInclusive<usize> = 2..=6;
 /// Beyond the fewest, they take no more than this share of the shard.
 const BUFFERS_SHARE: usize = 20;
+/// A save writes a shard in pieces of a 128th of its size, but of at least this.
 const LEAST_PIECE_BYTES: usize = 4 << 20;
+/// The largest piece in which a save writes a shard.
 const MOST_PIECE_BYTES: usize = 32 << 20;
 
 pub(super) struct Save {

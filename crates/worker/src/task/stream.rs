@@ -18,6 +18,7 @@ use crate::{FromTask, StreamMessage};
 
 /// A piece is this share of its shard, within limits, so that a large shard is not held up by round trips.
 const PIECES_A_SHARD: usize = 2048;
+/// The largest piece in which a shard is streamed to a new copy.
 const MOST_PIECE_BYTES: usize = 2 << 20;
 
 /// The copies that a task is receiving. None is a shard yet, so none can answer a read.

@@ -16,6 +16,7 @@ use crate::wait::Wait;
 
 /// The largest first value that goes in the log, and so in every manifest.
 pub const LOGGED_BYTES: usize = 64 << 10;
+/// A first value that came with its graph, and is too large for the log, goes to the store in parts of this size.
 const PART_BYTES: usize = 16 << 20;
 
 /// A variable, by its position in a step.

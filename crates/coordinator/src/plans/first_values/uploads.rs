@@ -20,10 +20,13 @@ use crate::wait::{Patience, Wait};
 
 /// How many agents share one upload. The client's own link is then the limit.
 const AGENTS: usize = 4;
+/// The most uploads that a user may have open, and the most requests for one that may wait in a workspace.
 const UPLOADS_A_USER: usize = 256;
 /// A user's uploads together may be this many times what their variables may be. Row ids can be eight times the values.
 const ROOM_FACTOR: u64 = 10;
+/// How long an agent accepts an upload's pieces after the leader last granted it.
 const LEASE: Duration = Duration::from_secs(30);
+/// The most pieces of a workspace's uploads that the leader itself writes to the store at a time.
 const RELAYED_AT_ONCE: usize = 16;
 /// An upload ends by itself once its session has been away for this long.
 const ABANDONED_AFTER: Duration = Duration::from_secs(60);

@@ -27,9 +27,10 @@ use super::{Interruption, Shards};
 use crate::context::Context;
 use crate::planner::Fingerprint;
 
-/// Each rebalance stops training for a moment, so the next waits for this many windows. While one follows another the wait
-/// doubles, up to this many times, so that heat which keeps moving is not chased.
+/// Each rebalance stops training for a moment, so the next waits for this many windows.
 const REST_WINDOWS: u32 = 8;
+/// While one rebalance follows another the wait doubles, up to this many times, so that heat which keeps moving is not
+/// chased.
 const MOST_DOUBLINGS: u32 = 5;
 
 #[derive(Debug, Default)]

@@ -9,6 +9,7 @@ use crate::{Pure, TensorType, Value};
 
 /// The work in one slice, in rough nanoseconds. It is counted and not timed, so runs can be replayed.
 const SLICE: usize = 200_000;
+/// The fixed work that each operation in a branch or a loop counts for, in rough nanoseconds.
 const CALL: usize = 100;
 
 /// What a slice may still do.

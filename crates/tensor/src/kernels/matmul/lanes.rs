@@ -26,6 +26,7 @@ pub(super) trait Lanes: Copy {
     unsafe fn interleave(self, other: Self) -> [Self; 2];
 }
 
+/// How many elements a matrix product works on at once, where it has no vector instructions of its own.
 const PORTABLE_WIDTH: usize = 4;
 
 #[derive(Clone, Copy)]

@@ -14,13 +14,16 @@ use stepwise_tensor::fused_kernel::{Builder, Register};
 use super::{Block, Forms};
 use crate::executor::table::Table;
 
-/// Beyond these, the fixed cost of an instruction is lost in its work, and overwriting its input matters more.
+/// An instruction with a larger output is not fused: its fixed cost is lost in its work, and overwriting its input matters
+/// more.
 const MOST_OUTPUT_BYTES: usize = 128 << 10;
+/// An instruction with a larger input than this is not fused.
 const MOST_INPUT_BYTES: usize = 2 << 20;
 /// Other steps cannot pass a block, so it must be short.
 const MOST_BLOCK_SECONDS: f64 = 200e-6;
 /// Every block that reads such a constant has its own copy.
 const MOST_CONSTANT_BYTES: usize = 4 << 10;
+/// An instruction is not fused if it depends on more than this many instructions that cannot be, such as receives.
 const MOST_GATES: usize = 8;
 
 /// The positions of the nearest gates upstream, ascending.

@@ -19,6 +19,7 @@ use super::table::Table;
 
 /// How many steps are watched at first. It doubles with each wrong guess.
 const WATCHED_STEPS: u32 = 3;
+/// A program runs unfused for good once its shapes have been guessed wrongly this many times.
 const MOST_WRONG_GUESSES: u32 = 5;
 
 /// The form of each slot in a step, or in all of several. `None` where it varies.
