@@ -78,7 +78,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Keeping bulk data out of the neighbours' way](bulk-data-and-neighbours.md)
 - [Loading PyTorch models through torch.export](pytorch-front-end.md)
 - [Training that goes wrong in silence](training-guards.md)
-- [A first use, from the README alone](first-use.md)
+- [A first use, from the README alone](first-use.md), and [a newcomer's walk through the code](a-newcomers-walk.md)
 
 ## Checking it
 

@@ -63,8 +63,8 @@ impl Shards {
         Rehoming { homes: moves, loss: lost }
     }
 
-    /// No step that uses the variable is running: one of its shards has been out of reach all this epoch.
-    /// Returns false if a rollback has removed the variable meanwhile.
+    /// Records a variable's new homes, and has the shards that moved loaded there. No step that uses it is running, since one
+    /// of its shards has been out of reach all this epoch. Returns false if a rollback has removed the variable meanwhile.
     pub fn move_variable(&mut self, cx: &mut Context, variable: VariableId, homes: Homes) -> bool {
         let Some(entry) = cx.metadata(self.id).catalog.get(&variable) else { return false };
         for (index, _) in entry.shards().filter(|&(index, home)| homes[index as usize] != home) {

@@ -41,8 +41,8 @@ impl Steps {
             Ok(step) => step,
             Err(error) => return cx.out.refuse(caller, error),
         };
-        let trace = cx.state(self.id).sessions.get(session);
-        let is_resent = trace.is_some_and(|trace| trace.has_passed(caller.call));
+        let recorded = cx.state(self.id).sessions.get(session);
+        let is_resent = recorded.is_some_and(|recorded| recorded.has_passed(caller.call));
         let losses = self.check_losses(cx, session);
         let answer = match (self.first_outcome(cx, &step), losses) {
             (Some(outcome), Ok(())) => outcome,

@@ -79,6 +79,7 @@ impl Steps {
     }
 
     /// Commits the step that is due. A barrier or a failure is left to the caller, since it concerns more than the steps.
+    /// Gives nothing for a barrier whose connection has closed.
     pub fn settle(&mut self, cx: &mut Context, Due { at, readers }: Due) -> Option<Settled> {
         readers.into_iter().for_each(|reader| self.reserve_number(cx, reader));
         let Some(attempt) = &mut self.order.slots[at].attempt else {
@@ -100,7 +101,8 @@ impl Steps {
         })
     }
 
-    /// Fails a step by its own fault, and says why. Only now is that known: until now its inputs were tentative.
+    /// Fails a step by its own fault, and says why. That is known only once its slot is due, since until then it had read
+    /// the writes of steps that might yet be undone.
     pub fn fail(&mut self, cx: &mut Context, FailedAttempt { at, failure, .. }: FailedAttempt) -> GraphError {
         let pending = self.abort_slot(cx, at);
         let error = blame(&pending.step().expect("only steps are launched").compiled.step, failure);
@@ -118,7 +120,8 @@ impl Steps {
         (session, Error::Unavailable(why.to_string()))
     }
 
-    /// The caller ends the epoch, or leaves an aborted slot.
+    /// Records that a step has failed by its own fault, and answers its client. The caller must then end the epoch, or
+    /// leave an aborted slot.
     pub(super) fn record_failure(
         &mut self,
         cx: &mut Context,

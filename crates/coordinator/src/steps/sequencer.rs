@@ -224,7 +224,7 @@ impl Steps {
         StepNumber(cx.metadata(self.id).committed.0 + self.order.running as u64 + 1)
     }
 
-    /// A retry waits for the attempt in flight, and then finds its outcome.
+    /// Whether another request with this key is in flight. A retry waits for that one, and then finds its outcome.
     fn is_running(&self, key: KeyHash) -> bool {
         let mut running = self.order.slots.iter().filter_map(|slot| slot.pending.step());
         self.keys.attempts(key) > 1 && running.any(|step| step.key == key)
