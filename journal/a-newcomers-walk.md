@@ -36,12 +36,12 @@ the generator of test cases and its two counts, the benchmark of kernels, or tha
 `sw.fit` saves every 30 s, so five checkpoints reach back only two or three minutes. An operator who wants to go back to before a bad hour of data needs more. The flag took a few lines, and the configuration
 file gained its key with no further work. It allows 1 to 100, since every manifest lists every kept checkpoint's parts. No more than seven have been tried.
 
-- The number is a field of `Settings` and not a constant, so it is not on the page of settings, which is where they looked first. None of that struct's twenty or so fields is. That is not mended.
+- The number is a field of `Settings` and not a constant, and the page of settings had none of that struct's fields, though they are the ones that an operator would look for first. It has them now.
 - The default limit on a user's store assumes five checkpoints, which only a comment in `sharing/tenants.rs` said. The guide now says so.
 - `stepwise up` and `sw.local` pass on only a list of flags, and this one is not among them. `CONTRIBUTING.md` now says where that list is.
 
 ## The page of settings
 
 186 constants had no meaning on it. Many were the second of a pair under one comment, such as "At most this many buffers and bytes are kept". That reads well in the source, but on the page it gives
-one constant two meanings and the other none. Each now has a sentence of its own, written from its uses, and `tests/docs/test_settings.py` fails if one has none. Some older comments still cover
-two constants, or begin with "And".
+one constant two meanings and the other none. Each now has a sentence of its own, written from its uses, and `tests/docs/test_settings.py` fails if one has none. Some older comments still
+speak of two constants at once.

@@ -22,6 +22,10 @@ CONSTANT = re.compile(
     r"(?:Duration|usize|[uif]\d+) =\s+(?P<value>[^;]+);",
     re.MULTILINE,
 )
+# The leader's settings that tests vary are the fields of one struct, whose `Default` gives their values.
+LEADER_SETTINGS = Path("coordinator/src/settings.rs")
+FIELD = re.compile(r"^(?P<comment>(?:    ///.*\n)*)    pub (?P<name>\w+):", re.MULTILINE)
+DEFAULT = re.compile(r"^ {12}(\w+): (.+),$", re.MULTILINE)
 UNITS = {"secs": "s", "millis": "ms", "micros": "µs", "nanos": "ns", "mins": "min", "hours": "h"}
 
 
@@ -40,13 +44,22 @@ def readable(value: str) -> str:
     return value
 
 
+def meaning(comment: str) -> str:
+    text = " ".join(line.strip().removeprefix("///").strip() for line in comment.splitlines())
+    # Rustdoc's links lead nowhere on the site, so only their words are kept.
+    return re.sub(r"\[(`[^`]*`)\](\([^)]*\))?", r"\1", text)
+
+
 def settings(source: Path) -> Iterator[Setting]:
-    for constant in CONSTANT.finditer(source.read_text()):
+    text = source.read_text()
+    for constant in CONSTANT.finditer(text):
         if "cfg(test)" not in constant["attributes"]:
-            comment = " ".join(line.removeprefix("///").strip() for line in constant["comment"].splitlines())
-            # Rustdoc's links lead nowhere on the site, so only their words are kept.
-            meaning = re.sub(r"\[(`[^`]*`)\](\([^)]*\))?", r"\1", comment)
-            yield Setting(constant["name"], readable(constant["value"]), meaning)
+            yield Setting(constant["name"], readable(constant["value"]), meaning(constant["comment"]))
+    if source == CRATES / LEADER_SETTINGS:
+        struct = text[text.index("pub struct Settings") :]
+        defaults = dict(DEFAULT.findall(struct))
+        for field in FIELD.finditer(struct):
+            yield Setting(field["name"], readable(defaults[field["name"]]), meaning(field["comment"]))
 
 
 def is_test(source: Path) -> bool:

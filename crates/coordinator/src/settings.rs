@@ -57,7 +57,7 @@ pub struct Settings {
     pub first_stage_bytes: u64,
     /// A plan's pace is measured over at least this long.
     pub window: Duration,
-    /// And over at least this many steps.
+    /// A plan's pace is measured over at least this many steps.
     pub window_steps: u32,
     /// How much faster a new plan must promise to be, to replace one that works.
     pub least_gain_percent: i32,

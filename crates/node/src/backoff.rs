@@ -14,7 +14,7 @@ const WINDOW: Duration = Duration::from_secs(1);
 const WINDOW_STEPS: u32 = 8;
 /// Saves give way while steps take this much longer than they do with no save.
 const TOLERATED_SLOWDOWN: f64 = 1.25;
-/// But only if they also take this much longer than they do at the least rate.
+/// Saves give way only if steps also take this much longer than they do beside a save at the least rate.
 const TOLERATED_OVER_LEAST: f64 = 1.15;
 /// However much steps suffer, a large save goes this fast, so that it ends.
 const LEAST_BYTES_A_SECOND: f64 = 24e6;

@@ -16,8 +16,8 @@ use crate::context::Context;
 
 /// A step that was running during this many crashes is run alone.
 const CRASHES_TO_ISOLATE: u8 = 2;
-/// And is held to be their cause after four more. The first may have been a neighbour's doing, and fewer would too
-/// often be bad luck.
+/// A step that was running during this many crashes is held to be their cause. The first may have been a neighbour's doing,
+/// and fewer would too often be bad luck.
 const CRASHES_TO_FAIL: u8 = CRASHES_TO_ISOLATE + 4;
 /// The most steps whose crashes are counted. Beyond that, all the counts start again.
 const SUSPECTS_KEPT: usize = 4096;

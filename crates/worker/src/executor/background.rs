@@ -19,7 +19,7 @@ use super::table::Table;
 
 /// The nanoseconds of effort above which an instruction is long. Handing one over costs a thread and a cold cache.
 const LONG: f64 = 20e6;
-/// The same, for a step that may keep one of higher priority waiting.
+/// The nanoseconds of effort above which an instruction is long, if its step may keep one of higher priority waiting.
 const LONG_IF_OUTRANKED: f64 = 0.5e6;
 /// For this many nanoseconds after a step's launch, steps of lower priority count as outranked.
 const RECENT: i64 = 2_000_000_000;

@@ -20,7 +20,8 @@ use super::Shards;
 
 /// The nanoseconds between two measurements of the shards.
 const MEASURE_EVERY: i64 = 20_000_000;
-/// The same for each shard, while old versions count. They may go at any moment, and must not then be held against anyone.
+/// The nanoseconds between two measurements for each shard, while old versions count. They may go at any moment, and must not
+/// then be held against anyone.
 const MEASURE_EVERY_A_SHARD: i64 = 1000;
 /// Steps may go over by this part of the limit, since the planner does not count a kernel's own scratch space.
 const SLACK: usize = 16;
