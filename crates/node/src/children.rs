@@ -99,9 +99,9 @@ impl Children {
             *self.free_regions.last().ok_or_else(|| io::Error::other("shared memory is all on loan"))?;
         let TaskSpec { ref name, speed, memory_bytes, .. } = self.specs[usize::from(index)];
         let mut setup = Vec::new();
-        let layout = self.pool.segment().layout();
+        let (layout, position) = (self.pool.segment().layout(), (usize::from(index), self.specs.len()));
         frame::encode(
-            &Setup { layout, region, speed, memory_bytes, read_roots: self.read_roots.clone() },
+            &Setup { layout, region, position, speed, memory_bytes, read_roots: self.read_roots.clone() },
             &mut setup,
         )
         .map_err(io::Error::other)?;

@@ -1,5 +1,6 @@
 //! The I/O around [`stepwise_worker::Agent`] and [`stepwise_worker::Task`]: real processes, pipes, sockets and stores.
 
+mod affinity;
 mod agent;
 mod backoff;
 mod children;

@@ -16,6 +16,7 @@ use stepwise_trace::lag::RecentDelays;
 use stepwise_transport::frame;
 use stepwise_worker::{FromTask, Task, TaskOutput, ToTask};
 
+use super::affinity::WakeCore;
 use super::data::DataReader;
 use super::fd_waker::FdWaker;
 use super::pace::Pace;
@@ -31,6 +32,8 @@ const ORDINARY_WAIT: Duration = Duration::from_millis(20);
 pub(super) struct Setup {
     pub(super) layout: Layout,
     pub(super) region: usize,
+    /// The task's index, and how many tasks its machine has.
+    pub(super) position: (usize, usize),
     pub(super) speed: f64,
     pub(super) memory_bytes: u64,
     pub(super) read_roots: Vec<String>,
@@ -101,6 +104,7 @@ struct TaskProcess {
     setup: Setup,
     /// What a slow task has yet to wait, to be as slow as it was told to be.
     owed: Duration,
+    wake_core: Option<WakeCore>,
     pace: Pace,
     bulk: Throttle<TaskOutput>,
 }
@@ -129,6 +133,7 @@ impl TaskProcess {
             channel: Channel::new(pool),
             input,
             output,
+            wake_core: WakeCore::of(setup.position.0, setup.position.1),
             setup,
             owed: Duration::ZERO,
             pace: Pace::default(),
@@ -181,7 +186,13 @@ impl TaskProcess {
 
     /// Takes whatever has come, and waits for it only if there is nothing else to do.
     fn listen(&mut self) -> io::Result<()> {
+        let will_sleep = !self.task.is_ready() && !self.task.has_chores();
+        self.wake_core.iter_mut().filter(|_| will_sleep).for_each(WakeCore::confine);
         let readable = self.wait()?;
+        if readable {
+            self.channel.fill(&mut self.input)?;
+        }
+        self.wake_core.iter_mut().filter(|_| will_sleep).for_each(WakeCore::release);
         while let Some(outcome) = self.store.take_outcome()? {
             match outcome {
                 Outcome::Written(id, part) => self.task.part_written(id, part),
@@ -190,7 +201,6 @@ impl TaskProcess {
             }
         }
         if readable {
-            self.channel.fill(&mut self.input)?;
             let mut has_entered = false;
             while let Some(message) = self.channel.receive()? {
                 has_entered |= matches!(message, ToTask::Enter(..));
