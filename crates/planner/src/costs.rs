@@ -14,7 +14,7 @@ pub struct Costs {
     pub compute_scale: f64,
     /// The executor's own time for one instruction.
     pub instruction_seconds: f64,
-    /// The time to find one row by its id, in a shard or in an exchange.
+    /// The time to find one row by its id, in an exchange.
     pub row_seconds: f64,
     /// How fast one process copies or adds tensors.
     pub memory_bytes_per_second: f64,
@@ -61,29 +61,36 @@ pub struct Costs {
 
 /// Measured time over estimated time, for each name of instruction: in each node, and under `None` in any other.
 #[derive(Clone, Default, PartialEq)]
-pub struct Timings(BTreeMap<String, rustc_hash::FxHashMap<Option<NodeId>, f64>>);
+pub struct Timings {
+    factors: BTreeMap<String, rustc_hash::FxHashMap<Option<NodeId>, f64>>,
+    /// The processor time that goes with the instructions and shows in none of their usual times, as a share of those.
+    pub(crate) overhead: f64,
+}
 
 impl Timings {
     pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.factors.is_empty()
     }
 
     pub(crate) fn factor(&self, name: &str, node: NodeId) -> f64 {
-        let factor =
-            self.0.get(name).and_then(|factors| factors.get(&Some(node)).or_else(|| factors.get(&None)));
+        let factor = self
+            .factors
+            .get(name)
+            .and_then(|factors| factors.get(&Some(node)).or_else(|| factors.get(&None)));
         factor.copied().unwrap_or(1.0)
     }
 
     /// Moves halfway to a new measurement.
     pub(crate) fn note(&mut self, name: &str, node: Option<NodeId>, factor: f64) {
-        let (factor, factors) = (factor.clamp(1e-3, 1e6), self.0.entry(name.into()).or_default());
+        let (factor, factors) = (factor.clamp(1e-3, 1e6), self.factors.entry(name.into()).or_default());
         factors.entry(node).and_modify(|known| *known = (*known * factor).sqrt()).or_insert(factor);
     }
 }
 
 impl std::fmt::Debug for Timings {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let overall = self.0.iter().filter_map(|(name, factors)| Some((name, *factors.get(&None)? as f32)));
+        let overall =
+            self.factors.iter().filter_map(|(name, factors)| Some((name, *factors.get(&None)? as f32)));
         f.debug_map().entries(overall).finish()
     }
 }
@@ -96,9 +103,9 @@ impl Default for Costs {
             row_seconds: 15e-9,
             memory_bytes_per_second: 8e9,
             handover_bytes_per_second: 4e9,
-            message_seconds: 14e-6,
+            message_seconds: 20e-6,
             message_latency_seconds: 25e-6,
-            wake_jitter_seconds: 40e-6,
+            wake_jitter_seconds: 60e-6,
             frame_seconds: 15e-6,
             link_frame_seconds: 0.0,
             frame_latency_seconds: 100e-6,
@@ -121,6 +128,11 @@ impl Costs {
     /// The time to pass over some bytes in memory.
     pub(crate) fn touch(&self, bytes: u64) -> f64 {
         bytes as f64 / self.memory_bytes_per_second
+    }
+
+    /// The time to find some rows of a shard, which are seldom in any cache.
+    pub(crate) fn find_in_shard(&self, rows: u64) -> f64 {
+        4.0 * self.row_seconds * rows as f64
     }
 
     /// What a task loses by reading bytes that it did not make.

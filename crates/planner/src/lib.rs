@@ -53,12 +53,8 @@ pub fn plan(request: &Request) -> Result<(Plan, Vec<Homes>), GraphError> {
     let flow = flow::Flow::new(request.step, costs);
     let placer = if let Placer::CostWith(_) = request.placer { Placer::Cost } else { request.placer };
     let search = |is_cautious| {
-        let finalists = place::place(&flow, &cluster, request.homes, placer, is_cautious)?;
-        let drafts = finalists
-            .into_iter()
-            .map(|placement| Draft::best(request, &flow, &cluster, &links, placement, None));
-        let seconds = |draft: &Result<Draft, _>| draft.as_ref().map_or(f64::INFINITY, Draft::wary_seconds);
-        drafts.min_by(|a, b| seconds(a).total_cmp(&seconds(b))).expect("there is a placement")
+        let placement = place::place(&flow, &cluster, request.homes, placer, is_cautious)?;
+        Draft::best(request, &flow, &cluster, &links, placement, None)
     };
     let draft = search(false).or_else(|_| search(true))?;
     Ok(finish(draft, request, &flow, &cluster, &links))
@@ -124,11 +120,6 @@ struct Draft {
 }
 
 impl Draft {
-    /// The forecast, leaning towards fewer processes: the more there are, the more often one is woken on a busy core.
-    fn wary_seconds(&self) -> f64 {
-        self.forecast.seconds * (self.model.places().len() as f64).powf(0.1)
-    }
-
     /// A placement with the form of exchange that suits it best.
     fn best(
         request: &Request,

@@ -9,8 +9,9 @@ use super::operation::{Inputs, Operation, Sizes, exactly, one, typed};
 use super::rules::{broadcast, show, unify};
 use crate::{Dim, TensorType};
 
-/// The nanoseconds that the planner expects each multiply-add of a matrix product to take.
-const MULTIPLY_ADD_NS: f64 = 0.025;
+/// The nanoseconds that the planner expects each multiply-add of a matrix product to take. This is for factors that are not in
+/// the nearest caches, on a host whose other cores are busy too.
+const MULTIPLY_ADD_NS: f64 = 0.04;
 
 /// `(a, b)`: `numpy.matmul`, for vectors, matrices and stacks of matrices.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -88,16 +88,17 @@ impl Lowering<'_> {
         let mut tasks = spread[first_replica as usize..][..terms.len()].to_vec();
         tasks.sort_unstable();
         tasks.dedup();
-        tasks.truncate(size.rows);
-        if tasks.len() < 2 {
-            return None;
-        }
-        let in_agent = costs.touch(self.net.bytes(terms.iter().copied()));
+        let bytes = self.net.bytes(terms.iter().copied());
+        let in_agent = costs.touch(bytes) + costs.handover(bytes);
         let machines = spread.chunk_by(|a, b| a.machine == b.machine).count();
-        let in_tasks = Crowd::fullest(&tasks).seconds(in_agent, terms.len(), machines, costs);
-        if LEAST_SPEEDUP * (in_tasks + costs.touch(size.bytes)) >= in_agent {
+        let seconds = |stripes: usize| {
+            Crowd { tasks: stripes, share: 1.0 }.seconds(in_agent, terms.len(), machines, costs)
+        };
+        let stripes = (2..=tasks.len().min(size.rows)).min_by(|&a, &b| seconds(a).total_cmp(&seconds(b)))?;
+        if LEAST_SPEEDUP * (seconds(stripes) + costs.touch(size.bytes)) >= in_agent {
             return None;
         }
+        tasks.truncate(stripes);
         let divide = |&term: &WireId| {
             let (action, sizes) = stripes_of(size, tasks.len());
             self.emit(action, self.net.wire(term).place, [term], sizes)

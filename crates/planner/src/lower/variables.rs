@@ -4,6 +4,7 @@ use rustc_hash::FxHashMap;
 use stepwise_graph::{NodeId, Op, UpdateKind, VariableRef};
 use stepwise_program::{Action, Place, Routing, ShardRef, UploadRead};
 
+use super::exchange::ID_BYTES;
 use super::{Lowering, SMALL_BYTES};
 use crate::flow::{Flow, Layout};
 use crate::net::{Size, WireId, Wires, Work, stripes_of};
@@ -90,7 +91,7 @@ impl<'a> Lowering<'a> {
         let home = Place::Task(self.placement.homes[variable.index()][index as usize]);
         let action = if slack.is_some() { Action::ReadRowsEarly(shard) } else { Action::ReadRows(shard) };
         let work = Work {
-            seconds: count as f64 * costs.row_seconds + costs.touch(bytes),
+            seconds: costs.find_in_shard(count) + costs.touch(bytes),
             chained: self.flow.late_variables[variable.index()] && slack.is_none(),
             ..self.work(action, home, [ids].into_iter().chain(slack))
         };
@@ -200,8 +201,15 @@ impl<'a> Lowering<'a> {
             let mut work =
                 Work::new(Action::Write(ShardRef { variable, index }, kinds), home, inputs, self.node);
             work.after = updates.iter().flat_map(|update| update.after.iter().copied()).collect();
-            // Once for the undo log, and once for the change.
-            work.seconds = 2.0 * costs.touch(self.net.bytes(work.inputs.iter().copied()));
+            let seconds = |update: &Update| match update.inputs[index as usize][..] {
+                // Each row is fetched, kept for the undo log, and changed.
+                [ids, rows] => {
+                    let count = self.net.bytes([ids]) / ID_BYTES;
+                    costs.find_in_shard(count) + 2.0 * costs.touch(self.net.bytes([rows]))
+                }
+                ref whole => costs.touch(self.net.bytes(whole.iter().copied())),
+            };
+            work.seconds = updates.iter().map(seconds).sum();
             self.push(work, [Size::default()], is_wide)
         };
         homes.zip(0..).map(write).collect()

@@ -43,15 +43,14 @@ pub(crate) struct Placement {
     pub free_bytes: Vec<u64>,
 }
 
-/// Gives one placement, or a few that only a full prediction can tell apart. If `is_cautious`, it allows memory
-/// for every tensor at once.
+/// If `is_cautious`, it allows memory for every tensor at once.
 pub(crate) fn place(
     flow: &Flow,
     cluster: &Cluster,
     homes: &[Option<Homes>],
     placer: Placer,
     is_cautious: bool,
-) -> Result<Vec<Placement>, GraphError> {
+) -> Result<Placement, GraphError> {
     if cluster.tasks.is_empty() {
         let message = "the cluster has no tasks".into();
         return Err(GraphError { operation: "step".into(), origin: Origin::default(), message });
@@ -80,13 +79,12 @@ pub(crate) fn place(
         drifters: &drifters,
         is_cautious,
     };
-    let finalists = singles::place(setting, &mut room, placer)?;
-    if !finalists.is_empty() {
-        return Ok(finalists);
+    if let Some(placement) = singles::place(setting, &mut room, placer)? {
+        return Ok(placement);
     }
     // The variables fit nowhere that the search took them, so they keep the homes that they were first given.
     setting.drifters = &[];
-    singles::place(setting, &mut room, placer)
+    Ok(singles::place(setting, &mut room, placer)?.expect("only variables that move can fail to fit"))
 }
 
 /// Feeds should enter beside replicas. Otherwise the root is best with the dense variables: the step starts

@@ -1,6 +1,7 @@
 //! Fits the costs to what a plan was seen to do.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -13,6 +14,8 @@ use crate::{Cluster, Costs, SentBytes};
 
 /// Few rounds, so that what the measurements cannot tell apart keeps its usual proportions.
 const FITTING_ROUNDS: usize = 12;
+/// See [`Timings::overhead`].
+const USUAL_OVERHEAD: f64 = 0.03;
 /// A longer wait is one machine's stall, and says nothing of the others.
 const LONGEST_WAKE_SECONDS: f64 = 5e-3;
 /// More comes only from bursts that take every core, and the rest of a step is free of those.
@@ -101,13 +104,14 @@ impl Model {
             (costs.wake_jitter_seconds + unexplained.clamp(0.0, MOST_JITTER_SECONDS)) / 2.0;
     }
 
-    /// Whatever processor time the instructions do not explain went on messages, frames and their bytes.
+    /// Whatever processor time the instructions do not explain went on messages, frames and their bytes, or else on
+    /// interruptions and page faults, which grow with the instructions' own time.
     fn fit_overheads(&self, spent: &BTreeMap<MachineId, Spent>, cluster: &Cluster, costs: &mut Costs) {
         let (priced, usual) = (Priced::new(self, cluster, costs), Costs::default());
-        let mut rows: BTreeMap<(MachineId, bool), (f64, [f64; 3])> = BTreeMap::new();
+        let mut rows: BTreeMap<(MachineId, bool), (f64, [f64; 4])> = BTreeMap::new();
         for (&machine, spent) in spent {
-            rows.insert((machine, false), (spent.agent_seconds, [0.0; 3]));
-            rows.insert((machine, true), (spent.task_seconds, [0.0; 3]));
+            rows.insert((machine, false), (spent.agent_seconds, [0.0; 4]));
+            rows.insert((machine, true), (spent.task_seconds, [0.0; 4]));
         }
         for (job, seconds) in self.jobs.iter().zip(&priced.seconds) {
             let place = self.places[job.process as usize];
@@ -118,7 +122,10 @@ impl Model {
             };
             let (messages, frames, bytes) = match job.kind {
                 Kind::Work { .. } => {
-                    *unexplained -= seconds * priced.core_shares[job.process as usize];
+                    let usual =
+                        seconds * priced.core_shares[job.process as usize] / (1.0 + costs.timings.overhead);
+                    *unexplained -= usual;
+                    parts[3] += USUAL_OVERHEAD * usual;
                     continue;
                 }
                 Kind::Message { .. } => (1, 0.0, 0),
@@ -129,7 +136,10 @@ impl Model {
             parts[1] += frames * usual.frame_seconds;
             parts[2] += bytes as f64 / usual.socket_bytes_per_second;
         }
-        let [message, frame, byte] = fit_scales(&Vec::from_iter(rows.into_values()));
+        let [message, frame, byte, overhead] = fit_scales(&Vec::from_iter(rows.into_values()));
+        if let Some(scale) = overhead {
+            Arc::make_mut(&mut costs.timings).overhead = USUAL_OVERHEAD * scale;
+        }
         costs.message_seconds = message.map_or(costs.message_seconds, |scale| usual.message_seconds * scale);
         costs.frame_seconds = frame.map_or(costs.frame_seconds, |scale| usual.frame_seconds * scale);
         if let Some(rate) = byte.map(|scale| usual.socket_bytes_per_second / scale) {
@@ -142,20 +152,21 @@ impl Model {
 
 /// Positive scales for the parts, so that each row's add up to about its total, and all rows' to theirs. These are
 /// Richardson and Lucy's multiplicative updates.
-fn fit_scales(rows: &[(f64, [f64; 3])]) -> [Option<f64>; 3] {
-    let weights = [0, 1, 2].map(|part| rows.iter().map(|(_, parts)| parts[part]).sum::<f64>());
-    let mut scales = [1.0; 3];
+fn fit_scales(rows: &[(f64, [f64; 4])]) -> [Option<f64>; 4] {
+    let weights = [0, 1, 2, 3].map(|part| rows.iter().map(|(_, parts)| parts[part]).sum::<f64>());
+    let mut scales = [1.0; 4];
     for _ in 0..FITTING_ROUNDS {
-        let mut shares = [0.0; 3];
+        let mut shares = [0.0; 4];
         for (total, parts) in rows {
             let fitted: f64 = parts.iter().zip(scales).map(|(part, scale)| part * scale).sum();
-            for part in (0..3).filter(|&part| parts[part] > 0.0) {
+            for part in (0..4).filter(|&part| parts[part] > 0.0) {
                 shares[part] += total.max(0.0) * parts[part] * scales[part] / fitted;
             }
         }
-        scales = [0, 1, 2].map(|part| (shares[part] / weights[part].max(f64::MIN_POSITIVE)).clamp(0.1, 30.0));
+        scales =
+            [0, 1, 2, 3].map(|part| (shares[part] / weights[part].max(f64::MIN_POSITIVE)).clamp(0.1, 30.0));
     }
-    [0, 1, 2].map(|part| (weights[part] > 0.0).then_some(scales[part]))
+    [0, 1, 2, 3].map(|part| (weights[part] > 0.0).then_some(scales[part]))
 }
 
 /// Each node's factor is that of its median replica, so that one slow machine does not make the node look dear.
@@ -224,8 +235,9 @@ mod tests {
 
     #[test]
     fn scales_are_found_for_the_parts_that_occur() {
-        let rows = [(6.0, [2.0, 0.0, 0.0]), (3.0 + 2.0, [1.0, 4.0, 0.0]), (1.0, [0.0, 2.0, 0.0])];
-        let [Some(first), Some(second), None] = fit_scales(&rows) else { panic!("two parts occur") };
+        let rows =
+            [(6.0, [2.0, 0.0, 0.0, 0.0]), (3.0 + 2.0, [1.0, 4.0, 0.0, 0.0]), (1.0, [0.0, 2.0, 0.0, 0.0])];
+        let [Some(first), Some(second), None, None] = fit_scales(&rows) else { panic!("two parts occur") };
         assert!((first - 3.0).abs() < 0.01 && (second - 0.5).abs() < 0.01, "{first} {second}");
     }
 }

@@ -99,6 +99,7 @@ impl<'a> Priced<'a> {
             Kind::Work { node, name, seconds, cold_bytes } => {
                 (costs.instruction_seconds + seconds + costs.handover(cold_bytes))
                     * costs.timings.factor(name, node)
+                    * (1.0 + costs.timings.overhead)
                     / speeds[job.process as usize]
             }
             Kind::Message { .. } => costs.message_seconds,

@@ -181,7 +181,7 @@ impl Builder<'_, '_> {
         let (name, estimate) = match &flow.node(id).op {
             Op::Pure(pure) => (pure.name(), flow.seconds(id)),
             Op::Update(_, _) if flow.node(id).inputs.len() == 1 => {
-                ("write", 2.0 * costs.touch(flow.bytes(flow.node(id).inputs[0])))
+                ("write", costs.touch(flow.bytes(flow.node(id).inputs[0])))
             }
             _ => ("read", 0.0),
         };

@@ -1,39 +1,40 @@
 //! A task for each operation that runs once.
+//!
+//! `list` and `multilevel` construct assignments to start from, `anneal` searches from the best of those, and `model` is the
+//! only judge of any of them.
 
-mod agenda;
+mod anneal;
 mod builder;
-mod evaluate;
 mod list;
+mod model;
 mod multilevel;
 mod problem;
-mod refine;
-mod rehearsal;
 
-use evaluate::{Evaluator, Score};
 use list::Aim;
-use multilevel::{Partition, Partitioner};
+use model::{Cost, Estimator, Outline};
+use multilevel::{Partitioner, Schedule};
 use problem::{Problem, Site};
 use stepwise_graph::{GraphError, VariableRef};
-use stepwise_program::Placer;
 
 use super::affinity::Affinity;
 use super::shards::shard_bytes;
 use super::{Constraints, Placement, Rng, Room};
 use crate::flow::Flow;
+use stepwise_program::Placer;
 
 /// A task, by its position in the cluster, for each of a problem's units.
 type Assignment = Vec<usize>;
 
 /// The jobs to partition, over all attempts. Effort is counted and not timed, so that a plan can be repeated.
-const PARTITIONING_EFFORT: usize = 80_000;
-const MOST_PARTITIONS: usize = 24;
+const PARTITIONING_EFFORT: usize = 60_000;
+const MOST_PARTITIONS: usize = 16;
 const HASTY_PARTITIONS: usize = 2;
 /// The periods to aim at first, over the least possible. Later attempts are made around the best of these.
 const SCALES: [f64; 8] = [1.0, 1.7, 3.0, 0.6, 5.0, 9.0, 16.0, 32.0];
-/// The periods that limit the clusters which are dealt out.
-const DEALING_SCALES: [f64; 3] = [1.0, 1.7, 3.0];
-/// A larger step would get too few moves of a rehearsal to gain by it.
-const MOST_REHEARSED_JOBS: usize = 10_000;
+/// The periods that limit the size of the clusters which the search moves.
+const CLUSTER_SCALES: [f64; 3] = [1.0, 1.7, 3.0];
+/// The plain schedule stays unless another assignment is better by this factor, which is within the error of the estimates.
+const LEAST_GAIN: f64 = 1.02;
 
 /// What single operations have to fit around.
 #[derive(Clone, Copy)]
@@ -49,21 +50,23 @@ pub(super) struct Setting<'a> {
     pub is_cautious: bool,
 }
 
-/// Gives the placements that are worth a full prediction.
-pub(super) fn place(setting: Setting, room: &mut Room, placer: Placer) -> Result<Vec<Placement>, GraphError> {
+/// Gives `None` if the new variables do not fit where the search has taken them.
+pub(super) fn place(
+    setting: Setting,
+    room: &mut Room,
+    placer: Placer,
+) -> Result<Option<Placement>, GraphError> {
     let problem = Problem::new(setting, room)?;
-    let assignments = assign(&problem, placer, &mut room.rng);
-    Ok(assignments.iter().filter_map(|assignment| apply(setting, room, &problem, assignment)).collect())
+    let assignment = assign(&problem, placer, &mut room.rng);
+    Ok(apply(setting, room, &problem, &assignment))
 }
 
-fn assign(problem: &Problem, placer: Placer, rng: &mut Option<Rng>) -> Vec<Assignment> {
+fn assign(problem: &Problem, placer: Placer, rng: &mut Option<Rng>) -> Assignment {
     match placer {
         Placer::Cost | Placer::CostWith(_) => best_in_steady_state(problem),
-        Placer::Greedy => vec![list::schedule(problem, Aim::EarliestFinish)],
-        Placer::RoundRobin => vec![in_turn(problem, |unit, _| unit)],
-        Placer::Random(_) => {
-            vec![in_turn(problem, |_, tasks| rng.as_mut().map_or(0, |rng| rng.below(tasks)))]
-        }
+        Placer::Greedy => list::schedule(problem, Aim::EarliestFinish),
+        Placer::RoundRobin => in_turn(problem, |unit, _| unit),
+        Placer::Random(_) => in_turn(problem, |_, tasks| rng.as_mut().map_or(0, |rng| rng.below(tasks))),
     }
 }
 
@@ -104,89 +107,57 @@ fn in_turn(problem: &Problem, mut start: impl FnMut(usize, usize) -> usize) -> A
     problem.units.iter().enumerate().map(choose).collect()
 }
 
-/// Partitions at several scales, and refines the best. The quick score misses queues at agents, so the runners-up and
-/// the simple placers' assignments go on to a full prediction too, if they come close.
-fn best_in_steady_state(problem: &Problem) -> Vec<Assignment> {
-    let mut evaluator = Evaluator::new(problem);
+/// The first of those that cost least.
+fn cheapest<T>(candidates: impl IntoIterator<Item = (Cost, T)>) -> Option<(Cost, T)> {
+    candidates.into_iter().reduce(|best, next| if next.0 < best.0 { next } else { best })
+}
+
+/// Searches from two starts. A partition sends the fewest bytes, and a list schedule keeps apart what is due at the same time.
+fn best_in_steady_state(problem: &Problem) -> Assignment {
     let plain = list::schedule(problem, Aim::EarliestArrival);
-    let plain_score = evaluator.score(&plain);
-    let mut partitioner = Partitioner::new(problem);
-    let (mut tried, levels) = partitions(problem, &mut partitioner, &mut evaluator);
-    if problem.costs.is_hasty {
-        let best = tried.into_iter().next().filter(|(score, _)| score.clearly_beats(&plain_score));
-        return vec![best.map_or(plain, |(_, assignment)| assignment)];
+    if problem.units.iter().all(|unit| unit.tasks.len() == 1) {
+        return plain;
     }
-    tried.truncate(4);
-    for assignment in
-        [plain.clone(), list::schedule(problem, Aim::EarliestFinish), in_turn(problem, |unit, _| unit)]
-    {
-        tried.push((evaluator.score(&assignment), assignment));
-    }
-    tried.sort_by(|(a, _), (b, _)| a.compare(b));
-    // Earliest finish wakes an idle task for any trifle. Of those that are about as good, the most compact go on.
-    let leader = tried[0].0;
-    let fewest =
-        tried.iter().filter(|(score, _)| !leader.clearly_beats(score)).map(|(score, _)| score.tasks).min();
-    tried.retain(|(score, _)| score.tasks <= 2 * fewest.unwrap_or(leader.tasks));
-    let leader = evaluator.score(&tried[0].1);
-    let is_worth_it = evaluator.is_bound_by_chain()
-        && problem.jobs.len() <= MOST_REHEARSED_JOBS
-        && leader.clearly_beats(&plain_score);
-    let rehearsed = if is_worth_it { rehearsed(problem, &mut partitioner, &mut evaluator) } else { None };
-    // A partition packs its tasks by estimates, and loses more than a rehearsed assignment when those are wrong.
-    if let Some((score, assignment)) = &rehearsed
-        && score.rivals(&leader)
-    {
-        return vec![assignment.clone()];
-    }
-    let refined = refine::refine(problem, &mut evaluator, tried[0].1.clone(), &levels);
-    let best = evaluator.score(&refined);
-    if !best.clearly_beats(&plain_score) && plain_score.tasks <= best.tasks {
-        return vec![plain];
-    }
-    let mut finalists = vec![refined];
-    finalists.extend(rehearsed.map(|(_, assignment)| assignment));
-    for (score, assignment) in tried.into_iter().take(PARTITIONING_EFFORT / (4 * problem.jobs.len())) {
-        if score.comes_close_to(&best) && !finalists.contains(&assignment) {
-            finalists.push(assignment);
+    let alone: Vec<u32> = (0..problem.units.len() as u32).collect();
+    let outline = Outline::new(problem, &alone, &plain);
+    let (mut estimator, mut partitioner) = (Estimator::new(problem, &outline), Partitioner::new(problem));
+    let mut found = Vec::from_iter(best_partition(problem, &mut partitioner, &mut estimator));
+    if !problem.costs.is_hasty {
+        let periods = CLUSTER_SCALES.map(|scale| scale * partitioner.least_seconds);
+        let schedules = periods.into_iter().flat_map(|period| partitioner.schedules(period));
+        let priced = schedules.map(|schedule| (estimator.cost_of_units(&schedule.assignment), schedule));
+        let (cost, Schedule { assignment, clusters }) = cheapest(priced).expect("there are scales");
+        found.push((cost, assignment));
+        for (cost, assignment) in &mut found {
+            let improved = anneal::improve(problem, &clusters, assignment);
+            let improved_cost = estimator.cost_of_units(&improved);
+            if improved_cost < *cost {
+                (*cost, *assignment) = (improved_cost, improved);
+            }
         }
     }
-    finalists
+    let plain_cost = estimator.cost_of_units(&plain);
+    cheapest(found).filter(|(cost, _)| cost.times(LEAST_GAIN) < plain_cost).map_or(plain, |(_, best)| best)
 }
 
-/// The best of several deals, improved by rehearsal. It tends to be as quick as a partition, on fewer tasks.
-fn rehearsed(
+/// Partitions at several scales, since the best number of tasks is not known.
+fn best_partition(
     problem: &Problem,
     partitioner: &mut Partitioner,
-    evaluator: &mut Evaluator,
-) -> Option<(Score, Assignment)> {
-    let periods = DEALING_SCALES.map(|scale| scale * partitioner.least_seconds);
-    let deals = periods.into_iter().flat_map(|period| partitioner.deal(period));
-    let (_, best) =
-        deals.map(|deal| (evaluator.score(&deal.assignment), deal)).min_by(|a, b| a.0.compare(&b.0))?;
-    let assignment = rehearsal::rehearse(problem, best.levels.last()?, &best.assignment);
-    Some((evaluator.score(&assignment), assignment)).filter(|(score, _)| score.fits())
-}
-
-/// Scored partitions, the best first, and the clusters of that one.
-fn partitions(
-    problem: &Problem,
-    partitioner: &mut Partitioner,
-    evaluator: &mut Evaluator,
-) -> (Vec<(Score, Assignment)>, Vec<Vec<u32>>) {
-    let mut found: Vec<(Score, f64, Partition)> = Vec::new();
+    estimator: &mut Estimator,
+) -> Option<(Cost, Assignment)> {
     let movable = problem.units.iter().filter(|unit| unit.tasks.len() > 1).count();
     let attempts = (PARTITIONING_EFFORT / problem.jobs.len().max(1)).clamp(4, MOST_PARTITIONS);
     let attempts = if problem.costs.is_hasty { HASTY_PARTITIONS } else { attempts };
+    let mut best: Option<(Cost, (f64, Assignment))> = None;
     for attempt in 0..attempts.min(movable) {
         let period = match SCALES.get(attempt) {
             Some(scale) => scale * partitioner.least_seconds,
-            None => found[0].1 * [0.85, 1.0, 1.18][attempt % 3],
+            None => best.as_ref()?.1.0 * [0.85, 1.0, 1.18][attempt % 3],
         };
-        let partition = partitioner.partition(period);
-        found.push((evaluator.score(&partition.assignment), period, partition));
-        found.sort_by(|a, b| a.0.compare(&b.0));
+        let assignment = partitioner.partition(period);
+        best =
+            cheapest(best.into_iter().chain([(estimator.cost_of_units(&assignment), (period, assignment))]));
     }
-    let levels = found.first_mut().map_or_else(Vec::new, |best| std::mem::take(&mut best.2.levels));
-    (found.into_iter().map(|(score, _, partition)| (score, partition.assignment)).collect(), levels)
+    best.map(|(cost, (_, assignment))| (cost, assignment))
 }

@@ -6,12 +6,12 @@
 
 mod coarsen;
 mod hypergraph;
-mod lanes;
+mod schedule;
 mod settle;
 mod timing;
 
 use hypergraph::Hypergraph;
-use lanes::Dealer;
+use schedule::ListScheduler;
 use settle::Seating;
 use timing::Timing;
 
@@ -25,7 +25,7 @@ const FINE_SWEEPS: usize = 2;
 const CHAIN_WEIGHT: f64 = 2.0;
 /// What belongs together most is merged first, so that no cluster takes half of one block and half of the next.
 const GRAINS: [f32; 5] = [4.0, 2.0, 1.0, 0.4, 0.0];
-/// The tasks to deal to, over those that the work would fill in the shortest possible period.
+/// The tasks to schedule on, over those that the work would fill in the shortest possible period.
 const WIDTHS: [f64; 4] = [0.9, 1.2, 1.6, 2.2];
 
 /// For each level, the cluster that each vertex of the one below has joined, and the graph of those.
@@ -41,10 +41,10 @@ pub(super) struct Partitioner<'a> {
 }
 
 /// An assignment, and the clusters that it was made of.
-pub(super) struct Partition {
+pub(super) struct Schedule {
     pub assignment: Assignment,
-    /// For each level, the cluster of each unit.
-    pub levels: Vec<Vec<u32>>,
+    /// For each unit.
+    pub clusters: Vec<u32>,
 }
 
 impl<'a> Partitioner<'a> {
@@ -60,7 +60,7 @@ impl<'a> Partitioner<'a> {
     }
 
     /// Aims at tasks that are each busy for about `period`. A longer one uses fewer, and sends less.
-    pub fn partition(&mut self, period: f64) -> Partition {
+    pub fn partition(&mut self, period: f64) -> Assignment {
         let coarser = levels(self.problem, &self.finest, period, &GRAINS, &mut self.rng);
         let graph_at = |level: usize| level.checked_sub(1).map_or(&self.finest, |below| &coarser[below].1);
         let coarsest = graph_at(coarser.len());
@@ -74,24 +74,23 @@ impl<'a> Partitioner<'a> {
             seating.tasks = parents.iter().map(|&parent| seating.tasks[parent as usize]).collect();
             (0..FINE_SWEEPS).for_each(|_| seating.sweep(graph_at(level), 0.0, &mut self.rng));
         }
-        let units = self.problem.units.len();
-        Partition { assignment: seating.tasks[..units].to_vec(), levels: clusters(units, &coarser) }
+        seating.tasks[..self.problem.units.len()].to_vec()
     }
 
-    /// Merges only what is not worth running side by side, and deals those clusters out to several numbers of tasks.
-    pub fn deal(&mut self, period: f64) -> Vec<Partition> {
+    /// Merges only what is not worth running side by side, and list-schedules those clusters on several numbers of tasks.
+    pub fn schedules(&mut self, period: f64) -> Vec<Schedule> {
         let (problem, finest) = (self.problem, Hypergraph::new(self.problem, &self.timing, 0.0));
         let coarser = levels(problem, &finest, period, &[1.0], &mut self.rng);
-        let levels = clusters(problem.units.len(), &coarser);
-        let Some(((_, graph), clusters)) = coarser.last().zip(levels.last()) else { return Vec::new() };
-        let dealer = Dealer::new(problem, graph, &self.timing, clusters);
+        let clusters = clusters(problem.units.len(), &coarser);
+        let graph = coarser.last().map_or(&finest, |(_, graph)| graph);
+        let scheduler = ListScheduler::new(problem, graph, &self.timing, &clusters);
         let work: f32 = graph.vertices.iter().map(|vertex| vertex.load.total()).sum();
-        let deal = |width: f64| {
-            let tasks = dealer.deal((width * f64::from(work) / self.least_seconds).ceil() as usize);
+        let schedule = |width: f64| {
+            let tasks = scheduler.schedule((width * f64::from(work) / self.least_seconds).ceil() as usize);
             let assignment = clusters.iter().map(|&cluster| tasks[cluster as usize]).collect();
-            Partition { assignment, levels: vec![clusters.clone()] }
+            Schedule { assignment, clusters: clusters.clone() }
         };
-        WIDTHS.map(deal).into()
+        WIDTHS.map(schedule).into()
     }
 }
 
@@ -107,12 +106,8 @@ fn levels(problem: &Problem, finest: &Hypergraph, period: f64, grains: &[f32], r
     levels
 }
 
-/// For each level, the cluster of each unit.
-fn clusters(units: usize, levels: &Levels) -> Vec<Vec<u32>> {
-    let mut clusters: Vec<u32> = (0..units as u32).collect();
-    let climb = |(parents, _): &(Vec<u32>, Hypergraph)| {
-        clusters.iter_mut().for_each(|cluster| *cluster = parents[*cluster as usize]);
-        clusters.clone()
-    };
-    levels.iter().map(climb).collect()
+/// The cluster of each unit at the coarsest level.
+fn clusters(units: usize, levels: &Levels) -> Vec<u32> {
+    let climb = |unit| levels.iter().fold(unit, |cluster: u32, (parents, _)| parents[cluster as usize]);
+    (0..units as u32).map(climb).collect()
 }

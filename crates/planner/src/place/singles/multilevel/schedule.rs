@@ -1,4 +1,4 @@
-//! Deals clusters out in the order in which a step reaches them, each to the task where it would be done soonest.
+//! Takes clusters in the order in which a step reaches them, and gives each the task where it would be done soonest.
 //!
 //! A cut counts every tensor that crosses it, but a step waits only for the last. So this keeps a cluster with the input
 //! that it would wait for, and does not put two that are due together on one task to save a transfer that is early.
@@ -7,7 +7,7 @@ use super::hypergraph::Hypergraph;
 use super::timing::Timing;
 use crate::place::singles::problem::{Problem, Site, Spot};
 
-const UNSEATED: usize = usize::MAX;
+const UNPLACED: usize = usize::MAX;
 /// About this much of a cluster's work is done before others can go on. In training, the rest is on the way back.
 const LEADING_SHARE: f64 = 0.5;
 /// What a second of transfers counts for, beside a second's delay.
@@ -15,7 +15,7 @@ const TRANSFER_WEIGHT: f64 = 0.3;
 /// Among equals, a task that is in use wins, and then one on a machine that is.
 const TIE_BREAK_SECONDS: [f64; 2] = [1e-6, 1e-5];
 
-pub(super) struct Dealer<'a> {
+pub(super) struct ListScheduler<'a> {
     problem: &'a Problem<'a>,
     graph: &'a Hypergraph,
     order: Vec<usize>,
@@ -23,7 +23,7 @@ pub(super) struct Dealer<'a> {
     inputs: Vec<Vec<(usize, usize)>>,
 }
 
-impl<'a> Dealer<'a> {
+impl<'a> ListScheduler<'a> {
     /// `clusters` has the vertex of each unit.
     pub fn new(problem: &'a Problem<'a>, graph: &'a Hypergraph, timing: &Timing, clusters: &[u32]) -> Self {
         let vertex_of = |job: usize| match problem.jobs[job].site {
@@ -55,9 +55,9 @@ impl<'a> Dealer<'a> {
     }
 
     /// A task for each vertex. It takes more than `width` tasks only for constraints or for memory.
-    pub fn deal(&self, width: usize) -> Vec<usize> {
+    pub fn schedule(&self, width: usize) -> Vec<usize> {
         let problem = self.problem;
-        let (mut tasks, mut ends) = (vec![UNSEATED; self.order.len()], vec![0.0; self.order.len()]);
+        let (mut tasks, mut ends) = (vec![UNPLACED; self.order.len()], vec![0.0; self.order.len()]);
         let (mut clocks, mut free_bytes) = (problem.busy.clone(), problem.free_bytes.clone());
         let (mut is_used, mut is_open) = (vec![false; clocks.len()], vec![false; problem.machines]);
         let mut used = 0;
@@ -95,7 +95,7 @@ impl<'a> Dealer<'a> {
             (vec![0.0; self.problem.busy.len()], vec![0.0; self.problem.machines]);
         for net in self.graph.nets_of(vertex) {
             let seated = net.pins_near(vertex).iter().map(|&pin| tasks[pin as usize]);
-            let mut places: Vec<usize> = seated.filter(|&task| task != UNSEATED).collect();
+            let mut places: Vec<usize> = seated.filter(|&task| task != UNPLACED).collect();
             places.sort_unstable();
             places.dedup();
             places.iter().for_each(|&task| by_task[task] += f64::from(net.task_seconds));

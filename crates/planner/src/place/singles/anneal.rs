@@ -1,23 +1,18 @@
-//! Shortens the chain by annealing, with every move tried out in a small simulation.
-
-mod outline;
-mod play;
-
-use outline::Outline;
-use play::Player;
+//! The search: simulated annealing over clusters of units, with every move priced by the model.
 
 use super::Assignment;
+use super::model::{Estimator, Outline};
 use super::problem::{Problem, Spot};
 use crate::place::Rng;
 
-/// The stints to simulate, over all moves.
-const EFFORT: usize = 10_000_000;
-const MOVES_PER_BLOCK: usize = 200;
+/// The segments and flows to price, over all moves.
+const EFFORT: usize = 4_000_000;
+const MOVES_PER_BLOCK: usize = 100;
 /// At first, a move that loses about this share is accepted.
-const FIRST_HEAT: f64 = 0.004;
+const FIRST_HEAT: f64 = 0.002;
 
 /// Moves the `clusters` of units about, each as a whole.
-pub(super) fn rehearse(problem: &Problem, clusters: &[u32], assignment: &[usize]) -> Assignment {
+pub(super) fn improve(problem: &Problem, clusters: &[u32], assignment: &[usize]) -> Assignment {
     let outline = Outline::new(problem, clusters, assignment);
     let spots: Vec<Spot> = outline.blocks.iter().flat_map(|block| block.spot).collect();
     let mut bytes = vec![0u64; problem.free_bytes.len()];
@@ -49,26 +44,30 @@ struct Search<'a> {
     used: Vec<usize>,
     /// For each block, when it first had something to hand on.
     ends: Vec<f64>,
-    /// The blocks on the longest path.
+    /// The blocks that limit the pace.
     critical: Vec<usize>,
 }
 
 impl Search<'_> {
     fn anneal(&mut self) -> Vec<Spot> {
         let outline = self.outline;
-        let mut player = Player::new(self.problem, outline);
-        let moves = (EFFORT / outline.stints.len().max(1)).min(MOVES_PER_BLOCK * outline.blocks.len());
-        let mut cost = player.play(&self.spots);
+        let mut estimator = Estimator::new(self.problem, outline);
+        let movable = outline.blocks.iter().filter(|block| block.is_movable()).count();
+        let moves = (EFFORT
+            / (outline.segments.len() + outline.flows.len() / 4 + self.problem.busy.len() / 16).max(1))
+        .min(MOVES_PER_BLOCK * movable);
+        let mut cost = estimator.cost(&self.spots);
         let mut best = (cost, self.spots.clone());
-        self.note(&player);
+        self.note(&estimator);
         for left in (0..moves).rev() {
+            stepwise_tensor::cancel::check();
             if self.propose().is_some() {
                 let luck = -((1 + self.rng.below(1024)) as f64 / 1024.0).ln();
-                let tried = player.play(&self.spots);
-                if tried < cost * (1.0 + FIRST_HEAT * luck * left as f64 / moves as f64) {
+                let tried = estimator.cost(&self.spots);
+                if tried < cost.times(1.0 + FIRST_HEAT * luck * left as f64 / moves as f64) {
                     cost = tried;
                     self.moved.clear();
-                    self.note(&player);
+                    self.note(&estimator);
                     if cost < best.0 {
                         best = (cost, self.spots.clone());
                     }
@@ -81,18 +80,12 @@ impl Search<'_> {
         best.1
     }
 
-    fn note(&mut self, player: &Player) {
-        let (outline, progress) = (self.outline, &player.progress);
-        self.used.clone_from(&player.used);
-        let first_end = |block: &outline::Block| {
-            let first = block.stints.iter().find(|&&stint| outline.stints[stint].needs > 0);
-            first.map_or(0.0, |&stint| progress[stint].end)
-        };
-        self.ends.clear();
-        self.ends.extend(outline.blocks.iter().map(first_end));
-        let last = (0..progress.len()).max_by(|&a, &b| progress[a].end.total_cmp(&progress[b].end));
-        let path = std::iter::successors(last, |&stint| progress[stint].cause).take(progress.len());
-        self.critical = path.map(|stint| outline.stints[stint].block).collect();
+    fn note(&mut self, estimator: &Estimator) {
+        let mut is_used = vec![false; self.bytes.len()];
+        let tasks = (0..self.spots.len()).filter_map(|block| self.task(block));
+        self.used = tasks.filter(|&task| !std::mem::replace(&mut is_used[task], true)).collect();
+        self.ends = (0..self.spots.len()).map(|block| estimator.first_end(block)).collect();
+        self.critical = estimator.critical_blocks(&self.spots);
     }
 
     fn task(&self, block: usize) -> Option<usize> {
@@ -133,12 +126,17 @@ impl Search<'_> {
                 }
             }
         }
-        let fits = [source, target].iter().all(|&task| self.bytes[task] <= self.problem.free_bytes[task]);
-        (fits && !self.moved.is_empty()).then_some(())
+        (self.bytes[target] <= self.problem.free_bytes[target] && !self.moved.is_empty()).then_some(())
     }
 
-    /// A neighbour's task, one on a neighbour's machine, or any that is in use.
+    /// A neighbour's task, one on a neighbour's machine, any that is in use, or one of the quicker of those allowed.
     fn target(&mut self, block: usize) -> Option<usize> {
+        let slowness = &self.problem.slowness;
+        if self.rng.below(16) == 0 {
+            let allowed = self.outline.blocks[block].allowed.first()?;
+            let picks = (0..8).filter_map(|_| self.rng.pick(allowed));
+            return picks.min_by(|&a, &b| slowness[a].total_cmp(&slowness[b]));
+        }
         let neighbour = self.rng.pick(&self.outline.blocks[block].neighbours);
         let task = self.task(neighbour?)?;
         match self.rng.below(8) {
@@ -148,9 +146,7 @@ impl Search<'_> {
                 let [first, end] =
                     [0, 1].map(|past| machines.partition_point(|&other| other < machines[task] + past));
                 let picks = [(); 2].map(|()| first + self.rng.below(end - first));
-                picks
-                    .into_iter()
-                    .min_by(|&a, &b| self.problem.slowness[a].total_cmp(&self.problem.slowness[b]))
+                picks.into_iter().min_by(|&a, &b| slowness[a].total_cmp(&slowness[b]))
             }
             _ => self.rng.pick(&self.used),
         }
