@@ -41,6 +41,19 @@ fn each_element_of_a_product_is_one_chain_of_fused_multiply_adds() {
 }
 
 #[test]
+fn a_long_dot_product_has_the_bits_of_one_element_of_a_wider_product() {
+    for (depth, dtype) in [1025, 5003, 8192, 70_001].into_iter().zip([DType::F32, DType::F64].repeat(2)) {
+        let [a, b] = [1, 2].map(|seed| uniform(seed, dtype, &[depth], -9.0, 9.0));
+        let twice = kernels::broadcast_to(&a, &[2, depth]).unwrap();
+        for isa in Isa::ALL {
+            isa.limit_this_thread();
+            let [one, two] = [&a, &twice].map(|a| kernels::matmul(a, false, &b, false).unwrap());
+            assert_eq!(one.bytes(), two.slice_rows(0..1).bytes(), "{depth} {isa:?}");
+        }
+    }
+}
+
+#[test]
 fn a_long_sum_is_accurate_and_the_same_on_every_instruction_set() {
     let x = uniform(3, DType::F32, &[3_000_017], 0.0, 1.0);
     let exact: f64 = x.values::<f32>().iter().map(|&x| f64::from(x)).sum();
@@ -81,6 +94,7 @@ fn functions_of_one_element_are_accurate_everywhere() {
     };
     check(UnaryOp::Expm1, 4, libm::expm1);
     check(UnaryOp::Tanh, 4, libm::tanh);
+    check(UnaryOp::Erf, 3, libm::erf);
     check(UnaryOp::Sin, 2, libm::sin);
     check(UnaryOp::Cos, 2, libm::cos);
     check(UnaryOp::Tan, 4, libm::tan);

@@ -159,6 +159,48 @@ pub(super) fn erf(x: f32) -> f32 {
     choose(x.abs() < 1.0, near, far.copysign(x))
 }
 
+/// Chebyshev fits: `erf(x) / x - 1` in powers of `x²` up to 1, and `erfc(x) exp(x²)` in powers of `(x - 1) / (x + 2)` from there
+/// to 6, beyond which `erf` rounds to 1.
+const WIDE_ERF_TERMS: [f64; 12] = [
+    0.12837916709551256,
+    -0.37612638903183543,
+    0.11283791670945006,
+    -0.02686617064323777,
+    0.0052239776071164225,
+    -0.0008548325975389692,
+    0.00012055294904839707,
+    -1.492473690741966e-05,
+    1.6447424703317362e-06,
+    -1.6208483801871705e-07,
+    1.3720064546777686e-08,
+    -7.795898827002142e-10,
+];
+const WIDE_ERFC_TERMS: [f64; 16] = [
+    0.42758357615580705,
+    -0.8196360443517152,
+    0.5697080079981289,
+    -0.18007610121451334,
+    -0.02563237417303491,
+    0.02756091500939868,
+    0.006426111666571618,
+    -0.004434511108916306,
+    -0.0025122518405211406,
+    0.00012964636883804604,
+    0.0010534003768549267,
+    -0.00034363429609476605,
+    0.0007404474878369604,
+    -0.0008456136738495589,
+    0.0002952285508665792,
+    -1.6673297244468827e-05,
+];
+
+#[inline(always)]
+pub(super) fn wide_erf(x: f64) -> f64 {
+    let (near, size) = (x.mul_add(polynomial(x * x, &WIDE_ERF_TERMS), x), clamp(x.abs(), 1.0, 6.0));
+    let far = 1.0 - exp(-size * size) * polynomial((size - 1.0) / (size + 2.0), &WIDE_ERFC_TERMS);
+    choose(x.abs() < 1.0, near, far.copysign(x))
+}
+
 /// `|base|` to a power, to well within single precision.
 #[inline(always)]
 pub(super) fn power_of_magnitude(base: f64, exponent: f64) -> f64 {

@@ -4,7 +4,7 @@ use super::checks::check_same_type;
 use super::isa::vectorized;
 use super::walk::{Around, splice};
 use super::{Number, accumulate, cast, check_ids};
-use crate::cancel::{self, Counter, check_now_and_then, in_stretches};
+use crate::cancel::{self, Counter, STRETCH, check_now_and_then, in_stretches};
 use crate::{DType, Result, Tensor, TensorError, ensure};
 
 /// Ids that are known to lie on an axis.
@@ -175,9 +175,19 @@ pub fn take_along_axis(x: &Tensor, ids: &Tensor, axis: usize) -> Result<Tensor> 
     let positions = Positions::wrapping(ids, from.length)?;
     let mut output = Tensor::scratch(x.dtype(), ids.shape())?;
     for_type!(any, x.dtype(), |T| {
-        let mut positions = positions.iter();
         let taken = output.values_mut::<T>().chunks_exact_mut(to.block().max(1));
-        for (taken, block) in taken.zip(x.values::<T>().chunks_exact(from.block().max(1))) {
+        let blocks = taken.zip(x.values::<T>().chunks_exact(from.block().max(1)));
+        if from.inner == 1 && ids.len() <= STRETCH {
+            for ((taken, line), ids) in
+                blocks.zip(positions.ids.values::<i64>().chunks_exact(to.length.max(1)))
+            {
+                let position = |id: i64| (id + ((id >> 63) & line.len() as i64)) as usize;
+                taken.iter_mut().zip(ids).for_each(|(out, &id)| *out = line[position(id)]);
+            }
+            return Ok(output);
+        }
+        let mut positions = positions.iter();
+        for (taken, block) in blocks {
             let mut column = 0;
             for (out, position) in taken.iter_mut().zip(&mut positions) {
                 *out = block[position * from.inner + column];

@@ -33,6 +33,7 @@ pub mod prepared;
 pub mod random;
 mod real;
 mod reduce;
+mod sort;
 mod unary;
 mod walk;
 
@@ -48,7 +49,8 @@ pub use layout::{Stride, broadcast_to, concat, pad, slice, transpose, unslice};
 pub use matmul::{check_factors, matmul, sum_of_products};
 pub use nn::{log_softmax, sigmoid_cross_entropy, softmax};
 pub use number::Number;
-pub use order::{argmax, argmin, argsort, top_k, unique};
+pub use order::{argmax, argmin, top_k, unique};
 pub use pairwise::Pairwise;
 pub use reduce::{ReduceOp, cumsum, reduce, sum_to};
+pub use sort::argsort;
 pub use unary::{UnaryOp, unary};

@@ -1,15 +1,13 @@
 //! Kernels that compare elements with each other.
 
-use super::Number;
 use super::isa::vectorized;
 use super::walk::{Around, splice};
+use super::{Number, argsort};
 use crate::cancel::{Counter, check_now_and_then};
 use crate::{DType, Element, Result, Tensor, TensorError, ensure};
 
 /// A line is searched this many elements at a time, so that a second look finds them in the nearest cache.
 const SEARCH_BLOCK: usize = 512;
-/// A longer sort checks as it goes whether it has been cancelled.
-const LONGEST_UNINTERRUPTED: usize = 1 << 18;
 
 /// The position of the first NaN or else the first greatest element along an axis.
 pub fn argmax(x: &Tensor, axis: usize) -> Result<Tensor> {
@@ -69,6 +67,11 @@ fn find_best<T: Number>(x: &Tensor, axis: usize, key: impl Fn(T) -> u64 + Copy) 
 
 #[inline(always)]
 fn best_in_line<T: Number>(line: &[T], key: impl Fn(T) -> u64) -> usize {
+    // Most lines of booleans end the search within a few elements.
+    let is_best = |&x: &T| key(x) == best_key::<T>();
+    if let Some(position) = line.iter().take(if T::DTYPE == DType::Bool { 8 } else { 0 }).position(is_best) {
+        return position;
+    }
     let (mut best, mut start) = (0, 0);
     for (index, block) in line.chunks(SEARCH_BLOCK).enumerate() {
         check_now_and_then(index as i64);
@@ -89,69 +92,6 @@ fn best_in_line<T: Number>(line: &[T], key: impl Fn(T) -> u64) -> usize {
         first = first.min(if key(x) == best { position as u32 } else { u32::MAX });
     }
     start + first as usize
-}
-
-/// The positions that sort an axis, ascending and stably, with NaN last.
-pub fn argsort(x: &Tensor, axis: usize) -> Result<Tensor> {
-    let around = Around::new(x.shape(), axis)?;
-    let mut output = Tensor::scratch(DType::I64, x.shape())?;
-    if x.is_empty() {
-        return Ok(output);
-    }
-    // A tensor, so that the limit on memory covers it.
-    let words = if x.dtype().size() <= 4 && u32::try_from(around.length).is_ok() { 1 } else { 2 };
-    let mut records = Tensor::scratch(DType::I64, &[around.length, words])?;
-    let records: &mut [u64] = bytemuck::cast_slice_mut(records.bytes_mut());
-    let positions = output.values_mut::<i64>();
-    for_type!(any, x.dtype(), |T| {
-        for start in around.lines() {
-            let keys = x.values::<T>()[start..].iter().step_by(around.inner).map(|x| x.sort_key());
-            let sorted = positions[start..].iter_mut().step_by(around.inner);
-            if words == 1 { sort_narrow(keys, records, sorted) } else { sort_wide(keys, records, sorted) }
-        }
-        Ok(())
-    })?;
-    Ok(output)
-}
-
-/// Each key and its position are sorted as one integer, which is quick to compare and breaks ties stably.
-fn sort_narrow<'a>(
-    keys: impl Iterator<Item = u64>,
-    records: &mut [u64],
-    sorted: impl Iterator<Item = &'a mut i64>,
-) {
-    records
-        .iter_mut()
-        .zip(keys.zip(0..))
-        .for_each(|(record, (key, position))| *record = key << 32 | position);
-    if records.len() <= LONGEST_UNINTERRUPTED {
-        records.sort_unstable();
-    } else {
-        records.sort_unstable_by(|a, b| {
-            check_now_and_then(*a as i64);
-            a.cmp(b)
-        });
-    }
-    sorted.zip(records).for_each(|(out, record)| *out = i64::from(*record as u32));
-}
-
-fn sort_wide<'a>(
-    keys: impl Iterator<Item = u64>,
-    records: &mut [u64],
-    sorted: impl Iterator<Item = &'a mut i64>,
-) {
-    let records = records.as_chunks_mut::<2>().0;
-    records.iter_mut().zip(keys.zip(0..)).for_each(|(record, (key, position))| *record = [position, key]);
-    let rank = |&[position, key]: &[u64; 2]| u128::from(key) << 64 | u128::from(position);
-    if records.len() <= LONGEST_UNINTERRUPTED {
-        records.sort_unstable_by_key(rank);
-    } else {
-        records.sort_unstable_by(|a, b| {
-            check_now_and_then(a[0] as i64);
-            rank(a).cmp(&rank(b))
-        });
-    }
-    sorted.zip(records).for_each(|(out, [position, _])| *out = *position as i64);
 }
 
 /// The positions of the `k` greatest or least elements along an axis, the most extreme first.

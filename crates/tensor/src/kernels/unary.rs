@@ -119,7 +119,7 @@ pub(super) fn loop_of_unary(op: UnaryOp, dtype: DType) -> Result<EachLoop> {
         Cos => of_angle!(|_, cos| cos, libm::cos),
         Tan => of_angle!(|sin, cos| sin / cos, libm::tan),
         Erf if dtype == DType::F32 => Ok(each_loop!(|x: f32| functions::erf(x))),
-        Erf => Ok(each_loop!(|x: f64| libm::erf(x))),
+        Erf => Ok(each_loop!(|x: f64| functions::wide_erf(x))),
         Atan => each!(floats, |x: T| functions::atan(x)),
         Isnan | Isinf if !dtype.is_float() => each!(bits, |_x: T| 0u8),
         Isnan => each!(floats, |x: T| u8::from(x.is_nan())),

@@ -76,6 +76,10 @@ impl<T: Number> Tiles<T> {
         let Some(first_depth) = Pairwise::ELEMENTS.split(depth) else {
             return self.multiply_leaf(output, a, b);
         };
+        if let Some((a, b)) = a.as_row().zip(b.transposed().as_row()) {
+            output[0] = super::dot::dot(a, b);
+            return Ok(());
+        }
         let product = |output: &mut [T], terms: std::ops::Range<usize>| {
             self.multiply(output, a.transposed().some_rows(terms.clone()).transposed(), b.some_rows(terms))
         };

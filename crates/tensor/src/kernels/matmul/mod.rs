@@ -6,6 +6,7 @@
 //! tiling, the other rows or which operands are stored transposed.
 
 mod arrange;
+mod dot;
 mod lanes;
 mod sums;
 mod tiles;

@@ -59,6 +59,11 @@ impl<'a, T: Number> Matrix<'a, T> {
         (self.values.as_ptr().wrapping_add(offset), [self.row_stride, self.column_stride])
     }
 
+    /// The elements of its only row, if it has one and that is dense.
+    pub fn as_row(self) -> Option<&'a [T]> {
+        (self.rows == 1 && self.has_dense_rows()).then(|| &self.values[..self.columns])
+    }
+
     pub fn has_dense_rows(self) -> bool {
         self.column_stride == 1 || self.columns == 1
     }
