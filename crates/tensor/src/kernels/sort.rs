@@ -9,6 +9,9 @@ use super::isa::vectorized;
 use super::walk::Around;
 use crate::{DType, Result, Tensor, cancel};
 
+/// Every record starts with the bits 001. It is then also an ordinary positive `f64`, and records are in the same order as
+/// those, whose least and greatest every processor can find a vector at a time.
+const LEADING_BITS: u32 = 3;
 /// How many lines go through the network together.
 const LANES: usize = 8;
 /// Longer lines would not stay in the cache, and the network's extra comparisons would tell.
@@ -76,7 +79,7 @@ impl<T: Number> Sorter<'_, T> {
                 group[lane] = Some((start, self.pack(start)));
                 lanes.iter_mut().zip(&*self.line).for_each(|(lanes, &record)| lanes[lane] = record);
             }
-            merge_exchange(lanes);
+            merge_exchange(bytemuck::cast_slice_mut(lanes));
             for (lane, (start, is_exact)) in group.into_iter().flatten().enumerate() {
                 self.line.iter_mut().zip(&*lanes).for_each(|(record, lanes)| *record = lanes[lane]);
                 self.unpack(start, is_exact);
@@ -104,10 +107,9 @@ impl<T: Number> Sorter<'_, T> {
             8 => keys.iter().fold((u64::MAX, 0), |(least, most), &key| (least.min(key), most.max(key))),
             size => (0, (1 << (8 * size)) - 1),
         };
-        // The sign bit stays clear, since signed integers are the quicker to compare.
-        let dropped = (bits + 1).saturating_sub((most - least).leading_zeros());
+        let dropped = (bits + LEADING_BITS).saturating_sub((most - least).leading_zeros());
         for (position, key) in keys.iter_mut().enumerate() {
-            *key = (*key - least) >> dropped << bits | position as u64;
+            *key = 1 << (u64::BITS - LEADING_BITS) | (*key - least) >> dropped << bits | position as u64;
         }
         dropped == 0
     }
@@ -144,7 +146,7 @@ fn sort_by_key<K: Ord>(records: &mut [i64], key: impl Fn(i64) -> K) {
 
 /// Batcher's merge exchange, which sorts each lane of any number of rows by comparisons that do not depend on the data.
 #[inline(always)]
-fn merge_exchange(rows: &mut [[i64; LANES]]) {
+fn merge_exchange(rows: &mut [[f64; LANES]]) {
     let half = rows.len().next_power_of_two() / 2;
     for block in (0..(2 * half).max(1).ilog2()).rev().map(|bit| 1 << bit) {
         compare_blocks(rows, 0, block, block);
@@ -158,7 +160,7 @@ fn merge_exchange(rows: &mut [[i64; LANES]]) {
 
 /// Orders the rows of every other block, from `first` on, with those `distance` further down.
 #[inline(always)]
-fn compare_blocks(rows: &mut [[i64; LANES]], first: usize, block: usize, distance: usize) {
+fn compare_blocks(rows: &mut [[f64; LANES]], first: usize, block: usize, distance: usize) {
     let (end, mut at) = (rows.len().saturating_sub(distance), first);
     while at < end {
         let (before, after) = rows.split_at_mut(at + distance);
@@ -169,10 +171,10 @@ fn compare_blocks(rows: &mut [[i64; LANES]], first: usize, block: usize, distanc
 }
 
 #[inline(always)]
-fn order(low: &mut [i64; LANES], high: &mut [i64; LANES]) {
+fn order(low: &mut [f64; LANES], high: &mut [f64; LANES]) {
     let (a, b) = (*low, *high);
-    *low = std::array::from_fn(|lane| a[lane].min(b[lane]));
-    *high = std::array::from_fn(|lane| a[lane].max(b[lane]));
+    *low = std::array::from_fn(|lane| if a[lane] < b[lane] { a[lane] } else { b[lane] });
+    *high = std::array::from_fn(|lane| if b[lane] > a[lane] { b[lane] } else { a[lane] });
 }
 
 #[cfg(test)]
