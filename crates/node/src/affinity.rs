@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
+/// On a smaller machine, the core that a task would wait for is too often the one that its agent is using.
+const LEAST_CORES: usize = 16;
 /// A shorter burst does not keep another task waiting for long enough to be worth two system calls.
 const LEAST_BURST: Duration = Duration::from_micros(200);
 /// The usual burst is a moving average over about this many.
@@ -29,7 +31,7 @@ impl WakeCore {
     pub(super) fn of(index: usize, tasks: usize) -> Option<Self> {
         let cores = sched_getaffinity(None).ok()?.count() as usize;
         let (position, usual_burst) = (index, Duration::ZERO);
-        (tasks > 1 && 2 * tasks >= cores).then(|| Self {
+        (cores >= LEAST_CORES && 2 * tasks >= cores).then(|| Self {
             position,
             allowed: None,
             usual_burst,

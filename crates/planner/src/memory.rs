@@ -8,7 +8,7 @@ use crate::Cluster;
 use crate::explain::size;
 use crate::flow::Flow;
 use crate::net::{Net, WireId};
-use crate::place::Placement;
+use crate::place::{Placement, shard_bytes};
 
 #[derive(Default)]
 struct Usage {
@@ -16,6 +16,9 @@ struct Usage {
     peak_bytes: u64,
     /// The node that was running at the peak.
     node: NodeId,
+    /// The values that the step's whole updates replace. Shards keep those until the step has committed.
+    replaced_bytes: u64,
+    peak_with_replaced_bytes: u64,
 }
 
 /// How many steps at once every task has room for, beside its shards. It is an error if some task lacks room for
@@ -29,7 +32,7 @@ pub(crate) fn steps_that_fit(
     urgency: &[f64],
 ) -> Result<u32, GraphError> {
     let mut most = u64::from(u32::MAX);
-    for (task, usage) in peaks(flow, net, urgency).into_iter().filter(|(_, usage)| usage.peak_bytes > 0) {
+    for (task, usage) in peaks(flow, net, urgency).into_iter() {
         let position = cluster.position(task).expect("a plan uses the cluster's tasks");
         let free_bytes = placement.free_bytes[position];
         if usage.peak_bytes > free_bytes {
@@ -40,7 +43,7 @@ pub(crate) fn steps_that_fit(
             );
             return Err(flow.graph.blame(usage.node, message));
         }
-        most = most.min(free_bytes / usage.peak_bytes);
+        most = most.min(free_bytes.checked_div(usage.peak_with_replaced_bytes).unwrap_or(most).max(1));
     }
     Ok(most as u32)
 }
@@ -70,7 +73,14 @@ fn peaks(flow: &Flow, net: &Net, urgency: &[f64]) -> Vec<(TaskId, Usage)> {
             work.outputs().for_each(|wire| held[wire.index()] = net.wire(wire).size.bytes);
         }
         let usage = usages.entry(work.place).or_default();
+        if let Some(Action::Write(shard, kinds)) = &work.action
+            && kinds.iter().any(|kind| matches!(kind, UpdateKind::Assign | UpdateKind::Add))
+        {
+            usage.replaced_bytes += shard_bytes(&[flow.graph.variable(shard.variable)], shard.index as usize);
+        }
         usage.bytes += work.outputs().map(|wire| held[wire.index()]).sum::<u64>();
+        usage.peak_with_replaced_bytes =
+            usage.peak_with_replaced_bytes.max(usage.bytes + usage.replaced_bytes);
         if usage.bytes > usage.peak_bytes {
             (usage.peak_bytes, usage.node) = (usage.bytes, work.node);
         }

@@ -54,7 +54,7 @@ def solo(options: Options, tasks: Tasks) -> list[Client]:
 def solo_size() -> tuple[int, int, int]:
     """The parameter tasks, compute tasks and machines that `solo` starts unless it is told."""
     cores = os.cpu_count() or 1
-    return max(1, cores // 2), max(1, cores // 2), 1
+    return max(1, cores // 2), cores, 1
 
 
 class Ranker:

@@ -20,7 +20,7 @@ pub(crate) use repair::repair;
 pub(crate) use rng::Rng;
 use room::Room;
 pub use shards::place_shards;
-pub(crate) use shards::row_bytes;
+pub(crate) use shards::{row_bytes, shard_bytes};
 use singles::Setting;
 use stepwise_graph::{GraphError, Origin};
 use stepwise_program::{Homes, MachineId, Placer, TaskId};

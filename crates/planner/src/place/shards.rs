@@ -31,7 +31,7 @@ pub(crate) fn row_bytes(variable: &Variable) -> u64 {
 }
 
 /// The bytes of one shard of each of some variables.
-pub(super) fn shard_bytes(variables: &[&Variable], shard: usize) -> u64 {
+pub(crate) fn shard_bytes(variables: &[&Variable], shard: usize) -> u64 {
     let bytes = |variable: &&Variable| {
         row_bytes(variable).saturating_mul(variable.sharding().range(shard as u32).len() as u64)
     };

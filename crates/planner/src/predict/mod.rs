@@ -16,6 +16,8 @@ use crate::{Cluster, Costs};
 
 /// A smaller share of a task's time delays no other plan.
 const LEAST_UTILIZATION: f64 = 0.01;
+/// When many processes on one host wait for each other, the system keeps only about this share of its cores at work.
+pub(crate) const USABLE_CORES: f64 = 0.75;
 
 /// What is expected of a plan.
 #[derive(Clone, Debug, PartialEq)]
@@ -162,7 +164,8 @@ impl<'a> Priced<'a> {
             work[pool] += self.busy[process] * self.core_shares[process];
         }
         let most = work.into_iter().fold(0.0, f64::max);
-        Some((most / f64::from(cores), format!("{} of work on one host, over its {cores} cores", time(most))))
+        let usable = f64::from(cores) * if self.costs.shared_cores.is_some() { USABLE_CORES } else { 1.0 };
+        Some((most / usable, format!("{} of work on one host, over its {cores} cores", time(most))))
     }
 }
 

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use stepwise_graph::{GraphError, Node, NodeId, Op, VariableRef};
+use stepwise_graph::{GraphError, Node, NodeId, Op, UpdateKind, VariableRef};
 
 use super::Setting;
 use super::problem::{Job, Problem, Product, Site, Spot, Unit};
@@ -14,6 +14,9 @@ use crate::place::affinity::Affinity;
 use crate::place::constraints::{Allowed, Anchor};
 use crate::place::shards::shard_bytes;
 use crate::place::{Constraints, Placement, Room};
+
+/// A new variable that is updated whole is given room for this many old values, so that steps need not wait for commits.
+const OLD_VERSIONS: u64 = 2;
 
 impl<'a> Problem<'a> {
     pub fn new(setting: Setting<'a>, room: &Room) -> Result<Self, GraphError> {
@@ -132,6 +135,11 @@ impl Builder<'_, '_> {
         let maker = self.add_job(id, site, seconds, inputs);
         let job = &mut self.problem.jobs[maker];
         job.is_update = matches!(node.op, Op::Update(..));
+        if let (&Op::Update(variable, UpdateKind::Assign | UpdateKind::Add), Site::Unit(unit)) =
+            (&node.op, site)
+        {
+            self.problem.units[unit].bytes += OLD_VERSIONS * shard_bytes(&[flow.graph.variable(variable)], 0);
+        }
         job.is_read = matches!(node.op, Op::Read(_));
         job.chained |= matches!(node.op, Op::Read(variable) | Op::Lookup(variable) if flow.late_variables[variable.index()]);
         let first = self.problem.products.len();

@@ -12,6 +12,7 @@ pub(super) use outline::Outline;
 use path::Simulation;
 
 use super::problem::{Problem, Spot};
+use crate::predict::USABLE_CORES;
 
 /// The last end of the path alone is flat almost everywhere, and rewards lucky timing. Any segment, transfer or process may be
 /// the one that is late in a given step. So the path also counts this share of the mean end of its segments, this share of the
@@ -21,8 +22,6 @@ const TRANSFERS_WEIGHT: f64 = 0.08;
 const LATE_WAKES_PER_PROCESS: f64 = 2.0;
 /// The limit of the processes is that of the busiest, mixed with this share of a norm in which those close behind it count too.
 const RUNNERS_UP_WEIGHT: f64 = 0.3;
-/// Processes that wait for each other keep only about this share of a host's cores at work.
-const USABLE_CORES: f64 = 0.67;
 
 /// The lesser is the better.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
