@@ -270,6 +270,19 @@ fn a_shard_takes_room_again_in_each_step_that_sends_it_whole() {
 }
 
 #[test]
+fn so_does_the_value_that_a_whole_update_replaces() {
+    let mut s = Sketch::default();
+    let (variable, one) = (s.variable("v", &[10 << 18], 1), s.constant(Tensor::scalar(1f32)));
+    s.update(variable, UpdateKind::Add, &[one]);
+    let in_flight = |memory_bytes: u64| {
+        let mut cluster = cluster(1, 1, 1);
+        cluster.tasks[0].spec.memory_bytes = memory_bytes;
+        plan(&s.step(&[]), &cluster).0.model.most_in_flight()
+    };
+    assert_eq!([45 << 20, 15 << 20].map(in_flight), [3, 1]);
+}
+
+#[test]
 fn new_weights_go_where_they_are_used_and_stay_on_parameter_tasks() {
     let mut s = Sketch::default();
     let x = s.input("x", DType::F32, &[Some(8), Some(512)]);
