@@ -7,6 +7,8 @@ use stepwise_graph::NodeId;
 use stepwise_program::{MachineId, TaskId};
 use stepwise_tensor::Shape;
 
+use crate::EarlierTasks;
+
 /// What moving and running things costs. Operations estimate their own time.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Costs {
@@ -53,6 +55,8 @@ pub struct Costs {
     pub contention: BTreeMap<TaskId, f64>,
     /// Whether time spent on planning counts for more than the last few percent of the step's own.
     pub is_hasty: bool,
+    /// Where a thorough search put the operations of some other step. A hasty plan starts from that, if it has most of its own.
+    pub earlier_tasks: Arc<EarlierTasks>,
     /// How the instructions of the step in question have compared with their estimates.
     pub timings: Arc<Timings>,
     /// The shapes that the step in question has been fed. If there are none, the lengths that it leaves open are guessed.
@@ -118,6 +122,7 @@ impl Default for Costs {
             lags: BTreeMap::new(),
             contention: BTreeMap::new(),
             is_hasty: false,
+            earlier_tasks: Arc::default(),
             timings: Arc::default(),
             feed_shapes: Vec::new(),
         }

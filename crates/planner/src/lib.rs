@@ -12,6 +12,7 @@
 
 mod cluster;
 mod costs;
+mod earlier;
 mod explain;
 mod fan;
 mod flow;
@@ -32,6 +33,7 @@ mod traffic;
 
 pub use cluster::{Cluster, Task};
 pub use costs::{Costs, Timings};
+pub use earlier::EarlierTasks;
 pub use patch::Patch;
 pub use place::{MissingCopy, place_copies, place_shards, standby_beside};
 pub use plan::Plan;
@@ -94,6 +96,7 @@ fn finish(
         model: model.into(),
         precedent,
         description,
+        searched_tasks: (!request.costs.is_hasty).then(|| EarlierTasks::new(flow, &placement.tasks).into()),
         traffic,
     };
     (plan, placement.homes)

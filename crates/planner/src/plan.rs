@@ -24,6 +24,8 @@ pub struct Plan {
     pub precedent: Arc<crate::Precedent>,
     /// Its placement, for people.
     pub description: String,
+    /// Where its single operations are, for hasty plans of other steps. It is `None` if this one was hasty too.
+    pub searched_tasks: Option<Arc<crate::EarlierTasks>>,
     /// Its transfers, for people.
     pub traffic: Arc<Traffic>,
 }
@@ -50,6 +52,7 @@ impl Plan {
             model,
             precedent,
             description,
+            searched_tasks: None,
             traffic: Arc::default(),
         }
     }

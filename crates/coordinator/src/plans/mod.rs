@@ -55,6 +55,8 @@ pub struct Plans {
     /// Whether a trace is being analysed.
     is_reviewing: bool,
     effort: Effort,
+    /// Where the last thorough search put its operations.
+    earlier_tasks: Arc<stepwise_planner::EarlierTasks>,
     recent_variants: RecentVariants,
     /// Installed, but not to be launched again.
     retired: Vec<Arc<Route>>,
@@ -84,6 +86,7 @@ impl Plans {
             planning: None,
             is_reviewing: false,
             effort: Effort::default(),
+            earlier_tasks: Arc::default(),
             recent_variants: RecentVariants::default(),
             retired: Vec::new(),
             single: BTreeMap::new(),

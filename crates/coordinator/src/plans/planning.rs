@@ -237,6 +237,9 @@ impl Plans {
                 cx.edit(self.id, Edit::Precedent(compiled.fingerprint.0, plan.precedent.clone()));
             }
         }
+        if let Some(tasks) = plan.searched_tasks.take() {
+            self.earlier_tasks = tasks;
+        }
         cx.demand.reserve(job, plan.forecast.utilization.clone(), cx.now);
         let layout = Layout {
             plan,
@@ -362,6 +365,7 @@ impl Plans {
         let is_own = |task| own.as_ref().is_some_and(|route| route.uses(task));
         let new_bytes = declarations.iter().map(Declaration::bytes).fold(0, u64::saturating_add);
         let (id, is_awaited) = (self.id, budget.queued_steps > 0);
+        let earlier_tasks = self.earlier_tasks.clone();
         let entry = self.entry(fingerprint);
         entry.tuning.begin_search(cx);
         let mut costs = entry.tuning.costs(cx, own.as_ref().map(|route| route.plan));
@@ -373,6 +377,7 @@ impl Plans {
         costs.is_hasty = entry.tuning.pace.plan.is_none() && !bindings.contains(&None);
         let (job, is_needed) = (cx.fresh_id(), purpose == Purpose::Needed);
         let contention = costs.contention.clone();
+        costs.earlier_tasks = earlier_tasks;
         let inherited = || Some((cx.state(id).precedents.get(fingerprint.0)?, cx.members.growth));
         let precedent = entry.precedent.clone().or_else(|| inherited().filter(|_| cx.now < INHERITED_FOR));
         let precedent = precedent.filter(|_| is_needed || purpose == Purpose::Provisional);

@@ -283,6 +283,34 @@ fn so_does_the_value_that_a_whole_update_replaces() {
 }
 
 #[test]
+fn a_hasty_plan_of_part_of_a_model_keeps_the_tasks_that_a_search_gave_the_whole() {
+    let mut s = Sketch::default();
+    let x = s.input("x", DType::F32, &[Some(256), Some(256)]);
+    let mut head = |factor| {
+        let scaled = s.scale(x, factor);
+        let deep =
+            (0..8).fold(scaled, |y, _| s.op(Matmul { transpose_a: false, transpose_b: false }, &[y, y]));
+        s.reduce(ReduceOp::Sum, deep, &[0, 1], false)
+    };
+    let (heads, cluster) = ([2.0, 3.0, 4.0, 5.0, 6.0, 7.0].map(&mut head), cluster(1, 6, 8));
+    let costs = Costs { steps_in_flight: 1, ..Costs::default() };
+    let products = |fetches: &[Value], costs: &Costs| {
+        let step = s.step(fetches);
+        let (plan, _) = plan_with(&step, &cluster, Placer::Cost, costs).unwrap();
+        let is_product = |(_, it): &(Place, &stepwise_program::Instruction)| it.action.name() == "matmul";
+        let places = instructions(&plan).filter(is_product);
+        let by_line = places.map(|(place, it)| (step.graph.node(it.node).origin.to_string(), place));
+        (BTreeMap::from_iter(by_line), plan.searched_tasks.clone())
+    };
+    let (whole, searched) = products(&heads, &costs);
+    let hasty = Costs { is_hasty: true, ..costs };
+    let agrees =
+        |costs: &Costs| products(&heads[2..], costs).0.iter().all(|(line, place)| whole[line] == *place);
+    assert!(!agrees(&hasty));
+    assert!(agrees(&Costs { earlier_tasks: searched.unwrap(), ..hasty }));
+}
+
+#[test]
 fn new_weights_go_where_they_are_used_and_stay_on_parameter_tasks() {
     let mut s = Sketch::default();
     let x = s.input("x", DType::F32, &[Some(8), Some(512)]);

@@ -26,7 +26,8 @@ struct Schedule<'a> {
     free_bytes: Vec<u64>,
 }
 
-pub(super) fn schedule(problem: &Problem, aim: Aim) -> Assignment {
+/// Units that have a task in `given` keep it.
+pub(super) fn schedule(problem: &Problem, aim: Aim, given: &[Option<usize>]) -> Assignment {
     let mut schedule = Schedule {
         problem,
         assignment: vec![UNPLACED; problem.units.len()],
@@ -36,6 +37,9 @@ pub(super) fn schedule(problem: &Problem, aim: Aim) -> Assignment {
         busy: problem.busy.clone(),
         free_bytes: problem.free_bytes.clone(),
     };
+    for (unit, task) in given.iter().enumerate().filter_map(|(unit, &task)| Some((unit, task?))) {
+        schedule.assign(unit, task);
+    }
     problem.order.iter().for_each(|&job| schedule.place(job));
     schedule.assignment
 }
@@ -60,14 +64,17 @@ fn goals(problem: &Problem) -> Vec<Option<(Spot, u64)>> {
 }
 
 impl Schedule<'_> {
+    fn assign(&mut self, unit: usize, task: usize) {
+        self.assignment[unit] = task;
+        self.free_bytes[task] = self.free_bytes[task].saturating_sub(self.problem.units[unit].bytes);
+    }
+
     fn place(&mut self, index: usize) {
         let (problem, job) = (self.problem, &self.problem.jobs[index]);
         if let Site::Unit(unit) = job.site
             && self.assignment[unit] == UNPLACED
         {
-            let task = self.best_task(index, unit);
-            self.assignment[unit] = task;
-            self.free_bytes[task] = self.free_bytes[task].saturating_sub(problem.units[unit].bytes);
+            self.assign(unit, self.best_task(index, unit));
         }
         let spot = problem.spot(index, &self.assignment);
         let ready = self.ready(index, spot);

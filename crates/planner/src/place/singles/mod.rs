@@ -57,14 +57,32 @@ pub(super) fn place(
     placer: Placer,
 ) -> Result<Option<Placement>, GraphError> {
     let problem = Problem::new(setting, room)?;
-    let assignment = assign(&problem, placer, &mut room.rng);
+    let reused = (placer == Placer::Cost && problem.costs.is_hasty)
+        .then(|| earlier_tasks(setting.flow, room, &problem));
+    let assignment = assign(&problem, placer, &mut room.rng, reused.flatten().as_deref());
     Ok(apply(setting, room, &problem, &assignment))
 }
 
-fn assign(problem: &Problem, placer: Placer, rng: &mut Option<Rng>) -> Assignment {
+/// For each unit, the task that it had in an earlier step's plan, unless too few had one that they may still use.
+fn earlier_tasks(flow: &Flow, room: &Room, problem: &Problem) -> Option<Vec<Option<usize>>> {
+    let of_nodes = flow.costs.earlier_tasks.of_nodes(flow);
+    let of_unit = |unit: &problem::Unit| {
+        let task = unit.jobs.iter().find_map(|&job| of_nodes[problem.jobs[job].node.index()])?;
+        room.cluster.position(task).filter(|task| unit.tasks.binary_search(task).is_ok())
+    };
+    let tasks: Vec<_> = problem.units.iter().map(of_unit).collect();
+    (2 * tasks.iter().flatten().count() > tasks.len()).then_some(tasks)
+}
+
+fn assign(
+    problem: &Problem,
+    placer: Placer,
+    rng: &mut Option<Rng>,
+    earlier: Option<&[Option<usize>]>,
+) -> Assignment {
     match placer {
-        Placer::Cost | Placer::CostWith(_) => best_in_steady_state(problem),
-        Placer::Greedy => list::schedule(problem, Aim::EarliestFinish),
+        Placer::Cost | Placer::CostWith(_) => best_in_steady_state(problem, earlier),
+        Placer::Greedy => list::schedule(problem, Aim::EarliestFinish, &[]),
         Placer::RoundRobin => in_turn(problem, |unit, _| unit),
         Placer::Random(_) => in_turn(problem, |_, tasks| rng.as_mut().map_or(0, |rng| rng.below(tasks))),
     }
@@ -113,15 +131,20 @@ fn cheapest<T>(candidates: impl IntoIterator<Item = (Cost, T)>) -> Option<(Cost,
 }
 
 /// Searches from two starts. A partition sends the fewest bytes, and a list schedule keeps apart what is due at the same time.
-fn best_in_steady_state(problem: &Problem) -> Assignment {
-    let plain = list::schedule(problem, Aim::EarliestArrival);
+/// A hasty plan has no search, and takes the `earlier` tasks of its units in place of a partition if it has any.
+fn best_in_steady_state(problem: &Problem, earlier: Option<&[Option<usize>]>) -> Assignment {
+    let plain = list::schedule(problem, Aim::EarliestArrival, &[]);
     if problem.units.iter().all(|unit| unit.tasks.len() == 1) {
         return plain;
     }
     let alone: Vec<u32> = (0..problem.units.len() as u32).collect();
     let outline = Outline::new(problem, &alone, &plain);
-    let (mut estimator, mut partitioner) = (Estimator::new(problem, &outline), Partitioner::new(problem));
-    let mut found = Vec::from_iter(best_partition(problem, &mut partitioner, &mut estimator));
+    let mut estimator = Estimator::new(problem, &outline);
+    let mut partitioner = Partitioner::new(problem);
+    let mut found = match earlier.map(|tasks| list::schedule(problem, Aim::EarliestArrival, tasks)) {
+        Some(reused) => vec![(estimator.cost_of_units(&reused), reused)],
+        None => Vec::from_iter(best_partition(problem, &mut partitioner, &mut estimator)),
+    };
     if !problem.costs.is_hasty {
         let periods = CLUSTER_SCALES.map(|scale| scale * partitioner.least_seconds);
         let schedules = periods.into_iter().flat_map(|period| partitioner.schedules(period));

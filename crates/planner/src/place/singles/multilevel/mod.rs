@@ -21,6 +21,7 @@ use crate::place::Rng;
 
 /// Visits to vertices at the coarsest level, where they do most good, and sweeps at each of the others.
 const COARSE_VISITS: usize = 6000;
+const MOST_COARSE_SWEEPS: usize = 100;
 const FINE_SWEEPS: usize = 2;
 const CHAIN_WEIGHT: f64 = 2.0;
 /// What belongs together most is merged first, so that no cluster takes half of one block and half of the next.
@@ -67,7 +68,7 @@ impl<'a> Partitioner<'a> {
         let mut seating = Seating::new(self.problem, coarsest, period);
         seating.anneal(
             coarsest,
-            (COARSE_VISITS / coarsest.vertices.len().max(1)).max(FINE_SWEEPS),
+            (COARSE_VISITS / coarsest.vertices.len().max(1)).clamp(FINE_SWEEPS, MOST_COARSE_SWEEPS),
             &mut self.rng,
         );
         for (level, (parents, _)) in coarser.iter().enumerate().rev() {
