@@ -1,5 +1,7 @@
 """Operations on a whole sharded variable run where its shards are, and give the serial run's bits."""
 
+import itertools
+
 import numpy as np
 import pytest
 from probes import bits
@@ -128,6 +130,31 @@ def test_ids_in_a_sharded_variable_look_up_and_scatter_from_their_shards(cluster
     if edges < 1000:
         updates.append(last.scatter_assign(target, last[source]))
     assert_equal_to_serial(cluster, f"ranks-{edge_shards}", [rank, last, visits], updates, {})
+
+
+def heat(grid):
+    """One step of a stencil."""
+    wide = sw.pad(grid, [(1, 1), (1, 1)])
+    return 0.25 * (wide[:-2, 1:-1] + wide[2:, 1:-1] + wide[1:-1, :-2] + wide[1:-1, 2:])
+
+
+@pytest.mark.parametrize("shards", [(2, 2), (7, 3), (40, 40)])
+def test_small_shifts_along_the_shards_have_the_serial_bits(cluster, shards):
+    g = sw.Graph()
+    v, u = tables(g, (ROWS, WIDTH), shards)
+    rolled, slope, margin = sw.concatenate([v[-3:], v[:-3]]), v[1:] - u[:-1], (ROWS // max(shards) - 2) // 4
+    fetch = [rolled, slope, slope.sum(axis=0), slope.T @ slope, slope.ravel(), slope[np.array([-1, 0, 2501])]]
+    fetch += [sw.cumsum(slope, axis=0), sw.pad(v.T, [(2, 0), (0, 5)]), sw.concatenate([u[:2], v[4:], v[:0]])]
+    for cut, added in itertools.product([0, margin, margin + 1], [margin, 2 * margin, 2 * margin + 1]):
+        fetch += [sw.pad(v[cut:], [widths, (0, 0)])[cut:] for widths in [(added, 0), (0, added)]]
+    fetch += sw.grad(sw.square(heat(v)).sum(), [v])
+    assert_equal_to_serial(cluster, f"shifts-{shards[0]}", fetch, [v.assign(heat(v)), u.add(rolled)], {})
+
+
+def test_a_stencil_may_be_larger_than_any_task(cluster):
+    g = sw.Graph()
+    grid = g.variable("grid", (1 << 14, 1 << 10), init=sw.init.normal(seed=1), shards=8)
+    assert_equal_to_serial(cluster, "stencil", [grid.sum(axis=0)], grid.assign(heat(grid)), {})
 
 
 def test_an_id_out_of_range_fails_the_step(cluster):

@@ -19,7 +19,7 @@ const MOST_DEALT_SHARES: u64 = 1 << 14;
 pub(crate) struct Distribution {
     pub variable: VariableRef,
     pub input_axes: InputAxes,
-    /// Whether it works along the divided axis in several rounds, so that each shard needs results from the others.
+    /// Whether it works along the divided axis, so that each shard needs something from the others.
     pub is_along_axis: bool,
 }
 
@@ -29,10 +29,13 @@ impl Flow<'_> {
         self.distributions.get(&id)
     }
 
-    /// How an axis of a value is divided if it follows a variable's rows. Its length must be a multiple of theirs.
+    /// How an axis of a value is divided if it follows a variable's rows.
     pub fn sharded_axis(&self, value: Value, axis: usize, variable: VariableRef) -> ShardedAxis {
-        let sharding = self.graph.variable(variable).sharding();
-        ShardedAxis { axis, stride: self.shape(value)[axis] / sharding.rows, sharding }
+        ShardedAxis {
+            axis,
+            length: self.shape(value)[axis],
+            sharding: self.graph.variable(variable).sharding(),
+        }
     }
 
     /// Whether the value of a whole update can go to a variable's shards without being put together.
@@ -75,7 +78,8 @@ impl Flow<'_> {
         };
         let in_one_round = local.or_else(merged);
         let is_along_axis = in_one_round.is_none();
-        let Some((layout, input_axes)) = in_one_round.or_else(|| self.along_axis(id, variable, axis)) else {
+        let Some((layout, input_axes)) = in_one_round.or_else(|| self.along_axis(id, lead, variable, axis))
+        else {
             return;
         };
         // Otherwise it is cheaper to bring the shards to the other inputs.
@@ -90,11 +94,32 @@ impl Flow<'_> {
     }
 
     /// The layout and the divided axes of an operation that can work along the divided axis of its inputs.
-    fn along_axis(&self, id: NodeId, variable: VariableRef, axis: usize) -> Option<(Layout, InputAxes)> {
+    fn along_axis(
+        &self,
+        id: NodeId,
+        lead: usize,
+        variable: VariableRef,
+        axis: usize,
+    ) -> Option<(Layout, InputAxes)> {
         let (node, shards) = (self.node(id), u64::from(self.graph.variable(variable).sharding().shards));
         let divided_if =
             |own: usize| (own == axis).then(|| (Layout::Sharded { variable, axis }, vec![Some(axis)]));
+        let shifted = || {
+            let rows = self.graph.variable(variable).shape[0];
+            let is_near = |value| {
+                self.follows_rows(self.type_of(value), axis, variable) && self.shape(value)[axis] < 2 * rows
+            };
+            let axes = (0..node.inputs.len()).map(|input| (input == lead).then_some(axis)).collect();
+            (self.is_static(id)
+                && node.inputs.iter().all(|input| self.is_static(input.node))
+                && is_near(id.into())
+                && is_near(node.inputs[lead]))
+            .then_some((Layout::Sharded { variable, axis }, axes))
+        };
         match &node.op {
+            Op::Pure(Pure::Slice(op)) if op.axis == axis && op.step == 1 => shifted(),
+            Op::Pure(Pure::Concat(op)) if op.axis == axis => shifted(),
+            Op::Pure(Pure::Pad(_)) => shifted(),
             Op::Pure(Pure::Softmax(op)) => divided_if(op.axis),
             Op::Pure(Pure::LogSoftmax(op)) => divided_if(op.axis),
             Op::Pure(Pure::Cumsum(op)) => divided_if(op.axis),
@@ -186,7 +211,16 @@ impl Flow<'_> {
         }
         let axes = pure.axes_for_output(&self.input_types(id), output, axis)?;
         let keeps_order = axes.iter().flatten().all(|&axis| axis == 0) || self.least_rows(variable) > 1;
-        (keeps_order && self.can_divide_inputs(id, variable, &axes)).then_some(axes)
+        // A reshape's pieces match only if both lengths are divided in the same proportions.
+        let (length, rows) = (output.dims[axis].known()?, self.graph.variable(variable).shape[0]);
+        let matches = |(ty, axis): (&TensorType, &Option<usize>)| {
+            let own = axis.and_then(|axis| ty.dims[axis].known());
+            own.is_none_or(|own| own == length || own.is_multiple_of(rows) && length.is_multiple_of(rows))
+        };
+        (keeps_order
+            && self.can_divide_inputs(id, variable, &axes)
+            && self.input_types(id).into_iter().zip(&axes).all(matches))
+        .then_some(axes)
     }
 
     fn can_divide_inputs(&self, id: NodeId, variable: VariableRef, axes: &InputAxes) -> bool {
@@ -197,7 +231,11 @@ impl Flow<'_> {
     fn follows_rows(&self, ty: &TensorType, axis: usize, variable: VariableRef) -> bool {
         let (length, rows) =
             (ty.dims.get(axis).and_then(|dim| dim.known()), self.graph.variable(variable).shape[0]);
-        length.is_some_and(|length| length > 0 && length.is_multiple_of(rows))
+        // Any two such lengths are so close that every shard keeps some rows of its own, whichever way they are shifted.
+        let leeway = self.least_rows(variable).saturating_sub(2) / 4;
+        length.is_some_and(|length| {
+            length > 0 && length.is_multiple_of(rows) || length.abs_diff(rows) <= leeway
+        })
     }
 
     fn least_rows(&self, variable: VariableRef) -> usize {

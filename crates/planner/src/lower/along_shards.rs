@@ -1,16 +1,21 @@
 //! Operations that work along the divided axis of a sharded tensor, and yet need not put it together.
 //!
 //! Each is spelled out in other operations that give the same bits. A softmax merges two reductions. A running sum and a sum
-//! by segments add their terms one after another, so each shard carries on from the result of the shard before.
+//! by segments add their terms one after another, so each shard carries on from the result of the shard before. Slicing,
+//! padding and concatenating shift the positions a little, so neighbouring shards pass each other the rows at their edges.
+
+use std::ops::Range;
 
 use stepwise_graph::ops::{
-    Arange, BinaryOp, Cast, Concat, Cumsum, Reduce, ReduceOp, Reshape, SegmentSum, Slice, UnaryOp,
+    BinaryOp, Concat, Cumsum, Pad, Reduce, ReduceOp, SegmentSum, ShardedOp, Slice, UnaryOp,
 };
 use stepwise_graph::{Pure, VariableRef};
 use stepwise_program::{Action, Place};
+use stepwise_tensor::kernels::Stride;
 
 use super::Lowering;
-use crate::net::{Size, WireId, Wires};
+use crate::flow::Layout;
+use crate::net::{Size, WireId, Wires, Work};
 
 impl Lowering<'_> {
     /// Gives each shard's piece of the output, or the whole output as the only piece.
@@ -20,6 +25,9 @@ impl Lowering<'_> {
             Pure::LogSoftmax(op) => self.softmax(op.axis, variable, true),
             Pure::Cumsum(op) => self.running_sum(op, variable),
             Pure::SegmentSum(op) => vec![self.sum_by_segments(op, variable)],
+            Pure::Slice(op) => self.shifted_slice(op, variable),
+            Pure::Pad(op) => self.padded(op, variable),
+            Pure::Concat(op) => self.concatenated(op.axis, variable),
             _ => unreachable!("no other operation runs along shards"),
         };
         pieces.chunks(1).map(Wires::from_slice).collect()
@@ -67,34 +75,85 @@ impl Lowering<'_> {
             let carried = self.emit(take_last, its_home, [pieces[before]], [size])[0];
             let terms = if op.reverse { [pieces[shard], carried] } else { [carried, pieces[shard]] };
             let terms = self.apply(Concat { axis }, home, &terms);
+            self.send_alone(carried);
             let sums = self.apply(op.clone(), home, &[terms]);
             pieces[shard] = self.apply(others.clone(), home, &[sums]);
         }
         pieces
     }
 
-    /// The sums so far become the first terms of their segments on the next shard.
     fn sum_by_segments(&mut self, op: &SegmentSum, variable: VariableRef) -> WireId {
-        let (size, id_type) = (self.size(self.output()), self.flow.type_of(self.input(1)).dtype);
-        let row = self.flow.shape(self.output())[1..].iter().map(|&length| Some(length as i64));
-        let flat_shapes = [[Some(-1)].into_iter().chain(row).collect(), vec![Some(-1)]];
-        let pieces = [0, 1].map(|position| self.divided(self.input(position), 0, variable));
-        let mut so_far = None;
-        for (shard, home) in self.homes(variable).enumerate() {
-            let mut inputs = [0, 1].map(|position| pieces[position][shard]);
-            if let Some(sums) = so_far {
-                let count = Action::Compute(Arange { length: op.segments }.into());
-                let segments = self.emit(count, home, [], [Size::of(8 * size.rows as u64)]);
-                let firsts = [sums, self.apply(Cast { dtype: id_type }, home, &segments)];
-                for ((input, first), shape) in inputs.iter_mut().zip(firsts).zip(&flat_shapes) {
-                    let flat = self.apply(Reshape { shape: shape.clone() }, home, &[*input]);
-                    *input = self.apply(Concat { axis: 0 }, home, &[first, flat]);
-                }
-            }
-            let (action, inputs) = (Action::Compute(op.clone().into()), Wires::from_slice(&inputs));
-            so_far = Some(self.emit_pass(action, home, inputs, &[size], 0)[0]);
+        let (size, along) = (self.size(self.output()), self.flow.sharded_axis(self.input(0), 0, variable));
+        let [values, ids] = [0, 1].map(|position| self.divided(self.input(position), 0, variable));
+        let (homes, mut so_far) = (self.homes(variable), None);
+        let seconds = self.flow.seconds(self.node) / homes.len() as f64;
+        for (shard, home) in homes.enumerate() {
+            let action = match so_far {
+                None => Action::Compute(op.clone().into()),
+                Some(_) => Action::Part(
+                    Box::new(ShardedOp { op: op.clone().into(), along: along.clone() }),
+                    shard as u32,
+                ),
+            };
+            let work = self.work(action, home, [values[shard], ids[shard]].into_iter().chain(so_far));
+            let sums = self.push(Work { seconds, ..work }, [size], true)[0];
+            so_far.replace(sums).into_iter().for_each(|before| self.send_alone(before));
         }
         so_far.expect("a variable has shards")
+    }
+
+    /// Keeps what passes from shard to shard out of other messages. Anything that shared one with it would reach each shard only
+    /// in its turn, and so would make the shards do all their work one after another.
+    fn send_alone(&mut self, wire: WireId) {
+        self.net.wires[wire.index()].bundled = false;
+    }
+
+    fn shifted_slice(&mut self, op: &Slice, variable: VariableRef) -> Vec<WireId> {
+        let (spans, length) = (self.spans(self.input(0), op.axis), self.flow.shape(self.input(0))[op.axis]);
+        let first = Stride::new(op.start, op.stop, 1, length).expect("its step is one").first();
+        let piece = |(range, home): (Range<usize>, Place)| (range.start + first..range.end + first, home);
+        let pieces = self.output_ranges(op.axis, variable).into_iter().map(piece);
+        pieces.map(|(range, home)| self.assemble(&spans, op.axis, range, home)).collect()
+    }
+
+    fn padded(&mut self, op: &Pad, variable: VariableRef) -> Vec<WireId> {
+        let Layout::Sharded { axis, .. } = self.flow.layout(self.node) else {
+            unreachable!("it stays divided")
+        };
+        let (spans, before) = (self.spans(self.input(0), axis), op.widths[axis].0);
+        let filled = before..before + self.flow.shape(self.input(0))[axis];
+        let ranges = self.output_ranges(axis, variable);
+        let piece = |(range, home): (Range<usize>, Place)| {
+            let own = range.start.max(filled.start)..range.end.min(filled.end);
+            let mut widths = op.widths.clone();
+            widths[axis] = (own.start - range.start, range.end - own.end);
+            let unpadded = self.assemble(&spans, axis, own.start - before..own.end - before, home);
+            let (action, size) =
+                (Action::Compute(Pad { widths }.into()), self.size_of_range(self.output(), axis, range));
+            self.emit_pass(action, home, Wires::from_slice(&[unpadded]), &[size], 0)[0]
+        };
+        ranges.into_iter().map(piece).collect()
+    }
+
+    fn concatenated(&mut self, axis: usize, variable: VariableRef) -> Vec<WireId> {
+        let (mut spans, mut offset) = (Vec::new(), 0);
+        for &input in &self.flow.node(self.node).inputs {
+            let own = self.spans(input, axis).into_iter();
+            spans.extend(own.map(|(range, wire)| (range.start + offset..range.end + offset, wire)));
+            offset += self.flow.shape(input)[axis];
+        }
+        let pieces = self.output_ranges(axis, variable).into_iter();
+        pieces.map(|(range, home)| self.assemble(&spans, axis, range, home)).collect()
+    }
+
+    /// Each shard's positions along an axis of the current node's output, and its task.
+    fn output_ranges(&self, axis: usize, variable: VariableRef) -> Vec<(Range<usize>, Place)> {
+        let along = self.flow.sharded_axis(self.output(), axis, variable);
+        (0..)
+            .map(|shard| along.range(shard))
+            .take(self.homes(variable).len())
+            .zip(self.homes(variable))
+            .collect()
     }
 
     /// Runs an elementwise operation on each shard's piece, with one more operand for them all if it takes two.

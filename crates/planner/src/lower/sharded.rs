@@ -10,6 +10,9 @@ use super::Lowering;
 use crate::flow::{Distribution, Layout};
 use crate::net::{Size, WireId, Wires, Work};
 
+/// Some positions along an axis, and the wire that holds them.
+pub(super) type Span = (Range<usize>, WireId);
+
 impl Lowering<'_> {
     /// Gives each shard's piece of the output, or the merged output as the only piece.
     pub(super) fn on_shards(&mut self, pure: &Pure, distribution: &Distribution) -> Vec<Wires> {
@@ -65,47 +68,51 @@ impl Lowering<'_> {
 
     /// A value's piece for each of a variable's shards. Only what lies elsewhere, or is divided otherwise, has to move.
     pub(super) fn divided(&mut self, value: Value, axis: usize, variable: VariableRef) -> Vec<WireId> {
-        let wanted = self.flow.sharded_axis(value, axis, variable);
-        let sources: Vec<(Range<usize>, WireId)> = match self.flow.layout(value.node) {
+        let (wanted, spans) = (self.flow.sharded_axis(value, axis, variable), self.spans(value, axis));
+        let homes = self.homes(variable);
+        ranges(&wanted).zip(homes).map(|(range, home)| self.assemble(&spans, axis, range, home)).collect()
+    }
+
+    /// The wires that a value is on, each with its positions along an axis.
+    pub(super) fn spans(&mut self, value: Value, axis: usize) -> Vec<Span> {
+        match self.flow.layout(value.node) {
             Layout::Sharded { variable: holder, axis: held_axis } if held_axis == axis => {
                 let held = self.flow.sharded_axis(value, axis, holder);
                 ranges(&held).enumerate().map(|(shard, range)| (range, self.piece(value, shard))).collect()
             }
             _ => vec![(0..self.flow.shape(value)[axis], self.whole(value, self.site()))],
-        };
-        let homes = self.homes(variable);
-        let piece = |(range, home): (Range<usize>, Place)| {
-            let first = sources.partition_point(|(held, _)| held.end <= range.start);
-            let overlapping = sources[first..].iter().take_while(|(held, _)| held.start < range.end);
-            let slices: Wires =
-                overlapping.map(|(held, wire)| self.slice(value, axis, held, *wire, &range)).collect();
-            if let [only] = slices[..] {
-                return only;
-            }
-            let (action, size) =
-                (Action::Compute(Concat { axis }.into()), self.size_of_range(value, axis, range));
-            self.emit_pass(action, home, slices, &[size], 0)[0]
-        };
-        ranges(&wanted).zip(homes).map(piece).collect()
+        }
     }
 
-    /// The part of the positions `wanted` that a wire holds, cut out where the wire is.
-    fn slice(
+    /// The positions `wanted` as one tensor, from consecutive spans.
+    pub(super) fn assemble(
         &mut self,
-        value: Value,
+        spans: &[Span],
         axis: usize,
-        held: &Range<usize>,
-        wire: WireId,
-        wanted: &Range<usize>,
+        wanted: Range<usize>,
+        home: Place,
     ) -> WireId {
+        let first = spans.partition_point(|(held, _)| held.end <= wanted.start);
+        let overlapping = spans[first..].iter().take_while(|(held, _)| held.start < wanted.end);
+        let slices: Wires = overlapping.map(|span| self.slice(span, axis, &wanted)).collect();
+        if let [only] = slices[..] {
+            return only;
+        }
+        let (action, size) =
+            (Action::Compute(Concat { axis }.into()), Size::of(self.net.bytes(slices.iter().copied())));
+        self.emit_pass(action, home, slices, &[size], 0)[0]
+    }
+
+    /// The part of the positions `wanted` that a span holds, cut out where its wire is.
+    fn slice(&mut self, (held, wire): &Span, axis: usize, wanted: &Range<usize>) -> WireId {
         let common = held.start.max(wanted.start)..held.end.min(wanted.end);
         if common == *held {
-            return wire;
+            return *wire;
         }
         let [start, stop] = [common.start, common.end].map(|position| Some((position - held.start) as i64));
         let action = Action::Compute(Slice { axis, start, stop, step: 1 }.into());
-        let size = self.size_of_range(value, axis, common);
-        self.emit(action, self.net.wire(wire).place, [wire], [size])[0]
+        let size = Size::of(self.net.bytes([*wire]).div_ceil(held.len() as u64) * common.len() as u64);
+        self.emit(action, self.net.wire(*wire).place, [*wire], [size])[0]
     }
 
     /// Puts a divided value together, for a reader that needs all of it.
@@ -125,7 +132,7 @@ impl Lowering<'_> {
         whole
     }
 
-    fn size_of_range(&self, value: Value, axis: usize, range: Range<usize>) -> Size {
+    pub(super) fn size_of_range(&self, value: Value, axis: usize, range: Range<usize>) -> Size {
         let share = range.len() as f64 / self.flow.shape(value)[axis] as f64;
         Size::of((self.flow.bytes(value) as f64 * share).ceil() as u64)
     }

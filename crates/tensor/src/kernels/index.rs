@@ -167,6 +167,12 @@ pub fn segment_max(values: &Tensor, ids: &Tensor, segments: usize) -> Result<Ten
     })
 }
 
+/// Carries on with a [`segment_sum`], given its next values and their ids.
+pub fn add_to_segments(sums: &mut Tensor, values: &Tensor, ids: &Tensor) -> Result<Tensor> {
+    Positions::strict(ids, sums.rows())?;
+    scatter(sums, ids, values, 0, true)
+}
+
 /// `numpy.take_along_axis`, without broadcasting.
 pub fn take_along_axis(x: &Tensor, ids: &Tensor, axis: usize) -> Result<Tensor> {
     let (from, to) = (Around::new(x.shape(), axis)?, Around::new(ids.shape(), axis)?);

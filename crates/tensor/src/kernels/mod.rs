@@ -43,7 +43,9 @@ pub use checks::{
 };
 pub use elementwise::{cast, select};
 pub use finite::all_finite;
-pub use index::{arange, gather, one_hot, repeat, scatter, segment_max, segment_sum, take_along_axis};
+pub use index::{
+    add_to_segments, arange, gather, one_hot, repeat, scatter, segment_max, segment_sum, take_along_axis,
+};
 pub use isa::{Isa, vectorized};
 pub use layout::{Stride, broadcast_to, concat, pad, slice, transpose, unslice};
 pub use matmul::{check_factors, matmul, sum_of_products};

@@ -28,23 +28,25 @@ pub struct ShardedAxis {
     pub axis: usize,
     /// The variable's division into shards.
     pub sharding: Sharding,
-    /// How many positions along the axis stand for one row. It is more than 1 after rows have been flattened.
-    pub stride: usize,
+    /// The axis's length. It is a multiple of the variable's rows after those have been flattened. Otherwise it is close to
+    /// their number, as after padding, and the last shard makes up the difference.
+    pub length: usize,
 }
 
 impl ShardedAxis {
     /// The positions that one shard holds.
     pub fn range(&self, shard: u32) -> Range<usize> {
-        let rows = self.sharding.range(shard);
-        rows.start * self.stride..rows.end * self.stride
+        let (rows, is_last) = (self.sharding.range(shard), shard + 1 == self.sharding.shards);
+        rows.start * self.stride()..if is_last { self.length } else { rows.end * self.stride() }
     }
 
-    fn length(&self) -> usize {
-        self.sharding.rows * self.stride
+    /// How many positions stand for one row.
+    fn stride(&self) -> usize {
+        if self.length.is_multiple_of(self.sharding.rows) { self.length / self.sharding.rows } else { 1 }
     }
 
     fn shard_of(&self, position: usize) -> u32 {
-        self.sharding.shard_of(position / self.stride)
+        self.sharding.shard_of((position / self.stride()).min(self.sharding.rows - 1))
     }
 }
 
@@ -84,6 +86,10 @@ impl ShardedOp {
             (Pure::Gather(_), [x, ids]) => pick::gather_part(along, shard, x, ids),
             (Pure::TakeAlongAxis(_), [x, ids]) => pick::take_part(along, shard, x, ids),
             (Pure::Slice(slice), [x]) => pick::slice_part(slice, along, shard, x),
+            // It carries on from the sums of the shards before.
+            (Pure::SegmentSum(_), [values, ids, sums]) => {
+                Ok([kernels::add_to_segments(sums, values, ids)?].into())
+            }
             (_, inputs) => Ok([self.generate(along.range(shard), inputs)?].into()),
         }
     }

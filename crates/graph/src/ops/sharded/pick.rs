@@ -39,7 +39,7 @@ pub(super) fn merge_best(op: &Pure, axis: usize, parts: &[[Tensor; 2]]) -> Resul
 
 /// Each id as a position along the whole axis. Negative ids count from its end.
 fn resolve(along: &ShardedAxis, ids: &Tensor) -> Result<Vec<usize>> {
-    let size = along.length();
+    let size = along.length;
     let position = |&index: &i64| {
         let position = if index < 0 { size.checked_add_signed(index as isize) } else { Some(index as usize) };
         position.filter(|&position| position < size).ok_or(TensorError::OutOfRange { index, size })
@@ -81,7 +81,7 @@ pub(super) fn merge_gather(along: &ShardedAxis, parts: &[Tensor], ids: &Tensor) 
 /// The elements that this shard holds, as a vector in the order of the ids.
 pub(super) fn take_part(along: &ShardedAxis, shard: u32, x: &Tensor, ids: &Tensor) -> Result<Outputs> {
     let (axis, held, mut whole) = (along.axis, along.range(shard), x.shape().to_vec());
-    whole[axis] = along.length();
+    whole[axis] = along.length;
     let fits = (0..whole.len()).all(|other| other == axis || whole[other] == ids.shape()[other]);
     ensure!(fits, "shapes {whole:?} and {:?} differ away from axis {axis}", ids.shape());
     let inner: usize = whole[axis + 1..].iter().product();
@@ -101,7 +101,7 @@ pub(super) fn merge_take(along: &ShardedAxis, parts: &[Tensor], ids: &Tensor) ->
 /// The slice's step must be positive. The part is a copy, so that sending it does not keep the shard's rows in use.
 pub(super) fn slice_part(slice: &Slice, along: &ShardedAxis, shard: u32, x: &Tensor) -> Result<Outputs> {
     let (held, step) = (along.range(shard), slice.step as usize);
-    let whole = Stride::new(slice.start, slice.stop, slice.step, along.length())?;
+    let whole = Stride::new(slice.start, slice.stop, slice.step, along.length)?;
     let before = |end: usize| end.saturating_sub(whole.first()).div_ceil(step).min(whole.count());
     let own = (before(held.start)..before(held.end)).map(|index| whole.first() + index * step - held.start);
     Ok([kernels::gather(x, &id_vector(own)?, along.axis)?].into())

@@ -38,12 +38,12 @@ enum Visit {
 
 impl Terms<'_> {
     fn count(&self) -> usize {
-        self.repeats * self.along.length() * self.width
+        self.repeats * self.along.length * self.width
     }
 
     /// The longest run with which some terms begin.
     fn first_run(&self, terms: &Range<usize>) -> Run {
-        let period = self.along.length() * self.width;
+        let period = self.along.length * self.width;
         let (repeat, offset) = (terms.start / period, terms.start % period);
         let shard = self.along.shard_of(offset / self.width);
         let held = self.along.range(shard);
@@ -208,7 +208,7 @@ pub(super) fn reduce_part(reduce: &Reduce, along: &ShardedAxis, shard: u32, x: &
 
 pub(super) fn merge_reduction(reduce: &Reduce, along: &ShardedAxis, parts: &[[Tensor; 3]]) -> Result<Tensor> {
     let (dtype, mut shape) = (parts[0][2].dtype(), parts[0][2].shape().to_vec());
-    shape[along.axis] = along.length();
+    shape[along.axis] = along.length;
     if shape.contains(&0) {
         return kernels::reduce(reduce.op, &Tensor::scratch(dtype, &shape)?, &reduce.axes, reduce.keep_dims);
     }

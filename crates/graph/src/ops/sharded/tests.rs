@@ -25,7 +25,7 @@ fn assert_merges(op: Pure, inputs: &[Tensor], axis: usize, shards: u32) {
     let types: Vec<_> = inputs.iter().map(type_of).collect();
     let axes = op.axes_for_merge(&Vec::from_iter(&types), 0, axis).expect("it can be merged");
     let rows = inputs[0].shape()[axis];
-    let along = ShardedAxis { axis, sharding: Sharding::even(rows, shards.min(rows as u32)), stride: 1 };
+    let along = ShardedAxis { axis, sharding: Sharding::even(rows, shards.min(rows as u32)), length: rows };
     let (expected, sharded) = (op.eval(&mut inputs.to_vec()).unwrap(), ShardedOp { op, along });
     let mut parts = Vec::new();
     for shard in 0..sharded.along.sharding.shards {
