@@ -159,8 +159,7 @@ pub(super) fn erf(x: f32) -> f32 {
     choose(x.abs() < 1.0, near, far.copysign(x))
 }
 
-/// Chebyshev fits: `erf(x) / x - 1` in powers of `x²` up to 1, and `erfc(x) exp(x²)` in powers of `(x - 1) / (x + 2)` from there
-/// to 6, beyond which `erf` rounds to 1.
+/// A Chebyshev fit of `erf(x) / x - 1` in powers of `x²`, up to 1.
 const WIDE_ERF_TERMS: [f64; 12] = [
     0.12837916709551256,
     -0.37612638903183543,
@@ -175,6 +174,7 @@ const WIDE_ERF_TERMS: [f64; 12] = [
     1.3720064546777686e-08,
     -7.795898827002142e-10,
 ];
+/// A Chebyshev fit of `erfc(x) exp(x²)` in powers of `(x - 1) / (x + 2)`, from 1 to 6. Beyond that `erf` rounds to 1.
 const WIDE_ERFC_TERMS: [f64; 16] = [
     0.42758357615580705,
     -0.8196360443517152,

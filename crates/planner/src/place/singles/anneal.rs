@@ -7,6 +7,7 @@ use crate::place::Rng;
 
 /// The segments and flows to price, over all moves.
 const EFFORT: usize = 4_000_000;
+/// A small step gets no more than this many moves for each block that can move.
 const MOVES_PER_BLOCK: usize = 100;
 /// At first, a move that loses about this share is accepted.
 const FIRST_HEAT: f64 = 0.002;

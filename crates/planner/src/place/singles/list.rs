@@ -13,6 +13,7 @@ pub(super) enum Aim {
 
 /// Among equals, the least busy task wins.
 const TIE_BREAK: f64 = 1e-6;
+/// Stands for the task of a unit that has none yet.
 const UNPLACED: usize = usize::MAX;
 
 struct Schedule<'a> {

@@ -27,7 +27,9 @@ type Assignment = Vec<usize>;
 
 /// The jobs to partition, over all attempts. Effort is counted and not timed, so that a plan can be repeated.
 const PARTITIONING_EFFORT: usize = 60_000;
+/// Even a small step is partitioned no more often than this.
 const MOST_PARTITIONS: usize = 16;
+/// How many partitions a hasty plan tries.
 const HASTY_PARTITIONS: usize = 2;
 /// The periods to aim at first, over the least possible. Later attempts are made around the best of these.
 const SCALES: [f64; 8] = [1.0, 1.7, 3.0, 0.6, 5.0, 9.0, 16.0, 32.0];

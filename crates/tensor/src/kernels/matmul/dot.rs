@@ -8,6 +8,7 @@ use std::ops::Range;
 use crate::kernels::isa::vectorized;
 use crate::kernels::{Number, Pairwise};
 
+/// How many leaves run side by side.
 const CHAINS: usize = 8;
 
 pub(super) fn dot<T: Number>(a: &[T], b: &[T]) -> T {

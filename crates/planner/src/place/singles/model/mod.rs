@@ -14,11 +14,12 @@ use path::Simulation;
 use super::problem::{Problem, Spot};
 use crate::predict::USABLE_CORES;
 
-/// The last end of the path alone is flat almost everywhere, and rewards lucky timing. Any segment, transfer or process may be
-/// the one that is late in a given step. So the path also counts this share of the mean end of its segments, this share of the
-/// time of all transfers, and this many times the jitter of a wake-up for each process.
+/// The last end of the path alone is flat almost everywhere, and rewards lucky timing, though any segment may be the one that is
+/// late in a given step. So the path also counts this share of the mean end of its segments.
 const MEAN_END_WEIGHT: f64 = 0.5;
+/// Any transfer may be late too, so the path counts this share of the time of them all.
 const TRANSFERS_WEIGHT: f64 = 0.08;
+/// Any process may be late to wake, so the path counts this many times the jitter of a wake-up for each.
 const LATE_WAKES_PER_PROCESS: f64 = 2.0;
 /// The limit of the processes is that of the busiest, mixed with this share of a norm in which those close behind it count too.
 const RUNNERS_UP_WEIGHT: f64 = 0.3;

@@ -188,12 +188,13 @@ fn join_jobs(problem: &Problem, blocks: &[usize], is_chain: bool) -> (Vec<Segmen
     (segments, segment_of)
 }
 
-/// A segment and what it waits for, however indirectly: a bit for each. Only the first so many segments are followed.
+/// A segment and what it waits for, however indirectly: a bit for each.
 struct Past {
     segment: usize,
     words: Vec<u64>,
 }
 
+/// Only the first so many segments have their past followed, which bounds its memory.
 const MOST_FOLLOWED: usize = 8192;
 
 impl Past {

@@ -6,7 +6,9 @@ use std::collections::BinaryHeap;
 use super::outline::Outline;
 use crate::place::singles::problem::{Problem, Spot};
 
+/// Stands for no output.
 const NONE: usize = usize::MAX;
+/// This bit marks an event in which a task becomes free.
 const FREED: u64 = 1 << 31;
 /// Arrivals that are within this many hops of each other may come in either order.
 const SPREAD_HOPS: f64 = 3.0;

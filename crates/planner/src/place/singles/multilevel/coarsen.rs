@@ -9,13 +9,15 @@ use super::timing::PHASES;
 use crate::place::Rng;
 use crate::place::singles::problem::Problem;
 
-/// A cluster fills at most this share of a task: in all, and in any one phase.
+/// A cluster fills at most this share of a task.
 const LARGEST_SHARE: f64 = 0.5;
+/// In any one phase, a cluster fills at most this share of a task.
 const LARGEST_SHARE_OF_PHASE: f64 = 1.0;
 /// A level that merges less than this share of the vertices is not worth having.
 const LEAST_SHRINKAGE: f64 = 0.08;
 /// A vertex whose best neighbours are full does not settle for one that it shares far less with.
 const LEAST_BOND: f32 = 0.25;
+/// Stands for the cluster of a vertex that has joined none yet.
 const ALONE: u32 = u32::MAX;
 
 /// The next level, and the cluster that each vertex has joined. Two merge only if that saves `grain` times the lesser

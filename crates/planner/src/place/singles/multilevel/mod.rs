@@ -19,10 +19,13 @@ use super::Assignment;
 use super::problem::Problem;
 use crate::place::Rng;
 
-/// Visits to vertices at the coarsest level, where they do most good, and sweeps at each of the others.
+/// Visits to vertices at the coarsest level, where they do most good.
 const COARSE_VISITS: usize = 6000;
+/// A small graph settles within this many sweeps of its coarsest level.
 const MOST_COARSE_SWEEPS: usize = 100;
+/// The sweeps at each of the finer levels.
 const FINE_SWEEPS: usize = 2;
+/// A second on the chain counts for this much more than a second of processor time anywhere.
 const CHAIN_WEIGHT: f64 = 2.0;
 /// What belongs together most is merged first, so that no cluster takes half of one block and half of the next.
 const GRAINS: [f32; 5] = [4.0, 2.0, 1.0, 0.4, 0.0];

@@ -7,6 +7,7 @@ use super::hypergraph::Hypergraph;
 use super::timing::Timing;
 use crate::place::singles::problem::{Problem, Site, Spot};
 
+/// Stands for the task of a cluster that has none yet.
 const UNPLACED: usize = usize::MAX;
 /// About this much of a cluster's work is done before others can go on. In training, the rest is on the way back.
 const LEADING_SHARE: f64 = 0.5;

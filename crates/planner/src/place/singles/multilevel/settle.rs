@@ -8,6 +8,7 @@ use crate::fan::ranges;
 use crate::place::Rng;
 use crate::place::singles::problem::Problem;
 
+/// Stands for the task of a vertex that has none yet.
 const UNSEATED: usize = usize::MAX;
 /// How many machines a vertex looks at beside those of its neighbours.
 const STRANGERS: usize = 2;
