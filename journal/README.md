@@ -37,6 +37,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Restoring from a small store](restoring-from-a-small-store.md)
 - [Checkpoints as layers, and a store that has to prove itself](checkpoints-as-layers.md)
 - [Warm starts, and arrays that are too large for the leader](warm-starts.md)
+- [Saving at the true size: giving way, recovery, and writes with no room](the-true-size.md)
 - [Resharding, and export](resharding-and-export.md)
 - [Signing S3 requests by the server's time](signing-by-the-servers-time.md)
 

@@ -3,6 +3,8 @@
 This overtakes the chains of [checkpoint-writes](checkpoint-writes.md) and
 [saving-under-training](saving-under-training.md), and the rule that every shard loads after a rollback.
 
+> [The true size](the-true-size.md) has later runs, and overtakes this entry's figures for recovery and for the pace of a full save.
+
 ## The problem
 
 The main job ran at its true size, 1.2 TB, and never got a checkpoint. One PUT failed after 129 s, and the whole save was

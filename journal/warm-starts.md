@@ -1,5 +1,7 @@
 # Warm starts, and arrays that are too large for the leader
 
+> A write no longer needs memory for both old and new rows. See [the true size](the-true-size.md#a-write-with-no-room).
+
 ## The problem
 
 A variable could start only from a formula, or from an array inside the step's graph. The graph is one message to the leader, so 1.3 GB
