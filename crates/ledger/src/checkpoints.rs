@@ -22,6 +22,13 @@ impl SavedVariable {
         parts.extend(composition.parts);
         parts
     }
+
+    /// Parts that it needs, among them all that `older` does not. If it builds on that, only its newer layers are walked,
+    /// since a part that is dead under some layers stays dead under more.
+    fn parts_beyond(&self, older: Option<&Self>) -> Vec<&Part> {
+        let newer = older.and_then(|older| self.layers.parts_above(&older.layers, self.rows()));
+        newer.unwrap_or_else(|| self.parts_for(self.rows()))
+    }
 }
 
 impl SavedState {
@@ -47,14 +54,20 @@ impl Metadata {
     /// Every part that a kept checkpoint needs, once, with the variable that it is of.
     pub fn needed_parts(&self) -> impl Iterator<Item = (VariableId, &Part)> {
         let mut seen = FxHashSet::default();
-        let parts = self.checkpoints.iter().flat_map(|state| state.needed_parts());
+        let previous = std::iter::once(None).chain(self.checkpoints.iter().map(Some));
+        let parts = self.checkpoints.iter().zip(previous).flat_map(|(state, previous)| {
+            state.variables.iter().flat_map(move |(&id, saved)| {
+                let older = previous.and_then(|previous| previous.variables.get(&id));
+                saved.parts_beyond(older).into_iter().map(move |part| (id, part))
+            })
+        });
         parts.filter(move |(_, part)| seen.insert(part.path.as_str()))
     }
 
     /// What its kept checkpoints and its variables' first values take in the store.
     pub fn store_bytes(&self) -> u64 {
         let first_values = self.catalog.values().filter_map(|entry| entry.declaration.first_value.as_deref());
-        let parts = self.checkpoints.iter().flat_map(|state| state.needed_parts()).map(|(_, part)| part);
+        let parts = self.needed_parts().map(|(_, part)| part);
         let mut seen = FxHashSet::default();
         let distinct = parts.chain(first_values.flatten()).filter(|part| seen.insert(part.path.as_str()));
         distinct.map(|part| part.bytes).fold(0, u64::saturating_add)

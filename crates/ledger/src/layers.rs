@@ -84,10 +84,22 @@ impl Layers {
 
     /// Parts are chosen by their rows, so it does not matter how many shards wrote them.
     pub fn composition(&self, rows: Range<usize>) -> Composition<'_> {
+        self.composition_from(0, rows)
+    }
+
+    /// The needed parts of the layers that were laid over `older`, or `None` if these are not built on those.
+    pub(super) fn parts_above(&self, older: &Self, rows: Range<usize>) -> Option<Vec<&Part>> {
+        let top = older.0.last()?.serial;
+        let position = self.0.iter().rposition(|layer| layer.serial == top)?;
+        Some(self.composition_from(position + 1, rows).parts)
+    }
+
+    /// As if the layers before the `first` were not there.
+    fn composition_from(&self, first: usize, rows: Range<usize>) -> Composition<'_> {
         let mut composition = Composition { parts: Vec::new(), ranges: Vec::new(), oldest_layer: self.len() };
         let mut unresolved = RangeSet::of(rows.clone());
         // Everything is gathered newest first and in descending order, and reversed at the end.
-        for (position, layer) in self.0.iter().enumerate().rev() {
+        for (position, layer) in self.0.iter().enumerate().skip(first).rev() {
             if unresolved.is_empty() {
                 break;
             }
@@ -129,4 +141,52 @@ impl Composition<'_> {
 fn overlapping<'a, T>(items: &'a [T], range: impl Fn(&T) -> &Range<usize>, rows: &Range<usize>) -> &'a [T] {
     let items = &items[items.partition_point(|item| range(item).end <= rows.start)..];
     &items[..items.partition_point(|item| range(item).start < rows.end)]
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const ROWS: usize = 12;
+
+    /// A layer with one part, which rewrites its span unless `rewrites` is false.
+    fn layer(count: usize, span: Range<usize>, rewrites: bool) -> Layers {
+        let rewritten = Vec::from_iter(rewrites.then(|| Rewrite { rows: span.clone(), is_dense: true }));
+        let parts = vec![Part { path: count.to_string(), span, bytes: 1, checksum: 0 }];
+        Layers(vec![Arc::new(Layer {
+            serial: Serial { count: count as u64, ..Serial::default() },
+            rewritten,
+            parts,
+        })])
+    }
+
+    fn paths(parts: Vec<&Part>) -> BTreeSet<&str> {
+        parts.into_iter().map(|part| part.path.as_str()).collect()
+    }
+
+    proptest! {
+        /// Each save builds on any earlier checkpoint, as it may after a restore.
+        #[test]
+        fn the_parts_above_an_older_checkpoint_are_all_that_it_lacks(
+            saves in vec((0..3usize, 0..ROWS, 1..ROWS, any::<bool>()), 1..20),
+        ) {
+            let mut checkpoints = vec![Layers::default()];
+            for (count, (back, start, length, rewrites)) in saves.into_iter().enumerate() {
+                let newer = layer(count, start..ROWS.min(start + length), rewrites);
+                checkpoints.push(checkpoints[count.saturating_sub(back)].under(&newer, ROWS));
+            }
+            for older in &checkpoints {
+                for newer in &checkpoints {
+                    let Some(above) = newer.parts_above(older, 0..ROWS) else { continue };
+                    let [had, needed] = [older, newer].map(|layers| paths(layers.composition(0..ROWS).parts));
+                    prop_assert_eq!(&needed - &had, paths(above));
+                }
+            }
+        }
+    }
 }
