@@ -2,8 +2,6 @@
 
 This follows [checkpoints as layers](checkpoints-as-layers.md), which had run at a fifth of the main job's 1.2 TB.
 
-@@RUN@@
-
 ## The rehearsal
 
 It had 4 shards of 15 GB on machines of 5 cores, and 16 towers on two machines of 2 cores. SeaweedFS ran on the same six machines, behind a
@@ -87,7 +85,6 @@ We made 640 shards write three parts each at every save, on one box with the sto
 | Parts in the store | 38,000 | 77,000 | 154,000 | 230,000 |
 |---|---|---|---|---|
 | The leader's thread for each save, before | 79 ms | 203 ms | 504 ms | 853 ms |
-@@PARTS@@
 | The manifest | 3.1 MB | 6.2 MB | 12.5 MB | 18.7 MB |
 
 The true size should settle at about 85,000 parts. Much of that time went to the sweep, which builds the set of all that five checkpoints need. It now waits 2 s for

@@ -336,15 +336,14 @@ def test_a_copy_goes_on_through_a_fault(tmp_path, fault):
 
 def test_tonight_starts_on_tasks_that_have_room_for_only_one_nights_model():
     shape = (2_000_000, 32)
-    with sw.local(2, 1, parameter_memory=200_000_000) as cluster:
-        with cluster.session("old") as source:
-            table = sw.Graph().variable("table", shape, init=RANDOM, shards=2)
-            source.compile(updates=[table.scatter_add([7, 1_999_999], 1)]).run()
-            source.save()
-            learnt = source.read(table, [7, 8, 1_999_999])
-            table = sw.Graph().variable("table", shape, init=sw.init.from_checkpoint("old"), shards=2)
-            with cluster.session("new") as session:
-                with pytest.raises(sw.PlacementError):
-                    session.read(table, [7])
-                source.drop("table")
-                assert bits(session.read(table, [7, 8, 1_999_999])) == bits(learnt)
+    with sw.local(2, 1, parameter_memory=200_000_000) as cluster, cluster.session("old") as source:
+        table = sw.Graph().variable("table", shape, init=RANDOM, shards=2)
+        source.compile(updates=[table.scatter_add([7, 1_999_999], 1)]).run()
+        source.save()
+        learnt = source.read(table, [7, 8, 1_999_999])
+        table = sw.Graph().variable("table", shape, init=sw.init.from_checkpoint("old"), shards=2)
+        with cluster.session("new") as session:
+            with pytest.raises(sw.PlacementError):
+                session.read(table, [7])
+            source.drop("table")
+            assert bits(session.read(table, [7, 8, 1_999_999])) == bits(learnt)

@@ -14,14 +14,16 @@ use super::TaskOutput;
 use super::chores::{PartId, SLICE_BYTES, invalid};
 
 /// Parts asked for and not yet laid down. They are laid in order, so the others must have work enough while one is
-/// late. Beyond the fewest, they take no more than this share of the shard.
+/// late.
 const READ_AHEAD: RangeInclusive<usize> = 6..=32;
 /// Beyond the fewest, the parts that a load reads ahead take no more than one part in so many of the shard's size.
+/// The parts that are read ahead take at most one part in this many of the shard, beyond the fewest.
 const READ_AHEAD_SHARE: u64 = 20;
 /// The initializer fills this share of the shard in one slice, within limits. That is enough work for several threads
 /// only if the shard is large.
 const FILLS_A_SHARD: usize = 128;
 /// The most that the initializer fills of a shard in one slice.
+/// The most that the initializer fills in one slice.
 const MOST_FILL_BYTES: usize = 32 << 20;
 /// A thread takes this much of a shard at a time, which is two huge pages.
 const THREAD_BYTES: usize = 4 << 20;
