@@ -46,6 +46,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [The baseline](baseline.md), and [the benchmark's data](benchmark-data.md)
 - [Tracing a step](tracing.md)
 - [Owners: taking the parameter machines off the chain](owners.md)
+- [Fewer frames, and which exchange to take](fewer-frames.md)
 - [Where the main job's time goes on one box](main-job-on-one-box.md)
 - [What a process pays for waking cold](waking-cold.md)
 - [Where it goes between real machines](main-job-on-real-links.md)

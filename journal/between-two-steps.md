@@ -1,5 +1,7 @@
 # The idle cores between two steps
 
+*Sending from several threads [was removed](fewer-frames.md#pruning).*
+
 *The pinning has been [removed](pruning.md).*
 
 **Problem.** With the main job on one box, a quarter of the cores' time is idle. In traces of a 16 ms step, towers run

@@ -1,5 +1,7 @@
 # The gap between the engine and its own frames
 
+*[Fewer frames](fewer-frames.md) takes up what the last section leaves open.*
+
 **Problem.** On real machines `eaaa410` made only 60 to 96% of what a bare replay of its frames made, and every full-size run
 paused for 0.4 to 0.9 s. We [recorded the slow steps](slow-steps.md) to find out why.
 

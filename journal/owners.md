@@ -1,5 +1,7 @@
 # Owners: taking the parameter machines off the chain
 
+*[Fewer frames](fewer-frames.md) has later figures. It changes how ids ride, how many owners there are, and which form is chosen.*
+
 ## The problem
 
 Each training step must wait for the update of the step before. We call that path the *chain*. In the direct exchange

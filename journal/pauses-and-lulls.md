@@ -1,5 +1,7 @@
 # A pause at step 46, and work that can wait for a lull
 
+*The hold that kept a standby's task off the cores [was removed](fewer-frames.md#pruning).*
+
 All figures are from 32 virtual cores of an AMD EPYC, at full size. *Busy* marks runs in which three to six cores were waiting
 for the host. Variants were chosen by throwaway switches, which are not in the history.
 

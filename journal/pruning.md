@@ -1,5 +1,7 @@
 # Removing optimizations that could not show their worth
 
+*Four of the optimizations that are kept below [were removed later](fewer-frames.md#pruning).*
+
 **Problem.** Much of the earlier speed work was timed on one box posing as 60 machines, which no user runs. The rule now is
 that an optimization stays only if it gains more than its runs differ, on real machines or on one box used as one machine.
 Our own TLS record layer and our own allocator must be audited for ever, so each had to be worth 10% on real machines.

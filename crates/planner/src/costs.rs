@@ -155,10 +155,12 @@ impl Costs {
         self.network_bytes_per_second < self.socket_bytes_per_second
     }
 
-    /// The time that a transfer keeps a link busy, if that is the slower. It pays this share of a frame's fixed cost.
+    /// The time that a transfer keeps a link busy. It pays this share of a frame's fixed cost, and pays for its bytes
+    /// only if the link is slower than the agents.
     pub(crate) fn on_wire(&self, bytes: u64, share: f64) -> f64 {
-        let seconds = share * self.link_frame_seconds + bytes as f64 / self.network_bytes_per_second;
-        if self.has_slower_wire() { seconds } else { 0.0 }
+        let for_bytes =
+            if self.has_slower_wire() { bytes as f64 / self.network_bytes_per_second } else { 0.0 };
+        share * self.link_frame_seconds + for_bytes
     }
 
     /// How much longer work takes on a task than it would with no other plan there.
