@@ -46,7 +46,8 @@ The simulator's workspaces are all small, so the rules for large ones rest on sc
 The simulator had no client that uploads. Its new `uploads` family has one that writes by upload, judged as the step that assigns the same values from
 feeds, and one that starts variables from uploads and from another workspace's checkpoints, judged against the serial replay. Its first 6,000 seeds
 found no wrong value, and two other things. A running step that reads its upload from a hung store passed for a step that computes, and took 31.7 s.
-And an upload failed at once if no machine had yet joined, as just after an election, where every other call waits. Both are mended.
+And an upload failed at once if no machine had yet joined, as just after an election, where every other call waits. Both are mended. So is what a later run found: a write
+whose variable and upload had gone with the log was told that its graph was wrong, and is now told `Unavailable`.
 Pieces go by way of the leader there, so only the tests on real processes cover the agents' upload port.
 
 ## Wrong guesses

@@ -8,6 +8,7 @@ use stepwise_protocol::control::{Chore, ChoreError, ImportFrom, Report};
 use stepwise_protocol::upload::UploadId;
 use stepwise_tensor::Tensor;
 
+use super::fence::lose_log;
 use super::sharing::client_of;
 use super::world::{Client, PARAMETER, World, adding, seconds, step};
 
@@ -233,6 +234,17 @@ fn a_step_that_reads_an_upload_is_waiting_for_the_store() {
     world.pass(seconds(14));
     assert_eq!(world.take_launches().len(), 1);
     assert_eq!(world.call(&mut client, Request::Ping), Ok(Reply::AwaitsStore(None)));
+}
+
+#[test]
+fn a_write_whose_variable_and_upload_went_with_the_log_may_be_made_again() {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    let write = writing_an_upload(&mut world, &mut client, UpdateKind::AssignUpload);
+    lose_log(&mut world);
+    world.open(&mut client).unwrap();
+    let outcome = world.call(&mut client, Request::Compile(CompiledId(1), write, Placer::Cost));
+    assert!(matches!(&outcome, Err(Error::Unavailable(why)) if why.contains("lost")), "{outcome:?}");
 }
 
 #[test]

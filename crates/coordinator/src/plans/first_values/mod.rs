@@ -89,6 +89,14 @@ impl FirstValues {
                     Initializer::Value(Tensor::zeros(variable.dtype, &[]).expect("a scalar fits"));
                 Ok(Declaration { variable, first_value: Some(parts) })
             }
+            // A write sends its values again when it is repeated, so nothing is wrong with its program.
+            _ if compiled.reads_upload
+                && variable.upload().is_some()
+                && !uploads::is_complete_and_kept(cx.state(self.id), &variable) =>
+            {
+                let why = format!("'{}' has been dropped or lost since the write began", variable.name);
+                Err(Wait::Hopeless(Error::Unavailable(why)))
+            }
             _ => self.resolve(cx, compiled.fingerprint, variable, users).map_err(Wait::Hopeless),
         }
     }
