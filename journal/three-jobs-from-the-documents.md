@@ -2,7 +2,7 @@
 
 The planner had been measured only on jobs that its authors wrote. So an engineer who had read the README, `docs/` and Python's `help()`, and
 none of the code, wrote three jobs of other kinds with no placement hints, and then tried to beat them by hand. These figures are from
-`b6c7a67`, before anything was changed for them.
+`b6c7a67`, before anything was changed for them. The first two weaknesses below have [since been mended](#afterwards).
 
 ```sh
 python scripts/three_jobs/measure.py kmeans --explain    # or heat, or experts
@@ -73,6 +73,26 @@ corrected prediction was within 41% of every turn and within 25% of most. Under 
 
 - The list of operations that stay divided did not have `segment_sum`. That suggested it would gather its input, and led to `product`, which costs twice the processor time.
 - The same list said that slices "merge a small result", which is no help if the slice is nearly the whole variable, and it did not mention `pad`.
+- It also said that `softmax`, running sums and a use as ids put a variable together, which they no longer did.
 
-[The page](../docs/placement.md#whole-sharded-variables) now names these. One wrong guess was the writer's own: that four machines would spread four parameter tasks. `sw.local` gives each
+[The page](../docs/placement.md#whole-sharded-variables) is corrected. One wrong guess was the writer's own: that four machines would spread four parameter tasks. `sw.local` gives each
 machine one kind of task, as its help says.
+
+## Afterwards
+
+`7be9ab4` keeps stencils on their shards, and keeps a running total out of other messages. It was made for these jobs, so the figures below no longer say anything about
+jobs that nobody has seen. They are from `6cd946e`, which also has a new placer, on 6 machines with a load of about 35. Every answer was still right.
+
+| Job | Variant | Steps a second | Between machines | Processor ms a step | Measured ms a step | Predicted before it ran | Modelled | Corrected |
+|---|---|---|---|---|---|---|---|---|
+| `kmeans` | `plain` | 52, 72, 78 | 26 kB | 42, 36, 34 | 19, 14, 13 | 18 | 34, 20, 20 | 25, 13, 13 |
+| | `blocks` | 71, 106, 113 | 226 kB | 38, 35, 33 | 14, 9.5, 8.9 | 17 | 18, 12, 12 | 16, 9.3, 11 |
+| | `hand` | 191, 185, 149 | 131 kB | 37, 36, 38 | 5.3, 5.4, 6.7 | 9.0 | 6.4, 5.8, 5.4 | 6.6, 6.4, 6.5 |
+| `heat` | `plain` | 138, 118, 100 | 17 kB | 18, 19, 18 | 7.2, 8.5, 10 | 5.8 | 14, 11, 10 | 11, 8.3, 9.7 |
+| | `blocks` | 233, 180, 226 | 8 kB | 16, 16, 15 | 4.3, 5.6, 4.4 | 4.2 | 7.0, 5.5, 5.5 | 5.6, 4.8, 4.8 |
+| | `hand` | 183, 201, 207 | 8 kB | 18, 16, 16 | 5.5, 5.0, 4.8 | 5.9 | 6.4, 5.1, 5.3 | 5.3, 4.3, 5.2 |
+| `experts` | `plain` | 72, 74, 120 | 8.5 MB | 37, 38, 36 | 14, 14, 8.4 | 32 | 11, 11, 11 | 14, 16, 16 |
+| | `hand` | 84, 90, 105 | 5.4 MB | 34, 35, 34 | 12, 11, 9.5 | 50 | 9.9, 11, 11 | 13, 13, 13 |
+
+Four separate variables are now 1.4 to 1.5 times as fast as the plain k-means, and 1.5 to 2.3 times as fast as the plain stencil. Twelve pinned variables are 1.9 to 3.7 times
+as fast as the plain k-means, which leaves the eight compute tasks idle. The experts are as they were.
