@@ -64,7 +64,8 @@ async fn redirect(connection: Connection, leader: Option<String>) -> stepwise_tr
     let (mut sender, mut receiver) = connection.split::<Answer, (CallId, Request)>();
     loop {
         // Only the call's number matters, so no request is decoded or kept.
-        let call: CallId = receiver.skip().await?;
+        let call: CallId = receiver.peek().await?;
+        receiver.skip().await?;
         sender.send(&(call, Err(Error::NotLeader(leader.clone())))).await?;
     }
 }

@@ -176,9 +176,13 @@ async fn read_requests(
         let most = share.message_bytes();
         let input = match Limit::MessageBytes.check(bytes as u64, most as u64) {
             Err(exceeded) if bytes > most + most / 64 + 1024 => {
-                Input::Refused(id, receiver.skip().await?, exceeded.into())
+                // The refusal goes first, since the rest of the message is read only at the user's pace.
+                let refusal = Input::Refused(id, receiver.peek().await?, exceeded.into());
+                inputs.send(refusal.into()).await.map_err(|_| Error::Closed)?;
+                share.paced(receiver.skip()).await?;
+                continue;
             }
-            _ if is_large => match receiver.recv_large(most / STRUCTURE_WEIGHT).await? {
+            _ if is_large => match share.paced(receiver.recv_large(most / STRUCTURE_WEIGHT)).await? {
                 Ok((call, request)) => Input::Request(id, call, request),
                 Err(call) => {
                     let (wanted, most) = ((bytes * STRUCTURE_WEIGHT) as u64, most as u64);

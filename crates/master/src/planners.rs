@@ -18,6 +18,8 @@ const MOST_THREADS: usize = 128;
 /// How much nicer a job is than the leader's own thread, if it is outranked or is not its user's first.
 const NICENESS: i32 = 10;
 /// The size of each planning thread's stack.
+/// An outranked job that is larger than this runs only on cores that nobody else wants.
+const LARGE_JOB_BYTES: u64 = 4 << 20;
 const STACK_BYTES: usize = 16 << 20;
 
 /// They outlast a term, since a thread may take a moment to notice that its job has been cancelled.
@@ -63,6 +65,9 @@ impl Planners {
                 if !claim.is_awaited && (claim.is_outranked || !is_first && claim.priority < Priority::High) {
                     // On Linux this is the thread's alone. If the system refuses, others are merely a little slower.
                     let _ = rustix::process::nice(NICENESS);
+                    if claim.is_outranked && claim.bytes > LARGE_JOB_BYTES {
+                        use_only_idle_cores();
+                    }
                 }
                 let began = std::time::Instant::now();
                 let planned = token.run(|| job.run());
@@ -121,6 +126,14 @@ fn choose(waiting: &[PlanClaim], running: &[PlanClaim], cores: usize) -> Option<
         (!claim.is_needed, own(claim).count(), !claim.is_awaited, Reverse(claim.priority))
     };
     startable.min_by_key(|(_, claim)| rank(claim)).map(|(position, _)| position)
+}
+
+/// A nice thread would still keep a task on the same host waiting for its slice.
+#[allow(unsafe_code)]
+fn use_only_idle_cores() {
+    let parameter = libc::sched_param { sched_priority: 0 };
+    // SAFETY: the call only reads its parameter, and changes this thread alone. If it fails, others are merely slower.
+    unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &raw const parameter) };
 }
 
 #[cfg(test)]

@@ -4,9 +4,12 @@
 //! unread for a multiple of it. Agents, other masters and operators are never held back.
 
 use std::collections::{BTreeMap, HashMap};
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::task::ready;
 use std::time::Duration;
 
 use stepwise_coordinator::Coordinator;
@@ -74,6 +77,17 @@ impl Share {
         while let Some(paid_at) = { Some(self.pace().paid_at).filter(|&at| at > Instant::now() + BURST) } {
             sleep_until(paid_at - BURST).await;
         }
+    }
+
+    /// Runs a long piece of the user's work, pausing it whenever the user is beyond the share.
+    pub async fn paced<T>(&self, work: impl Future<Output = T>) -> T {
+        let (mut work, mut turn) = (pin!(work), pin!(self.turn()));
+        poll_fn(|context| {
+            ready!(turn.as_mut().poll(context));
+            turn.set(self.turn());
+            work.as_mut().poll(context)
+        })
+        .await
     }
 
     pub fn message_bytes(&self) -> usize {

@@ -5,9 +5,6 @@ use std::time::{Duration, Instant};
 
 use stepwise_worker::{Job, Spawner};
 
-/// How much nicer a thread is if its step is outranked. It gets about a tenth of a core that others want.
-const OUTRANKED_NICENESS: i32 = 10;
-
 /// After each job, `worked` is told how long it took, and then `wake` is called.
 pub(super) fn spawner(
     worked: impl Fn(Duration) + Send + Sync + 'static,
@@ -18,8 +15,7 @@ pub(super) fn spawner(
         let shared = hooks.clone();
         let run = move || {
             if job.is_outranked {
-                // On Linux this is the thread's alone. If the system refuses, neighbours are merely a little slower.
-                let _ = rustix::process::nice(OUTRANKED_NICENESS);
+                use_only_idle_cores();
             }
             let (began, (worked, wake)) = (Instant::now(), &*shared);
             job.run();
@@ -30,4 +26,12 @@ pub(super) fn spawner(
         // A job that is dropped without having run fails its step, and the executor looks for that before it sleeps.
         let _ = std::thread::Builder::new().name("long-kernel".into()).stack_size(8 << 20).spawn(run);
     })
+}
+
+/// A nice thread is not enough: a task that wakes never preempts one, and would wait out its slice.
+#[allow(unsafe_code)]
+fn use_only_idle_cores() {
+    let parameter = libc::sched_param { sched_priority: 0 };
+    // SAFETY: the call only reads its parameter, and changes this thread alone. If it fails, others are merely slower.
+    unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &raw const parameter) };
 }

@@ -300,21 +300,26 @@ impl<T: DeserializeOwned> Receiver<T> {
         }
     }
 
-    /// Throws the next message away as it arrives, and gives the `P` that it starts with. It must not be cancelled.
-    pub async fn skip<P: DeserializeOwned>(&mut self) -> Result<P> {
+    /// The `P` that the next message starts with, as soon as that has come. Nothing is lost if this is cancelled.
+    pub async fn peek<P: DeserializeOwned>(&mut self) -> Result<P> {
         const PREFIX_BYTES: usize = 32;
-        let mut left = frame::HEADER_BYTES + self.next_size().await?;
-        while self.buffer.len() - self.consumed < left.min(frame::HEADER_BYTES + PREFIX_BYTES) {
+        let bytes = frame::HEADER_BYTES + self.next_size().await?;
+        while self.buffer.len() - self.consumed < bytes.min(frame::HEADER_BYTES + PREFIX_BYTES) {
             self.fill().await?;
         }
         let prefix = postcard::take_from_bytes(&self.buffer[self.consumed + frame::HEADER_BYTES..]);
-        let (prefix, _) = prefix.map_err(|error| Error::Malformed(error.to_string()))?;
+        prefix.map(|(prefix, _)| prefix).map_err(|error| Error::Malformed(error.to_string()))
+    }
+
+    /// Throws the next message away as it arrives. It must not be cancelled.
+    pub async fn skip(&mut self) -> Result<()> {
+        let mut left = frame::HEADER_BYTES + self.next_size().await?;
         loop {
             let taken = left.min(self.buffer.len() - self.consumed);
             self.consumed += taken;
             left -= taken;
             if left == 0 {
-                return Ok(prefix);
+                return Ok(());
             }
             self.fill().await?;
         }
