@@ -13,7 +13,7 @@ use stepwise_protocol::{PlanId, StepKey, WorkspaceId};
 use crate::TICK;
 
 /// How many outranked steps run at once, in the whole cluster.
-const OUTRANKED_STEPS: usize = 1;
+const OUTRANKED_STEPS: usize = 4;
 /// A workspace that has waited this long goes anyway, and a step that has run this long no longer counts.
 const LONGEST_WAIT: Duration = Duration::from_millis(100);
 /// A step as wide as the one that outranks it rests for this many times as long as it ran.
@@ -110,7 +110,7 @@ impl Precedence {
     /// The next waiting workspace that may go.
     pub fn call_next(&mut self, now: Duration) -> Option<WorkspaceId> {
         let has_room = self.has_room(now);
-        let next = self.waiting.pop_front_if(|(_, since)| has_room || now - *since >= 2 * LONGEST_WAIT);
+        let next = self.waiting.pop_front_if(|(_, since)| has_room || now - *since >= LONGEST_WAIT);
         self.called = next.map(|(id, _)| id);
         self.called
     }
