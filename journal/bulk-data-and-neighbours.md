@@ -55,3 +55,36 @@ admits programs as it admits shards, and the task only subtracts them from the r
 The cluster cannot know the store's size or speed. Space is therefore a plain limit, whose default follows the quota. For bandwidth, a rate for each user would
 waste an idle store. Giving every user the same number of requests would let one slow shard throttle a neighbour's eighty. So users divide the 192 shards that may save
 or load at once, and each takes what the others leave. That division has a unit test, and has not been measured against a real store.
+
+## Kernels
+
+With tensors of 2.3 GB, a cancelled transpose, concatenation, broadcast or reversed slice ran on for 2.6 to 4.4 s, most of it in first touches of new pages. Kernels now
+look for a cancel after each million elements, and the same four stop within 0.08 s. What that costs small tensors has not been timed.
+
+## The hostile crowd
+
+The goal is that `larkspur`, with two copies, keeps 80% of its rate. Single runs of 16 s on a quiet machine of 32 cores showed where the rest goes:
+
+| Beside 60 ordinary users | Kept |
+|---|---|
+| Nobody else | 85% |
+| Long kernels, many tensors and the hoarder | 79% |
+| Large compiles | 79% |
+| Huge feeds | 81% |
+| The flood of requests | 80% |
+| Idle connections, long keys and many workspaces | 80% |
+
+So no one attack is to blame, as floods had been. Seven to nine cores were idle throughout: the job waits on its slowest task, and pays for whatever keeps one from a core.
+Tasks are batch threads, which do not preempt even a nice one. Three builds were then timed in turn, three times, for 36 s each:
+
+| Build | Kept | Longest pause | Small jobs' steps a second |
+|---|---|---|---|
+| As it was, with nice threads | 80%, 69%, 68% | 0.27 s | 284 to 323 |
+| Outranked kernels and large compiles under `SCHED_IDLE`, and large requests read at their user's pace | 78%, 84%, 86% | 0.13 s | 327 to 392 |
+| That, and one outranked step at a time with twice the wait | 82%, 80%, 84% | 0.19 s | 196 to 205 |
+
+The second stays. Its two changes were not timed apart, and in two earlier runs of 16 s it kept 74% and 82%. The host was busy, and the job's rate alone moved by up to a fifth
+within a run, so the goal is met in the median and not in every run. The third is in the commit "Try one outranked step at a time, and twice the wait".
+
+A request over the limit used to be read to its end at full speed, 960 MB through TLS on the leader's thread, before it was refused. It is now refused at once, and
+then thrown away slowly.
