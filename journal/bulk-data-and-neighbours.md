@@ -84,7 +84,7 @@ Tasks are batch threads, which do not preempt even a nice one. Three builds were
 | That, and one outranked step at a time with twice the wait | 82%, 80%, 84% | 0.19 s | 196 to 205 |
 
 The second stays. Its two changes were not timed apart, and in two earlier runs of 16 s it kept 74% and 82%. The host was busy, and the job's rate alone moved by up to a fifth
-within a run, so the goal is met in the median and not in every run. The third is in the commit "Try one outranked step at a time, and twice the wait".
+within a run, so the goal is met in the median and not in every run. The third is `607d9ff`.
 
 A request over the limit used to be read to its end at full speed, 960 MB through TLS on the leader's thread, before it was refused. It is now refused at once, and
 then thrown away slowly.
