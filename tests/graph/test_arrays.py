@@ -2,9 +2,9 @@
 
 import numpy as np
 import pytest
+from oracle import DTYPES, FLOATS, NUMBERS, assert_same, check, evaluate, inputs, sample
 
 import stepwise as sw
-from harness import DTYPES, FLOATS, NUMBERS, assert_same, check, evaluate, inputs, sample
 
 
 @pytest.mark.parametrize("dtype", DTYPES)

@@ -2,9 +2,9 @@
 
 import numpy as np
 import pytest
+from oracle import check, check_gradient, evaluate, sample
 
 import stepwise as sw
-from harness import check, check_gradient, evaluate, sample
 
 
 @pytest.mark.parametrize("shift", [-5.0, 5.0])

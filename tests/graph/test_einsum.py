@@ -1,9 +1,9 @@
 """`sw.einsum` against NumPy's."""
 
 import pytest
+from oracle import check, check_gradient, sample
 
 import stepwise as sw
-from harness import check, check_gradient, sample
 
 
 @pytest.mark.parametrize(

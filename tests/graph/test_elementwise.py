@@ -6,9 +6,9 @@ import operator
 
 import numpy as np
 import pytest
+from oracle import DTYPES, FLOATS, INTEGERS, NUMBERS, assert_same, check, evaluate, sample
 
 import stepwise as sw
-from harness import DTYPES, FLOATS, INTEGERS, NUMBERS, assert_same, check, evaluate, sample
 
 BROADCASTS = [
     ((), ()),

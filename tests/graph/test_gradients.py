@@ -2,9 +2,9 @@
 
 import numpy as np
 import pytest
+from oracle import assert_same, check_gradient, evaluate, finite_differences, sample, scalar_of
 
 import stepwise as sw
-from harness import assert_same, check_gradient, evaluate, finite_differences, sample, scalar_of
 from stepwise._session.built import build_step
 
 ONE = [

@@ -2,9 +2,9 @@
 
 import numpy as np
 import pytest
+from oracle import evaluate, sample
 
 import stepwise as sw
-from harness import evaluate, sample
 from stepwise._session.built import build_step
 
 ROWS = 11

@@ -2,9 +2,9 @@
 
 import numpy as np
 import pytest
+from oracle import sample
 
 import stepwise as sw
-from harness import sample
 
 
 def sgd(state, gradient, step):

@@ -2,9 +2,9 @@
 
 import numpy as np
 import pytest
+from oracle import assert_same, evaluate, sample
 
 import stepwise as sw
-from harness import assert_same, evaluate, sample
 
 
 def after(variable, updates, feeds=None):
