@@ -17,9 +17,9 @@ const BYTES_A_USER: u64 = 1 << 30;
 const MOST_THREADS: usize = 128;
 /// How much nicer a job is than the leader's own thread, if it is outranked or is not its user's first.
 const NICENESS: i32 = 10;
-/// The size of each planning thread's stack.
 /// An outranked job that is larger than this runs only on cores that nobody else wants.
 const LARGE_JOB_BYTES: u64 = 4 << 20;
+/// The size of each planning thread's stack.
 const STACK_BYTES: usize = 16 << 20;
 
 /// They outlast a term, since a thread may take a moment to notice that its job has been cancelled.
