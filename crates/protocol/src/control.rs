@@ -415,7 +415,7 @@ pub struct Install {
     pub plan: InstalledPart,
     /// The address of each of the plan's peers.
     pub addresses: Vec<(MachineId, String)>,
-    /// A part with a stamp is kept when the connection ends.
+    /// Only a part with a stamp can be patched, and it is kept when the connection ends.
     pub stamp: Option<PlanStamp>,
 }
 

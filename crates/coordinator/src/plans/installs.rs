@@ -73,6 +73,8 @@ pub(super) struct Installation {
     pub route: Arc<Route>,
     /// The connection on which each of the route's machines was sent its part. It drops the part when that ends.
     pub connections: Vec<Option<ConnectionId>>,
+    /// Whether its machines hold on to their parts' programs, so that the next installation can be made from them.
+    pub is_stamped: bool,
     pub unanswered: BTreeSet<MachineId>,
     /// Whether its machines and shards are known to be ready in this epoch.
     pub ready: bool,
@@ -207,6 +209,7 @@ impl PlanEntry {
         self.installation.insert(Installation {
             route: Arc::new(route),
             connections,
+            is_stamped: stamp.is_some(),
             unanswered,
             ready: false,
         })
@@ -278,7 +281,7 @@ impl Plans {
             };
             if let Some(installation) = entry.installation.take_if(|_| is_spoilt) {
                 self.retired.push(installation.route.clone());
-                entry.base = Some(Base::spoilt(installation, cx.now));
+                entry.base = installation.is_stamped.then(|| Base::spoilt(installation, cx.now));
             }
         }
     }

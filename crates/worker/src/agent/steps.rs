@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
-use stepwise_program::{EdgeId, MachineId, MachinePlan, Place, TaskId};
+use stepwise_program::{EdgeId, MachineId, MachinePlan, Place, Program, TaskId};
 use stepwise_protocol::control::{Install, InstalledPart, PlanStamp, Report};
 use stepwise_protocol::step::{Launch, Transfer};
 use stepwise_protocol::{PlanId, StepKey, WorkspaceId};
@@ -36,22 +36,26 @@ pub(super) struct Staging {
 
 impl Agent {
     pub(super) fn install(&mut self, Install { workspace, id, variables, plan, stamp, .. }: Install) {
-        let plan = match plan {
+        let mut plan = match plan {
             InstalledPart::Whole(plan) => plan,
             InstalledPart::Kept(stamp) => self.kept_plans.get(workspace, stamp),
             InstalledPart::Patched(base, takeovers) => {
+                assert!(self.parts[&base].stamp.is_some(), "the base has its programs");
                 let mut plan = self.parts[&base].plan.clone();
                 takeovers.into_iter().for_each(|takeover| takeover.readdress(&mut plan));
                 plan
             }
         };
+        // Only a plan with a stamp is ever patched or kept, so the agent needs no copy of any other's programs.
+        let hand_over =
+            |program: &mut Program| if stamp.is_some() { program.clone() } else { std::mem::take(program) };
         let mut tasks = Vec::new();
-        for (&task, program) in &plan.tasks {
+        for (&task, program) in &mut plan.tasks {
             tasks.push((task, starts_by_itself(program)));
             self.outputs
-                .push(AgentOutput::Task(task, ToTask::Install(id, program.clone(), variables.clone())));
+                .push(AgentOutput::Task(task, ToTask::Install(id, hand_over(program), variables.clone())));
         }
-        self.executor.install(id, plan.agent.clone(), variables);
+        self.executor.install(id, hand_over(&mut plan.agent), variables);
         let riders = plan.riders.iter().map(|&(to, edge, lead)| ((to, edge), lead as usize)).collect();
         self.parts.insert(id, Part { plan, stamp: stamp.map(|stamp| (workspace, stamp)), tasks, riders });
         self.outputs.push(AgentOutput::Leader(Report::Installed(id)));
