@@ -10,7 +10,8 @@ use stepwise_program::TaskSpec;
 
 use crate::faults::{
     AMNESIA, BACKUPS, CRASH_AND_SPOIL, DELAY_REPORTS, DEPOSE, FAULTS, FLAKY_STORE, Fault, Harm, LATE_WRITES,
-    LATER_FAULTS, SPOILT, STORE_LOSSES, STORE_OUTAGES, STRAND, SURVIVABLE, UNPUBLISHED_LOSSES, ZONE_FAULTS,
+    LATER_FAULTS, SPOILT, STORE_LOSSES, STORE_OUTAGES, STRAND, SURVIVABLE, TAKEOVERS, UNPUBLISHED_LOSSES,
+    ZONE_FAULTS,
 };
 use crate::programs::Workspace;
 use crate::random::Random;
@@ -64,6 +65,8 @@ pub enum Family {
     /// The whole store is put back from backups while an operator sets quotas. In the end the masters lose their log, and
     /// the store must stand in for it.
     Backups,
+    /// As in `training`, on several like compute machines that keep failing, so that plans are patched and inherited.
+    Takeovers,
 }
 
 impl std::fmt::Display for Family {
@@ -152,6 +155,7 @@ impl Scenario {
             Family::FlakyStores => Self::draw_with_flaky_store(random),
             Family::Uploads => Self::draw_with_uploads(random),
             Family::Backups => Self::draw_with_backups(random),
+            Family::Takeovers => Self::draw_with_takeovers(random),
         }
     }
 
@@ -293,6 +297,31 @@ impl Scenario {
         clients.for_each(Script::fill_the_window);
         scenario.settings.in_flight = 16;
         scenario
+    }
+
+    /// Only a machine that holds no shard is patched around, and only if there is another like it.
+    fn draw_with_takeovers(random: &mut Random) -> Self {
+        let suits = |it: &Self| it.copies == Copies::Single && !it.has_old_disks;
+        let mut scenario =
+            std::iter::repeat_with(|| Self::draw_with_training(random)).find(suits).expect("there is no end");
+        scenario.machines.truncate(1);
+        scenario.machines[0].tasks.retain(|task| task.kind == TaskKind::Parameter);
+        let tasks = random.within(1..=2);
+        for index in 1..=random.within(3..=7) {
+            let task = |position| TaskSpec {
+                name: format!("compute-{index}-{position}"),
+                kind: TaskKind::Compute,
+                speed: 1.0,
+                memory_bytes: 1 << 30,
+            };
+            scenario.machines.push(MachineSpec {
+                tasks: (0..tasks).map(task).collect(),
+                ..MachineSpec::draw(index, random)
+            });
+        }
+        scenario.settings.least_repaired_instructions = 0;
+        let longest_gap_ms = scenario.storm.as_millis() as u64 / random.one_of([8, 32]);
+        Self { faults: TAKEOVERS.to_vec(), cue: None, longest_gap_ms, ..scenario }
     }
 
     fn draw_with_uploads(random: &mut Random) -> Self {

@@ -201,13 +201,20 @@ fn no_step_is_lost_with_a_whole_zone() {
         Probe::CopyCaughtUpOnChangedRows,
         Probe::CopyReinstated,
         Probe::PlanWasRepaired,
-        Probe::IdleMachineTookOver,
         Probe::PlanWasInherited,
         Probe::HeartbeatRelayed,
         Probe::SuspectWasLeft,
         Probe::SuspicionWasWrong,
     ] {
         assert!(summary.probes.count(probe) > 0, "no seed reached {probe:?}");
+    }
+}
+
+#[test]
+fn the_promises_hold_when_machines_take_over_one_anothers_parts() {
+    let summary = kept_promises(Takeovers.cases(0..150));
+    for probe in [Probe::IdleMachineTookOver, Probe::BusyMachineTookOver, Probe::PlanWasInherited] {
+        assert!(summary.probes.count(probe) >= 10, "{probe:?}: {summary:?}");
     }
 }
 

@@ -116,6 +116,19 @@ pub const FLAKY_STORE: &[Fault] = &[
 /// Those that put the store back under one leader or between two.
 pub const BACKUPS: &[Fault] = &[store::PUT_ALL_BACK, store::PUT_ALL_BACK, store::SLOW, masters::DEPOSE];
 
+/// Those that take machines out of a plan or its leader away, and a few that may spoil what follows.
+pub const TAKEOVERS: &[Fault] = &[
+    machines::CRASH,
+    machines::CRASH,
+    machines::FREEZE,
+    machines::FREEZE,
+    masters::CRASH,
+    network::BREAK,
+    network::CUT,
+    network::ISOLATE,
+    tasks::CRASH_COMPUTE,
+];
+
 /// Those that destroy parts for good.
 pub const STORE_LOSSES: &[Fault] = &[store::UNSHARED, store::PUT_BACK, store::CORRUPT];
 
