@@ -20,3 +20,10 @@ pub fn start(filter: Targets, format: LogFormat) {
     };
     tracing_subscriber::registry().with(to_stderr).with(filter).init();
 }
+
+/// Logs the probes that this process reaches, if a test has asked for them.
+pub fn start_for_probes() {
+    if std::env::var("STEPWISE_LOG").is_ok_and(|filter| filter.contains("coverage=debug")) {
+        start(Targets::new().with_target("coverage", tracing::Level::DEBUG), LogFormat::Text);
+    }
+}

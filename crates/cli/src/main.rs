@@ -93,9 +93,12 @@ enum Command {
 fn main() -> ExitCode {
     // The allocator turns huge pages off for the whole process to keep itself small, but shards ask for them.
     let _ = rustix::thread::disable_transparent_huge_pages(false);
-    // Agents start tasks by the hundred, so a task does not even parse arguments or set up logging.
+    // Agents start tasks by the hundred, so a task does not even parse arguments, and logs nothing but probes.
     let outcome = match std::env::args_os().nth(1) {
-        Some(command) if command == "task" => stepwise_node::run_task().map_err(Into::into),
+        Some(command) if command == "task" => {
+            logs::start_for_probes();
+            stepwise_node::run_task().map_err(Into::into)
+        }
         _ => parse().and_then(run),
     };
     outcome.map_or_else(

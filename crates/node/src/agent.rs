@@ -12,7 +12,6 @@ use stepwise_fabric::remote::{LinkDelay, Mesh, MeshEvent};
 use stepwise_program::{MachineId, TaskSpec};
 use stepwise_protocol::Slack;
 use stepwise_protocol::control::{Command, DelaySource, Health, Join, Report};
-use stepwise_protocol::coverage::take_hits;
 use stepwise_trace::lateness;
 use stepwise_worker::{Agent, AgentOutput, LONGEST_DEFERRAL, PeerMessage, SendQueues};
 use tokio::sync::{mpsc, watch};
@@ -353,9 +352,6 @@ impl AgentProcess {
     }
 
     fn heartbeat(&mut self, is_regular: bool) {
-        for (probe, count) in take_hits().iter() {
-            tracing::debug!(target: "coverage", "reached {probe:?} {count} times");
-        }
         let (health, round_trips) = (health(&self.children, &self.mesh), self.agent.take_round_trips());
         self.join
             .send_modify(|join| (join.health, join.workspaces) = (health.clone(), self.agent.workspaces()));

@@ -5,6 +5,8 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use stepwise_protocol::coverage::Probe;
+
 use super::backoff::Backoff;
 
 /// The rate of transfers is measured over this long.
@@ -51,7 +53,7 @@ impl<T> Throttle<T> {
 
     /// Gives the first transfer, if its turn has come.
     pub fn admit(&mut self, now: Instant, are_steps_running: bool) -> Option<T> {
-        if !self.delay(now, are_steps_running)?.is_zero() {
+        if Probe::TransferGaveWay.hit_if(!self.delay(now, are_steps_running)?.is_zero()) {
             return None;
         }
         let (bytes, transfer) = self.waiting.pop_front()?;

@@ -3,6 +3,8 @@
 //! A seed that once met a bug usually stops meeting it as soon as any timing changes, and its test then passes for
 //! ever. So the code that handles a rare case calls [`Probe::hit`], and the test requires that it was called. Hits are
 //! counted for each thread, since a simulation runs on one. A probe belongs on a rare path, and changes no behaviour.
+//!
+//! A test of real processes reads the hits from their logs, under the target `coverage`.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -35,6 +37,10 @@ pub enum Probe {
     SaveResumed,
     /// A shard followed a rollback by putting back the rows that had changed.
     ShardRewound,
+    /// Several threads laid down a stretch of a shard.
+    LoadUsedThreads,
+    /// A piece of a new copy, or a read of a scrub, had to wait for its turn because steps had slowed.
+    TransferGaveWay,
     // Shards and copies.
     /// A standby whose load had failed was loaded again, because its home was out of reach.
     StandbyReloadedWithoutHome,
@@ -44,7 +50,19 @@ pub enum Probe {
     CopyReinstated,
     /// A shard got a copy in another zone, because all of its copies were in one.
     CopyMovedToAnotherZone,
+    /// The rows of a write had no room in memory, and went to disk.
+    WriteWasSpilled,
+    /// A large write was staged in more than one slice.
+    WriteStagedInSlices,
+    /// A shard stopped part of the way through undoing a write.
+    WriteUndoneInSlices,
+    /// A shard stopped part of the way through folding a write.
+    WriteFoldedInSlices,
     // Plans.
+    /// A task was given a program that merges the ids of several sources, which is usually an agent's work.
+    TaskMergesIds,
+    /// A task was given a program that sums the terms of several replicas.
+    TaskSumsReplicas,
     /// A step used a shard that its variable's last write had left out.
     UsedShardLeftOutOfWrite,
     /// A step took a variant of its plan because a shard that it did not need was away.
@@ -80,6 +98,10 @@ pub enum Probe {
     RowAwaitedAtItsShard,
     /// Rows were read from a shard that did not yet have the version named in the launch.
     RowsReadEarly,
+    /// A transfer waited to ride with another frame.
+    TransferRode,
+    /// A transfer was put together from fragments.
+    TransferReassembled,
 }
 
 thread_local! {
@@ -89,7 +111,12 @@ thread_local! {
 impl Probe {
     /// Records that this thread has met the case.
     pub fn hit(self) {
-        HITS.with_borrow_mut(|hits| *hits.0.entry(self).or_default() += 1);
+        let count =
+            HITS.with_borrow_mut(|hits| *hits.0.entry(self).and_modify(|count| *count += 1).or_insert(1));
+        // There is a line for each doubling, so the lines add up to at least half of the hits.
+        if count.is_power_of_two() {
+            tracing::debug!(target: "coverage", "reached {self:?} {} times", count.div_ceil(2));
+        }
     }
 
     /// Records that this thread has met the case if `condition` holds, and returns `condition`.

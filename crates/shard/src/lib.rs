@@ -223,6 +223,7 @@ impl Shard {
     ) -> Result<()> {
         assert!(version.ticket > self.head.ticket, "a shard's versions must ascend");
         assert!(self.accepts(self.head, version), "a write cannot build on part of another");
+        Probe::WriteStagedInSlices.hit_if(!is_last);
         let mut write = Write { before: self.head, after: version, overwritten: VecDeque::new() };
         let mut inputs = inputs.iter_mut();
         let outcome = updates.iter().try_for_each(|&kind| {
@@ -299,6 +300,7 @@ impl Shard {
                 self.snapshots.iter_mut().for_each(|snapshot| snapshot.keep(&overwritten));
             }
             if self.writes.pop_front_if(|write| write.overwritten.is_empty()).is_none() {
+                Probe::WriteFoldedInSlices.hit();
                 return false;
             }
             self.is_partly_folded = false;
@@ -410,6 +412,7 @@ impl Shard {
                 *budget = budget.saturating_sub(overwritten.cost());
                 self.put_back(&overwritten);
             }
+            Probe::WriteUndoneInSlices.hit_if(self.is_partly_written && *budget == 0);
         }
     }
 

@@ -122,6 +122,7 @@ impl<T: Serialize + Send + 'static> LaneSender<T> {
         } else if let Some(message) = outgoing.waiting.pop_front()
             && !self.sender.queue_within(&message, LARGEST_WHOLE_BYTES)
         {
+            tracing::debug!(target: "coverage", "reached MessageSentInFragments 1 times");
             let excuse = self.rules.excuse;
             self.encoding.spawn_blocking(move || (lane, encode_or_excuse(message, excuse)));
             return;

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use stepwise_program::{EdgeId, MachineId};
+use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::step::Transfer;
 use stepwise_protocol::{StepKey, WorkspaceId};
 use stepwise_tensor::{Result, Tensor};
@@ -135,7 +136,7 @@ impl Reassembly {
             offset += bytes;
         }
         let filled = start + bytes_of(slices);
-        if filled == offset {
+        if Probe::TransferReassembled.hit_if(filled == offset) {
             return Ok(Some(Transfer { key, edge, tensors }));
         }
         self.0.insert((key, edge), (tensors, filled));

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use stepwise_program::MachineId;
 use stepwise_protocol::StepKey;
+use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::step::Transfer;
 
 /// The transfers that wait for a frame to each peer, each with the least lead at which it may wait.
@@ -20,6 +21,7 @@ impl Piggyback {
     }
 
     pub fn hold(&mut self, peer: MachineId, transfer: Transfer, least_lead: usize) {
+        Probe::TransferRode.hit();
         self.0.entry(peer).or_default().push((transfer, least_lead));
     }
 

@@ -6,6 +6,7 @@ use std::sync::Mutex;
 use std::task::Poll;
 
 use stepwise_protocol::control::{ChoreError, Recipe};
+use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{Part, Piece, Rows, Version};
 use stepwise_shard::{Bitmap, Shard};
 use stepwise_tensor::{Tensor, TensorError};
@@ -285,6 +286,7 @@ fn write_in_parallel(
 ) -> Result<(), TensorError> {
     let (helpers, bytes) =
         ((to.len() / THREAD_BYTES).saturating_sub(1).min(7), THREAD_BYTES.next_multiple_of(width));
+    Probe::LoadUsedThreads.hit_if(helpers > 0);
     let stretches = Mutex::new(to.chunks_mut(bytes).enumerate());
     let next = || stretches.lock().expect("nothing panics while it is held").next();
     let work = || std::iter::from_fn(next).try_for_each(|(index, to)| write(index * bytes, to));

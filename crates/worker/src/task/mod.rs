@@ -15,7 +15,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stepwise_data::{TensorRead, TensorRows};
 use stepwise_graph::ops::Outputs;
+use stepwise_program::{Action, Instruction};
 use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder, ShardAssignment};
+use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::step::Watermark;
 use stepwise_protocol::{Epoch, Part, Piece, ShardId, StoreId, VariableId, WorkspaceId};
 
@@ -148,7 +150,14 @@ impl Task {
                 self.outputs.push(TaskOutput::Agent(FromTask::Reset));
             }
             ToTask::Enter(workspace, epoch, shards) => self.enter(workspace, epoch, shards),
-            ToTask::Install(plan, program, variables) => self.executor.install(plan, program, variables),
+            ToTask::Install(plan, program, variables) => {
+                for Instruction { action, .. } in program.instructions.iter().filter(|it| it.inputs.len() > 1)
+                {
+                    Probe::TaskMergesIds.hit_if(matches!(action, Action::Route(_)));
+                    Probe::TaskSumsReplicas.hit_if(matches!(action, Action::TreeSum { .. }));
+                }
+                self.executor.install(plan, program, variables)
+            }
             ToTask::Uninstall(plan) => self.executor.uninstall(plan),
             ToTask::Launch(launch) => {
                 if self.executor.launch(&launch, Vec::new()) {

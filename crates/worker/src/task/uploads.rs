@@ -7,6 +7,7 @@ use stepwise_data::DataError;
 use stepwise_graph::ops::Outputs;
 use stepwise_program::UploadRead;
 use stepwise_protocol::control::ChoreError;
+use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{Piece, Rows};
 use stepwise_tensor::{DType, Tensor};
 
@@ -141,7 +142,8 @@ impl Gather {
         let (id_count, copies) = if read.is_whole { (0, 1) } else { (room, COPIES_OF_ROWS) };
         let bytes = copies * (room * row_bytes + id_count * size_of::<i64>());
         let must_spill = bytes > free_bytes && room * LEAST_SPILLED_SHARE > read.rows.len();
-        let allocate = if must_spill { Tensor::spilled } else { Tensor::private };
+        let allocate =
+            if Probe::WriteWasSpilled.hit_if(must_spill) { Tensor::spilled } else { Tensor::private };
         let ids = allocate(DType::I64, &[id_count])?;
         let values = allocate(read.dtype, &[&[room], row_shape].concat())?;
         let memory_bytes = if must_spill { 0 } else { bytes };
