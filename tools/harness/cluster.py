@@ -17,7 +17,7 @@ from pathlib import Path
 from typing import Any
 
 import stepwise as sw
-from harness.network import Loopback, Routed
+from harness.network import Loopback, Routed, open_network
 from stepwise._local import executable, run_command
 from stepwise._session.connection import Connection
 from stepwise.errors import Error, LaunchError
@@ -103,46 +103,20 @@ class Node:
             shutil.rmtree(self.old_disks.pop(0))
 
 
-class Cluster:
-    """It must be used from the main thread, with which its nodes end."""
+class Access:
+    """What users and an operator can do with a running cluster, whoever started it."""
 
-    def __init__(
-        self,
-        folder: Path,
-        network: Loopback | Routed,
-        masters: int,
-        shard_grace: float | None,
-        store: str | None = None,
-        build: Path | None = None,
-    ) -> None:
-        """`build` is the executable that its nodes run, if that is not this checkout's."""
-        self.network, self._folder, self._build = network, folder, build or executable()
-        self.store = folder / "store"
-        """The folder that holds its checkpoints, unless it was given a URL for them."""
-        self._master_flags = [f"--store={store or self.store}"]
-        self._master_flags += [] if shard_grace is None else [f"--shard-grace={shard_grace}"]
-        (folder / "logs").mkdir(parents=True)
-        secrets = folder / "credentials"
-        run_command("credentials", secrets, f"--user={USER}")
-        self.credentials = secrets / "users" / USER
-        self.node_credentials = secrets / "node"
-        self.client_host = network.add_host()
-        hosts = [network.add_host() for _ in range(masters)]
-        self.address = ",".join(f"{host}:{PORT}" for host in hosts)
-        self.masters = [self._master(f"master-{i}", host) for i, host in enumerate(hosts)]
-        self.machines: list[Node] = []
-        self.agent_flags: list[str] = []
-        self._machines_made = 0
-
-    @property
-    def nodes(self) -> list[Node]:
-        return [*self.masters, *self.machines]
+    def __init__(self, address: str, authority: Path, store: Path | str) -> None:
+        """`authority` is the folder that `stepwise credentials` writes."""
+        self.address, self.store, self._authority = address, store, authority
+        self.credentials, self.node_credentials = authority / "users" / USER, authority / "node"
+        self.credentials_of(USER)
 
     def credentials_of(self, user: str) -> Path:
         """A user's credentials, which are made if need be."""
         folder = self.credentials.with_name(user)
         if not folder.exists():
-            run_command("credentials", self._folder / "credentials", f"--user={user}")
+            run_command("credentials", self._authority, f"--user={user}")
         return folder
 
     def session(self, workspace: str, run: str | None = None, user: str = USER) -> sw.RemoteSession:
@@ -156,6 +130,39 @@ class Cluster:
 
     def drain(self, machine: str, **how: Any) -> bool:
         return sw.drain(self.address, machine, credentials=self.node_credentials, **how)
+
+
+class Cluster(Access):
+    """It must be used from the main thread, with which its nodes end."""
+
+    def __init__(
+        self,
+        folder: Path,
+        network: Loopback | Routed,
+        masters: int,
+        shard_grace: float | None,
+        store: str | None = None,
+        build: Path | None = None,
+    ) -> None:
+        """`build` is the executable that its nodes run, if that is not this checkout's."""
+        self.network, self._folder, self._build = network, folder, build or executable()
+        (folder / "logs").mkdir(parents=True)
+        self.client_host = network.add_host()
+        hosts = [network.add_host() for _ in range(masters)]
+        # Its `store` is the folder that holds its checkpoints, unless it was given a URL for them.
+        super().__init__(
+            ",".join(f"{host}:{PORT}" for host in hosts), folder / "credentials", folder / "store"
+        )
+        self._master_flags = [f"--store={store or self.store}"]
+        self._master_flags += [] if shard_grace is None else [f"--shard-grace={shard_grace}"]
+        self.masters = [self._master(f"master-{i}", host) for i, host in enumerate(hosts)]
+        self.machines: list[Node] = []
+        self.agent_flags: list[str] = []
+        self._machines_made = 0
+
+    @property
+    def nodes(self) -> list[Node]:
+        return [*self.masters, *self.machines]
 
     def add_machine(
         self, parameter_tasks: int, compute_tasks: int, zone: str | None = None, spare: bool = False
@@ -233,7 +240,7 @@ class Cluster:
         return sum(log.read_text(errors="replace").count("balancing a variable") for log in logs)
 
     def probes(self) -> Counter[str]:
-        """How often its agents have reached each of the cases that the engine marks with a probe."""
+        """At least how often its nodes have reached each of the cases that the engine marks with a probe."""
         hits: Counter[str] = Counter()
         for log in (self._folder / "logs").iterdir():
             for probe, count in re.findall(r"reached (\w+) (\d+) times", log.read_text(errors="replace")):
@@ -271,8 +278,8 @@ def running(
     store: str | None = None,
     agent_flags: Sequence[str] = (),
 ) -> Iterator[Cluster]:
-    """Three masters and some machines on loopback, all up. It is an error if any of them panics."""
-    with contextlib.closing(Cluster(folder, Loopback(), 3, shard_grace, store)) as cluster:
+    """Three masters and some machines, all up. It is an error if any of them panics."""
+    with contextlib.closing(Cluster(folder, open_network(), 3, shard_grace, store)) as cluster:
         cluster.agent_flags = list(agent_flags)
         for index, counts in enumerate(machines):
             cluster.add_machine(*counts, zone=f"zone-{index % zones}" if zones else None)

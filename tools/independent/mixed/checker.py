@@ -10,6 +10,7 @@ import stepwise as sw
 from ..checker import BOUND, timeline
 from ..workload import digest
 from . import workload
+from .shapes import SHAPES
 from .workload import Work, digests
 
 TRANSIENT = {"ok", "Unavailable", "Overloaded", "OutcomeUnknown", "StepsLost"}
@@ -22,7 +23,7 @@ ALSO = {
     "heir_drop": {"InvalidRequest"},
 }
 MAY_HAVE_APPLIED = {"ok", "ResultExpired", "OutcomeUnknown", "StepsLost", None}
-NOT_CALLS = {"life", "fault", "damage"}
+NOT_CALLS = {"life", "fault", "damage", "probes"}
 STORE_AWAY = {"empty_store", "swap_store", "hang_store"}
 LOG_LOST = {"rewind_all_masters", "wipe_all_masters", "spoil_quorum", "full_stop_and_wipe"}
 LOG_LOST |= {"put_back_store_and_wipe", "flip_bits_and_wipe"}
@@ -42,11 +43,14 @@ def overlaps(start: float, end: float, calls: list[dict]) -> bool:
 class Checker:
     def __init__(self, calls: list[dict]) -> None:
         self.calls = calls
+        self.shape = SHAPES[self.of("begin")[0]["shape"]]
         self.violations: dict[str, list[str]] = defaultdict(list)
         self.notes: Counter = Counter()
         self.answered = [c for c in self.of("step") + self.of("write") if "step" in c]
         self.away = [call for call in self.of("fault") if call["kind"] in STORE_AWAY]
-        self.tampering = self.away + self.of("damage")
+        # Nobody knows just when a server that is started again begins to serve.
+        restarts = [call for call in self.of("fault") if call["kind"] == "restart_store"]
+        self.tampering = self.away + restarts + self.of("damage")
         self.losses: list[dict] = []
         self.keys: dict[int, str] = {}
         self.parents: dict[int, int] = {}
@@ -86,6 +90,11 @@ class Checker:
             allowed = TRANSIENT | ALSO.get(op, set())
             if op == "step" and Work.from_key(call["key"]).poison:
                 allowed = TRANSIENT - {"ok"} | {"StepFailed"}
+            if self.shape.is_tight and op == "step" and "task_memory" in call.get("message", ""):
+                allowed |= {"StepFailed"}
+            # A hostile user may take the room that a new variable needs, but none that is in use.
+            if op == "warm_start" and self.of("attacks"):
+                allowed |= {"PlacementError"}
             if call.get("cancel"):
                 allowed |= {"Cancelled"}
             if overlaps(call.get("born", call.get("saved_at", call["start"])), call["end"], self.tampering):
@@ -216,7 +225,7 @@ class Checker:
             if {"fetched", "variables", "heir"} & call.keys():
                 witnesses[call.get("step", max(self.standing))].append(call)
         session = sw.serial()
-        steps = {kind: session.compile(*step) for kind, step in workload.build(copies=1).items()}
+        steps = {kind: session.compile(*step) for kind, step in workload.build(self.shape, copies=1).items()}
         stack = [(0, None)]
         while stack:
             number, state = stack.pop()
@@ -227,9 +236,9 @@ class Checker:
                 self.flag("once", f"step {number}, {self.keys[number]}, should never have committed")
                 continue
             if work and work.kind == "write":
-                work.write(session)
+                work.write(session, self.shape)
             elif work:
-                fetched = digests(steps[work.kind].run(work.feeds()))
+                fetched = digests(steps[work.kind].run(work.feeds(self.shape)))
             if not all(self.agrees(call, number, fetched, session) for call in witnesses[number]):
                 continue
             witnesses.pop(number)
@@ -241,7 +250,10 @@ class Checker:
         if "fetched" in call:
             rule, is_equal = "serial", call["fetched"] == fetched
         elif "heir" in call:
-            rule, is_equal = "warm", call["heir"] == digest(workload.inherited(session.read("table")))
+            rule, is_equal = (
+                "warm",
+                call["heir"] == digest(workload.inherited(self.shape, session.read("table"))),
+            )
         else:
             rule = "saved" if call["op"] == "export" else "serial"
             is_equal = call["variables"] == digests(workload.read_all(session))
@@ -263,4 +275,5 @@ class Checker:
             "longest_wait": round(max(waits, default=0), 2),
             "outcomes": dict(Counter(call.get("outcome", "none") for call in self.calls)),
             "notes": dict(self.notes),
+            "probes": {name: count for call in self.of("probes") for name, count in call["hits"].items()},
         }

@@ -5,7 +5,6 @@ import contextlib
 import dataclasses
 import random
 import subprocess
-import sys
 import threading
 import time
 from collections.abc import Callable
@@ -16,11 +15,13 @@ import numpy as np
 import safetensors.numpy
 
 import stepwise as sw
-from harness.cluster import Cluster
+from harness.cluster import Access
+from stepwise._local import executable
 
 from ..clients import SETTLE_SECONDS, TICKETS_EACH, Recorder
 from ..workload import digest
 from . import workload
+from .shapes import FLOODS, Shape
 from .workload import Work, digests
 
 WORKSPACE = "mixed"
@@ -28,11 +29,12 @@ WORKSPACE = "mixed"
 
 @dataclasses.dataclass
 class Site:
-    cluster: Cluster
+    cluster: Access
     folder: Path
     seed: int
     copies: int
     placer: str
+    shape: Shape
     # A restore gives up the live shards, so none may run while the store is being damaged.
     intact_store: threading.Lock = dataclasses.field(default_factory=threading.Lock)
     # A scrub reads only kept checkpoints, so one that must find all damage waits for the save under way.
@@ -46,7 +48,7 @@ class Client:
         self.record = Recorder(site.folder / f"{name}.jsonl")
         self.rng = random.Random(f"{site.seed}/{name}")
         self.ticket = (site.seed * 100 + index) * TICKETS_EACH
-        self.graphs = workload.build(site.copies)
+        self.graphs = workload.build(site.shape, site.copies)
         self.steps: dict[str, sw.CompiledStep] = {}
         self.session = self.lost = None
         self.generation = 0
@@ -92,6 +94,12 @@ class Client:
             )
         return self.steps[kind]
 
+    def light(self, kinds: list[str]) -> list[str]:
+        """On tight tasks, a step that needs room for a whole shard is replaced by one that does not."""
+        return [
+            "sparse" if self.site.shape.is_tight and kind in ("decay", "survey") else kind for kind in kinds
+        ]
+
     def new_work(self, kind: str, poison: str = "") -> Work:
         self.ticket += 1
         return Work(kind, self.ticket, poison)
@@ -105,7 +113,7 @@ class Client:
         for work in works:
             cancel = self.rng.random() < cancel_chance
             call = self.begin("step", key=work.key, cancel=cancel)
-            future = self.steps[work.kind].submit(work.feeds(), key=work.key)
+            future = self.steps[work.kind].submit(work.feeds(self.site.shape), key=work.key)
             pending.append((work, call, future))
             if cancel:
                 time.sleep(self.rng.random() * 0.02)
@@ -134,7 +142,7 @@ class Client:
 
     def export(self, checkpoint: sw.Checkpoint) -> dict:
         path = self.site.folder / f"{self.name}.safetensors"
-        command = [Path(sys.executable).with_name("stepwise"), "export", WORKSPACE, path]
+        command = [executable(), "export", WORKSPACE, path]
         command += ["--store", self.site.cluster.store, "--checkpoint", checkpoint.id]
         done = subprocess.run(command, capture_output=True, text=True, timeout=20)
         if done.returncode:
@@ -168,7 +176,7 @@ class Meddler(Client):
     def act(self) -> None:
         kinds = self.rng.choices(["sparse", "dense", "decay"], [4, 1, 1], k=self.rng.choice([1, 1, 6]))
         poison = lambda kind: "id" if kind == "sparse" and self.rng.random() < 0.05 else ""  # noqa: E731
-        self.stream([self.new_work(kind, poison(kind)) for kind in kinds], 4, 0.1)
+        self.stream([self.new_work(kind, poison(kind)) for kind in self.light(kinds)], 4, 0.1)
         # A second stream with owners of its own, whose copies the trainer's steps make stale.
         if self.rng.random() < 0.15:
             self.stream([self.new_work("train") for _ in range(30)], 12, 0.01)
@@ -180,8 +188,18 @@ class Bystander(Client):
 
     def act(self) -> None:
         kinds = self.rng.choices(["count", "peek", "shift", "survey"], [12, 6, 1, 1], k=12)
-        self.stream([self.new_work(kind) for kind in kinds], self.rng.choice([1, 6]), 0.003)
+        self.stream([self.new_work(kind) for kind in self.light(kinds)], self.rng.choice([1, 6]), 0.003)
         time.sleep(self.rng.random() * 0.2)
+
+
+class Hauler(Client):
+    """Runs the heavy steps. Some are cancelled or fail, so that large writes are undone."""
+
+    def act(self) -> None:
+        kinds = self.rng.choices(self.site.shape.heavy_kinds, k=self.rng.choice([1, 3]))
+        poison = lambda kind: self.rng.choices(["", "id", "nan"], [10, 1, 2])[0] if kind in FLOODS else ""  # noqa: E731
+        self.stream([self.new_work(kind, poison(kind)) for kind in kinds], 2, 0.1)
+        time.sleep(self.rng.random() * 2)
 
 
 class Writer(Client):
@@ -189,7 +207,9 @@ class Writer(Client):
 
     def act(self) -> None:
         work, show = self.new_work("write"), lambda result: {"step": result.step}
-        self.insist(lambda: self.call("write", lambda: work.write(self.session), show, key=work.key))
+        self.insist(
+            lambda: self.call("write", lambda: work.write(self.session, self.site.shape), show, key=work.key)
+        )
         time.sleep(self.rng.random() * 8)
 
 
@@ -243,7 +263,7 @@ class Heir(Client):
             if not session:
                 return None
             sessions.callback(call, "heir_drop", session, session.drop_workspace)
-            table = sw.Graph().variable("table", workload.HEIR_SHAPE, init=init, shards=shards)
+            table = sw.Graph().variable("table", self.site.shape.heir, init=init, shards=shards)
             made = call("warm_start", session, lambda: session.read(table), show)
             return session if made and call("heir_save", session, session.save) else None
 

@@ -8,10 +8,11 @@ import time
 from collections.abc import Iterator
 
 from harness import inject
+from harness.network import Impairment
 
 from ..faults import Faults
 from .clients import WORKSPACE, Client, Site
-from .workload import SHARDS
+from .shapes import SHARDS
 
 ZONES = 3
 OF_THE_STORE = ["empty_store", "swap_store", "put_back_store", "hang_store", "flip_bits"]
@@ -27,11 +28,15 @@ HARMFUL += [
     "put_back_store_and_wipe",
     "flip_bits_and_wipe",
 ]
+OF_LARGE_PLANS = ["kill_compute_machine", "freeze_compute_machine", "kill_compute_machine_and_leader"]
+OF_LARGE_PLANS += ["freeze_leader"]
+OF_LINKS = ["cut_link", "cut_off_machine", "cut_off_leader", "lose_packets"]
 
 
 class MixedFaults(Faults):
     def __init__(self, site: Site, kinds: list[str] | None) -> None:
-        kinds = kinds or [*OF_THE_STORE, *HARMLESS, *(HARMFUL if site.copies == 1 else [])]
+        usual = [*OF_THE_STORE, *HARMLESS, *(HARMFUL if site.copies == 1 else [])]
+        kinds = kinds or [*usual, *(OF_LARGE_PLANS + OF_LINKS if site.cluster.network.can_cut else [])]
         super().__init__(site.cluster, site.folder, site.seed, kinds)
         self.site, self.operator = site, Client(site, "operator", 0)
         self.store, self.backup = site.cluster.store, site.folder / "backup"
@@ -81,6 +86,45 @@ class MixedFaults(Faults):
 
     def freeze_zone(self) -> None:
         self.freeze(self.zone())
+
+    def compute_machine(self) -> list:
+        return [self.rng.choice([machine for machine in self.cluster.machines if machine.compute_tasks])]
+
+    def kill_compute_machine(self) -> None:
+        self.kill(self.compute_machine())
+
+    def freeze_compute_machine(self) -> None:
+        self.freeze(self.compute_machine())
+
+    def kill_compute_machine_and_leader(self) -> None:
+        """The next leader finds a plan that has been patched, or is being."""
+        leader = self.leader()
+        self.kill_compute_machine()
+        time.sleep(self.rng.random() * 1.5)
+        self.kill(leader)
+
+    def cut(self, nodes: list, others: list) -> None:
+        """Drops what some nodes send to others, and mostly the answers too. Clients still reach all."""
+        links = [(node.host, other.host) for node in nodes for other in others if node is not other]
+        links += [link[::-1] for link in links] if self.rng.random() < 0.7 else []
+        self.heals.append(inject.cut(self.cluster.network, links))
+        time.sleep(self.rng.choice([1.5, 4, 7]))
+
+    def cut_link(self) -> None:
+        holders = [machine for machine in self.cluster.machines if machine.parameter_tasks]
+        self.cut([self.rng.choice(holders)], self.compute_machine())
+
+    def cut_off_machine(self) -> None:
+        self.cut(self.machine(), self.cluster.nodes)
+
+    def cut_off_leader(self) -> None:
+        self.cut(self.leader(), self.cluster.nodes)
+
+    def lose_packets(self) -> None:
+        if self.cluster.network.can_impair:
+            hosts = [node.host for node in self.rng.choice([self.machine, self.leader])()]
+            self.heals.append(inject.impair(self.cluster.network, hosts, Impairment(200_000, 0.03)))
+            time.sleep(5)
 
     def pause(self, nodes: list) -> None:
         """For about as long as it takes to be suspected, and not long enough to be given up."""

@@ -1,19 +1,23 @@
 """Making a record."""
 
+import contextlib
 import dataclasses
 import json
 import threading
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
-from harness.cluster import layout, running
+from harness.cluster import running
+from stepwise.bench.hostile import Attackers
 
 from ..record import PATIENCE
 from ..workload import Size
-from .clients import Bystander, Client, Heir, Keeper, Meddler, Neighbour, Site, Trainer, Writer
+from .clients import Bystander, Client, Hauler, Heir, Keeper, Meddler, Neighbour, Site, Trainer, Writer
 from .faults import ZONES, MixedFaults
-from .workload import REPLICAS, SHARDS
+from .shapes import SHAPES, SHARDS
 
+USUAL_KINDS = ("train", "sparse", "count", "dense", "decay", "shift", "peek", "survey")
 CAST = (Trainer, Meddler, Bystander, Bystander, Writer, Keeper, Heir, Neighbour)
 
 
@@ -25,30 +29,49 @@ def record(
     placer: str,
     kinds: list[str] | None = None,
     until_loss: bool = False,
+    shape: str = "small",
+    hostile: bool = False,
 ) -> None:
+    """Starts a cluster, and records it under faults."""
     folder.mkdir(parents=True)
-    (folder / "size.json").write_text(json.dumps(dataclasses.asdict(Size(SHARDS, REPLICAS, len(CAST)))))
-    counts, memory = layout(6, REPLICAS, 12), ["--parameter-memory=512MiB", "--compute-memory=512MiB"]
-    with running(folder / "cluster", counts, zones=ZONES, shard_grace=6, agent_flags=memory) as cluster:
-        site = Site(cluster, folder, seed, copies, placer)
-        closing = Client(site, "closing", 1)
-        closing.call("begin", lambda: None, copies=copies)
-        for kind in closing.graphs:
-            closing.insist(lambda kind=kind: closing.compiled(kind))
-        stop = threading.Event()
-        clients = [kind(site, f"{kind.__name__.lower()}-{i}", i) for i, kind in enumerate(CAST, 2)]
-        threads = [threading.Thread(target=work, args=(client, stop), daemon=True) for client in clients]
-        for thread in threads:
-            thread.start()
-        try:
+    size = SHAPES[shape]
+    memory = [f"--parameter-memory={size.parameter_memory}", "--compute-memory=512MiB"]
+    with running(
+        folder / "cluster", size.machines, zones=ZONES, shard_grace=6, agent_flags=memory
+    ) as cluster:
+        site = Site(cluster, folder, seed, copies, placer, size)
+        with working(site, shape, hostile) as closing:
             MixedFaults(site, kinds).run(seconds, until_loss)
-        finally:
-            stop.set()
-        deadline = time.monotonic() + PATIENCE
-        for thread in threads:
-            thread.join(max(0, deadline - time.monotonic()))
-        closing.insist(closing.save)
-        closing.insist(closing.survey)
+        closing.call("probes", lambda: None, hits=cluster.probes())
+
+
+@contextlib.contextmanager
+def working(site: Site, shape: str, hostile: bool) -> Iterator[Client]:
+    """Keeps the clients at work, whoever makes the faults, and afterwards records all that stands."""
+    cast = [kind for kind in CAST if not (site.shape.is_tight and kind is Heir)]
+    cast += [Hauler] if site.shape.heavy_kinds else []
+    size = Size(SHARDS, site.shape.replicas, len(cast))
+    (site.folder / "size.json").write_text(json.dumps(dataclasses.asdict(size)))
+    closing = Client(site, "closing", 1)
+    closing.call("begin", lambda: None, copies=site.copies, shape=shape, unix=time.time())
+    for kind in closing.light([*USUAL_KINDS, *site.shape.heavy_kinds]):
+        closing.insist(lambda kind=kind: closing.compiled(kind))
+    stop = threading.Event()
+    clients = [kind(site, f"{kind.__name__.lower()}-{i}", i) for i, kind in enumerate(cast, 2)]
+    threads = [threading.Thread(target=work, args=(client, stop), daemon=True) for client in clients]
+    for thread in threads:
+        thread.start()
+    with contextlib.ExitStack() as stack:
+        stack.callback(stop.set)
+        if hostile:
+            attackers = Attackers(site.cluster.address, site.cluster.credentials_of)
+            stack.callback(closing.call, "attacks", lambda: {"outcomes": attackers.stop()}, dict)
+        yield closing
+    deadline = time.monotonic() + PATIENCE
+    for thread in threads:
+        thread.join(max(0, deadline - time.monotonic()))
+    closing.insist(closing.save)
+    closing.insist(closing.survey)
 
 
 def work(client: Client, stop: threading.Event) -> None:
