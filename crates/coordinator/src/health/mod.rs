@@ -67,6 +67,12 @@ impl Health {
         self.stragglers.iter()
     }
 
+    /// Whether a straggler may only be the machine whose link the steps fill first, so that its answers wait behind their data.
+    pub fn may_be_congested(&self, finding: &Finding) -> bool {
+        finding.symptom == Symptom::LateAnswers
+            && self.pings.has_been_within(finding.machine, finding.lag / 2)
+    }
+
     /// The links that plans go round if they can, each with its lower end first.
     pub fn flapping_links(&self) -> Vec<(MachineId, MachineId)> {
         self.flapping_links.iter().copied().collect()

@@ -30,6 +30,7 @@ struct Record {
     /// Whether a long message shares the connection with the ping, so that its round trip shows nothing.
     is_behind_bulk: bool,
     round_trips: RecentDelays,
+    quickest: Option<Duration>,
 }
 
 impl Pings {
@@ -68,8 +69,17 @@ impl Pings {
         if std::mem::take(&mut record.is_behind_bulk) {
             return None;
         }
-        record.round_trips.push(now - record.pinged_at);
-        Some(now - record.pinged_at)
+        let round_trip = now - record.pinged_at;
+        record.round_trips.push(round_trip);
+        record.quickest = Some(record.quickest.map_or(round_trip, |quickest| quickest.min(round_trip)));
+        Some(round_trip)
+    }
+
+    /// Whether a machine has ever answered within this long of the quickest that any has.
+    pub fn has_been_within(&self, machine: MachineId, margin: Duration) -> bool {
+        let best = self.machines.values().filter_map(|record| record.quickest).min();
+        let own = self.machines.get(&machine).and_then(|record| record.quickest);
+        own.zip(best).is_some_and(|(own, best)| own < best + margin)
     }
 
     /// Notes that a long message is going to the machine or coming from it.

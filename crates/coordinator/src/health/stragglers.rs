@@ -55,7 +55,7 @@ impl std::fmt::Display for Finding {
 
 #[derive(Debug, Default)]
 pub struct Stragglers {
-    /// Each with the end of its penalty.
+    /// The worst that has been found of each, and the end of its penalty.
     current: BTreeMap<MachineId, (Finding, Duration)>,
     penalties: BTreeMap<MachineId, Penalty>,
     verdicts: u64,
@@ -97,7 +97,8 @@ impl Stragglers {
             self.current.extract_if(.., |it, (_, until)| *until <= now && has_recovered(it)).count();
         self.penalties.retain(|_, penalty| !penalty.is_forgiven(now));
         for &finding in &findings {
-            if self.current.contains_key(&finding.machine) {
+            if let Some((worst, _)) = self.current.get_mut(&finding.machine) {
+                *worst = std::cmp::max_by_key(finding, *worst, |it| it.lag);
                 continue;
             }
             if self.current.len() >= allowed(machines) {

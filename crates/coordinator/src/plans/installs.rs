@@ -236,6 +236,11 @@ impl Plans {
         seconds.any(|seconds| 5.0 * lag.as_secs_f64() >= seconds)
     }
 
+    /// Whether some step has become slower, by half of this lag or more.
+    pub fn have_slowed_by(&self, lag: Duration) -> bool {
+        self.entries.values().any(|entry| entry.tuning.has_slowed_by(lag / 2))
+    }
+
     pub fn importing_tasks(&self) -> usize {
         self.first_values.importing_tasks()
     }

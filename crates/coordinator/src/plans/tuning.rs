@@ -80,6 +80,8 @@ pub(super) struct Tuning {
     searched_seconds: Option<f64>,
     /// How many verdicts on stragglers the last search knew of.
     verdicts: u64,
+    /// The best pace of the plan that was running at the last of them, since that verdict may change the plan.
+    seconds_before_verdict: Option<f64>,
     /// The logarithm of the measured pace over the forecast, as the reviews have found it. Plans are compared without it.
     log_correction: f64,
     /// How many new plans have proved slower. Each doubles the gain that the next must promise.
@@ -120,7 +122,9 @@ impl Tuning {
 
     /// Notes that the planner is starting from all that is known now.
     pub fn begin_search(&mut self, cx: &Context) {
-        self.verdicts = cx.health.verdicts();
+        if std::mem::replace(&mut self.verdicts, cx.health.verdicts()) != self.verdicts {
+            self.seconds_before_verdict = self.pace.best_seconds;
+        }
         if self.feeds.is_new() {
             // These were measured against estimates for other shapes.
             (self.timings, self.log_correction, self.pace) = Default::default();
@@ -130,6 +134,15 @@ impl Tuning {
 
     pub fn end_search(&mut self, forecast: &Forecast) {
         self.searched_seconds = (self.pace.reviews >= REVIEWS_BEFORE_SEARCH).then_some(forecast.seconds);
+    }
+
+    /// Whether steps take clearly longer than they did before the last straggler was found, or since, and by at least this much.
+    pub fn has_slowed_by(&self, time: Duration) -> bool {
+        let best = self.seconds_before_verdict.into_iter().chain(self.pace.best_seconds).reduce(f64::min);
+        self.pace
+            .seconds
+            .zip(best)
+            .is_some_and(|(now, best)| now > DRIFT * best && now - best >= time.as_secs_f64())
     }
 
     /// Whether a new straggler so clearly holds a plan up that no forecast is needed.

@@ -18,6 +18,7 @@ use super::lagging::LaggingInventory;
 use super::{Interruption, Shards};
 use crate::cluster::members::Outage;
 use crate::context::Context;
+use crate::health::Finding;
 
 /// How often the leader looks for shards that lack a copy or should change their holders, while all is settled.
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
@@ -61,6 +62,8 @@ pub struct Needs<'a> {
     pub are_steps_waiting_on: &'a dyn Fn(MachineId) -> bool,
     /// Whether a machine that lags by this much would slow some step noticeably.
     pub would_notice: &'a dyn Fn(Duration) -> bool,
+    /// Whether some step has slowed by as much as such a lag would explain.
+    pub have_slowed_by: &'a dyn Fn(Duration) -> bool,
     /// Whether a save or a read needs the shards as of an earlier ticket than this.
     pub is_pinned_before: &'a dyn Fn(Ticket) -> bool,
 }
@@ -221,9 +224,13 @@ impl Shards {
             cx.can_host(*task) && cx.is_for_shards(*task) && cx.health.straggler(task.machine).is_none()
         };
         let former = self.copies.displaced.get(&shard).copied().filter(|task| holders.contains(task));
+        // A hand-over doubles another machine's traffic, so it must not follow from a link that is merely full.
+        let holds_up = |it: &Finding| {
+            (needs.would_notice)(it.lag)
+                && (!cx.health.may_be_congested(it) || (needs.have_slowed_by)(it.lag))
+        };
         // Making shards slows a machine down, and they would hand over one by one as they became ready.
-        let is_slow = !self.is_loading()
-            && cx.health.straggler(holders[0].machine).is_some_and(|it| (needs.would_notice)(it.lag));
+        let is_slow = !self.is_loading() && cx.health.straggler(holders[0].machine).is_some_and(holds_up);
         let standby = holders[1..]
             .iter()
             .copied()

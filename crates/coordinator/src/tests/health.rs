@@ -135,6 +135,30 @@ fn a_machine_that_keeps_failing_is_avoided_and_loses_its_shards_homes_for_a_whil
 }
 
 #[test]
+fn a_machine_that_answers_late_keeps_its_shards_homes_unless_steps_have_slowed() {
+    let (mut world, mut client) = training(2);
+    let mut keys = 0..;
+    let mut run_steps = |world: &mut World, client: &mut Client, lag_ms: u64, step_ms: u64| {
+        for key in keys.by_ref().take(40) {
+            let call = world.submit(client, &key.to_string());
+            stall(world, PARAMETER, millis(lag_ms));
+            world.pass(millis(step_ms - lag_ms));
+            world.take_launches().iter().for_each(|launch| world.stage(launch));
+            world.launches = None;
+            assert!(world.wait(client, call).is_ok());
+            world.take_launches();
+        }
+    };
+    let is_home = |world: &World| holders(world).iter().any(|holders| holders[0] == "machine-0");
+    run_steps(&mut world, &mut client, 0, 150);
+    run_steps(&mut world, &mut client, 150, 150);
+    assert_eq!(avoided(&mut world, &mut client), ["machine-0"]);
+    assert!(is_home(&world));
+    run_steps(&mut world, &mut client, 300, 300);
+    assert!(!is_home(&world));
+}
+
+#[test]
 fn of_a_link_that_keeps_breaking_the_end_with_no_shards_is_avoided() {
     let (mut world, mut client) = training(2);
     for _ in 0..3 {

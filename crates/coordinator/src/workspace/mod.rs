@@ -143,6 +143,7 @@ impl Workspace {
         let needs = Needs {
             are_steps_waiting_on: &|machine| self.steps.are_waiting_on(machine),
             would_notice: &|lag| self.plans.would_notice(lag),
+            have_slowed_by: &|lag| self.plans.have_slowed_by(lag),
             is_pinned_before: &|ticket| self.snapshots.pins().any(|pin| pin < ticket),
         };
         let interruption = self.shards.review_copies(cx, &needs);
