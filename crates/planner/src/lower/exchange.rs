@@ -1,7 +1,7 @@
 //! The exchange between replicas and shards: one tree of routes for each set of ids. Rows come back through it
 //! and sums go forward through it, so that ids travel once, and ahead of both.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -243,22 +243,28 @@ impl<'l, 'a> Builder<'l, 'a> {
 
     /// Routes each group of sources on one of its machines, then carries on toward each set of holdings.
     pub fn level(&mut self, sources: &[Lane], groups: Vec<Range<usize>>, holdings: &[Holding], turn: usize) {
-        let sets = self.sets(count(sources), groups.len(), holdings);
+        // From the end, since the first machines of a group are the inner nodes of the trees of sums.
+        let host = |group: &Range<usize>| self.machine(&sources[group.end - 1 - turn % group.len()]);
+        let hosts: Vec<MachineId> = groups.iter().map(host).collect();
+        let sets = self.sets(count(sources), hosts.iter().copied(), holdings);
         let targets = shards_of(&sets);
-        let route = |group: Range<usize>| {
-            let group = &sources[group];
-            // From the end, since the first machines of a group are the inner nodes of the trees of sums.
-            let machine = self.machine(&group[group.len() - 1 - turn % group.len()]);
-            self.route(group, Place::Agent(machine), &targets)
-        };
-        let routed: Vec<Vec<Lane>> = groups.into_iter().map(route).collect();
+        let route =
+            |(group, host): (Range<usize>, _)| self.route(&sources[group], Place::Agent(host), &targets);
+        let routed: Vec<Vec<Lane>> = groups.into_iter().zip(hosts).map(route).collect();
         self.carry_on(&routed, &sets);
     }
 
-    /// The sets of holdings among which a level of `junctions` should divide this many ids in all.
-    pub fn sets<'h>(&self, ids: u64, junctions: usize, holdings: &'h [Holding]) -> Vec<&'h [Holding]> {
-        let bytes = (ids / junctions as u64).saturating_mul(self.row_bytes);
-        even_parts(holdings, holding_sets(junctions, holdings.len(), bytes, self.lowering.flow.costs))
+    /// The sets of holdings among which a level of junctions on these `hosts` should divide this many ids in all. Junctions on one
+    /// machine share their frames, so they count as one.
+    pub fn sets<'h>(
+        &self,
+        ids: u64,
+        hosts: impl Iterator<Item = MachineId>,
+        holdings: &'h [Holding],
+    ) -> Vec<&'h [Holding]> {
+        let machines = BTreeSet::from_iter(hosts).len();
+        let bytes = (ids / machines as u64).saturating_mul(self.row_bytes);
+        even_parts(holdings, holding_sets(machines, holdings.len(), bytes, self.lowering.flow.costs))
             .collect()
     }
 

@@ -5,13 +5,14 @@ use std::time::Instant;
 
 use stepwise_graph::Step;
 use stepwise_graph::serial::Interpreter;
-use stepwise_planner::{Cluster, Costs, Plan, Request, repair};
+use stepwise_planner::{Cluster, Costs, Patch, Plan, Request, repair};
 use stepwise_program::{Action, Homes, MachineId, Placer};
 
 use crate::equivalence::{random_cluster, seeds};
 use crate::models::{Ranker, irregular};
 use crate::random_graph::{Rng, random_feeds, random_step};
 use crate::runner::Runner;
+use crate::shape::between_hosts;
 use crate::validate::{instructions, validate};
 use crate::{cluster, plan, plan_with};
 
@@ -114,7 +115,7 @@ fn report_repair_times() {
     ];
     for (name, step, cluster) in cases {
         let (old, homes) = plan(&step, &cluster);
-        let (homes, costs): (Vec<_>, _) = (homes.into_iter().map(Some).collect(), Costs::default());
+        let (homes, costs): (Vec<_>, _) = (homes.into_iter().map(Some).collect(), between_hosts());
         let request = Request {
             step: &step,
             cluster: &cluster,
@@ -125,10 +126,38 @@ fn report_repair_times() {
         };
         for _ in 0..3 {
             let began = Instant::now();
-            let searched = (stepwise_planner::plan(&request).unwrap(), began.elapsed());
+            let mut searched = (stepwise_planner::plan(&request).unwrap(), began.elapsed());
             let began = Instant::now();
             let repaired = (repair(&request, &old.precedent).unwrap(), began.elapsed());
-            println!("{name}: searched in {:.1?}, repaired in {:.1?}", searched.1, repaired.1);
+            let ((plan, homes), began) = (&mut searched.0, Instant::now());
+            let lost = BTreeSet::from_iter(plan.machines.keys().next_back().copied());
+            let patch = Patch::find((&step, plan, homes), &lost, (&cluster, &cluster), &costs);
+            let patched = patch.map(|patch| patch.apply(plan)).map(|_| began.elapsed());
+            println!(
+                "{name}: searched in {:.1?}, repaired in {:.1?}, patched in {patched:.1?}",
+                searched.1, repaired.1
+            );
         }
     }
+}
+
+/// The towers that move start new leaves on the machines that take them, which once tipped the exchange into using relays.
+#[test]
+fn a_repair_among_owners_sends_hardly_more_than_the_plan_before_it() {
+    let step = Ranker { towers: 4000, shards: 800, rows: 312_500_000, ..Ranker::FULL }.step();
+    let (mut machines, costs) = (cluster(800, 4000, 32), between_hosts());
+    let placer = Placer::CostWith(stepwise_program::ExchangeForm::Nested);
+    let homes = vec![None; step.graph.variables().len()];
+    let whole = machines.clone();
+    let request =
+        Request { step: &step, cluster: &whole, homes: &homes, standbys: &[], placer, costs: &costs };
+    let (plan, homes) = stepwise_planner::plan(&request).unwrap();
+
+    machines.tasks.retain(|task| task.id.machine != MachineId(60));
+    let homes: Vec<_> = homes.into_iter().map(Some).collect();
+    let (repaired, _) =
+        repair(&Request { cluster: &machines, homes: &homes, ..request }, &plan.precedent).unwrap();
+
+    let sent = |plan: &Plan| plan.machines.values().flat_map(|part| part.sent_bytes.values()).sum::<u64>();
+    assert!(sent(&repaired) < sent(&plan) / 20 * 21, "{} bytes after {}", sent(&repaired), sent(&plan));
 }

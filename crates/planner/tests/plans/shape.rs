@@ -215,7 +215,7 @@ fn a_read_that_is_only_an_anchor_moves_no_data() {
 }
 
 /// What the leader assumes of real machines before it has measured them.
-fn between_hosts() -> Costs {
+pub fn between_hosts() -> Costs {
     Costs {
         network_bytes_per_second: 250e6,
         link_frame_seconds: 80e-6,

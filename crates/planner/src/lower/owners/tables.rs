@@ -189,7 +189,11 @@ impl Lowering<'_> {
         builder.dispatch = far_dispatch;
         let (holdings, all_ids) =
             (builder.holdings.clone(), local.iter().map(|junction| count(&junction.targets)).sum::<u64>());
-        let sets = builder.sets((all_ids as f64 * (1.0 - NEAR_SHARE)) as u64, local.len(), &holdings);
+        let sets = builder.sets(
+            (all_ids as f64 * (1.0 - NEAR_SHARE)) as u64,
+            nest.leaves().iter().map(|leaf| leaf.machine),
+            &holdings,
+        );
         let (shards, mut far, mut near) = (shards_of(&sets), Vec::new(), Vec::new());
         let divided = |ids: f64, routing: OwnerRouting| {
             vec![((ids / f64::from(routing.targets)).ceil() as u64, near_dispatch); routing.targets as usize]
