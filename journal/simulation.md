@@ -158,3 +158,10 @@ Seeds 0 to 99,999: 1,094 simulated hours, 6,488,030 steps, 546,540 faults, 101,2
 - Steps after a gap in an era whose log was lost cannot be replayed, and reads in such an era are not judged.
 - The check of the 30 s bound knows no honest work but a session's backlog in a calm. The design allows more, so a slow store, or
   a fault that does not touch the backlog, could make it report a wait that is within the promise.
+
+## An isolated leader that a newcomer could reach
+
+One seed in 200,000 (`copies` 84017721) rolled back though every shard had two copies. The only master was isolated for 17 s, and a machine that was added meanwhile
+could reach it, because the fault had cut only the routes that existed when it struck. So the leader saw four machines gone for longer than their grace of 8 s and one
+new one, which is just what replacing every machine looks like, and it rightly recovered. That family promises to harm one machine at a time, so the fault was wrong.
+It now cuts a node off from later machines too. No judge was changed.

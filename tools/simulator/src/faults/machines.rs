@@ -6,7 +6,7 @@ use super::{Fault, Harm, Injection, running, running_machines};
 use crate::scenario::MachineSpec;
 use crate::world::{Role, World};
 
-const MOST_MACHINES: usize = 8;
+pub(super) const MOST_MACHINES: usize = 8;
 
 pub const CRASH: Fault = Fault {
     name: "crash a machine",

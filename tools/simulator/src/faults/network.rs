@@ -6,6 +6,7 @@ use std::time::Duration;
 use stepwise_shard::Shard;
 use stepwise_worker::Task;
 
+use super::machines::MOST_MACHINES;
 use super::{Fault, Harm, Injection, names, running_machines};
 use crate::random::Random;
 use crate::world::{Node, World};
@@ -51,7 +52,10 @@ pub const ISOLATE: Fault = Fault {
     harm: Harm::Steps,
     strike: |world, random| {
         let mut others = world.nodes(|_| true);
+        // A machine that joins meanwhile cannot reach it either.
+        let later = (others.len()..others.len() + MOST_MACHINES).map(Node);
         let one = others.remove(random.within(0..=others.len() - 1));
+        others.extend(later);
         cut(&[one], &others, world, random)
     },
 };
@@ -112,6 +116,8 @@ pub(super) fn cut(
         routes.extend(rightward.then_some((one, other)).into_iter().chain(leftward.then_some((other, one))));
     }
     routes.iter().for_each(|&(from, to)| world.env.network.cut(from, to));
-    let target = format!("{} {arrow} {}", names(left, world), names(right, world));
+    let known = world.nodes(|_| true);
+    let right: Vec<_> = right.iter().copied().filter(|node| known.contains(node)).collect();
+    let target = format!("{} {arrow} {}", names(left, world), names(&right, world));
     Injection::new(target, move |world| world.env.mend(&routes))
 }
