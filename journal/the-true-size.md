@@ -14,8 +14,8 @@ SeaweedFS kept its data on the shards' machines, at a lower priority. A proxy fa
 | Steps a minute with a save every 30 s, over 12 s and over 60 s | 1,260 and 1,252 |
 | The same with no saves, over the 20 s between those | 1,272 |
 | An ordinary save, and the longest gap between two | 5.4 and 5.8 GB, in 11 and 9 s; 28 s |
-| The full save's first four stages, with their changed rows | 26, 46, 97 and 162 GB, in 100 s with the ordinary saves between them |
-| Steps a minute in its first 45 s; over all 100 s, by the leader's log | 1,162; 1,170 |
+| The full save's first four stages, with their changed rows | 26, 46, 97 and 162 GB, in 81 s with the ordinary saves between them |
+| Steps a minute in its first 45 s; over all 92 s, by the leader's log | 1,162; 1,160 |
 | The longest gap between ordinary checkpoints meanwhile | 41 s |
 | Failed saves | 0 |
 
