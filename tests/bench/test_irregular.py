@@ -5,6 +5,8 @@ import pytest
 import stepwise as sw
 from stepwise.bench import Options, run
 from stepwise.bench.irregular import FAMILIES, unequal_tasks
+from stepwise.bench.irregular.kit import Kit
+from stepwise.bench.job import Tasks
 
 
 @pytest.fixture(scope="module")
@@ -29,3 +31,15 @@ def test_every_placer_runs_the_same_graph_and_gets_the_serial_result(cluster, fa
 def test_the_executors_benchmark_runs_every_operation():
     found = run(Options("executor", seconds=0.2))
     assert found["verified"] and found["operations"] > 10_000
+
+
+def test_the_cost_placer_refuses_no_step_for_which_a_simple_one_finds_room():
+    """The search's own choice for this graph needs more memory than a task has."""
+    with sw.local(4, 4, machines=2, parameter_memory="40MiB", compute_memory="16MiB") as cluster:
+        parameter, compute = ([f"{kind}-{n}" for n in range(4)] for kind in ("parameter", "compute"))
+        tasks = Tasks(parameter, compute, dict.fromkeys(parameter + compute, 1.0))
+        job = FAMILIES["encoder-decoder"](Kit(51, tasks))
+        for placer in ("greedy", "cost"):
+            with cluster.session(placer) as session:
+                session.compile(job.fetch, job.updates, placer=placer)
+                session.drop_workspace()

@@ -54,11 +54,15 @@ pub fn plan(request: &Request) -> Result<(Plan, Vec<Homes>), GraphError> {
     let cluster = links.island(request.cluster, request.homes);
     let flow = flow::Flow::new(request.step, costs);
     let placer = if let Placer::CostWith(_) = request.placer { Placer::Cost } else { request.placer };
-    let search = |is_cautious| {
+    let search = |placer, is_cautious| {
         let placement = place::place(&flow, &cluster, request.homes, placer, is_cautious)?;
         Draft::best(request, &flow, &cluster, &links, placement, None)
     };
-    let draft = search(false).or_else(|_| search(true))?;
+    // The search knows only roughly what memory a placement takes. If its choice does not fit, a simpler one still may.
+    let mut simpler = [Placer::Greedy, Placer::RoundRobin].into_iter().filter(|_| placer == Placer::Cost);
+    let draft = search(placer, false)
+        .or_else(|_| search(placer, true))
+        .or_else(|error| simpler.find_map(|placer| search(placer, true).ok()).ok_or(error))?;
     Ok(finish(draft, request, &flow, &cluster, &links))
 }
 
