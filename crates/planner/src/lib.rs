@@ -108,6 +108,9 @@ fn finish(
 
 /// Owners are chosen only if they cut a step to this share, since they take more processor time than shards alone.
 const WORTH_OWNERS: f64 = 0.95;
+/// A nested exchange replaces a flat one only if it cuts a step to this share. Each of its further hops waits for the slowest
+/// of many frames, which a forecast leaves out.
+const WORTH_NESTING: f64 = 0.65;
 
 /// A step with this many operations and edges, over all its replicas, has each form of exchange drafted on a thread of its own.
 const LEAST_SIZE_FOR_THREADS: u64 = 20_000;
@@ -164,7 +167,7 @@ impl Draft {
         let mut to_beat = WORTH_OWNERS * best.forecast.seconds;
         for other in drafts.flatten() {
             if other.forecast.seconds < to_beat {
-                to_beat = other.forecast.seconds;
+                to_beat = WORTH_NESTING * other.forecast.seconds;
                 best = other;
             }
         }

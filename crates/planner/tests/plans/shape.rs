@@ -277,10 +277,18 @@ fn the_values_of_all_variables_share_one_frame_each_way_between_two_owners() {
 }
 
 #[test]
-fn fifty_machines_get_a_nested_exchange_in_which_only_rows_and_gradients_need_frames() {
-    let (plan, _) =
-        plan_with(&Ranker::FULL.step(), &cluster(80, 400, 8), Placer::Cost, &between_hosts()).unwrap();
-    assert!(plan.description.contains("in a nested exchange"), "{}", plan.description);
+fn fifty_machines_get_a_flat_exchange_and_a_hundred_a_nested_one() {
+    for (towers, form) in [(400, "flat"), (800, "nested")] {
+        let (model, cluster) = (Ranker { towers, ..Ranker::FULL }, cluster(80, towers as usize, 8));
+        let owners = owners_of(model, &cluster, &between_hosts()).unwrap();
+        assert!(owners.contains(form), "{owners}");
+    }
+}
+
+#[test]
+fn in_a_nested_exchange_only_rows_and_gradients_need_frames() {
+    let placer = Placer::CostWith(ExchangeForm::Nested);
+    let (plan, _) = plan_with(&Ranker::FULL.step(), &cluster(80, 400, 8), placer, &between_hosts()).unwrap();
     let leads = |from: u32, to: u32| {
         let (part, peer) = (&plan.machines[&MachineId(from)], Place::Agent(MachineId(to)));
         let lead = |instruction: &Instruction| match instruction.action {

@@ -13,6 +13,8 @@ use crate::Costs;
 use crate::fan::{aligned_groups, local_subtrees};
 use crate::lower::exchange::MOST_PEERS;
 
+/// Beyond this many machines there is no flat network, since each owner would wait for too many frames.
+const MOST_MACHINES_FOR_ONE_LEVEL: usize = 64;
 /// Beyond this many machines, a nested network has three levels instead of two.
 const MOST_MACHINES_FOR_TWO_LEVELS: usize = 256;
 /// Every owner talks to every machine that holds shards, so a large cluster has no more owners than this.
@@ -46,7 +48,7 @@ impl Nest {
     pub fn is_possible(spread: &[TaskId], form: ExchangeForm) -> bool {
         match form {
             ExchangeForm::Direct => true,
-            ExchangeForm::Flat => (2..=MOST_PEERS).contains(&count_machines(spread)),
+            ExchangeForm::Flat => (2..=MOST_MACHINES_FOR_ONE_LEVEL).contains(&count_machines(spread)),
             ExchangeForm::Nested => count_machines(spread) >= 4,
         }
     }
@@ -61,7 +63,7 @@ impl Nest {
         let machines: Vec<_> = spread.iter().map(|task| task.machine).collect();
         let (subtrees, count) = (local_subtrees(&machines), count_machines(spread));
         let is_flat = !Self::is_possible(spread, ExchangeForm::Nested)
-            || form == ExchangeForm::Flat && count <= MOST_PEERS;
+            || form == ExchangeForm::Flat && count <= MOST_MACHINES_FOR_ONE_LEVEL;
         let (radix, fan_outs) = if is_flat {
             (count, vec![count_flat_owners(count, bytes, costs)])
         } else {
