@@ -69,8 +69,7 @@ pub fn gather(x: &Tensor, ids: &Tensor, axis: usize) -> Result<Tensor> {
         let mut covered = Counter::default();
         for (taken, block) in taken.zip(x.values::<T>().chunks_exact(around.block())) {
             if around.inner == 1 {
-                covered.add(taken.len());
-                taken.iter_mut().zip(positions.iter()).for_each(|(out, position)| *out = block[position]);
+                take_elements(taken, block, positions.ids.values(), &mut covered);
                 continue;
             }
             for (position, row) in positions.iter().zip(taken.chunks_exact_mut(around.inner)) {
@@ -87,6 +86,15 @@ fn copy_row<T: Copy>(to: &mut [T], from: &[T]) {
     match to {
         [only] => *only = from[0],
         _ => to.copy_from_slice(from),
+    }
+}
+
+/// Takes single elements of a line, by ids that are known to lie on it. A negative one counts from its end.
+fn take_elements<T: Copy>(taken: &mut [T], line: &[T], ids: &[i64], covered: &mut Counter) {
+    let position = |id: i64| (id + ((id >> 63) & line.len() as i64)) as usize;
+    for (taken, ids) in taken.chunks_mut(STRETCH).zip(ids.chunks(STRETCH)) {
+        covered.add(ids.len());
+        taken.iter_mut().zip(ids).for_each(|(out, &id)| *out = line[position(id)]);
     }
 }
 
@@ -183,13 +191,10 @@ pub fn take_along_axis(x: &Tensor, ids: &Tensor, axis: usize) -> Result<Tensor> 
     for_type!(any, x.dtype(), |T| {
         let taken = output.values_mut::<T>().chunks_exact_mut(to.block().max(1));
         let blocks = taken.zip(x.values::<T>().chunks_exact(from.block().max(1)));
-        if from.inner == 1 && ids.len() <= STRETCH {
-            for ((taken, line), ids) in
-                blocks.zip(positions.ids.values::<i64>().chunks_exact(to.length.max(1)))
-            {
-                let position = |id: i64| (id + ((id >> 63) & line.len() as i64)) as usize;
-                taken.iter_mut().zip(ids).for_each(|(out, &id)| *out = line[position(id)]);
-            }
+        if from.inner == 1 {
+            let (ids, mut covered) =
+                (positions.ids.values::<i64>().chunks_exact(to.length.max(1)), Counter::default());
+            blocks.zip(ids).for_each(|((taken, line), ids)| take_elements(taken, line, ids, &mut covered));
             return Ok(output);
         }
         let mut positions = positions.iter();
