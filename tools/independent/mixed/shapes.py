@@ -39,14 +39,16 @@ ALONG_SHARDS = ("smooth", "accumulate", "classify", "chase")
 FLOODS = ("flood", "stamp", "skim")
 SHAPES = {
     "small": Shape(),
-    # Shards of 13 MB: transfers and feeds go in fragments, scatters in slices, and loads use threads.
-    "bulky": Shape(200_003, 64, heavy_kinds=ALONG_SHARDS + FLOODS * 2),
-    # The same with no room for a write's rows, which are spilled to disk.
+    # Shards of 20 MB: transfers and feeds go in fragments, scatters in slices, and loads use threads.
+    "bulky": Shape(320_003, 64, heavy_kinds=ALONG_SHARDS + FLOODS * 2),
+    # Shards of 13 MB with no room for a write's rows, which are spilled to disk.
     "tight": Shape(
         200_003, 64, machines=((1, 0),) * 12 + ((0, 2),) * 3, parameter_memory="36MiB", is_tight=True
     ),
-    # Large batches on few machines, whose tasks route and sum in place of their agents.
-    "crowded": Shape(20_003, 64, 128, 8, 8192, ((2, 0),) * 3 + ((0, 8),), heavy_kinds=ALONG_SHARDS),
+    # So many ids on one machine that its tasks route them in place of its agent.
+    "routed": Shape(20_003, 16, 16, 16, 65_536, ((4, 0), (4, 0), (0, 16)), heavy_kinds=ALONG_SHARDS),
+    # Such large gradients on one machine that its tasks sum them.
+    "summed": Shape(20_003, 256, 512, 8, 512, ((4, 0), (4, 0), (0, 8)), heavy_kinds=ALONG_SHARDS),
     # A plan so large that it is patched around a lost machine, and kept for the next leader.
     "wide": Shape(replicas=48, batch=192, machines=((1, 0),) * 6 + ((0, 4),) * 13, heavy_kinds=ALONG_SHARDS),
     # So many machines that heartbeats go through relays. The last to join hold the shards.
