@@ -83,6 +83,28 @@ def test_nothing_is_saved_to_an_empty_mount_point_and_the_save_ends_once_the_sto
     table.assert_survives_the_loss_of_every_shard()
 
 
+def test_training_goes_on_though_a_waiting_save_pins_more_rows_than_its_task_has_room_for(store):
+    rows = 720_000
+    with sw.local(2, 1, store=store, parameter_memory="64MiB") as cluster:
+        table = Counting(cluster, rows)
+        batches = np.array_split(np.random.default_rng(0).permutation(rows), 200)
+        for batch in batches:
+            table.add(batch)
+        saved = table.expected.copy()
+        real = store.rename(store.with_name("real"))
+        store.mkdir()
+        with pytest.raises(sw.SaveUnfinished):
+            table.session.save()
+        for batch in batches:
+            table.add(batch)
+        store.rmdir()
+        real.rename(store)
+        eventually(lambda: table.status()["checkpoint"])
+        assert np.array_equal(table.session.read("table"), table.expected)
+        table.session.restore(table.session.checkpoints()[-1])
+        assert np.array_equal(table.session.read("table"), saved)
+
+
 def test_the_parts_of_a_save_that_was_given_up_are_removed(cluster, store):
     table = Counting(cluster, rows=1_000_000)
     table.add()

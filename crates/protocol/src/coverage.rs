@@ -52,6 +52,8 @@ pub enum Probe {
     CopyMovedToAnotherZone,
     /// The rows of a write had no room in memory, and went to disk.
     WriteWasSpilled,
+    /// So did the old rows that a save had pinned.
+    PinnedRowsSpilled,
     /// A large write was staged in more than one slice.
     WriteStagedInSlices,
     /// A shard stopped part of the way through undoing a write.

@@ -1,13 +1,15 @@
 //! A pinned version, as its difference from the oldest unfolded one.
 //!
 //! A save holds its pin while a good part of the shard changes, so this is built for that: a step pays one bit's
-//! test for a row that is kept already, and what the save has passed can be freed a block at a time.
+//! test for a row that is kept already, and what the save has passed can be freed a block at a time. A save that waits for its store
+//! may hold its pin until every row has changed, so the old values can be spilled to disk.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 
 use stepwise_protocol::step::Watermark;
 use stepwise_protocol::{Ticket, Version};
-use stepwise_tensor::{Tensor, prefetch, prefetch_end};
+use stepwise_tensor::{DType, Result, Tensor, prefetch, prefetch_end};
 
 use super::changes::Bitmap;
 use super::past::{Overwritten, Wanted, copy_row};
@@ -20,6 +22,8 @@ const CHUNK_BYTES: usize = 2048;
 const MOST_CHUNK_ROWS: usize = 16;
 /// As many as one slice of a save is likely to span.
 const FETCHED_BLOCKS: usize = 4;
+/// How many bytes of old values are spilled at a time, to one file. That takes some milliseconds.
+const SPILLED_BYTES: RangeInclusive<usize> = 256 << 10..=16 << 20;
 
 /// It keeps each row at most once, so a long save costs memory for the rows changed and not for the steps run.
 pub(super) struct Snapshot {
@@ -35,8 +39,12 @@ pub(super) struct Snapshot {
     is_kept: Vec<u64>,
     layout: Layout,
     kept_rows: usize,
+    /// How many of those have their values on disk.
+    spilled_rows: usize,
     /// Whether nothing pins it, and it is kept only so that a rollback can go back to it.
     pub(super) is_optional: bool,
+    /// Whether a save had pinned it when it began. Its user cannot end that, as they can a read.
+    pub(super) is_for_save: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -51,6 +59,8 @@ struct Layout {
 struct Block {
     /// Counted from the block's first, in the order of their values.
     rows: Vec<u16>,
+    /// The first chunks, each as a file and where it starts in that. The full chunks follow them, and then the last.
+    spilled_chunks: Vec<(Arc<Tensor>, usize)>,
     full_chunks: Vec<Vec<u8>>,
     last_chunk: Vec<u8>,
 }
@@ -69,7 +79,9 @@ impl Snapshot {
             is_kept,
             layout,
             kept_rows: 0,
+            spilled_rows: 0,
             is_optional: false,
+            is_for_save: false,
         }
     }
 
@@ -89,12 +101,39 @@ impl Snapshot {
 
     /// The memory of the rows that it keeps, apart from `whole`.
     pub(super) fn bytes(&self) -> usize {
-        self.kept_rows * (self.layout.width + size_of::<u16>())
+        (self.kept_rows - self.spilled_rows) * self.layout.width + self.kept_rows * size_of::<u16>()
+    }
+
+    /// Moves some old values to disk, starting with those that a save comes to last. False if too few are left for that.
+    pub(super) fn spill(&mut self) -> Result<bool> {
+        let Layout { width, chunk_bits } = self.layout;
+        let in_last_chunks =
+            (self.blocks.len() - (self.first_row / BLOCK_ROWS).min(self.blocks.len())) << chunk_bits;
+        let in_full_chunks = (self.kept_rows - self.spilled_rows).saturating_sub(in_last_chunks);
+        if in_full_chunks * width < *SPILLED_BYTES.start() {
+            return Ok(false);
+        }
+        let chunk_bytes = width << chunk_bits;
+        let count = (in_full_chunks * width).min(*SPILLED_BYTES.end()).div_ceil(chunk_bytes);
+        let mut file = Tensor::spilled(DType::Bool, &[count * chunk_bytes])?;
+        let chunks = self.blocks.iter().rev().flat_map(|block| &block.full_chunks);
+        file.bytes_mut().chunks_mut(chunk_bytes).zip(chunks).for_each(|(to, from)| to.copy_from_slice(from));
+        let (file, mut starts) = (Arc::new(file), (0..count).map(|position| position * chunk_bytes));
+        for block in self.blocks.iter_mut().rev() {
+            let moved = block.full_chunks.len().min(starts.len());
+            block.full_chunks.drain(..moved);
+            block.spilled_chunks.extend(starts.by_ref().take(moved).map(|start| (file.clone(), start)));
+            self.spilled_rows += moved << chunk_bits;
+        }
+        Ok(true)
     }
 
     pub(super) fn forget_before(&mut self, row: usize) {
         let passed = self.blocks.iter_mut().take(row / BLOCK_ROWS).skip(self.first_row / BLOCK_ROWS);
-        self.kept_rows -= passed.map(|block| std::mem::take(block).rows.len()).sum::<usize>();
+        for block in passed.map(std::mem::take) {
+            self.kept_rows -= block.rows.len();
+            self.spilled_rows -= block.spilled_chunks.len() << self.layout.chunk_bits;
+        }
         self.first_row = self.first_row.max(row);
     }
 
@@ -198,7 +237,11 @@ impl Block {
     }
 
     fn value(&self, position: usize, Layout { width, chunk_bits }: Layout) -> &[u8] {
-        let chunk = self.full_chunks.get(position >> chunk_bits).unwrap_or(&self.last_chunk);
+        let index = position >> chunk_bits;
+        let chunk = match self.spilled_chunks.get(index) {
+            Some((file, start)) => &file.bytes()[*start..],
+            None => self.full_chunks.get(index - self.spilled_chunks.len()).unwrap_or(&self.last_chunk),
+        };
         &chunk[(position & ((1 << chunk_bits) - 1)) * width..][..width]
     }
 }

@@ -190,6 +190,32 @@ proptest! {
     }
 }
 
+#[test]
+fn pinned_rows_that_are_spilled_take_no_memory_and_read_the_same() {
+    const ROWS: usize = 300_000;
+    let (saved, pinned) = (Vec::from_iter(0..ROWS as i64), Version::default());
+    let mut shard = Shard::new(FIRST, vector(&saved), pinned);
+    let mut mark = Watermark { saving: vec![pinned.ticket], ..Watermark::default() };
+    shard.begin_save(pinned, &SaveOrder::default());
+    for (ticket, stride) in (1..).zip([5, 3, 2, 1]) {
+        let rows = Vec::from_iter((0..ROWS).step_by(stride));
+        let mut inputs = [ids(rows.clone()), vector(&vec![7; rows.len()])];
+        let version = Version { epoch: Epoch(1), ticket: Ticket(ticket) };
+        shard.stage(version, &[UpdateKind::ScatterAdd], &mut inputs).unwrap();
+        mark.committed = version.ticket;
+        shard.fold(&mark);
+        assert!(shard.spill_pinned_rows().unwrap() && !shard.spill_pinned_rows().unwrap());
+        assert!(shard.past_bytes().0 < ROWS * 3);
+        assert_eq!(shard.read(pinned), Some(vector(&saved)));
+    }
+    shard.advance_save(pinned, FIRST + ROWS / 2);
+    shard.fold(&mark);
+    let mut rest = vector(&vec![0; ROWS / 2]);
+    shard.copy_range(pinned, FIRST + ROWS / 2..FIRST + ROWS, rest.bytes_mut()).unwrap();
+    assert_eq!(rest, vector(&saved[ROWS / 2..]));
+    assert!(shard.past_bytes().0 < ROWS * 3 / 2);
+}
+
 proptest! {
     #[test]
     fn a_rollback_puts_back_the_changed_rows_unless_they_are_too_many(

@@ -201,6 +201,7 @@ pub(super) fn blame(step: &stepwise_graph::Step, Failure { node, message, .. }: 
     if node.index() < step.graph.nodes().len() {
         step.graph.blame(node, message)
     } else {
-        GraphError { operation: "the step".into(), origin: Default::default(), message }
+        let origin = step.graph.nodes().last().map(|node| node.origin.clone()).unwrap_or_default();
+        GraphError { operation: "the step".into(), origin, message }
     }
 }

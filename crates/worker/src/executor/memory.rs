@@ -25,6 +25,8 @@ const MEASURE_EVERY: i64 = 20_000_000;
 const MEASURE_EVERY_A_SHARD: i64 = 1000;
 /// Steps may go over by this part of the limit, since the planner does not count a kernel's own scratch space.
 const SLACK: usize = 16;
+/// Pinned rows are spilled to disk once old versions take this many times the room that is still free.
+const PINNED_PER_FREE: usize = 2;
 
 /// The memory of one task or agent.
 pub(super) struct Memory {
@@ -97,11 +99,36 @@ impl Memory {
     }
 
     /// Works out how much room the shards and programs leave, if that is due. If there is none, the shards give up what they keep
-    /// only to be quick.
+    /// only to be quick. If there is little, they spill the old rows that saves have pinned.
     pub fn measure(&mut self, shards: &mut Shards, now: i64) {
         if self.measured.contains(&now) {
             return;
         }
+        let mut old = self.count(shards);
+        // One slice each time keeps ahead of most jobs. Steps wait for more only if they would otherwise fail.
+        while !self.budget.has_room_for(old / PINNED_PER_FREE) && self.spill_some(shards) {
+            old = self.count(shards);
+            if self.budget.has_room_for(0) {
+                break;
+            }
+        }
+        let counts = old > self.budget.limit / SLACK || !self.budget.has_room_for(0);
+        self.measured =
+            now..now + if counts { MEASURE_EVERY_A_SHARD * shards.len() as i64 } else { MEASURE_EVERY };
+    }
+
+    /// Spills some pinned rows. False if every shard has too few, or the disk has no room.
+    ///
+    /// Rule: training goes on while the store is away, however many rows it changes under a save that waits.
+    fn spill_some(&self, shards: &mut Shards) -> bool {
+        shards.iter_mut().any(|((workspace, _), shard)| {
+            let _charging = self.owners.get(workspace).map(|holder| holder.charging_writes(&[]));
+            shard.spill_pinned_rows().unwrap_or(false)
+        })
+    }
+
+    /// Notes what shards, programs and old versions take, and gives the last of those.
+    fn count(&self, shards: &mut Shards) -> usize {
         // For each user, the shards' values and what is kept beside them.
         let (mut held, mut optional) = (BTreeMap::<Option<u32>, (usize, usize)>::new(), 0);
         for ((workspace, _), shard) in shards.iter() {
@@ -123,9 +150,7 @@ impl Memory {
         if optional > 0 && !self.budget.has_room_for(optional) {
             shards.values_mut().for_each(Shard::forget_restore_point);
         }
-        let counts = old > self.budget.limit / SLACK || !self.budget.has_room_for(0);
-        self.measured =
-            now..now + if counts { MEASURE_EVERY_A_SHARD * shards.len() as i64 } else { MEASURE_EVERY };
+        old
     }
 
     /// The user whose steps must go, if the limit has been passed.
