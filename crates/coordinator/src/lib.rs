@@ -207,6 +207,7 @@ impl Coordinator {
         );
         self.cx.gauges.tick(self.cx.now);
         self.cx.precedence.tick(self.cx.now);
+        self.cx.tenants.tick();
         self.durability.tick(&mut self.cx);
         self.workspaces.values_mut().for_each(|workspace| workspace.tick(&mut self.cx));
         self.count_usage();

@@ -3,16 +3,21 @@
 //! The answer may include rows that the step will not touch, but never leaves out one that it will. It ignores shapes: an
 //! operation that only selects or rearranges elements is taken to pass all of them on.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use stepwise_tensor::{DType, Tensor, kernels};
 
-use crate::{Op, Pure, Step, UpdateKind, Value};
+use crate::{NodeId, Op, Pure, Step, UpdateKind, Value};
 
 /// The most values of a graph that are examined to learn how one variable's ids follow from the feeds.
 const MOST_VALUES: usize = 256;
 /// The most ids that are worked out for one variable. A step with more touches nearly every shard anyway.
 const MOST_IDS: usize = 1024;
+/// The most values that are examined for all of a step's variables, each counted with the functions that follow it. The leader's
+/// own thread does that, and applies the functions to every step's feeds.
+const MOST_WORK: usize = 8192;
+/// The most ids that are worked out for all of a step's variables. The leader keeps them while the step waits.
+const MOST_IDS_IN_ALL: usize = 16 * MOST_IDS;
 
 /// For each of a step's variables, where its ids come from. `None` if the step may touch any row.
 #[derive(Debug)]
@@ -64,13 +69,15 @@ impl FedIds {
                 _ => {}
             }
         }
-        Self(ids.into_iter().map(|ids| sources(step, ids?)).collect())
+        let (feeds, mut work) = (step.feeds.iter().copied().zip(0..).collect(), MOST_WORK);
+        Self(ids.into_iter().map(|ids| sources(step, &feeds, ids?, &mut work)).collect())
     }
 
     /// For each variable, the ids that these feeds may lead to, or `None` if they are unknown or many. Some may be out of
     /// range.
     pub fn evaluate(&self, feeds: &[Tensor]) -> Vec<Option<Vec<i64>>> {
-        let evaluate = |sources: &Vec<Source>| {
+        let mut room = MOST_IDS_IN_ALL;
+        let mut evaluate = |sources: &Vec<Source>| {
             let mut ids = Vec::new();
             for Source { origin, functions } in sources {
                 let start = match origin {
@@ -80,6 +87,7 @@ impl FedIds {
                 if ids.len() + start.len() > MOST_IDS {
                     return None;
                 }
+                room = room.checked_sub(start.len())?;
                 let end = functions.iter().rev().try_fold(start.clone(), |x, function| function.apply(&x))?;
                 ids.extend(kernels::cast(&end, DType::I64).ok()?.values::<i64>());
             }
@@ -96,7 +104,13 @@ impl Function {
     }
 }
 
-fn sources(step: &Step, ids: Vec<Value>) -> Option<Vec<Source>> {
+/// `feeds` has each input's position, and `work` is what is left of [`MOST_WORK`].
+fn sources(
+    step: &Step,
+    feeds: &HashMap<NodeId, usize>,
+    ids: Vec<Value>,
+    work: &mut usize,
+) -> Option<Vec<Source>> {
     let constant = |value: &Value| match &step.graph.node(value.node).op {
         Op::Pure(Pure::Constant(tensor)) if tensor.shape().is_empty() => Some(tensor.clone()),
         _ => None,
@@ -109,9 +123,10 @@ fn sources(step: &Step, ids: Vec<Value>) -> Option<Vec<Source>> {
         }
         budget = budget.checked_sub(1)?;
         let node = step.graph.node(value.node);
+        *work = work.checked_sub(node.inputs.len().max(1) * (1 + functions.len()))?;
         let passed_on = match &node.op {
             Op::Input { .. } => {
-                let position = step.feeds.iter().position(|&feed| feed == value.node)?;
+                let position = *feeds.get(&value.node)?;
                 found.push(Source { origin: Origin::Feed(position), functions });
                 continue;
             }

@@ -3,6 +3,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::limits::MAX_NAME_BYTES;
 use crate::{Dim, GraphError, Op, TensorType, Variable, VariableRef};
 
 stepwise_tensor::id! {
@@ -28,7 +29,15 @@ impl From<NodeId> for Value {
 
 /// The user's line behind a node, as `file:line`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "String")]
 pub struct Origin(pub Arc<str>);
+
+/// Keeps only the end of a long one, since the leader copies it into errors, explanations, traces and its log.
+impl From<String> for Origin {
+    fn from(text: String) -> Self {
+        Self(text[text.ceil_char_boundary(text.len().saturating_sub(MAX_NAME_BYTES))..].into())
+    }
+}
 
 impl std::fmt::Display for Origin {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {

@@ -1,7 +1,7 @@
 //! Variables, as they are now and as checkpoints hold them.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Deref, Range};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,62 @@ pub struct Declaration {
     pub variable: Variable,
     /// Parts that are laid over the variable's initializer, if its first value was imported or too large for the log.
     pub first_value: Option<Vec<Part>>,
+}
+
+/// A workspace's variables by id, with an index of their names. Requests name thousands of variables at once, and a search for
+/// each would hold up the leader.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "BTreeMap<VariableId, Entry>")]
+pub struct Catalog {
+    entries: BTreeMap<VariableId, Entry>,
+    #[serde(skip)]
+    ids: BTreeMap<Arc<str>, VariableId>,
+}
+
+impl Catalog {
+    /// The variable that has this name.
+    pub fn named(&self, name: &str) -> Option<(VariableId, &Entry)> {
+        self.ids.get(name).map(|&id| (id, &self.entries[&id]))
+    }
+
+    /// Adds a variable, in place of any other of its name.
+    pub fn insert(&mut self, id: VariableId, entry: Entry) {
+        if let Some(other) = self.ids.insert(entry.name().into(), id) {
+            self.entries.remove(&other);
+        }
+        self.entries.insert(id, entry);
+    }
+
+    /// Takes a variable out.
+    pub fn remove(&mut self, id: &VariableId) {
+        if let Some(entry) = self.entries.remove(id) {
+            self.ids.remove(entry.name());
+        }
+    }
+
+    /// A variable to change, in anything but its name.
+    pub fn get_mut(&mut self, id: &VariableId) -> Option<&mut Entry> {
+        self.entries.get_mut(id)
+    }
+
+    /// Every variable, likewise.
+    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut Entry> {
+        self.entries.values_mut()
+    }
+}
+
+impl Deref for Catalog {
+    type Target = BTreeMap<VariableId, Entry>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.entries
+    }
+}
+
+impl From<BTreeMap<VariableId, Entry>> for Catalog {
+    fn from(entries: BTreeMap<VariableId, Entry>) -> Self {
+        Self { ids: entries.iter().map(|(&id, entry)| (entry.name().into(), id)).collect(), entries }
+    }
 }
 
 /// A variable that exists.

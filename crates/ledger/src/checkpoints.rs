@@ -84,7 +84,9 @@ impl Metadata {
         let state = Arc::new(written.stacked_on(self.base()));
         for (id, saved) in &state.variables {
             assert!(saved.layers.iter().last().is_none_or(|layer| layer.is_well_formed()), "{saved:?}");
-            self.catalog.entry(*id).and_modify(|entry| entry.saved = saved.version);
+            if let Some(entry) = self.catalog.get_mut(id) {
+                entry.saved = saved.version;
+            }
         }
         self.base = Some(state.serial);
         self.checkpoints.retain(|older| !older.is_interim);

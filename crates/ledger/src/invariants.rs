@@ -45,7 +45,7 @@ impl Ledger {
 
 fn assert_catalog_is_sound(state: &WorkspaceState) {
     let mut names = BTreeSet::new();
-    for (&id, entry) in &state.metadata.catalog {
+    for (&id, entry) in state.metadata.catalog.iter() {
         assert!(id < state.metadata.next_variable, "a variable has an id that will be given out again");
         assert!(names.insert(entry.name()), "two variables share a name");
         assert!(entry.version.ticket <= state.ticket, "a variable was written by an uncommitted step");

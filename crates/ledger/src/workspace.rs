@@ -12,7 +12,7 @@ use stepwise_protocol::{
 };
 use stepwise_tensor::Tensor;
 
-use super::catalog::{Entry, SavedState};
+use super::catalog::{Catalog, Entry, SavedState};
 use super::change::{Commit, Edit, RollBack, SessionEdit};
 use super::fetches::KeptFetches;
 use super::history::{History, Request, RunId};
@@ -126,7 +126,7 @@ pub struct Metadata {
     /// but they are no steps.
     pub unfilled_numbers: BTreeSet<StepNumber>,
     /// The variables that exist.
-    pub catalog: BTreeMap<VariableId, Entry>,
+    pub catalog: Catalog,
     /// The id that the next variable takes.
     pub next_variable: VariableId,
     /// An unnamed run is here only if it has been ended.
@@ -201,7 +201,7 @@ impl Metadata {
 
     /// The variable that has this name now.
     pub fn variable(&self, name: &str) -> Option<(VariableId, &Entry)> {
-        self.catalog.iter().find(|(_, entry)| entry.name() == name).map(|(&id, entry)| (id, entry))
+        self.catalog.named(name)
     }
 
     /// The machines that hold a copy of any shard.
@@ -370,7 +370,9 @@ impl WorkspaceState {
                 metadata.next_variable = metadata.next_variable.next();
             }
             Edit::MoveVariable(id, homes) => {
-                metadata.catalog.entry(*id).and_modify(|entry| entry.rehome(homes));
+                if let Some(entry) = metadata.catalog.get_mut(id) {
+                    entry.rehome(homes);
+                }
             }
             Edit::Holders(shard, holders) => {
                 let entry =
@@ -379,9 +381,11 @@ impl WorkspaceState {
                 entry.standbys[shard.index as usize] = holders[1..].to_vec();
             }
             Edit::Copies(id, copies) => {
-                metadata.catalog.entry(*id).and_modify(|entry| entry.copies = *copies);
+                if let Some(entry) = metadata.catalog.get_mut(id) {
+                    entry.copies = *copies;
+                }
             }
-            Edit::DropVariable(id) => drop(metadata.catalog.remove(id)),
+            Edit::DropVariable(id) => metadata.catalog.remove(id),
             Edit::Reshard(division, version) => {
                 let entry =
                     metadata.catalog.get_mut(&division.variable).expect("only what exists is resharded");
@@ -390,7 +394,9 @@ impl WorkspaceState {
             }
             Edit::Resplit(id, cuts) => {
                 self.saving.note_renumbering();
-                metadata.catalog.entry(*id).and_modify(|entry| entry.resplit(cuts));
+                if let Some(entry) = metadata.catalog.get_mut(id) {
+                    entry.resplit(cuts);
+                }
             }
             Edit::BeginUpload(id, upload) => _ = self.uploads.insert(*id, *upload),
             Edit::EndUpload(id) => _ = self.uploads.remove(id),
@@ -513,7 +519,6 @@ impl WorkspaceState {
             // Drops are ordered with the steps, and so undone with them.
             for (id, saved) in metadata.base().cloned().iter().flat_map(|base| &base.variables) {
                 if !metadata.catalog.contains_key(id) {
-                    metadata.catalog.retain(|_, entry| entry.name() != saved.declaration.variable.name);
                     metadata
                         .catalog
                         .insert(*id, Entry::new(saved.declaration.clone(), saved.homes.clone(), version));

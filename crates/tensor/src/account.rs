@@ -3,13 +3,15 @@
 //! A thread names an [`Account`] with [`charging`], and each tensor that it then makes is charged to that account
 //! until the last reference goes. What an account allows is its own business.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use crate::Result;
 
-/// Smaller tensors are not counted. They are most of all tensors, and little of the memory.
-pub const LEAST_COUNTED_BYTES: usize = 4 << 10;
+/// Smaller tensors are most of all tensors, and too many to count. So a few are drawn at random, and each of those counts for the rest.
+pub(crate) const LEAST_COUNTED_BYTES: usize = 4 << 10;
+/// What a small tensor counts for if it is drawn. Its chance is its size over this.
+const SAMPLE_BYTES: usize = 32 << 10;
 
 /// A running total of bytes.
 pub trait Account: Send + Sync {
@@ -19,10 +21,27 @@ pub trait Account: Send + Sync {
     fn charge(&self, bytes: usize);
     /// Takes away what was charged.
     fn refund(&self, bytes: usize);
+    /// The account for tensors that are spilled to disk, if those are counted.
+    fn disk(&self) -> Option<Arc<dyn Account>> {
+        None
+    }
 }
 
 thread_local! {
     static CURRENT: RefCell<Option<Arc<dyn Account>>> = const { RefCell::new(None) };
+    static RANDOM: Cell<u64> = const { Cell::new(0) };
+}
+
+/// What a tensor of this size counts for, which on average is its size.
+#[inline]
+fn counted(bytes: usize) -> usize {
+    if bytes >= LEAST_COUNTED_BYTES {
+        return bytes;
+    }
+    // This is Knuth's linear congruential generator, whose high bits are the good ones.
+    let random = RANDOM.get().wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+    RANDOM.set(random);
+    if (random >> 40) as usize % SAMPLE_BYTES < bytes { SAMPLE_BYTES } else { 0 }
 }
 
 /// Gives the thread its earlier account back when it is dropped.
@@ -48,18 +67,30 @@ impl Charge {
     /// For a buffer that this thread is about to make.
     #[inline]
     pub(crate) fn for_new(bytes: usize) -> Result<Self> {
-        if bytes < LEAST_COUNTED_BYTES {
+        let bytes = counted(bytes);
+        if bytes == 0 {
             return Ok(Self::default());
         }
-        let Some(account) = CURRENT.with_borrow(Clone::clone) else { return Ok(Self::default()) };
+        Self::to(CURRENT.with_borrow(Clone::clone), bytes)
+    }
+
+    /// The same, for a buffer on disk.
+    pub(crate) fn for_spilled(bytes: usize) -> Result<Self> {
+        Self::to(CURRENT.with_borrow(|account| account.as_ref()?.disk()), bytes)
+    }
+
+    #[inline]
+    fn to(account: Option<Arc<dyn Account>>, bytes: usize) -> Result<Self> {
+        let Some(account) = account else { return Ok(Self::default()) };
         account.admit(bytes)?;
         account.charge(bytes);
         Ok(Self(Mutex::new(Some((account, bytes)))))
     }
 
-    pub(crate) fn transfer(&self, account: Arc<dyn Account>, bytes: usize) {
-        account.charge(bytes);
-        let earlier = self.0.lock().unwrap_or_else(PoisonError::into_inner).replace((account, bytes));
+    pub(crate) fn transfer(&self, account: &Arc<dyn Account>, bytes: usize) {
+        let debt = Some(counted(bytes)).filter(|&bytes| bytes > 0).map(|bytes| (account.clone(), bytes));
+        debt.iter().for_each(|(account, bytes)| account.charge(*bytes));
+        let earlier = std::mem::replace(&mut *self.0.lock().unwrap_or_else(PoisonError::into_inner), debt);
         if let Some((account, bytes)) = earlier {
             account.refund(bytes);
         }

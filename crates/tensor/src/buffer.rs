@@ -83,11 +83,12 @@ impl Buffer {
         Self::zeroed(bytes, Self::admit(bytes)?)
     }
 
-    /// Zeroes on disk, which are charged to nobody.
+    /// Zeroes on disk, which stay charged to the account that they begin with.
     pub(crate) fn spilled(bytes: usize) -> Result<Self> {
+        let charge = Charge::for_spilled(bytes)?;
         let mut memory = Managed::new(Box::new(crate::spill::map_new_file(bytes)?));
         memory.is_spilled = true;
-        Ok(Self::Managed(memory, Charge::default()))
+        Ok(Self::Managed(memory, charge))
     }
 
     #[inline]

@@ -190,10 +190,11 @@ impl Tensor {
     /// Charges its memory to `account` from now on, in place of any other.
     #[inline]
     pub fn charge_to(&self, account: &Arc<dyn Account>) {
-        if self.span.len() >= LEAST_COUNTED_BYTES
+        // A few rows of a large buffer do not take over the whole of it.
+        if (self.span.len() >= LEAST_COUNTED_BYTES || self.buffer.bytes().len() < LEAST_COUNTED_BYTES)
             && let Some(charge) = self.buffer.charge()
         {
-            charge.transfer(account.clone(), self.buffer.bytes().len());
+            charge.transfer(account, self.buffer.bytes().len());
         }
     }
 

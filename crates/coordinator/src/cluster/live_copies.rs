@@ -21,7 +21,7 @@ pub(crate) struct LiveCopies {
 impl LiveCopies {
     fn of(metadata: &Metadata) -> Self {
         let mut copies = Vec::new();
-        for (&variable, entry) in &metadata.catalog {
+        for (&variable, entry) in metadata.catalog.iter() {
             copies.extend(entry.holdings().map(|(index, task)| (task, ShardId { variable, index })));
         }
         copies.sort_by_key(|(task, _)| task.machine);

@@ -17,6 +17,8 @@ use crate::planner::Fingerprint;
 
 /// The most steps that a client may ask to have in one trace.
 const MOST_STEPS: u32 = 32;
+/// A trace takes no further step once the lines of its steps' operations come to this much.
+const MOST_ORIGIN_BYTES: usize = 32 << 20;
 const UNFINISHED: &str = "did not commit during the trace: it was cancelled, interrupted or still running.";
 /// How long a trace waits for its steps, and then for its timelines. After that it makes do with what it has.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -126,6 +128,10 @@ impl Monitor {
         let is_sampled = |place: &Place| (u64::from(place.machine().0) + tracing.id.0).is_multiple_of(stride);
         tracing.places.extend(places.filter(is_sampled));
         tracing.trace.steps.insert(key.ticket.0, origins);
+        let origins = tracing.trace.steps.values().flatten();
+        if origins.map(|origin| size_of_val(origin) + origin.0.len()).sum::<usize>() >= MOST_ORIGIN_BYTES {
+            tracing.launches = 0;
+        }
         tracing.attempts.push(key);
         tracing.trace.uncommitted.insert(key.ticket.0, UNFINISHED.into());
         Some(tracing.id)

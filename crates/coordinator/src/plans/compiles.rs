@@ -21,6 +21,10 @@ use crate::wait::{Patience, Wait};
 
 /// The most steps that a session may have compiled, and the most compiles that may wait in a workspace.
 const COMPILED_A_SESSION: usize = 4096;
+/// So many of the waiting compiles are looked at each time, whatever their size.
+const LEAST_EXAMINED: usize = 8;
+/// Later ones are left alone once those before them have had this many shards and operations, since each look goes through those.
+const MOST_EXAMINED_SIZE: usize = 16_384;
 
 /// The steps that one open session has compiled, and with whose rights they may create variables.
 #[derive(Debug)]
@@ -108,8 +112,15 @@ impl Plans {
         durability: &mut WorkspaceDurability,
         budget: Budget,
     ) -> Vec<Wait> {
-        let mut waits = Vec::new();
-        for mut compiling in std::mem::take(&mut self.compiles) {
+        let (mut waits, mut examined_size) = (Vec::new(), 0);
+        for (position, mut compiling) in std::mem::take(&mut self.compiles).into_iter().enumerate() {
+            if position >= LEAST_EXAMINED && examined_size >= MOST_EXAMINED_SIZE {
+                self.compiles.push(compiling);
+                continue;
+            }
+            let graph = &compiling.compiled.step.graph;
+            examined_size +=
+                graph.nodes().len() + graph.variables().iter().map(|it| it.shards as usize).sum::<usize>();
             let fingerprint = compiling.compiled.fingerprint;
             let progress = self.lay_out(cx, shards, budget, fingerprint);
             waits.extend(progress.clone().err());
@@ -135,10 +146,9 @@ impl Plans {
 
     /// The step's variables that were created with another initializer.
     fn unused_initializers(&self, cx: &Context, step: &Step) -> Vec<String> {
-        let catalog = cx.metadata(self.id).catalog.values();
-        let declared: BTreeMap<_, _> = catalog.map(|entry| (entry.name(), &entry.declaration)).collect();
         let is_unused = |variable: &&Variable| {
-            let Some(first) = declared.get(variable.name.as_str()) else { return false };
+            let Some((_, entry)) = cx.metadata(self.id).variable(&variable.name) else { return false };
+            let first = &entry.declaration;
             if let Some(import) = variable.import() {
                 // Sources are not recorded, so all that can be seen is a warm start of a variable that began cold.
                 return import.upload().is_none() && first.first_value.is_none();

@@ -176,6 +176,8 @@ impl PlanEntry {
     /// Every installation has an id of its own, so no answer about an earlier one can be taken for its.
     pub(super) fn install(&mut self, cx: &mut Context, workspace: WorkspaceId) -> &mut Installation {
         let layout = self.layout.as_ref().expect("a step is laid out before it is installed");
+        let writes: BTreeSet<_> =
+            self.compiled.writes.iter().map(|it| layout.variables[it.index()]).collect();
         let variables = layout.variables.iter().enumerate();
         let subsets = variables.filter_map(|(at, &id)| Some((id, self.compiled.subset(at)?.clone())));
         let route = Route {
@@ -184,7 +186,8 @@ impl PlanEntry {
             plan: PlanId(cx.fresh_id()),
             root: layout.plan.root,
             variables: layout.variables.clone(),
-            writes: self.compiled.writes.iter().map(|variable| layout.variables[variable.index()]).collect(),
+            used: layout.variables.iter().copied().collect(),
+            writes: writes.into_iter().collect(),
             most_in_flight: layout.plan.model.most_in_flight(),
             machines: layout.plan.machines.keys().copied().collect(),
             tasks: layout.tasks().collect(),

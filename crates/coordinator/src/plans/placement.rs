@@ -12,9 +12,22 @@ use super::installs::{Layout, PlanEntry};
 use crate::context::Context;
 use crate::outbox::Caller;
 
+/// Once the plans in one answer take this much of `compiled_bytes`, the rest are left out of it.
+const MOST_VIEWED_BYTES: u64 = 256 << 20;
+/// The least that an operation counts for in that, since its name and its line are copied.
+const VIEWED_OPERATION_BYTES: u64 = 4096;
+
 impl Plans {
     pub fn plan_views(&self, cx: &Context) -> Vec<PlanView> {
-        self.entries.values().filter_map(|entry| view(cx, entry)).collect()
+        let mut viewed_bytes = 0;
+        let installed = self.entries.values().filter(|entry| entry.route().is_some());
+        let viewed = installed.take_while(|entry| {
+            let has_room = viewed_bytes < MOST_VIEWED_BYTES;
+            let operations = entry.compiled.step.graph.nodes().len() as u64;
+            viewed_bytes += entry.compiled.bytes.max(operations * VIEWED_OPERATION_BYTES);
+            has_room
+        });
+        viewed.filter_map(|entry| view(cx, entry)).collect()
     }
 
     pub fn report_placement(

@@ -454,10 +454,8 @@ impl Plans {
     }
 
     fn bind(&self, cx: &Context, compiled: &Compiled) -> Result<Bindings, Wait> {
-        let catalog = cx.metadata(self.id).catalog.iter();
-        let by_name: BTreeMap<_, _> = catalog.map(|(&id, entry)| (entry.name(), (id, entry))).collect();
-        let variables = compiled.step.graph.variables();
-        let found: Vec<_> = variables.iter().map(|variable| by_name.get(variable.name.as_str())).collect();
+        let (metadata, variables) = (cx.metadata(self.id), compiled.step.graph.variables());
+        let found: Vec<_> = variables.iter().map(|variable| metadata.variable(&variable.name)).collect();
         Wait::gravest(variables.iter().zip(&found).enumerate().map(|(at, (variable, found))| {
             let Some((_, entry)) = found else { return Ok(()) };
             let existing = &entry.declaration.variable;
@@ -472,7 +470,7 @@ impl Plans {
         Ok(found
             .into_iter()
             .map(|found| {
-                found.map(|(id, entry)| (*id, entry.homes.clone(), entry.standbys.clone(), entry.sharding()))
+                found.map(|(id, entry)| (id, entry.homes.clone(), entry.standbys.clone(), entry.sharding()))
             })
             .collect())
     }

@@ -89,7 +89,7 @@ impl Plans {
             route
                 .variables
                 .iter()
-                .map(|id| shards.check_variable(cx, *id, route.subsets.get(id), route.writes.contains(id))),
+                .map(|id| shards.check_variable(cx, *id, route.subsets.get(id), route.writes_to(id))),
         )?;
         if !is_installed || !route.machines.iter().all(|&machine| shards.has_entered(machine)) {
             return Err(Wait::Busy);

@@ -1,6 +1,6 @@
 //! What the rest of the leader needs to know of an installed plan.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use stepwise_ledger::shard_versions::ShardSubset;
@@ -18,6 +18,9 @@ pub struct Route {
     pub plan: PlanId,
     pub root: MachineId,
     pub variables: Vec<VariableId>,
+    /// The same, for looking one up.
+    pub(super) used: BTreeSet<VariableId>,
+    /// They ascend.
     pub writes: Arc<[VariableId]>,
     /// The shards that it runs on, for the variables of which it leaves any out.
     pub subsets: Arc<BTreeMap<VariableId, ShardSubset>>,
@@ -41,10 +44,12 @@ impl Route {
         self.tasks.binary_search(&task).is_ok()
     }
 
+    pub fn writes_to(&self, variable: &VariableId) -> bool {
+        self.writes.binary_search(variable).is_ok()
+    }
+
     pub fn uses_shard(&self, ShardId { variable, index }: ShardId) -> bool {
-        self.subsets
-            .get(&variable)
-            .map_or_else(|| self.variables.contains(&variable), |it| it.contains(index))
+        self.subsets.get(&variable).map_or_else(|| self.used.contains(&variable), |it| it.contains(index))
     }
 
     pub fn footprint(&self) -> Footprint<'_> {

@@ -59,6 +59,11 @@ impl TouchedRows {
         Self { ids, is_repeat: None }
     }
 
+    /// The memory that the list takes.
+    pub fn weight(&self) -> usize {
+        size_of_val(&self.ids[..]) + self.ids.iter().flatten().map(|ids| size_of_val(&ids[..])).sum::<usize>()
+    }
+
     fn bytes(&self, entries: &[&Entry]) -> u64 {
         let bytes = |(entry, ids): (&&Entry, &Option<Vec<i64>>)| {
             entry.declaration.row_bytes().saturating_mul(ids.as_ref().map_or(0, Vec::len) as u64)

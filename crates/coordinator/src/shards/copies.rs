@@ -20,6 +20,9 @@ use crate::cluster::members::Outage;
 use crate::context::Context;
 use crate::health::Finding;
 
+/// A new standby follows those of the variables that were made within this many of its own. A search of all, for each of thousands
+/// of shards, would hold up the leader.
+const NEIGHBOURS: u32 = 128;
 /// How often the leader looks for shards that lack a copy or should change their holders, while all is settled.
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
 /// How long a machine may be out of touch before its copies are left behind, if there are others. While steps
@@ -243,6 +246,9 @@ impl Shards {
         let (state, metadata, has_zones) = (cx.state(self.id), cx.metadata(self.id), cx.has_zones());
         let (mut streams, mut short, mut in_one_zone) = (Vec::new(), Vec::new(), BTreeSet::new());
         for (shard, entry) in shards(metadata) {
+            if streams.len() >= self.streams.room() {
+                break;
+            }
             let destination =
                 self.moves.destinations.get(&shard).or(self.moves.standbys.get(&shard)).copied();
             let destination =
@@ -290,6 +296,8 @@ impl Shards {
                 streams.push((shard, task));
             }
         }
+        streams.truncate(self.streams.room());
+        self.give_up_moves_without_room(cx, &mut streams);
         streams.into_iter().for_each(|(shard, task)| self.open_stream(cx, shard, task));
     }
 
@@ -301,7 +309,9 @@ impl Shards {
 pub(super) fn missing_copy(metadata: &Metadata, shard: ShardId) -> MissingCopy<'_> {
     let entry = &metadata.catalog[&shard.variable];
     let holders: Vec<_> = entry.holders(shard.index).collect();
-    let others = metadata.catalog.values().map(|other| (&other.homes, &other.standbys));
+    let id = shard.variable.0;
+    let neighbours = VariableId(id.saturating_sub(NEIGHBOURS))..=VariableId(id.saturating_add(NEIGHBOURS));
+    let others = metadata.catalog.range(neighbours).map(|(_, other)| (&other.homes, &other.standbys));
     let beside = (holders.len() == 1).then(|| standby_beside(&entry.homes, shard.index, others)).flatten();
     MissingCopy { variable: &entry.declaration.variable, shard: shard.index, holders, beside }
 }

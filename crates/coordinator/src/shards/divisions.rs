@@ -1,5 +1,7 @@
 //! Chooses the holders of variables that are to have other numbers of shards.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use stepwise_graph::{Cuts, Variable};
 use stepwise_ledger::catalog::{Division, Entry};
 use stepwise_ledger::workspace::Metadata;
@@ -23,7 +25,7 @@ pub(super) fn changes(
     metadata: &Metadata,
     counts: &[(String, u32)],
 ) -> Result<Vec<(VariableId, Variable)>, Error> {
-    let mut changed = Vec::new();
+    let (mut changed, mut seen) = (Vec::new(), BTreeSet::new());
     for (name, shards) in counts {
         let (id, entry) = metadata
             .variable(name)
@@ -31,7 +33,7 @@ pub(super) fn changes(
         let variable =
             Variable { shards: *shards, cuts: Cuts::default(), ..entry.declaration.variable.clone() };
         variable.check().map_err(Error::Graph)?;
-        if variable.sharding() != entry.sharding() && changed.iter().all(|(other, _)| *other != id) {
+        if variable.sharding() != entry.sharding() && seen.insert(id) {
             changed.push((id, variable));
         }
     }
@@ -63,17 +65,18 @@ pub(super) fn divide(
             }
         });
     }
-    let mut divisions = Vec::<Division>::new();
+    let (mut divisions, mut first_alike) = (Vec::<Division>::new(), BTreeMap::new());
     for (id, variable) in changed {
         let unplaced = vec![None; variable.shards as usize];
-        let beside = divisions.iter().find(|other| {
-            other.homes.len() == unplaced.len()
-                && metadata.catalog[&other.variable].homes == metadata.catalog[id].homes
-        });
+        let first =
+            *first_alike.entry((&metadata.catalog[id].homes, variable.shards)).or_insert(divisions.len());
+        let beside = divisions.get(first);
         let homes = place_shards(variable, &unplaced, beside.map(|other| &other.homes[..]), &cluster)
             .map_err(Error::Placement)?;
         let division = Division { variable: *id, standbys: vec![Vec::new(); homes.len()], homes };
-        divided.catalog.entry(*id).and_modify(|entry| entry.divide(&division));
+        if let Some(entry) = divided.catalog.get_mut(id) {
+            entry.divide(&division);
+        }
         for_each_copy(&mut cluster, &divided.catalog[id], |task, bytes| task.used_bytes += bytes);
         divisions.push(division);
     }

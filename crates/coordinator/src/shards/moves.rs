@@ -1,10 +1,10 @@
 //! Requests to move shards. A move is a new copy, a hand-over to it, and the end of the old one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use stepwise_graph::TaskKind;
 use stepwise_ledger::catalog::Entry;
-use stepwise_planner::place_copies;
+use stepwise_planner::{Task, place_copies};
 use stepwise_program::TaskId;
 use stepwise_protocol::client::{Error, Move, Reply};
 use stepwise_protocol::limits::Limit;
@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::outbox::Caller;
 use crate::wait::{Patience, Wait};
 
-/// The most requests to move shards that may be under way in a workspace.
+/// The most moves of shards that may be under way in a workspace, beyond one for each of its shards.
 const MOVES_WAITING: usize = 1024;
 
 #[derive(Debug, Default)]
@@ -47,11 +47,13 @@ impl Moves {
 
 impl Shards {
     pub fn begin_move(&mut self, cx: &Context, caller: Caller, request: &Move) -> Result<(), Error> {
-        if self.moves.waiting.len() >= MOVES_WAITING {
-            return Err(Error::Overloaded("too many moves are under way".into()));
-        }
         Limit::Shards.check(request.shards.len() as u64, cx.limit_in(self.id, Limit::Shards))?;
         let metadata = cx.metadata(self.id);
+        let held: usize = metadata.catalog.values().map(|entry| entry.homes.len()).sum();
+        let waiting: usize = self.moves.waiting.iter().map(|waiting| waiting.shards.len()).sum();
+        if waiting + request.shards.len() > held + MOVES_WAITING {
+            return Err(Error::Overloaded("too many moves are under way".into()));
+        }
         let find = |(name, index): &(String, u32)| match metadata.variable(name) {
             Some((variable, entry)) if (*index as usize) < entry.homes.len() => {
                 Ok(ShardId { variable, index: *index })
@@ -85,6 +87,27 @@ impl Shards {
         Ok(())
     }
 
+    /// Takes out of `streams` the clients' moves for which there is no longer room. Other moves may have taken it since they were asked for.
+    pub(super) fn give_up_moves_without_room(&mut self, cx: &Context, streams: &mut Vec<(ShardId, TaskId)>) {
+        if streams.is_empty() || self.moves.waiting.is_empty() {
+            return;
+        }
+        let asked: BTreeSet<_> = self.moves.waiting.iter().flat_map(|waiting| &waiting.shards).collect();
+        let free = |task: Task| (task.id, task.spec.memory_bytes.saturating_sub(task.used_bytes));
+        let mut room: BTreeMap<_, _> =
+            cx.leaving_room(cx.whole_cluster(), self.id, 0).tasks.into_iter().map(free).collect();
+        streams.retain(|stream @ (shard, task)| {
+            let bytes = cx.metadata(self.id).catalog[&shard.variable].declaration.shard_bytes(shard.index);
+            let room = room.entry(*task).or_default();
+            if bytes > *room && asked.contains(stream) {
+                self.moves.destinations.remove(shard);
+                return false;
+            }
+            *room = room.saturating_sub(bytes);
+            true
+        });
+    }
+
     /// Forgets the destinations that have been reached, and those that cannot be.
     pub(super) fn forget_hopeless_destinations(&mut self, cx: &Context) {
         let catalog = &cx.metadata(self.id).catalog;
@@ -116,7 +139,12 @@ impl Shards {
                 Ok(()) => cx.out.reply(waiting.caller, Ok(Reply::Done)),
                 Err(None) => self.moves.waiting.push(waiting),
                 Err(Some(error)) => {
-                    self.moves.destinations.retain(|&shard, task| !waiting.shards.contains(&(shard, *task)));
+                    for &(shard, to) in &waiting.shards {
+                        self.moves
+                            .destinations
+                            .extract_if(shard..=shard, |_, task| *task == to)
+                            .for_each(drop);
+                    }
                     // Others of its shards may have moved already.
                     cx.out.refuse(waiting.caller, Error::Unconfirmed(error.to_string()));
                 }

@@ -43,7 +43,7 @@ impl Shards {
         let metadata = cx.metadata(self.id);
         let is_all_saved = metadata.head == metadata.saved_step();
         let (mut moves, mut lost, mut cluster) = (Vec::new(), None, None);
-        for (&id, entry) in &metadata.catalog {
+        for (&id, entry) in metadata.catalog.iter() {
             let is_painless = is_all_saved || entry.is_pristine();
             let stays = |shard| entry.holders(shard).any(|task| !is_given_up(cx, task, is_painless));
             let kept: Vec<_> = entry.shards().map(|(shard, home)| stays(shard).then_some(home)).collect();

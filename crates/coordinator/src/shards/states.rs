@@ -131,7 +131,7 @@ impl CopyStates {
                 && entry.is_some_and(|entry| entry.holders(shard.index).any(|it| it == *task))
         });
         self.loads.retain(|_, copy| self.by_copy.contains_key(copy));
-        for (&variable, entry) in &metadata.catalog {
+        for (&variable, entry) in metadata.catalog.iter() {
             for (index, task) in entry.holdings() {
                 self.by_copy.entry((ShardId { variable, index }, task)).or_insert(State::Unknown);
             }

@@ -19,6 +19,8 @@ use crate::context::Context;
 const SHORT_ROUND: Duration = Duration::from_millis(200);
 /// How long running writers are left to commit before the last pass. One that takes longer may never end.
 const LONGEST_SETTLING: Duration = Duration::from_secs(5);
+/// The most streams that a workspace has open at once. Each takes a plan on two agents, and the leader often goes through them all.
+const MOST_STREAMS: usize = 1024;
 /// After a stream fails, no other starts for this long.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
@@ -61,6 +63,11 @@ impl Streams {
 
     pub fn can_open(&self, now: Duration) -> bool {
         !self.hold_steps() && now >= self.retry_at
+    }
+
+    /// How many more may be opened.
+    pub fn room(&self) -> usize {
+        MOST_STREAMS.saturating_sub(self.open.len())
     }
 
     pub fn is_idle(&self) -> bool {

@@ -63,5 +63,7 @@ fn record_bytes_with(variable: &Variable, parts: &[Part]) -> u64 {
         Initializer::Value(value) if value.bytes().len() <= 64 << 10 => value.bytes().len(),
         _ => 0,
     };
-    RECORD_COPIES * (ENTRY_BYTES + (value + parts + variable.name.len() + variable.origin.0.len()) as u64)
+    let tasks: usize = variable.constraint.tasks.iter().map(|name| size_of::<String>() + name.len()).sum();
+    RECORD_COPIES
+        * (ENTRY_BYTES + (value + parts + tasks + variable.name.len() + variable.origin.0.len()) as u64)
 }

@@ -30,6 +30,11 @@ const LEAST_STORE_BYTES: u64 = 1 << 30;
 /// While a higher priority is using the store, all who are outranked share one part in so many.
 const STORE_PARTS_IF_OUTRANKED: usize = 12;
 
+/// The work that one user's barriers may do in each tick, in units of about a microsecond.
+const WORK_A_TICK: u64 = 4096;
+/// How far a user's barriers may get ahead of that.
+const WORK_IN_A_BURST: u64 = 8 * WORK_A_TICK;
+
 /// What one workspace holds of the things that come and go.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Usage {
@@ -55,6 +60,8 @@ pub(crate) struct Tenants {
     programs: BTreeMap<PlanId, Programs>,
     /// The users who were using the store at the last tick, with their highest priority and their chores.
     store_users: BTreeMap<u32, (Priority, usize)>,
+    /// The work of each user's barriers that ticks have yet to pay for.
+    unpaid_work: BTreeMap<u32, u64>,
 }
 
 /// The memory that a plan takes on its tasks for as long as it is installed, whether or not any step is running.
@@ -66,6 +73,14 @@ pub struct Programs {
 }
 
 impl Tenants {
+    /// Pays for one tick's worth of each user's work.
+    pub fn tick(&mut self) {
+        self.unpaid_work.retain(|_, work| {
+            *work = work.saturating_sub(WORK_A_TICK);
+            *work > 0
+        });
+    }
+
     pub fn replace_usage(&mut self, usage: BTreeMap<(u32, WorkspaceId), Usage>) {
         self.store_users.clear();
         for (&(tenant, _), usage) in usage.iter().filter(|(_, usage)| usage.store_chores > 0) {
@@ -95,6 +110,19 @@ impl Context {
     pub fn tenant_id(&self, id: WorkspaceId) -> u32 {
         let metadata = self.metadata(id);
         XxHash3_128::oneshot(metadata.owner.as_ref().unwrap_or(&metadata.folder).as_bytes()) as u32
+    }
+
+    /// Whether a workspace's owner may have more work done before the next tick.
+    ///
+    /// The master paces requests as they arrive. But barriers can wait, and then all fall due at once.
+    pub fn may_work(&self, id: WorkspaceId) -> bool {
+        let unpaid = &self.tenants.unpaid_work;
+        unpaid.is_empty() || unpaid.get(&self.tenant_id(id)).is_none_or(|&work| work < WORK_IN_A_BURST)
+    }
+
+    /// Notes work that was done for a workspace.
+    pub fn charge_work(&mut self, id: WorkspaceId, work: usize) {
+        *self.tenants.unpaid_work.entry(self.tenant_id(id)).or_default() += work as u64;
     }
 
     pub fn tenancy(&self, id: WorkspaceId) -> Tenancy {

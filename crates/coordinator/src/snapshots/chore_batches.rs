@@ -133,6 +133,11 @@ impl ChoreBatches {
         }
     }
 
+    /// How many shards a chore batch concerns.
+    pub fn shards_in(&self, id: ChoreBatchId) -> usize {
+        self.chore_batches[&id].shard_chores.len()
+    }
+
     /// How many shards are being saved.
     pub fn saves_under_way(&self) -> usize {
         self.chore_batches

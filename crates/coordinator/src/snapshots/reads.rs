@@ -1,6 +1,7 @@
 //! Snapshots, and the reading of rows from them.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use stepwise_graph::{Sharding, Variable};
@@ -23,6 +24,8 @@ use crate::wait::Patience;
 
 /// The most reads of variables that may be under way in a workspace.
 const READS: usize = 1024;
+/// Later reads wait while those that have begun concern this many shards.
+const SHARDS_BEING_READ: usize = 2048;
 /// Shards keep old rows for a snapshot, so a stalled client must not hold one for ever.
 const SNAPSHOT_IDLE: Duration = Duration::from_secs(120);
 
@@ -35,7 +38,7 @@ pub(super) struct Reads {
 #[derive(Debug)]
 struct Snapshot {
     connection: ConnectionId,
-    cut: Cut,
+    cut: Arc<Cut>,
     used_at: Duration,
 }
 
@@ -43,7 +46,7 @@ struct Snapshot {
 struct Read {
     session: SessionId,
     caller: Caller,
-    cut: Cut,
+    cut: Arc<Cut>,
     variable: VariableId,
     rows: Rows,
     bytes: u64,
@@ -84,7 +87,7 @@ impl Snapshots {
         let id = SnapshotId(cx.leadership.seed.wrapping_add(cx.fresh_id()));
         let snapshot = Snapshot {
             connection: caller.connection,
-            cut: Cut::of(cx.state(self.id), present.to_vec()),
+            cut: Arc::new(Cut::of(cx.state(self.id), present.to_vec())),
             used_at: cx.now,
         };
         self.reads.snapshots.insert(id, snapshot);
@@ -123,12 +126,17 @@ impl Snapshots {
     }
 
     pub fn advance_reads(&mut self, cx: &mut Context, shards: &mut Shards) {
+        let mut shards_being_read = 0;
         for mut read in std::mem::take(&mut self.reads.under_way) {
             let Some(entry) = cx.metadata(self.id).catalog.get(&read.variable) else {
                 read.chore_batch.inspect(|&chore_batch| self.chore_batches.cancel(cx, chore_batch));
                 cx.out.refuse(read.caller, Error::Invalid("the variable has been dropped".into()));
                 continue;
             };
+            if read.chore_batch.is_none() && shards_being_read >= SHARDS_BEING_READ {
+                self.reads.under_way.push(read);
+                continue;
+            }
             let declaration = entry.declaration.clone();
             let chore_batch = read.chore_batch.unwrap_or_else(|| {
                 let shard_chores = read.shard_chores(declaration.variable.sharding());
@@ -136,7 +144,10 @@ impl Snapshots {
             });
             read.chore_batch = Some(chore_batch);
             match self.chore_batches.run(cx, shards, chore_batch) {
-                None => self.reads.under_way.push(read),
+                None => {
+                    shards_being_read += self.chore_batches.shards_in(chore_batch);
+                    self.reads.under_way.push(read);
+                }
                 Some(outcome) => {
                     let rows = outcome
                         .and_then(|shard_chores| assemble(&read.rows, &declaration.variable, shard_chores));
@@ -166,13 +177,15 @@ impl Snapshots {
         old: Version,
         new: Version,
     ) {
-        self.reads.snapshots.retain(|_, snapshot| snapshot.cut.follow(variable, old, new));
+        self.reads
+            .snapshots
+            .retain(|_, snapshot| Arc::make_mut(&mut snapshot.cut).follow(variable, old, new));
         self.reads.under_way.retain_mut(|read| {
             if read.variable != variable {
                 return true;
             }
             read.chore_batch.take().inspect(|&chore_batch| self.chore_batches.cancel(cx, chore_batch));
-            let goes_on = read.cut.follow(variable, old, new);
+            let goes_on = Arc::make_mut(&mut read.cut).follow(variable, old, new);
             if !goes_on {
                 cx.out.refuse(read.caller, snapshot_gone());
             }
@@ -183,11 +196,11 @@ impl Snapshots {
     /// Follows a rollback. Reads of the very state that it brought back go on.
     pub(super) fn void_reads(&mut self, cx: &Context, is_loss: bool, present: &[Ticket]) -> Vec<Voided> {
         let mut voided = Vec::new();
-        self.reads
-            .snapshots
-            .retain(|_, snapshot| !is_loss && snapshot.cut.renew(cx.state(self.id), present.to_vec()));
+        self.reads.snapshots.retain(|_, snapshot| {
+            !is_loss && Arc::make_mut(&mut snapshot.cut).renew(cx.state(self.id), present.to_vec())
+        });
         for mut read in std::mem::take(&mut self.reads.under_way) {
-            if !is_loss && read.cut.renew(cx.state(self.id), present.to_vec()) {
+            if !is_loss && Arc::make_mut(&mut read.cut).renew(cx.state(self.id), present.to_vec()) {
                 self.reads.under_way.push(Read { chore_batch: None, ..read });
             } else {
                 voided.push(Voided { session: read.session, caller: read.caller, error: snapshot_gone() });

@@ -60,7 +60,7 @@ impl Steps {
                 Ok(()) => {
                     self.keys.begin_attempt(step.key);
                     self.pending_steps += 1;
-                    self.pending_bytes += weight(&step.feeds);
+                    self.pending_bytes += step.weight();
                     let (patience, kind) = (Patience::new(cx.now), RequestKind::Step(step));
                     return self.enqueue(PendingRequest { session, caller, patience, kind, _permit: None });
                 }
@@ -98,7 +98,7 @@ impl Steps {
         if let Some(step) = pending.step() {
             self.keys.end_attempt(step.key);
             self.pending_steps -= 1;
-            self.pending_bytes -= weight(&step.feeds);
+            self.pending_bytes -= step.weight();
         }
     }
 
@@ -220,14 +220,14 @@ impl Steps {
         }
         let (steps, bytes) = (self.pending_steps, self.pending_bytes);
         if steps >= cx.settings.queued_steps
-            || (steps > 0 && bytes + weight(&step.feeds) > cx.settings.queued_bytes)
+            || (steps > 0 && bytes + step.weight() > cx.settings.queued_bytes)
         {
             return Err(Error::Overloaded(format!(
                 "{steps} steps with {bytes} bytes of feeds are already waiting"
             )));
         }
         cx.check_usage(self.id, Limit::QueuedSteps, |it| it.queued_steps, steps as u64 + 1)?;
-        budget.check_queued_bytes(cx, weight(&step.feeds) as u64)?;
+        budget.check_queued_bytes(cx, step.weight() as u64)?;
         Ok(budget.check_records(cx, 0)?)
     }
 

@@ -2,8 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use stepwise_ledger::workspace::weight;
-
 use super::Steps;
 use crate::context::Context;
 
@@ -16,7 +14,7 @@ impl Steps {
         let (mut attempts, mut bytes) = (BTreeMap::<_, u32>::new(), 0);
         for step in queued.chain(running).filter_map(|pending| pending.step()) {
             *attempts.entry(step.key).or_default() += 1;
-            bytes += weight(&step.feeds);
+            bytes += step.weight();
         }
         let steps = attempts.values().sum::<u32>() as usize;
         assert_eq!(self.pending_steps, steps, "the count of pending steps is wrong");

@@ -289,7 +289,7 @@ impl Order {
         readers.retain(|&at| {
             let Slot { pending, attempt } = &self.slots[at];
             let mut reads = attempt.iter().flat_map(|attempt| &attempt.route.variables);
-            if reads.any(|variable| route.writes.contains(variable)) {
+            if reads.any(|variable| route.writes_to(variable)) {
                 sessions.insert(pending.session);
             }
             sessions.contains(&pending.session)

@@ -26,6 +26,8 @@ use crate::wait::Wait;
 const WINDOWS_AHEAD_OF_LOG: usize = 3;
 /// However many sessions there are, neither those nor the running steps take more windows than this.
 const MOST_WINDOWS: usize = 32;
+/// How many of a session's barriers may be in the order. The rest stay in its queue, where nothing searches through them.
+const BARRIERS_IN_ORDER: usize = 4;
 /// How often the watermark goes to every shard, for those that no launch reaches.
 const SPREAD_EVERY: Duration = Duration::from_secs(1);
 /// Feeds of this size can hold up a ping that follows them.
@@ -104,6 +106,12 @@ impl Steps {
     pub fn next_barrier(&self, id: SessionId) -> Option<(Caller, &Request)> {
         let pending = self.sessions[&id].queue.front()?;
         Some((pending.caller, pending.barrier()?))
+    }
+
+    /// Whether a session's next barrier may leave its queue.
+    pub fn has_room_for_barrier(&self, id: SessionId) -> bool {
+        let own = self.order.slots.iter().filter(|slot| slot.pending.session == id);
+        own.filter(|slot| slot.pending.barrier().is_some()).count() < BARRIERS_IN_ORDER
     }
 
     /// Moves a session's next barrier into the order. But one that is ready, and has nothing of its own session's to wait for,
@@ -259,7 +267,7 @@ impl Steps {
         let state = cx.state(self.id);
         let key = StepKey { workspace: self.id, epoch: state.epoch, ticket: self.order.take_ticket(state) };
         let (versions, shard_versions) = self.order.take_versions(state, &route, key.version());
-        let is_written = |variable: &_| route.writes.contains(variable);
+        let is_written = |variable: &_| route.writes_to(variable);
         let predecessors =
             self.order.successions.extend(key, route.plan, &route.variables, &versions, is_written);
         let has_predecessor = !predecessors.is_empty();

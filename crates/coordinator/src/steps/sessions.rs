@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use stepwise_ledger::change::{Edit, SessionEdit};
 use stepwise_ledger::history;
+use stepwise_ledger::workspace::weight;
 use stepwise_protocol::Generation;
 use stepwise_protocol::client::{Error, Loss, Open, Reply, Request, SessionId};
 use stepwise_tensor::Tensor;
@@ -78,6 +79,13 @@ pub struct Barrier {
     pub session: SessionId,
     pub caller: Caller,
     pub request: Request,
+}
+
+impl SubmittedStep {
+    /// The memory that it takes while it waits.
+    pub fn weight(&self) -> usize {
+        weight(&self.feeds) + self.rows.weight()
+    }
 }
 
 impl PendingRequest {

@@ -16,6 +16,10 @@ use crate::steps::Barrier;
 const HISTORY_PAGE: usize = 16_384;
 /// The most users that a workspace may be shared with.
 const USERS_SHARED_WITH: usize = 4096;
+/// A step in an answer counts as a unit of work for each so many bytes of its key.
+const BYTES_A_UNIT_OF_WORK: usize = 256;
+/// What a step takes in an answer, beside its key.
+const STEP_BYTES: usize = 48;
 
 /// An answer, or none if it will be given later.
 type Outcome = Result<Option<Reply>, Error>;
@@ -26,6 +30,7 @@ impl Workspace {
     /// Rule: no save begins while a variable's drop is waiting, or saves that overlap would starve it.
     pub(super) fn can_perform(&self, cx: &Context, request: &Request) -> bool {
         match request {
+            _ if !cx.may_work(self.id) => false,
             Request::DropVariable(name) => {
                 !cx.metadata(self.id).variable(name).is_some_and(|(id, _)| self.snapshots.is_saving(id))
             }
@@ -38,7 +43,14 @@ impl Workspace {
     }
 
     pub(super) fn perform(&mut self, cx: &mut Context, Barrier { session, caller, request }: Barrier) {
-        if let Some(reply) = self.outcome_of(cx, session, caller, request).transpose() {
+        // Most barriers go through all of the workspace's shards.
+        let shards: usize = cx.metadata(self.id).catalog.values().map(|entry| entry.homes.len()).sum();
+        cx.charge_work(self.id, 1 + shards);
+        let outcome = self.outcome_of(cx, session, caller, request);
+        if let Ok(Some(Reply::Losses(losses))) | Err(Error::StepsLost(losses)) = &outcome {
+            cx.charge_work(self.id, losses.iter().map(|loss| 1 + work_of_listing(&loss.steps)).sum());
+        }
+        if let Some(reply) = outcome.transpose() {
             cx.out.reply(caller, reply);
         }
     }
@@ -103,9 +115,11 @@ impl Workspace {
         }))
     }
 
-    fn history_page(&self, cx: &Context, after: StepNumber) -> Vec<(StepNumber, String)> {
+    fn history_page(&self, cx: &mut Context, after: StepNumber) -> Vec<(StepNumber, String)> {
         let steps = cx.state(self.id).steps(after).take(HISTORY_PAGE);
-        steps.map(|(step, request)| (step, request.key.into())).collect()
+        let page: Vec<_> = steps.map(|(step, request)| (step, request.key.into())).collect();
+        cx.charge_work(self.id, work_of_listing(&page));
+        page
     }
 
     fn save(&mut self, cx: &mut Context, session: SessionId, caller: Caller, purpose: Purpose) -> Outcome {
@@ -196,4 +210,8 @@ impl Workspace {
         self.durability.reply_when_published(cx, caller, Reply::Done);
         Ok(None)
     }
+}
+
+fn work_of_listing(steps: &[(StepNumber, String)]) -> usize {
+    steps.iter().map(|(_, key)| STEP_BYTES + key.len()).sum::<usize>() / BYTES_A_UNIT_OF_WORK
 }

@@ -36,7 +36,7 @@ impl Workspace {
 
     fn take_turn(&mut self, cx: &mut Context, session: SessionId) -> Turn {
         if let Some((caller, request)) = self.steps.next_barrier(session) {
-            if self.plans.is_compiling_before(caller) {
+            if self.plans.is_compiling_before(caller) || !self.steps.has_room_for_barrier(session) {
                 return Turn::Passed;
             }
             let is_ready = self.can_perform(cx, request);

@@ -93,7 +93,7 @@ fn metadata() -> Metadata {
         let homes = (0..declaration.variable.sharding().shards).map(home).collect();
         Entry::new(Arc::new(declaration), homes, Version::default())
     };
-    let catalog = (0..).map(VariableId).zip(declarations().into_iter().map(entry)).collect();
+    let catalog: BTreeMap<_, _> = (0..).map(VariableId).zip(declarations().into_iter().map(entry)).collect();
     let run = Run { id: RunId(0), acknowledged: Generation(1), ended: true, began: Serial::default() };
     let reason = "a shard was lost".into();
     Metadata {
@@ -116,7 +116,7 @@ fn metadata() -> Metadata {
             reason,
         }],
         checkpoints: vec![Arc::new(checkpoint(&catalog))],
-        catalog,
+        catalog: catalog.into(),
         base: Some(serial(2, 5)),
         archives: vec![
             Archive { serial: serial(1, 3), last: StepNumber(4) },

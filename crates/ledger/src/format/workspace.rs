@@ -1,5 +1,6 @@
 //! The stored form of a workspace: its manifest.
 
+use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
@@ -166,7 +167,7 @@ pub fn decode_manifest(bytes: &[u8]) -> Result<Metadata, Flaw> {
         committed: StepNumber(stored.reserved),
         head: StepNumber(stored.head),
         unfilled_numbers: stored.unfilled_numbers.into_iter().map(StepNumber).collect(),
-        catalog: decode_all(stored.catalog, load_entry)?,
+        catalog: decode_all::<_, _, BTreeMap<_, _>>(stored.catalog, load_entry)?.into(),
         next_variable: VariableId(stored.next_variable),
         runs: stored.runs.into_iter().map(load_run).collect(),
         losses: stored.losses.into_iter().map(load_loss).collect(),

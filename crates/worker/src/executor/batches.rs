@@ -2,8 +2,10 @@
 
 use stepwise_data::{DataError, Result};
 use stepwise_graph::ops::{Outputs, ReadBatch};
+use stepwise_program::Action;
 use stepwise_protocol::step::Failure;
 use stepwise_tensor::Tensor;
+use stepwise_tensor::account::Charging;
 
 use super::{Event, Executor, RunId};
 
@@ -38,12 +40,21 @@ impl Executor {
         self.runs.contains_key(&id.run_id)
     }
 
+    /// Charges the thread's new tensors to the writes of the step that asked for a batch.
+    pub fn charging_writes_of(&self, id: BatchId) -> Option<Charging> {
+        Some(self.runs.get(&id.run_id)?.1.holder.as_ref()?.charging_writes(&[]))
+    }
+
     /// Answers an [`Event::ReadBatch`] or an [`Event::ReadUpload`], once.
     pub fn batch_read(&mut self, id: BatchId, outcome: Result<Outputs>) -> Option<Event> {
         let (table, run) = self.runs.get_mut(&id.run_id)?;
         let instruction = &table.instructions[id.instruction as usize];
         match outcome {
             Ok(outputs) => {
+                // The write may have to wait for an earlier step, and so may any number of others.
+                if let (Action::ReadUpload(_), Some(holder)) = (&instruction.action, &run.holder) {
+                    holder.receive(&outputs);
+                }
                 run.finish(table, &instruction.outputs, outputs);
                 self.ready.insert(id.run_id);
                 None

@@ -14,7 +14,7 @@ use stepwise_protocol::step::Launch;
 use stepwise_protocol::{PlanId, WorkspaceId};
 use stepwise_shard::Shard;
 use stepwise_tensor::account::{Account, Charging, charging};
-use stepwise_tensor::{Result, Tensor, TensorError};
+use stepwise_tensor::{Result, Tensor, TensorError, ensure};
 
 use super::Shards;
 
@@ -27,6 +27,8 @@ const MEASURE_EVERY_A_SHARD: i64 = 1000;
 const SLACK: usize = 16;
 /// Pinned rows are spilled to disk once old versions take this many times the room that is still free.
 const PINNED_PER_FREE: usize = 2;
+/// Each user may spill this many times the limit to disk. A write needs its rows and the old value, and a save may hold an older one.
+const SPILL_FACTOR: usize = 4;
 
 /// The memory of one task or agent.
 pub(super) struct Memory {
@@ -63,8 +65,16 @@ pub(super) struct Holder {
 }
 
 /// A write is never refused memory, since it cannot stop half way.
-#[derive(Default)]
-struct Writes(AtomicUsize);
+struct Writes {
+    bytes: AtomicUsize,
+    disk: Arc<Disk>,
+}
+
+/// What one user's writes have spilled.
+struct Disk {
+    bytes: AtomicUsize,
+    limit: usize,
+}
 
 impl Memory {
     pub fn new(limit: usize) -> Self {
@@ -142,7 +152,7 @@ impl Memory {
         let holders: BTreeMap<_, _> = self.owners.values().map(|holder| (holder.id, holder)).collect();
         for (id, holder) in holders {
             let (values, past) = held.get(&Some(id)).copied().unwrap_or_default();
-            let retained = holder.writes.0.load(Relaxed).saturating_sub(values) + past;
+            let retained = holder.writes.bytes.load(Relaxed).saturating_sub(values) + past;
             holder.retained.store(retained, Relaxed);
             old += retained;
         }
@@ -165,7 +175,9 @@ impl Budget {
         let mut holders = self.holders.lock().unwrap_or_else(PoisonError::into_inner);
         holders.retain(|holder| holder.strong_count() > 0);
         holders.iter().filter_map(Weak::upgrade).find(|holder| holder.id == id).unwrap_or_else(|| {
-            let (steps, writes, retained, level, was_refused) = Default::default();
+            let (steps, retained, level, was_refused) = Default::default();
+            let disk = Arc::new(Disk { bytes: 0.into(), limit: self.limit.saturating_mul(SPILL_FACTOR) });
+            let writes = Arc::new(Writes { bytes: 0.into(), disk });
             let holder =
                 Arc::new(Holder { id, budget: self.clone(), steps, writes, retained, level, was_refused });
             holders.push(Arc::downgrade(&holder));
@@ -259,11 +271,35 @@ impl Account for Writes {
     }
 
     fn charge(&self, bytes: usize) {
-        self.0.fetch_add(bytes, Relaxed);
+        self.bytes.fetch_add(bytes, Relaxed);
     }
 
     fn refund(&self, bytes: usize) {
-        self.0.fetch_sub(bytes, Relaxed);
+        self.bytes.fetch_sub(bytes, Relaxed);
+    }
+
+    fn disk(&self) -> Option<Arc<dyn Account>> {
+        Some(self.disk.clone())
+    }
+}
+
+impl Account for Disk {
+    fn admit(&self, bytes: usize) -> Result<()> {
+        let wanted = self.bytes.load(Relaxed).saturating_add(bytes);
+        ensure!(
+            wanted <= self.limit,
+            "your writes and your unsaved or pinned old versions would take {wanted} bytes of this task's disk, which is over \
+             {SPILL_FACTOR} times the limit 'task_memory'"
+        );
+        Ok(())
+    }
+
+    fn charge(&self, bytes: usize) {
+        self.bytes.fetch_add(bytes, Relaxed);
+    }
+
+    fn refund(&self, bytes: usize) {
+        self.bytes.fetch_sub(bytes, Relaxed);
     }
 }
 

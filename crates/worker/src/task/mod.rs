@@ -227,7 +227,8 @@ impl Task {
         for event in events {
             match event {
                 Event::ReadUpload(id, read) => {
-                    let finished = self.uploads.begin(id, *read, &self.shards, &mut self.outputs);
+                    let finished =
+                        self.uploads.begin(id, *read, &self.shards, &self.executor, &mut self.outputs);
                     self.upload_read(finished);
                 }
                 event => self.outputs.push(event.into()),

@@ -13,7 +13,7 @@ use stepwise_tensor::{DType, Tensor};
 
 use super::TaskOutput;
 use super::chores::PartId;
-use crate::executor::{BatchId, Shards};
+use crate::executor::{BatchId, Executor, Shards};
 
 /// Parts asked for and not yet copied, at most.
 const READ_AHEAD: usize = 4;
@@ -59,13 +59,14 @@ impl UploadReads {
         id: BatchId,
         read: UploadRead,
         shards: &Shards,
+        executor: &Executor,
         outputs: &mut Vec<TaskOutput>,
     ) -> Option<Finished> {
         self.last_read += 1;
         let held = shards.values().map(|shard| shard.value().bytes().len());
         let taken = held.chain(self.reads.values().map(|gather| gather.memory_bytes)).sum();
-        match Gather::new(id, read, self.memory_bytes.map_or(usize::MAX, |limit| limit.saturating_sub(taken)))
-        {
+        let free_bytes = self.memory_bytes.map_or(usize::MAX, |limit| limit.saturating_sub(taken));
+        match Gather::new(id, read, free_bytes, executor) {
             Ok(gather) => self.advance(self.last_read, gather, outputs),
             Err(error) => Some((id, Err(error))),
         }
@@ -134,7 +135,12 @@ impl UploadReads {
 }
 
 impl Gather {
-    fn new(id: BatchId, read: UploadRead, free_bytes: usize) -> stepwise_data::Result<Self> {
+    fn new(
+        id: BatchId,
+        read: UploadRead,
+        free_bytes: usize,
+        executor: &Executor,
+    ) -> stepwise_data::Result<Self> {
         let row_shape = read.shape.get(1..).unwrap_or_default();
         let row_bytes = (row_shape.iter().product::<usize>() * read.dtype.size()).max(1);
         let most = read.parts.iter().map(|part| part.span.len().min(part.bytes as usize / row_bytes));
@@ -142,6 +148,7 @@ impl Gather {
         let (id_count, copies) = if read.is_whole { (0, 1) } else { (room, COPIES_OF_ROWS) };
         let bytes = copies * (room * row_bytes + id_count * size_of::<i64>());
         let must_spill = bytes > free_bytes && room * LEAST_SPILLED_SHARE > read.rows.len();
+        let _charging = must_spill.then(|| executor.charging_writes_of(id));
         let allocate =
             if Probe::WriteWasSpilled.hit_if(must_spill) { Tensor::spilled } else { Tensor::private };
         let ids = allocate(DType::I64, &[id_count])?;

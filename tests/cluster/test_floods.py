@@ -1,0 +1,162 @@
+"""Requests that are each within the limits, and that once took the leader or a task far beyond them, together or by their shape."""
+
+from __future__ import annotations
+
+import os
+import re
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+import pytest
+from waiting import eventually
+
+import stepwise as sw
+from stepwise._session.connection import Call
+
+MIB = 1 << 20
+
+
+@pytest.fixture
+def cluster() -> Iterator[sw.LocalCluster]:
+    memory = {"parameter_memory": "128MiB", "compute_memory": "128MiB"}
+    with sw.local(2, 2, machines=4, tls=True, **memory) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def session(cluster: sw.LocalCluster) -> Iterator[sw.Session]:
+    session = cluster.session("flood", user="mallory")
+    yield session
+    session.close(wait=False)
+
+
+def peak_bytes(pid: int) -> int:
+    return int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) << 10
+
+
+def variable_on(session: sw.Session, task: str, mebibytes: int) -> str:
+    g = sw.Graph()
+    with g.place(task=task):
+        session.compile(g.variable(task, (mebibytes * 1024, 256), "float32", 1.0)[0]).run()
+    return task
+
+
+def chain(length: int, file: str = "model.py") -> sw.Tensor:
+    """So many operations, which seem to have been written in that file."""
+    names = {"x": sw.Graph().input("x", (), "int64")}
+    exec(compile(f"for _ in range({length}): x = -x", file, "exec"), names)
+    return names["x"]
+
+
+def test_requests_that_fall_due_at_once_are_answered_a_few_at_a_time(cluster, session):
+    g = sw.Graph()
+    count = g.input("i", (), "int64")
+    step = session.compile(count + 1)
+    for future in [step.submit({"i": 0}, key=os.urandom(500).hex()) for _ in range(1000)]:
+        future.result()
+    running = session.compile(sw.while_loop(lambda i: i >= 0, lambda i: i, count)).submit({"i": 0})
+    pages = [session._connection.start({"History": 0}, len) for _ in range(1000)]
+    assert running.cancel()
+    assert pages[20].result(60) == 1000
+    assert peak_bytes(cluster.leader().pid) < 300 * MIB
+
+
+def test_reads_of_many_shards_take_turns(cluster, session):
+    session.compile(sw.Graph().variable("v", (8000,), "bool", shards=8000)[0]).run()
+    snapshot, _ = session._connection.call("Pin")
+    reads = [Call(session._connection) for _ in range(1000)]
+    for read in reads:
+        session._connection.native.start_read(read, snapshot, "v", range(8000))
+    assert len(reads[3].result(60)) == 8000
+    assert peak_bytes(cluster.leader().pid) < 300 * MIB
+
+
+def test_the_leader_works_out_the_ids_of_only_so_many_variables(cluster, session):
+    g = sw.Graph()
+    ids = g.input("ids", (1000,), "int64")
+    for _ in range(120):
+        ids = abs(-ids)
+    step = session.compile([g.variable(f"v{n}", (2,), "int64")[ids][0] for n in range(6000)])
+    step.run({"ids": np.zeros(1000, "int64")})
+    assert peak_bytes(cluster.leader().pid) < 300 * MIB
+
+
+def test_a_variables_list_of_tasks_counts_as_a_record(cluster, session):
+    cluster.allow(user="mallory", limits={"record_bytes": MIB})
+    g = sw.Graph()
+    with g.place(task=["parameter-0"] * 10_000), pytest.raises(sw.LimitExceeded, match="record_bytes"):
+        session.compile(g.variable("v", (2,), "int64")[0])
+
+
+def test_a_trace_of_a_huge_graph_has_fewer_steps(cluster, session):
+    step = session.compile(chain(20_000, "f" * 500))
+    trace = session._connection.start({"Trace": 32})
+    for _ in range(32):
+        step.run({"x": 1})
+    trace.result()
+    assert peak_bytes(cluster.leader().pid) < 300 * MIB
+
+
+def test_a_long_line_is_cut_short(session):
+    session.compile(chain(1, "f" * MIB)).run({"x": 1})
+    assert 0 < len(str(session._connection.call({"Watch": [{"Plans": "flood"}, None]}))) < 10_000
+
+
+def test_one_answer_shows_only_so_many_large_plans(session):
+    steps = [session.compile(chain(25_000 + number)) for number in range(4)]
+    for step in steps:
+        step.run({"x": 1})
+    assert len(session._connection.call({"Watch": [{"Plans": "flood"}, None]})) == 3
+
+
+def test_moves_that_each_have_room_do_not_overfill_a_task_together(session):
+    names = [variable_on(session, task, 80) for task in ("parameter-1", "compute-0", "compute-1")]
+    moves = [session._connection.start({"Move": {"shards": [[it, 0]], "to": "parameter-0"}}) for it in names]
+    assert sum(move.exception() is None for move in moves) == 1
+    assert sum(info.homes == ("parameter-0",) for info in session.variables()) == 1
+
+
+def test_few_moves_of_the_same_shards_may_wait(session):
+    session.compile(sw.Graph().variable("v", (2,), "int64", shards=2)[0]).run()
+    with pytest.raises(sw.Overloaded, match="too many moves"):
+        session._connection.call({"Move": {"shards": [["v", 0]] * 30_000, "to": "parameter-0"}})
+
+
+def test_more_shards_can_be_moved_than_are_copied_at_once(session):
+    session.compile(sw.Graph().variable("v", (3000,), "int64", 7, shards=3000)[0]).run()
+    session._connection.call({"Move": {"shards": [["v", at] for at in range(3000)], "to": "parameter-0"}})
+    assert set(session.variables()[0].homes) == {"parameter-0"}
+    assert (session.read("v") == 7).all()
+
+
+def test_small_tensors_count_against_a_tasks_memory(session):
+    g = sw.Graph()
+    with g.place(task="parameter-0"):
+        chain = [sw.arange(g.input("n", (), "int64"))]
+        for _ in range(50_000):
+            chain.append(sw.cumsum(chain[-1]))
+        # Each is still needed once the last has been made.
+        total = chain[-1]
+        for link in reversed(chain):
+            total = sw.cumsum(total) + link
+    with pytest.raises(sw.StepFailed, match="task_memory"):
+        session.compile(total[0]).run({"n": 511})
+
+
+def test_pinned_versions_do_not_fill_a_tasks_disk(session):
+    name, snapshots = variable_on(session, "parameter-0", 80), []
+
+    def write() -> bool:
+        try:
+            return bool(session.write(name, np.float32(2), rows=slice(0, 20 * 1024)))
+        except sw.StepFailed as error:
+            assert "this task's disk" in str(error)
+            return False
+
+    while len(snapshots) < 12 and write():
+        snapshots.append(session._connection.call("Pin")[0])
+    assert 3 <= len(snapshots) < 12
+    for snapshot in snapshots:
+        session._connection.native.unpin(snapshot)
+    eventually(write)
