@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::{Deref, Range};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use stepwise_graph::{Cuts, Sharding, Variable};
@@ -126,6 +126,19 @@ pub struct SavedState {
     pub is_interim: bool,
     /// Every variable that existed at that step.
     pub variables: BTreeMap<VariableId, SavedVariable>,
+    /// For [`Self::variable`].
+    #[serde(skip)]
+    pub names: NameIndex,
+}
+
+/// The ids of a checkpoint's variables by name, worked out when they are first wanted. It makes no two checkpoints differ.
+#[derive(Clone, Debug, Default)]
+pub struct NameIndex(OnceLock<BTreeMap<String, VariableId>>);
+
+impl PartialEq for NameIndex {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
 }
 
 /// A variable in a checkpoint.
@@ -273,6 +286,13 @@ impl Entry {
 }
 
 impl SavedState {
+    /// The variable that had this name.
+    pub fn variable(&self, name: &str) -> Option<&SavedVariable> {
+        let name_and_id = |(&id, saved): (_, &SavedVariable)| (saved.declaration.variable.name.clone(), id);
+        self.variables
+            .get(self.names.0.get_or_init(|| self.variables.iter().map(name_and_id).collect()).get(name)?)
+    }
+
     /// The checkpoint as clients are shown it.
     pub fn summary(&self) -> Checkpoint {
         let Serial { token, count } = self.serial;

@@ -25,7 +25,7 @@ const BENEFIT_OF_DOUBT: Duration = Duration::from_secs(5);
 /// This much of the silence before a failure counts as trouble too, so that the leader answers before the client gives up.
 const SILENCE_COUNTED: Duration = Duration::from_secs(4);
 /// A task's queue of chores, and its pipe, are shared with other workspaces, so the rest of its loads wait in the leader.
-const LOADS_A_TASK: usize = 512;
+pub(super) const LOADS_A_TASK: usize = 512;
 
 impl Shards {
     pub fn is_loading(&self) -> bool {

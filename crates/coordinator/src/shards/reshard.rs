@@ -4,7 +4,7 @@
 //! shards from that save beside the old ones, and only then records both the checkpoint and the change. Until that
 //! record the log knows nothing of it, so whatever goes wrong leaves the old shards as they were.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use stepwise_graph::Variable;
 use stepwise_ledger::catalog::{Division, SavedState};
@@ -16,6 +16,7 @@ use stepwise_protocol::{ChoreId, Epoch, ShardId, StreamId, VariableId, Version};
 
 use super::Shards;
 use super::divisions::{OldShards, changes, divide};
+use super::loads::LOADS_A_TASK;
 use crate::cluster::hosts::await_parameter_tasks;
 use crate::context::Context;
 use crate::wait::Wait;
@@ -26,7 +27,7 @@ pub(super) struct Successors {
     epoch: Epoch,
     divisions: Vec<Division>,
     /// Those that have not begun, and those that have not ended.
-    queue: BTreeMap<TaskId, Vec<Load>>,
+    queue: BTreeMap<TaskId, VecDeque<Load>>,
     loads: BTreeMap<ChoreId, Load>,
     /// Their entries in [`Context::incoming`].
     reservations: Vec<StreamId>,
@@ -97,10 +98,10 @@ impl Shards {
         checkpoint: &SavedState,
         counts: &[(String, u32)],
     ) -> Result<(), Error> {
+        let asked: BTreeSet<_> = counts.iter().map(|(name, _)| name).collect();
         for (id, saved) in &checkpoint.variables {
             let name = &saved.declaration.variable.name;
-            if counts.iter().any(|(asked, _)| asked == name) && !cx.metadata(self.id).catalog.contains_key(id)
-            {
+            if asked.contains(name) && !cx.metadata(self.id).catalog.contains_key(id) {
                 let why =
                     format!("'{name}' has been dropped since that checkpoint; restore first, then reshard");
                 return Err(Error::Invalid(why));
@@ -206,7 +207,7 @@ impl Shards {
                 let shard = (ShardId { variable, index }, successors.version(entry.version));
                 let bytes = entry.declaration.shard_bytes(index);
                 let id = StreamId(cx.leadership.seed.wrapping_add(cx.fresh_id()));
-                successors.queue.entry(task).or_default().push(Load {
+                successors.queue.entry(task).or_default().push_back(Load {
                     task,
                     shard,
                     recipe,
@@ -223,15 +224,20 @@ impl Shards {
 
     fn load_more_successors(&mut self, cx: &mut Context) {
         let Some(mut successors) = self.successors.take() else { return };
-        let loading: BTreeSet<_> = successors.loads.values().map(|load| load.task).collect();
-        let room = cx.settings.chores_at_once.saturating_sub(loading.len());
-        for load in
-            std::iter::from_fn(|| successors.queue.pop_first()).take(room).flat_map(|(_, loads)| loads)
-        {
-            let chore =
-                self.give_chore(cx, load.task, load.shard, |_| Chore::LoadSuccessor(load.recipe.clone()));
-            successors.loads.insert(chore, load);
+        let mut loading = BTreeMap::<TaskId, usize>::new();
+        successors.loads.values().for_each(|load| *loading.entry(load.task).or_default() += 1);
+        for (&task, queue) in &mut successors.queue {
+            if loading.len() >= cx.settings.chores_at_once && !loading.contains_key(&task) {
+                continue;
+            }
+            let room = LOADS_A_TASK.saturating_sub(*loading.entry(task).or_default());
+            for load in queue.drain(..room.min(queue.len())) {
+                let chore =
+                    self.give_chore(cx, task, load.shard, |_| Chore::LoadSuccessor(load.recipe.clone()));
+                successors.loads.insert(chore, load);
+            }
         }
+        successors.queue.retain(|_, queue| !queue.is_empty());
         self.successors = Some(successors);
     }
 

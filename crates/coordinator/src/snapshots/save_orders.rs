@@ -141,7 +141,14 @@ pub fn checkpoint(
         let layers = layers.remove(&id).map(Arc::new).into_iter().collect();
         (id, SavedVariable { declaration: declaration.clone(), homes: homes.clone(), version, layers })
     });
-    SavedState { serial, step: cut.head, bytes, is_interim: true, variables: variables.collect() }
+    SavedState {
+        serial,
+        step: cut.head,
+        bytes,
+        is_interim: true,
+        variables: variables.collect(),
+        names: Default::default(),
+    }
 }
 
 /// How much of a checkpoint a full save that began at `since` has yet to rewrite. None once it is complete.

@@ -86,7 +86,14 @@ impl StoredCheckpoint {
             Ok((id, SavedVariable { declaration, homes, version: Version::default(), layers }))
         })?;
         let (serial, step) = (self.serial.parse()?, StepNumber(self.step));
-        Ok(Arc::new(SavedState { serial, step, bytes: self.bytes, is_interim: self.interim, variables }))
+        Ok(Arc::new(SavedState {
+            serial,
+            step,
+            bytes: self.bytes,
+            is_interim: self.interim,
+            variables,
+            names: Default::default(),
+        }))
     }
 }
 

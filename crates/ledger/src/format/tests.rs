@@ -84,6 +84,7 @@ fn checkpoint(catalog: &BTreeMap<VariableId, Entry>) -> SavedState {
         bytes: 4096,
         is_interim: false,
         variables: [(VariableId(0), saved)].into(),
+        names: Default::default(),
     }
 }
 

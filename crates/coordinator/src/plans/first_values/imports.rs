@@ -5,6 +5,7 @@
 //! failure changes nothing, and a variable never needs its source again. A new leader starts the copy afresh.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use stepwise_graph::{Import, ImportSource, Initializer, Variable};
@@ -43,9 +44,11 @@ pub struct Imports {
 struct Job {
     /// Names the folder of its parts.
     serial: Serial,
-    /// What each variable will be declared with. Its parts are laid over that initializer.
-    variables: BTreeMap<String, Initializer>,
+    /// What each variable will be declared with, and the positions of its ranges. Their parts are laid over that initializer.
+    variables: BTreeMap<String, (Initializer, Range<usize>)>,
     ranges: Vec<RangeCopy>,
+    /// How many of them are done.
+    done: usize,
     wanted_at: Duration,
     progress_at: Duration,
     /// What has gone wrong since then, if it may pass.
@@ -94,6 +97,7 @@ impl Imports {
             serial,
             variables: inits,
             ranges,
+            done: 0,
             wanted_at: now,
             progress_at: now,
             trouble: None,
@@ -129,8 +133,8 @@ impl Imports {
     /// What to put in the catalog for a variable, if its copy is complete.
     pub fn declaration(&self, step: Fingerprint, variable: &Variable) -> Option<Declaration> {
         let job = self.jobs.get(&step).filter(|job| job.failure.is_none() && job.is_done())?;
-        let init = job.variables.get(&variable.name)?.clone();
-        let ranges = job.ranges.iter().filter(|range| range.variable.name == variable.name);
+        let (init, positions) = job.variables.get(&variable.name)?.clone();
+        let ranges = job.ranges[positions].iter();
         let parts: Vec<_> = ranges.filter_map(RangeCopy::parts).flatten().cloned().collect();
         Some(Declaration { variable: Variable { init, ..variable.clone() }, first_value: Some(parts) })
     }
@@ -170,6 +174,7 @@ impl Imports {
             Ok(ChoreOutput::Imported { parts, stamp }) => {
                 let changed = Error::Graph(blame("the file changed while it was being read".into()));
                 range.state = State::Done { parts, stamp };
+                job.done += 1;
                 job.has_mixed_files(index).then_some(changed)
             }
             Err(ChoreError::Invalid(why)) => Some(Error::Graph(blame(why))),
@@ -250,7 +255,7 @@ impl Job {
             saved.map(|(_, it)| &it.declaration.variable).filter(|it| it.shape == variable.shape);
         let init = same_shape.map_or(rest, |source| &source.init);
         let source_rows = saved.map_or(usize::MAX, |(_, saved)| saved.rows().end);
-        let sharding = variable.sharding();
+        let (sharding, first) = (variable.sharding(), self.ranges.len());
         for (shard, &task) in (0..).zip(homes) {
             let rows = sharding.range(shard).start..sharding.range(shard).end.min(source_rows);
             let from = match (source, saved) {
@@ -268,7 +273,7 @@ impl Job {
             let (variable, state) = (variable.clone(), State::DueAt(cx.now));
             self.ranges.push(RangeCopy { variable, order, task, attempt: 0, state });
         }
-        self.variables.insert(variable.name.clone(), init.clone());
+        self.variables.insert(variable.name.clone(), (init.clone(), first..self.ranges.len()));
         if let Some((metadata, saved)) = saved {
             let parts = saved.parts_for(saved.rows()).into_iter().map(|part| part.path.clone()).collect();
             cx.leases.take(self.serial, metadata.folder.clone(), parts);
@@ -276,7 +281,7 @@ impl Job {
     }
 
     fn is_done(&self) -> bool {
-        self.ranges.iter().all(|range| range.parts().is_some())
+        self.done == self.ranges.len()
     }
 
     /// Whether any range of the same file found it to be another than this range did.

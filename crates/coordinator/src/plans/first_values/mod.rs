@@ -10,6 +10,7 @@ mod inline;
 mod sources;
 mod uploads;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stepwise_graph::{Cuts, ImportSource, Initializer, Variable};
@@ -111,9 +112,9 @@ impl FirstValues {
         users: &[Option<String>],
     ) -> bool {
         let (step, mut sources, mut is_ready) = (compiled.fingerprint, Vec::new(), true);
+        let planned: BTreeMap<_, _> = planned.iter().map(|&it| (&it.0.variable.name, it)).collect();
         for declared in compiled.step.graph.variables().iter().filter(|it| it.import().is_some()) {
-            let Some(&(planned, homes)) = planned.iter().find(|(it, _)| it.variable.name == declared.name)
-            else {
+            let Some(&(planned, homes)) = planned.get(&declared.name) else {
                 continue;
             };
             // Rule: planning takes time, in which an upload may have ended, or a source gone. So it is looked at again.

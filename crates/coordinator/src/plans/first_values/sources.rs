@@ -62,7 +62,7 @@ pub(super) fn find_saved<'a>(
         })?,
     };
     let name_of = |saved: &'a SavedVariable| &saved.declaration.variable.name;
-    let saved = state.variables.values().find(|saved| name_of(saved) == variable).ok_or_else(|| {
+    let saved = state.variable(variable).ok_or_else(|| {
         let (id, count) = (state.summary().id, state.variables.len());
         let shown: Vec<_> = state.variables.values().map(name_of).take(NAMES_SHOWN).collect();
         format!("the checkpoint '{id}' of '{workspace}' has no variable '{variable}'. Among its {count} are {shown:?}")
