@@ -171,6 +171,12 @@ impl Shard {
         matches!(self.past(version), Some((newer, None)) if self.overwritten_since(newer).all(|it| matches!(it, Overwritten::Whole(_))))
     }
 
+    /// How many overwritten rows any read of `version` has to look through.
+    pub fn rows_written_since(&self, version: Version) -> usize {
+        self.past(version)
+            .map_or(0, |(newer, _)| self.overwritten_since(newer).map(Overwritten::listed_rows).sum())
+    }
+
     /// Whether it can answer for `version`.
     pub fn holds(&self, version: Version) -> bool {
         self.past(version).is_some()

@@ -28,6 +28,9 @@ const SMALL_SAVES_BYTES: usize = 4 << 20;
 /// After this many slices, the workspace that had the last goes to the back of the queue.
 const SLICES_A_TURN: u64 = 16;
 
+/// A read that must look through more overwritten rows than this waits for a slice of its own. A user may send thousands at once.
+const QUICK_READ_ROWS: usize = 16_384;
+
 /// One request to the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PartId {
@@ -107,9 +110,17 @@ impl Job {
     }
 }
 
+struct SlowRead {
+    chore: ChoreId,
+    shard: (WorkspaceId, ShardId),
+    version: Version,
+    rows: Rows,
+}
+
 #[derive(Default)]
 pub(super) struct Chores {
     jobs: VecDeque<Job>,
+    slow_reads: VecDeque<SlowRead>,
     last_job: u64,
     resets: u64,
     /// Each shard's last finished save, in case the leader that was told of it has gone: its folder, version and output.
@@ -146,6 +157,11 @@ impl Chores {
         let key = (workspace, shard);
         let work = match chore {
             Chore::Copy(_) | Chore::CloseStream(_) => unreachable!("streams need no queue"),
+            Chore::Read(rows)
+                if shards.get(&key).is_some_and(|it| it.rows_written_since(version) > QUICK_READ_ROWS) =>
+            {
+                return self.slow_reads.push_back(SlowRead { chore: id, shard: key, version, rows });
+            }
             Chore::Read(rows) => return answer(&[id], &read(shards.get(&key), version, rows), outputs),
             Chore::Verify(part) => {
                 let request = PartId::Verification { chore: id, resets: self.resets };
@@ -273,12 +289,13 @@ impl Chores {
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.jobs.is_empty() && self.successors.is_empty()
+        self.jobs.is_empty() && self.slow_reads.is_empty() && self.successors.is_empty()
     }
 
     /// The leader is gone. The next will most likely want the same loads and saves.
     pub(super) fn reset(&mut self) {
         self.resets += 1;
+        self.slow_reads.clear();
         self.jobs.retain(Job::is_resumable);
         self.jobs.iter_mut().for_each(|job| job.chores.clear());
     }
@@ -357,7 +374,7 @@ impl Chores {
     }
 
     pub(super) fn is_ready(&self) -> bool {
-        self.first_ready().is_some()
+        !self.slow_reads.is_empty() || self.first_ready().is_some()
     }
 
     /// `None` if there is a load.
@@ -384,6 +401,11 @@ impl Chores {
         shards: &mut Shards,
         outputs: &mut Vec<TaskOutput>,
     ) -> Option<(WorkspaceId, ShardId, Version)> {
+        if let Some(SlowRead { chore, shard, version, rows }) = self.slow_reads.pop_front() {
+            answer(&[chore], &read(shards.get(&shard), version, rows), outputs);
+            // Other workspaces' reads go next.
+            self.slow_reads.make_contiguous().sort_by_key(|other| other.shard.0 == shard.0);
+        }
         self.slices += 1;
         if self.slices.is_multiple_of(SLICES_A_TURN) {
             // Each workspace's own chores keep their order.

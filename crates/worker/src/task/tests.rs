@@ -1,4 +1,4 @@
-//! A load that is interrupted.
+//! A load that is interrupted, and reads that take turns.
 
 use stepwise_protocol::control::{ChoreOutput, Recipe, Source};
 use stepwise_protocol::{ChoreId, Rows, Ticket, Version};
@@ -108,5 +108,28 @@ fn it_reads_no_part_twice_unless_its_parts_are_others() {
 fn it_is_let_go_once_another_version_is_wanted() {
     let mut task = interrupted(true);
     enter(&mut task, 3, Version { epoch: Epoch(3), ..VERSION });
+    assert!(task.is_idle());
+}
+
+#[test]
+fn reads_behind_a_large_write_take_a_slice_each() {
+    let ids = Tensor::from_slice(&[20_000], &Vec::from_iter(0..20_000i64)).unwrap();
+    let mut shard = stepwise_shard::Shard::new(0, Tensor::zeros(DType::I64, &[20_000]).unwrap(), VERSION);
+    let (next, scatter) =
+        (Version { ticket: Ticket(1), ..VERSION }, stepwise_graph::UpdateKind::ScatterAssign);
+    shard.stage(next, &[scatter], &mut [ids.clone(), ids]).unwrap();
+    let mut task = Task::default();
+    task.shards.insert((WORKSPACE, SHARD), shard);
+    for id in [1, 2].map(ChoreId) {
+        let (workspace, shard, chore) = (WORKSPACE, SHARD, Chore::Read(Rows::Range(7..8)));
+        let order = ChoreOrder { id, task: 0, workspace, shard, version: VERSION, store: None, chore };
+        task.handle(ToTask::Chore(Box::new(order)));
+    }
+    for id in [1, 2].map(ChoreId) {
+        assert!(task.outputs().is_empty() && task.has_chores());
+        task.advance_chores();
+        let old = ChoreOutput::Rows(Tensor::zeros(DType::I64, &[1]).unwrap());
+        assert_eq!(task.outputs(), [TaskOutput::Agent(FromTask::Chore(id, Ok(old)))]);
+    }
     assert!(task.is_idle());
 }
