@@ -1,4 +1,4 @@
-"""Requests that are each within the limits, and that once took the leader or a task far beyond them, together or by their shape."""
+"""Requests that are each within the limits, and that once overwhelmed the leader or a task."""
 
 from __future__ import annotations
 
