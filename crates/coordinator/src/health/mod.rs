@@ -5,6 +5,7 @@
 //! alarm costs only a change of plan. One that answers late, whose tasks stall or work slowly, or that has too many `outages`, is judged by
 //! the policy in `stragglers`.
 
+mod congestion;
 mod outages;
 mod penalty;
 mod pings;
@@ -17,6 +18,7 @@ use stepwise_program::MachineId;
 use stepwise_protocol::control::Command;
 use stepwise_protocol::coverage::Probe;
 
+use self::congestion::Congestion;
 use self::outages::Outages;
 use self::penalty::Penalty;
 use self::pings::Pings;
@@ -27,6 +29,8 @@ use crate::context::Context;
 
 /// How long a ping may go unanswered. Healthy virtual machines have been seen to stall for 0.4 s.
 const PATIENCE: Duration = Duration::from_millis(500);
+/// The same, while many machines are answering late.
+const PATIENCE_IN_CONGESTION: Duration = Duration::from_secs(2);
 /// Each false alarm adds this to the patience, and that much wears off in `CALM`.
 const PATIENCE_FOR_AN_ALARM: Duration = Duration::from_millis(200);
 /// How long it takes for the patience that one false alarm added to wear off.
@@ -45,6 +49,7 @@ const IDLE_MACHINES_LISTED: usize = 24;
 #[derive(Debug, Default)]
 pub(super) struct Health {
     pings: Pings,
+    congestion: Congestion,
     outages: Outages,
     stragglers: Stragglers,
     flapping_links: BTreeSet<(MachineId, MachineId)>,
@@ -119,7 +124,9 @@ impl Health {
     }
 
     fn patience(&self, now: Duration) -> Duration {
-        PATIENCE + PATIENCE_FOR_AN_ALARM.mul_f64(self.wary_until.saturating_sub(now).div_duration_f64(CALM))
+        let for_alarms =
+            PATIENCE_FOR_AN_ALARM.mul_f64(self.wary_until.saturating_sub(now).div_duration_f64(CALM));
+        for_alarms + if self.congestion.is_widespread(now) { PATIENCE_IN_CONGESTION } else { PATIENCE }
     }
 }
 
@@ -161,8 +168,12 @@ impl Context {
     #[must_use]
     pub(super) fn note_ping_answered(&mut self, machine: MachineId) -> bool {
         let (health, now) = (&mut self.health, self.now);
-        if health.pings.answered(machine, now).is_some_and(|round_trip| round_trip >= PATIENCE) {
+        let round_trip = health.pings.answered(machine, now);
+        if round_trip.is_some_and(|round_trip| round_trip >= PATIENCE) {
             health.outages.note_machine(machine, now);
+        }
+        if round_trip.is_some_and(|round_trip| round_trip >= PATIENCE / 2) {
+            health.congestion.note_late_answer(machine, now);
         }
         let was_suspected = std::mem::take(&mut self.members.machines[machine.index()].is_suspected);
         if was_suspected {
