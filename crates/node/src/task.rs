@@ -24,6 +24,9 @@ use super::store::{Outcome, StoreThreads};
 use super::throttle::Throttle;
 use super::{TICK, WorkerError, luck};
 
+/// Reads that must look through a large write get one part in so many of the task's time.
+const PARTS_FOR_SLOW_READS: u32 = 4;
+
 /// To wait this long for a core shows only that the machine is busy.
 const ORDINARY_WAIT: Duration = Duration::from_millis(20);
 
@@ -107,6 +110,7 @@ struct TaskProcess {
     wake_core: Option<WakeCore>,
     pace: Pace,
     bulk: Throttle<TaskOutput>,
+    next_slow_read: Instant,
 }
 
 impl TaskProcess {
@@ -138,6 +142,7 @@ impl TaskProcess {
             owed: Duration::ZERO,
             pace: Pace::default(),
             bulk: Throttle::new(Instant::now()),
+            next_slow_read: Instant::now(),
         })
     }
 
@@ -161,7 +166,17 @@ impl TaskProcess {
             self.task.advance_chores();
             self.speak()?;
         }
+        if self.slow_read_delay().is_some_and(|delay| delay.is_zero()) {
+            let started = Instant::now();
+            self.task.answer_slow_read();
+            self.next_slow_read = started + started.elapsed() * PARTS_FOR_SLOW_READS;
+            self.speak()?;
+        }
         self.begin_bulk_transfer()
+    }
+
+    fn slow_read_delay(&self) -> Option<Duration> {
+        self.task.has_slow_reads().then(|| self.next_slow_read.saturating_duration_since(Instant::now()))
     }
 
     fn begin_bulk_transfer(&mut self) -> io::Result<()> {
@@ -218,7 +233,8 @@ impl TaskProcess {
     fn wait(&mut self) -> io::Result<bool> {
         let busy = self.task.is_ready() || self.task.has_chores();
         let rest = if self.task.is_ready() { Duration::ZERO } else { self.rest() };
-        let timeout = busy.then_some(rest).into_iter().chain(self.bulk_delay()).min();
+        let timeout =
+            busy.then_some(rest).into_iter().chain(self.bulk_delay()).chain(self.slow_read_delay()).min();
         let expects_fd_waker =
             self.store.is_awaited() || self.data.is_awaited() || self.task.awaits_background();
         if timeout.is_none() && !expects_fd_waker {

@@ -28,7 +28,7 @@ const SMALL_SAVES_BYTES: usize = 4 << 20;
 /// After this many slices, the workspace that had the last goes to the back of the queue.
 const SLICES_A_TURN: u64 = 16;
 
-/// A read that must look through more overwritten rows than this waits for a slice of its own. A user may send thousands at once.
+/// A read that must look through more overwritten rows than this waits for a turn of its own. A user may send thousands at once.
 const QUICK_READ_ROWS: usize = 16_384;
 
 /// One request to the store.
@@ -374,7 +374,19 @@ impl Chores {
     }
 
     pub(super) fn is_ready(&self) -> bool {
-        !self.slow_reads.is_empty() || self.first_ready().is_some()
+        self.first_ready().is_some()
+    }
+
+    pub(super) fn has_slow_reads(&self) -> bool {
+        !self.slow_reads.is_empty()
+    }
+
+    pub(super) fn answer_slow_read(&mut self, shards: &Shards, outputs: &mut Vec<TaskOutput>) {
+        if let Some(SlowRead { chore, shard, version, rows }) = self.slow_reads.pop_front() {
+            answer(&[chore], &read(shards.get(&shard), version, rows), outputs);
+            // Other workspaces' reads go next.
+            self.slow_reads.make_contiguous().sort_by_key(|other| other.shard.0 == shard.0);
+        }
     }
 
     /// `None` if there is a load.
@@ -401,11 +413,6 @@ impl Chores {
         shards: &mut Shards,
         outputs: &mut Vec<TaskOutput>,
     ) -> Option<(WorkspaceId, ShardId, Version)> {
-        if let Some(SlowRead { chore, shard, version, rows }) = self.slow_reads.pop_front() {
-            answer(&[chore], &read(shards.get(&shard), version, rows), outputs);
-            // Other workspaces' reads go next.
-            self.slow_reads.make_contiguous().sort_by_key(|other| other.shard.0 == shard.0);
-        }
         self.slices += 1;
         if self.slices.is_multiple_of(SLICES_A_TURN) {
             // Each workspace's own chores keep their order.

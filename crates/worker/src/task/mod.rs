@@ -246,6 +246,16 @@ impl Task {
         self.outputs.extend(self.executor.batch_read(id, outcome).map(TaskOutput::from));
     }
 
+    /// Whether [`Self::answer_slow_read`] has anything to do.
+    pub fn has_slow_reads(&self) -> bool {
+        self.chores.has_slow_reads()
+    }
+
+    /// Answers one of the reads that must look through a large write. That may take tens of milliseconds.
+    pub fn answer_slow_read(&mut self) {
+        self.chores.answer_slow_read(&self.shards, &mut self.outputs);
+    }
+
     /// Whether [`Self::advance_chores`] has anything to do.
     pub fn has_chores(&self) -> bool {
         self.chores.is_ready() || !self.unfolded.is_empty() || !self.entering.is_empty()

@@ -112,7 +112,7 @@ fn it_is_let_go_once_another_version_is_wanted() {
 }
 
 #[test]
-fn reads_behind_a_large_write_take_a_slice_each() {
+fn reads_behind_a_large_write_take_a_turn_each() {
     let ids = Tensor::from_slice(&[20_000], &Vec::from_iter(0..20_000i64)).unwrap();
     let mut shard = stepwise_shard::Shard::new(0, Tensor::zeros(DType::I64, &[20_000]).unwrap(), VERSION);
     let (next, scatter) =
@@ -126,8 +126,8 @@ fn reads_behind_a_large_write_take_a_slice_each() {
         task.handle(ToTask::Chore(Box::new(order)));
     }
     for id in [1, 2].map(ChoreId) {
-        assert!(task.outputs().is_empty() && task.has_chores());
-        task.advance_chores();
+        assert!(task.outputs().is_empty() && task.has_slow_reads());
+        task.answer_slow_read();
         let old = ChoreOutput::Rows(Tensor::zeros(DType::I64, &[1]).unwrap());
         assert_eq!(task.outputs(), [TaskOutput::Agent(FromTask::Chore(id, Ok(old)))]);
     }

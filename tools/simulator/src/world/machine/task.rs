@@ -142,6 +142,9 @@ impl TaskProcess {
         if self.task.has_chores() && env.random.chance(0.3) {
             self.task.advance_chores();
         }
+        while self.task.has_slow_reads() {
+            self.task.answer_slow_read();
+        }
         self.task.shards().values().for_each(|shard| shard.assert_invariants());
         self.task.outputs().into_iter().for_each(|output| self.perform(output, env));
         if self.task.is_ready() || self.task.has_chores() {
