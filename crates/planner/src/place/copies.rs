@@ -115,15 +115,6 @@ impl Chooser<'_> {
         let is_apart = |id: TaskId| missing_copy.holders.iter().all(|holder| holder.machine != id.machine);
         let fits = |&at: &usize| self.room.free_bytes[at] >= bytes && is_apart(cluster.tasks[at].id);
         let home_zone = cluster.zones.get(&missing_copy.holders[0].machine);
-        let trial = std::env::var("STEPWISE_STANDBY_TRIAL").unwrap_or_default();
-        let home = missing_copy.holders[0];
-        let skipped = if trial == "spread" { u32::from(home.index) } else { 0 };
-        let holders =
-            cluster.tasks.iter().filter(|it| it.spec.kind == TaskKind::Parameter && it.id.index == 0);
-        let ring: Vec<_> = holders.map(|it| it.id.machine).collect();
-        let from = ring.iter().position(|&it| it == home.machine).unwrap_or(0);
-        let next =
-            ring.get((from + 1 + skipped as usize % ring.len().saturating_sub(1).max(1)) % ring.len().max(1));
         let best = (0..cluster.tasks.len()).filter(fits).min_by_key(|&at| {
             let task = &cluster.tasks[at];
             let used = task.spec.memory_bytes - self.room.free_bytes[at];
@@ -132,17 +123,8 @@ impl Chooser<'_> {
                 cluster.zones.get(&task.id.machine) == home_zone,
                 missing_copy.beside != Some(task.id),
                 !allowed.as_ref().is_some_and(|allowed| allowed.contains(at)),
-                (
-                    (task.spec.kind != TaskKind::Parameter) != (trial == "compute"),
-                    task.spare,
-                    trial == "spread" && Some(&task.id.machine) != next,
-                ),
-                (
-                    used.saturating_add(grain / 2) / grain,
-                    self.taken[at],
-                    task.used_bytes > 0,
-                    if trial == "compute" { task.id.index } else { 0 },
-                ),
+                (task.spec.kind != TaskKind::Parameter, task.spare),
+                (used.saturating_add(grain / 2) / grain, self.taken[at], task.used_bytes > 0),
                 task.id.machine.0.wrapping_sub(missing_copy.holders[0].machine.0),
             )
         })?;

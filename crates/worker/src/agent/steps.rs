@@ -134,10 +134,7 @@ impl Agent {
 
     /// Whether a transfer is for a standby, and the next step is here already. If not, the client may be waiting for the commit.
     fn can_defer(&self, to: Place, &Transfer { key, edge, .. }: &Transfer) -> bool {
-        static IS_EAGER: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
-            std::env::var("STEPWISE_STANDBY_TRIAL").is_ok_and(|it| it == "eager")
-        });
-        let Some(&Staging { plan, .. }) = self.staging.get(&key).filter(|_| !*IS_EAGER) else { return false };
+        let Some(&Staging { plan, .. }) = self.staging.get(&key) else { return false };
         self.parts.get(&plan).is_some_and(|part| part.plan.mirrored.contains(&(to, edge)))
             && self.staging.range(key..).nth(1).is_some_and(|(_, next)| next.plan == plan)
     }
