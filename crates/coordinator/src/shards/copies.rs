@@ -230,7 +230,8 @@ impl Shards {
         // A hand-over doubles another machine's traffic, so it must not follow from a link that is merely full.
         let holds_up = |it: &Finding| {
             (needs.would_notice)(it.lag)
-                && (!cx.health.may_be_congested(it) || (needs.have_slowed_by)(it.lag))
+                && (!cx.health.may_be_congested(it)
+                    || (needs.have_slowed_by)(it.lag) && !self.has_taken_over(cx, it.machine))
         };
         // Making shards slows a machine down, and they would hand over one by one as they became ready.
         let is_slow = !self.is_loading() && cx.health.straggler(holders[0].machine).is_some_and(holds_up);
@@ -239,6 +240,13 @@ impl Shards {
             .copied()
             .find(|task| Probe::StragglerHandedOver.hit_if(is_slow && is_fit(task)));
         former.filter(is_fit).or(standby).unwrap_or(holders[0])
+    }
+
+    /// Whether a machine is home to shards that have come from another, and so has more traffic than its fellows.
+    fn has_taken_over(&self, cx: &Context, machine: MachineId) -> bool {
+        let catalog = &cx.metadata(self.id).catalog;
+        let home = |shard: &ShardId| catalog.get(&shard.variable)?.homes.get(shard.index as usize);
+        self.copies.displaced.keys().filter_map(home).any(|home| home.machine == machine)
     }
 
     /// Opens a stream for each shard that has too few copies, has them all in one zone, or is to go where it has none.
