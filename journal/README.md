@@ -68,6 +68,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Suspecting early, and making that cheap](suspecting-early.md)
 - [Repairing a plan without a search](repairing-plans.md)
 - [One policy for stragglers](one-straggler-policy.md)
+- [The bad night with everything in place, and the second copy's price](the-night-in-full.md)
 
 ## Running it
 

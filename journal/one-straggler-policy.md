@@ -43,6 +43,8 @@ agree three times running. All four measurements now go through `outliers`, and 
 A rehearsal on a box with a load average of 380 then named two machines whose tasks woke 17 and 18 ms late while they made their shards, and the shards handed over in eight epochs, as each became
 ready. A task is now forgiven two of its neighbours' time slices, and nothing hands over while shards are loading.
 
+A machine whose link is merely full was [another false alarm](the-night-in-full.md#a-full-link-is-not-a-straggler).
+
 ## Two more ways to be idle
 
 Reading the code against the promise found two ways in which a healthy machine could stay out for good. Each needed a search to promise 12%, which one machine in fifty never does.

@@ -1,6 +1,6 @@
 # Restoring from a small store
 
-**Problem.** On 60 real machines with one copy, a lost parameter machine [cost 127 s](../docs/bad-night.md). The silence
+**Problem.** On 60 real machines with one copy, a lost parameter machine [cost 127 s](the-night-in-full.md#the-nights-before-it). The silence
 and the grace were 48 s of that, and the rest went on loading 160 shards from two S3 gateways. We have no logs of that
 load, so `scripts/measure_restore.py` rebuilds it: as many shards of 50 MB, with four increments each, from a real S3
 server whose one link carries 1 Gbit/s and drops what does not fit in 20 ms.

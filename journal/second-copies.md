@@ -1,6 +1,6 @@
 # A second copy: a hot standby, or only the changed rows
 
-*Failover is now quicker, and keeps the copy that it leaves behind: see [suspecting early](suspecting-early.md).*
+*Failover is now quicker, and keeps the copy that it leaves behind: see [suspecting early](suspecting-early.md). Its cost was [measured again](the-night-in-full.md#the-second-copy), with owners.*
 
 **Problem.** With one copy, losing a parameter machine costs every step since the last checkpoint, after a 45 s
 grace. A second copy has to have each step's writes before the step commits, and has to be affordable at 15 GB a shard.
