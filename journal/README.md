@@ -66,7 +66,9 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Measuring costs, and planning again](measuring-costs.md)
 - [A thousand machines](a-thousand-machines.md)
 - [Suspecting early, and making that cheap](suspecting-early.md)
-- [Repairing a plan without a search](repairing-plans.md)
+- [Repairing a plan without a search](repairing-plans.md), and [patching and inheriting one](patching-plans.md)
+- [Relaying heartbeats](relaying-heartbeats.md)
+- [4,800 tasks on 150 machines, with owners](owners-at-scale.md)
 - [One policy for stragglers](one-straggler-policy.md)
 - [The bad night with everything in place, and the second copy's price](the-night-in-full.md)
 

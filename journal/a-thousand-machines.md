@@ -1,5 +1,7 @@
 # A thousand machines
 
+*Later work overtakes much of this: [relayed heartbeats](relaying-heartbeats.md), [patched plans](patching-plans.md), and [a run with owners and a new model](owners-at-scale.md).*
+
 **The first rehearsal never started.** With 1,000 agents on a box that was already overloaded, the three masters did not
 form a cluster in 180 s. Each agent called each master about once a second, each call cost a TLS handshake on the thread
 that runs Raft, and the masters' own calls timed out behind them. I had expected the leader's joins to be the trouble,

@@ -1,5 +1,7 @@
 # Repairing a plan without a search
 
+*Since then, a lost compute machine and a new leader need no repair before steps go on: see [patching and inheriting plans](patching-plans.md).*
+
 **Problem.** Every fault, and every new leader, had the step planned from nothing: 1.4 to 2.7 s at 4,800 tasks. Owners then made it dearer, since a
 search now lowers and forecasts each form of the exchange. And a workspace made one plan at a time, so a plan that was needed could wait behind a search
 for a better one. That is how we read the pause of 22 s.
