@@ -22,8 +22,8 @@ launch tree, and takes the lost machine's place in it, which also covers the los
 Without a spare, the heir has the work of two machines. Such a plan is *provisional*: a repair runs in the background, and takes over between two steps.
 
 That repair used to deal replicas out singly, and each then sent a partial sum of its own. It now deals a machine's replicas to at most eight others, in aligned blocks. A search does
-the same when only a few tasks are missing; it used to give all the extra replicas to the first machines. With six of 125 machines gone, the plan's estimate of its bytes is 490 MB a step
-against 494 MB before the loss.
+the same when only a few tasks are missing; it used to give all the extra replicas to the first machines. With six of 125 machines gone, the plan's estimate of its bytes is 503 MB a step
+against 494 MB before the loss, once [another flaw](owners-at-scale.md#the-run) had been mended.
 
 ## A new leader
 
@@ -55,7 +55,12 @@ On 150 real machines with 4,800 tasks, one run:
 | The repairs that followed in the background | 0.66 s and 1.27 s |
 | The first search, on 4 cores | 1.69 s |
 
-PLANNER_TIMES
+The planner alone, in three runs of `report_repair_times` on a busy box:
+
+| Towers | A search on one core | On four | A repair | A patch |
+|---|---|---|---|---|
+| 400 | 313 to 321 ms | 160 to 221 ms | 22 to 37 ms | 0.3 to 0.6 ms |
+| 4,000 | 1.6 to 2.1 s | 1.0 to 1.1 s | 0.34 to 0.58 s | 1.6 to 2.5 ms |
 
 ## What the tests found
 
