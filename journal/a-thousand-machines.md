@@ -59,7 +59,7 @@ on 8 cores of a very busy box, old and new in turn, with all these changes toget
 
 Planning is what is left on the leader: 1.4 to 2.7 s at 4,800 tasks, spread over all the passes.
 
-The figures are in docs/scaling.md.
+The figures are [below](#the-figures-before-owners).
 
 ## On 153 real machines, and fitting a model
 
@@ -75,3 +75,104 @@ It was chosen after seeing those runs, which flatters its error.
 **What we tried against the miss at 4,800 tasks:** relays in the exchange, striped and flatter trees, a short retransmission timeout, and packing
 the job on 150 agents (311 MB a step, and 252 steps a minute) in place of 990. None comes near 900. Not tried: sending the chain's frames twice,
 and taking cold rows off the chain.
+
+## The figures before owners
+
+### Rehearsed on one box
+
+`scripts/rehearse` runs `larkspur` with 1 MB shards, three masters and TLS. After a third of the run it kills 5% of the
+compute machines, and after two thirds the leader. One run each, on 32 otherwise idle cores. **The rate here is bound by
+those cores**, which do every machine's work: it says nothing of real machines. The leader's load includes planning.
+
+| Tasks | Machines | Ready | First step | Steps a minute, faults included | Leader's cores: calm; 5% lost; new leader | Longest pause | Commit |
+|---|---|---|---|---|---|---|---|
+| 480 | 60 | 0.8 s | 0.5 s | 2,916 | 0.20; 0.18; 0.29 | 2.2 s | `2de58dd` or before |
+| 1,920 | 240 | 2.4 s | 1.5 s | 665 | 0.17; 0.24; 0.37 | 3.2 s | the same |
+| 480 | 480 | 1.6 s | 1.1 s | 1,184 | 0.16; 0.15; 0.19 | 2.1 s | `4bb9698` |
+| 4,800 | 1,000 | 9.1 s | 6.0 s | 133 | 0.12; 0.26; 0.38 | 8.8 s | `298b26a` |
+
+In each, the loss of 5% cost one epoch, so did the new leader, and no step was lost. The last row is
+`scripts/rehearse 800 4000 1000`, and took 28 GiB. Another run of it, at `4bb9698` on a box whose host was very busy, took
+**32 s** to its first step.
+
+That size has also run on a box that was overloaded by other work. The record of 48 steps with no faults equals its serial
+replay, though five starved agents were given up and rejoined. In a longer run there with faults, all the agents found a
+new leader within 5 s, but starvation then cost it its term.
+
+### On real machines
+
+**1,000 real machines could not be had: 162 were the most,** of which 153 were workers. So up to 150, each agent had a machine
+of its own, and beyond that agents shared machines, their cores and their links. These are virtual machines, nearly all of 2 cores, at least 2 ms
+apart, whose traffic goes through tunnels and whose hosts had other tenants. All runs had three masters and TLS, and are single runs of 15
+to 70 s, start-up and faults included, at `7ac4449` to `298b26a`. The table that the model was fitted to (`docs/real-runs.csv` at `b12079c`) has the
+smaller clusters too, and earlier runs on machines of 4 cores. It leaves out trials of other settings, and the runs on 60 machines from
+before the short TCP timeout.
+
+| Agents | On real machines | Tasks | Shards | Saves | Ready | First step | Steps a minute | Leader's cores |
+|---|---|---|---|---|---|---|---|---|
+| 24 | 24 | 4 + 20 | 50 MB | 0 | 0.1 s | 0.6 s | 2,916 | 0.11 |
+| 66 | 66 | 11 + 55 | 50 MB | 0 | 0.1 s | 0.6 s | 2,038 | 0.13 |
+| 150 | 150 | 25 + 125 | 50 MB | 0 | 0.1 s | 1.1 s | 1,000 | 0.14 |
+| 35 | 35 | 80 + 400 | 50 MB | 0 | 0.1 s | 2.1 s | 1,917 | 0.14 |
+| 60 | 60 | 80 + 400 | 50 MB | 0; 1 | | 2.8 s; 2.0 s | 1,107; 1,010 | 0.14; 0.07 |
+| 100 | 100 | 80 + 400 | 50 MB | 0 | 0.1 s | 1.9 s | 1,592 | 0.14 |
+| 480 | 37 | 80 + 400 | 5 MB | 2 | 3.4 s | 2.1 s | 449 | 0.12 |
+| **480** | **153** | 80 + 400 | 5 MB | 1 | 0.1 s | 0.9 s | **1,042** | 0.12 |
+| 150 | 150 | 800 + 4,000 | 50 MB | 0 | 0.2 s | 11.2 s | 252 | 0.36 |
+| 990 | 37 | 800 + 4,000 | 5 MB | 1 | 6.8 s | 12.3 s | 102 | 0.24 |
+| **990** | **153** | 800 + 4,000 | 5 MB | 0 | 1.3 s | 5.0 s | **186** | 0.24 |
+
+"Ready" counts from when the benchmark began, a second or two after the processes started. Three more runs outlasted the time that our script
+gave them, and have no figures.
+
+The last five lost 5% of their compute machines together near the end, and no step. In order, that paused them for 2.3, 1.1, 2.1,
+**22** and 7.5 s. Each of their records equals its serial replay: every fetch, and a sample of the table's rows, which is 4% at 480
+tasks and 0.01 to 0.4% at 4,800. So does that of the second run on 60.
+
+| Target | Result |
+|---|---|
+| 900 steps a minute at 480 tasks, one to an agent | Met in one run, with three agents on each machine and small shards |
+| 900 steps a minute at 4,800 tasks | **Missed by far:** 186 and 252 |
+| Ready in 60 s, first step in 15 s, the leader under half a core | Met in every run |
+
+| | What limits it |
+|---|---|
+| The rate, up to about 60 machines | The busiest link. A parameter machine sends its rows and only then receives their gradients |
+| From there on | The slowest frame. At 990 agents on 153 machines, cores were 26% busy and each link carried 5 MB a step, but some 600 packets a step were sent again. At 480 it was about 20. We could not tell lost packets from a limit of the network as a whole, which carried 2.7 and 4.4 GB/s |
+| The leader | Heartbeats, tuning and planning |
+
+Three things went badly. The first two have [since been changed](../docs/failures.md), but not run again at this size:
+
+- **The pause of 22 s** was with a leader of one core, during a save. A workspace makes one plan at a time, so a plan that is needed can
+  wait behind a search for a better one. That is our reading of the code, and not a trace.
+- **With 32 shards of 50 MB on each machine,** the leader gave up several machines in the first 9 s, while the shards were being made. They
+  rejoined. That cost nine epochs, and is why the first step took 11 s.
+- **Our store, two machines of 2 cores, took about 90 s for a save of 8 GB.** One run of 990 agents on 153 machines was stopped before it had
+  reported, after 175 steps in about a minute. So the run in the table has no save, and no run has saved 4,800 tasks' full 80 GB.
+
+### A capacity model
+
+`scripts/fit-capacity` then fitted this to 51 runs of 27 shapes, from 6 agents to 990:
+
+```text
+ms for a calm step = 5.9 × MB through the busiest link + 0.19 × MB through all links + 3.0 × log2(agents)
+leader's cores     = 0.10 + 0.12 for each 1,000 agents
+s to a first step  = 0.5 + 1.6 for each 1,000 tasks
+```
+
+`train.explain()` gives both numbers of bytes. The first term is a link of 2.7 Gbit/s, used one way and then the other. The second is
+what lost packets or a shared network cost, and the third the depth of the trees. The table's size does not enter: a step touches as many
+rows in a table of any size.
+
+**It is good to about a third.** Predicting each size from a fit that has not seen it, the error is 28% (root mean square). The worst are
+among the largest: the three shapes of 4,800 tasks on machines of 2 cores come out 40% too quick, and 480 agents on 153 machines 85% too slow. The
+constants belong to these noisy virtual machines. The planner's own model, which knows no lost packets, says 20 to 30 ms for 990 agents, and we take
+that for the best that a clean network could do.
+
+| *Extrapolated,* a machine for each agent | Steps a minute | With the two other forms that we fitted |
+|---|---|---|
+| 480 tasks on 480 machines | 790 | 760, 830 |
+| 4,800 tasks on 990 | 325 | 400, 330 |
+| 48,000 tasks on 10,000 | 40 | 70, 40 |
+
+So more machines are not faster. Pack 8 or 16 tasks on a machine: the main job moves 54 MB a step on 60 machines and 235 MB on 480.

@@ -29,7 +29,11 @@ Rehearsals on an overloaded box showed four ways in which a healthy machine was 
 | Steps were started again for a straggler, by a forecast that was ten times too low for the first steps | That waits until the plan's own pace has been measured |
 | At 1,000 machines, hundreds were suspected together while they dialled. Each suspicion brought a new plan, and with it more dialling | While twelve machines have answered late within 2 s, the leader waits 2 s and not 0.5. After a real failure the rest answer promptly |
 
-@@START@@
+The last is probably what made one start take 41 s. The evidence for its cure is thin. We ran 1,000 machines on 12 cores of a quiet box, three times with it and three without, in turns. Only three
+runs got as far as a step. The one without it had 10 false alarms, and the two with it had none. One of those two ended within the minute allowed, with a first step of 9.7 s.
+
+**The other three found 4, 5 and 14 compute tasks down** just after the cluster had been ready, with either build. No machine had been suspected or given up, so their agents must have called them frozen or absent. We did
+not keep the logs, and do not know why.
 
 ## The run
 
@@ -62,4 +66,14 @@ gives 503 MB and 5.4 MB, and a forecast 4% above that of the whole cluster. That
 
 ## The capacity model
 
-@@MODEL@@
+The [old model](a-thousand-machines.md#a-capacity-model) predicted 125 ms for this run, which took 92. It had been fitted to the direct exchange. We fitted its three terms again to the ten runs of the present
+engine on 30 and 60 machines, and held out the two larger ones:
+
+| The machines' term | Error on the fitted runs | 130 machines | 150 machines |
+|---|---|---|---|
+| **In proportion** | 10% | -14% | -26% |
+| Square root | 11% | -39% | -25% |
+| Logarithm, which the old model had | 12% | -50% | -23% |
+
+Two sizes can hardly choose among these, and we saw all three columns before we chose, so the first row flatters it. The run on 130 also had shards of 15 GB, and its bytes are assumed. All three are a quarter too
+quick at 150 machines, which had half the cores of the others and four times the tasks. The model has no term for that.
