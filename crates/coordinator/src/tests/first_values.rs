@@ -167,6 +167,23 @@ fn an_upload_outlasts_its_leader_and_its_parts_stay_with_their_variable() {
 }
 
 #[test]
+fn a_variable_whose_first_value_was_lost_before_it_loaded_can_be_dropped() {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    world.run(&mut client, "a").unwrap();
+    let part = upload(&mut world, &mut client);
+    world.loads = Some(Vec::new());
+    world.send(&mut client, starting_from(ImportSource::Upload(vec![part.clone()])));
+    world.pass(seconds(1));
+    world.store.remove(&part.path);
+    world.release_loads();
+    assert!(matches!(world.call(&mut client, Request::Save), Err(Error::Checkpoint(_))));
+    world.call(&mut client, Request::DropVariable("new".into())).unwrap();
+    world.run(&mut client, "b").unwrap();
+    world.call(&mut client, Request::Save).unwrap();
+}
+
+#[test]
 fn no_variable_starts_from_an_upload_that_is_over_or_incomplete() {
     for flaw in ["ended", "abandoned", "incomplete"] {
         let mut world = World::new();

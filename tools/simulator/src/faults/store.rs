@@ -1,5 +1,9 @@
 //! The checkpoint store misbehaves for a while. None of this may cost a step.
 
+use std::collections::BTreeSet;
+
+use stepwise_protocol::ShardId;
+
 use super::{Fault, Harm, Injection, running, running_machines};
 use crate::world::{Role, Trouble, World};
 
@@ -85,9 +89,30 @@ pub const PUT_ALL_BACK: Fault = Fault {
     harm: Harm::Time,
     strike: |world, _| {
         let put_back = world.env.store.back_up();
-        Injection::new("the store", move |world| put_back(&mut world.env.store))
+        Injection::new("the store", move |world| {
+            let loaded = loaded_first_values(world);
+            put_back(&mut world.env.store, &loaded)
+        })
     },
 };
+
+/// The paths of the first values of those variables of which every copy of every shard has been made.
+fn loaded_first_values(world: &World) -> BTreeSet<String> {
+    let mut paths = BTreeSet::new();
+    for (&workspace, state) in &world.env.log.ledger().workspaces {
+        for (&variable, entry) in state.metadata.catalog.iter() {
+            let is_loaded = |index| {
+                let key = (workspace, ShardId { variable, index });
+                let tasks = world.machines().flat_map(|machine| machine.tasks());
+                tasks.filter(|task| task.shards().contains_key(&key)).count() >= entry.holders(index).count()
+            };
+            if entry.shards().all(|(index, _)| is_loaded(index)) {
+                paths.extend(entry.declaration.first_value.iter().flatten().map(|part| part.path.clone()));
+            }
+        }
+    }
+    paths
+}
 
 pub const CORRUPT: Fault = Fault {
     name: "flip a bit in some parts",

@@ -1,7 +1,7 @@
 //! The checkpoint store. A call takes effect at some moment after it is made, even if its caller has died or
 //! been told that it failed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stepwise_coordinator::{StoreCall, StoreOutput};
@@ -81,12 +81,12 @@ impl Store {
         }
     }
 
-    /// Gives a function that puts everything back as it is now, manifests and fences too. It spares first values, since
-    /// until a shard has loaded one, the store has its only copy.
-    pub fn back_up(&self) -> impl FnOnce(&mut Self) + use<> {
+    /// Gives a function that puts everything back as it is now, manifests and fences too. It spares the first values that
+    /// are not among those `loaded`, since the store has their only copy.
+    pub fn back_up(&self) -> impl FnOnce(&mut Self, &BTreeSet<String>) + use<> {
         let backup = self.objects.clone();
-        move |store| {
-            store.objects.retain(|path, _| path.contains("/initializers/"));
+        move |store, loaded| {
+            store.objects.retain(|path, _| path.contains("/initializers/") && !loaded.contains(path));
             store.objects.extend(backup);
         }
     }
