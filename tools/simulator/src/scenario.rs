@@ -67,6 +67,8 @@ pub enum Family {
     Backups,
     /// As in `training`, on several like compute machines that keep failing, so that plans are patched and inherited.
     Takeovers,
+    /// Commands, reports and transfers overtake one another as their lanes allow, among the clients and faults of another family.
+    Lanes,
 }
 
 impl std::fmt::Display for Family {
@@ -131,6 +133,8 @@ pub struct Pace {
     pub planner: Duration,
     /// The share of delays that are far longer than the rest.
     pub stragglers: f64,
+    /// Whether a message that has a lane may be held up while others pass it.
+    pub has_lanes: bool,
 }
 
 impl Scenario {
@@ -156,6 +160,7 @@ impl Scenario {
             Family::Uploads => Self::draw_with_uploads(random),
             Family::Backups => Self::draw_with_backups(random),
             Family::Takeovers => Self::draw_with_takeovers(random),
+            Family::Lanes => Self::draw_with_lanes(random),
         }
     }
 
@@ -322,6 +327,24 @@ impl Scenario {
         scenario.settings.least_repaired_instructions = 0;
         let longest_gap_ms = scenario.storm.as_millis() as u64 / random.one_of([8, 32]);
         Self { faults: TAKEOVERS.to_vec(), cue: None, longest_gap_ms, ..scenario }
+    }
+
+    fn draw_with_lanes(random: &mut Random) -> Self {
+        use Family::{Amnesia, Copies, LateReports, OldDisks, Plain, SlowSteps, Takeovers, Training, Zones};
+        let kind = random.one_of([
+            Plain,
+            Copies,
+            OldDisks,
+            LateReports,
+            SlowSteps,
+            Amnesia,
+            Training,
+            Zones,
+            Takeovers,
+        ]);
+        let mut scenario = Self::draw(kind, random);
+        scenario.pace.has_lanes = true;
+        scenario
     }
 
     fn draw_with_uploads(random: &mut Random) -> Self {
@@ -513,6 +536,7 @@ impl Pace {
             log: micros([200, 3_000, 30_000]),
             store: micros([500, 10_000, 100_000]),
             planner: micros([500, 10_000, 200_000]),
+            has_lanes: false,
             stragglers: random.one_of([0.0, 0.002, 0.02]),
         }
     }

@@ -235,3 +235,9 @@ fn calls_end_in_time_while_the_store_is_unwell_on_and_off() {
     let summary = kept_promises(FlakyStores.cases(0..100));
     assert!(summary.faults > 1_000 && summary.longest_wait.as_secs() >= 25, "{summary:?}");
 }
+
+#[test]
+fn the_promises_hold_when_messages_overtake_other_lanes() {
+    let summary = kept_promises(Lanes.cases(0..100));
+    assert!(summary.steps > 2_000 && summary.faults > 300, "{summary:?}");
+}

@@ -1,12 +1,15 @@
 //! Connections, as TCP makes them: each direction keeps its order, and can stall or lose its tail, but never
-//! loses anything in the middle.
+//! loses anything in the middle. If the scenario says so, messages also overtake one another as their lanes allow.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use stepwise_protocol::control::Command;
+
 use super::env::{Event, ProcessId};
 use super::signal::{Message, Signal};
 use super::{Env, Node};
+use crate::random::Random;
 
 /// One end of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,6 +31,33 @@ struct End {
     severed: bool,
     /// Whether the handshake, which needs both directions, is over.
     established: bool,
+}
+
+impl End {
+    /// Leaves out what a command makes pointless. Something harmless takes its place, since each message has its delivery.
+    fn drop_superseded(&mut self, message: &Message) {
+        let Message::Command(new) = message else { return };
+        for waiting in &mut self.incoming {
+            if matches!(waiting, Message::Command(old) if old.lane() == new.lane() && new.supersedes(old)) {
+                *waiting = Message::Command(Command::Pong);
+            }
+        }
+    }
+
+    /// The position of a message that may arrive next, and mostly of the last such one.
+    fn draw_overtaker(&self, random: &mut Random) -> usize {
+        let (mut chosen, mut passed) = (0, Vec::new());
+        for (position, lane) in self.incoming.iter().map(Message::lane).enumerate() {
+            if !passed.contains(&lane) && random.chance(0.9) {
+                chosen = position;
+            }
+            if lane.is_none() {
+                break;
+            }
+            passed.push(lane);
+        }
+        chosen
+    }
 }
 
 #[derive(Default)]
@@ -97,8 +127,20 @@ impl Env {
     pub(super) fn send(&mut self, from: Socket, message: Message) {
         self.hash(&(from.0, &message));
         let end = &mut self.network.ends[from.other().0];
-        if !end.severed {
-            end.incoming.push_back(message);
+        if end.severed {
+            return;
+        }
+        let has_lane = self.pace.has_lanes && message.lane().is_some();
+        if has_lane {
+            end.drop_superseded(&message);
+        }
+        end.incoming.push_back(message);
+        if has_lane && self.random.chance(0.05) {
+            // It is behind some bulk data of its own lane's.
+            let longest = self.random.one_of([5, 50, 300]);
+            let delay = self.random.span(1, longest);
+            self.schedule(delay, Event::Deliver(from.other()));
+        } else {
             self.carry(from.other());
         }
     }
@@ -162,9 +204,10 @@ impl Env {
         network.ends[socket.other().0].established = true;
         let end = &mut network.ends[socket.0];
         end.established = true;
+        let position = if self.pace.has_lanes { end.draw_overtaker(&mut self.random) } else { 0 };
         Some((
             node,
-            end.incoming.pop_front().map_or(Signal::Closed(socket), |it| Signal::Received(socket, it)),
+            end.incoming.remove(position).map_or(Signal::Closed(socket), |it| Signal::Received(socket, it)),
         ))
     }
 

@@ -25,6 +25,18 @@ pub enum Message {
     Peer(PeerMessage),
 }
 
+impl Message {
+    /// Later messages may overtake one that has a lane, unless they have the same.
+    pub fn lane(&self) -> Option<u64> {
+        match self {
+            Self::Command(command) => command.lane(),
+            Self::Report(report) => report.lane(),
+            Self::Peer(PeerMessage::Transfer(transfer)) => Some(transfer.key.workspace.index() as u64),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Debug)]
 pub enum Signal {
     Tick,
