@@ -1,6 +1,6 @@
 # The bad night with everything in place, and the second copy's price
 
-[The figures](../docs/bad-night.md) are of `827daa2`, give or take the rebase that landed it. This entry says how they were taken, and what we tried for the one target that they miss.
+[The figures](../docs/bad-night.md) are of `827daa2`, before the rebase that landed it, when the planner could still choose the nested exchange at this size. This entry says how they were taken, and what we tried for the one target that they miss.
 
 ## The night
 
@@ -42,7 +42,7 @@ The night with one copy has not run again since loads were [paced](restoring-fro
 | With two | 1.75 | 2.04 | 9.5 | 6.2 |
 
 The extra 0.92 MB is the summed gradient of 6,700 rows, and every way of keeping a standby up to date has to carry about that. We built three ways to move it, in the commit
-"Try standbys spread over machines, on compute tasks, and sent to at once" (`TRIAL`), which the next removes. They were timed in turns on a quiet machine, in runs of 10 s:
+"Try standbys spread over machines, on compute tasks, and sent to at once" (`ef33a3f`), which the next removes. They were timed in turns on a quiet machine, in runs of 10 s:
 
 | Steps a minute | One box as 60 machines | 3 + 15 machines on links of 250 Mbit/s | MB through the busiest of those |
 |---|---|---|---|
