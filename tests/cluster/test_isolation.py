@@ -333,7 +333,14 @@ def test_a_transfer_that_goes_in_fragments_arrives_whole(cluster):
 
 
 def test_old_rows_that_a_snapshot_pins_count_against_their_owner():
-    """Each step changes another tenth of a table that takes most of its task."""
+    """Each step changes another tenth of a table that takes most of its task. Six pins fill its disk."""
+
+    def rewrite_under_snapshots(count: int) -> None:
+        for at in range(0, 10 * tenth, tenth):
+            step.run({"start": at})
+        if count:
+            bob._with_snapshot(lambda _: rewrite_under_snapshots(count - 1))
+
     with sw.local(1, 1, machines=1, tls=True, parameter_memory="256MiB") as cluster:
         bob, neighbour = cluster.session("pins", user="bob"), counter(cluster.session("counts", user="ada"))
         g, tenth = sw.Graph(), 18 * 1024
@@ -344,7 +351,7 @@ def test_old_rows_that_a_snapshot_pins_count_against_their_owner():
         )
         step.run({"start": 0})
         with pytest.raises(sw.StepFailed, match="old versions"):
-            bob._with_snapshot(lambda _: [step.run({"start": at}) for at in range(0, 10 * tenth, tenth)])
+            rewrite_under_snapshots(7)
         neighbour.run()
         eventually(lambda: step.submit({"start": 0}).exception() is None)
 

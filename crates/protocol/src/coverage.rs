@@ -52,7 +52,7 @@ pub enum Probe {
     CopyMovedToAnotherZone,
     /// The rows of a write had no room in memory, and went to disk.
     WriteWasSpilled,
-    /// So did the old rows that a save had pinned.
+    /// So did the old rows that a save or a read had pinned.
     PinnedRowsSpilled,
     /// A large write was staged in more than one slice.
     WriteStagedInSlices,

@@ -151,13 +151,10 @@ impl Shard {
         (listed * size_of::<usize>() + of_snapshots(false), of_snapshots(true))
     }
 
-    /// Moves some of the old rows that saves have pinned to disk. False if it has too few for that.
+    /// Moves some of the old rows that saves and reads have pinned to disk. False if it has too few for that.
     pub fn spill_pinned_rows(&mut self) -> Result<bool> {
-        let fullest = self
-            .snapshots
-            .iter_mut()
-            .filter(|kept| kept.is_for_save && !kept.is_optional)
-            .max_by_key(|kept| kept.bytes());
+        let fullest =
+            self.snapshots.iter_mut().filter(|kept| !kept.is_optional).max_by_key(|kept| kept.bytes());
         Ok(Probe::PinnedRowsSpilled.hit_if(fullest.map_or(Ok(false), Snapshot::spill)?))
     }
 
@@ -344,9 +341,8 @@ impl Shard {
     /// Starts a snapshot of the version before the oldest write, if that is still wanted.
     fn begin_fold(&mut self, watermark: &Watermark) {
         let Write { before, after, .. } = self.writes[0];
-        let mut snapshot = Snapshot::new(before, after, self.value.row_bytes());
-        snapshot.is_for_save = watermark.saving.iter().any(|pin| snapshot.tickets.contains(pin));
-        if snapshot.is_for_save {
+        let snapshot = Snapshot::new(before, after, self.value.row_bytes());
+        if watermark.saving.iter().any(|pin| snapshot.tickets.contains(pin)) {
             // A standby is never asked to save, but may take over, and should then know what has changed since.
             self.changes.cut(before, || {
                 let mut later = Bitmap::new(self.value.rows());

@@ -43,8 +43,6 @@ pub(super) struct Snapshot {
     spilled_rows: usize,
     /// Whether nothing pins it, and it is kept only so that a rollback can go back to it.
     pub(super) is_optional: bool,
-    /// Whether a save had pinned it when it began. Its user cannot end that, as they can a read.
-    pub(super) is_for_save: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -81,7 +79,6 @@ impl Snapshot {
             kept_rows: 0,
             spilled_rows: 0,
             is_optional: false,
-            is_for_save: false,
         }
     }
 

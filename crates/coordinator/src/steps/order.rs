@@ -244,9 +244,15 @@ impl Order {
     }
 
     /// The pins that keep every variable's last committed version: a variable that an overtaken step writes is
-    /// still as it was before that step.
+    /// still as it was before that step. Only the first such step of each variable needs a pin, and every shard keeps its
+    /// changed rows once for each.
     pub fn pins_of_present(&self, state: &WorkspaceState) -> Vec<Ticket> {
-        let writers = self.attempts().filter(|attempt| !attempt.route.writes.is_empty());
+        let mut written = FxHashSet::default();
+        let writers = self.attempts().filter(|attempt| {
+            let known = written.len();
+            written.extend(attempt.route.writes.iter().copied());
+            written.len() > known
+        });
         let overtaken = writers.map(|attempt| attempt.key.ticket).filter(|&ticket| ticket < state.ticket);
         overtaken.map(|ticket| Ticket(ticket.0 - 1)).chain([state.ticket]).collect()
     }

@@ -109,7 +109,7 @@ impl Memory {
     }
 
     /// Works out how much room the shards and programs leave, if that is due. If there is none, the shards give up what they keep
-    /// only to be quick. If there is little, they spill the old rows that saves have pinned.
+    /// only to be quick. If there is little, they spill the old rows that are pinned.
     pub fn measure(&mut self, shards: &mut Shards, now: i64) {
         if self.measured.contains(&now) {
             return;
