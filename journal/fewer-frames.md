@@ -50,12 +50,35 @@ to win, with a third of the flat form's frames and no marks, and built them in f
 What we kept:
 
 - **Each frame costs a link 80 µs** at both ends, between hosts. That is about half of what was used above, which made every forecast too slow. It is a
-  constant, because probes cannot show it, and it is too high for machines with real network cards. With it, 50 compute machines get the nested form.
+  constant, because probes cannot show it, and it is too high for machines with real network cards. With it alone, 50 compute machines got the nested form.
 - **A flat exchange has as many owners as balance** the bytes at each owner against the frames at each machine, and at least eight. Ten owners
   in place of 25 were no slower beyond the error, and sent 40% fewer packets.
 
 In the same way, with two or three blocks each: `heavy` took 24 to 25.5 ms with owners, 31.5 with dense ones alone and 37 direct. A fed batch took 14.3 to
 16 ms with owners and 22.7 direct, which is as quick as a generated one. So feeds still go through one machine.
+
+## On 60 machines
+
+The build was `ce69455`, and its planner chose the nested form. The hosts took 12 to 18% of the time that our machines wanted, against a third in the
+earlier sitting, so `eaaa410` was nearly twice as quick as it had been then. Only the ratios can be compared.
+
+| Steps a minute, in turns | | Its mean over `eaaa410`'s |
+|---|---|---|
+| Nested, 35 s with a checkpoint | 2,450, 2,623, 2,149 | 1.34; the flat form had 1.55 in the earlier sitting |
+| `eaaa410`, 20 s with none | 1,927, 1,511, 1,942 | |
+| Bare frames, nested | 2,924, 2,332, 2,549 | 1.45; the flat ones had 2.11 |
+| The hand-written code | 2,429, 2,625, 3,240 | 1.54; it had 2.32 |
+
+The engine now makes 93% of its own frames where it made 74%, and 87% of the hand-written code where it made 67%. A step takes 1.2 to 1.4 s of processor
+time over the cluster, tunnels included, and 4,000 to 4,500 packets. **So what is left is the frames themselves:** even bare, they are not 1.6 times `eaaa410`.
+In the one step that we traced, 17 of the chain's 22 ms were four hops between machines.
+
+**We had guessed wrongly again, that nested would win at this size.** At the end of the sitting the forms took turns in blocks of 40 steps, three blocks
+each: 24.0 ms flat, 30.1 nested and 33.0 direct, each ± 5%. The first forecast has nested a fifth quicker than flat, since it charges every hop the usual
+delay and not the slowest of its frames. So nested must now promise 35% over flat, and flat is offered for up to 64 machines. That margin is fitted to two
+sizes. We had no machines left to repeat the long runs with it.
+
+The first 16 steps still wait 0.4 to 0.9 s for the shards to be initialized. They are just over 1% of a run of 35 s, so they set its p99.
 
 ## Pruning
 
@@ -72,7 +95,8 @@ Each switch was drawn afresh every 0.7 s by the wall clock, in the run above and
 | BBR in place of CUBIC, by turns of 2.8 s | +1.3 ± 3.4% | | Not changed |
 | The agent never sleeps | +7.7 ± 3.3% | | Not landed |
 
-`b12079c` removes the four.
+`b12079c` removes the four. Riding stays. Once it was repaired, a step of the nested form on the box took 17.8 ± 4.0%, 7.4 ± 1.8% and 7.2 ± 1.3% longer without
+it, and it removes over a third of that form's segments. We have not shown its gain on real machines.
 
 ## One box
 
@@ -90,6 +114,8 @@ in their place, in three rounds of 8 s on a quiet machine. The first round met a
 None closes the gap. The system's allocator was ahead in every round, but by less than the rounds differ, and the long runs that watch for growing
 memory were made with mimalloc, so we changed nothing. Dense owners on the parameter machines gained 10%, 0% and 6% there, and lose between real
 machines. rustls's unbuffered interface still copies every record out of its input, so we did not try it, and its AES already uses the vector instructions.
+
+After the pruning, three pairs of 20 s with a checkpoint gave 1,859, 2,950 and 2,938 against `eaaa410`'s 2,211, 3,106 and 3,644. The target is still missed.
 
 ## Not tried
 
