@@ -80,6 +80,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [The dashboard](watching.md)
 - [An owner, a limit and a share for everything](limits-for-users.md)
 - [An attack on a shared cluster](attack-on-a-shared-cluster.md)
+- [A second attack on a shared cluster](a-second-attack.md)
 - [Keeping bulk data out of the neighbours' way](bulk-data-and-neighbours.md)
 - [Loading PyTorch models through torch.export](pytorch-front-end.md)
 - [Training that goes wrong in silence](training-guards.md)

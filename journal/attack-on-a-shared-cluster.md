@@ -47,3 +47,5 @@ another's workspace, operators' requests from a user, other requests with extrem
 Fourteen steps with constants of 50 MB took a task of 256 MiB to 800 MiB, and paused the neighbour for 5.6 s. A write to 4,000 shards took two tasks
 to 570 MiB, and paused it for 2.9 s. Neither is fixed. Programs and parts in flight should be charged to their user's account on the task.
 [Both have since been fixed](bulk-data-and-neighbours.md), and the cause of the first pause was another.
+
+[A second attack](a-second-attack.md) found more.
