@@ -33,6 +33,8 @@ pub(crate) struct Members {
     pub by_name: BTreeMap<String, MachineId>,
     /// Every life of an agent that has joined, by name.
     pub met: BTreeSet<(String, Incarnation)>,
+    /// Those lives that knew the cluster before, and have said how far it had come. That stays true if they then end.
+    pub with_progress_reported: BTreeSet<Witness>,
     /// Pairs of machines that cannot reach each other, the lower first, and when that was last reported.
     pub cuts: BTreeMap<(MachineId, MachineId), Duration>,
     /// Grows whenever a task becomes usable.
@@ -72,8 +74,6 @@ pub(crate) struct Machine {
     pub has_reported: bool,
     /// Whether this is its first connection, so that all it knows is from earlier terms.
     pub is_new: bool,
-    /// Whether it knew the cluster before this connection, and has said how far that had come.
-    pub remembers: bool,
     /// The cluster's count of steps when it last said how it was.
     pub heard_at_step: u64,
     /// When it last said that some other machine had answered it.

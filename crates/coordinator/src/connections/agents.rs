@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use stepwise_ledger::change::Change;
+use stepwise_ledger::workspace::Witness;
 use stepwise_ledger::{MachineEntry, Presence};
 use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::client::{Error, Reply};
@@ -37,7 +38,8 @@ impl Coordinator {
         match report {
             Report::Join(_) => self.lose(machine),
             Report::Progress(progress, change_counts) => {
-                self.cx.members.machines[machine.index()].remembers = true;
+                let incarnation = self.cx.members.machines[machine.index()].incarnation;
+                self.cx.members.with_progress_reported.insert(Witness { machine, incarnation });
                 self.durability.compare_progress(&mut self.cx, machine, &progress, &change_counts);
             }
             Report::Witnessed(id, change_count) => {

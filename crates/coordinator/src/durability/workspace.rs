@@ -199,9 +199,9 @@ impl WorkspaceDurability {
         if !state.is_doubted || !cx.fence.is_checked() {
             return None;
         }
-        let has_outlived =
-            |it: &Witness| members.is_present(*it) && members.machines[it.machine.index()].remembers;
-        if state.activity == Activity::Resting || state.witnesses.iter().any(has_outlived) {
+        if state.activity == Activity::Resting
+            || !state.witnesses.is_disjoint(&members.with_progress_reported)
+        {
             cx.edit(self.id, Edit::LogConfirmed);
             return Some(Verdict::LogIsWhole { misses_shard: self.misses_shard });
         }

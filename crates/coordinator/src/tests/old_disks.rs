@@ -99,6 +99,23 @@ fn a_machine_that_missed_a_step_does_not_speak_for_the_log() {
 }
 
 #[test]
+fn a_witness_that_has_spoken_for_the_log_need_not_outlive_the_check_of_the_store() {
+    let (mut world, _) = busy();
+    world.store_is_down = true;
+    world.resume(world.ledger.clone());
+    for machine in 0..3 {
+        world.disconnect(machine);
+        world.reboot(machine);
+        world.join(machine);
+    }
+    world.store_is_down = false;
+    world.pass(seconds(5));
+    let mut client = world.client("run");
+    let Err(Error::StepsLost(losses)) = world.run(&mut client, "c") else { panic!("the shards were lost") };
+    assert_eq!((losses[0].exact, &losses[0].steps[..]), (true, &[(StepNumber(2), "b".into())][..]));
+}
+
+#[test]
 fn good_disks_lose_nothing_though_steps_were_running() {
     let (mut world, mut client) = busy();
     world.stalled = Some(Vec::new());
