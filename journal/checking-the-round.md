@@ -63,3 +63,14 @@ They would have passed with every part overwritten.
 Nine substitutions in `scripts/remove-rules` no longer matched the source. They were pointed at the new code, and a test now fails when one stops matching. The
 script has since been run to its end. One more substitution no longer compiled, and was mended. All 31 removals were then caught, 28 of them within 300 seeds and
 the rest within 900. The fence's model caught each of its ten removals again, and passed at all five sizes.
+
+A second review, again by someone who had written none of it, covered the later changes and the judges' move onto one harness. One fault had been weakened more than its
+failure called for. The store that is put back spared every first value, though only one that no shard has loaded is beyond mending. It now spares only those, and the promises
+name that case. The review also found that the simulator never reordered messages as lanes do, and never wrote in slices. With both forced on, and slices of one row,
+24,000 seeds passed. The reordering has stayed as the family `lanes`, which fails 2 seeds of 600 if chores are taken out of their lane. Slices are still left to the
+shard's own tests and to real processes.
+
+One seed of the last soak (`zones` 90057375) rolled back needlessly. The masters had restarted, and a workspace's only witness had vouched for their log, but it died before the
+store had been checked and its word was forgotten. Its word now stands. If that witness dies before it has spoken, nobody is left who knows, and the workspace still rolls back,
+even if the new term has brought back a copy that was given up just before. Keeping that copy's machine as a witness would avoid this, at the price of a manifest's
+write after the first step of each failover. It was not tried.
