@@ -38,6 +38,16 @@ impl LaggingCopies {
         self.0.iter().flat_map(|(&shard, copies)| copies.iter().map(move |&copy| (shard, copy)))
     }
 
+    /// Whether no step has written any of them since it was left behind, so that a new leader would take them all back.
+    pub fn have_missed_nothing(&self, metadata: &Metadata) -> bool {
+        self.iter().all(|(shard, copy)| {
+            metadata
+                .catalog
+                .get(&shard.variable)
+                .is_none_or(|entry| entry.version_of(shard.index) == copy.version)
+        })
+    }
+
     /// Takes note of an edit that is about to be made to `metadata`.
     pub(super) fn follow(&mut self, edit: &Edit, metadata: &Metadata) {
         match edit {

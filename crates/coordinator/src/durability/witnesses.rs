@@ -97,7 +97,11 @@ impl Witnesses {
         if state.activity == Activity::Resting || state.is_doubted || !members.assembled {
             return None;
         }
-        let holders = state.metadata.machines();
+        let mut holders = state.metadata.machines();
+        // A leader that takes copies back may be in doubt, and then cannot name a witness beside them.
+        if state.lagging.have_missed_nothing(&state.metadata) {
+            holders.extend(state.lagging.iter().map(|(_, copy)| copy.task.machine));
+        }
         let (present, away): (Vec<Witness>, Vec<_>) =
             state.witnesses.iter().partition(|&&it| members.is_present(it));
         let holds = |witness: &Witness| holders.contains(&witness.machine);

@@ -80,6 +80,24 @@ fn a_save_begins_again_if_a_new_leader_asks_a_copy_that_is_younger_than_its_cut(
     assert!(matches!(&outcome, Ok(Reply::Saved(saved)) if saved.step.0 == 3), "{outcome:?}");
 }
 
+#[test]
+fn a_copy_that_resumed_masters_take_back_has_a_witness_beside_it() {
+    let (mut world, mut client) = give_up_a_copy_late();
+    world.elect();
+    world.reconnect(&mut client);
+    world.run(&mut client, "b").unwrap();
+    world.disconnect(COMPUTE);
+    world.pass(seconds(10));
+    assert!(world.ledger.copies().all(|copies| copies.holders.len() == 1));
+    world.reboot(OTHER_PARAMETER);
+    world.resume(world.ledger.clone());
+    world.join(COMPUTE);
+    world.pass(seconds(10));
+    world.reconnect(&mut client);
+    assert_eq!(world.run(&mut client, "c"), Ok(3));
+    assert_eq!(world.history(&mut client), ["a", "b", "c"]);
+}
+
 /// Otherwise the leader could die between two records, and then the zone that has every witness.
 #[test]
 fn a_machine_becomes_a_witness_in_the_record_that_gives_it_a_copy() {
@@ -89,6 +107,7 @@ fn a_machine_becomes_a_witness_in_the_record_that_gives_it_a_copy() {
         world.reconnect(&mut client);
         world.run(&mut client, "b").unwrap();
         world.disconnect(COMPUTE);
+        world.run(&mut client, "c").unwrap();
         world.pass(seconds(10));
         let state = |world: &World| world.ledger.workspaces.values().next().unwrap().clone();
         assert_eq!((state(&world).metadata.machines().len(), state(&world).witnesses.len()), (1, 1));
