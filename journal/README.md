@@ -63,6 +63,8 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Rehearsing the chain](rehearsing-the-chain.md)
 - [Placing a step beside others, and one model that lost](placing-beside-others.md)
 - [Three jobs, written from the documents alone](three-jobs-from-the-documents.md)
+- [One search, once the costs were right](one-search.md)
+- [Routing on tasks, for the user with one box](routing-on-tasks.md)
 - [Measuring costs, and planning again](measuring-costs.md)
 - [A thousand machines](a-thousand-machines.md)
 - [Suspecting early, and making that cheap](suspecting-early.md)

@@ -19,4 +19,12 @@ never paid that, but `sw.serial()` did, so it now recycles large buffers too.
 **Result.** On a quiet AMD EPYC with NumPy 2.4.6, the median ratio is 0.97, and 379 of 390 are within 2. On a busy Intel Xeon more
 were over. [The table](../docs/kernels.md) lists both, with the reasons.
 
+**Later,** the worst misses were taken up. These figures are from a busy Intel Xeon, for 131,072 elements.
+
+- A sort now sends eight short lines through a sorting network together, one in each lane. With integer records the compiler did not vectorize it, and it took 1.65 ms as
+  before. Records that are also ordinary positive doubles compare with one instruction on every processor, and it takes 0.55 to 0.7 ms. Wide keys lose their last bits
+  to the position, and the few ties are sorted afterwards.
+- A long dot product runs eight leaves of its tree side by side. Taking 16 steps of each in turn gave 150 µs in float32, and one step of each 81.
+- `erf` in float64 is two polynomials, in place of scalar `libm`. Its last bits changed.
+
 **Not done.** Only the ratios from before and after on a busy box show each change's own gain; none was timed alone.

@@ -1,5 +1,7 @@
 # Placing a step beside others, and one model that lost
 
+*[One search](one-search.md) and [routing on tasks](routing-on-tasks.md) go on from here, and have the current figures.*
+
 All figures are from a box of 32 cores that ran nothing else, though its host took up to a core and a half from it.
 
 ## Independent jobs

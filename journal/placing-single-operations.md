@@ -1,5 +1,7 @@
 # Placing single operations
 
+*Its quick score, its finalists and its search were replaced by [one search](one-search.md).*
+
 **Problem.** Earliest finish minimizes one step's latency. With 16 in flight, what counts is the largest of the chain
 from variables to variables, the busiest task, the busiest agent and the host's cores. Placement must also be quick.
 

@@ -1,5 +1,7 @@
 # Rehearsing the chain
 
+*The rehearsal is now [the only search](one-search.md), and that entry says why the forecast flattered some plans.*
+
 **Problem.** On `layered` the partitioner's plans were predicted level with the hand placement, and ran 47-59% slower.
 All measurements below are single runs of 2 or 3 s on 32 cores, in ms a step, so differences under 10% mean little.
 

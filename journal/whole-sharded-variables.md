@@ -32,5 +32,18 @@ and random numbers. Without that, the gradient of `(v**2).mean()` starts as a ta
   switch from one to the other, so a later axis is divided only if every shard has two rows or more.
 - `min` and `max` look free of order, but `0.0` and `-0.0` tie. They follow the tree as well.
 
-**Left.** A shard's piece is one tensor, so `(v * v).sum()` needs a shard's worth of free memory. `softmax` and `cumsum` along the
-sharded axis still gather their input.
+**Along the sharded axis,** several more operations were added later, each with the bits of its plain kernel (`lower/along_shards.rs`).
+
+- `softmax` is two merged reductions with elementwise work between them.
+- `cumsum` and `segment_sum` add in order of position, so here the running result does pass from shard to shard. At first it shared a message with each shard's other
+  inputs, and [a k-means](three-jobs-from-the-documents.md) then ran its shards wholly one after another. It now travels alone.
+- A lookup by sharded ids makes each shard a source of the exchange, as a replica is. A scatter is dealt out on each shard, and the shares are joined in order.
+  Before, PageRank put its edges together on one task, 35 MB a step.
+- A stencil's tensors are a few rows longer or shorter than their variable. We thought of giving each tensor an offset, which would make slices free but
+  every elementwise operation a special case. Instead any length close to the variable's is cut at the same rows, and the last shard makes up the difference. A slice,
+  `pad` or `concatenate` then fetches the edge rows from its neighbours, and copies its piece once.
+
+Besides the tests, 700 random graphs of these operations on 2 to 6 shards equalled the serial run.
+
+**Left.** A shard's piece is one tensor, so `(v * v).sum()` needs a shard's worth of free memory. A sort along the sharded axis still gathers its input, as do the gradient of a
+shifted slice and that of a lookup by sharded ids.
