@@ -27,4 +27,6 @@ were over. [The table](../docs/kernels.md) lists both, with the reasons.
 - A long dot product runs eight leaves of its tree side by side. Taking 16 steps of each in turn gave 150 µs in float32, and one step of each 81.
 - `erf` in float64 is two polynomials, in place of scalar `libm`. Its last bits changed.
 
+After that, 6 of 394 cases were over 2 on the quiet EPYC, and 14 in a run before gathers of single elements were tightened.
+
 **Not done.** Only the ratios from before and after on a busy box show each change's own gain; none was timed alone.

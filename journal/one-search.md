@@ -60,18 +60,41 @@ That now limits the steps in flight, and a new variable is given room for two ol
 
 ## Result
 
-@IRREGULAR@
+**The code is simpler and the predictions are better, but on one box the placements are not better, and for `random` they are worse.** These are `cost` over `hand`, one run of
+3 s each on seeds 51 to 53. The old placer's figures are from other sittings and seeds, so the two were not timed in turns.
+
+| Family | One search | Old placer | One search, behind simulated links |
+|---|---|---|---|
+| `layered` | 1.21, 1.79, 1.38 | 1.08 to 1.53 | 0.77 |
+| `branching` | 1.02, 1.00, 1.08 | 0.90 to 1.17 | 0.79 |
+| `encoder-decoder` | 0.75, 0.96, 0.76 | 0.60 to 0.92 | 1.03 |
+| `random` | 1.45, 1.79, 1.56 | 1.04 to 1.27 | 0.36 |
+
+An earlier run of seed 51 gave 1.16 for `layered` and 1.06 for `branching`. It also found that the search refused a graph for which the greedy placer had room. The planner now falls
+back on the simple placers.
+
+**We did not find the cause for `random`.** With default costs the search's plans are forecast at about 5 ms, but here they were forecast at 9 to 11, and the hand's too was forecast
+up to two thirds too high. The cluster carries the fitted costs of messages and frames from one workspace to the next, and `random` ran just after `encoder-decoder`, which sends almost
+nothing to fit them by. Straight after `layered`, in a sitting with other differences, it took 0.96 and 1.25 times the hand's time. So the first thing to try is to weigh each
+fit by how much it measured. The fallback may also have chosen the plan of 14 tasks on seed 52.
+
+For `layered`, the forecast at first is level with the hand's and the run is not. A column on each task never makes one block wait for another, while our plans share tasks
+between blocks that are due at nearly the same time. None of the variants above changed that. The old search with the corrected costs was level with the new one by the forecast,
+and was never timed. It is in the history just before "Correct the costs of products and rows".
+
+Predictions from measured costs are now within 5% for `larkspur` and `heavy`, where `heavy` was 30% low. [The page](../docs/placement.md#predictions) has them all.
 
 ## Independent jobs
 
 A plan's demand on its tasks counted only once it was installed, and each search saw the demand as it stood when the search was *asked for*. So 60 jobs that were compiled
 together all saw an idle cluster. Demand now counts from when a plan is made. A small plan whose tasks were taken while it waited is made again, up to five times.
 
-@JOBS@
+The jobs now spread over 47 or 48 tasks at once. Three sittings gave 88% of the pinned rate (with only the second change), 94% and 89%, so the target of 90% is not reliably met. A few
+jobs still share a parameter task with their weights, four or five on the fullest.
 
 ## Subsets of one model
 
 A hasty plan now takes each operation's task from the workspace's last thorough search, if that had more than half of them (`planner/earlier.rs`). Steps number their nodes
 differently, so an operation is known by a hash of what it does and all that it depends on. Before, two partitions took two thirds of the planner's 19 ms for each subset.
 
-@SUBSETS@
+`stepwise bench subsets` went from 4.2 s to 2.8 s, in one run each. The rest is mostly not the search.

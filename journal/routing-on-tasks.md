@@ -39,7 +39,8 @@ parameter tasks.
 
 ## Result
 
-@SOLO@
+`stepwise bench solo --seconds 33` made 5,831, 6,272 and 6,990 steps a minute, with TLS, three masters, a checkpoint and its first step included. PyTorch, in turns with it
+on the same quiet machine, made 3,497, 3,873 and 3,865. That is 1.6 to 1.8 times, and the target of 2 is missed. A run of 40 steps on a smaller table equalled its serial replay.
 
 **Wrong guesses.** We first priced the agent's dense sum as a pass over memory, 0.9 ms for 32 terms. It took 5 ms, since every term is in another core's cache.
 
