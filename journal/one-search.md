@@ -76,7 +76,8 @@ back on the simple placers.
 **We did not find the cause for `random`.** With default costs the search's plans are forecast at about 5 ms, but here they were forecast at 9 to 11, and the hand's too was forecast
 up to two thirds too high. The cluster carries the fitted costs of messages and frames from one workspace to the next, and `random` ran just after `encoder-decoder`, which sends almost
 nothing to fit them by. Straight after `layered`, in a sitting with other differences, it took 0.96 and 1.25 times the hand's time. So the first thing to try is to weigh each
-fit by how much it measured. The fallback may also have chosen the plan of 14 tasks on seed 52.
+fit by how much it measured. The fallback may also have chosen the plan of 14 tasks on seed 52. A later look on a busy box did not reproduce that plan: running after
+`encoder-decoder` raised the hand's forecast from 5.6 to 8.7 ms, but left ours at 5.
 
 For `layered`, the forecast at first is level with the hand's and the run is not. A column on each task never makes one block wait for another, while our plans share tasks
 between blocks that are due at nearly the same time. None of the variants above changed that. The old search with the corrected costs was level with the new one by the forecast,
