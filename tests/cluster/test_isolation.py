@@ -377,3 +377,25 @@ def test_a_user_who_has_filled_their_part_of_the_store_can_neither_save_nor_uplo
             session.drop_workspace()
             counter(other).run()
             other.save()
+
+
+def test_the_loss_of_many_long_keys_under_many_waiting_steps_does_not_depose_the_leader():
+    with sw.local(1, 1, machines=2, masters=3, tls=True) as cluster:
+        session = cluster.session("keys", user="bob")
+        step = session.compile(updates=sw.Graph().variable("count", (), "int64").add(1))
+        for _ in range(100):
+            for future in [step.submit(key=os.urandom(512).hex()) for _ in range(256)]:
+                future.result()
+        (holder,), leader = cluster.nodes("parameter"), cluster.status()["leader"]
+        os.kill(holder.pid, signal.SIGSTOP)
+        waiting = [step.submit() for _ in range(256)]
+        os.kill(holder.pid, signal.SIGKILL)
+        errors = [future.exception() for future in waiting]
+        assert {type(error) for error in errors} == {sw.StepsLost, sw.Unavailable}
+        assert len(errors[0].keys) == 25_600
+        with pytest.raises(sw.StepsLost):
+            step.run()
+        session.acknowledge(errors[0])
+        step.run()
+        assert session.read("count") == 1
+        assert cluster.status()["leader"] == leader

@@ -9,6 +9,7 @@ use stepwise_protocol::StepNumber;
 use stepwise_protocol::client::{CallId, Error, Reply, SessionId, Submit};
 use stepwise_protocol::limits::Limit;
 
+use super::LossNotices;
 use super::Steps;
 use super::keys::KeyHash;
 use super::sessions::{PendingRequest, RequestKind, SubmittedStep};
@@ -118,16 +119,19 @@ impl Steps {
 
     /// Refuses the queued steps of each session that has a loss to hear of.
     /// Barriers stay, since each looks for losses when its turn comes.
-    pub fn refuse_steps_after_loss(&mut self, cx: &mut Context) {
+    pub fn refuse_steps_after_loss(&mut self, cx: &mut Context, notices: &mut LossNotices) {
         for id in self.turns.clone() {
-            let Err(error) = self.check_losses(cx, id) else { continue };
+            if !cx.metadata(self.id).is_stale(self.sessions[&id].acknowledged) {
+                continue;
+            }
             let session = self.sessions.get_mut(&id).expect("it has a turn");
             let (steps, barriers) =
                 session.queue.drain(..).partition(|pending| matches!(pending.kind, RequestKind::Step(_)));
             session.queue = barriers;
             for pending in steps {
                 self.stop_counting(&pending);
-                cx.out.refuse(pending.caller, error.clone());
+                let error = notices.next(id, || self.check_losses(cx, id)).expect("the session is stale");
+                cx.out.refuse(pending.caller, error);
             }
         }
         self.turns.retain(|id| !self.sessions[id].queue.is_empty());
