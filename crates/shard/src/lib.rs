@@ -35,6 +35,7 @@ pub use self::marks::Marks;
 use self::past::{Overwritten, Wanted};
 pub use self::selection::{COMPACTION_CYCLE, Run, Selection};
 use self::snapshot::Snapshot;
+pub use self::spill::SpilledWrite;
 pub use self::unsent::RowBatch;
 use self::unsent::Unsent;
 
@@ -234,8 +235,7 @@ impl Shard {
         inputs: &mut [Tensor],
         is_last: bool,
     ) -> Result<()> {
-        assert!(version.ticket > self.head.ticket, "a shard's versions must ascend");
-        assert!(self.accepts(self.head, version), "a write cannot build on part of another");
+        self.assert_can_stage(version);
         Probe::WriteStagedInSlices.hit_if(!is_last);
         let mut write = Write { before: self.head, after: version, overwritten: VecDeque::new() };
         let mut inputs = inputs.iter_mut();
@@ -247,15 +247,25 @@ impl Shard {
             write.overwritten.iter().rev().for_each(|overwritten| self.put_back(overwritten));
             return outcome;
         }
-        match self.writes.back_mut() {
-            Some(begun) if self.is_partly_written => begun.overwritten.append(&mut write.overwritten),
-            _ => self.writes.push_back(write),
-        }
-        self.is_partly_written = !is_last;
+        self.log_slice(write);
         if is_last {
-            self.head = version;
+            (self.head, self.is_partly_written) = (version, false);
         }
         Ok(())
+    }
+
+    fn assert_can_stage(&self, version: Version) {
+        assert!(version.ticket > self.head.ticket, "a shard's versions must ascend");
+        assert!(self.accepts(self.head, version), "a write cannot build on part of another");
+    }
+
+    /// Adds a slice to the write that is being staged, or begins one with it.
+    fn log_slice(&mut self, mut slice: Write) {
+        match self.writes.back_mut() {
+            Some(begun) if self.is_partly_written => begun.overwritten.append(&mut slice.overwritten),
+            _ => self.writes.push_back(slice),
+        }
+        self.is_partly_written = true;
     }
 
     /// Undoes every write after `version`. False if that version is not in this shard's past, in which case
@@ -419,10 +429,22 @@ impl Shard {
         while self.writes.len() > newer && *budget > 0 {
             let last = self.writes.back_mut().expect("there is a newer write");
             self.head = last.before;
+            if let Some(Overwritten::Spilled { old, rows }) = last.overwritten.back_mut()
+                && let width = old.row_bytes().max(1)
+                && *rows > budget.div_ceil(width)
+            {
+                let left = *rows - budget.div_ceil(width);
+                let span = left * old.row_bytes()..*rows * old.row_bytes();
+                self.value.bytes_mut()[span.clone()].copy_from_slice(&old.bytes()[span]);
+                self.unsent.iter_mut().for_each(|unsent| unsent.rows.set_all());
+                (*rows, *budget, self.is_partly_written) = (left, 0, true);
+                Probe::WriteUndoneInSlices.hit();
+                return;
+            }
             let overwritten = last.overwritten.pop_back();
             self.is_partly_written = self.writes.pop_back_if(|write| write.overwritten.is_empty()).is_none();
             if let Some(overwritten) = overwritten {
-                *budget = budget.saturating_sub(overwritten.cost());
+                *budget = budget.saturating_sub(overwritten.cost() + overwritten.spilled_bytes());
                 self.put_back(&overwritten);
             }
             Probe::WriteUndoneInSlices.hit_if(self.is_partly_written && *budget == 0);

@@ -16,6 +16,12 @@ pub(super) enum Overwritten {
         rows: Vec<usize>,
         bytes: Bytes,
     },
+    /// `old` is on disk, and only its first `rows` count. The update has not changed the others. Those are all of the shard's
+    /// rows, unless it is being staged or undone.
+    Spilled {
+        old: Tensor,
+        rows: usize,
+    },
 }
 
 /// In a tensor's memory, which need not be cleared first and is on huge pages.
@@ -41,9 +47,17 @@ impl Overwritten {
         if let Self::Rows { rows, bytes } = self { bytes.len() + rows.len() * MISS_BYTES } else { 0 }
     }
 
+    /// What an undo must also read from disk. A fold only takes the file over.
+    pub(super) fn spilled_bytes(&self) -> usize {
+        if let Self::Spilled { old, rows } = self { rows * old.row_bytes() } else { 0 }
+    }
+
     pub(super) fn put_back(&self, value: &mut Tensor) {
         match self {
-            Self::Whole(old) if old.is_spilled() => value.bytes_mut().copy_from_slice(old.bytes()),
+            Self::Spilled { old, .. } => {
+                let end = self.spilled_bytes();
+                value.bytes_mut()[..end].copy_from_slice(&old.bytes()[..end]);
+            }
             Self::Whole(old) => *value = old.clone(),
             Self::Rows { rows, bytes } => {
                 let width = value.row_bytes();
@@ -57,6 +71,10 @@ impl Overwritten {
     pub(super) fn put_back_in(&self, wanted: &Wanted, out: &mut [u8], width: usize) {
         match self {
             Self::Whole(old) => wanted.copy(old, out),
+            Self::Spilled { old, rows } => {
+                let (on_disk, count) = wanted.before(*rows);
+                on_disk.copy(old, &mut out[..count * width]);
+            }
             Self::Rows { rows, bytes } => {
                 let span = wanted.span();
                 // One comparison, which nearly always fails, in place of two that are hard to predict.
@@ -70,7 +88,7 @@ impl Overwritten {
 
     pub(super) fn mark(&self, changed: &mut Bitmap) {
         match self {
-            Self::Whole(_) => changed.set_all(),
+            Self::Whole(_) | Self::Spilled { .. } => changed.set_all(),
             Self::Rows { rows, .. } => changed.set_each(rows),
         }
     }
@@ -89,6 +107,20 @@ impl Wanted<'_> {
             Self::Range(ref range) => range.clone(),
             Self::Ascending(rows) => {
                 rows.first().zip(rows.last()).map_or(0..0, |(&first, last)| first..last + 1)
+            }
+        }
+    }
+
+    /// Those that come before row `end`, and how many they are.
+    fn before(&self, end: usize) -> (Self, usize) {
+        match *self {
+            Self::Range(ref range) => {
+                let range = range.start.min(end)..range.end.min(end);
+                (Self::Range(range.clone()), range.len())
+            }
+            Self::Ascending(rows) => {
+                let count = rows.partition_point(|&row| row < end);
+                (Self::Ascending(&rows[..count]), count)
             }
         }
     }
@@ -144,6 +176,10 @@ pub(super) fn rewind_rows<'a>(
             Overwritten::Whole(old) => {
                 older.clear();
                 whole = Some(old);
+            }
+            Overwritten::Spilled { old, rows: end } => {
+                let on_disk = rows.iter().filter(|&row| row < end);
+                older.extend(on_disk.map(|&row| (row, &old.bytes()[row * width..][..width])));
             }
             Overwritten::Rows { rows: written, bytes } => {
                 // The map must not grow with the writes, which may be far larger than the read.

@@ -138,7 +138,7 @@ impl Snapshot {
     pub(super) fn keep(&mut self, overwritten: &Overwritten) {
         match overwritten {
             _ if self.whole.is_some() => {}
-            Overwritten::Whole(old) => self.whole = Some(old.clone()),
+            Overwritten::Whole(old) | Overwritten::Spilled { old, .. } => self.whole = Some(old.clone()),
             Overwritten::Rows { rows, bytes } => self.keep_rows(rows, bytes),
         }
     }

@@ -287,3 +287,140 @@ proptest! {
         prop_assert!(shard.accepts(version(1), version(4)) && shard.value() == &vector(&known[1]));
     }
 }
+
+/// A shard with a spilled write under way, and what each way of reading it must give.
+struct Spilling {
+    shard: Shard,
+    /// The value of each version that must be readable, by its ticket.
+    known: Vec<Vec<i64>>,
+    /// A new copy, which is streamed all the while.
+    copy: Vec<i64>,
+}
+
+impl Spilling {
+    fn version(ticket: u64) -> Version {
+        Version { epoch: Epoch(1), ticket: Ticket(ticket) }
+    }
+
+    /// The first version is in a snapshot, and the second is committed.
+    fn new() -> Self {
+        let mut value = Vec::from_iter(100..100 + ROWS as i64);
+        let (mut shard, mut known) =
+            (Shard::new(FIRST, vector(&value), Self::version(0)), vec![value.clone()]);
+        let mut inputs = apply(&mut value, &[(UpdateKind::ScatterAdd, vec![1, 4], 7)]);
+        shard.stage(Self::version(1), &[UpdateKind::ScatterAdd], &mut inputs).unwrap();
+        known.push(value);
+        shard.open_stream(StreamId(1), None);
+        Self { shard, known, copy: vec![-1; ROWS] }
+    }
+
+    fn check(&mut self) {
+        let shard = &mut self.shard;
+        shard.fold(&Watermark { committed: Ticket(1), pins: vec![Ticket(0)], ..Watermark::default() });
+        shard.assert_invariants();
+        assert!(!shard.value().is_spilled());
+        for (version, value) in (0..).map(Self::version).zip(&self.known) {
+            let some = |rows: &[usize]| vector(&Vec::from_iter(rows.iter().map(|&row| value[row])));
+            assert_eq!(shard.read(version), Some(vector(value)));
+            assert_eq!(shard.read_rows(version, &ids([5, 0, 2, 5, 3])), Some(Ok(some(&[5, 0, 2, 5, 3]))));
+            for (start, end) in (0..ROWS).flat_map(|start| (start..=ROWS).map(move |end| (start, end))) {
+                let mut out = vector(&vec![0; end - start]);
+                shard.copy_range(version, FIRST + start..FIRST + end, out.bytes_mut()).unwrap();
+                assert_eq!(out, vector(&value[start..end]));
+                let listed = Vec::from_iter((start..end).step_by(2));
+                let mut out = vector(&vec![0; listed.len()]);
+                shard.copy_listed(version, ids(listed.clone()).values(), out.bytes_mut()).unwrap();
+                assert_eq!(out, some(&listed));
+            }
+        }
+        let piece = shard.take_unsent(StreamId(1), 0, 1000).unwrap().unwrap();
+        let rows = piece.rows.values::<i64>().iter().zip(piece.values.values::<i64>());
+        rows.for_each(|(&row, &value)| self.copy[row as usize] = value);
+        assert!(piece.exact.is_none_or(|exact| self.copy == self.known[exact.ticket.index()]));
+    }
+
+    /// Stages up to `slices` slices of a write to these rows, or to all. True if that finished it.
+    fn stage(&mut self, rows: Option<&[usize]>, most: usize, slices: usize) -> Result<bool> {
+        let given = Vec::from_iter((500..).take(rows.map_or(ROWS, <[_]>::len)));
+        let mut write = SpilledWrite::new(rows.map(|rows| ids(rows.to_vec())), &mut spilled(&given));
+        for _ in 0..slices {
+            let is_done = self.shard.stage_spilled_slice(Self::version(2), &mut write, most, true)?;
+            assert_eq!(self.shard.holds(Self::version(2)), is_done);
+            if is_done {
+                let mut value = self.known[1].clone();
+                (0..).zip(&given).for_each(|(at, &x)| value[rows.map_or(at, |rows| rows[at])] = x);
+                self.known.push(value);
+            }
+            self.check();
+            if is_done {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Aborts it, and gives the number of slices that took.
+    fn undo(&mut self, budget: usize) -> usize {
+        self.known.truncate(2);
+        let mut slices = 1;
+        while !self.shard.rewind_within(Self::version(1), &mut { budget }) {
+            assert!(!self.shard.holds(Self::version(2)));
+            self.check();
+            slices += 1;
+        }
+        self.check();
+        assert!(self.shard.accepts(Self::version(1), Self::version(3)));
+        assert_eq!((self.shard.value(), &self.copy), (&vector(&self.known[1]), &self.known[1]));
+        slices
+    }
+}
+
+const SPILLED_ROWS: [Option<&[usize]>; 3] = [None, Some(&[0, 2, 2, 3, 5]), Some(&[])];
+
+#[test]
+fn a_spilled_write_can_be_read_behind_and_undone_at_every_slice() {
+    for (rows, most) in SPILLED_ROWS.into_iter().flat_map(|rows| [1, 4, ROWS].map(|most| (rows, most))) {
+        for (slices, budget) in (1..=2 * ROWS).flat_map(|slices| [1, 20, 1000].map(|budget| (slices, budget)))
+        {
+            let mut spilling = Spilling::new();
+            let needed = ROWS.div_ceil(most) + rows.map_or(0, <[_]>::len).div_ceil(most);
+            assert_eq!(spilling.stage(rows, most, slices), Ok(slices >= needed));
+            let undone_in = spilling.undo(budget);
+            assert!(budget > 1 || undone_in == ROWS.min(slices * most));
+        }
+    }
+}
+
+#[test]
+fn a_save_that_begins_at_any_slice_of_a_spilled_write_leaves_its_rows_to_the_next() {
+    for (rows, slices) in SPILLED_ROWS.into_iter().flat_map(|rows| (1..=2 * ROWS).map(move |n| (rows, n))) {
+        let mut spilling = Spilling::new();
+        let is_done = spilling.stage(rows, 1, slices).unwrap();
+        spilling.shard.begin_save(Spilling::version(1), &SaveOrder::default()).unwrap();
+        assert!(spilling.shard.changes.since(Spilling::version(1)).is_none());
+        let (committed, saving) = (Ticket(1 + u64::from(is_done)), vec![Ticket(1)]);
+        spilling.shard.fold(&Watermark { committed, pins: vec![Ticket(0)], saving, ..Watermark::default() });
+        spilling.check();
+    }
+}
+
+#[test]
+fn a_spilled_write_with_a_bad_id_is_undone() {
+    let mut spilling = Spilling::new();
+    assert!(spilling.stage(Some(&[1, 2, ROWS]), 1, 100).is_err());
+    spilling.check();
+    spilling.undo(1);
+    let mut inputs = [ids([1, ROWS]), spilled(&[7, 8])];
+    assert!(spilling.shard.stage(Spilling::version(2), &[UpdateKind::ScatterAssign], &mut inputs).is_err());
+    assert_eq!(spilling.undo(1), 1);
+}
+
+#[test]
+fn a_rollback_undoes_a_spilled_write_at_any_slice() {
+    for (rows, slices) in SPILLED_ROWS.into_iter().flat_map(|rows| (1..=2 * ROWS).map(move |n| (rows, n))) {
+        let mut spilling = Spilling::new();
+        spilling.stage(rows, 1, slices).unwrap();
+        assert!(spilling.shard.restore(Spilling::version(0), Spilling::version(9)));
+        assert_eq!(spilling.shard.value(), &vector(&spilling.known[0]));
+    }
+}

@@ -6,10 +6,10 @@ use stepwise_tensor::sum::{
 };
 use stepwise_tensor::{DType, Result, Tensor, TensorError, copy_row, vectorized, with_addend};
 
-use super::Shard;
 use super::past::{
     Bytes, Overwritten, {self},
 };
+use super::{Shard, SpilledWrite};
 
 impl Shard {
     /// Takes the update's own inputs from `inputs`, and checks them before changing anything.
@@ -21,12 +21,12 @@ impl Shard {
         let mut next = || inputs.next().ok_or_else(|| TensorError::Mismatch("an input is missing".into()));
         let overwritten = match kind {
             UpdateKind::Assign => match next()? {
-                x if x.is_spilled() => self.assign_spilled(x)?,
+                x if x.is_spilled() => self.apply_spilled(SpilledWrite::new(None, x))?,
                 x => self.replace(x, false)?,
             },
             UpdateKind::Add => self.replace(next()?, true)?,
             UpdateKind::ScatterAssign => match (next()?, next()?) {
-                (ids, x) if x.is_spilled() => self.scatter_spilled(ids, x)?,
+                (ids, x) if x.is_spilled() => self.apply_spilled(SpilledWrite::new(Some(ids.clone()), x))?,
                 (ids, x) => self.scatter(ids, x, false)?,
             },
             UpdateKind::ScatterAdd => self.scatter(next()?, next()?, true)?,
@@ -34,9 +34,14 @@ impl Shard {
                 return Err(TensorError::Mismatch("an upload must be read before it is written".into()));
             }
         };
+        self.mark(&overwritten);
+        Ok(overwritten)
+    }
+
+    /// Notes that the next save, and any new copy, need the rows that have just been written.
+    pub(super) fn mark(&mut self, overwritten: &Overwritten) {
         overwritten.mark(self.changes.open());
         self.unsent.iter_mut().for_each(|unsent| overwritten.mark(&mut unsent.rows));
-        Ok(overwritten)
     }
 
     fn replace(&mut self, x: &mut Tensor, add: bool) -> Result<Overwritten> {

@@ -9,15 +9,39 @@ use std::path::{Path, PathBuf};
 use memmap2::MmapMut;
 use rustix::fs::{FallocateFlags, fallocate};
 
-use crate::{Result, TensorError};
+use crate::{Memory, Result, TensorError};
 
 /// Unlike `/tmp`, it is on a disk by convention.
 const DEFAULT_FOLDER: &str = "/var/tmp";
+/// Freeing a file takes about 0.2 s for each GiB, so one of this size is freed on a thread of its own.
+const SLOW_TO_FREE_BYTES: usize = 64 << 20;
+
+/// The mapping of one file, which it has until it is dropped.
+pub(crate) struct MappedFile(Option<MmapMut>);
+
+impl Memory for MappedFile {
+    fn bytes(&self) -> &[u8] {
+        self.0.as_deref().unwrap_or_default()
+    }
+
+    fn bytes_mut(&mut self) -> Option<&mut [u8]> {
+        self.0.as_deref_mut()
+    }
+}
+
+impl Drop for MappedFile {
+    fn drop(&mut self) {
+        if let Some(mapping) = self.0.take_if(|mapping| mapping.len() >= SLOW_TO_FREE_BYTES) {
+            // If the system refuses a thread, the closure is dropped here, and the mapping with it.
+            drop(std::thread::Builder::new().name("free-spilled".into()).spawn(move || drop(mapping)));
+        }
+    }
+}
 
 /// Zeroes in a new file under `TMPDIR`.
-pub(crate) fn map_new_file(bytes: usize) -> Result<MmapMut> {
+pub(crate) fn map_new_file(bytes: usize) -> Result<MappedFile> {
     let folder = std::env::var_os("TMPDIR").map_or_else(|| DEFAULT_FOLDER.into(), PathBuf::from);
-    map_in(&folder, bytes).map_err(|error| {
+    map_in(&folder, bytes).map(|mapping| MappedFile(Some(mapping))).map_err(|error| {
         TensorError::Invalid(format!(
             "{bytes} bytes fit neither in the task's memory nor in its temporary folder, {}: {error}",
             folder.display()

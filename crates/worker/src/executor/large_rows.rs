@@ -9,7 +9,7 @@ use stepwise_graph::UpdateKind;
 use stepwise_graph::ops::{Outputs, Progress};
 use stepwise_program::Action;
 use stepwise_protocol::{Ticket, Version};
-use stepwise_shard::Shard;
+use stepwise_shard::{Shard, SpilledWrite};
 use stepwise_tensor::{DType, Result, Tensor, cancel};
 
 use super::loops::Work;
@@ -42,10 +42,14 @@ pub(super) fn instead_of(
         }
         (Action::Write(_, updates), given) => {
             let is_swap = matches!((&updates[..], &*given), ([UpdateKind::Assign], [x]) if x.len() == shard.value().len());
-            if is_swap && given[0].is_exclusive() {
+            let is_swap = is_swap && given[0].is_exclusive();
+            // A spilled write moves the whole shard to disk, however few rows it has.
+            let is_spilled = given.iter().any(Tensor::is_spilled);
+            if is_swap && !is_spilled {
                 return None;
             }
-            if is_large && (updates.iter().any(|&kind| !is_scatter(kind)) || shard.is_value_shared()) {
+            let is_in_place = is_swap || updates.iter().all(|&kind| is_scatter(kind));
+            if is_large && (!is_in_place || shard.is_value_shared()) {
                 let stand_in = Shard::new(shard.rows().start, shard.value().clone(), Version::default());
                 return Some(Work::NewValue(Some(Box::new(stand_in)), std::mem::take(inputs)));
             }
@@ -54,7 +58,7 @@ pub(super) fn instead_of(
                 rows += given.get(position).filter(|_| is_scatter(kind)).map_or(0, Tensor::len);
                 position += 1 + usize::from(is_scatter(kind));
             }
-            (rows as f64 * row_ns > longest)
+            (is_spilled || rows as f64 * row_ns > longest)
                 .then(|| Work::Scatter(SlicedWrite::new(updates, std::mem::take(inputs))))
         }
         _ => None,
@@ -110,24 +114,55 @@ pub(super) fn new_value(mut stand_in: Shard, updates: &[UpdateKind], inputs: Vec
 pub(super) struct SlicedWrite {
     updates: VecDeque<UpdateKind>,
     inputs: VecDeque<Tensor>,
+    /// The update under way, if its rows are on disk. It comes before `updates`.
+    spilled: Option<Box<SpilledWrite>>,
 }
 
 impl SlicedWrite {
     fn new(updates: &[UpdateKind], inputs: Vec<Tensor>) -> Self {
-        Self { updates: updates.iter().copied().collect(), inputs: inputs.into() }
+        Self { updates: updates.iter().copied().collect(), inputs: inputs.into(), spilled: None }
     }
 
     /// Stages the next slice of `version`.
     pub fn resume(&mut self, shard: &mut Shard, version: Version) -> Result<Progress> {
+        if self.spilled.is_none() {
+            self.stage_or_spill(shard, version)?;
+        }
+        if let Some(write) = &mut self.spilled
+            && shard.stage_spilled_slice(
+                version,
+                write,
+                rows_a_slice(shard.value()),
+                self.updates.is_empty(),
+            )?
+        {
+            self.spilled = None;
+        }
+        if self.spilled.is_some() || !self.updates.is_empty() {
+            return Ok(Progress::Paused);
+        }
+        Ok(Progress::Done(Outputs::from_buf([Tensor::scratch(DType::Bool, &[0])?])))
+    }
+
+    /// Stages a slice of the next update, or moves that update to `spilled`.
+    fn stage_or_spill(&mut self, shard: &mut Shard, version: Version) -> Result<()> {
         let kind = self.updates.pop_front().expect("it is not resumed after its last slice");
         let count = self.inputs.len().min(1 + usize::from(is_scatter(kind)));
         let mut inputs: Vec<_> = self.inputs.drain(..count).collect();
+        self.spilled = match (kind, &mut inputs[..]) {
+            (UpdateKind::Assign, [x]) if x.is_spilled() => Some(Box::new(SpilledWrite::new(None, x))),
+            (UpdateKind::ScatterAssign, [ids, x]) if x.is_spilled() => {
+                Some(Box::new(SpilledWrite::new(Some(ids.clone()), x)))
+            }
+            _ => None,
+        };
+        if self.spilled.is_some() {
+            return Ok(());
+        }
         let (row_shape, most) = (shard.value().row_shape(), rows_a_slice(shard.value()));
-        // An update whose shapes are wrong goes whole, and the shard says what is wrong with it. So does one that
-        // was spilled to disk, since each of its slices would copy the shard there.
+        // An update whose shapes are wrong goes whole, and the shard says what is wrong with it.
         if let [ids, x] = &mut inputs[..]
             && ids.len() > most
-            && !x.is_spilled()
             && x.shape() == [ids.shape(), row_shape].concat()
             && x.dtype() == shard.value().dtype()
         {
@@ -138,11 +173,7 @@ impl SlicedWrite {
             self.inputs.push_front(all_ids.slice_rows(most..rows));
             self.updates.push_front(kind);
         }
-        shard.stage_slice(version, &[kind], &mut inputs, self.updates.is_empty())?;
-        if !self.updates.is_empty() {
-            return Ok(Progress::Paused);
-        }
-        Ok(Progress::Done(Outputs::from_buf([Tensor::scratch(DType::Bool, &[0])?])))
+        shard.stage_slice(version, &[kind], &mut inputs, self.updates.is_empty())
     }
 }
 
