@@ -52,9 +52,25 @@ About 3,200 recorded sessions with some bytes changed to extreme values crashed 
 One slow read between any two steps seemed enough, and still paused the victim for 7.6 s. The likely cause is that a task takes in only a buffer's worth of messages in each turn,
 so that the victim's waited behind the attacker's. Bounding the list of plans by `compiled_bytes` did not help either, until the lines themselves were bounded.
 
+## A spilled write in slices
+
+The attack left one long pause. A spilled write was laid down in one piece, which paused the victim for 1.9 s with a shard of 800 MiB, and for 7.6 s with one of
+3 GiB. Slices needed an old version that is partly on disk. The undo log now has such an entry: a file, and how many of its first rows count. A whole write
+swaps rows with the file in order. A write of some rows copies the shard to the file in order, and only then scatters. An undo copies rows back from the end.
+So one number says where every old row is, and reads, saves, folds and new epochs treat it as they do [any sliced write](bulk-data-and-neighbours.md).
+
+Freeing a file of 3 GiB took 0.6 s in a test apart from the engine, so a large one is now freed on a thread of its own.
+
+| The victim's longest pause, on a box with a load of 60 to 75 | Before | After |
+|---|---|---|
+| Whole and partial writes to 800 MiB | 1.13 s, 0.80 s | 0.11 s, 0.09 s |
+| A write of 500 MiB to 3 GiB | 7.16 s | 0.14 s |
+| Writes to 800 MiB, cancelled part of the way through | Not run | 0.13 s, 0.08 s |
+
+Ten cancels each ended within 0.25 s, and the rows that we sampled afterwards were the old ones. The shard's tests read, save, stream, undo and roll back at every
+slice. A slice is at least one row, and we did not measure rows of the largest size, 256 MB.
+
 ## What is left
 
-- **A spilled write is laid down in one piece.** That paused the victim for 1.9 s with a shard of 800 MiB, and for 7.6 s with one of 3 GiB. Slices need an old
-  version that is partly on disk, which the shard does not have.
 - **Every save waits for a listing of all manifests,** and each dropped workspace leaves one for good. One user made and dropped 5,900 workspaces in 35 s, and the
   victim's slowest save took 1.4 s in place of 0.08 s. How much of that was the listing was not measured, but nothing bounds it.

@@ -101,7 +101,8 @@ We built only the last. The new rows go to a mapped file, and the write swaps th
 an abort, a save or an earlier step, through the code that any assignment uses. A write of some rows copies the whole shard to a second file first.
 Keeping only its rows would have needed 8 bytes of memory for each, and a snapshot would have copied them all back into memory.
 
-On such a machine, writing 7.5 GB took 125 s from the client's first byte, and the task's own memory never passed 15.06 GB. The task does nothing else while it swaps. A write
+On such a machine, writing 7.5 GB took 125 s from the client's first byte, and the task's own memory never passed 15.06 GB. The task then did nothing else while it swapped, and
+[now swaps in slices](a-second-attack.md#a-spilled-write-in-slices). A write
 of 4.9 GB of rows was still under way when we stopped it at 75 s, so that case has been finished only at 0.5 GB, in the tests.
 
 ## The leader's cost of a save
