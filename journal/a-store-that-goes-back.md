@@ -35,6 +35,20 @@ detection of a removed rule, until it was read: the family had never looked at t
 
 What remains is a store that goes back while the log and every agent are lost. Nobody is then left who knows.
 
+## Many drops
+
+[An attack](a-second-attack.md) made and dropped 5,900 workspaces, and another user's slowest save went from 0.08 s to 1.4 s. There were two causes.
+
+- A workspace that was dropped while a listing was on its way looked as if the store had brought it back. It was dropped again, and the save waited a second for
+  another listing, which could meet the same fate. A listing now answers only for the drops that counted when it began, as it already did for the allowances.
+- Each save listed every tombstone, though the audit looks only at the stems of the live workspaces, the allowances and the last 512 drops. Once the folder has over eight
+  names for each of those, a save has them listed one by one, which finds the same gaps. One such listing runs at a time. The eight is a guess: on S3 a stem costs
+  a request, as a page of a thousand names does, but stems are listed together and pages in turn.
+
+Scripted tests show both causes, but the attack did not show a clear gain. On a very busy box, in one run each, the slowest save took 0.47 s beside 4,156 drops
+before the change, and 0.47 s beside 6,463 after it. A limit on the rate of new workspaces was not built, since it would only slow that growth.
+Tombstones still stay for good, and each election and the paced audit still list them all. Scripted tests cover the listing by stem, since the simulator's stores are too small for it.
+
 ## A cluster that was fenced out
 
 It stopped writing, but its next leader claimed a higher token and took the store back. The log now has each token before it is claimed. So a leader whose

@@ -217,7 +217,7 @@ impl Coordinator {
 
     fn stored(&mut self, call: StoreCallId, outcome: Result<StoreOutput, String>) {
         // A store that can be listed may still refuse every write, so an audit says nothing of how it is.
-        let is_audit = self.cx.audit.awaits(call);
+        let (is_audit, ends_audit) = (self.cx.audit.awaits(call), self.cx.audit.ends_with(call));
         if !is_audit {
             if let (Err(error), None) = (&outcome, &self.cx.store_error) {
                 tracing::warn!(error, "the checkpoint store failed");
@@ -234,7 +234,7 @@ impl Coordinator {
                 if self.durability.take_lost_saves() {
                     self.workspaces.values_mut().for_each(|workspace| workspace.note_lost_saves(&self.cx));
                 }
-                if is_audit || self.cx.fence.is_checked() && !was_checked {
+                if ends_audit || self.cx.fence.is_checked() && !was_checked {
                     self.dirty.extend(self.workspaces.keys());
                 }
             }

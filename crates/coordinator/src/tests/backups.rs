@@ -1,5 +1,6 @@
 //! The store is put back from a backup, and someone who outlives that knows better.
 
+use stepwise_ledger::manifest::{ManifestName, stem_of_name};
 use stepwise_protocol::client::{Error, Request};
 
 use super::fence::lose_log;
@@ -107,6 +108,50 @@ fn no_save_is_acknowledged_by_a_store_that_has_forgotten_a_revocation() {
     world.store = backup;
     world.call(&mut operator, Request::Save).unwrap();
     lose_log_and_agents(&mut world);
+    assert!(is_shut_out(&mut world, "eve"));
+}
+
+fn open_other(world: &mut World) -> Client {
+    let mut client = world.stranger("run", None);
+    client.open.workspace = "other".into();
+    world.open(&mut client).unwrap();
+    client
+}
+
+#[test]
+fn a_drop_during_a_saves_listing_does_not_hold_the_save_back() {
+    let (mut world, mut saver) = busy();
+    let mut earlier = open_other(&mut world);
+    world.call(&mut earlier, Request::DropWorkspace).unwrap();
+    let mut other = open_other(&mut world);
+    world.listings = Some(Vec::new());
+    let save = world.send(&mut saver, Request::Save);
+    world.call(&mut other, Request::DropWorkspace).unwrap();
+    assert!(world.reply(&saver, save).is_none());
+    world.release_listings();
+    world.reply(&saver, save).expect("the save waits for another listing").unwrap();
+}
+
+#[test]
+fn among_many_tombstones_a_save_lists_few_and_still_finds_what_the_store_has_forgotten() {
+    let (mut world, mut operator) = busy();
+    for number in 0..500 {
+        let stem = stem_of_name(&format!("gone-{number}"));
+        let name = ManifestName { stem, serial: world.ledger.serial, is_tombstone: true };
+        world.store.insert(name.path(), Vec::new());
+    }
+    let mut other = open_other(&mut world);
+    world.pass(seconds(6));
+    let backup = world.store.clone();
+    world.listings = Some(Vec::new());
+    revoke(&mut world, &mut operator, "eve");
+    world.call(&mut other, Request::DropWorkspace).unwrap();
+    world.store = backup;
+    world.call(&mut operator, Request::Save).unwrap();
+
+    world.listings = None;
+    lose_log_and_agents(&mut world);
+    assert!(world.ledger.folders().all(|folder| !folder.starts_with("other")));
     assert!(is_shut_out(&mut world, "eve"));
 }
 

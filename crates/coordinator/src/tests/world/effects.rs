@@ -26,6 +26,7 @@ impl World {
             Effect::Plan(job) => self.inputs.push_back(Input::Planned(job.run())),
             Effect::Store(..) if self.store_is_hung => {}
             Effect::Store(id, call) => {
+                let lists_all = matches!(&call, StoreCall::List(folder) if folder == MANIFESTS);
                 let outcome = match call {
                     _ if self.store_is_down => Err("it is down".into()),
                     StoreCall::Create(path, _) if self.store_is_full && !path.starts_with(FENCES) => {
@@ -33,7 +34,10 @@ impl World {
                     }
                     call => Ok(self.call_store(call)),
                 };
-                self.inputs.push_back(Input::Stored(id, outcome));
+                match &mut self.listings {
+                    Some(held) if lists_all => held.push(Input::Stored(id, outcome)),
+                    _ => self.inputs.push_back(Input::Stored(id, outcome)),
+                }
             }
             Effect::Resign => unreachable!("an election follows at once"),
         }

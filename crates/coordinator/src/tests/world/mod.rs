@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use stepwise_graph::{Graph, Initializer, Op, Step, TaskKind, TensorType, UpdateKind, Variable};
-use stepwise_ledger::manifest::FENCES;
+use stepwise_ledger::manifest::{FENCES, MANIFESTS};
 use stepwise_ledger::{Ledger, Record};
 use stepwise_program::{MachineId, MachinePlan, Placer, TaskSpec};
 use stepwise_protocol::client::{CallId, CompiledId, Error, Open, Reply, Request, SessionId, Submit};
@@ -74,6 +74,8 @@ pub struct World {
     pub saves: Option<Vec<(usize, ChoreOrder)>>,
     /// And the same for loads and imports.
     pub loads: Option<Vec<(usize, ChoreOrder)>>,
+    /// While listings of all the manifests are slow, their answers wait here.
+    pub listings: Option<Vec<Input>>,
     pub chores: Vec<ChoreOrder>,
     /// The connections that the leader has hung up on, which ends their calls.
     pub closed: Vec<ConnectionId>,
@@ -146,6 +148,7 @@ impl World {
             launches: None,
             saves: None,
             loads: None,
+            listings: None,
             chores: Vec::new(),
             closed: Vec::new(),
             replies: BTreeMap::new(),
@@ -242,6 +245,11 @@ impl World {
 
     pub fn release_loads(&mut self) {
         self.loads.take().into_iter().flatten().for_each(|(machine, order)| self.chore(machine, order));
+        self.settle();
+    }
+
+    pub fn release_listings(&mut self) {
+        self.inputs.extend(self.listings.take().into_iter().flatten());
         self.settle();
     }
 
