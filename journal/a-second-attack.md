@@ -67,7 +67,10 @@ Freeing a file of 3 GiB took 0.6 s in a test apart from the engine, so a large o
 | A write of 500 MiB to 3 GiB | 7.16 s | 0.14 s |
 | Writes to 800 MiB, cancelled part of the way through | Not run | 0.13 s, 0.08 s |
 
-Ten cancels each ended within 0.25 s, and the rows that we sampled afterwards were the old ones. The shard's tests read, save, stream, undo and roll back at every
+A rollback to a pinned version that such a write had put on disk still copied it back in one piece, which paused the victim for 0.56 s at 3 GiB. The shard is
+now loaded instead, and the pause is 0.13 s.
+
+Ten cancels each ended within 0.25 s, and the rows that we sampled afterwards were the old ones. The shard's tests read, save, stream and undo at every
 slice. A slice is at least one row, and we did not measure rows of the largest size, 256 MB.
 
 ## What is left

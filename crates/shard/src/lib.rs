@@ -289,10 +289,16 @@ impl Shard {
     }
 
     /// Follows a rollback, which gave the value of version `old` the name `new`. It puts back only the rows that have
-    /// changed since. False if it no longer holds that version, and so must be loaded.
+    /// changed since. False if it no longer holds that version in memory, and so must be loaded.
     #[must_use]
     pub fn restore(&mut self, old: Version, new: Version) -> bool {
-        let Some((newer, _)) = self.past(old) else { return false };
+        let Some((newer, snapshot)) = self.past(old) else { return false };
+        // Reading a whole shard back from disk would pause the task, and a load does not.
+        if snapshot.and_then(|kept| kept.whole.as_ref()).is_some_and(Tensor::is_spilled)
+            || self.overwritten_since(newer).any(|it| matches!(it, Overwritten::Spilled { .. }))
+        {
+            return false;
+        }
         self.undo_from(newer, &mut { usize::MAX });
         Probe::ShardRewound.hit_if(self.head != old);
         let mut value = std::mem::replace(&mut self.value, Tensor::scalar(0u8));

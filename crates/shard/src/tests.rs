@@ -416,11 +416,13 @@ fn a_spilled_write_with_a_bad_id_is_undone() {
 }
 
 #[test]
-fn a_rollback_undoes_a_spilled_write_at_any_slice() {
+fn a_rollback_past_any_slice_of_a_spilled_write_loads_the_shard() {
     for (rows, slices) in SPILLED_ROWS.into_iter().flat_map(|rows| (1..=2 * ROWS).map(move |n| (rows, n))) {
         let mut spilling = Spilling::new();
-        spilling.stage(rows, 1, slices).unwrap();
-        assert!(spilling.shard.restore(Spilling::version(0), Spilling::version(9)));
-        assert_eq!(spilling.shard.value(), &vector(&spilling.known[0]));
+        let committed = Ticket(1 + u64::from(spilling.stage(rows, 1, slices).unwrap()));
+        assert!(!spilling.shard.restore(Spilling::version(0), Spilling::version(9)));
+        spilling.check();
+        spilling.shard.fold(&Watermark { committed, pins: vec![Ticket(0)], ..Watermark::default() });
+        assert!(!spilling.shard.restore(Spilling::version(0), Spilling::version(9)));
     }
 }
