@@ -393,8 +393,10 @@ def test_the_loss_of_many_long_keys_under_many_waiting_steps_does_not_depose_the
         errors = [future.exception() for future in waiting]
         assert {type(error) for error in errors} == {sw.StepsLost, sw.Unavailable}
         assert len(errors[0].keys) == 25_600
-        with pytest.raises(sw.StepsLost):
-            step.run()
+        # Calls that come later are rationed too.
+        later = [future.exception() for future in [step.submit() for _ in range(256)]]
+        assert sw.Unavailable in map(type, later)
+        eventually(lambda: isinstance(step.submit().exception(), sw.StepsLost))
         session.acknowledge(errors[0])
         step.run()
         assert session.read("count") == 1

@@ -34,6 +34,10 @@ const STORE_PARTS_IF_OUTRANKED: usize = 12;
 const WORK_A_TICK: u64 = 4096;
 /// How far a user's barriers may get ahead of that.
 const WORK_IN_A_BURST: u64 = 8 * WORK_A_TICK;
+/// How many bytes of lost keys one user's calls may be told at once. Listing them takes about a tenth of a second.
+const LOSS_BYTES_IN_A_BURST: u64 = 64 << 20;
+/// How many more they may be told for each tick.
+const LOSS_BYTES_A_TICK: u64 = 2 << 20;
 
 /// What one workspace holds of the things that come and go.
 #[derive(Clone, Copy, Debug, Default)]
@@ -62,6 +66,8 @@ pub(crate) struct Tenants {
     store_users: BTreeMap<u32, (Priority, usize)>,
     /// The work of each user's barriers that ticks have yet to pay for.
     unpaid_work: BTreeMap<u32, u64>,
+    /// The same for the bytes of lost keys that their calls were told.
+    unpaid_loss_bytes: BTreeMap<u32, u64>,
 }
 
 /// The memory that a plan takes on its tasks for as long as it is installed, whether or not any step is running.
@@ -75,10 +81,14 @@ pub struct Programs {
 impl Tenants {
     /// Pays for one tick's worth of each user's work.
     pub fn tick(&mut self) {
-        self.unpaid_work.retain(|_, work| {
-            *work = work.saturating_sub(WORK_A_TICK);
-            *work > 0
-        });
+        for (debts, paid) in
+            [(&mut self.unpaid_work, WORK_A_TICK), (&mut self.unpaid_loss_bytes, LOSS_BYTES_A_TICK)]
+        {
+            debts.retain(|_, debt| {
+                *debt = debt.saturating_sub(paid);
+                *debt > 0
+            });
+        }
     }
 
     pub fn replace_usage(&mut self, usage: BTreeMap<(u32, WorkspaceId), Usage>) {
@@ -123,6 +133,19 @@ impl Context {
     /// Notes work that was done for a workspace.
     pub fn charge_work(&mut self, id: WorkspaceId, work: usize) {
         *self.tenants.unpaid_work.entry(self.tenant_id(id)).or_default() += work as u64;
+    }
+
+    /// Whether another call of a workspace's owner may be told which steps were lost.
+    pub fn may_list_losses(&self, id: WorkspaceId) -> bool {
+        self.tenants
+            .unpaid_loss_bytes
+            .get(&self.tenant_id(id))
+            .is_none_or(|&bytes| bytes < LOSS_BYTES_IN_A_BURST)
+    }
+
+    /// Notes that one has been.
+    pub fn charge_loss_bytes(&mut self, id: WorkspaceId, bytes: usize) {
+        *self.tenants.unpaid_loss_bytes.entry(self.tenant_id(id)).or_default() += bytes as u64;
     }
 
     pub fn tenancy(&self, id: WorkspaceId) -> Tenancy {

@@ -9,7 +9,6 @@ use stepwise_protocol::StepNumber;
 use stepwise_protocol::client::{CallId, Error, Reply, SessionId, Submit};
 use stepwise_protocol::limits::Limit;
 
-use super::LossNotices;
 use super::Steps;
 use super::keys::KeyHash;
 use super::sessions::{PendingRequest, RequestKind, SubmittedStep};
@@ -119,7 +118,7 @@ impl Steps {
 
     /// Refuses the queued steps of each session that has a loss to hear of.
     /// Barriers stay, since each looks for losses when its turn comes.
-    pub fn refuse_steps_after_loss(&mut self, cx: &mut Context, notices: &mut LossNotices) {
+    pub fn refuse_steps_after_loss(&mut self, cx: &mut Context) {
         for id in self.turns.clone() {
             if !cx.metadata(self.id).is_stale(self.sessions[&id].acknowledged) {
                 continue;
@@ -130,7 +129,7 @@ impl Steps {
             session.queue = barriers;
             for pending in steps {
                 self.stop_counting(&pending);
-                let error = notices.next(id, || self.check_losses(cx, id)).expect("the session is stale");
+                let error = self.check_losses(cx, id).expect_err("the session is stale");
                 cx.out.refuse(pending.caller, error);
             }
         }

@@ -220,13 +220,26 @@ impl Steps {
     }
 
     /// Checks that a session knows of every loss.
-    pub fn check_losses(&self, cx: &Context, id: SessionId) -> Result<(), Error> {
-        let (state, acknowledged) = (cx.state(self.id), self.sessions[&id].acknowledged);
-        if state.metadata.is_stale(acknowledged) {
-            Err(Error::StepsLost(self.losses_for(cx, id, acknowledged)))
-        } else {
-            Ok(())
+    ///
+    /// The error lists every lost key, and thousands of calls may want it at once. A leader that listed a long loss for them all
+    /// would be deposed before it had finished, and the next would begin again. So a user's calls are told only so much at a time.
+    pub fn check_losses(&self, cx: &mut Context, id: SessionId) -> Result<(), Error> {
+        /// What a listed key costs beside its text.
+        const KEY_OVERHEAD_BYTES: usize = 64;
+        let acknowledged = self.sessions[&id].acknowledged;
+        if !cx.metadata(self.id).is_stale(acknowledged) {
+            return Ok(());
         }
+        if !cx.may_list_losses(self.id) {
+            return Err(Error::Unavailable(
+                "the workspace has rolled back, and a later call will say how far".into(),
+            ));
+        }
+        let losses = self.losses_for(cx, id, acknowledged);
+        let keys =
+            losses.iter().flat_map(|loss| loss.steps.iter().map(|(_, key)| key).chain(&loss.keys_to_redo));
+        cx.charge_loss_bytes(self.id, keys.map(|key| KEY_OVERHEAD_BYTES + key.len()).sum());
+        Err(Error::StepsLost(losses))
     }
 
     /// The losses after a generation, as they concern a session's run now.
@@ -263,7 +276,7 @@ impl Steps {
     /// For a request that must not be repeated: the generation that it left, if it has been sent before.
     pub fn already_did(
         &self,
-        cx: &Context,
+        cx: &mut Context,
         session: SessionId,
         caller: Caller,
     ) -> Result<Option<Generation>, Error> {
@@ -273,8 +286,9 @@ impl Steps {
         {
             return Ok(Some(generation));
         }
+        let is_passed = trace.is_some_and(|trace| trace.has_passed(caller.call));
         self.check_losses(cx, session)?;
-        if trace.is_some_and(|trace| trace.has_passed(caller.call)) {
+        if is_passed {
             return Err(Error::Unavailable("later requests have gone ahead of this one".into()));
         }
         Ok(None)

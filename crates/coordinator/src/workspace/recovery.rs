@@ -17,7 +17,6 @@ use crate::context::Context;
 use crate::durability::{Verdict, blind_generation};
 use crate::shards::{Interruption, Rehoming};
 use crate::snapshots::Voided;
-use crate::steps::LossNotices;
 
 impl Workspace {
     /// Tells every part of a fault. `is_shared` says whether it hit several workspaces.
@@ -192,15 +191,14 @@ impl Workspace {
         self.plans.check_variables(cx.metadata(self.id));
         self.durability.note_rollback(cx.now);
         let voided = self.snapshots.follow_rollback(cx, is_loss, &self.steps.pins_of_present(cx));
-        let mut notices = LossNotices::default();
         for Voided { session, caller, error } in voided {
             if self.steps.is_open_on(session, caller.connection) {
-                let error = notices.next(session, || self.steps.check_losses(cx, session)).unwrap_or(error);
+                let error = self.steps.check_losses(cx, session).err().unwrap_or(error);
                 cx.out.refuse(caller, error);
             }
         }
         if is_loss {
-            self.steps.refuse_steps_after_loss(cx, &mut notices);
+            self.steps.refuse_steps_after_loss(cx);
         }
     }
 }
