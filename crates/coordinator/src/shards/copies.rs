@@ -103,7 +103,11 @@ impl Shards {
             changes.extend(better.filter(|better| *better != holders).map(|better| (shard, better)));
         }
         if changes.is_empty() {
-            return None;
+            return self
+                .copies
+                .lagging
+                .give_up_hopes(cx, cx.state(self.id))
+                .then_some(Interruption::CopyNeverCame);
         }
         tracing::info!(
             workspace = cx.metadata(self.id).name,

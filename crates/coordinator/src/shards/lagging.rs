@@ -7,7 +7,9 @@ use stepwise_ledger::workspace::WorkspaceState;
 use stepwise_program::TaskId;
 use stepwise_protocol::ShardId;
 
+use super::rehoming::LEAST_GRACE;
 use super::states::Holding;
+use crate::cluster::members::Outage;
 use crate::context::Context;
 
 #[derive(Debug, Default)]
@@ -46,17 +48,31 @@ impl LaggingInventory {
     }
 
     /// Whether a shard whose last live copy is missing need not roll back yet. That is so while a lagging copy that has missed
-    /// no step is there, or its task is about to say whether it is.
+    /// no step is there, or its task is about to say whether it is, or its machine may still be looking for this leader.
     pub fn may_replace(&mut self, cx: &Context, state: &WorkspaceState, shard: ShardId) -> bool {
-        let entry = &state.metadata.catalog[&shard.variable];
-        let may_replace = state.lagging.of(shard).iter().any(|&LaggingCopy { task, version }| {
-            version == entry.version_of(shard.index)
-                && self.answers.get(&(shard, task)) != Some(&false)
-                && cx.is_usable_or_suspected(task)
-                && entry.holders(shard.index).all(|holder| holder.machine != task.machine)
-        });
+        let may_replace = self.has_hope(cx, state, shard);
         self.put_off.extend(may_replace.then_some(shard));
         may_replace
+    }
+
+    /// Whether the inventory must be taken again, because a rollback was put off for a machine that has not come.
+    pub fn give_up_hopes(&mut self, cx: &Context, state: &WorkspaceState) -> bool {
+        let is_in_vain =
+            |&shard: &ShardId| !state.lagging.of(shard).is_empty() && !self.has_hope(cx, state, shard);
+        let in_vain: BTreeSet<_> = self.put_off.iter().copied().filter(is_in_vain).collect();
+        self.put_off.retain(|shard| !in_vain.contains(shard));
+        !in_vain.is_empty()
+    }
+
+    fn has_hope(&self, cx: &Context, state: &WorkspaceState, shard: ShardId) -> bool {
+        let entry = &state.metadata.catalog[&shard.variable];
+        let may_come = |task| cx.outage(task) == Some(Outage::Unseen) && cx.now < LEAST_GRACE;
+        state.lagging.of(shard).iter().any(|&LaggingCopy { task, version }| {
+            version == entry.version_of(shard.index)
+                && self.answers.get(&(shard, task)) != Some(&false)
+                && (cx.is_usable_or_suspected(task) || may_come(task))
+                && entry.holders(shard.index).all(|holder| holder.machine != task.machine)
+        })
     }
 
     /// A lagging copy of the shard that is there, on a task that is up and on a machine with no live copy.

@@ -66,6 +66,8 @@ pub enum Interruption {
     NewCuts,
     /// New copies have waited too long for the running steps to stop writing.
     SlowWriters,
+    /// A rollback was put off for a lagging copy whose machine has not come, so the tasks must be asked again.
+    CopyNeverCame,
 }
 
 impl Shards {

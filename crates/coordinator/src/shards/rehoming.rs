@@ -19,7 +19,7 @@ const WATCH_EVERY: Duration = Duration::from_millis(250);
 const QUIET: Duration = Duration::from_secs(2);
 /// The grace for a machine that has missed the start of the term, when going on without it loses nothing, or it has
 /// had its grace from earlier leaders.
-const LEAST_GRACE: Duration = Duration::from_secs(6);
+pub(super) const LEAST_GRACE: Duration = Duration::from_secs(6);
 
 /// Shards that are to be loaded afresh on other tasks.
 #[derive(Debug, Default)]

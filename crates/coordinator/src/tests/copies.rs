@@ -1,7 +1,7 @@
 //! Which copies a new leader starts with.
 
 use stepwise_program::Placer;
-use stepwise_protocol::client::{CompiledId, Reply, Request};
+use stepwise_protocol::client::{CompiledId, Error, Reply, Request};
 use stepwise_protocol::control::{ChoreError, Report};
 use stepwise_tensor::Tensor;
 
@@ -50,6 +50,28 @@ fn a_copy_that_stays_away_is_given_up_again_and_for_good_once_a_step_commits() {
     world.elect();
     let mut holders = world.ledger.copies().flat_map(|copies| copies.holders);
     assert!(holders.all(|(machine, _)| machine != "machine-0"));
+}
+
+#[test]
+fn a_rollback_waits_a_little_for_a_copy_that_has_yet_to_find_the_leader() {
+    for does_it_come in [true, false] {
+        let (mut world, mut client) = give_up_a_copy_late();
+        world.disconnect(COMPUTE);
+        world.elect();
+        world.reconnect(&mut client);
+        world.pass(seconds(2));
+        assert!(world.ledger.copies().all(|copies| copies.holders.len() == 1));
+        world.restart_task(OTHER_PARAMETER);
+        world.pass(seconds(1) / 2);
+        if does_it_come {
+            world.join(PARAMETER);
+        }
+        world.join(COMPUTE);
+        match world.run(&mut client, "b") {
+            Err(Error::StepsLost(_)) => assert!(!does_it_come),
+            outcome => assert_eq!((outcome, does_it_come), (Ok(2), true)),
+        }
+    }
 }
 
 #[test]
