@@ -74,3 +74,7 @@ One seed of the last soak (`zones` 90057375) rolled back needlessly. The masters
 store had been checked and its word was forgotten. Its word now stands. If that witness dies before it has spoken, nobody is left who knows, and the workspace still rolls back,
 even if the new term has brought back a copy that was given up just before. Keeping that copy's machine as a witness would avoid this, at the price of a manifest's
 write after the first step of each failover. It was not tried.
+
+Two more seeds of that soak failed. In `uploads` 90421445 a write of every row found its variable gone with the masters' log, and compiling it created the variable from the
+uploaded values. The write then failed with `StepsLost`, and yet its values were there. A write now never creates its variable. In `zones` 90249195 a new leader gave up a
+copy whose machine was still looking for it, just as the other copy's zone died, and rolled back. The rollback now waits for such a machine until 6 s into the term.

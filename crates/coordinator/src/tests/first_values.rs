@@ -202,6 +202,11 @@ fn no_variable_starts_from_an_upload_that_is_over_or_incomplete() {
     }
 }
 
+fn create_variable(world: &mut World, client: &mut Client) {
+    let creating = Box::new(adding("new", Tensor::scalar(0i64), 4));
+    world.call(client, Request::Compile(CompiledId(9), creating, Placer::Cost)).unwrap();
+}
+
 fn writing_an_upload(world: &mut World, client: &mut Client, kind: UpdateKind) -> Box<Step> {
     let source = ImportSource::Upload(vec![upload(world, client)]);
     let Request::Compile(_, declaring, _) = starting_from(source) else { unreachable!() };
@@ -216,6 +221,7 @@ fn a_write_of_an_upload_is_planned_on_every_shard() {
     for kind in [UpdateKind::AssignUpload, UpdateKind::ScatterUpload] {
         let mut world = World::new();
         let mut client = world.client("run");
+        create_variable(&mut world, &mut client);
         let step = writing_an_upload(&mut world, &mut client, kind);
         let compiled = world.call(&mut client, Request::Compile(CompiledId(1), step, Placer::Cost));
         assert!(matches!(&compiled, Ok(Reply::Compiled(plan)) if plan.tasks == 2), "{compiled:?}");
@@ -243,6 +249,7 @@ fn an_upload_waits_for_the_machines_to_find_a_new_leader() {
 fn a_step_that_reads_an_upload_is_waiting_for_the_store() {
     let mut world = World::new();
     let mut client = world.client("run");
+    create_variable(&mut world, &mut client);
     let write = writing_an_upload(&mut world, &mut client, UpdateKind::AssignUpload);
     world.call(&mut client, Request::Compile(CompiledId(0), write, Placer::Cost)).unwrap();
     let Request::Submit(submit) = step("write", 0, 0) else { unreachable!() };
@@ -262,6 +269,17 @@ fn a_write_whose_variable_and_upload_went_with_the_log_may_be_made_again() {
     world.open(&mut client).unwrap();
     let outcome = world.call(&mut client, Request::Compile(CompiledId(1), write, Placer::Cost));
     assert!(matches!(&outcome, Err(Error::Unavailable(why)) if why.contains("lost")), "{outcome:?}");
+}
+
+#[test]
+fn a_write_of_every_row_does_not_bring_its_variable_back() {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    create_variable(&mut world, &mut client);
+    let write = writing_an_upload(&mut world, &mut client, UpdateKind::AssignUpload);
+    world.call(&mut client, Request::DropVariable("new".into())).unwrap();
+    let outcome = world.call(&mut client, Request::Compile(CompiledId(1), write, Placer::Cost));
+    assert!(matches!(&outcome, Err(Error::Unavailable(why)) if why.contains("dropped")), "{outcome:?}");
 }
 
 #[test]

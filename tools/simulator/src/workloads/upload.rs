@@ -73,6 +73,10 @@ async fn write_once(caller: &Caller) -> Result<(), Error> {
     };
     let outcome = outcome.await;
     let _ = caller.call(Ask::EndUpload(id)).await;
+    // As `session.write` does when it is repeated, this makes the variable again from its own declaration.
+    if matches!(&outcome, Err(Error::Unavailable(why)) if why.contains("since the write began")) {
+        caller.call(Ask::Compile(program)).await?;
+    }
     outcome
 }
 

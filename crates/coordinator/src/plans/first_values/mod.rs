@@ -90,11 +90,9 @@ impl FirstValues {
                     Initializer::Value(Tensor::zeros(variable.dtype, &[]).expect("a scalar fits"));
                 Ok(Declaration { variable, first_value: Some(parts) })
             }
-            // A write sends its values again when it is repeated, so nothing is wrong with its program.
-            _ if compiled.reads_upload
-                && variable.upload().is_some()
-                && !uploads::is_complete_and_kept(cx.state(self.id), &variable) =>
-            {
+            // Rule: a write never creates its variable, or its values would be there even if it then failed. It sends them
+            // again when it is repeated, so nothing is wrong with its program.
+            _ if compiled.reads_upload && variable.upload().is_some() => {
                 let why = format!("'{}' has been dropped or lost since the write began", variable.name);
                 Err(Wait::Hopeless(Error::Unavailable(why)))
             }
