@@ -102,3 +102,4 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [A failure that did not come back](a-failure-unseen.md)
 - [The first independent check](independent-check.md), and [the second](lossless-check.md)
 - [An independent check of owners, sparse steps, layered saves and warm starts](mixed-check.md)
+- [Checking large work under faults](checking-large-work.md), and the promises that no recorder checks

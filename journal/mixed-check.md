@@ -72,5 +72,7 @@ It also once reported no recovery, because it took the `False` that undoing a dr
 
 ## What it does not check
 
+[A later entry](checking-large-work.md) overtakes this part: the check now has larger shapes, cuts links, and runs on real machines.
+
 The store is a folder, so S3's faults are left to the stored check. No link is cut or slowed. `from_file`, the renewal of certificates and every
 target for speed are left out. A checkpoint that is read back while the store is being damaged may fail to load, but may not hold a wrong value.

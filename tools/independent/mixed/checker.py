@@ -90,8 +90,6 @@ class Checker:
             allowed = TRANSIENT | ALSO.get(op, set())
             if op == "step" and Work.from_key(call["key"]).poison:
                 allowed = TRANSIENT - {"ok"} | {"StepFailed"}
-            if self.shape.is_tight and op == "step" and "task_memory" in call.get("message", ""):
-                allowed |= {"StepFailed"}
             # A hostile user may take the room that a new variable needs, but none that is in use.
             if op == "warm_start" and self.of("attacks"):
                 allowed |= {"PlacementError"}

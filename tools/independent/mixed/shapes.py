@@ -19,7 +19,7 @@ class Shape:
     heavy_kinds: tuple[str, ...] = ()
     """The kinds of step that one more client runs."""
     is_tight: bool = False
-    """Whether tasks are so full that a step may be refused memory, and a warm start has no room."""
+    """Whether tasks are so full that neither a warm start nor a step on the whole table has room."""
 
     @property
     def table(self) -> tuple[int, int]:
