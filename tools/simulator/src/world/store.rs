@@ -49,6 +49,9 @@ pub struct Store {
     pub troubles: Vec<Trouble>,
     objects: BTreeMap<String, Object>,
     parts_written: u64,
+    /// The checksum and the rows of each path's last sound write. They outlast the object, because a real checksum depends
+    /// only on the bytes, so a repeated write that lands after a deletion brings the same part back.
+    checksums: BTreeMap<String, (u64, Piece)>,
     identity: Option<StoreId>,
 }
 
@@ -138,13 +141,16 @@ impl Store {
             },
         };
         self.parts_written += 1;
-        let checksum = match self.objects.get(&path) {
-            Some(Object::Part(part, same)) if *same == piece => part.checksum,
+        let checksum = match self.checksums.get(&path) {
+            Some((checksum, same)) if *same == piece => *checksum,
             _ => self.parts_written,
         };
         let part = Part { path: path.clone(), span, bytes: piece.values.bytes().len() as u64, checksum };
         let is_spoilt =
             self.troubles.contains(&Trouble::Spoiling) && path.contains(SAVED) && checksum % 3 == 0;
+        if !is_spoilt {
+            self.checksums.insert(path.clone(), (checksum, piece.clone()));
+        }
         self.objects.insert(
             path,
             if is_spoilt { Object::Bytes(Vec::new()) } else { Object::Part(part.clone(), piece) },
