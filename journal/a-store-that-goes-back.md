@@ -33,6 +33,13 @@ The simulator's `backups` family puts the whole store back at random moments and
 before any shard had loaded it. Clients were told so truthfully, and no copy was left to mend it from, so the fault now spares first values. That failure also passed for the
 detection of a removed rule, until it was read: the family had never looked at the quotas after the log was lost. Now 6 of 300 seeds fail without the audit of the allowances.
 
+A soak then failed seeds 90519233 and 90550497, and this time the system was wrong. The leader remembered the parts of an array for as long as its step stayed
+compiled. A variable that was dropped and made again was declared with those parts, which the store had lost, though the step still held the array. The leader
+now forgets the parts when it creates the variable, and writes them again for the next one.
+
+Seed 90462828 of `stores` was the simulator's error. A repeated write of a part landed after the part had been deleted, and the simulated store gave the same
+rows a new checksum, so a sound part read as damaged. It now keeps a path's checksum for the same rows, as a real one does.
+
 What remains is a store that goes back while the log and every agent are lost. Nobody is then left who knows.
 
 ## Many drops

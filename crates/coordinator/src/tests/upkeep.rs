@@ -63,15 +63,32 @@ fn a_first_value_leaves_the_store_once_no_variable_or_checkpoint_has_it() {
     }
     assert_eq!(first_values(&world), 2);
 
-    // One that is made again while its plan lingers uses the same upload, which must still be there.
+    // One that is made again while its plan lingers has its first value written again.
     declare(&mut world, &mut client, "again");
     drop(&mut world, &mut client, "again");
     world.call(&mut client, Request::Save).unwrap();
     declare(&mut world, &mut client, "again");
-    drop(&mut world, &mut client, "again");
     assert_eq!(first_values(&world), 4);
     world.pass(seconds(60));
+    assert_eq!(first_values(&world), 4);
+    drop(&mut world, &mut client, "again");
+    world.pass(seconds(60));
     assert_eq!(first_values(&world), 2);
+}
+
+#[test]
+fn a_variable_that_is_made_again_does_not_rely_on_a_first_value_that_the_store_has_lost() {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    let compile = |id| {
+        let step = Box::new(adding("large", Tensor::zeros(DType::I64, &[10_000]).unwrap(), 10_000));
+        Request::Compile(CompiledId(id), step, Placer::Cost)
+    };
+    world.call(&mut client, compile(1)).unwrap();
+    world.store.retain(|path, _| !path.contains("/initializers/"));
+    world.call(&mut client, Request::DropVariable("large".into())).unwrap();
+    world.call(&mut client, compile(2)).unwrap();
+    assert_eq!(world.store.keys().filter(|path| path.contains("/initializers/")).count(), 2);
 }
 
 #[test]

@@ -31,6 +31,8 @@ pub struct InlineValues {
 /// Written a part at a time.
 #[derive(Debug, Default)]
 struct Writing {
+    /// The name of its variable.
+    name: String,
     /// The size of the whole value.
     bytes: u64,
     parts: Vec<Part>,
@@ -74,6 +76,23 @@ impl InlineValues {
         self.values.len() < before
     }
 
+    /// Whether these are still the parts of a value. Those that have been forgotten may have been swept.
+    pub fn holds(&self, key: Key, parts: &[Part]) -> bool {
+        self.values.get(&key).is_some_and(|writing| writing.parts == parts)
+    }
+
+    /// Forgets the values of the variables that `step` creates. If one is dropped and made again, its value is written
+    /// again, since the store may have lost it meanwhile. Says whether any had been written in vain, for another step.
+    pub fn forget_created(&mut self, step: Fingerprint, is_created: impl Fn(&String) -> bool) -> bool {
+        let mut has_garbage = false;
+        self.values.retain(|&(fingerprint, _), writing| {
+            let is_kept = writing.next_path.is_some() || !is_created(&writing.name);
+            has_garbage |= !is_kept && fingerprint != step;
+            is_kept
+        });
+        has_garbage
+    }
+
     /// Gives the value's parts, once they are all durable.
     pub fn write(
         &mut self,
@@ -83,7 +102,10 @@ impl InlineValues {
         variable: &Variable,
         value: &Tensor,
     ) -> Result<Vec<Part>, Wait> {
-        let writing = self.values.entry(key).or_default();
+        let writing = self
+            .values
+            .entry(key)
+            .or_insert_with(|| Writing { name: variable.name.clone(), ..Writing::default() });
         writing.bytes = value.bytes().len() as u64;
         let start = writing.parts.last().map_or(0, |part| part.span.end);
         if start >= value.rows() {

@@ -111,6 +111,14 @@ impl FirstValues {
     ) -> bool {
         let (step, mut sources, mut is_ready) = (compiled.fingerprint, Vec::new(), true);
         let planned: BTreeMap<_, _> = planned.iter().map(|&it| (&it.0.variable.name, it)).collect();
+        // Planning takes time, in which another step may have created a variable, and a client dropped it.
+        let is_forgotten = |(index, declared): (usize, &Variable)| {
+            let parts = planned.get(&declared.name).and_then(|it| it.0.first_value.as_deref());
+            declared.import().is_none() && parts.is_some_and(|parts| !self.inline.holds((step, index), parts))
+        };
+        if compiled.step.graph.variables().iter().enumerate().any(is_forgotten) {
+            return false;
+        }
         for declared in compiled.step.graph.variables().iter().filter(|it| it.import().is_some()) {
             let Some(&(planned, homes)) = planned.get(&declared.name) else {
                 continue;
@@ -124,6 +132,7 @@ impl FirstValues {
             sources.extend(variable.upload().is_none().then_some((variable, homes)));
         }
         if is_ready {
+            self.has_garbage |= self.inline.forget_created(step, |name| planned.contains_key(name));
             self.imports.cancel(cx, self.id, step);
         } else if sources
             .iter()
