@@ -216,7 +216,9 @@ pub(super) fn distrust_log(cx: &mut Context, witness: &str) {
 /// The ledger's token is above the store's only if the store has been put back from a backup.
 fn claim_after(cx: &mut Context, highest: Option<Token>) -> Stage {
     // Rule: a claim follows a record. A deposed leader that has seen its successor's fence cannot commit one.
-    let token = highest.unwrap_or_default().max(cx.ledger.serial.token).next();
+    let next = highest.unwrap_or_default().max(cx.ledger.serial.token).next();
+    // An earlier leader's claim may yet land. Below it, this one would take that for another cluster's.
+    let token = next.max(cx.ledger.claimed.unwrap_or_default());
     cx.record(Change::Claiming(token));
     Stage::CreateFence(token)
 }

@@ -68,6 +68,18 @@ fn a_cluster_that_was_fenced_out_never_takes_the_store_back() {
 }
 
 #[test]
+fn a_late_fence_in_a_store_that_has_gone_back_is_not_taken_for_another_clusters() {
+    let (mut world, mut client) = busy();
+    // The store has lost the fence of one short-lived leader, and that of the next is still on its way.
+    let late = world.ledger.serial.token.next().next();
+    world.ledger.change(&Change::Claiming(late));
+    world.elect();
+    world.store.entry(fence_path(late)).or_default();
+    world.reconnect(&mut client);
+    world.call(&mut client, Request::Save).unwrap();
+}
+
+#[test]
 fn a_fence_that_the_last_leader_created_unheard_is_not_taken_for_another_clusters() {
     let (mut world, mut client) = busy();
     let token = world.ledger.serial.token.next();
