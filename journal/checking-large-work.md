@@ -54,7 +54,7 @@ elections in 26 s.
 
 The first fix, `cc45cb4`, bounded what one rollback lists. But calls that came after the rollback cost as much, and the same user could still stall another for
 25 s. So the ration is now in the one function that makes the error: 64 MiB at once for each user, and then 40 MiB a second. Other calls get `Unavailable`. The
-neighbour's longest step is then 0.24 s.
+neighbour's longest step is then 0.24 s. On real machines, the same rollback then caused no election.
 
 ## Promises that no recorder checks
 
