@@ -38,6 +38,26 @@ store was silent, and in 70536293 it vouched once between two failures. Some of 
 
 ## Real processes
 
+A checker who had written none of the engine [extended the mixed recorder](checking-large-work.md) to large work. It found three faults, which are mended. All five
+judges then ran side by side on `015f003`, on one busy machine, with seed 41 and for 110 to 140 s each. Later commits were not part of this run.
+
+| Recorder, and its options | Steps | Faults | Longest wait | Violations |
+|---|---|---|---|---|
+| Chaos, `--copies 2 --placer nested --hostile` | 38,121 | 42 | 11.0 s | 0 |
+| Independent | 28,429 | 50 | 10.8 s | 0 |
+| Lossless | 53,393 | 26 | 3.1 s | 0 |
+| Stored | 10,701 | 25 | 25.0 s | 0 |
+| Mixed, `--shape bulky --links` | 9,624 | 20 | 12.4 s | 0 |
+| Mixed, `--shape tight --copies 2 --links` | 28,667 | 15 | 12.4 s | 0 |
+| Mixed, `--shape wide --copies 2 --placer nested`, with lost compute machines, leaders and zones | 13,086 | 23 | 4.4 s | 0 |
+
+The shapes `routed`, `summed` and `vast` ran only on earlier commits, with no violation. So did the only run that undid a write in slices.
+
+On 13 real machines, with losses of power, partitions, the store's faults and hostile users, three of the recorders [found no violation](../docs/real-machines.md#faults-under-load)
+on a build from just before `2504bb3`. The masters' logs showed the third fault there. A shorter run on `e52bd23` showed that it had gone.
+
+### Earlier, on `db93f33`
+
 A checker who had written none of the engine listed the promises from the documents, and [wrote a recorder](mixed-check.md) for what is new. Another
 ran the recorders again on `db93f33`.
 
@@ -49,10 +69,9 @@ ran the recorders again on `db93f33`.
 | Mixed, four runs | 124,688 | 118 | 16.6 s | 0 |
 
 The mixed judge excused one thing, in one run. Four of 21 revoked users got back in when the store was put back from a backup and the masters' log was lost
-within half a second. Nothing then remembers the revocation. The judge excuses that for 10 s, where the leader needs 5 s to write the list again.
+within half a second. Nothing then remembers the revocation. The judge excused that for 10 s, and no longer does.
 
-On 60 machines of 4 cores, the independent and lossless recorders [found nothing](../docs/real-machines.md#faults-under-load) on `db93f33`. The mixed
-recorder, with the store's faults and hostile users, has run only on one machine.
+On 60 machines of 4 cores, the independent and lossless recorders found nothing, in 3,264 and 5,386 steps.
 
 ## The tests themselves
 
