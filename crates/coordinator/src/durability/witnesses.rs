@@ -94,7 +94,9 @@ impl Witnesses {
     /// when those are gone, there is a rollback anyway.
     pub fn choose(&self, cx: &Context) -> Option<BTreeSet<Witness>> {
         let (state, members) = (cx.state(self.id), &cx.members);
-        if state.activity == Activity::Resting || state.is_doubted || !members.assembled {
+        // Witnesses that are still finding the leader are not replaced, but a workspace that has none cannot wait.
+        let may_wait = !members.assembled && !state.witnesses.is_empty();
+        if state.activity == Activity::Resting || state.is_doubted || may_wait {
             return None;
         }
         let mut holders = state.metadata.machines();

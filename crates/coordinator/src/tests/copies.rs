@@ -1,5 +1,6 @@
 //! Which copies a new leader starts with.
 
+use stepwise_ledger::workspace::Activity;
 use stepwise_program::Placer;
 use stepwise_protocol::client::{CompiledId, Error, Reply, Request};
 use stepwise_protocol::control::{ChoreError, Report};
@@ -118,6 +119,20 @@ fn a_copy_that_resumed_masters_take_back_has_a_witness_beside_it() {
     world.reconnect(&mut client);
     assert_eq!(world.run(&mut client, "c"), Ok(3));
     assert_eq!(world.history(&mut client), ["a", "b", "c"]);
+}
+
+/// A new leader that takes up a kept plan can launch steps before every machine has found it.
+#[test]
+fn a_first_step_has_witnesses_though_a_machine_has_yet_to_find_the_leader() {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    world.pass(seconds(5));
+    let state = |world: &World| world.ledger.workspaces.values().next().unwrap().clone();
+    assert!(state(&world).activity == Activity::Resting && state(&world).witnesses.is_empty());
+    world.coordinator.cx.members.assembled = false;
+    world.submit(&mut client, "a");
+    assert!(state(&world).activity != Activity::Resting && !world.coordinator.cx.members.assembled);
+    assert!(!state(&world).witnesses.is_empty());
 }
 
 /// Otherwise the leader could die between two records, and then the zone that has every witness.

@@ -51,7 +51,7 @@ pub struct Agent {
 }
 
 pub struct World {
-    coordinator: Coordinator,
+    pub coordinator: Coordinator,
     pub ledger: Ledger,
     pub settings: Settings,
     pub now: Duration,
