@@ -36,6 +36,28 @@ Five of the traces were skimmed, and none was followed to its end. In all five t
 the client's patience starts again whenever the leader vouches that a wait is honest work. In 70115438 the leader vouched for 15 s while a request to the
 store was silent, and in 70536293 it vouched once between two failures. Some of these may be waits that the promise allows. The judge has been left as it is.
 
+### After the last changes
+
+The merged code was soaked again in batches of 20,000 fresh seeds from 90,000,000, over all families, and the simulator was rebuilt after each fix. The first
+1.2 million seeds found nine failures, with seven causes. Each cause in the engine has a scripted test that fails without its fix.
+
+| Family and seed | What went wrong | The fix |
+|---|---|---|
+| `uploads` 90421445 | **A wrong answer.** A write of every row created its lost variable from the upload, so its values stayed although it failed | A write never creates its variable |
+| `zones` 90057375 | A needless rollback. Resumed masters took a copy back, but both witnesses were in the other zone, which then died | A witness stays beside a copy that could be taken back, and a witness's word stands if it dies after speaking |
+| `zones` 90249195 | A needless rollback, while the machine of a good copy was still finding the leader | The rollback waits for it |
+| `slow-steps` 91054978 | A needless rollback. A kept plan let steps run before any witness had been named | The first witnesses do not wait for every machine |
+| `backups` 90519233, 90550497 and 90643588 | A variable that was dropped and made again relied on a first value that the store had lost | It is written again |
+| `backups` 90642475 | The cluster fenced itself out for good. Its store had gone back, and an earlier leader's higher fence landed late | No claim is below one that the log has |
+| `stores` 90462828 | The simulated store gave the same rows a new checksum | The simulator was mended |
+
+Several came from features that were added
+late, so a change of a few lines in the leader deserves the whole soak and not a few thousand seeds.
+
+Two tests on real processes each failed on a machine with a load of 60 to 100, and **neither failure is explained.** They are
+`test_a_paused_task_and_a_paused_machine_are_named_everywhere`, which then passed 52 times of 52, and `test_a_call_fails_in_time_if_s3_freezes_during_a_restore`,
+which passed in two full runs and five more. For the first, we suspect that a step which waits for a plan to be installed on a paused machine is blamed on the leader's queue.
+
 ## Real processes
 
 A checker who had written none of the engine [extended the mixed recorder](checking-large-work.md) to large work. It found three faults, which are mended. All five
