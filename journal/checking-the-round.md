@@ -54,6 +54,9 @@ The merged code was soaked again in batches of 20,000 fresh seeds from 90,000,00
 Several came from features that were added
 late, so a change of a few lines in the leader deserves the whole soak and not a few thousand seeds.
 
+The last 500,000 seeds, from 91,260,000, all ran on `84f1e06`, with 31.9 million steps, 5.1 million faults and 752,520 rollbacks. **One failed, and it is not
+mended or understood:** in `uploads` 91719883, a task still holds a step or a chore at the end. The judges of answers, saves and time passed on the other seeds.
+
 Two tests on real processes each failed on a machine with a load of 60 to 100, and **neither failure is explained.** They are
 `test_a_paused_task_and_a_paused_machine_are_named_everywhere`, which then passed 52 times of 52, and `test_a_call_fails_in_time_if_s3_freezes_during_a_restore`,
 which passed in two full runs and five more. For the first, we suspect that a step which waits for a plan to be installed on a paused machine is blamed on the leader's queue.
