@@ -1,6 +1,5 @@
 """What checkpoints need at scale: compaction, progress, other numbers of shards, and export."""
 
-import math
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -14,6 +13,7 @@ from trainer import Trainer, state_after
 from waiting import eventually
 
 import stepwise as sw
+from harness import folders
 from stepwise._local import executable
 from stepwise.bench import Options, run
 
@@ -38,13 +38,6 @@ def exported(path: Path) -> dict:
     return {name: bits(value) for name, value in load_file(path).items()}
 
 
-def stored_bytes(store: Path) -> float:
-    try:
-        return sum(file.stat().st_size for file in store.rglob("*.safetensors"))
-    except FileNotFoundError:
-        return math.inf
-
-
 def export(*arguments: object) -> subprocess.CompletedProcess:
     return subprocess.run([executable(), "export", *map(str, arguments)], capture_output=True, text=True)
 
@@ -58,7 +51,7 @@ def test_saves_are_even_and_the_store_stays_bounded(tmp_path):
             written.append(session.save().bytes)
         assert max(written) < min(size / 10, 1.5 * np.median(written))
         # What no kept checkpoint needs is swept away in the background.
-        eventually(lambda: stored_bytes(tmp_path) <= size + sum(written[-50:]))
+        eventually(lambda: sum(folders.parts(tmp_path).values()) <= size + sum(written[-50:]))
         reload_from_store(cluster)
         assert state(session) == state_after(200)
 
@@ -115,7 +108,7 @@ def test_resharding_needs_no_older_part(tmp_path, unsaved):
         for stop in (5, 10):
             trainer.run(stop - 5, stop)
             session.save()
-        for part in tmp_path.rglob("*.safetensors"):
+        for part in folders.parts(tmp_path):
             part.write_bytes(part.read_bytes()[:-1])
         trainer.run(10, 10 + unsaved)
         session.reshard("table", 2)
@@ -136,8 +129,7 @@ def test_a_store_that_spoils_the_fresh_save_costs_the_reshard_and_no_step(tmp_pa
         send(cluster, homes[-1], signal.SIGSTOP)
         with ThreadPoolExecutor(1) as pool:
             resharding = pool.submit(session.reshard, "table", 2)
-            eventually(lambda: list(tmp_path.rglob("0-0-*.safetensors")))
-            harm(next(tmp_path.rglob("0-0-*.safetensors")))
+            harm(min(eventually(lambda: folders.files(tmp_path, "**/0-0-*.safetensors"))))
             send(cluster, homes[-1], signal.SIGCONT)
             error = resharding.exception()
         assert state(session) == state_after(10)
@@ -217,7 +209,7 @@ def test_the_store_alone_is_enough_to_export(tmp_path):
 
     file.unlink()
     assert "no such workspace" in export("day", file, "--store", store).stderr
-    part = max(store.rglob("*.safetensors"), key=lambda path: path.stat().st_size)
+    part = folders.largest(folders.parts(store))
     part.write_bytes(part.read_bytes()[:-1] + b"?")
     failed = export("night", file, "--store", store)
     assert failed.returncode == 1 and part.name in failed.stderr
@@ -241,15 +233,12 @@ def test_a_long_save_holds_one_step_while_rows_change_behind_it_and_ahead(is_int
             while not is_over():
                 [step.submit() for _ in range(16)][-1].result()
 
-        def parts() -> int:
-            return sum(1 for _ in tmp_path.rglob("*.safetensors"))
-
         def is_up() -> bool:
             tasks = (task for machine in cluster.status()["machines"] for task in machine["tasks"])
             return next(task["up"] for task in tasks if task["name"] == "parameter-0")
 
         first, saving = step.run().step, session.start_save(full=True)
-        train_until(lambda: parts() >= 3)
+        train_until(lambda: len(folders.parts(tmp_path)) >= 3)
         if is_interrupted:
             send(cluster, "parameter-0", signal.SIGSTOP)
             try:

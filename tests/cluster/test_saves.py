@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import shutil
 import signal
 import time
 import urllib.request
@@ -14,6 +13,7 @@ from probes import send
 from waiting import eventually
 
 import stepwise as sw
+from harness import folders
 
 
 class Counting:
@@ -54,7 +54,7 @@ def cluster(store):
 
 
 def parts(store: Path) -> set[Path]:
-    return set(store.rglob("*.safetensors"))
+    return set(folders.parts(store))
 
 
 def flip_a_bit(part: Path) -> None:
@@ -115,7 +115,7 @@ def test_the_parts_of_a_save_that_was_given_up_are_removed(cluster, store):
     table.session.acknowledge(saving.exception())
     table.step.run({"ids": [0]})
     written = table.session.save().bytes
-    eventually(lambda: sum(file.stat().st_size for file in parts(store) if file.exists()) == written)
+    eventually(lambda: sum(folders.parts(store).values()) == written)
 
 
 def test_a_store_that_is_put_back_from_a_backup_is_not_built_on(cluster, store):
@@ -123,7 +123,7 @@ def test_a_store_that_is_put_back_from_a_backup_is_not_built_on(cluster, store):
     table.add()
     table.session.save()
     time.sleep(1)
-    backup = shutil.copytree(store, store.with_name("backup"))
+    backup = folders.copy(store, store.with_name("backup"))
     for row in range(3):
         table.add([row, -row])
         table.session.save()
@@ -146,8 +146,7 @@ def test_a_scrub_names_a_flipped_bit_and_the_next_save_does_without_that_part(cl
     table.add(slice(0, None, 3))
     damaged = table.session.save()
     assert table.session.scrub() == []
-    files = [file for file in store.rglob(f"{folder}/**/*") if file.is_file()]
-    flip_a_bit(part := max(files, key=lambda file: file.stat().st_size))
+    flip_a_bit(part := folders.largest(folders.files(store, f"**/{folder}/**/*")))
 
     (found,) = table.session.scrub()
     assert (store / found.path, found.variable) == (part, "table")
@@ -175,8 +174,8 @@ def test_history_is_merged_and_is_written_again_if_it_is_damaged(cluster, store)
     for _ in range(40):
         table.add([0])
         table.session.save()
-    eventually(lambda: len(list(store.rglob("history/*"))) < 16)
-    flip_a_bit(damaged := min(store.rglob("history/*")))
+    eventually(lambda: len(folders.files(store, "**/history/*")) < 16)
+    flip_a_bit(damaged := min(folders.files(store, "**/history/*")))
     table.session.scrub()
     table.session.save()
     eventually(lambda: not damaged.exists())
@@ -226,7 +225,7 @@ def test_a_save_and_a_load_on_a_hung_file_system_fail_in_time(cluster, store):
         table.session.save()
     eventually(lambda: table.status()["checkpoint"]["step"] == table.status()["step"])
     table.session.save()
-    with hung(max(parts(store), key=os.path.getsize)), pytest.raises(sw.Unavailable, match="does not answer"):
+    with hung(folders.largest(folders.parts(store))), pytest.raises(sw.Unavailable, match="does not answer"):
         table.assert_survives_the_loss_of_every_shard()
 
 
@@ -241,7 +240,7 @@ def test_a_full_save_needs_no_earlier_part_and_no_first_value(cluster, store):
     table = Counting(cluster, init=np.arange(40_000 * 16).reshape(-1, 16))
     table.add([1, 2])
     table.session.save()
-    earlier = parts(store) | {file for file in store.rglob("initializers/**/*") if file.is_file()}
+    earlier = parts(store) | set(folders.files(store, "**/initializers/**/*"))
     assert table.session.save(full=True).bytes > table.expected.nbytes
     for file in earlier:
         file.unlink(missing_ok=True)
@@ -277,6 +276,6 @@ def test_a_new_leader_keeps_the_parts_that_a_save_has_written(cluster, store):
     saving.result()
     table.expected[0] = table.session.read("table", [0])
     table.session.save()
-    assert sum(part.stat().st_size for part in parts(store)) < 1.1 * table.expected.nbytes
+    assert sum(folders.parts(store).values()) < 1.1 * table.expected.nbytes
     assert len(early - parts(store)) <= 1, "only compaction may have replaced one"
     table.assert_survives_the_loss_of_every_shard()

@@ -12,6 +12,7 @@ import pytest
 from waiting import eventually
 
 import stepwise as sw
+from harness import folders
 from stepwise._local import run_command
 
 
@@ -38,7 +39,7 @@ def test_a_revocation_is_immediate_and_outlasts_the_masters_disks(tmp_path, disk
         step.run()
         session.save()
         disk = next(data.glob("master*"))
-        shutil.copytree(disk, backup)
+        folders.copy(disk, backup)
         endless = session.compile(
             sw.while_loop(lambda i: i >= 0, lambda i: i, sw.Graph().input("i", (), "int64"))
         )
@@ -134,9 +135,9 @@ def test_changes_are_logged_by_user_and_no_file_is_open_to_others(tmp_path):
         counter(session).run()
         session.restore(session.save())
         session.share(["bob\nforged line"])
-        paths = list(data.rglob("*"))
+        paths = folders.entries(data)
         assert any(path.suffix == ".safetensors" for path in paths)
-        assert not [path for path in paths if path.exists() and stat.S_IMODE(path.stat().st_mode) & 0o077]
+        assert not [path for path, status in paths.items() if stat.S_IMODE(status.st_mode) & 0o077]
         session.drop("count")
         with pytest.raises(sw.Denied):
             cluster.session("ranker", user="eve")

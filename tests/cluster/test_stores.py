@@ -14,6 +14,7 @@ from trainer import Trainer, state_after
 from waiting import eventually
 
 import stepwise as sw
+from harness import folders
 from harness.seaweed import Seaweed
 
 
@@ -97,10 +98,10 @@ def test_a_damaged_part_is_named_and_nothing_older_passes_for_it(tmp_path, harm)
         trainer = Trainer(session)
         trainer.run(0, 10)
         session.save()
-        older = set(store.rglob("*.safetensors"))
+        older = folders.parts(store)
         trainer.run(10, 20)
         session.save()
-    part = max(set(store.rglob("*.safetensors")) - older, key=lambda path: path.stat().st_size)
+    part = folders.largest({path: size for path, size in folders.parts(store).items() if path not in older})
     good = part.read_bytes()
     part.unlink()
     if harm != "remove":
@@ -256,7 +257,7 @@ def test_what_a_dead_writer_left_behind_is_swept_away(tmp_path):
         trainer = Trainer(session)
         trainer.run(0, 1)
         session.save()
-        part = next(tmp_path.rglob("*.safetensors"))
+        part = min(folders.parts(tmp_path))
         draft = part.with_name(f"{part.name}.0123.unfinished")
         draft.write_text("half a part")
         trainer.run(1, 2)

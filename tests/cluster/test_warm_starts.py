@@ -1,6 +1,5 @@
 """Variables that start from a checkpoint or a file."""
 
-import glob
 import json
 import signal
 import struct
@@ -13,6 +12,7 @@ from probes import bits, send
 from waiting import eventually
 
 import stepwise as sw
+from harness import folders
 from harness.seaweed import Seaweed
 
 RANDOM = sw.init.uniform(-1, 1, seed=3)
@@ -80,8 +80,7 @@ def last_night(session, shape=(1000, 8), shards=3):
 
 
 def first_value_bytes(cluster, workspace):
-    parts = cluster.data.glob(f"**/workspaces/{workspace}-*/initializers/*/*")
-    return sum(part.stat().st_size for part in parts)
+    return sum(folders.files(cluster.store, f"workspaces/{workspace}-*/initializers/*/*").values())
 
 
 @pytest.mark.parametrize(
@@ -255,8 +254,7 @@ def test_rows_that_are_still_their_initializers_are_not_copied(cluster):
         # The steps wrote one row in 7 and one in 11.
         assert 0.2 * saved.nbytes < first_value_bytes(cluster, "sparse") < 0.25 * saved.nbytes
         session.drop(table)
-        # Unlike `Path.glob`, this does not raise if a folder is removed while it looks.
-        eventually(lambda: not glob.glob(f"{cluster.store}/workspaces/sparse-*/initializers/*/*"))
+        eventually(lambda: not folders.entries(cluster.store, "workspaces/sparse-*/initializers/*/*"))
 
 
 @pytest.mark.parametrize("kind", ["folder", "s3"])
@@ -299,7 +297,7 @@ def test_a_warm_start_outlives_its_sources_a_rollback_and_the_whole_cluster(tmp_
 def test_a_damaged_source_is_named_and_changes_nothing(tmp_path):
     with sw.local(2, 1, store=tmp_path) as cluster, cluster.session("new") as session:
         last_night(cluster.session("old"))
-        for part in tmp_path.rglob("*.safetensors"):
+        for part in folders.parts(tmp_path):
             contents = part.read_bytes()
             part.write_bytes(contents[:-1] + bytes([contents[-1] ^ 1]))
         with pytest.raises(sw.CheckpointError, match=r"variable 'table'.*safetensors"):
@@ -315,7 +313,7 @@ def test_a_copy_goes_on_through_a_fault(tmp_path, fault):
         table = sw.Graph().variable("table", (2_000_000, 33), init=sw.init.from_checkpoint("old"), shards=2)
         with ThreadPoolExecutor(1) as pool:
             compiled = pool.submit(session.compile, table[0])
-            while not any(tmp_path.glob("workspaces/new-*/initializers/*/*")):
+            while not folders.entries(tmp_path, "workspaces/new-*/initializers/*/*"):
                 assert not compiled.done()
             nodes = cluster.nodes()
             machine = next(node.machine for node in nodes if node.name == "parameter-0")
@@ -331,7 +329,7 @@ def test_a_copy_goes_on_through_a_fault(tmp_path, fault):
             compiled.result()
         assert bits(session.read(table)) == bits(over(saved, table.shape, 0))
         if fault == "drop":
-            eventually(lambda: not any(tmp_path.glob("workspaces/old-*")))
+            eventually(lambda: not folders.entries(tmp_path, "workspaces/old-*"))
 
 
 def test_tonight_starts_on_tasks_that_have_room_for_only_one_nights_model():

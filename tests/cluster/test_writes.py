@@ -15,6 +15,7 @@ from probes import bits, send
 from waiting import eventually
 
 import stepwise as sw
+from harness import folders
 from stepwise._session.uploads import Upload
 
 SHAPE = (300_000, 16)
@@ -106,7 +107,7 @@ def test_large_initial_values_are_as_they_were_when_declared(session):
 
 def test_a_large_initial_value_is_sent_only_for_a_variable_that_is_missing(cluster):
     def parts():
-        return set(cluster.data.glob("**/workspaces/once-*/initializers/*/*"))
+        return set(folders.entries(cluster.store, "workspaces/once-*/initializers/*/*"))
 
     table = sw.Graph().variable("table", SHAPE, init=numbers(SHAPE))
     with cluster.session("once") as session:
@@ -135,7 +136,7 @@ def test_no_step_sees_half_a_write_and_the_store_keeps_none_of_it(cluster):
         for result in seen:
             assert (result.value == sum(step < result.step for step in writes.result())).all()
         assert len({float(result.value[0, 0]) for result in seen}) > 1
-        eventually(lambda: not any(cluster.data.glob("**/workspaces/atomic-*/initializers/*/*")))
+        eventually(lambda: not folders.entries(cluster.store, "workspaces/atomic-*/initializers/*/*"))
 
 
 def test_writes_and_large_initial_values_are_saved_and_rolled_back_like_any_other(tmp_path):
@@ -319,7 +320,7 @@ def test_over_a_gibibyte_passes_through_neither_the_leaders_memory_nor_the_clien
         ]
         assert max(client, *others) < 400 << 20, (client, others)
         cluster.session("large").drop_workspace()
-        eventually(lambda: not any(tmp_path.glob("workspaces/*")))
+        eventually(lambda: not folders.entries(tmp_path, "workspaces/*"))
 
 
 def anonymous_bytes(pid):

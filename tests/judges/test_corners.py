@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 import stepwise as sw
+from harness import folders
 
 
 def send(node: sw.Node, number: signal.Signals) -> None:
@@ -73,7 +74,7 @@ def after_an_old_disk(request, tmp_path):
             step.run()
         (master,) = cluster.nodes("master")
         send(master, signal.SIGSTOP)
-        shutil.copytree(master.data, tmp_path / "old")
+        folders.copy(master.data, tmp_path / "old")
         send(master, signal.SIGCONT)
         last = [step.run() for _ in range(5)][-1]
         for node in cluster.nodes():

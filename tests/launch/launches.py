@@ -17,6 +17,7 @@ import pytest
 import waiting
 
 import stepwise as sw
+from harness import folders
 from stepwise._local import executable
 
 ROOT = Path(__file__).parents[2]
@@ -34,7 +35,7 @@ def stepwise(*arguments: Any, **options: Any) -> subprocess.CompletedProcess:
 def nodes_of(data: Path) -> dict[int, list[str]]:
     """The command line of each live master and agent that has the credentials in `data`."""
     found = {}
-    for process in Path("/proc").glob("[0-9]*"):
+    for process in folders.entries("/proc", "[0-9]*"):
         try:
             words = (process / "cmdline").read_text().split("\0")
         except (OSError, UnicodeDecodeError):

@@ -7,13 +7,11 @@ meanwhile, so it must expect to find any node dead or frozen. To add one, write 
 from __future__ import annotations
 
 import itertools
-import os
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from pathlib import Path
 from typing import NamedTuple
 
 from chaos.strike import Strike
-from harness import inject
+from harness import folders, inject
 from harness.cluster import Node
 from harness.network import Impairment
 from stepwise._session.connection import Connection
@@ -309,12 +307,7 @@ def hang_store(strike: Strike) -> Course:
 @fault(1)
 def flip_bits(strike: Strike) -> Course:
     """Some parts read back wrongly for a while."""
-    parts = sorted(
-        Path(folder, name)
-        for folder, _, names in os.walk(strike.cluster.store)
-        for name in names
-        if name.endswith(".safetensors")
-    )
+    parts = list(folders.parts(strike.cluster.store))
     parts = strike.rng.sample(parts, min(3, len(parts)))
     strike.targets += [part.name for part in parts]
     return _for_a_while(

@@ -2,6 +2,7 @@
 
 - `cluster` starts masters and machines under TLS, each as a host on a `network`.
 - `inject` is all that can be done to them, to their links and to their store.
+- `folders` looks into a store or a disk while the cluster changes it.
 - `seaweed` is a real S3 server, and a `gate` can stand in front of it.
 - `report` prints a verdict.
 

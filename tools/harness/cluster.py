@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import Any
 
 import stepwise as sw
+from harness import folders
 from harness.network import Loopback, Routed, open_network
 from stepwise._local import executable, run_command
 from stepwise._session.connection import Connection
@@ -86,7 +87,7 @@ class Node:
     def tasks(self) -> list[int]:
         """The ids of its agent's children."""
         children = []
-        for stat in Path("/proc").glob("[0-9]*/stat") if self.process else ():
+        for stat in folders.entries("/proc", "[0-9]*/stat") if self.process else ():
             with contextlib.suppress(OSError, IndexError):
                 if int(stat.read_text().rpartition(")")[2].split()[1]) == self.process.pid:
                     children.append(int(stat.parent.name))

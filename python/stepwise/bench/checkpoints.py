@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import dataclasses
+import glob
 import mmap
 import statistics
 import time
@@ -75,16 +76,22 @@ def checkpoints(options: Options) -> dict[str, Any]:
         )
         # The disk may have room for just one full save.
         large.session.drop_workspace()
-        while any(Path(cluster.store).glob("workspaces/large-*")):
+        while _stored(cluster, "large-*"):
             time.sleep(0.1)
         large = Trainer(cluster.session("again"), options, shards, towers)
         # As many bytes as the save, since a disk may be quicker for its first few gigabytes.
         figures |= _saves(large, disk.write_speed(cluster.store, size, 2 * shards))
-        parts = sorted(Path(cluster.store).glob("workspaces/again-*/parts/*/*"))
+        parts = _stored(cluster, "again-*/parts/*/*")
         figures |= _restores(large, lambda: disk.read_speed(parts, 2 * shards))
         large.session.drop_workspace()
     rounded = {key: round(value, 3) if isinstance(value, float) else value for key, value in figures.items()}
     return {"benchmark": options.name, "shards": shards, "shard_mb": options.shard_mb, **rounded}
+
+
+def _stored(cluster: sw.LocalCluster, pattern: str) -> list[Path]:
+    """Unlike `Path.glob`, this does not raise if the cluster removes a folder while it looks."""
+    workspaces = Path(cluster.store, "workspaces")
+    return sorted(workspaces / name for name in glob.glob(pattern, root_dir=workspaces))
 
 
 def _steps(small: Trainer, large: Trainer, seconds: float) -> dict[str, Any]:

@@ -29,13 +29,13 @@ def write_speed(folder: str, size: int, streams: int) -> float:
 
 
 def read_speed(paths: Sequence[Path], streams: int) -> float:
-    """Bytes a second read from these files."""
+    """Bytes a second read from these files. One that the cluster has deleted meanwhile is left out."""
 
     def read(stream: int, block: mmap.mmap) -> int:
         total = 0
         for path in paths[stream::streams]:
-            with _opened(path, os.O_RDONLY) as file:
-                offsets = range(0, path.stat().st_size, BLOCK_BYTES)
+            with contextlib.suppress(FileNotFoundError), _opened(path, os.O_RDONLY) as file:
+                offsets = range(0, os.fstat(file).st_size, BLOCK_BYTES)
                 total += sum(os.preadv(file, [block], offset) for offset in offsets)
         return total
 

@@ -7,7 +7,7 @@ import subprocess
 import time
 from collections.abc import Iterator
 
-from harness import inject
+from harness import folders, inject
 from harness.network import Impairment
 
 from ..faults import Faults
@@ -243,7 +243,7 @@ class MixedFaults(Faults):
         self.back_up()
 
     def flip_and_scrub(self) -> None:
-        parts = sorted(self.store.glob(f"workspaces/{WORKSPACE}-*/parts/*/*.safetensors"))
+        parts = list(folders.files(self.store, f"workspaces/{WORKSPACE}-*/parts/*/*.safetensors"))
         for part in self.rng.sample(parts, len(parts) // 4):
             inject.flip_bit(part, self.rng.randrange)
         with self.site.saving:
