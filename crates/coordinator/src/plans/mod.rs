@@ -1,6 +1,6 @@
 //! From a client's graph to programs that are ready on the workers.
 //!
-//! `compiles` answers the client, and keeps its step as `compiled`. `planning` has it planned and creates its variables,
+//! `compiles` answers the client, and keeps its step as `compiled`. `planning` has it planned, and `new_variables` creates its variables
 //! once their `first_values` are in the store. `installs` hands the plan to the machines, which gives it a `route`,
 //! and `readiness` says when it can be launched. `patching` hands a lost machine's part of it to another, and
 //! `inheritance` goes on with the last leader's. `pace` measures it
@@ -13,6 +13,7 @@ mod feeds;
 mod first_values;
 mod inheritance;
 mod installs;
+mod new_variables;
 mod pace;
 mod patching;
 mod placement;

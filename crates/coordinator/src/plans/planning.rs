@@ -1,26 +1,24 @@
-//! Has a step planned: binds its variables to the catalog, calls the planner, and creates the new variables.
+//! Has a step planned: binds its variables to the catalog, calls the planner, and adopts the plan that comes back.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stepwise_graph::{Cuts, Sharding, Variable};
 use stepwise_ledger::catalog::Declaration;
 use stepwise_ledger::change::Edit;
-use stepwise_ledger::workspace::Metadata;
 use stepwise_planner::{Forecast, Plan, Task};
-use stepwise_program::{Homes, Standbys, TaskId};
-use stepwise_protocol::client::{Error, SessionId};
+use stepwise_program::{Homes, TaskId};
+use stepwise_protocol::PlanId;
+use stepwise_protocol::client::Error;
 use stepwise_protocol::coverage::Probe;
-use stepwise_protocol::{PlanId, ShardId, WorkspaceId};
 
 use super::Plans;
 use super::compiled::Compiled;
-use super::compiles::SessionSteps;
 use super::inheritance::Binding;
 use super::installs::{Layout, PlanEntry};
+use super::new_variables::cuts;
 use crate::cluster::demand::break_ties;
-use crate::cluster::hosts::{SETTLING, await_parameter_tasks};
+use crate::cluster::hosts::SETTLING;
 use crate::cluster::members::shard_bytes;
 use crate::context::Context;
 use crate::io::Effect;
@@ -28,7 +26,7 @@ use crate::planner::Fingerprint;
 use crate::planner::job::{CancelOnDrop, PlanJob, Search, Unplanned};
 use crate::planner::plan_limits::PlanLimits;
 use crate::shards::Shards;
-use crate::sharing::budget::{Budget, record_bytes_of};
+use crate::sharing::budget::Budget;
 use crate::wait::Wait;
 
 /// How long the planner's refusal stands as the answer, unless the cluster grows.
@@ -40,7 +38,7 @@ const INHERITED_FOR: Duration = Duration::from_secs(15);
 const MOST_LOST_RACES: u32 = 5;
 
 /// Each of a step's variables that exists.
-type Bindings = Vec<Option<Binding>>;
+pub(super) type Bindings = Vec<Option<Binding>>;
 
 /// What the planner is working on.
 #[derive(Debug)]
@@ -51,15 +49,15 @@ pub(super) struct Planning {
     is_needed: bool,
     /// Whether it repairs a plan of the last leader's.
     is_inherited: bool,
-    compiled: Arc<Compiled>,
-    bindings: Bindings,
+    pub(super) compiled: Arc<Compiled>,
+    pub(super) bindings: Bindings,
     /// For the variables that do not exist.
-    declarations: Vec<Declaration>,
+    pub(super) declarations: Vec<Declaration>,
     /// How far the cluster had grown, and how far it had at the last search if this is only a repair.
     growth: u64,
     searched_growth: u64,
     /// The memory that shards took on each task.
-    used: BTreeMap<TaskId, u64>,
+    pub(super) used: BTreeMap<TaskId, u64>,
     /// What other plans wanted of each task.
     contention: BTreeMap<TaskId, f64>,
     _cancel: CancelOnDrop,
@@ -257,42 +255,6 @@ impl Plans {
         Some(Adopted { has_created_variables, held_up })
     }
 
-    /// Creates a step's new variables where its plan has them. False if there is no longer room for them, or if their
-    /// first values have yet to be copied.
-    fn create_variables(
-        &mut self,
-        cx: &mut Context,
-        shards: &mut Shards,
-        budget: Budget,
-        Planning { compiled, bindings, declarations, used, .. }: Planning,
-        homes: &[Homes],
-        standbys: &[Standbys],
-    ) -> bool {
-        let is_within_quota = cx.check_quota(self.id, &declarations).is_ok()
-            && check_new_variables(cx, budget, declarations.iter().map(|it| &it.variable)).is_ok();
-        let held = bindings.iter().zip(homes.iter().zip(standbys)).filter(|(bound, _)| bound.is_none());
-        let new: Vec<_> = declarations.into_iter().zip(held.map(|(_, held)| held)).collect();
-        if !is_within_quota || !fit(cx, self.id, &used, &new) {
-            return false;
-        }
-        let placed: Vec<_> = new.iter().map(|(declaration, (homes, _))| (declaration, *homes)).collect();
-        let users = users_of(&self.sessions, compiled.fingerprint);
-        if !self.first_values.take_or_import(cx, &compiled, &placed, &users) {
-            return false;
-        }
-        for (declaration, (homes, standbys)) in new {
-            self.create_variable(cx, shards, declaration, homes, standbys);
-        }
-        for (variable, bound) in compiled.step.graph.variables().iter().zip(&bindings) {
-            if let Some((id, ..)) = *bound
-                && cx.metadata(self.id).catalog[&id].copies < variable.copies
-            {
-                cx.edit(self.id, Edit::Copies(id, variable.copies));
-            }
-        }
-        true
-    }
-
     /// Makes this a step's plan. If it was chosen only for its speed, the old one is kept to fall back on.
     fn adopt(&mut self, cx: &mut Context, fingerprint: Fingerprint, layout: Layout, is_for_speed: bool) {
         let entry = self.entry(fingerprint);
@@ -337,27 +299,7 @@ impl Plans {
         if !bindings.iter().enumerate().all(fits) {
             return Err(Wait::Busy);
         }
-        let variables = compiled.step.graph.variables().iter().zip(&bindings);
-        await_parameter_tasks(
-            cx,
-            variables.filter(|(_, bound)| bound.is_none()).map(|(variable, _)| variable),
-        )?;
-        let unbound =
-            compiled.step.graph.variables().iter().zip(&bindings).filter(|(_, bound)| bound.is_none());
-        if let Some((variable, _)) = unbound.clone().next() {
-            check_not_for_stranger(&self.sessions, cx.metadata(self.id), &compiled, variable)
-                .map_err(Wait::Hopeless)?;
-        }
-        check_new_variables(cx, budget, unbound.map(|(variable, _)| variable)).map_err(Wait::Hopeless)?;
-        let new = (0..).zip(&bindings).filter(|(_, bound)| bound.is_none());
-        let cuts = cuts(compiled.step.graph.variables(), &bindings);
-        let users = users_of(&self.sessions, fingerprint);
-        let declare = |(index, _): (usize, _)| {
-            self.first_values.declare(cx, &compiled, index, cuts[index].clone(), &users)
-        };
-        let declarations: Vec<_> = new.map(declare).collect();
-        let declarations: Vec<_> = declarations.into_iter().collect::<Result<_, _>>()?;
-        cx.check_quota(self.id, &declarations).map_err(|error| Wait::Hopeless(Error::Placement(error)))?;
+        let declarations = self.declare_variables(cx, budget, &compiled, &bindings)?;
         self.entry(fingerprint).base = None;
         self.uninstall_retired(cx);
         // A step's old plan is no rival to its new one.
@@ -397,7 +339,7 @@ impl Plans {
                 .filter(|_| purpose == Purpose::Faster)
                 .map(|layout| layout.plan.model.clone()),
             step: compiled.step.clone(),
-            cuts,
+            cuts: cuts(compiled.step.graph.variables(), &bindings),
             avoided_links: cx.health.flapping_links(),
             subsets: (0..bindings.len()).map(|at| compiled.subset(at).cloned()).collect(),
             placer: compiled.placer,
@@ -474,25 +416,6 @@ impl Plans {
             })
             .collect())
     }
-
-    fn create_variable(
-        &self,
-        cx: &mut Context,
-        shards: &mut Shards,
-        declaration: Declaration,
-        homes: &Homes,
-        standbys: &Standbys,
-    ) {
-        let variable = cx.metadata(self.id).next_variable;
-        cx.edit(self.id, Edit::CreateVariable(Arc::new(declaration), homes.clone()));
-        for (index, (&home, standbys)) in (0..).zip(homes.iter().zip(standbys)) {
-            let (shard, holders) = (ShardId { variable, index }, [&[home], &standbys[..]].concat());
-            holders.iter().for_each(|&task| shards.request_load(shard, task));
-            if !standbys.is_empty() {
-                cx.edit(self.id, Edit::Holders(shard, holders));
-            }
-        }
-    }
 }
 
 impl PlanEntry {
@@ -542,88 +465,5 @@ impl Refusal {
         } else {
             Err(Wait::Hopeless(Error::Placement(self.why.error.clone())))
         }
-    }
-}
-
-/// Rule: a user makes no variable in another's workspace without having named its owner, since anyone can make a workspace
-/// with a tempting name and share it. That is checked here, and not as the step arrives, because the owner can drop a
-/// variable afterwards and so have the step make it again.
-fn check_not_for_stranger(
-    sessions: &BTreeMap<SessionId, SessionSteps>,
-    metadata: &Metadata,
-    compiled: &Compiled,
-    variable: &Variable,
-) -> Result<(), Error> {
-    // A step may still be queued after its session has released it, and then it could be any session's.
-    let is_in_use = !users_of(sessions, compiled.original().unwrap_or(compiled.fingerprint)).is_empty();
-    match &metadata.owner {
-        Some(owner) if !is_in_use && sessions.values().any(|session| session.is_stranger) => {
-            Err(Error::Denied(format!(
-                "the workspace '{}' belongs to the user '{owner}', who could read and change '{}' if it were made there. \
-                 Connect with owner='{owner}' if you mean that, or choose another name",
-                metadata.name, variable.name
-            )))
-        }
-        _ => Ok(()),
-    }
-}
-
-/// The users of the sessions that have compiled a step, and with whose rights it may create variables.
-fn users_of(sessions: &BTreeMap<SessionId, SessionSteps>, step: Fingerprint) -> Vec<Option<String>> {
-    let has_step = |session: &&SessionSteps| session.compiled.values().any(|it| it.fingerprint == step);
-    sessions
-        .values()
-        .filter(|session| !session.is_stranger)
-        .filter(has_step)
-        .map(|session| session.user.clone())
-        .collect()
-}
-
-/// The cuts of each of a step's variables. A new one takes those of one like it, so that an optimizer's state can lie
-/// beside its table.
-fn cuts(variables: &[Variable], bindings: &Bindings) -> Vec<Cuts> {
-    let cut = bindings.iter().flatten().map(|bound| &bound.3).filter(|sharding| !sharding.cuts().is_empty());
-    let cut: BTreeMap<_, _> = cut.map(|sharding| (sharding.uncut(), sharding)).collect();
-    let cuts = |(variable, bound): (&Variable, &Option<(_, _, _, Sharding)>)| {
-        let like = bound.as_ref().map(|bound| &bound.3).or(cut.get(&variable.sharding().uncut()).copied());
-        like.map(Sharding::cuts).cloned().unwrap_or_default()
-    };
-    variables.iter().zip(bindings).map(cuts).collect()
-}
-
-/// Whether new variables' homes are still up, and still have room if other workspaces have taken any of it.
-fn fit(
-    cx: &Context,
-    id: WorkspaceId,
-    used: &BTreeMap<TaskId, u64>,
-    new: &[(Declaration, (&Homes, &Standbys))],
-) -> bool {
-    let mut needed = BTreeMap::<TaskId, u64>::new();
-    for (declaration, (homes, standbys)) in new {
-        for (shard, (home, standbys)) in (0..).zip(homes.iter().zip(*standbys)) {
-            for task in standbys.iter().chain([home]) {
-                *needed.entry(*task).or_default() += declaration.shard_bytes(shard);
-            }
-        }
-    }
-    let (now, new_bytes) = (cx.whole_cluster(), new.iter().map(|(declaration, _)| declaration.bytes()).sum());
-    needed.keys().all(|&home| cx.outage(home).is_none())
-        && now.tasks.iter().zip(cx.leaving_room(now.clone(), id, new_bytes).tasks).all(|(bare, task)| {
-            let is_as_planned = bare.used_bytes <= used.get(&task.id).copied().unwrap_or(0);
-            needed
-                .get(&task.id)
-                .is_none_or(|bytes| is_as_planned || task.used_bytes + bytes <= task.spec.memory_bytes)
-        })
-}
-
-fn check_new_variables<'a>(
-    cx: &Context,
-    budget: Budget,
-    new: impl Iterator<Item = &'a Variable> + Clone,
-) -> Result<(), Error> {
-    cx.check_new_shards(budget.workspace, new.clone().map(|variable| u64::from(variable.shards)).sum())?;
-    match new.map(record_bytes_of).sum() {
-        0 => Ok(()),
-        bytes => Ok(budget.check_records(cx, bytes)?),
     }
 }

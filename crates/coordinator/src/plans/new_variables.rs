@@ -1,0 +1,191 @@
+//! The variables that a step declares and the workspace lacks. They are checked before the step is planned, and created
+//! where its plan has put them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use stepwise_graph::{Cuts, Sharding, Variable};
+use stepwise_ledger::catalog::Declaration;
+use stepwise_ledger::change::Edit;
+use stepwise_ledger::workspace::Metadata;
+use stepwise_program::{Homes, Standbys, TaskId};
+use stepwise_protocol::client::{Error, SessionId};
+use stepwise_protocol::{ShardId, WorkspaceId};
+
+use super::Plans;
+use super::compiled::Compiled;
+use super::compiles::SessionSteps;
+use super::planning::{Bindings, Planning};
+use crate::cluster::hosts::await_parameter_tasks;
+use crate::context::Context;
+use crate::planner::Fingerprint;
+use crate::shards::Shards;
+use crate::sharing::budget::{Budget, record_bytes_of};
+use crate::wait::Wait;
+
+impl Plans {
+    /// Declares each of a step's variables that does not exist, if its user may create them all.
+    pub(super) fn declare_variables(
+        &mut self,
+        cx: &mut Context,
+        budget: Budget,
+        compiled: &Compiled,
+        bindings: &Bindings,
+    ) -> Result<Vec<Declaration>, Wait> {
+        let variables = compiled.step.graph.variables();
+        let missing = (0..bindings.len()).filter(|&index| bindings[index].is_none());
+        let new = missing.clone().map(|index| &variables[index]);
+        await_parameter_tasks(cx, new.clone())?;
+        if let Some(variable) = new.clone().next() {
+            check_not_for_stranger(&self.sessions, cx.metadata(self.id), compiled, variable)
+                .map_err(Wait::Hopeless)?;
+        }
+        check_new_variables(cx, budget, new).map_err(Wait::Hopeless)?;
+        let (cuts, users) = (cuts(variables, bindings), users_of(&self.sessions, compiled.fingerprint));
+        let declare =
+            |index: usize| self.first_values.declare(cx, compiled, index, cuts[index].clone(), &users);
+        // Every variable is tried before any wait is returned, so that all their first values are asked for at once.
+        let declarations: Vec<_> = missing.map(declare).collect();
+        let declarations: Vec<_> = declarations.into_iter().collect::<Result<_, _>>()?;
+        cx.check_quota(self.id, &declarations).map_err(|error| Wait::Hopeless(Error::Placement(error)))?;
+        Ok(declarations)
+    }
+
+    /// Creates a step's new variables where its plan has them. False if there is no longer room for them, or if their
+    /// first values have yet to be copied.
+    pub(super) fn create_variables(
+        &mut self,
+        cx: &mut Context,
+        shards: &mut Shards,
+        budget: Budget,
+        Planning { compiled, bindings, declarations, used, .. }: Planning,
+        homes: &[Homes],
+        standbys: &[Standbys],
+    ) -> bool {
+        let is_within_quota = cx.check_quota(self.id, &declarations).is_ok()
+            && check_new_variables(cx, budget, declarations.iter().map(|it| &it.variable)).is_ok();
+        let held = bindings.iter().zip(homes.iter().zip(standbys)).filter(|(bound, _)| bound.is_none());
+        let new: Vec<_> = declarations.into_iter().zip(held.map(|(_, held)| held)).collect();
+        if !is_within_quota || !fit(cx, self.id, &used, &new) {
+            return false;
+        }
+        let placed: Vec<_> = new.iter().map(|(declaration, (homes, _))| (declaration, *homes)).collect();
+        let users = users_of(&self.sessions, compiled.fingerprint);
+        if !self.first_values.take_or_import(cx, &compiled, &placed, &users) {
+            return false;
+        }
+        for (declaration, (homes, standbys)) in new {
+            self.create_variable(cx, shards, declaration, homes, standbys);
+        }
+        for (variable, bound) in compiled.step.graph.variables().iter().zip(&bindings) {
+            if let Some((id, ..)) = *bound
+                && cx.metadata(self.id).catalog[&id].copies < variable.copies
+            {
+                cx.edit(self.id, Edit::Copies(id, variable.copies));
+            }
+        }
+        true
+    }
+
+    fn create_variable(
+        &self,
+        cx: &mut Context,
+        shards: &mut Shards,
+        declaration: Declaration,
+        homes: &Homes,
+        standbys: &Standbys,
+    ) {
+        let variable = cx.metadata(self.id).next_variable;
+        cx.edit(self.id, Edit::CreateVariable(Arc::new(declaration), homes.clone()));
+        for (index, (&home, standbys)) in (0..).zip(homes.iter().zip(standbys)) {
+            let (shard, holders) = (ShardId { variable, index }, [&[home], &standbys[..]].concat());
+            holders.iter().for_each(|&task| shards.request_load(shard, task));
+            if !standbys.is_empty() {
+                cx.edit(self.id, Edit::Holders(shard, holders));
+            }
+        }
+    }
+}
+
+/// Rule: a user makes no variable in another's workspace without having named its owner, since anyone can make a workspace
+/// with a tempting name and share it. That is checked here, and not as the step arrives, because the owner can drop a
+/// variable afterwards and so have the step make it again.
+fn check_not_for_stranger(
+    sessions: &BTreeMap<SessionId, SessionSteps>,
+    metadata: &Metadata,
+    compiled: &Compiled,
+    variable: &Variable,
+) -> Result<(), Error> {
+    // A step may still be queued after its session has released it, and then it could be any session's.
+    let is_in_use = !users_of(sessions, compiled.original().unwrap_or(compiled.fingerprint)).is_empty();
+    match &metadata.owner {
+        Some(owner) if !is_in_use && sessions.values().any(|session| session.is_stranger) => {
+            Err(Error::Denied(format!(
+                "the workspace '{}' belongs to the user '{owner}', who could read and change '{}' if it were made there. \
+                 Connect with owner='{owner}' if you mean that, or choose another name",
+                metadata.name, variable.name
+            )))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// The users of the sessions that have compiled a step, and with whose rights it may create variables.
+fn users_of(sessions: &BTreeMap<SessionId, SessionSteps>, step: Fingerprint) -> Vec<Option<String>> {
+    let has_step = |session: &&SessionSteps| session.compiled.values().any(|it| it.fingerprint == step);
+    sessions
+        .values()
+        .filter(|session| !session.is_stranger)
+        .filter(has_step)
+        .map(|session| session.user.clone())
+        .collect()
+}
+
+/// The cuts of each of a step's variables. A new one takes those of one like it, so that an optimizer's state can lie
+/// beside its table.
+pub(super) fn cuts(variables: &[Variable], bindings: &Bindings) -> Vec<Cuts> {
+    let cut = bindings.iter().flatten().map(|bound| &bound.3).filter(|sharding| !sharding.cuts().is_empty());
+    let cut: BTreeMap<_, _> = cut.map(|sharding| (sharding.uncut(), sharding)).collect();
+    let cuts = |(variable, bound): (&Variable, &Option<(_, _, _, Sharding)>)| {
+        let like = bound.as_ref().map(|bound| &bound.3).or(cut.get(&variable.sharding().uncut()).copied());
+        like.map(Sharding::cuts).cloned().unwrap_or_default()
+    };
+    variables.iter().zip(bindings).map(cuts).collect()
+}
+
+/// Whether new variables' homes are still up, and still have room if other workspaces have taken any of it.
+fn fit(
+    cx: &Context,
+    id: WorkspaceId,
+    used: &BTreeMap<TaskId, u64>,
+    new: &[(Declaration, (&Homes, &Standbys))],
+) -> bool {
+    let mut needed = BTreeMap::<TaskId, u64>::new();
+    for (declaration, (homes, standbys)) in new {
+        for (shard, (home, standbys)) in (0..).zip(homes.iter().zip(*standbys)) {
+            for task in standbys.iter().chain([home]) {
+                *needed.entry(*task).or_default() += declaration.shard_bytes(shard);
+            }
+        }
+    }
+    let (now, new_bytes) = (cx.whole_cluster(), new.iter().map(|(declaration, _)| declaration.bytes()).sum());
+    needed.keys().all(|&home| cx.outage(home).is_none())
+        && now.tasks.iter().zip(cx.leaving_room(now.clone(), id, new_bytes).tasks).all(|(bare, task)| {
+            let is_as_planned = bare.used_bytes <= used.get(&task.id).copied().unwrap_or(0);
+            needed
+                .get(&task.id)
+                .is_none_or(|bytes| is_as_planned || task.used_bytes + bytes <= task.spec.memory_bytes)
+        })
+}
+
+fn check_new_variables<'a>(
+    cx: &Context,
+    budget: Budget,
+    new: impl Iterator<Item = &'a Variable> + Clone,
+) -> Result<(), Error> {
+    cx.check_new_shards(budget.workspace, new.clone().map(|variable| u64::from(variable.shards)).sum())?;
+    match new.map(record_bytes_of).sum() {
+        0 => Ok(()),
+        bytes => Ok(budget.check_records(cx, bytes)?),
+    }
+}
