@@ -22,10 +22,10 @@ use crate::hedge::Hedge;
 use crate::skew;
 use crate::store::{Created, Fetched, Mode, buffer};
 
-/// A request may take long on a busy link, so a slow one is not failed until the server ignores a probe too.
-const PROBE_AFTER: Duration = Duration::from_secs(3);
-/// How long the server has to answer a probe, before the slow request that it was sent for is failed.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(12);
+/// A request may take long on a busy link, so a slow one is not failed until the server ignores a ping too.
+const PING_AFTER: Duration = Duration::from_secs(3);
+/// How long the server has to answer a ping, before the slow request that it was sent for is failed.
+const PING_TIMEOUT: Duration = Duration::from_secs(12);
 /// How long the S3 client goes on retrying a request that fails.
 const RETRY_FOR: Duration = Duration::from_secs(10);
 /// Writes of this size and up have their usual time measured apart from other requests', since they take longer.
@@ -92,12 +92,12 @@ impl Bucket {
 
     /// Runs a request for as long as the server shows signs of life.
     pub async fn watched<T>(&self, request: impl Future<Output = io::Result<T>>) -> io::Result<T> {
-        let (client, probe) = (self.client()?, Path::from("probe"));
-        let ask = || async { Ok(client.head(&probe).await.is_ok()) };
+        let (client, absent) = (self.client()?, Path::from("probe"));
+        let ask = || async { Ok(client.head(&absent).await.is_ok()) };
         let silence = async {
-            sleep(PROBE_AFTER).await;
-            while timeout(PROBE_TIMEOUT, self.brief_requests.run(ask)).await.is_ok() {
-                sleep(PROBE_AFTER).await;
+            sleep(PING_AFTER).await;
+            while timeout(PING_TIMEOUT, self.brief_requests.run(ask)).await.is_ok() {
+                sleep(PING_AFTER).await;
             }
         };
         tokio::select! {
@@ -135,7 +135,7 @@ impl Bucket {
         .await
     }
 
-    /// Its own bytes are its sign of life. A probe might queue behind them, or be answered though this connection is dead.
+    /// Its own bytes are its sign of life. A ping might queue behind them, or be answered though this connection is dead.
     pub(crate) async fn fetch(&self, name: &Path, sizes: RangeInclusive<u64>) -> io::Result<Fetched> {
         let request = || async {
             match self.client()?.get(name).await {
@@ -190,7 +190,7 @@ impl Bucket {
 }
 
 async fn promptly<T>(news: impl Future<Output = T>) -> io::Result<T> {
-    timeout(PROBE_AFTER + PROBE_TIMEOUT, news).await.map_err(|_| no_answer())
+    timeout(PING_AFTER + PING_TIMEOUT, news).await.map_err(|_| no_answer())
 }
 
 fn no_answer() -> io::Error {

@@ -202,7 +202,7 @@ fn a_frozen_leader_is_only_a_pause() {
     }
     assert!(world.outcomes.values().all(Result::is_ok));
     assert!(matches!(world.seen.last(), Some((_, _, Request::Release(_)))));
-    assert_eq!(world.links.len(), 1, "probes and the old link are closed");
+    assert_eq!(world.links.len(), 1, "inquiries and the old link are closed");
 }
 
 #[test]

@@ -23,7 +23,7 @@ use crate::http::{self, Request, Response, text};
 use crate::routes::SAME_ORIGIN;
 
 /// A frozen master still accepts connections, so each is first asked whether it is ready, and given this long.
-const PROBE_PATIENCE: Duration = Duration::from_secs(2);
+const READINESS_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a master has to answer one of the page's ordinary requests.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// How long a master has to answer a request for a trace, and the longest that a connection to it lasts.
@@ -106,7 +106,7 @@ impl Relay {
         path: &str,
         is_own: bool,
     ) -> Result<Response, Failure> {
-        let stream = timeout(PROBE_PATIENCE, web::visit(master, &self.security)).await??;
+        let stream = timeout(READINESS_PATIENCE, web::visit(master, &self.security)).await??;
         let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
         tokio::spawn(timeout(TRACE_PATIENCE, connection));
         let mut exchange = async |method: &Method, path: &str| -> Result<Response, Failure> {
@@ -117,8 +117,8 @@ impl Relay {
             let (head, body) = sender.send_request(request.body(Empty::<Bytes>::new())?).await?.into_parts();
             Ok(Response::from_parts(head, Full::new(body.collect().await?.to_bytes())))
         };
-        let probe = timeout(PROBE_PATIENCE, exchange(&Method::GET, "/readyz")).await??;
-        if must_be_ready && probe.status() != StatusCode::OK {
+        let readiness = timeout(READINESS_PATIENCE, exchange(&Method::GET, "/readyz")).await??;
+        if must_be_ready && readiness.status() != StatusCode::OK {
             return Err("it hears no leader".into());
         }
         timeout(if method == Method::POST { TRACE_PATIENCE } else { PATIENCE }, exchange(method, path))

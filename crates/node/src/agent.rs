@@ -58,7 +58,7 @@ struct AgentProcess {
     join: watch::Sender<Join>,
     started: Instant,
     next_tick: Instant,
-    next_probe: Instant,
+    next_echo: Instant,
     deferred_until: Option<Instant>,
     ticks: u64,
     slack: Slack,
@@ -123,7 +123,7 @@ impl AgentProcess {
             join,
             started: next_tick,
             next_tick,
-            next_probe: next_tick,
+            next_echo: next_tick,
             deferred_until: None,
             ticks: 0,
             slack: Slack::NONE,
@@ -132,7 +132,7 @@ impl AgentProcess {
     }
 
     fn turn(&mut self, events: &mut Events) -> Result<ControlFlow<()>, WorkerError> {
-        let wake = self.deferred_until.into_iter().fold(self.next_tick.min(self.next_probe), Instant::min);
+        let wake = self.deferred_until.into_iter().fold(self.next_tick.min(self.next_echo), Instant::min);
         let now = Instant::now();
         self.delays.end_turn(now);
         let is_ready = self.agent.is_ready()
@@ -167,10 +167,10 @@ impl AgentProcess {
         if now >= self.next_tick {
             self.tick();
         }
-        if now >= self.next_probe {
-            self.agent.probe();
+        if now >= self.next_echo {
+            self.agent.request_echo();
             // At uneven times, or they could fall into step with a throttle and never meet it.
-            self.next_probe =
+            self.next_echo =
                 now + (TICK / 2 + TICK * (super::clock() / 1000 % 97) as u32 / 97) * self.slack.factor();
         }
         self.locate_peers();

@@ -310,7 +310,7 @@ pub struct Health {
     pub task_nanos: u64,
     /// How late the worst of them has mostly been in waking from a sleep, lately.
     pub task_lag: Duration,
-    /// The probes that have come back since the last heartbeat.
+    /// The echoes that have come back since the last heartbeat.
     pub round_trips: Vec<RoundTrip>,
     /// The longest delays that the agent has seen since then.
     pub delays: Vec<Delay>,
@@ -347,7 +347,7 @@ pub enum DelaySource {
     SendQueueTo(MachineId),
 }
 
-/// A probe, to another agent and back.
+/// A request for an echo, to another agent, and its answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RoundTrip {
     /// The other agent.

@@ -143,8 +143,8 @@ fn dial_error(error: std::io::Error) -> Error {
 /// not sent while data is unacknowledged, so the user timeout bounds that case too.
 fn tune(socket: &TcpStream) -> std::io::Result<SocketAddr> {
     crate::tune_for_bursts(socket)?;
-    let probes = socket2::TcpKeepalive::new().with_time(Duration::from_secs(30));
-    socket2::SockRef::from(socket).set_tcp_keepalive(&probes.with_interval(Duration::from_secs(5)))?;
+    let keepalive = socket2::TcpKeepalive::new().with_time(Duration::from_secs(30));
+    socket2::SockRef::from(socket).set_tcp_keepalive(&keepalive.with_interval(Duration::from_secs(5)))?;
     socket2::SockRef::from(socket).set_tcp_user_timeout(Some(Duration::from_secs(50)))?;
     socket.peer_addr()
 }

@@ -94,8 +94,8 @@ pub enum PeerMessage {
     /// Up the tree: the sender and all below it have run their parts.
     Staged(StepKey),
     /// Asks for an echo at once. The tensors are only padding.
-    Probe(Stamp, Vec<Tensor>),
-    /// Answers a probe, from the host with this id.
+    EchoRequest(Stamp, Vec<Tensor>),
+    /// Answers that request, from the host with this id.
     Echo(Stamp, u64),
     /// From a member to its relay.
     Heartbeat(Box<Health>),
@@ -163,4 +163,4 @@ macro_rules! carry_transfers {
         }
     )*};
 }
-carry_transfers!(ToTask, FromTask, PeerMessage | Probe | Fragment);
+carry_transfers!(ToTask, FromTask, PeerMessage | EchoRequest | Fragment);

@@ -285,14 +285,14 @@ impl Session {
         call
     }
 
-    /// Moves to a master that answered a probe as the leader.
-    fn adopt(&mut self, now: Duration, probe: LinkId) {
-        let Some(address) = self.search.conclude(now, probe, false) else { return };
+    /// Moves to a master that answered an inquiry as the leader.
+    fn adopt(&mut self, now: Duration, inquiry: LinkId) {
+        let Some(address) = self.search.conclude(now, inquiry, false) else { return };
         self.search.stop(&mut self.outputs);
         self.drop_link();
         let open = self.identity.is_none();
         self.link = Some(Link {
-            id: probe,
+            id: inquiry,
             address,
             open,
             prompt_since: now,
@@ -312,7 +312,7 @@ impl Session {
                 generation: self.generation,
                 seen: self.seen,
             };
-            self.outputs.push_back(Output::Send(probe, OPEN, Request::Open(open)));
+            self.outputs.push_back(Output::Send(inquiry, OPEN, Request::Open(open)));
         }
     }
 

@@ -8,7 +8,7 @@ use stepwise_protocol::client::Request;
 use super::{LinkId, Output, PING};
 
 /// How long a master may take to say whether it leads.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
+const INQUIRY_TIMEOUT: Duration = Duration::from_secs(4);
 /// The gap between two questions to one master.
 const REST: Duration = Duration::from_millis(100);
 /// Redirects add addresses, so there has to be a bound.
@@ -16,8 +16,8 @@ const MAX_ADDRESSES: usize = 64;
 
 #[derive(Debug, Default)]
 struct Master {
-    probe: Option<LinkId>,
-    /// When the probe is given up, or when the next may start.
+    inquiry: Option<LinkId>,
+    /// When the inquiry is given up, or when the next may start.
     due: Duration,
     refuses: bool,
 }
@@ -49,24 +49,24 @@ impl Search {
             if now < master.due || skip == Some(address) {
                 continue;
             }
-            out.extend(master.probe.map(Output::Close));
+            out.extend(master.inquiry.map(Output::Close));
             self.links += 1;
             let link = LinkId(self.links);
-            (master.probe, master.due) = (Some(link), now + PROBE_TIMEOUT);
+            (master.inquiry, master.due) = (Some(link), now + INQUIRY_TIMEOUT);
             out.extend([Output::Connect(link, address.clone()), Output::Send(link, PING, Request::Ping)]);
         }
     }
 
-    /// Ends a probe without closing it, and gives its master's address. `None` if `link` is no probe.
+    /// Ends an inquiry without closing it, and gives its master's address. `None` if `link` is no inquiry.
     pub(super) fn conclude(&mut self, now: Duration, link: LinkId, refuses: bool) -> Option<String> {
-        let (address, master) = self.masters.iter_mut().find(|(_, master)| master.probe == Some(link))?;
-        *master = Master { probe: None, due: now + REST, refuses };
+        let (address, master) = self.masters.iter_mut().find(|(_, master)| master.inquiry == Some(link))?;
+        *master = Master { inquiry: None, due: now + REST, refuses };
         Some(address.clone())
     }
 
     pub(super) fn stop(&mut self, out: &mut VecDeque<Output>) {
-        for master in self.masters.values_mut().filter(|master| master.probe.is_some()) {
-            out.extend(std::mem::take(master).probe.map(Output::Close));
+        for master in self.masters.values_mut().filter(|master| master.inquiry.is_some()) {
+            out.extend(std::mem::take(master).inquiry.map(Output::Close));
         }
     }
 

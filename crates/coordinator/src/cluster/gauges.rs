@@ -12,15 +12,15 @@ use crate::context::Context;
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// How many round trips between agents must have been measured before any estimate is made from them.
 const FEWEST_TRIPS: usize = 8;
-/// How many of the newest empty probes the network's round trip is estimated from.
+/// How many of the newest empty echoes the network's round trip is estimated from.
 const TRIPS_KEPT: usize = 512;
-/// How many of the newest padded probes the network's bandwidth is estimated from.
+/// How many of the newest padded echoes the network's bandwidth is estimated from.
 const PADDED_KEPT: usize = 64;
 /// The round trip that is assumed between machines on different hosts, until it has been measured.
 const ASSUMED_ROUND_TRIP_SECONDS: f64 = 2e-3;
 /// The bandwidth that is assumed between machines on different hosts, until it has been measured.
 const ASSUMED_BYTES_PER_SECOND: f64 = 250e6;
-/// Probes cannot show this. It is what fits the paces of the main job's exchanges between virtual machines.
+/// Echoes cannot show this. It is what fits the paces of the main job's exchanges between virtual machines.
 const LINK_FRAME_SECONDS: f64 = 80e-6;
 
 #[derive(Debug, Default)]

@@ -180,7 +180,7 @@ impl Steps {
         );
         let number = reserved_number.unwrap_or(cx.metadata(self.id).committed);
         self.keys.commit(cx.state(self.id), (step.key, request_key.len()), number);
-        self.suspects.forget(step.key);
+        self.crashes.forget(step.key);
         self.committed_at = cx.now;
         self.order.note_recorded(cx.out.position(), ticket);
         CommittedStep {

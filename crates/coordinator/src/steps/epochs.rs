@@ -25,7 +25,7 @@ impl Steps {
             Fault::LinkBroke(one, other) | Fault::Cut(one, other) => route.has(one) && route.has(other),
         });
         if let Fault::TaskCrashed(task) = fault {
-            self.suspects.note_crash(task, self.is_hit_by(fault), is_shared);
+            self.crashes.note_crash(task, self.is_hit_by(fault), is_shared);
         }
     }
 
@@ -77,7 +77,7 @@ impl Steps {
             }
         }
         self.is_epoch_broken = false;
-        self.suspects.note_epoch_ended();
+        self.crashes.note_epoch_ended();
         self.aborted_slots.note_cleared(cx.now);
         cx.isolating.take_if(|workspace| *workspace == self.id);
     }

@@ -5,7 +5,7 @@
 //! is due, and `commits` puts it in the log. A *barrier* is any other request that needs a place among the steps.
 //!
 //! `cancel` takes one step back, and the end of an epoch takes back all that are running (`epochs`). `aborted_slots` says when a
-//! failed or cancelled step ends the epoch, `suspects` finds the steps that kill their tasks, and `stalls` says which
+//! failed or cancelled step ends the epoch, `crashes` finds the steps that kill their tasks, and `stalls` says which
 //! machines the steps are waiting for.
 
 mod aborted_slots;
@@ -13,6 +13,7 @@ mod admission;
 mod barrier_room;
 mod cancel;
 mod commits;
+mod crashes;
 mod epochs;
 mod invariants;
 mod keys;
@@ -20,7 +21,6 @@ mod order;
 mod sequencer;
 mod sessions;
 mod stalls;
-mod suspects;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -33,12 +33,12 @@ use stepwise_protocol::{PlanId, StepKey, Ticket, WorkspaceId};
 use self::aborted_slots::AbortedSlots;
 use self::barrier_room::BarrierRoom;
 pub use self::commits::{CommittedStep, FailedAttempt, Settled};
+use self::crashes::Crashes;
 use self::keys::Keys;
 use self::order::Order;
 pub use self::sequencer::Turn;
 pub use self::sessions::Barrier;
 use self::sessions::Session;
-use self::suspects::Suspects;
 use crate::context::Context;
 use crate::outbox::Caller;
 
@@ -57,7 +57,7 @@ pub struct Steps {
     barrier_room: BarrierRoom,
     /// Whether something has happened that ends the epoch.
     is_epoch_broken: bool,
-    suspects: Suspects,
+    crashes: Crashes,
     aborted_slots: AbortedSlots,
     /// When a step last committed.
     committed_at: Duration,
@@ -78,7 +78,7 @@ impl Steps {
             pending_bytes: 0,
             barrier_room: BarrierRoom::default(),
             is_epoch_broken: false,
-            suspects: Suspects::default(),
+            crashes: Crashes::default(),
             aborted_slots: AbortedSlots::default(),
             committed_at: Duration::ZERO,
             spread: Watermark::default(),

@@ -189,7 +189,7 @@ impl Steps {
         let (attempt, has_predecessor) =
             self.launch(cx, pending.step().expect("it was a step"), route.clone(), snapshots, trace);
         outranked.inspect(|&width| cx.precedence.note_launched(attempt.key, width, cx.now));
-        self.suspects.note_launch(key);
+        self.crashes.note_launch(key);
         self.order.push(Slot { pending, attempt: Some(attempt) });
         Ok(has_predecessor)
     }

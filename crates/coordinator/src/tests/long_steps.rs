@@ -44,7 +44,7 @@ fn a_shard_moves_from_under_a_writer_that_never_ends() {
 }
 
 #[test]
-fn a_suspect_that_never_ends_does_not_run_alone_for_ever() {
+fn an_isolated_step_that_never_ends_does_not_run_alone_for_ever() {
     let mut world = World::new();
     let (mut client, mut neighbour) = (world.client("run"), neighbour(&mut world));
     world.run(&mut client, "a").unwrap();
@@ -61,15 +61,15 @@ fn a_suspect_that_never_ends_does_not_run_alone_for_ever() {
 }
 
 #[test]
-fn a_suspect_does_not_wait_for_ever_to_run_alone() {
+fn a_step_that_met_crashes_does_not_wait_for_ever_to_run_alone() {
     let mut world = World::new();
     let (mut client, mut neighbour) = (world.client("run"), neighbour(&mut world));
     world.run(&mut neighbour, "a").unwrap();
     world.call(&mut client, Request::Save).unwrap();
     world.take_launches();
-    let suspect = world.submit(&mut neighbour, "b");
+    let crashed = world.submit(&mut neighbour, "b");
     (0..2).for_each(|_| world.restart_task(PARAMETER));
-    world.call(&mut neighbour, Request::Cancel(suspect)).unwrap();
+    world.call(&mut neighbour, Request::Cancel(crashed)).unwrap();
     world.take_launches();
     world.submit(&mut client, "endless");
     world.pass(seconds(1));

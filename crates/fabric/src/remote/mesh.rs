@@ -32,7 +32,7 @@ const STALL_TICKS: u32 = 8;
 /// A link that brings nothing for this many ticks, times the cluster's slack, is closed, and its peer counts as unreachable.
 const SILENCE_TICKS: u32 = 30;
 /// A peer that no plan needs is still dialled for this long, to learn when a cut has healed.
-const PROBE_TICKS: u32 = 6000;
+const REDIAL_TICKS: u32 = 6000;
 /// A link that no plan needs is kept for this long. For good, they would add up to one with every machine.
 const IDLE_TICKS: u32 = 600;
 /// A link is read this many times in a turn, since a fast peer could otherwise keep the agent from everything else.
@@ -314,8 +314,8 @@ impl<M: Payload> Mesh<M> {
         if peer.silent_ticks >= SILENCE_TICKS * self.slack && !std::mem::take(&mut peer.waiting).is_empty() {
             self.events.push(MeshEvent::Broke(id));
         }
-        let probing = peer.silent_ticks < PROBE_TICKS && peer.address.is_some();
-        if !(peer.wanted || probing || peer.link.is_some() || !peer.waiting.is_empty()) {
+        let is_redialled = peer.silent_ticks < REDIAL_TICKS && peer.address.is_some();
+        if !(peer.wanted || is_redialled || peer.link.is_some() || !peer.waiting.is_empty()) {
             self.peers.remove(&id);
         } else if peer.silent_ticks < SILENCE_TICKS
             || peer.silent_ticks.is_multiple_of(PING_TICKS * self.slack)

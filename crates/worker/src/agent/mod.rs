@@ -1,9 +1,9 @@
 //! An agent's logic: whom it obeys, and where each command and message goes. What it does for a step is in `steps`.
 
 mod deferred_sends;
+mod echoes;
 mod kept_plans;
 mod piggyback;
-mod probe;
 mod relay;
 mod steps;
 
@@ -17,10 +17,10 @@ use stepwise_protocol::{ChangeCount, ClusterId, Incarnation, PlanId, StepKey, Te
 
 use self::deferred_sends::DeferredSends;
 pub use self::deferred_sends::LONGEST_DEFERRAL;
+use self::echoes::Echoes;
+pub(crate) use self::echoes::Stamp;
 use self::kept_plans::KeptPlans;
 use self::piggyback::Piggyback;
-use self::probe::Prober;
-pub(crate) use self::probe::Stamp;
 use self::relay::Relaying;
 use self::steps::{Part, Staging};
 use crate::executor::{Clock, Executor, Spawner};
@@ -61,7 +61,7 @@ pub struct Agent {
     kept_plans: KeptPlans,
     staging: BTreeMap<StepKey, Staging>,
     executor: Executor,
-    prober: Prober,
+    echoes: Echoes,
     relaying: Relaying,
     deferred: DeferredSends,
     piggyback: Piggyback,
@@ -73,7 +73,7 @@ impl Agent {
     /// An agent whose tasks have just started.
     pub fn new(tasks: impl IntoIterator<Item = Incarnation>) -> Self {
         let tasks = tasks.into_iter().map(|incarnation| TaskState { incarnation, resets: 0 }).collect();
-        let (parts, staging, executor, prober, deferred, piggyback) = Default::default();
+        let (parts, staging, executor, echoes, deferred, piggyback) = Default::default();
         Self {
             welcome: None,
             change_counts: BTreeMap::new(),
@@ -82,7 +82,7 @@ impl Agent {
             kept_plans: KeptPlans::default(),
             staging,
             executor,
-            prober,
+            echoes,
             relaying: Relaying::default(),
             deferred,
             piggyback,
@@ -108,19 +108,19 @@ impl Agent {
     /// Tells it which host it is on.
     #[must_use]
     pub fn on_host(mut self, host: Host) -> Self {
-        self.prober.host = host;
+        self.echoes.host = host;
         self
     }
 
-    /// Probes one of its peers. This is due about ten times a second.
-    pub fn probe(&mut self) {
-        let probe = self.prober.probe(self.id(), &self.plan_peers(), self.executor.now());
-        self.outputs.extend(probe.map(|(peer, message)| AgentOutput::Peer(peer, message)));
+    /// Asks one of its peers for an echo. This is due about ten times a second.
+    pub fn request_echo(&mut self) {
+        let request = self.echoes.request(self.id(), &self.plan_peers(), self.executor.now());
+        self.outputs.extend(request.map(|(peer, message)| AgentOutput::Peer(peer, message)));
     }
 
-    /// The probes that have come back since the last call.
+    /// The echoes that have come back since the last call.
     pub fn take_round_trips(&mut self) -> Vec<RoundTrip> {
-        std::mem::take(&mut self.prober.round_trips)
+        std::mem::take(&mut self.echoes.round_trips)
     }
 
     /// What it wants done, in order.
@@ -286,10 +286,10 @@ impl Agent {
             PeerMessage::Pong => {
                 self.outputs.extend(self.relaying.note_answer(peer).then_some(AgentOutput::LeaderAnswered))
             }
-            PeerMessage::Probe(stamp, _) => {
-                self.outputs.push(AgentOutput::Peer(peer, PeerMessage::Echo(stamp, self.prober.host.id)))
+            PeerMessage::EchoRequest(stamp, _) => {
+                self.outputs.push(AgentOutput::Peer(peer, PeerMessage::Echo(stamp, self.echoes.host.id)))
             }
-            PeerMessage::Echo(stamp, host) => self.prober.echoed(peer, host, stamp, self.executor.now()),
+            PeerMessage::Echo(stamp, host) => self.echoes.echoed(peer, host, stamp, self.executor.now()),
         }
     }
 

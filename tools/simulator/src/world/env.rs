@@ -26,7 +26,7 @@ thread_local! {
     static NOW: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
-/// What workers time their traces and probes by.
+/// What workers time their traces and echoes by.
 pub(super) fn clock() -> i64 {
     NOW.get().as_nanos() as i64
 }

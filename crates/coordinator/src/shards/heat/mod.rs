@@ -46,7 +46,7 @@ pub(super) struct Heat {
 #[derive(Debug, Default)]
 struct Detections {
     /// The tasks that were hot when last seen, by the first variable of a load sample. One detection may be one odd batch.
-    suspects: BTreeSet<(VariableId, TaskId)>,
+    candidates: BTreeSet<(VariableId, TaskId)>,
     /// Whether the last look found the first of them.
     are_new: bool,
 }
@@ -62,10 +62,10 @@ impl Detections {
     /// Whether a task has now been seen hot twice running.
     fn confirm(&mut self, load_sample: &LoadSample, hot: &BTreeSet<TaskId>) -> bool {
         let first = load_sample.variables[0];
-        let is_confirmed = hot.iter().any(|&task| self.suspects.contains(&(first, task)));
+        let is_confirmed = hot.iter().any(|&task| self.candidates.contains(&(first, task)));
         self.are_new |= !hot.is_empty() && !is_confirmed;
-        self.suspects.retain(|(variable, task)| *variable != first || !load_sample.seen.contains(task));
-        self.suspects.extend(hot.iter().map(|&task| (first, task)));
+        self.candidates.retain(|(variable, task)| *variable != first || !load_sample.seen.contains(task));
+        self.candidates.extend(hot.iter().map(|&task| (first, task)));
         is_confirmed
     }
 }

@@ -12,7 +12,7 @@ use crate::world::{Env, Node};
 
 const PING_TICKS: u32 = 5;
 const SILENCE_TICKS: u32 = 30;
-const PROBE_TICKS: u32 = 6000;
+const REDIAL_TICKS: u32 = 6000;
 
 #[allow(clippy::large_enum_variant, reason = "nearly every packet is a message")]
 pub enum MeshEvent {
@@ -168,8 +168,8 @@ impl Mesh {
             if peer.silent_ticks >= SILENCE_TICKS && !std::mem::take(&mut peer.waiting).is_empty() {
                 self.events.push(MeshEvent::Broke(id));
             }
-            let probing = peer.silent_ticks < PROBE_TICKS && peer.address.is_some();
-            let is_kept = peer.wanted || probing || peer.link.is_some() || !peer.waiting.is_empty();
+            let is_redialled = peer.silent_ticks < REDIAL_TICKS && peer.address.is_some();
+            let is_kept = peer.wanted || is_redialled || peer.link.is_some() || !peer.waiting.is_empty();
             if is_kept && (peer.silent_ticks < SILENCE_TICKS || peer.silent_ticks.is_multiple_of(PING_TICKS))
             {
                 peer.dial(self.node, self.identity, id, env);

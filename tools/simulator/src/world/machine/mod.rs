@@ -207,7 +207,7 @@ impl Machine {
         self.agent.send_deferred();
         // Most of a seed's time is idle, and probing all through it would be most of the work.
         if std::mem::take(&mut self.has_worked) {
-            self.agent.probe();
+            self.agent.request_echo();
         }
         let froze = self.tasks.iter_mut().fold(false, |froze, task| task.tick(env) | froze);
         let known = self.mesh.unreachable().eq(self.join.health.unreachable.iter().copied());

@@ -10,15 +10,15 @@ use stepwise_tensor::{DType, Tensor};
 
 use crate::PeerMessage;
 
-/// The size of the padding that some probes carry, to measure a link's bandwidth.
+/// The size of the padding that some requests carry, to measure a link's bandwidth.
 const PADDING_BYTES: usize = 512 << 10;
-/// Padding holds up the steps behind it, so it goes with a few probes near the start of each so many.
+/// Padding holds up the steps behind it, so it goes with a few requests near the start of each so many.
 const PADDING_EVERY: u64 = 3000;
 const PADDED: [u64; 8] = [6, 10, 14, 18, 26, 38, 60, 100];
 /// The most measured round trips that an agent holds until it next reports to the leader.
 const MOST_UNREPORTED: usize = 64;
 
-/// Says when a probe left, by its sender's clock.
+/// Says when a request for an echo left, by its sender's clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
     sent: i64,
@@ -26,7 +26,7 @@ pub struct Stamp {
 }
 
 #[derive(Default)]
-pub(super) struct Prober {
+pub(super) struct Echoes {
     pub host: Host,
     sent: u64,
     /// The peers that have answered from another host. Bandwidth to the rest is only the agents' own speed.
@@ -34,10 +34,10 @@ pub(super) struct Prober {
     pub round_trips: Vec<RoundTrip>,
 }
 
-impl Prober {
-    /// A probe for the next peer in turn. Each machine starts at a place of its own: if all probed the same peer at
+impl Echoes {
+    /// A request for the next peer in turn. Each machine starts at a place of its own: if all asked the same peer at
     /// once, one bad moment of that peer's, such as its first dialling, would outweigh all else that is known of it.
-    pub fn probe(
+    pub fn request(
         &mut self,
         own: MachineId,
         peers: &BTreeSet<MachineId>,
@@ -56,7 +56,7 @@ impl Prober {
             }
         }
         let stamp = Stamp { sent: now, bytes: (padding.len() * PADDING_BYTES) as u32 };
-        Some((peer, PeerMessage::Probe(stamp, padding)))
+        Some((peer, PeerMessage::EchoRequest(stamp, padding)))
     }
 
     pub fn echoed(&mut self, peer: MachineId, host: u64, stamp: Stamp, now: i64) {
@@ -77,9 +77,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn machines_that_start_together_probe_different_peers() {
+    fn machines_that_start_together_ask_different_peers() {
         let peers = BTreeSet::from_iter((0..8).map(MachineId));
-        let first = |own| Some(Prober::default().probe(MachineId(own), &peers, 0)?.0);
+        let first = |own| Some(Echoes::default().request(MachineId(own), &peers, 0)?.0);
         assert_eq!(BTreeSet::from_iter((8..16).filter_map(first)), peers);
     }
 }

@@ -20,12 +20,12 @@ const CRASHES_TO_ISOLATE: u8 = 2;
 /// and fewer would too often be bad luck.
 const CRASHES_TO_FAIL: u8 = CRASHES_TO_ISOLATE + 4;
 /// The most steps whose crashes are counted. Beyond that, all the counts start again.
-const SUSPECTS_KEPT: usize = 4096;
+const MOST_COUNTED: usize = 4096;
 
 /// How many crashes each request has been running during. It goes by key, to outlast a rollback.
 #[derive(Debug, Default)]
-pub struct Suspects {
-    crashes: BTreeMap<KeyHash, u8>,
+pub struct Crashes {
+    counts: BTreeMap<KeyHash, u8>,
     /// A task that crashed in this epoch under a running step.
     crashed_task: Option<TaskId>,
     /// Whether another workspace's step was running there too, and may have been the cause.
@@ -37,15 +37,15 @@ pub struct Suspects {
     was_task_fresh: bool,
 }
 
-impl Suspects {
+impl Crashes {
     fn must_run_alone(&self, key: KeyHash) -> bool {
-        self.crashes.get(&key).is_some_and(|&crashes| crashes >= CRASHES_TO_ISOLATE)
+        self.counts.get(&key).is_some_and(|&crashes| crashes >= CRASHES_TO_ISOLATE)
     }
 
     /// How long it may have the workspace to itself. That doubles with each crash, so a step that is slow to kill
     /// its task gets long enough alone in the end.
     fn longest_isolation(&self, key: KeyHash, patience: Duration) -> Duration {
-        let crashes = self.crashes.get(&key).copied().unwrap_or(0);
+        let crashes = self.counts.get(&key).copied().unwrap_or(0);
         patience * (1 << crashes.saturating_sub(CRASHES_TO_ISOLATE).min(16))
     }
 
@@ -71,14 +71,14 @@ impl Suspects {
     }
 
     pub fn forget(&mut self, key: KeyHash) {
-        self.crashes.remove(&key);
+        self.counts.remove(&key);
     }
 
     fn count_crash(&mut self, key: KeyHash) -> u8 {
-        if self.crashes.len() >= SUSPECTS_KEPT {
-            self.crashes.clear();
+        if self.counts.len() >= MOST_COUNTED {
+            self.counts.clear();
         }
-        let crashes = self.crashes.entry(key).or_default();
+        let crashes = self.counts.entry(key).or_default();
         *crashes = crashes.saturating_add(1);
         *crashes
     }
@@ -87,15 +87,15 @@ impl Suspects {
 impl Steps {
     /// Whether a step should wait to run alone. Not if that means waiting for another that may never end.
     pub(super) fn needs_isolation(&self, cx: &Context, key: KeyHash) -> bool {
-        self.suspects.must_run_alone(key)
+        self.crashes.must_run_alone(key)
             && self.order.attempts().all(|attempt| cx.now - attempt.launched < cx.settings.patience)
     }
 
-    /// Lets other steps run beside a suspect that has been alone for long enough, since it may never end.
+    /// Lets other steps run beside an isolated one that has been alone for long enough, since it may never end.
     pub fn end_overdue_isolation(&self, cx: &mut Context) {
         let is_overdue = |Slot { pending, attempt }: &Slot| {
             pending.step().zip(attempt.as_ref()).is_some_and(|(step, attempt)| {
-                cx.now - attempt.launched >= self.suspects.longest_isolation(step.key, cx.settings.patience)
+                cx.now - attempt.launched >= self.crashes.longest_isolation(step.key, cx.settings.patience)
             })
         };
         if cx.isolating == Some(self.id) && self.order.slots.iter().any(is_overdue) {
@@ -106,15 +106,15 @@ impl Steps {
     /// Counts this epoch's crash, if there was one, against each step that was using the task. Fails a step that had the
     /// task to itself, and gives its error.
     pub fn charge_crash(&mut self, cx: &mut Context) -> Option<GraphError> {
-        let task = self.suspects.crashed_task.take()?;
+        let task = self.crashes.crashed_task.take()?;
         let mut culprit = None;
         for (at, Slot { pending, attempt }) in self.order.slots.iter().enumerate() {
             if let (Some(step), Some(attempt)) = (pending.step(), attempt)
                 && attempt.route.uses(task)
-                && self.suspects.count_crash(step.key) >= CRASHES_TO_FAIL
+                && self.crashes.count_crash(step.key) >= CRASHES_TO_FAIL
                 && cx.isolating == Some(self.id)
-                && self.suspects.was_task_fresh
-                && !self.suspects.was_task_shared
+                && self.crashes.was_task_fresh
+                && !self.crashes.was_task_shared
             {
                 let message = format!("the task {} died each time that this step ran", cx.task_name(task));
                 culprit = Some((at, blame(&step.compiled.step, Failure::new(NodeId(u32::MAX), message))));
