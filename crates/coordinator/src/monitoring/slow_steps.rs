@@ -34,6 +34,7 @@ const AVERAGED_STEPS: u32 = 256;
 const LEAST_SHARE_DIVISOR: f64 = 8.0;
 /// A step that is slower than this, and than ten usual steps, is logged too, since logs outlast a leader.
 const LOGGED_SECONDS: f64 = 1.0;
+const AWAITED_ITS_PLAN: &str = "its plan was being made or installed";
 
 /// When a committed step passed each stage at the leader.
 #[derive(Clone, Copy, Debug)]
@@ -82,7 +83,7 @@ impl SlowSteps {
     pub fn note_wait(&mut self, wait: &Wait, is_loading: bool, now: Duration) {
         let reason = match wait {
             Wait::Busy if is_loading => "shards were loading",
-            Wait::Busy => "its plan was being made or installed",
+            Wait::Busy => AWAITED_ITS_PLAN,
             Wait::Trouble(_, why) => why,
             Wait::Hopeless(_) => return,
         };
@@ -188,6 +189,8 @@ impl Entry {
         let (launched, recorded) = (self.times.launched.max(start), self.times.recorded.max(start));
         let (paused, uncounted) = cx.delays.leader_pause(&self.window);
         let leader = || cx.leadership.address.clone();
+        let stalls = self.stalls_of_install(cx, &(start..launched));
+        let stalled = Duration::from_secs_f64(stalls.first().map_or(0.0, |stall| stall.seconds));
         let mut causes = vec![
             Cause::new(
                 CauseKind::Leader,
@@ -195,7 +198,7 @@ impl Entry {
                 format!("the leader, {}, was paused or busy", leader()),
                 paused,
             ),
-            self.cause_of_queueing(launched - start),
+            self.cause_of_queueing((launched - start).saturating_sub(stalled)),
             Cause::new(
                 CauseKind::Log,
                 leader(),
@@ -203,6 +206,7 @@ impl Entry {
                 end - recorded,
             ),
         ];
+        causes.extend(stalls);
         causes.extend(cx.delays.causes(&(launched..recorded), &cx.ledger));
         // Reports are late too while the leader is not reading them.
         let late_report = cx.delays.late_report(self.times.root, &(launched..recorded), &cx.ledger);
@@ -211,6 +215,16 @@ impl Entry {
         causes.retain(|cause| cause.seconds >= least_seconds);
         causes.sort_by(|a, b| b.seconds.total_cmp(&a.seconds));
         causes
+    }
+
+    /// The machines that stalled while the step waited for its plan, longest first. Every agent must answer an install.
+    fn stalls_of_install(&self, cx: &Context, queued: &Range<Duration>) -> Vec<Cause> {
+        if self.fault.is_some() || self.waited_for.as_deref() != Some(AWAITED_ITS_PLAN) {
+            return Vec::new();
+        }
+        let mut stalls = cx.delays.causes(queued, &cx.ledger);
+        stalls.retain(|cause| cause.kind == CauseKind::Machine);
+        stalls
     }
 
     /// Why the attempt that succeeded was launched so long after the window began.

@@ -17,6 +17,7 @@ mod parameter_tasks;
 mod regressions;
 mod resharding;
 mod sharing;
+mod slow_steps;
 mod starvation;
 mod store_waits;
 mod upkeep;

@@ -368,7 +368,7 @@ impl World {
         self.last_id
     }
 
-    fn health(&self, machine: usize) -> Health {
+    pub fn health(&self, machine: usize) -> Health {
         let task =
             TaskHealth { incarnation: Incarnation(self.agents[machine].life), ..TaskHealth::default() };
         Health {
