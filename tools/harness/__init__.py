@@ -4,6 +4,7 @@
 - `inject` is all that can be done to them, to their links and to their store.
 - `folders` looks into a store or a disk while the cluster changes it.
 - `seaweed` is a real S3 server, and a `gate` can stand in front of it.
+- `threads` keeps clients at work while a block runs.
 - `report` prints a verdict.
 
 The judges are `chaos` and the four in `independent`. Each has its own clients, its own schedule of faults and

@@ -4,10 +4,10 @@ import contextlib
 import dataclasses
 import json
 import threading
-from collections.abc import Iterator
 from pathlib import Path
 
 from harness.cluster import layout, running
+from harness.threads import at_work
 
 from ..clients import Job
 from ..record import PATIENCE, new_job
@@ -36,19 +36,8 @@ class Users:
         self.trainers[0].call("source", lambda: None, from_files=bool(files))
         self.clients = [*self.trainers, Keeper(ada), Neighbour(eve)]
 
-    @contextlib.contextmanager
-    def working(self, *others: Caller) -> Iterator[None]:
-        stop = threading.Event()
-        clients = [*self.clients, *others]
-        threads = [threading.Thread(target=work, args=(client, stop), daemon=True) for client in clients]
-        for thread in threads:
-            thread.start()
-        try:
-            yield
-        finally:
-            stop.set()
-        for thread in threads:
-            thread.join(PATIENCE)
+    def working(self, *others: Caller) -> contextlib.AbstractContextManager:
+        return at_work([*self.clients, *others], work, PATIENCE)
 
     def survey(self) -> None:
         self.trainers[0].call("work", self.trainers[0].survey)

@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from harness.cluster import running
+from harness.threads import at_work
 from stepwise.bench.hostile import Attackers
 
 from ..record import PATIENCE
@@ -56,20 +57,12 @@ def working(site: Site, shape: str, hostile: bool) -> Iterator[Client]:
     closing.call("begin", lambda: None, copies=site.copies, shape=shape, unix=time.time())
     for kind in closing.light([*USUAL_KINDS, *site.shape.heavy_kinds]):
         closing.insist(lambda kind=kind: closing.compiled(kind))
-    stop = threading.Event()
     clients = [kind(site, f"{kind.__name__.lower()}-{i}", i) for i, kind in enumerate(cast, 2)]
-    threads = [threading.Thread(target=work, args=(client, stop), daemon=True) for client in clients]
-    for thread in threads:
-        thread.start()
-    with contextlib.ExitStack() as stack:
-        stack.callback(stop.set)
+    with at_work(clients, work, PATIENCE), contextlib.ExitStack() as stack:
         if hostile:
             attackers = Attackers(site.cluster.address, site.cluster.credentials_of)
             stack.callback(closing.call, "attacks", lambda: {"outcomes": attackers.stop()}, dict)
         yield closing
-    deadline = time.monotonic() + PATIENCE
-    for thread in threads:
-        thread.join(max(0, deadline - time.monotonic()))
     closing.insist(closing.save)
     closing.insist(closing.survey)
 

@@ -13,6 +13,7 @@ from pathlib import Path
 from harness.cluster import Cluster, layout, running
 from harness.gate import Gate
 from harness.seaweed import Seaweed
+from harness.threads import at_work
 
 from .. import checker as load_checker
 from ..clients import Job
@@ -58,26 +59,15 @@ def site(folder: Path, size: Size, seed: int, machines: int) -> Iterator[Site]:
         yield Site(cluster, job, StoreFaults(cluster, folder, seed, server.process, gate))
 
 
-@contextlib.contextmanager
-def working(clerks: list[Clerk], seed: int) -> Iterator[None]:
-    stop = threading.Event()
-
-    def work(clerk: Clerk) -> None:
+def working(clerks: list[Clerk], seed: int) -> contextlib.AbstractContextManager:
+    def work(clerk: Clerk, stop: threading.Event) -> None:
         rng = random.Random(f"{seed}/{clerk.workspace}/{clerk.run}")
         while not stop.is_set():
             clerk.attempt(clerk.change)
             time.sleep(rng.random())
             clerk.insist(clerk.look)
 
-    threads = [threading.Thread(target=work, args=(clerk,), daemon=True) for clerk in clerks]
-    for thread in threads:
-        thread.start()
-    try:
-        yield
-    finally:
-        stop.set()
-    for thread in threads:
-        thread.join()
+    return at_work(clerks, work)
 
 
 def record(folder: Path, size: Size, seed: int, seconds: float, machines: int) -> None:

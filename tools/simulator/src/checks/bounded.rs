@@ -112,6 +112,26 @@ mod tests {
     const X: Need = Need::Variable("x");
     const Y: Need = Need::Variable("y");
 
+    fn call(
+        workspace: &str,
+        session: u64,
+        ask: Ask,
+        ended: Option<Duration>,
+        outcome: Option<Result<Reply, Error>>,
+    ) -> Call {
+        Call {
+            workspace: workspace.into(),
+            run: "run".into(),
+            session,
+            generation: None,
+            ask,
+            began: Duration::ZERO,
+            backlog_moved: None,
+            ended,
+            outcome,
+        }
+    }
+
     /// At second `at`, a call that needs `x` ends. Another needs `x` and `y`, and has waited since second 0.
     struct Case {
         at: u64,
@@ -131,20 +151,9 @@ mod tests {
         }
 
         fn may_wait_until(&self, second: u64) -> bool {
-            let call = |session, ask, ended, outcome| Call {
-                workspace: "space".into(),
-                run: "run".into(),
-                session,
-                generation: None,
-                ask,
-                began: Duration::ZERO,
-                backlog_moved: None,
-                ended,
-                outcome,
-            };
-            let first =
-                call(self.session, Ask::Open, Some(Duration::from_secs(self.at)), Some(self.outcome.clone()));
-            let mut history = [first, call(0, Ask::Pin, None, None)];
+            let ended = Some(Duration::from_secs(self.at));
+            let first = call("space", self.session, Ask::Open, ended, Some(self.outcome.clone()));
+            let mut history = [first, call("space", 0, Ask::Pin, None, None)];
             let needs = |ask: &Ask| if matches!(ask, Ask::Open) { [X].into() } else { [X, Y].into() };
             restart_clocks(&mut history, needs, self.out_of_reach.iter().copied().collect());
             check(&history, Duration::from_secs(second)).is_ok()
@@ -165,17 +174,6 @@ mod tests {
     #[test]
     fn another_sessions_save_restarts_only_the_clock_of_a_save_in_its_workspace() {
         let is_restarted = |workspace: &str, ask| {
-            let call = |workspace: &str, session, ask, ended, outcome| Call {
-                workspace: workspace.into(),
-                run: "run".into(),
-                session,
-                generation: None,
-                ask,
-                began: Duration::ZERO,
-                backlog_moved: None,
-                ended,
-                outcome,
-            };
             let saved = call("space", 0, Ask::Save, Some(Duration::from_secs(20)), Some(Ok(Reply::Done)));
             let mut history = [saved, call(workspace, 1, ask, None, None)];
             restart_clocks(&mut history, |_| [Need::Store].into(), BTreeSet::new());
