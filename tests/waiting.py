@@ -10,10 +10,10 @@ PATIENCE_SECONDS = 120
 """Only a guard against hangs."""
 
 
-def eventually(probe: Callable[[], T], seconds: float = PATIENCE_SECONDS) -> T:
+def eventually(probe: Callable[[], T], seconds: float = PATIENCE_SECONDS, interval: float = 0.05) -> T:
     """The first true value of `probe`."""
     deadline = time.monotonic() + seconds
     while not (value := probe()):
         assert time.monotonic() < deadline, "it never happened"
-        time.sleep(0.05)
+        time.sleep(interval)
     return value

@@ -2,11 +2,11 @@
 
 import concurrent.futures
 import multiprocessing
-import os
 import signal
 import warnings
 
 import pytest
+import signals
 
 import stepwise as sw
 
@@ -102,7 +102,7 @@ def test_a_future_that_is_pending_at_a_fork_settles_on_both_sides():
         step = session.compile(updates=count.add(1))
         step.run()
         task = cluster.nodes("parameter")[0]
-        os.kill(task.pid, signal.SIGSTOP)
+        signals.send(task.pid, signal.SIGSTOP)
         pending, saving = step.submit(key="pending"), session.start_save()
 
         def child():
@@ -114,7 +114,7 @@ def test_a_future_that_is_pending_at_a_fork_settles_on_both_sides():
 
         process = multiprocessing.get_context("fork").Process(target=child, daemon=True)
         process.start()
-        os.kill(task.pid, signal.SIGCONT)
+        signals.send(task.pid, signal.SIGCONT)
         process.join()
         assert process.exitcode == 0
         assert saving.result().step == pending.result().step

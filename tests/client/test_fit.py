@@ -8,6 +8,7 @@ import signal
 
 import numpy as np
 import pytest
+import signals
 from waiting import eventually
 
 import stepwise as sw
@@ -130,11 +131,11 @@ def shards_frozen(cluster):
     pids = [node.pid for node in nodes if node.machine in machines]
     try:
         for pid in pids:
-            os.kill(pid, signal.SIGSTOP)
+            signals.send(pid, signal.SIGSTOP)
         yield
     finally:
         for pid in pids:
-            os.kill(pid, signal.SIGCONT)
+            signals.send(pid, signal.SIGCONT)
 
 
 def test_a_failed_save_does_not_let_new_batches_overtake_failed_ones(monkeypatch):

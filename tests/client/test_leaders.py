@@ -1,10 +1,10 @@
 """A session against real masters that freeze, vanish or refuse it."""
 
-import os
 import signal
 import subprocess
 
 import pytest
+import signals
 
 import stepwise as sw
 from stepwise._local import executable
@@ -19,21 +19,21 @@ def test_a_frozen_leader_is_only_a_pause():
     with sw.local(1, 1, masters=3) as cluster, cluster.session() as session:
         step, leader = counter(session), cluster.leader()
         futures = [step.submit() for _ in range(300)]
-        os.kill(leader.pid, signal.SIGSTOP)
+        signals.send(leader.pid, signal.SIGSTOP)
         futures += [step.submit() for _ in range(100)]
         assert [future.result().value for future in futures] == list(range(400))
-        os.kill(leader.pid, signal.SIGCONT)
+        signals.send(leader.pid, signal.SIGCONT)
         assert session.read("count") == 400
 
 
 def test_with_no_leader_a_step_is_unknown_and_its_key_settles_it():
     with sw.local(1, 1) as cluster, cluster.session() as session:
         step, master = counter(session), cluster.leader()
-        os.kill(master.pid, signal.SIGSTOP)
+        signals.send(master.pid, signal.SIGSTOP)
         pending, saving = step.submit(), session.start_save()
         assert isinstance(pending.exception(), sw.OutcomeUnknown)
         assert isinstance(saving.exception(), sw.OutcomeUnknown)
-        os.kill(master.pid, signal.SIGCONT)
+        signals.send(master.pid, signal.SIGCONT)
         assert step.run(key=pending.exception().key).value == 0
         assert session.read("count") == 1
 

@@ -4,7 +4,6 @@ import functools
 import json
 import os
 import signal
-import socket
 import subprocess
 import sys
 import threading
@@ -13,9 +12,11 @@ from collections import Counter
 from pathlib import Path
 
 import pytest
+import signals
 import waiting
 
 import stepwise as sw
+from harness.network import reserved_port
 from stepwise._local import executable
 
 
@@ -52,7 +53,7 @@ def test_it_lists_every_process_and_ends_them_all_even_frozen():
         assert len(set(running(pids))) == len({node.name for node in nodes}) == len(nodes)
         assert counter(cluster.session()).run().value == 0
         for pid in pids:
-            os.kill(pid, signal.SIGSTOP)
+            signals.send(pid, signal.SIGSTOP)
     assert not any(Path(f"/proc/{pid}").exists() for pid in pids)
     assert not cluster.data.exists()
 
@@ -72,7 +73,7 @@ time.sleep(600)
             (data,) = tmp_path.iterdir()
             supervisor = int((data / "lock").read_text())
             for pid in pids:
-                os.kill(pid, signal.SIGSTOP)
+                signals.send(pid, signal.SIGSTOP)
             os.kill(program.pid if victim == "program" else supervisor, signal.SIGKILL)
             eventually(lambda: not running([*pids, supervisor]))
             assert victim == "supervisor" or not data.exists()
@@ -127,13 +128,13 @@ def test_nodes_can_be_restarted_and_machines_added():
 def test_ctrl_c_interrupts_a_wait_on_a_frozen_cluster():
     with sw.local(1, 1) as cluster, cluster.session() as session:
         step, master = counter(session), cluster.leader()
-        os.kill(master.pid, signal.SIGSTOP)
+        signals.send(master.pid, signal.SIGSTOP)
         run = functools.partial(step.run, key="once")
         for wait in (run, session.save, session.history, lambda: session.read("count")):
             threading.Timer(0.2, signal.pthread_kill, (threading.main_thread().ident, signal.SIGINT)).start()
             with pytest.raises(KeyboardInterrupt):
                 wait()
-        os.kill(master.pid, signal.SIGCONT)
+        signals.send(master.pid, signal.SIGCONT)
         # Ctrl-C cancels the step unless it commits first, and its key settles which.
         assert session.read("count") == len(session.history())
         run()
@@ -163,9 +164,13 @@ def test_up_status_checkpoints_and_down(tmp_path):
     assert "No cluster" in stepwise("down", data)
 
 
-def test_a_master_and_agents_started_by_hand_make_a_cluster(tmp_path):
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        address = f"127.0.0.1:{free.getsockname()[1]}"
+@pytest.fixture
+def address():
+    with reserved_port() as port:
+        yield f"127.0.0.1:{port}"
+
+
+def test_a_master_and_agents_started_by_hand_make_a_cluster(tmp_path, address):
     commands = [
         ["master", "--listen", address, "--data", "master", "--store", "store"],
         ["agent", "--join", address, "--name", "a", "--parameter-tasks", "1"],

@@ -19,7 +19,7 @@ class FlakyStore:
     def __init__(self, server_port: int, share: float, port: int = 0) -> None:
         self.share, self.struck = share, collections.Counter()
         self.answered_bytes = 0
-        self._server_port, self._rng = server_port, random.Random()
+        self._server_port, self._rng = server_port, random.Random(0)
         self._listener = socket.create_server(("127.0.0.1", port), backlog=1024)
         self.port = self._listener.getsockname()[1]
 

@@ -7,6 +7,7 @@ from signal import SIGKILL
 from typing import Any
 
 import numpy as np
+import signals
 from waiting import eventually
 
 import stepwise as sw
@@ -17,7 +18,7 @@ def pids(cluster: sw.LocalCluster) -> dict[str, int | None]:
 
 
 def send(cluster: sw.LocalCluster, name: str, signal: int) -> None:
-    os.kill(pids(cluster)[name], signal)
+    signals.send(pids(cluster)[name], signal)
 
 
 def task_status(cluster: sw.LocalCluster, name: str) -> dict[str, Any]:

@@ -9,6 +9,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+import signals
 from probes import state
 from trainer import Trainer, state_after
 from waiting import eventually
@@ -25,7 +26,7 @@ def signal_machine(cluster, machine, number):
     nodes = [node for node in cluster.nodes() if node.machine == machine]
     for node in nodes:
         with contextlib.suppress(ProcessLookupError):
-            os.kill(node.pid, number)
+            signals.send(node.pid, number)
     return nodes
 
 
@@ -85,7 +86,7 @@ def test_both_of_a_shards_first_machines_can_go_one_after_the_other(harm):
                     )
         finally:
             for node in struck if harm == signal.SIGSTOP else ():
-                os.kill(node.pid, signal.SIGCONT)
+                signals.send(node.pid, signal.SIGCONT)
 
 
 def test_a_stale_copy_that_wakes_does_not_stand_in_for_the_live_ones():
@@ -104,7 +105,7 @@ def test_a_stale_copy_that_wakes_does_not_stand_in_for_the_live_ones():
                 os.kill(agent.pid, signal.SIGKILL)
         finally:
             for node in asleep:
-                os.kill(node.pid, signal.SIGCONT)
+                signals.send(node.pid, signal.SIGCONT)
         for machine in machines:
             cluster.restart(machine, wait=True)
         trainer.replays_lost_batches(checkpoint, range(10, 20))
@@ -184,7 +185,7 @@ def test_a_whole_zone_can_go(harm):
                 assert len({zone_of[task] for task in holders(session)}) == 2
         finally:
             for node in struck if harm == signal.SIGSTOP else ():
-                os.kill(node.pid, signal.SIGCONT)
+                signals.send(node.pid, signal.SIGCONT)
 
 
 def test_a_copy_that_was_left_behind_catches_up_on_only_the_rows_that_changed():
@@ -203,7 +204,7 @@ def test_a_copy_that_was_left_behind_catches_up_on_only_the_rows_that_changed():
             assert holders(session) == before[1:]
         finally:
             for node in asleep:
-                os.kill(node.pid, signal.SIGCONT)
+                signals.send(node.pid, signal.SIGCONT)
         eventually(lambda: holders(session) == before and is_protected(cluster, session))
         signal_machine(cluster, machine_of(cluster, before[1]), signal.SIGKILL)
         trainer.run(20, 30)

@@ -13,6 +13,7 @@ import pyarrow as pa
 import pyarrow.fs
 import pyarrow.parquet as pq
 import pytest
+import signals
 from examples_on_disk import BUCKETS, COLUMNS, ROWS, Counter, tags, write
 from probes import pids, send, state
 from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
@@ -355,13 +356,13 @@ def test_s3_is_read_with_the_operators_credentials_and_a_frozen_server_holds_up_
 
             session, neighbour = cluster.session("s3"), cluster.session("neighbour")
             counter, other = Counter(session, server.url("open/data")), Counter(neighbour, local)
-            server.process.send_signal(signal.SIGSTOP)
+            signals.send(server.process.pid, signal.SIGSTOP)
             stuck = counter.step.submit()
             other.step.run(), other.step.run()
             assert not stuck.done()
             assert isinstance(stuck.exception(), sw.Unavailable)
             assert "does not answer" in str(stuck.exception()) and ".parquet" in str(stuck.exception())
-            server.process.send_signal(signal.SIGCONT)
+            signals.send(server.process.pid, signal.SIGCONT)
 
             sw.fit(counter.step, counter.data)
             assert state(session) == calm_state(server.url("open/data")) == calm_state(local)

@@ -8,6 +8,7 @@ import time
 
 import numpy as np
 import pytest
+import signals
 from probes import pids, send, state
 from trainer import Trainer, state_after
 from waiting import eventually
@@ -42,7 +43,7 @@ def test_lost_compute_work_moves_and_costs_only_a_pause(victim, harm):
         if victim == "task":
             send(cluster, "compute-0", harm)
         else:
-            os.killpg(machine_of(cluster, "compute-0").pid, harm)
+            signals.send_to_group(machine_of(cluster, "compute-0").pid, harm)
         trainer.run(10, 60)
         assert state(session) == state_after(60)
         assert not session.losses()
@@ -56,14 +57,14 @@ def test_an_unreachable_shard_fails_only_the_steps_that_need_it():
         away, near = counter_on(needy, "parameter-0"), counter_on(other, "parameter-1")
         away.run()
         machine = machine_of(cluster, "parameter-0")
-        os.killpg(machine.pid, signal.SIGSTOP)
+        signals.send_to_group(machine.pid, signal.SIGSTOP)
         stuck = [away.submit(key=str(n)) for n in range(40)]
         assert [int(near.run().value) for _ in range(20)] == list(range(20))
         for future in stuck:
             error = future.exception(timeout=30)
             assert isinstance(error, sw.Unavailable) and "parameter-0" in str(error)
 
-        os.killpg(machine.pid, signal.SIGCONT)
+        signals.send_to_group(machine.pid, signal.SIGCONT)
         eventually(lambda: is_up(cluster, machine.name))
         assert needy.read("parameter-0") == 1
         assert [int(away.run(key=str(n)).value) for n in range(40)] == list(range(1, 41))
@@ -79,7 +80,7 @@ def test_a_shard_past_its_grace_is_replaced_and_changes_nothing_when_it_wakes():
             unsaved = trainer.run(10, 15)
             home = next(it for it in session.variables() if it.name == "table").homes[0]
             machine = machine_of(cluster, home)
-            os.killpg(machine.pid, signal.SIGSTOP)
+            signals.send_to_group(machine.pid, signal.SIGSTOP)
             eventually(session.losses)
 
         # The run was never told, so its next session is.
@@ -95,7 +96,7 @@ def test_a_shard_past_its_grace_is_replaced_and_changes_nothing_when_it_wakes():
             trainer = Trainer(session)
             assert trainer.run(10, 12)[0].step > unsaved[-1].step
 
-            os.killpg(machine.pid, signal.SIGCONT)
+            signals.send_to_group(machine.pid, signal.SIGCONT)
             eventually(lambda: is_up(cluster, machine.name))
             trainer.run(12, 40)
             assert state(session) == state_after(40)
@@ -109,11 +110,11 @@ def test_without_a_quorum_the_outcome_is_unknown_and_a_retry_applies_once():
         leader = cluster.leader()
         followers = [node for node in cluster.nodes("master") if node.name != leader.name]
         for node in followers:
-            os.kill(node.pid, signal.SIGSTOP)
+            signals.send(node.pid, signal.SIGSTOP)
         error = step.submit(key="doubtful").exception(timeout=30)
         assert isinstance(error, sw.OutcomeUnknown) and error.key == "doubtful"
         for node in followers:
-            os.kill(node.pid, signal.SIGCONT)
+            signals.send(node.pid, signal.SIGCONT)
         assert step.run(key="doubtful").value == 1
         assert session.read("parameter-0") == 2
 
@@ -129,8 +130,8 @@ def test_a_night_that_loses_machines_and_masters_ends_with_the_bits_of_a_calm_on
                 cluster.restart(node)
 
         faults = {
-            30: lambda: os.killpg(machine_of(cluster, "compute-1").pid, signal.SIGSTOP),
-            90: lambda: os.kill(cluster.leader().pid, signal.SIGSTOP),
+            30: lambda: signals.send_to_group(machine_of(cluster, "compute-1").pid, signal.SIGSTOP),
+            90: lambda: signals.send(cluster.leader().pid, signal.SIGSTOP),
             150: lambda: os.killpg(shard_machine().pid, signal.SIGKILL),
             220: restart_all,
             290: lambda: send(cluster, "compute-0", signal.SIGKILL),

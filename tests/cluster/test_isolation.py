@@ -14,6 +14,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import signals
 from waiting import eventually
 
 import stepwise as sw
@@ -387,7 +388,7 @@ def test_the_loss_of_many_long_keys_under_many_waiting_steps_does_not_depose_the
             for future in [step.submit(key=os.urandom(512).hex()) for _ in range(256)]:
                 future.result()
         (holder,), leader = cluster.nodes("parameter"), cluster.status()["leader"]
-        os.kill(holder.pid, signal.SIGSTOP)
+        signals.send(holder.pid, signal.SIGSTOP)
         waiting = [step.submit() for _ in range(256)]
         os.kill(holder.pid, signal.SIGKILL)
         errors = [future.exception() for future in waiting]

@@ -5,6 +5,7 @@ import re
 import signal
 import time
 
+import signals
 from probes import state
 from waiting import eventually
 
@@ -52,7 +53,7 @@ def test_machines_are_not_given_up_with_the_relays_of_their_heartbeats(tmp_path)
         relays, frozen_member = joined[:6], joined[-1]
         time.sleep(2)
         for name in (*relays, frozen_member):
-            os.killpg(agents[name], signal.SIGSTOP)
+            signals.send_to_group(agents[name], signal.SIGSTOP)
         eventually(lambda: sum(machine["up"] for machine in cluster.status()["machines"]) == count - 7)
         time.sleep(4)
         assert sorted(logged(tmp_path, r'lost a machine machine="(\S+)"')) == sorted([*relays, frozen_member])

@@ -6,16 +6,17 @@ import json
 import os
 import shutil
 import signal
-import socket
 import subprocess
 import threading
 from collections import deque
 from pathlib import Path
 
 import pytest
+import signals
 from waiting import eventually
 
 import stepwise as sw
+from harness.network import reserved_port
 from stepwise._local import Node, executable
 
 RETRIABLE = (sw.OutcomeUnknown, sw.Unavailable)
@@ -139,9 +140,9 @@ def test_each_leader_in_turn_is_killed_and_returns_on_a_bad_disk(tls: bool, tmp_
 def test_a_frozen_leader_wakes_to_find_itself_replaced() -> None:
     with sw.local(2, 2, machines=2, masters=3) as cluster, Load(cluster) as load:
         frozen = cluster.leader()
-        os.kill(frozen.pid, signal.SIGSTOP)
+        signals.send(frozen.pid, signal.SIGSTOP)
         load.await_progress()
-        os.kill(frozen.pid, signal.SIGCONT)
+        signals.send(frozen.pid, signal.SIGCONT)
         await_three_voters(cluster)
 
 
@@ -150,11 +151,11 @@ def test_followers_find_a_frozen_leader_without_waiting_for_an_election_timeout(
         await_three_voters(cluster)
         load.await_progress()
         frozen, masters = cluster.leader(), cluster.nodes("master")
-        os.kill(frozen.pid, signal.SIGSTOP)
+        signals.send(frozen.pid, signal.SIGSTOP)
         try:
             load.await_progress()
         finally:
-            os.kill(frozen.pid, signal.SIGCONT)
+            signals.send(frozen.pid, signal.SIGCONT)
         found = f'the leader is gone leader="{frozen.address}"'
         assert any(found in Path(master.log).read_text() for master in masters)
 
@@ -170,9 +171,12 @@ def test_all_masters_restart_together_and_lose_nothing(count: int) -> None:
 
 
 def test_the_leader_is_replaced_by_a_master_at_a_new_address(tmp_path: Path) -> None:
-    with socket.create_server(("127.0.0.2", 0)) as probe:
-        address = f"127.0.0.2:{probe.getsockname()[1]}"
-    with sw.local(2, 2, machines=2, masters=3) as cluster, Load(cluster) as load:
+    with (
+        reserved_port("127.0.0.2") as port,
+        sw.local(2, 2, machines=2, masters=3) as cluster,
+        Load(cluster) as load,
+    ):
+        address = f"127.0.0.2:{port}"
         flags = [f"--listen={address}", f"--peers={cluster.address}", f"--store={cluster.store}"]
         with subprocess.Popen([executable(), "master", *flags, f"--data={tmp_path}"]) as newcomer:
             try:

@@ -8,6 +8,7 @@ import time
 from collections import deque
 
 import pytest
+import signals
 from probes import state, task_status
 from trainer import Trainer, state_after
 
@@ -120,12 +121,12 @@ def test_a_machine_that_keeps_stalling_soon_stops_holding_steps_up():
         agent = next(node for node in cluster.nodes("agent") if node.name == victim.machine)
         for _ in range(3):
             run.until(lambda text: "compute-1" in text or status()["avoided"])
-            os.killpg(agent.pid, signal.SIGSTOP)
+            signals.send_to_group(agent.pid, signal.SIGSTOP)
             try:
                 end = time.monotonic() + 1.2
                 run.until(lambda _, end=end: time.monotonic() > end)
             finally:
-                os.killpg(agent.pid, signal.SIGCONT)
+                signals.send_to_group(agent.pid, signal.SIGCONT)
         run.until(lambda text: f"It leaves out {victim.machine}, because it or one of its links kept" in text)
         assert "compute-1" not in run.trainer.step.explain()
         run.check(session)

@@ -9,6 +9,7 @@ import stat
 from pathlib import Path
 
 import pytest
+import signals
 from waiting import eventually
 
 import stepwise as sw
@@ -54,7 +55,8 @@ def test_a_revocation_is_immediate_and_outlasts_the_masters_disks(tmp_path, disk
         cluster.allow(user="mallory", memory=1 << 30)
         assert is_denied(cluster, cluster.credentials_of("mallory"), "revoked")
 
-        os.kill(cluster.leader().pid, signal.SIGKILL)
+        os.kill(master := cluster.leader().pid, signal.SIGKILL)
+        signals.await_end(master)
         shutil.rmtree(disk)
         if disks == "old":
             shutil.copytree(backup, disk)
@@ -97,12 +99,11 @@ def test_the_authority_is_replaced_while_steps_run_and_nodes_restart(tmp_path):
             # Processes that have run from the start must shake hands with one that has the new files.
             cluster.restart(cluster.nodes("compute")[0].machine, wait=True)
             counts.append(step.run().value)
-        os.kill(cluster.leader().pid, signal.SIGKILL)
+        leader = cluster.leader()
+        os.kill(leader.pid, signal.SIGKILL)
         assert [*counts, step.run().value] == [0, 1, 2, 3, 4]
         shutil.copy(secrets / "ca.pem", stolen / "ca.pem")
-        cluster.restart(
-            next(node for node in cluster.nodes("master") if not Path(f"/proc/{node.pid}").exists())
-        )
+        cluster.restart(leader)
         assert is_denied(cluster, stolen, "refused these credentials")
 
 

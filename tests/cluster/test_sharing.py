@@ -15,6 +15,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import signals
 from probes import state
 from trainer import Trainer, state_after
 from waiting import eventually
@@ -83,7 +84,7 @@ def stalled_client(cluster: sw.LocalCluster, session: sw.Session) -> Iterator[No
     command = [sys.executable, "-c", STALLED, cluster.address, cluster.credentials_of("mallory")]
     with subprocess.Popen(command) as client:
         try:
-            eventually(lambda: Path(f"/proc/{client.pid}/stat").read_text().split()[2] == "T")
+            eventually(lambda: "T" in signals.states(client.pid))
             yield
         finally:
             client.send_signal(signal.SIGKILL)

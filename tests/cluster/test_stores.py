@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 import pytest
+import signals
 from flaky_store import FAULTS, FlakyStore
 from probes import pids, reload_from_store, send, state
 from trainer import Trainer, state_after
@@ -191,11 +192,11 @@ def test_the_first_step_after_a_save_needs_the_store(tmp_path):
 def test_a_frozen_s3_server_fails_only_the_save(seaweed):
     @contextlib.contextmanager
     def frozen():
-        seaweed.process.send_signal(signal.SIGSTOP)
+        signals.send(seaweed.process.pid, signal.SIGSTOP)
         try:
             yield
         finally:
-            seaweed.process.send_signal(signal.SIGCONT)
+            signals.send(seaweed.process.pid, signal.SIGCONT)
 
     saving_fails_and_training_goes_on(seaweed.url("frozen"), frozen(), "does not answer")
 
@@ -270,7 +271,7 @@ def test_a_call_fails_in_time_if_s3_freezes_during_a_restore(seaweed):
         trainer = Trainer(session)
         trainer.run(0, 10)
         session.save()
-        seaweed.process.send_signal(signal.SIGSTOP)
+        signals.send(seaweed.process.pid, signal.SIGSTOP)
         try:
             send(cluster, "parameter-0", signal.SIGKILL)
             eventually(lambda: session.status()["workspaces"][0]["loading_bytes"])
@@ -279,7 +280,7 @@ def test_a_call_fails_in_time_if_s3_freezes_during_a_restore(seaweed):
                 state(session)
             assert time.monotonic() - began < 30
         finally:
-            seaweed.process.send_signal(signal.SIGCONT)
+            signals.send(seaweed.process.pid, signal.SIGCONT)
 
         def once_thawed():
             with contextlib.suppress(sw.Unavailable):

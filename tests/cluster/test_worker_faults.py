@@ -6,6 +6,7 @@ import subprocess
 import time
 
 import pytest
+import signals
 from probes import pids, send, state, task_status
 from trainer import Trainer, state_after
 from waiting import eventually
@@ -23,7 +24,7 @@ def machine_of(cluster, task):
 
 def signal_all(nodes, number):
     for node in nodes:
-        os.kill(node.pid, number)
+        signals.send(node.pid, number)
 
 
 def train_through(session, fault, batches=600):
@@ -42,7 +43,7 @@ def train_through(session, fault, batches=600):
 def test_a_compute_task_that_dies_or_freezes_is_replaced(harm):
     with sw.local(3, 3, machines=2) as cluster, cluster.session() as session:
         before = pids(cluster)["compute-1"]
-        train_through(session, lambda: os.kill(before, harm))
+        train_through(session, lambda: signals.send(before, harm))
         eventually(lambda: task_status(cluster, "compute-1")["pid"] != before)
 
 

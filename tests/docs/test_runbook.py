@@ -11,6 +11,7 @@ import subprocess
 import numpy as np
 import pytest
 import safetensors.numpy
+import signals
 from pages import ROOT, blocks
 from waiting import eventually
 
@@ -65,7 +66,7 @@ class Site:
             nodes = self.cluster.nodes("master" if name.startswith("master") else "agent")
             return next(it for it in nodes if it.name == name)
 
-        os.kill(node().pid, how)
+        signals.send(node().pid, how)
         eventually(lambda: how != signal.SIGKILL or node().pid is None)
         return node()
 

@@ -1,15 +1,14 @@
 """Corners of the promises that random faults seldom reach, each in the fewest calls."""
 
 import contextlib
-import os
 import shutil
 import signal
 import subprocess
 import sys
-import time
 from pathlib import Path
 
 import pytest
+import signals
 
 import stepwise as sw
 from harness import folders
@@ -18,13 +17,7 @@ from harness import folders
 def send(node: sw.Node, number: signal.Signals) -> None:
     with contextlib.suppress(ProcessLookupError):
         if node.pid:
-            os.kill(node.pid, number)
-
-
-def await_death(node: sw.Node) -> None:
-    with contextlib.suppress(OSError):
-        while Path(f"/proc/{node.pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z":
-            time.sleep(0.01)
+            signals.send(node.pid, number)
 
 
 def counting(session: sw.Session) -> sw.CompiledStep:
@@ -35,7 +28,7 @@ def counting(session: sw.Session) -> sw.CompiledStep:
 def wipe_master(cluster: sw.LocalCluster) -> None:
     (master,) = cluster.nodes("master")
     send(master, signal.SIGKILL)
-    await_death(master)
+    signals.await_end(master.pid)
     shutil.rmtree(master.data)
     cluster.restart(master)
 

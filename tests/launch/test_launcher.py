@@ -5,6 +5,7 @@ import signal
 
 import launches
 import pytest
+import signals
 from launches import SIZE, counting, lose_agent, nodes_of
 
 import stepwise as sw
@@ -34,7 +35,7 @@ def test_lost_nodes_are_replaced_and_everything_ends(tmp_path):
 
 def test_a_frozen_agent_is_replaced_though_the_manager_sees_nothing_wrong(tmp_path):
     with launch(tmp_path, machines=2) as cluster:
-        lose_agent(cluster, "machine-1", lambda pid: os.kill(pid, signal.SIGSTOP))
+        lose_agent(cluster, "machine-1", lambda pid: signals.send(pid, signal.SIGSTOP))
 
 
 def test_a_frozen_agent_with_shards_keeps_them_for_the_whole_grace(tmp_path):
@@ -42,10 +43,10 @@ def test_a_frozen_agent_with_shards_keeps_them_for_the_whole_grace(tmp_path):
     with launch(tmp_path, config, machines=2) as cluster:
         step = counting(cluster.session())
         sw.fit(step, 3, final_save=False)
-        os.kill(holder := launches.agent_pid(cluster, "machine-0"), signal.SIGSTOP)
+        signals.send(holder := launches.agent_pid(cluster, "machine-0"), signal.SIGSTOP)
         # This takes as long as a machine without shards is given.
-        lose_agent(cluster, "machine-1", lambda pid: os.kill(pid, signal.SIGSTOP))
-        os.kill(holder, signal.SIGCONT)
+        lose_agent(cluster, "machine-1", lambda pid: signals.send(pid, signal.SIGSTOP))
+        signals.send(holder, signal.SIGCONT)
         sw.fit(step, 3)
         assert step.session.read("counts").tolist() == [6] * 8
         assert step.session.losses() == []
@@ -55,7 +56,7 @@ def test_a_frozen_agent_with_shards_is_replaced_after_the_grace(tmp_path):
     with launch(tmp_path, machines=2, shard_grace=5) as cluster:
         step = counting(cluster.session())
         sw.fit(step, 3)
-        lose_agent(cluster, "machine-0", lambda pid: os.kill(pid, signal.SIGSTOP))
+        lose_agent(cluster, "machine-0", lambda pid: signals.send(pid, signal.SIGSTOP))
         sw.fit(step, 3)
         assert step.session.read("counts").tolist() == [6] * 8
 

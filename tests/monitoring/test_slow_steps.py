@@ -7,8 +7,9 @@ import subprocess
 import time
 
 import pytest
+import signals
 from waiting import eventually
-from watched import command, fetch, gateway, training
+from watched import command, compile_training, fetch, gateway, training
 
 import stepwise as sw
 
@@ -26,40 +27,48 @@ def last_step(session: sw.RemoteSession) -> int:
     return session.status()["workspaces"][0]["step"]
 
 
-def blamed(session: sw.RemoteSession, kind: str, name: str, least_seconds: float) -> sw.SlowStep:
-    """Waits for a slow step whose first cause is this one."""
+def blamed(
+    session: sw.RemoteSession, kind: str, name: str, least_seconds: float, number: int | None = None
+) -> sw.SlowStep:
+    """Waits for a slow step whose first cause is this one, but for a busy disk under the log."""
 
     def matching() -> list[sw.SlowStep]:
         return [
             step
             for step in session.slow_steps(100)
-            for cause in step.causes[:1]
+            for cause in [it for it in step.causes if it.kind != "log"][:1]
             if (cause.kind, cause.name) == (kind, name) and cause.seconds >= least_seconds
+            if number in (None, step.step)
         ]
 
-    return eventually(matching)[0]
+    try:
+        return eventually(matching)[0]
+    except AssertionError:
+        pytest.fail("\n".join([f"{kind} {name} was not blamed:", *map(str, session.slow_steps(5))]))
 
 
-def pause(session: sw.RemoteSession, *pids: int) -> None:
-    first = last_step(session)
-    eventually(lambda: last_step(session) > first + 20)
-    for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
+def held_up(step: sw.CompiledStep, pid: int) -> int:
+    """The number of a step that waited for this process throughout a pause, with no other step before it."""
+    for _ in range(20):
+        step.run()
+    signals.send(pid, signal.SIGSTOP)
+    held = step.submit()
+    eventually(lambda: step.session.status()["workspaces"][0]["pending"], interval=0.001)
     time.sleep(PAUSE_SECONDS)
-    for pid in pids:
-        os.kill(pid, signal.SIGCONT)
+    signals.send(pid, signal.SIGCONT)
+    return held.result().step
 
 
 def test_a_paused_task_and_a_paused_machine_are_named_everywhere(cluster):
-    with training(cluster, "night") as session, cluster.session("night") as asking, gateway(cluster) as url:
+    with cluster.session("night") as session, cluster.session("night") as asking, gateway(cluster) as url:
+        train = compile_training(session)
         (home, _) = next(it for it in session.variables() if it.name == "table").homes
         task = next(node for node in cluster.nodes() if node.name == home)
-        pause(asking, task.pid)
-        step = blamed(asking, "task", task.name, PAUSE_SECONDS / 2)
+        step = blamed(asking, "task", task.name, PAUSE_SECONDS / 2, held_up(train, task.pid))
         assert step.seconds >= step.causes[0].seconds and task.machine in str(step)
 
-        pause(asking, next(node.pid for node in cluster.nodes("agent") if node.name == task.machine))
-        blamed(asking, "machine", task.machine, PAUSE_SECONDS / 2)
+        agent = next(node for node in cluster.nodes("agent") if node.name == task.machine)
+        blamed(asking, "machine", task.machine, PAUSE_SECONDS / 2, held_up(train, agent.pid))
 
         assert task.name in subprocess.check_output(command(cluster, "slow-steps", "night"), text=True)
         printed = json.loads(subprocess.check_output(command(cluster, "slow-steps", "--json")))["slow_steps"]
@@ -72,7 +81,7 @@ def test_a_task_that_died_is_named(cluster):
     with training(cluster, "night") as session, cluster.session("night") as asking:
         victim = cluster.nodes("compute")[0]
         eventually(lambda: last_step(session) > 20)
-        os.kill(victim.pid, signal.SIGSTOP)
+        signals.send(victim.pid, signal.SIGSTOP)
         time.sleep(PAUSE_SECONDS)
         os.kill(victim.pid, signal.SIGKILL)
         blamed(asking, "fault", victim.name, PAUSE_SECONDS / 2)

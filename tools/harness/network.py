@@ -8,12 +8,14 @@ Nothing outside is touched, and it all ends with this process.
 
 from __future__ import annotations
 
+import contextlib
 import os
 import secrets
+import socket
 import subprocess
 import sys
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -24,6 +26,15 @@ Link = tuple[str, str]
 """From one host's address to another's."""
 FULL_RATE_KBIT = 10_000_000
 MTU = 1500
+
+
+@contextlib.contextmanager
+def reserved_port(host: str = "127.0.0.1") -> Iterator[int]:
+    """A port that a server may listen on, and that the kernel gives to nobody else until the block ends."""
+    with socket.socket() as holder:
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        holder.bind((host, 0))
+        yield holder.getsockname()[1]
 
 
 @dataclass(frozen=True)

@@ -10,19 +10,13 @@ import sys
 import time
 from pathlib import Path
 
+from harness.network import reserved_port
+
 WEED = Path(sys.executable).with_name("weed")
 BUCKET = "checkpoints"
 ACCESS_KEY, SECRET_KEY = "stepwise", "not-a-real-secret"
 SERVICES = ("master", "volume", "filer", "s3")
 START_SECONDS = 120
-START_TRIES = 3
-
-
-def free_ports(count: int) -> list[int]:
-    with contextlib.ExitStack() as stack:
-        return [
-            stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(count)
-        ]
 
 
 class Seaweed:
@@ -32,6 +26,7 @@ class Seaweed:
         folder.mkdir(parents=True)
         self.folder, self.volumes = folder, volumes
         self.ports: dict[str, int] = {}
+        self._reservations = contextlib.ExitStack()
         credentials = [{"accessKey": ACCESS_KEY, "secretKey": SECRET_KEY}]
         identity = {"name": "tests", "credentials": credentials, "actions": ["Admin"]}
         (folder / "s3.json").write_text(json.dumps({"identities": [identity]}))
@@ -42,17 +37,8 @@ class Seaweed:
         return f"s3://{bucket}/{prefix}?endpoint={endpoint}&access_key_id={ACCESS_KEY}&secret_access_key={secret}"
 
     def start(self) -> None:
-        """Another process may take a port between our finding it free and the server's binding it."""
         flags = [f"{service}.port{kind}" for service in SERVICES for kind in ("", ".grpc")]
-        for tries_left in reversed(range(START_TRIES)):
-            self.ports = dict(zip(flags, free_ports(len(flags)), strict=True))
-            try:
-                return self._start_on_these_ports()
-            except RuntimeError:
-                if not tries_left or "address already in use" not in (self.folder / "log").read_text():
-                    raise
-
-    def _start_on_these_ports(self) -> None:
+        self.ports = {flag: self._reservations.enter_context(reserved_port()) for flag in flags}
         options = {
             **self.ports,
             "dir": self.folder,
@@ -92,3 +78,4 @@ class Seaweed:
         if self.process:
             self.process.kill()
             self.process.wait()
+        self._reservations.close()
