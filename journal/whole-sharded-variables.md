@@ -45,5 +45,14 @@ and random numbers. Without that, the gradient of `(v**2).mean()` starts as a ta
 
 Besides the tests, 700 random graphs of these operations on 2 to 6 shards equalled the serial run.
 
-**Left.** A shard's piece is one tensor, so `(v * v).sum()` needs a shard's worth of free memory. A sort along the sharded axis still gathers its input, as do the gradient of a
-shifted slice and that of a lookup by sharded ids.
+**Gradients** came last. A test of each asks `explain()` whether anything was put together.
+
+- That of a shifted slice is a `pad`. That of a few rows, and a scatter into a divided tensor, send every shard the few values, and each keeps its own.
+- That of a lookup by sharded ids cannot use the exchange, which sums each source's duplicates before they leave. Outside replicas a row's terms add in order of
+  position, so those partial sums would depend on the sharding. The terms are dealt out as a scatter's are, and summed on the table's shards. That moves
+  every duplicate.
+- Several lookups of one table, as of both ends of each edge, have their ids joined before the sum. The planner gives the sum the parts instead.
+- `segment_max` runs on all shards at once. Of two equal maxima the earlier stays, so comparing the shards' results in order keeps the sign of a zero.
+
+**Left.** A shard's piece is one tensor, so `(v * v).sum()` needs a shard's worth of free memory. A sort along the sharded axis gathers its input, and `explain()` says so.
+A sample sort would give pieces whose lengths depend on the data, and every divided tensor has fixed ones.

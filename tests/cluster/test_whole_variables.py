@@ -1,6 +1,7 @@
 """Operations on a whole sharded variable run where its shards are, and give the serial run's bits."""
 
 import itertools
+import re
 
 import numpy as np
 import pytest
@@ -91,6 +92,9 @@ def along_the_shards(v):
         *(sw.nn.softmax(scores).T, sw.cumsum(scores, axis=1).T, sw.cumsum((v > 0).astype("int32"), axis=0)),
         sw.segment_sum(v, v.argmax(axis=1), v.shape[1]),
         sw.segment_sum(v, (v > 0).astype("int32"), 2),
+        sw.segment_max(v, v.argmax(axis=1), v.shape[1] + 1),
+        # Each maximum is a zero, which has the sign of the first.
+        sw.segment_max(v * 0, v.argmin(axis=1), v.shape[1]),
     ]
 
 
@@ -102,14 +106,14 @@ def test_softmax_and_running_sums_along_the_shards_have_the_serial_bits(cluster,
     assert_equal_to_serial(cluster, f"along-{shards}", [*along_the_shards(v), reversed_sums], v.add(u), {})
 
 
-@pytest.mark.parametrize("position", [0, 1, 2, 6])
+@pytest.mark.parametrize("position", [0, 1, 2, 6, 8])
 def test_nor_need_their_table_fit_in_a_task(cluster, position):
     g = sw.Graph()
     v = g.variable("v", (1 << 18, 64), init=sw.init.normal(seed=1), shards=8)
     fetch = along_the_shards(v)[position].sum(axis=0)
     with cluster.session(f"along-large-{position}") as session:
         step = session.compile(fetch)
-        along = {"softmax", "log_softmax", "cumsum", "segment_sum"}
+        along = {"softmax", "log_softmax", "cumsum", "segment_sum", "segment_max"}
         (tasks,) = [it["tasks"] for it in step.placement()["operations"] if it["operation"] in along]
         assert tasks == step.placement()["variables"]["v"]
     assert_equal_to_serial(cluster, f"along-large-{position}", [fetch], [], {})
@@ -155,6 +159,53 @@ def test_a_stencil_may_be_larger_than_any_task(cluster):
     g = sw.Graph()
     grid = g.variable("grid", (1 << 14, 1 << 10), init=sw.init.normal(seed=1), shards=8)
     assert_equal_to_serial(cluster, "stencil", [grid.sum(axis=0)], grid.assign(heat(grid)), {})
+
+
+GATHERED = "put together in one place"
+
+
+def losses_of_parts(g, rows, shards):
+    """Losses whose gradients are written into a table by slices or by ids, each with its variables."""
+    v = g.variable("v", (rows, 16), init=sw.init.normal(seed=1), shards=shards[0])
+    nodes = g.variable("nodes", (300, 16), init=sw.init.normal(seed=2), shards=shards[1])
+    bias = g.variable("bias", (300,), init=sw.init.normal(seed=3), shards=shards[1])
+    ends = g.variable("ends", (rows, 2), init=sw.init.uniform(0, 299, seed=4), shards=shards[0])
+    source, target = (ends[:, side].astype("int64") for side in (0, 1))
+    few = np.array([rows - 1, 3, rows // 2, 3])
+    edges = (nodes[source] * nodes[target]).sum(axis=1) + bias[source] * bias[target]
+    return {
+        "shifts": (sw.square(v[1:] - v[:-1]).sum() + sw.square(heat(v)).sum(), [v]),
+        "few rows": (
+            sw.square(v).sum() + ((v * 2)[5 :: rows // 9] ** 3).sum() + ((v * 3)[-few] ** 2).sum(),
+            [v],
+        ),
+        "rows and whole": (sw.square(v[few]).sum() + sw.square(v).mean(), [v]),
+        "lookup": (sw.square(nodes[source] - v).sum(), [nodes, v]),
+        "lookups": (
+            sw.tanh(edges).sum() + nodes[few % 300].sum() + nodes[ends.astype("int32")].std(),
+            [nodes, bias],
+        ),
+        "gather": (sw.square(sw.tanh(nodes)[source] - v).sum(), [nodes]),
+        "maxima": (sw.square(sw.segment_max(v, source % 5, 5)).sum(), [v]),
+    }
+
+
+@pytest.mark.parametrize("shards", [(2, 1), (8, 3)])
+@pytest.mark.parametrize("case", losses_of_parts(sw.Graph(), 99, (1, 1)))
+def test_gradients_of_slices_and_lookups_stay_on_the_shards(cluster, case, shards):
+    g, name = sw.Graph(), f"{case.replace(' ', '-')}-{shards[0]}"
+    loss, variables = losses_of_parts(g, 20_011, shards)[case]
+    updates = sw.optim.Adagrad(0.1).minimize(loss, variables)
+    with cluster.session(name) as session:
+        assert GATHERED not in session.compile(loss, updates).explain()
+    assert_equal_to_serial(cluster, name, [loss, *variables], updates, {})
+
+
+def test_explain_names_what_needs_a_whole_table(cluster):
+    v = sw.Graph().variable("v", (1 << 16, 8), shards=4)
+    with cluster.session("sorted") as session:
+        explained = session.compile(sw.argsort(v, axis=0)[0]).explain()
+    assert re.search(rf"{GATHERED}:\n  2.1 MB from .*, because argsort at .* needs all of it", explained)
 
 
 def test_an_id_out_of_range_fails_the_step(cluster):

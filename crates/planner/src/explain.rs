@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stepwise_graph::NodeId;
+use stepwise_graph::{NodeId, Value};
 use stepwise_program::{Place, Placer, TaskId};
 
 use crate::Cluster;
@@ -13,6 +13,8 @@ use crate::place::Placement;
 const LISTED: usize = 24;
 /// The most operations named in one line.
 const NAMED: usize = 3;
+/// A sharded tensor of this size is worth a line if it has to be put together.
+const LEAST_GATHERED_BYTES: u64 = 1 << 20;
 
 pub(crate) struct Report<'a> {
     pub flow: &'a Flow<'a>,
@@ -31,6 +33,8 @@ impl Report<'_> {
         )];
         lines.push(section("Placement of variables", self.variables().into_iter()));
         lines.push(section("Placement of operations", self.operations().into_iter()));
+        lines
+            .push(section("Sharded tensors that are put together in one place", self.gathered().into_iter()));
         lines.retain(|line| !line.is_empty());
         lines.join("\n")
     }
@@ -42,6 +46,16 @@ impl Report<'_> {
             format!("'{}' {}{shards} on {}", variable.name, variable.ty(), self.names(homes))
         };
         variables.map(line).collect()
+    }
+
+    fn gathered(&self) -> Vec<String> {
+        let flow = self.flow;
+        let large = flow.gathered_values().filter(|&(value, _)| flow.bytes(value) >= LEAST_GATHERED_BYTES);
+        let line = |(value, reader): (Value, NodeId)| {
+            let (bytes, reader) = (size(flow.bytes(value)), describe_node(flow, reader));
+            format!("{bytes} from {}, because {reader} needs all of it", describe_node(flow, value.node))
+        };
+        large.map(line).collect()
     }
 
     /// Replicated and sharded work by its set of tasks, then single operations by task, the busiest first.

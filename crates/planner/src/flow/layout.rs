@@ -23,8 +23,8 @@ pub(crate) enum Layout {
 impl Flow<'_> {
     pub(super) fn choose_layouts(&mut self) {
         self.layouts = vec![Layout::Single; self.nodes.len()];
-        for position in 0..self.live.len() {
-            let id = self.live[position];
+        for id in self.live.clone() {
+            self.sum_lookups_apart(id);
             self.layouts[id.index()] = self.choose_layout(id);
             if self.layout(id) == Layout::Single {
                 self.follow_shards(id);

@@ -4,7 +4,7 @@
 //! that allows it, until one merges the shards' parts or needs the whole tensor. It is then carried backward to tensors
 //! that are made from little, such as broadcasts and random numbers, so that each shard makes its own piece of them.
 
-use stepwise_graph::ops::{InputAxes, ShardedAxis};
+use stepwise_graph::ops::{Concat, InputAxes, ShardedAxis};
 use stepwise_graph::{NodeId, Op, Pure, TensorType, UpdateKind, Value, VariableRef};
 
 use super::{Flow, Layout};
@@ -116,35 +116,103 @@ impl Flow<'_> {
                 && is_near(node.inputs[lead]))
             .then_some((Layout::Sharded { variable, axis }, axes))
         };
+        // A result passes through or comes from every shard, which must cost less than bringing its terms together.
+        let by_ids = |axes: InputAxes| {
+            let terms = node.inputs.iter().zip(&axes).filter(|(_, axis)| axis.is_some());
+            let pays = (1..terms.map(|(&input, _)| self.bytes(input)).sum())
+                .contains(&(self.bytes(id.into()) * shards));
+            (axis == 0 && self.is_static(id) && pays && self.can_divide_inputs(id, variable, &axes))
+                .then_some((Layout::Single, axes))
+        };
         match &node.op {
             Op::Pure(Pure::Slice(op)) if op.axis == axis && op.step == 1 => shifted(),
             Op::Pure(Pure::Concat(op)) if op.axis == axis => shifted(),
+            Op::Pure(Pure::Unslice(op)) if op.slice.axis == axis && op.slice.step == 1 => shifted(),
             Op::Pure(Pure::Pad(_)) => shifted(),
             Op::Pure(Pure::Softmax(op)) => divided_if(op.axis),
             Op::Pure(Pure::LogSoftmax(op)) => divided_if(op.axis),
             Op::Pure(Pure::Cumsum(op)) => divided_if(op.axis),
-            Op::Pure(Pure::SegmentSum(op)) if axis == 0 && op.segments.is_some() && self.is_static(id) => {
-                // The sums pass through every shard, which must cost less than bringing their terms together.
-                let (passed, axes) = (self.bytes(id.into()) * shards, vec![Some(0); 2]);
-                let pays = (1..node.inputs.iter().map(|&input| self.bytes(input)).sum()).contains(&passed);
-                (pays && self.can_divide_inputs(id, variable, &axes)).then_some((Layout::Single, axes))
+            Op::Pure(Pure::SegmentSum(_) | Pure::SegmentMax(_)) if node.inputs.len() == 2 => {
+                by_ids(vec![Some(0); 2])
             }
+            Op::Pure(Pure::Scatter(op)) if op.axis == 0 && lead > 0 => by_ids(vec![None, Some(0), Some(0)]),
             _ => None,
         }
     }
 
-    /// The variable on whose shards a scatter's ids and values can be dealt out, if either is divided among them.
-    pub fn dealing_variable(&self, id: NodeId) -> Option<VariableRef> {
-        let Op::Update(target, UpdateKind::ScatterAssign | UpdateKind::ScatterAdd) = self.node(id).op else {
-            return None;
+    /// The variable on whose shards one pair of a node's ids and values can be dealt out, if either is divided among them.
+    /// The node is a scatter, or a sum of rows outside replicas.
+    pub fn dealing_variable(&self, id: NodeId, pair: &[Value]) -> Option<VariableRef> {
+        let target = match self.node(id).op {
+            Op::Update(target, UpdateKind::ScatterAssign | UpdateKind::ScatterAdd) => target,
+            Op::SumRows { variable } if self.width(id).is_none() => variable,
+            _ => return None,
         };
-        let variable = self.node(id).inputs.iter().find_map(|input| match self.layout(input.node) {
+        let variable = pair.iter().find_map(|input| match self.layout(input.node) {
             Layout::Sharded { variable, axis: 0 } => Some(variable),
             _ => None,
         })?;
         let shards = |variable| u64::from(self.graph.variable(variable).sharding().shards);
         let is_affordable = shards(variable) * shards(target) <= MOST_DEALT_SHARES;
-        (is_affordable && self.can_divide_inputs(id, variable, &vec![Some(0); 2])).then_some(variable)
+        let can_divide = pair.iter().all(|&input| self.follows_rows(self.type_of(input), 0, variable));
+        (is_affordable && can_divide).then_some(variable)
+    }
+
+    /// Whether any of a node's ids and values are dealt out on shards.
+    pub fn is_dealt_on_shards(&self, id: NodeId) -> bool {
+        self.node(id).inputs.chunks(2).any(|pair| self.dealing_variable(id, pair).is_some())
+    }
+
+    /// The gradient of several lookups joins their ids and their values before it sums them. If some are divided, this gives the
+    /// sum each lookup's pair of inputs instead, so that nothing has to be joined in one place.
+    pub(super) fn sum_lookups_apart(&mut self, id: NodeId) {
+        let (Op::SumRows { .. }, &[ids, values]) = (&self.node(id).op, &self.node(id).inputs[..]) else {
+            return;
+        };
+        let is_joined = |joined: Value| {
+            self.node(joined.node).op == Op::Pure(Concat { axis: 0 }.into()) && self.is_free(joined.node)
+        };
+        let [id_parts, value_parts] = [ids, values].map(|joined| &self.node(joined.node).inputs);
+        let pairs: Vec<[Value; 2]> = id_parts.iter().zip(value_parts).map(|(&a, &b)| [a, b]).collect();
+        let length = |part: Value| self.type_of(part).dims[0].known();
+        let are_pairs = || {
+            id_parts.len() == value_parts.len()
+                && pairs.iter().all(|&[ids, values]| length(ids).is_some() && length(ids) == length(values))
+        };
+        let is_divided = || pairs.iter().any(|pair| self.dealing_variable(id, pair).is_some());
+        if is_joined(ids) && is_joined(values) && are_pairs() && is_divided() {
+            self.replace_inputs(id, pairs.concat());
+        }
+    }
+
+    /// A former input that nothing else wants no longer runs, so it must be free and unable to fail.
+    fn replace_inputs(&mut self, id: NodeId, inputs: Vec<Value>) {
+        for input in &inputs {
+            self.readers[input.node.index()].push(id);
+            self.readers[input.node.index()].sort_unstable();
+        }
+        for Value { node: former, .. } in std::mem::replace(&mut self.nodes[id.index()].inputs, inputs) {
+            self.readers[former.index()].retain(|&reader| reader != id);
+            if self.readers(former).is_empty() && self.fetches.iter().all(|fetch| fetch.node != former) {
+                self.live.retain(|&live| live != former);
+                self.distributions.remove(&former);
+                for input in &self.nodes[former.index()].inputs {
+                    self.readers[input.node.index()].retain(|&reader| reader != former);
+                }
+            }
+        }
+    }
+
+    /// Each divided value that has to be put together in one place, with the first node that needs it whole.
+    pub fn gathered_values(&self) -> impl Iterator<Item = (Value, NodeId)> {
+        self.nodes().filter_map(|(id, _)| {
+            let Layout::Sharded { axis, .. } = self.layout(id) else { return None };
+            let takes_pieces = |reader: NodeId| match self.node(reader).op {
+                Op::Lookup(_) => self.layout(reader) == self.layout(id),
+                _ => self.wanted_by(reader, id).is_some_and(|(_, wanted)| wanted == axis),
+            };
+            Some((id.into(), *self.readers(id).iter().find(|&&reader| !takes_pieces(reader))?))
+        })
     }
 
     /// Has each shard make its own piece of the tensors that are made from little and only wanted in pieces.
@@ -178,7 +246,8 @@ impl Flow<'_> {
         if let Op::Update(variable, UpdateKind::Assign | UpdateKind::Add) = node.op {
             return (self.layout_of_read(variable) != Layout::Single).then_some((variable, 0));
         }
-        if let Some(variable) = self.dealing_variable(reader) {
+        let own_pair = node.inputs.chunks(2).find(|pair| pair.iter().any(|input| input.node == id));
+        if let Some(variable) = own_pair.and_then(|pair| self.dealing_variable(reader, pair)) {
             return Some((variable, 0));
         }
         let Distribution { variable, input_axes, .. } = self.distribution(reader)?;

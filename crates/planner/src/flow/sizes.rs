@@ -2,13 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use stepwise_graph::{Dim, Graph, Node, Op, Step, Value};
-use stepwise_tensor::Shape;
+use stepwise_graph::{Dim, Graph, Node, Op, Pure, Step, Value};
+use stepwise_tensor::{DType, Shape};
 
 /// The guess for a fed length, in each replica.
 const FED_LENGTH: usize = 64;
 /// No guess is longer, so that kernels' cost formulas do not overflow on one.
 const LONGEST_GUESS: usize = 1 << 24;
+
+/// How many nodes select rows by a mask of each length. Lengths that vary count as one.
+type MaskCounts = BTreeMap<Option<usize>, usize>;
 
 pub(super) struct Sizes(Vec<Vec<Shape>>);
 
@@ -17,6 +20,10 @@ impl Sizes {
     pub fn estimate(Step { graph, feeds, .. }: &Step, feed_shapes: &[Shape]) -> Self {
         let fed: BTreeMap<_, _> = feeds.iter().copied().zip(feed_shapes).collect();
         let replicas = graph.nodes().iter().filter_map(|node| node.replicas).max().unwrap_or(1);
+        let mut masks = MaskCounts::new();
+        for length in graph.nodes().iter().filter_map(|node| mask_length(graph, node)) {
+            *masks.entry(length).or_default() += 1;
+        }
         let mut sizes = Self(Vec::with_capacity(graph.nodes().len()));
         for (id, node) in graph.ids().zip(graph.nodes()) {
             let length = |(axis, dim): (usize, &Dim)| match *dim {
@@ -25,7 +32,7 @@ impl Sizes {
                 Dim::Of(value, axis) if value.node.index() < sizes.0.len() => {
                     sizes.shape(value)[usize::from(axis)]
                 }
-                _ => sizes.guess(graph, node, axis, replicas as usize).clamp(1, LONGEST_GUESS),
+                _ => sizes.guess(graph, node, axis, replicas as usize, &masks).clamp(1, LONGEST_GUESS),
             };
             let shapes = node.outputs.iter().map(|ty| ty.dims.iter().enumerate().map(length).collect());
             sizes.0.push(shapes.collect());
@@ -43,7 +50,14 @@ impl Sizes {
     }
 
     /// A length that first appears at this node.
-    fn guess(&self, graph: &Graph, node: &Node, axis: usize, most_replicas: usize) -> usize {
+    fn guess(
+        &self,
+        graph: &Graph,
+        node: &Node,
+        axis: usize,
+        most_replicas: usize,
+        masks: &MaskCounts,
+    ) -> usize {
         let inputs = node.inputs.iter().filter_map(|&input| self.shape(input).get(axis).copied());
         let inherited = inputs.max().unwrap_or(FED_LENGTH);
         let gathered = || graph.node(node.inputs[0].node).replicas.unwrap_or(1) as usize;
@@ -55,7 +69,24 @@ impl Sizes {
                 let ids = self.shape(node.inputs[0]).iter().fold(gathered(), |ids, &n| ids.saturating_mul(n));
                 (ids / 2).min(graph.variables()[variable.index()].sharding().rows)
             }
+            // Several masks of one length usually divide it among them, as those that route examples to experts do.
+            _ if axis == 0
+                && let Some(length) = mask_length(graph, node) =>
+            {
+                inherited / masks[&length].max(2)
+            }
             _ => inherited,
         }
     }
+}
+
+/// The length of the mask by which a node selects rows, if it does so, as `flatnonzero` and indexing by a mask do.
+fn mask_length(graph: &Graph, node: &Node) -> Option<Option<usize>> {
+    let (Op::Pure(Pure::Repeat(_)), &[_, counts]) = (&node.op, &node.inputs[..]) else { return None };
+    let (Op::Pure(Pure::Cast(_)), &[mask]) =
+        (&graph.node(counts.node).op, &graph.node(counts.node).inputs[..])
+    else {
+        return None;
+    };
+    (graph.type_of(mask).dtype == DType::Bool).then(|| graph.type_of(mask).dims[0].known())
 }

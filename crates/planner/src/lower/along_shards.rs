@@ -1,13 +1,14 @@
 //! Operations that work along the divided axis of a sharded tensor, and yet need not put it together.
 //!
-//! Each is spelled out in other operations that give the same bits. A softmax merges two reductions. A running sum and a sum
-//! by segments add their terms one after another, so each shard carries on from the result of the shard before. Slicing,
+//! Each is spelled out in other operations that give the same bits. A softmax merges two reductions. A running sum, a sum
+//! by segments and a scatter take their terms one after another, so each shard carries on from the result of the shard before.
+//! Maxima by segments are found on all shards at once, and compared in the shards' order. Slicing,
 //! padding and concatenating shift the positions a little, so neighbouring shards pass each other the rows at their edges.
 
 use std::ops::Range;
 
 use stepwise_graph::ops::{
-    BinaryOp, Concat, Cumsum, Pad, Reduce, ReduceOp, SegmentSum, ShardedOp, Slice, UnaryOp,
+    BinaryOp, Concat, Cumsum, Pad, Reduce, ReduceOp, ShardedOp, Slice, UnaryOp, Unslice,
 };
 use stepwise_graph::{Pure, VariableRef};
 use stepwise_program::{Action, Place};
@@ -24,7 +25,10 @@ impl Lowering<'_> {
             Pure::Softmax(op) => self.softmax(op.axis, variable, false),
             Pure::LogSoftmax(op) => self.softmax(op.axis, variable, true),
             Pure::Cumsum(op) => self.running_sum(op, variable),
-            Pure::SegmentSum(op) => vec![self.sum_by_segments(op, variable)],
+            Pure::SegmentSum(_) => vec![self.sum_by_segments(pure, variable)],
+            Pure::SegmentMax(_) => vec![self.maxima_by_segments(pure, variable)],
+            Pure::Scatter(_) => vec![self.scatter_in_turn(pure, variable)],
+            Pure::Unslice(op) => self.padded(&self.padding_of(op), variable),
             Pure::Slice(op) => self.shifted_slice(op, variable),
             Pure::Pad(op) => self.padded(op, variable),
             Pure::Concat(op) => self.concatenated(op.axis, variable),
@@ -82,24 +86,65 @@ impl Lowering<'_> {
         pieces
     }
 
-    fn sum_by_segments(&mut self, op: &SegmentSum, variable: VariableRef) -> WireId {
-        let (size, along) = (self.size(self.output()), self.flow.sharded_axis(self.input(0), 0, variable));
+    fn sum_by_segments(&mut self, op: &Pure, variable: VariableRef) -> WireId {
+        let along = self.flow.sharded_axis(self.input(0), 0, variable);
         let [values, ids] = [0, 1].map(|position| self.divided(self.input(position), 0, variable));
-        let (homes, mut so_far) = (self.homes(variable), None);
-        let seconds = self.flow.seconds(self.node) / homes.len() as f64;
-        for (shard, home) in homes.enumerate() {
+        let carry_on = Box::new(ShardedOp { op: op.clone(), along });
+        self.in_turn(variable, |shard, so_far| {
             let action = match so_far {
-                None => Action::Compute(op.clone().into()),
-                Some(_) => Action::Part(
-                    Box::new(ShardedOp { op: op.clone().into(), along: along.clone() }),
-                    shard as u32,
-                ),
+                None => Action::Compute(op.clone()),
+                Some(_) => Action::Part(carry_on.clone(), shard as u32),
             };
-            let work = self.work(action, home, [values[shard], ids[shard]].into_iter().chain(so_far));
-            let sums = self.push(Work { seconds, ..work }, [size], true)[0];
-            so_far.replace(sums).into_iter().for_each(|before| self.send_alone(before));
+            (action, [values[shard], ids[shard]].into_iter().chain(so_far).collect())
+        })
+    }
+
+    fn scatter_in_turn(&mut self, op: &Pure, variable: VariableRef) -> WireId {
+        let first_home = self.homes(variable).next().expect("a variable has shards");
+        let target = self.whole(self.input(0), first_home);
+        let [ids, values] = [1, 2].map(|position| self.divided(self.input(position), 0, variable));
+        self.in_turn(variable, |shard, so_far| {
+            (
+                Action::Compute(op.clone()),
+                Wires::from_slice(&[so_far.unwrap_or(target), ids[shard], values[shard]]),
+            )
+        })
+    }
+
+    /// Passes the current node's output from shard to shard. `share` gives a shard's action and inputs, from the output so far.
+    fn in_turn(
+        &mut self,
+        variable: VariableRef,
+        share: impl Fn(usize, Option<WireId>) -> (Action, Wires),
+    ) -> WireId {
+        let mut so_far = None;
+        for (shard, home) in self.homes(variable).enumerate() {
+            let (action, inputs) = share(shard, so_far);
+            let output = self.run_share(action, home, inputs, variable);
+            so_far.replace(output).into_iter().for_each(|before| self.send_alone(before));
         }
         so_far.expect("a variable has shards")
+    }
+
+    /// Of two equal maxima the earlier stays, so comparing the shards' in order keeps the sign of a zero.
+    fn maxima_by_segments(&mut self, op: &Pure, variable: VariableRef) -> WireId {
+        let [values, ids] = [0, 1].map(|position| self.divided(self.input(position), 0, variable));
+        let (site, size, mut so_far) = (self.site(), self.size(self.output()), None);
+        for (shard, home) in self.homes(variable).enumerate() {
+            let inputs = Wires::from_slice(&[values[shard], ids[shard]]);
+            let own = self.run_share(Action::Compute(op.clone()), home, inputs, variable);
+            let greater = Action::Compute(BinaryOp::Max.into());
+            so_far = Some(so_far.map_or(own, |before| {
+                self.emit_pass(greater, site, Wires::from_slice(&[before, own]), &[size], 0)[0]
+            }));
+        }
+        so_far.expect("a variable has shards")
+    }
+
+    /// Runs one shard's share of the current node, which gives a tensor as large as the whole output.
+    fn run_share(&mut self, action: Action, home: Place, inputs: Wires, variable: VariableRef) -> WireId {
+        let seconds = self.flow.seconds(self.node) / self.homes(variable).len() as f64;
+        self.push(Work { seconds, ..self.work(action, home, inputs) }, [self.size(self.output())], true)[0]
     }
 
     /// Keeps what passes from shard to shard out of other messages. Anything that shared one with it would reach each shard only
@@ -114,6 +159,15 @@ impl Lowering<'_> {
         let piece = |(range, home): (Range<usize>, Place)| (range.start + first..range.end + first, home);
         let pieces = self.output_ranges(op.axis, variable).into_iter().map(piece);
         pieces.map(|(range, home)| self.assemble(&spans, op.axis, range, home)).collect()
+    }
+
+    /// The gradient of a slice whose step is one only adds zeroes at its ends.
+    fn padding_of(&self, Unslice { slice, .. }: &Unslice) -> Pad {
+        let shape = self.flow.shape(self.output());
+        let kept = Stride::new(slice.start, slice.stop, 1, shape[slice.axis]).expect("its step is one");
+        let mut widths = vec![(0, 0); shape.len()];
+        widths[slice.axis] = (kept.first(), shape[slice.axis] - kept.first() - kept.count());
+        Pad { widths }
     }
 
     fn padded(&mut self, op: &Pad, variable: VariableRef) -> Vec<WireId> {

@@ -83,9 +83,29 @@ impl Lowering<'_> {
 
     /// The distinct ids and their sums, for each shard.
     pub(super) fn sum_rows(&mut self, variable: VariableRef) -> Vec<Wires> {
+        if self.flow.is_dealt_on_shards(self.node) {
+            return self.sum_dealt_rows(variable);
+        }
         let exchange = self.exchange(variable);
         let sums = self.combine_forward(&exchange, variable);
         exchange.arrivals.values().map(|lane| Wires::from_slice(&[lane.ids, sums[lane.index]])).collect()
+    }
+
+    /// Outside replicas a row's terms add in order of position, so none may be summed before its shard has them all.
+    fn sum_dealt_rows(&mut self, variable: VariableRef) -> Vec<Wires> {
+        let (shares, row_bytes) = (self.deal_inputs(variable), self.row_bytes(variable));
+        let homes = self.homes(variable);
+        let sum = |(shard, (share, home)): (u32, (Wires, Place))| {
+            let count = self.net.bytes([share[1]]) / row_bytes.max(1);
+            let mut builder = Builder::new(self, variable);
+            let source = builder.source(share[0], count);
+            let lane = builder.route(&[source], home, &[vec![shard]])[0];
+            let inputs = Wires::from_slice(&[builder.finish().junctions[0].map, share[1]]);
+            let action = Action::Combine { leaves: [0].into_iter().collect() };
+            let sums = self.emit_pass(action, home, inputs, &sizes(&[lane], row_bytes), count)[0];
+            Wires::from_slice(&[lane.ids, sums])
+        };
+        (0..).zip(shares.into_iter().zip(homes)).map(sum).collect()
     }
 
     /// Given the rows of the lanes on which these junctions end, fills in those of all the lanes before.

@@ -159,15 +159,26 @@ impl<'a> Lowering<'a> {
         if key.is_some_and(|key| self.flow.layout(values.node) == Layout::ByShard(key)) {
             return (0..shards).map(|shard| [ids, values].map(|x| self.piece(x, shard))[..].into()).collect();
         }
-        let Some(holder) = self.flow.dealing_variable(self.node) else {
-            let inputs = [ids, values].map(|value| self.whole(value, self.site()));
-            return self.deal(variable, inputs, self.net.wire(inputs[1]).place);
-        };
-        let [ids, values] = [ids, values].map(|value| self.divided(value, 0, holder));
-        let dealers = self.homes(holder).enumerate();
-        let dealt: Vec<_> =
-            dealers.map(|(at, home)| self.deal(variable, [ids[at], values[at]], home)).collect();
-        // The shares are joined in the order of the dealers, which keeps that of the scatter.
+        self.deal_inputs(variable)
+    }
+
+    /// Each shard's ids and values, from the pairs of them that are the current node's inputs.
+    pub(super) fn deal_inputs(&mut self, variable: VariableRef) -> Vec<Wires> {
+        let mut dealt = Vec::new();
+        for &pair in self.flow.node(self.node).inputs.as_chunks::<2>().0 {
+            if let Some(holder) = self.flow.dealing_variable(self.node, &pair) {
+                let [ids, values] = pair.map(|value| self.divided(value, 0, holder));
+                let dealers = self.homes(holder).enumerate();
+                dealt.extend(dealers.map(|(at, home)| self.deal(variable, [ids[at], values[at]], home)));
+            } else {
+                let inputs = pair.map(|value| self.whole(value, self.site()));
+                dealt.push(self.deal(variable, inputs, self.net.wire(inputs[1]).place));
+            }
+        }
+        if let [only] = &mut dealt[..] {
+            return std::mem::take(only);
+        }
+        // The shares are joined in the order of the dealers, which keeps that of the ids.
         let homes = self.homes(variable);
         let join = |(shard, home): (usize, Place)| {
             let joined = [0, 1].map(|position| {

@@ -55,6 +55,8 @@ impl Pure {
             Self::Argsort(op) => unless_along(op.axis),
             Self::TopK(op) => unless_along(op.axis),
             Self::Slice(op) => unless_along(op.axis),
+            Self::Unslice(op) if op.slice.axis == axis && op.slice.step > 0 => op.length.map(|_| vec![None]),
+            Self::Scatter(op) if op.axis == axis => only_first(axis),
             Self::Unslice(op) => unless_along(op.slice.axis),
             Self::Concat(op) => unless_along(op.axis),
             Self::TakeAlongAxis(op) => unless_along(op.axis),
@@ -113,11 +115,19 @@ impl Pure {
                 shape[along.axis] = Some(length);
                 Ok(BroadcastTo { shape }.into())
             }
-            op @ (Self::Arange(_)
-            | Self::RandomUniform(_)
-            | Self::RandomNormal(_)
-            | Self::RandomIntegers(_)) => Err(Box::new(ShardedOp { op, along: along.clone() })),
+            op if op.depends_on_position(along.axis) => Err(Box::new(ShardedOp { op, along: along.clone() })),
             op => Ok(op),
+        }
+    }
+
+    fn depends_on_position(&self, axis: usize) -> bool {
+        match self {
+            Self::Arange(_) | Self::RandomUniform(_) | Self::RandomNormal(_) | Self::RandomIntegers(_) => {
+                true
+            }
+            Self::Unslice(op) => op.slice.axis == axis,
+            Self::Scatter(op) => op.axis == axis,
+            _ => false,
         }
     }
 }

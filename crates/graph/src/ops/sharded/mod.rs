@@ -86,6 +86,10 @@ impl ShardedOp {
             (Pure::Gather(_), [x, ids]) => pick::gather_part(along, shard, x, ids),
             (Pure::TakeAlongAxis(_), [x, ids]) => pick::take_part(along, shard, x, ids),
             (Pure::Slice(slice), [x]) => pick::slice_part(slice, along, shard, x),
+            (Pure::Unslice(unslice), [x]) => pick::unslice_part(&unslice.slice, along, shard, x),
+            (Pure::Scatter(scatter), [x, ids, values]) => {
+                pick::scatter_part(scatter, along, shard, x, [ids, values])
+            }
             // It carries on from the sums of the shards before.
             (Pure::SegmentSum(_), [values, ids, sums]) => {
                 Ok([kernels::add_to_segments(sums, values, ids)?].into())

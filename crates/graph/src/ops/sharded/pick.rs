@@ -1,10 +1,13 @@
-//! Operations that pick some positions of a divided axis: the greatest, those that ids name, or a slice.
+//! Operations that pick some positions of a divided axis: the greatest, those that ids name, or a slice. The gradients of the
+//! last two write at such positions.
+
+use std::ops::Range;
 
 use stepwise_tensor::kernels::{self, Stride};
 use stepwise_tensor::{DType, Result, Tensor, TensorError, ensure};
 
-use super::{ShardedAxis, shifted};
-use crate::ops::{Outputs, Pure, Slice};
+use super::{ShardedAxis, cut, shifted};
+use crate::ops::{Outputs, Pure, Scatter, Slice};
 
 /// The positions of the best elements along an axis, which stays in place. There are fewer if the axis is too short.
 fn best_positions(op: &Pure, axis: usize, x: &Tensor) -> Result<Tensor> {
@@ -98,11 +101,48 @@ pub(super) fn merge_take(along: &ShardedAxis, parts: &[Tensor], ids: &Tensor) ->
     kernels::gather(&kernels::concat(parts, 0)?, &order.reshaped(ids.shape())?, 0)
 }
 
-/// The slice's step must be positive. The part is a copy, so that sending it does not keep the shard's rows in use.
-pub(super) fn slice_part(slice: &Slice, along: &ShardedAxis, shard: u32, x: &Tensor) -> Result<Outputs> {
+/// The shard's piece of `x`, with those of the values written whose ids it holds.
+pub(super) fn scatter_part(
+    scatter: &Scatter,
+    along: &ShardedAxis,
+    shard: u32,
+    x: &mut Tensor,
+    [ids, values]: [&Tensor; 2],
+) -> Result<Outputs> {
+    let (axis, held) = (along.axis, along.range(shard));
+    let (before, after) = (&x.shape()[..axis], &x.shape()[axis + 1..]);
+    let wanted = [before, ids.shape(), after].concat();
+    ensure!(values.shape() == wanted, "the values need shape {wanted:?}, not {:?}", values.shape());
+    let values = values.reshaped(&[before, &[ids.len()], after].concat())?;
+    let own = resolve(along, ids)?.into_iter().enumerate().filter(|(_, position)| held.contains(position));
+    let (picks, positions): (Vec<usize>, Vec<usize>) = own.unzip();
+    let values = kernels::gather(&values, &id_vector(picks.into_iter())?, axis)?;
+    let positions = id_vector(positions.into_iter().map(|position| position - held.start))?;
+    Ok([kernels::scatter(x, &positions, &values, axis, scatter.add)?].into())
+}
+
+/// Which of a slice's elements a shard holds, and their positions in its piece. The slice's step must be positive.
+fn share_of_slice(slice: &Slice, along: &ShardedAxis, shard: u32) -> Result<(Range<usize>, Tensor)> {
     let (held, step) = (along.range(shard), slice.step as usize);
     let whole = Stride::new(slice.start, slice.stop, slice.step, along.length)?;
     let before = |end: usize| end.saturating_sub(whole.first()).div_ceil(step).min(whole.count());
-    let own = (before(held.start)..before(held.end)).map(|index| whole.first() + index * step - held.start);
-    Ok([kernels::gather(x, &id_vector(own)?, along.axis)?].into())
+    let own = before(held.start)..before(held.end);
+    Ok((own.clone(), id_vector(own.map(|index| whole.first() + index * step - held.start))?))
+}
+
+/// The part is a copy, so that sending it does not keep the shard's rows in use.
+pub(super) fn slice_part(slice: &Slice, along: &ShardedAxis, shard: u32, x: &Tensor) -> Result<Outputs> {
+    let (_, positions) = share_of_slice(slice, along, shard)?;
+    Ok([kernels::gather(x, &positions, along.axis)?].into())
+}
+
+/// The shard's piece of the zeroes of which all of `x` is a slice.
+pub(super) fn unslice_part(slice: &Slice, along: &ShardedAxis, shard: u32, x: &Tensor) -> Result<Outputs> {
+    let (axis, mut shape) = (along.axis, x.shape().to_vec());
+    let count = Stride::new(slice.start, slice.stop, slice.step, along.length)?.count();
+    ensure!(shape[axis] == count, "shape {shape:?} does not fit the slice");
+    let (own, positions) = share_of_slice(slice, along, shard)?;
+    shape[axis] = along.range(shard).len();
+    let mut zeroes = Tensor::zeros(x.dtype(), &shape)?;
+    Ok([kernels::scatter(&mut zeroes, &positions, &cut(x, axis, own)?, axis, false)?].into())
 }
